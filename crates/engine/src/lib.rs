@@ -1,0 +1,127 @@
+//! The single-version, ordered, on-disk store under each storage server.
+//!
+//! The engine knows nothing of versions, shards or logs. It has no write-ahead log either, because
+//! the cluster's logs are that: after a crash it comes back at the end of *some* write, no earlier
+//! than the last [`Engine::make_durable`], and the metadata stored with that write tells its owner
+//! where to resume.
+//!
+//! It is driven from an event loop, so nothing here blocks. Each kind of read comes in two forms:
+//! a `_cached` one that answers inline or reports [`Cached::Cold`], and one that waits for the disk.
+//!
+//! `RocksEngine` (feature `rocksdb`) is the real one, and [`ModelDisk`] gives the simulator's.
+
+mod model;
+#[cfg(feature = "rocksdb")]
+mod rocks;
+mod rows;
+
+use std::ops::{ControlFlow, Range};
+use std::sync::Arc;
+
+use futures::future::LocalBoxFuture;
+
+pub use model::{Fault, Immediate, ModelDisk, Operation, Timing};
+#[cfg(feature = "rocksdb")]
+pub use rocks::RocksEngine;
+pub use rows::{Rows, SimpleBatch};
+
+/// All keys given to an engine are below this one, and all ranges end at or before it.
+pub const KEY_END: &[u8] = b"\xff\xff\xff";
+
+/// Sorted by what the owner should do next.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum EngineError {
+    /// Stored data cannot be trusted: [`Engine::wipe`] and copy afresh.
+    #[error("stored data is corrupt: {0}")]
+    Corrupt(String),
+    /// Nothing durable is lost: [`Engine::open`] again once there may be room.
+    #[error("the disk is full")]
+    DiskFull,
+    /// Nothing durable is known to be lost: [`Engine::open`] again.
+    #[error("disk error: {0}")]
+    Io(String),
+    #[error("the engine is not open")]
+    Closed,
+}
+
+pub type Result<T> = std::result::Result<T, EngineError>;
+
+/// Work that happens off the event loop. If it is dropped, it may or may not still happen.
+pub type Pending<T> = LocalBoxFuture<'static, Result<T>>;
+
+/// The outcome of a read that may not wait for the disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cached<T> {
+    Hit(T),
+    Cold,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    Forward,
+    Reverse,
+}
+
+/// A scan stops with the row that reaches either bound, so it always makes progress.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Limit {
+    pub rows: usize,
+    pub bytes: usize,
+}
+
+/// Is shown each key and value of a scan, and says whether to go on.
+pub type Visitor<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> ControlFlow<()>;
+
+/// A key and its new value, or `None` to delete it.
+pub type Change<'a> = (&'a [u8], Option<&'a [u8]>);
+
+/// Changes to apply atomically: first the clears, then the rows. It is a trait so that the owner
+/// can share its own structure with the writing thread, and copy nothing on the event loop.
+pub trait Batch: Send + Sync {
+    /// Non-empty, disjoint ranges, in key order.
+    fn clears(&self) -> Box<dyn Iterator<Item = Range<&[u8]>> + '_>;
+    /// Distinct keys, in key order.
+    fn rows(&self) -> Box<dyn Iterator<Item = Change<'_>> + '_>;
+}
+
+/// The owner has at most one `open`, `wipe`, `write` or `make_durable` under way at a time. Reads
+/// may overlap them; a scan, and the read of one key, sees all of a write or none of it.
+pub trait Engine {
+    /// Opens the store, creating it if it is missing and closing it first if it is open. This is
+    /// like a crash: writes that were not made durable may be lost. Returns the metadata of the
+    /// last write that survived.
+    fn open(&self) -> Pending<Option<Vec<u8>>>;
+
+    /// Durably destroys all contents, and leaves the engine closed.
+    fn wipe(&self) -> Pending<()>;
+
+    /// Appends the value of `key` to `value`, and says whether there was one.
+    fn get_cached(&self, key: &[u8], value: &mut Vec<u8>) -> Result<Cached<bool>>;
+
+    /// Reads many keys for the price of one trip to another thread.
+    fn get(&self, keys: Vec<Vec<u8>>) -> Pending<Vec<Option<Vec<u8>>>>;
+
+    /// Visits the rows of `range` until it ends or `visit` breaks. If it turns [`Cached::Cold`],
+    /// the rows already visited were right, and the scan can be resumed after them.
+    fn scan_cached(
+        &self,
+        range: Range<&[u8]>,
+        direction: Direction,
+        visit: Visitor,
+    ) -> Result<Cached<()>>;
+
+    fn scan(&self, range: Range<&[u8]>, direction: Direction, limit: Limit) -> Pending<Rows>;
+
+    /// Applies `batch` and replaces the metadata, atomically. After this or `make_durable` has
+    /// failed, the owner must open the engine again before it writes any more.
+    fn write(&self, batch: Arc<dyn Batch>, metadata: Vec<u8>) -> Pending<()>;
+
+    /// Makes all completed writes survive a power cut.
+    fn make_durable(&self) -> Pending<()>;
+
+    /// Estimates the bytes stored in each range.
+    fn sizes(&self, ranges: Vec<Range<Vec<u8>>>) -> Pending<Vec<u64>>;
+
+    /// Increasing keys strictly inside `range` that cut it into at most `parts` of similar size.
+    fn split_points(&self, range: Range<&[u8]>, parts: usize) -> Pending<Vec<Vec<u8>>>;
+}

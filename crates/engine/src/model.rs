@@ -1,0 +1,335 @@
+//! An in-memory engine for the simulator: deterministic, and as unhelpful as the contract allows.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::ops::{Bound, Range};
+use std::rc::Rc;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
+
+use crate::{Batch, Cached, Direction, Engine, EngineError, Limit, Pending, Result, Rows, Visitor};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Operation {
+    Open,
+    Read,
+    Write,
+    Sync,
+}
+
+/// The simulator's say in how a model engine behaves over time.
+pub trait Timing {
+    /// Awaited twice for each operation, before and after it takes effect.
+    fn delay(&self, operation: Operation) -> LocalBoxFuture<'static, ()>;
+    /// Asked before each cached read, and before each row of a cached scan.
+    fn is_cold(&self) -> bool;
+}
+
+/// A [`Timing`] in which nothing waits and everything is cached.
+pub struct Immediate;
+
+impl Timing for Immediate {
+    fn delay(&self, _: Operation) -> LocalBoxFuture<'static, ()> {
+        async {}.boxed_local()
+    }
+
+    fn is_cold(&self) -> bool {
+        false
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Fault {
+    /// Writes and syncs fail, until [`ModelDisk::heal`].
+    Full,
+    /// Everything fails, until [`ModelDisk::heal`].
+    Io,
+    /// Reads that touch the range fail their checksum, until the engine is wiped.
+    CorruptRange(Range<Vec<u8>>),
+    /// Opening fails its checksum, until the engine is wiped.
+    CorruptMetadata,
+}
+
+/// What a model engine stores. It outlives the processes that use it; clones are the same disk.
+#[derive(Clone, Default)]
+pub struct ModelDisk(Rc<RefCell<Disk>>);
+
+#[derive(Clone, Default)]
+struct Disk {
+    rows: BTreeMap<Vec<u8>, Vec<u8>>,
+    metadata: Option<Vec<u8>>,
+    /// How to take back each write since the last sync, oldest first.
+    unsynced: Vec<Undo>,
+    faults: Vec<Fault>,
+    open: bool,
+    write_error: Option<EngineError>,
+    /// Counts crashes and openings, so that work begun before one has no effect after it.
+    epoch: u64,
+}
+
+#[derive(Clone)]
+struct Undo {
+    rows: Vec<(Vec<u8>, Option<Vec<u8>>)>,
+    metadata: Option<Vec<u8>>,
+}
+
+impl ModelDisk {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// An engine over this disk, for one run of a process.
+    pub fn engine(&self, timing: Rc<dyn Timing>) -> Rc<dyn Engine> {
+        Rc::new(ModelEngine { disk: self.clone(), timing })
+    }
+
+    /// Closes the engine and loses the newest of the writes that are not durable. Any random
+    /// number will do for `luck`, which picks how many survive; with 0, none does.
+    pub fn crash(&self, luck: u64) {
+        let mut disk = self.0.borrow_mut();
+        let survivors = luck % (disk.unsynced.len() as u64 + 1);
+        disk.close(survivors as usize);
+    }
+
+    /// An independent disk that holds what is durable on this one now.
+    pub fn snapshot(&self) -> Self {
+        let mut copy = self.0.borrow().clone();
+        copy.close(0);
+        Self(Rc::new(RefCell::new(copy)))
+    }
+
+    pub fn inject(&self, fault: Fault) {
+        self.0.borrow_mut().faults.push(fault);
+    }
+
+    /// Ends the faults that leave no damage behind.
+    pub fn heal(&self) {
+        self.0.borrow_mut().faults.retain(|fault| !matches!(fault, Fault::Full | Fault::Io));
+    }
+
+    /// Whether injected corruption is still on the disk.
+    pub fn is_corrupt(&self) -> bool {
+        self.0.borrow().faults.iter().any(|fault| !matches!(fault, Fault::Full | Fault::Io))
+    }
+}
+
+impl Disk {
+    fn close(&mut self, survivors: usize) {
+        for undo in std::mem::take(&mut self.unsynced).into_iter().skip(survivors).rev() {
+            for (key, value) in undo.rows.into_iter().rev() {
+                self.put(key, value);
+            }
+            self.metadata = undo.metadata;
+        }
+        self.open = false;
+        self.write_error = None;
+        self.epoch += 1;
+    }
+
+    fn put(&mut self, key: Vec<u8>, value: Option<Vec<u8>>) -> Option<Vec<u8>> {
+        match value {
+            Some(value) => self.rows.insert(key, value),
+            None => self.rows.remove(&key),
+        }
+    }
+
+    fn check_device(&self) -> Result<()> {
+        if self.faults.contains(&Fault::Io) {
+            Err(EngineError::Io("injected".into()))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn check_open(&self) -> Result<()> {
+        if self.open { self.check_device() } else { Err(EngineError::Closed) }
+    }
+
+    fn check_writable(&mut self) -> Result<()> {
+        let full = self.faults.contains(&Fault::Full).then_some(EngineError::DiskFull);
+        self.write_error = self.write_error.take().or(self.check_open().err()).or(full);
+        self.write_error.clone().map_or(Ok(()), Err)
+    }
+
+    fn check_readable(&self, first: &[u8], last: &[u8]) -> Result<()> {
+        self.check_open()?;
+        let touches = |bad: &Range<Vec<u8>>| first < &bad.end[..] && &bad.start[..] <= last;
+        if self.faults.iter().any(|fault| matches!(fault, Fault::CorruptRange(bad) if touches(bad)))
+        {
+            return Err(EngineError::Corrupt("injected".into()));
+        }
+        Ok(())
+    }
+
+    fn get(&self, key: &[u8]) -> Result<Option<&Vec<u8>>> {
+        self.check_readable(key, key)?;
+        Ok(self.rows.get(key))
+    }
+
+    fn range(
+        &self,
+        begin: &[u8],
+        end: &[u8],
+    ) -> impl DoubleEndedIterator<Item = (&Vec<u8>, &Vec<u8>)> {
+        self.rows.range::<[u8], _>((Bound::Included(begin), Bound::Excluded(end)))
+    }
+
+    fn scan(&self, begin: &[u8], end: &[u8], direction: Direction, visit: Visitor) -> Result<()> {
+        self.check_readable(begin, end)?;
+        let mut rows = self.range(begin, end);
+        let _ = match direction {
+            Direction::Forward => rows.try_for_each(|(key, value)| visit(key, value)),
+            Direction::Reverse => rows.rev().try_for_each(|(key, value)| visit(key, value)),
+        };
+        Ok(())
+    }
+
+    fn write(&mut self, batch: &dyn Batch, metadata: Vec<u8>) -> Result<()> {
+        assert!(batch.clears().all(|clear| clear.start < clear.end), "empty clear");
+        assert!(batch.clears().is_sorted_by(|a, b| a.end <= b.start), "clears out of order");
+        assert!(batch.rows().is_sorted_by(|a, b| a.0 < b.0), "rows out of order");
+        self.check_writable()?;
+        let mut undo = Undo { rows: Vec::new(), metadata: self.metadata.replace(metadata) };
+        for clear in batch.clears() {
+            let cleared =
+                self.rows.extract_if(clear.start.to_vec()..clear.end.to_vec(), |_, _| true);
+            undo.rows.extend(cleared.map(|(key, value)| (key, Some(value))));
+        }
+        for (key, value) in batch.rows() {
+            undo.rows.push((key.to_vec(), self.put(key.to_vec(), value.map(<[u8]>::to_vec))));
+        }
+        self.unsynced.push(undo);
+        Ok(())
+    }
+
+    fn size(&self, begin: &[u8], end: &[u8]) -> u64 {
+        self.range(begin, end).map(|(key, value)| (key.len() + value.len()) as u64).sum()
+    }
+
+    fn split_points(&self, begin: &[u8], end: &[u8], parts: usize) -> Vec<Vec<u8>> {
+        let total = self.size(begin, end);
+        let mut points = Vec::new();
+        let mut before = 0;
+        for (key, value) in self.range(begin, end) {
+            let part = points.len() + 1;
+            if part < parts && before > 0 && before * parts as u64 >= total * part as u64 {
+                points.push(key.clone());
+            }
+            before += (key.len() + value.len()) as u64;
+        }
+        points
+    }
+}
+
+struct ModelEngine {
+    disk: ModelDisk,
+    timing: Rc<dyn Timing>,
+}
+
+impl ModelEngine {
+    fn run<T: 'static>(
+        &self,
+        operation: Operation,
+        effect: impl FnOnce(&mut Disk) -> Result<T> + 'static,
+    ) -> Pending<T> {
+        let (disk, timing) = (self.disk.0.clone(), self.timing.clone());
+        let epoch = disk.borrow().epoch;
+        Box::pin(async move {
+            timing.delay(operation).await;
+            if disk.borrow().epoch != epoch {
+                return Err(EngineError::Closed);
+            }
+            let result = effect(&mut disk.borrow_mut());
+            timing.delay(operation).await;
+            result
+        })
+    }
+}
+
+impl Engine for ModelEngine {
+    fn open(&self) -> Pending<Option<Vec<u8>>> {
+        self.run(Operation::Open, |disk| {
+            disk.close(0);
+            disk.check_device()?;
+            if disk.faults.contains(&Fault::CorruptMetadata) {
+                return Err(EngineError::Corrupt("injected".into()));
+            }
+            disk.open = true;
+            Ok(disk.metadata.clone())
+        })
+    }
+
+    fn wipe(&self) -> Pending<()> {
+        self.run(Operation::Open, |disk| {
+            disk.close(0);
+            disk.check_device()?;
+            disk.faults.retain(|fault| *fault == Fault::Full);
+            disk.rows.clear();
+            disk.metadata = None;
+            Ok(())
+        })
+    }
+
+    fn get_cached(&self, key: &[u8], value: &mut Vec<u8>) -> Result<Cached<bool>> {
+        if self.timing.is_cold() {
+            return Ok(Cached::Cold);
+        }
+        let disk = self.disk.0.borrow();
+        Ok(Cached::Hit(disk.get(key)?.inspect(|found| value.extend_from_slice(found)).is_some()))
+    }
+
+    fn get(&self, keys: Vec<Vec<u8>>) -> Pending<Vec<Option<Vec<u8>>>> {
+        self.run(Operation::Read, move |disk| {
+            keys.iter().map(|key| Ok(disk.get(key)?.cloned())).collect()
+        })
+    }
+
+    fn scan_cached(
+        &self,
+        range: Range<&[u8]>,
+        direction: Direction,
+        visit: Visitor,
+    ) -> Result<Cached<()>> {
+        let mut cold = self.timing.is_cold();
+        if !cold {
+            self.disk.0.borrow().scan(range.start, range.end, direction, &mut |key, value| {
+                cold = self.timing.is_cold();
+                if cold { std::ops::ControlFlow::Break(()) } else { visit(key, value) }
+            })?;
+        }
+        Ok(if cold { Cached::Cold } else { Cached::Hit(()) })
+    }
+
+    fn scan(&self, range: Range<&[u8]>, direction: Direction, limit: Limit) -> Pending<Rows> {
+        let (begin, end) = (range.start.to_vec(), range.end.to_vec());
+        self.run(Operation::Read, move |disk| {
+            let mut rows = Rows::default();
+            disk.scan(&begin, &end, direction, &mut |key, value| rows.push(key, value, limit))?;
+            Ok(rows)
+        })
+    }
+
+    fn write(&self, batch: Arc<dyn Batch>, metadata: Vec<u8>) -> Pending<()> {
+        self.run(Operation::Write, move |disk| disk.write(&*batch, metadata))
+    }
+
+    fn make_durable(&self) -> Pending<()> {
+        self.run(Operation::Sync, |disk| disk.check_writable().map(|()| disk.unsynced.clear()))
+    }
+
+    fn sizes(&self, ranges: Vec<Range<Vec<u8>>>) -> Pending<Vec<u64>> {
+        self.run(Operation::Read, move |disk| {
+            disk.check_open()?;
+            Ok(ranges.iter().map(|range| disk.size(&range.start, &range.end)).collect())
+        })
+    }
+
+    fn split_points(&self, range: Range<&[u8]>, parts: usize) -> Pending<Vec<Vec<u8>>> {
+        let (begin, end) = (range.start.to_vec(), range.end.to_vec());
+        self.run(Operation::Read, move |disk| {
+            disk.check_open().map(|()| disk.split_points(&begin, &end, parts))
+        })
+    }
+}

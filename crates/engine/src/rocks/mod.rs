@@ -1,0 +1,248 @@
+//! The real engine: RocksDB with its write-ahead log off.
+//!
+//! A write lands whole in one memtable, and memtables are flushed in order, so a crash takes the
+//! store back to the end of some write. The metadata is an ordinary row, above all the others.
+
+mod options;
+mod pool;
+mod split;
+
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use rust_rocksdb::{DB, ErrorKind, ReadOptions, ReadTier, WriteBatch, WriteOptions};
+
+use self::pool::Pool;
+use crate::{
+    Batch, Cached, Direction, Engine, EngineError, KEY_END, Limit, Pending, Result, Rows, Visitor,
+};
+
+const METADATA_KEY: &[u8] = KEY_END;
+
+/// Enough reads in flight to keep a solid-state disk busy.
+const READER_THREADS: usize = 8;
+
+pub struct RocksEngine {
+    store: Arc<Store>,
+    readers: Pool,
+    /// One thread, so that opening waits for a write that its caller has given up on.
+    writer: Pool,
+    cache_only: ReadOptions,
+}
+
+struct Store {
+    folder: PathBuf,
+    memory_bytes: usize,
+    /// Locked for writing only to open and close.
+    db: RwLock<Option<DB>>,
+}
+
+impl RocksEngine {
+    /// A closed engine that keeps its files in `folder` and uses about `memory_bytes`.
+    pub fn new(folder: impl Into<PathBuf>, memory_bytes: usize) -> std::io::Result<Self> {
+        Ok(Self {
+            store: Arc::new(Store { folder: folder.into(), memory_bytes, db: RwLock::new(None) }),
+            readers: Pool::new("engine-read", READER_THREADS)?,
+            writer: Pool::new("engine-write", 1)?,
+            cache_only: read_options(ReadTier::BlockCache),
+        })
+    }
+
+    fn run<T: Send + 'static>(
+        &self,
+        pool: &Pool,
+        job: impl FnOnce(&DB) -> Result<T> + Send + 'static,
+    ) -> Pending<T> {
+        let store = self.store.clone();
+        pool.run(move || job(store.db.read().as_ref().ok_or(EngineError::Closed)?))
+    }
+
+    fn run_inline<T>(
+        &self,
+        job: impl FnOnce(&DB) -> std::result::Result<T, rust_rocksdb::Error>,
+    ) -> Result<Cached<T>> {
+        let db = self.store.db.try_read().ok_or(EngineError::Closed)?;
+        match job(db.as_ref().ok_or(EngineError::Closed)?) {
+            Ok(found) => Ok(Cached::Hit(found)),
+            Err(error) if error.kind() == ErrorKind::Incomplete => Ok(Cached::Cold),
+            Err(error) => Err(error.into()),
+        }
+    }
+}
+
+impl Engine for RocksEngine {
+    fn open(&self) -> Pending<Option<Vec<u8>>> {
+        let store = self.store.clone();
+        self.writer.run(move || store.open())
+    }
+
+    fn wipe(&self) -> Pending<()> {
+        let store = self.store.clone();
+        self.writer.run(move || store.wipe())
+    }
+
+    fn get_cached(&self, key: &[u8], value: &mut Vec<u8>) -> Result<Cached<bool>> {
+        self.run_inline(|db| {
+            let found = db.get_pinned_opt(key, &self.cache_only)?;
+            Ok(found.inspect(|found| value.extend_from_slice(found)).is_some())
+        })
+    }
+
+    fn get(&self, keys: Vec<Vec<u8>>) -> Pending<Vec<Option<Vec<u8>>>> {
+        self.run(&self.readers, move |db| keys.iter().map(|key| Ok(db.get(key)?)).collect())
+    }
+
+    fn scan_cached(
+        &self,
+        range: Range<&[u8]>,
+        direction: Direction,
+        visit: Visitor,
+    ) -> Result<Cached<()>> {
+        self.run_inline(|db| scan(db, ReadTier::BlockCache, range, direction, visit))
+    }
+
+    fn scan(&self, range: Range<&[u8]>, direction: Direction, limit: Limit) -> Pending<Rows> {
+        let (begin, end) = (range.start.to_vec(), range.end.to_vec());
+        self.run(&self.readers, move |db| {
+            let mut rows = Rows::default();
+            scan(db, ReadTier::All, &begin..&end, direction, &mut |key, value| {
+                rows.push(key, value, limit)
+            })?;
+            Ok(rows)
+        })
+    }
+
+    fn write(&self, batch: Arc<dyn Batch>, metadata: Vec<u8>) -> Pending<()> {
+        self.run(&self.writer, move |db| write(db, &*batch, &metadata))
+    }
+
+    fn make_durable(&self) -> Pending<()> {
+        self.run(&self.writer, |db| Ok(db.flush()?))
+    }
+
+    fn sizes(&self, ranges: Vec<Range<Vec<u8>>>) -> Pending<Vec<u64>> {
+        self.run(&self.readers, move |db| split::sizes(db, &ranges))
+    }
+
+    fn split_points(&self, range: Range<&[u8]>, parts: usize) -> Pending<Vec<Vec<u8>>> {
+        let range = range.start.to_vec()..range.end.to_vec();
+        self.run(&self.readers, move |db| split::split_points(db, &range, parts))
+    }
+}
+
+impl Store {
+    /// Wiping renames this folder first, so that a crash cannot leave half a database.
+    fn live(&self) -> PathBuf {
+        self.folder.join("live")
+    }
+
+    fn trash(&self) -> PathBuf {
+        self.folder.join("trash")
+    }
+
+    fn open(&self) -> Result<Option<Vec<u8>>> {
+        let mut slot = self.db.write();
+        *slot = None;
+        remove_folder(&self.trash())?;
+        std::fs::create_dir_all(self.live())?;
+        self.live()
+            .ancestors()
+            .skip(1)
+            .take(2)
+            .filter(|folder| folder.is_dir())
+            .try_for_each(sync_folder)?;
+        let db = DB::open(&options::options(self.memory_bytes), self.live())?;
+        let metadata = db.get(METADATA_KEY)?;
+        *slot = Some(db);
+        Ok(metadata)
+    }
+
+    fn wipe(&self) -> Result<()> {
+        *self.db.write() = None;
+        remove_folder(&self.trash())?;
+        if self.live().try_exists()? {
+            std::fs::rename(self.live(), self.trash())?;
+            sync_folder(&self.folder)?;
+        }
+        Ok(remove_folder(&self.trash())?)
+    }
+}
+
+fn sync_folder(folder: &Path) -> std::io::Result<()> {
+    std::fs::File::open(folder)?.sync_all()
+}
+
+fn remove_folder(folder: &Path) -> std::io::Result<()> {
+    if folder.try_exists()? { std::fs::remove_dir_all(folder) } else { Ok(()) }
+}
+
+fn read_options(tier: ReadTier) -> ReadOptions {
+    let mut options = ReadOptions::default();
+    options.set_read_tier(tier);
+    options
+}
+
+fn scan(
+    db: &DB,
+    tier: ReadTier,
+    range: Range<&[u8]>,
+    direction: Direction,
+    visit: Visitor,
+) -> std::result::Result<(), rust_rocksdb::Error> {
+    let mut options = read_options(tier);
+    options.set_iterate_range(range.clone());
+    let mut cursor = db.raw_iterator_opt(options);
+    match direction {
+        Direction::Forward => cursor.seek(range.start),
+        Direction::Reverse => cursor.seek_to_last(),
+    }
+    while cursor.item().is_some_and(|(key, value)| visit(key, value).is_continue()) {
+        match direction {
+            Direction::Forward => cursor.next(),
+            Direction::Reverse => cursor.prev(),
+        }
+    }
+    cursor.status()
+}
+
+fn write(db: &DB, batch: &dyn Batch, metadata: &[u8]) -> Result<()> {
+    let mut changes = WriteBatch::default();
+    for clear in batch.clears() {
+        changes.delete_range(clear.start, clear.end);
+    }
+    for (key, value) in batch.rows() {
+        match value {
+            Some(value) => changes.put(key, value),
+            None => changes.delete(key),
+        }
+    }
+    changes.put(METADATA_KEY, metadata);
+    let mut options = WriteOptions::default();
+    options.disable_wal(true);
+    Ok(db.write_opt(&changes, &options)?)
+}
+
+impl From<rust_rocksdb::Error> for EngineError {
+    fn from(error: rust_rocksdb::Error) -> Self {
+        let kind = error.kind();
+        let message = error.into_string();
+        if message.contains("No space left on device") || message.contains("Disk quota exceeded") {
+            Self::DiskFull
+        } else if kind == ErrorKind::Corruption || message.contains("No such file or directory") {
+            Self::Corrupt(message)
+        } else {
+            Self::Io(message)
+        }
+    }
+}
+
+impl From<std::io::Error> for EngineError {
+    fn from(error: std::io::Error) -> Self {
+        match error.kind() {
+            std::io::ErrorKind::StorageFull | std::io::ErrorKind::QuotaExceeded => Self::DiskFull,
+            _ => Self::Io(error.to_string()),
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! How RocksDB is tuned, and why.
+
+use rust_rocksdb::{
+    BlockBasedOptions, BlockBasedPinningTier, Cache, DBCompressionType, DataBlockIndexType,
+    LogLevel, Options,
+};
+
+const MIB: usize = 1 << 20;
+
+/// RocksDB's `kFlushAndCompaction`, which the bindings don't name.
+const PREPOPULATE_ON_FLUSH_AND_COMPACTION: i32 = 2;
+
+/// Options that keep the block cache and the memtables within about `memory_bytes`.
+pub(super) fn options(memory_bytes: usize) -> Options {
+    let memtable_bytes = (memory_bytes / 8).clamp(MIB, 256 * MIB);
+    let mut options = Options::default();
+    options.create_if_missing(true);
+    options.set_block_based_table_factory(&table_options(
+        memory_bytes.saturating_sub(2 * memtable_bytes),
+    ));
+    options.set_write_buffer_size(memtable_bytes);
+    options.set_max_write_buffer_number(2);
+    options.set_allow_concurrent_memtable_write(false);
+    options.set_max_background_jobs(3);
+    // Only the last level, which holds nine tenths of the data, is worth the CPU.
+    options.set_compression_type(DBCompressionType::None);
+    options.set_bottommost_compression_type(DBCompressionType::Lz4);
+    // Steady writeback keeps a compaction's final sync from stalling a log on the same disk.
+    options.set_bytes_per_sync(MIB as u64);
+    // The logs hold whatever is unflushed, and the event loop must never delete a file.
+    options.set_avoid_flush_during_shutdown(true);
+    options.set_avoid_unnecessary_blocking_io(true);
+    options.set_log_level(LogLevel::Warn);
+    options.set_keep_log_file_num(2);
+    options.set_stats_dump_period_sec(0);
+    options
+}
+
+fn table_options(cache_bytes: usize) -> BlockBasedOptions {
+    let mut table = BlockBasedOptions::default();
+    table.set_block_cache(&Cache::new_hyper_clock_cache(cache_bytes.max(MIB), 0));
+    // Otherwise each compaction would turn hot rows cold, at a trip to another thread apiece.
+    table.set_prepopulate_block_cache(PREPOPULATE_ON_FLUSH_AND_COMPACTION);
+    table.set_bloom_filter(10.0, false);
+    table.set_data_block_index_type(DataBlockIndexType::BinaryAndHash);
+    // Indexes and filters grow with the data, so they must count against the budget.
+    table.set_cache_index_and_filter_blocks(true);
+    table.set_unpartitioned_pinning_tier(BlockBasedPinningTier::FlushAndSimilar);
+    table
+}

@@ -1,0 +1,57 @@
+//! Containers for rows on their way out of and into an engine.
+
+use std::collections::BTreeMap;
+use std::ops::{ControlFlow, Range};
+
+use crate::{Batch, Change, Limit};
+
+/// The result of a scan, packed into one buffer.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Rows {
+    data: Vec<u8>,
+    /// Where each row's key and value end in `data`.
+    ends: Vec<(usize, usize)>,
+    limited: bool,
+}
+
+impl Rows {
+    pub fn iter(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
+        let mut start = 0;
+        self.ends.iter().map(move |&(key_end, value_end)| {
+            let row = (&self.data[start..key_end], &self.data[key_end..value_end]);
+            start = value_end;
+            row
+        })
+    }
+
+    /// Whether the scan stopped at its limit, so that the range may hold more.
+    pub fn is_limited(&self) -> bool {
+        self.limited
+    }
+
+    pub(crate) fn push(&mut self, key: &[u8], value: &[u8], limit: Limit) -> ControlFlow<()> {
+        self.data.extend_from_slice(key);
+        let key_end = self.data.len();
+        self.data.extend_from_slice(value);
+        self.ends.push((key_end, self.data.len()));
+        self.limited = self.ends.len() >= limit.rows || self.data.len() >= limit.bytes;
+        if self.limited { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    }
+}
+
+/// A [`Batch`] for owners that have no structure of their own to share.
+#[derive(Clone, Debug, Default)]
+pub struct SimpleBatch {
+    pub clears: Vec<Range<Vec<u8>>>,
+    pub rows: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
+}
+
+impl Batch for SimpleBatch {
+    fn clears(&self) -> Box<dyn Iterator<Item = Range<&[u8]>> + '_> {
+        Box::new(self.clears.iter().map(|range| &range.start[..]..&range.end[..]))
+    }
+
+    fn rows(&self) -> Box<dyn Iterator<Item = Change<'_>> + '_> {
+        Box::new(self.rows.iter().map(|(key, value)| (&key[..], value.as_deref())))
+    }
+}

@@ -1,0 +1,170 @@
+//! RocksDB against the model engine, and against damage to its files.
+
+use std::ops::{ControlFlow, Range};
+use std::rc::Rc;
+use std::sync::Arc;
+
+use futures::executor::block_on;
+use ledgerline_engine::{
+    Cached, Direction, Engine, EngineError, Immediate, KEY_END, Limit, ModelDisk, RocksEngine,
+    SimpleBatch,
+};
+use proptest::collection::{btree_map, btree_set, vec};
+use proptest::prelude::*;
+
+const MEMORY_BYTES: usize = 32 << 20;
+const NO_LIMIT: Limit = Limit { rows: usize::MAX, bytes: usize::MAX };
+
+#[derive(Clone, Debug)]
+enum Step {
+    Write(SimpleBatch),
+    Reopen,
+    Wipe,
+    Get(Vec<u8>),
+    Scan(Range<Vec<u8>>, Direction, Limit),
+}
+
+fn key() -> impl Strategy<Value = Vec<u8>> {
+    vec(prop::sample::select(vec![0, 1, 7, 0xfe]), 0..4)
+}
+
+fn step() -> impl Strategy<Value = Step> {
+    let rows = btree_map(key(), prop::option::weighted(0.8, vec(any::<u8>(), 0..3000)), 0..20);
+    let batch = (btree_set(key(), 0..5), rows).prop_map(|(bounds, rows)| {
+        let bounds = Vec::from_iter(bounds);
+        SimpleBatch {
+            clears: bounds.chunks_exact(2).map(|pair| pair[0].clone()..pair[1].clone()).collect(),
+            rows,
+        }
+    });
+    let direction = prop::sample::select(vec![Direction::Forward, Direction::Reverse]);
+    let scan = (key(), key(), direction, 1..30usize, 1..50_000usize).prop_map(
+        |(a, b, direction, rows, bytes)| {
+            Step::Scan(a.clone().min(b.clone())..a.max(b), direction, Limit { rows, bytes })
+        },
+    );
+    prop_oneof![
+        10 => batch.prop_map(Step::Write),
+        2 => Just(Step::Reopen),
+        1 => Just(Step::Wipe),
+        10 => key().prop_map(Step::Get),
+        20 => scan,
+    ]
+}
+
+/// Takes a step and describes what came of it.
+async fn take(engine: &dyn Engine, number: usize, step: Step) -> Result<String, EngineError> {
+    match step {
+        Step::Write(batch) => {
+            engine.write(Arc::new(batch), number.to_le_bytes().into()).await.map(|()| String::new())
+        }
+        Step::Reopen => {
+            engine.make_durable().await?;
+            Ok(format!("{:?}", engine.open().await?))
+        }
+        Step::Wipe => {
+            engine.wipe().await?;
+            Ok(format!("{:?}", engine.open().await?))
+        }
+        Step::Get(key) => {
+            let mut value = Vec::new();
+            let cached = engine.get_cached(&key, &mut value)?;
+            let found = engine.get(vec![key]).await?.remove(0);
+            if let Cached::Hit(exists) = cached {
+                assert_eq!(exists.then_some(value), found);
+            }
+            Ok(format!("{found:?}"))
+        }
+        Step::Scan(range, direction, limit) => {
+            check_cached_scan(engine, &range.start..&range.end, direction).await?;
+            Ok(format!("{:?}", engine.scan(&range.start..&range.end, direction, limit).await?))
+        }
+    }
+}
+
+async fn check_cached_scan(
+    engine: &dyn Engine,
+    range: Range<&[u8]>,
+    direction: Direction,
+) -> Result<(), EngineError> {
+    let mut seen = Vec::new();
+    let cached = engine.scan_cached(range.clone(), direction, &mut |key, value| {
+        seen.push((key.to_vec(), value.to_vec()));
+        ControlFlow::Continue(())
+    })?;
+    let all = engine.scan(range, direction, NO_LIMIT).await?;
+    let all: Vec<_> = all.iter().map(|(key, value)| (key.to_vec(), value.to_vec())).collect();
+    assert!(all.starts_with(&seen));
+    assert!(cached == Cached::Cold || seen.len() == all.len());
+    Ok(())
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(24))]
+
+    #[test]
+    fn rocksdb_agrees_with_the_model(steps in vec(step(), 1..120)) {
+        let folder = tempfile::tempdir()?;
+        let rocks = RocksEngine::new(folder.path(), MEMORY_BYTES)?;
+        let model = ModelDisk::new().engine(Rc::new(Immediate));
+        prop_assert_eq!(block_on(rocks.open()), block_on(model.open()));
+        for (number, step) in steps.into_iter().enumerate() {
+            prop_assert_eq!(block_on(take(&rocks, number, step.clone()))?, block_on(take(&*model, number, step))?);
+        }
+    }
+}
+
+fn numbered_key(number: u32) -> Vec<u8> {
+    format!("a/long/shared/prefix/{number:08}").into_bytes()
+}
+
+async fn filled(folder: &std::path::Path, rows: u32) -> RocksEngine {
+    let engine = RocksEngine::new(folder, MEMORY_BYTES).unwrap();
+    engine.open().await.unwrap();
+    let rows =
+        (0..rows).map(|number| (numbered_key(number), Some(vec![number as u8; 200]))).collect();
+    engine
+        .write(Arc::new(SimpleBatch { clears: Vec::new(), rows }), b"filled".into())
+        .await
+        .unwrap();
+    engine.make_durable().await.unwrap();
+    engine
+}
+
+#[test]
+fn split_points_cut_a_range_into_similar_parts() {
+    block_on(async {
+        let folder = tempfile::tempdir().unwrap();
+        let engine = filled(folder.path(), 20_000).await;
+        let points = engine.split_points(b""..KEY_END, 4).await.unwrap();
+        assert_eq!(points.len(), 3);
+        for (part, point) in (1..).zip(points) {
+            assert!(
+                (numbered_key(part * 5000 - 500)..numbered_key(part * 5000 + 500)).contains(&point)
+            );
+        }
+    });
+}
+
+#[test]
+fn a_damaged_file_is_reported_as_corrupt_and_wiping_cures_it() {
+    block_on(async {
+        let folder = tempfile::tempdir().unwrap();
+        let engine = filled(folder.path(), 2000).await;
+        for file in std::fs::read_dir(folder.path().join("live")).unwrap() {
+            let path = file.unwrap().path();
+            if path.extension().is_some_and(|extension| extension == "sst") {
+                let mut bytes = std::fs::read(&path).unwrap();
+                bytes[100] ^= 1;
+                std::fs::write(&path, bytes).unwrap();
+            }
+        }
+        let read = async {
+            engine.open().await?;
+            engine.scan(b""..KEY_END, Direction::Forward, NO_LIMIT).await
+        };
+        assert!(matches!(read.await, Err(EngineError::Corrupt(_))));
+        engine.wipe().await.unwrap();
+        assert_eq!(engine.open().await, Ok(None));
+    });
+}
