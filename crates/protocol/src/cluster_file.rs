@@ -1,0 +1,67 @@
+use std::{fmt, str::FromStr};
+
+use crate::{Address, ClusterId};
+
+/// All that a node or client needs to find its cluster: `ledgerline:ID@HOST:PORT,HOST:PORT,…`.
+///
+/// Any node can point to the rest, so a file keeps working while one of its seeds is alive.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ClusterFile {
+    pub id: ClusterId,
+    pub seeds: Vec<Address>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ClusterFileError {
+    #[error("not a Ledgerline cluster file: expected one line, `ledgerline:ID@HOST:PORT,...`")]
+    Shape,
+    #[error("`{0}` in the cluster file is not an address: expected HOST:PORT")]
+    Address(String),
+}
+
+impl FromStr for ClusterFile {
+    type Err = ClusterFileError;
+
+    fn from_str(text: &str) -> Result<Self, ClusterFileError> {
+        let mut lines =
+            text.lines().map(str::trim).filter(|l| !l.is_empty() && !l.starts_with('#'));
+        let line = lines.next().filter(|_| lines.next().is_none());
+        let (id, seeds) = line
+            .and_then(|line| line.strip_prefix("ledgerline:")?.split_once('@'))
+            .ok_or(ClusterFileError::Shape)?;
+        Ok(Self {
+            id: ClusterId(u64::from_str_radix(id, 16).map_err(|_| ClusterFileError::Shape)?),
+            seeds: seeds.split(',').map(parse_address).collect::<Result<_, _>>()?,
+        })
+    }
+}
+
+fn parse_address(text: &str) -> Result<Address, ClusterFileError> {
+    match text.trim().rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => {
+            Ok(Address::new(text.trim()))
+        }
+        _ => Err(ClusterFileError::Address(text.into())),
+    }
+}
+
+impl fmt::Display for ClusterFile {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let seeds: Vec<_> = self.seeds.iter().map(Address::as_str).collect();
+        write!(f, "ledgerline:{}@{}", self.id, seeds.join(","))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parses_what_it_prints_and_refuses_the_rest() {
+        let file: ClusterFile = "# ours\nledgerline:2a@db1:4500, [::1]:4501\n".parse().unwrap();
+        assert_eq!(file.to_string().parse(), Ok(file));
+        assert_eq!("fdb:abc@db1:4500".parse::<ClusterFile>(), Err(ClusterFileError::Shape));
+        let no_port = ClusterFileError::Address("db1".into());
+        assert_eq!("ledgerline:2a@db1".parse::<ClusterFile>(), Err(no_port));
+    }
+}

@@ -1,0 +1,28 @@
+//! The vocabulary that clients and nodes share: keys, versions, mutations, the cluster's record,
+//! and every message. This crate does no I/O and knows no role's insides.
+
+pub mod atomic;
+mod cluster_file;
+pub mod codec;
+mod conflict;
+mod ids;
+mod keys;
+pub mod limits;
+pub mod messages;
+mod mutation;
+mod record;
+pub mod shard_map;
+pub mod status;
+
+pub use cluster_file::{ClusterFile, ClusterFileError};
+pub use conflict::{ConflictRange, ConflictRanges, ConflictRangesBuilder};
+pub use ids::{
+    Address, BatchNumber, BootId, ClusterId, CommitId, Machine, Mark, NodeId, Process, Trust,
+    Version, Versionstamp,
+};
+pub use keys::{KEYSPACE_END, Key, KeyRange, METADATA_VERSION_KEY, SYSTEM_BEGIN, Value, key_after};
+pub use mutation::{Mutation, MutationKind, Mutations, MutationsBuilder};
+pub use record::{
+    Ballot, Configuration, Coordinators, Generation, GenerationId, LogSet, LogTeam, Record,
+    ResolverSeat, View,
+};

@@ -1,0 +1,20 @@
+//! Limits that clients and nodes both enforce.
+
+pub const KEY_BYTES_MAX: usize = 10_000;
+/// System keys embed user keys, so they may be longer.
+pub const SYSTEM_KEY_BYTES_MAX: usize = 30_000;
+pub const VALUE_BYTES_MAX: usize = 100_000;
+/// Counts the keys and values of mutations and the bounds of conflict ranges.
+pub const TRANSACTION_BYTES_MAX: usize = 10_000_000;
+
+/// Copies of everything, each on a different machine.
+pub const COPIES: usize = 3;
+
+pub const VERSIONS_PER_SECOND: u64 = 1_000_000;
+/// How far back a transaction may read, and how much history resolvers keep.
+pub const WINDOW_VERSIONS: u64 = 5 * VERSIONS_PER_SECOND;
+
+/// The longest that `key` may be, given where it lies.
+pub fn key_bytes_max(key: &[u8]) -> usize {
+    if key >= crate::SYSTEM_BEGIN { SYSTEM_KEY_BYTES_MAX } else { KEY_BYTES_MAX }
+}

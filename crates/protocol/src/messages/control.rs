@@ -1,0 +1,124 @@
+//! Finding the cluster, staying in it, and operating it.
+
+use std::{sync::Arc, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Address, Ballot, BatchNumber, GenerationId, Machine, Record, View,
+    status::{Distribution, NodeInfo, NodeReport, NodeStatus},
+};
+
+/// To any node: its view, now and whenever it changes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FollowView;
+
+/// To any node, which asks the controller, or failing that says what it knows itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetStatus {
+    /// Set by a node that passes the question on, so that it goes no further.
+    pub forwarded: bool,
+}
+
+/// To any node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Identify;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Identity {
+    pub info: NodeInfo,
+    /// The newest chosen record that it knows.
+    pub record: Option<Arc<Record>>,
+}
+
+/// To any node: this record is chosen. A cluster is founded by telling its seeds the first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Learn(pub Arc<Record>);
+
+/// To every node that can be reached: stop waiting for this machine, whose disks are gone.
+/// It holds until the next generation begins.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeclareLost(pub Machine);
+
+/// To the controller, which answers once the change is chosen, or with its reason to refuse.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Configure {
+    Proxies(Option<u32>),
+    Resolvers(Option<u32>),
+    LogTeams(Option<u32>),
+    Exclude(Vec<Machine>),
+    Include(Vec<Machine>),
+}
+
+/// To any node, from one that has no controller. Answered as soon as it has one itself or knows
+/// a newer record, and otherwise after a while.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindController {
+    pub record: Option<Arc<Record>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sighting {
+    pub record: Option<Arc<Record>>,
+    pub controller: Option<Address>,
+}
+
+/// To the controller, which holds it until the view changes or the next is due. Each side takes
+/// the other's silence for failure.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub info: NodeInfo,
+    pub report: NodeReport,
+    /// The edition of the last view that this node got from a controller.
+    pub edition: (Ballot, u64),
+    /// The node is about to stop, and wants its roles moved first.
+    pub leaving: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HeartbeatReply {
+    /// `None` if it has not changed.
+    pub view: Option<View>,
+    pub orders: Orders,
+}
+
+/// What the controller tells nodes that changes too often to belong in the view.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Orders {
+    /// The longest that the next heartbeat will be held.
+    pub hold: Duration,
+    /// How much silence beyond what is expected counts as a failure.
+    pub patience: Duration,
+    /// Logs may forget every batch up to here.
+    pub trim: BatchNumber,
+    pub admission: Admission,
+}
+
+/// How much proxies may let in. System transactions always pass.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Admission {
+    /// From 0, for full speed, to 1, for no commits at all.
+    pub pressure: f32,
+}
+
+/// To the controller: this generation is stuck, and here is who seems to be at fault.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Complain {
+    pub generation: GenerationId,
+    pub accuser: Address,
+    pub accused: Address,
+    /// What the accused did, as in "did not make a batch durable".
+    pub offence: String,
+}
+
+/// To the controller, from the distributor, a few times a second.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportDistribution(pub Option<Distribution>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Membership {
+    /// The last node heard from at each address. Another id at a known address means a new disk.
+    pub nodes: Vec<NodeStatus>,
+    /// How long this controller has been listening. Nodes not listed were silent for all of it.
+    pub listening_for: Duration,
+}

@@ -1,0 +1,56 @@
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Ballot, BootId, Record};
+
+/// Any question to a coordinator.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Consult {
+    /// The newest chosen record that the asker knows. It names the register that is meant, and
+    /// tells a coordinator that lost its disk that it is one.
+    pub known: Arc<Record>,
+    pub question: Question,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Question {
+    /// Promise to accept nothing under a lower ballot.
+    Prepare(Ballot),
+    Accept(Proposal),
+    /// Change nothing. Confirms that an earlier vote came from this boot, and lets a restarted
+    /// coordinator catch up.
+    Inspect,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Proposal {
+    pub ballot: Ballot,
+    pub record: Arc<Record>,
+}
+
+impl Proposal {
+    /// Greater for the proposal that supersedes the other.
+    pub fn rank(&self) -> (Ballot, u64) {
+        (self.ballot, self.record.revision)
+    }
+}
+
+/// A coordinator's register after the question. The asker sees from it whether it got its way.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Answer {
+    pub boot: BootId,
+    /// Unless it has caught up since it started, it changed nothing and may have forgotten much.
+    pub caught_up: bool,
+    pub promised: Ballot,
+    pub accepted: Proposal,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Consulted {
+    Answer(Answer),
+    /// It follows a live controller, so it will not help to elect another.
+    Loyal,
+    /// That register is closed: this chosen record names later coordinators.
+    Superseded(Arc<Record>),
+}

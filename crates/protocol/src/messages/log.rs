@@ -1,0 +1,141 @@
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    BatchNumber, BootId, CommitId, GenerationId, KeyRange, Mark, Mutations, Version, Versionstamp,
+};
+
+/// The transactions that passed the resolvers together.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch {
+    pub mark: Mark,
+    /// Each with the index in its versionstamp.
+    pub commits: Vec<(CommitId, u16)>,
+    /// With versionstamps filled in.
+    pub mutations: Mutations,
+}
+
+/// Which batches of a generation one log holds: `first`, and every `stride`th after it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stripe {
+    pub generation: GenerationId,
+    pub first: BatchNumber,
+    pub stride: std::num::NonZeroU64,
+}
+
+impl Stripe {
+    /// The stripe's first number at or above `number`.
+    pub fn number_from(&self, number: BatchNumber) -> BatchNumber {
+        let stride = self.stride.get();
+        self.first.plus(number.since(self.first).div_ceil(stride).saturating_mul(stride))
+    }
+}
+
+/// Makes one boot of a node a log of a generation that is not chosen yet.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Open {
+    pub boot: BootId,
+    pub stripe: Stripe,
+}
+
+/// Answered once the batch is durable.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Append {
+    pub generation: GenerationId,
+    /// Stored with the batch, so that a restarted log knows where its tail begins.
+    pub watermark: Mark,
+    pub batch: Batch,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ConfirmUnsealed {
+    pub generation: GenerationId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum LogError {
+    #[error("is sealed")]
+    Sealed,
+    #[error("cannot write its disk: {0}")]
+    Disk(String),
+}
+
+/// Ends a log's part in a generation: it takes no more batches and confirms no read version.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Seal {
+    pub generation: GenerationId,
+}
+
+/// What a sealed log knows of its generation.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Testimony {
+    pub memory: Memory,
+    /// The highest that it has heard of.
+    pub watermark: Mark,
+    /// The batches that it holds above `watermark`.
+    pub tail: Vec<Mark>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Memory {
+    /// It has run without a break since it was opened, so it has all that it acknowledged.
+    Unbroken,
+    /// It has restarted and read this from a disk, which may be old.
+    FromDisk,
+    /// It knows nothing of the generation.
+    Blank,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FetchBatch {
+    pub generation: GenerationId,
+    pub number: BatchNumber,
+}
+
+/// One entry for each committed batch of this log's team, in order. The range set is fixed for
+/// the life of the stream, so an entry can never be taken for one filtered by another set.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Subscribe {
+    pub generation: GenerationId,
+    /// Starts with the team's first batch at or above this.
+    pub from: BatchNumber,
+    /// For a retired generation, from [`Record::logs_holding`](crate::Record::logs_holding):
+    /// everything up to here is committed, and the stream ends there.
+    pub last: Option<BatchNumber>,
+    /// In order, and disjoint.
+    pub ranges: Vec<KeyRange>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub mark: Mark,
+    /// Those that touch the ranges. Range clears are not cut to fit.
+    pub mutations: Mutations,
+}
+
+/// Why a subscription ends early.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Unserved {
+    /// This log lacks the next batch. Another member of its team may have it.
+    Missing,
+    /// The next batch is at or below the trim point. The subscriber must copy afresh.
+    Trimmed,
+}
+
+/// Looks for commits in this log's batches up to `last`, which is committed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindCommits {
+    pub generation: GenerationId,
+    /// There is no need to look at this version or below.
+    pub after: Version,
+    pub last: BatchNumber,
+    /// In order.
+    pub ids: Vec<CommitId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FoundCommits {
+    pub found: Vec<(CommitId, Versionstamp)>,
+    /// Every batch of the stripe above this version was searched. It is above `after` if the
+    /// search ran into a gap or the trim point.
+    pub searched_above: Version,
+}

@@ -1,0 +1,91 @@
+//! Every request that a node answers, grouped by the role that answers it.
+
+pub mod control;
+pub mod coordinator;
+pub mod log;
+pub mod proxy;
+pub mod resolver;
+pub mod sequencer;
+pub mod storage;
+
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::Trust;
+
+pub trait Request: Serialize + DeserializeOwned + Send + 'static {
+    /// Tells it from other requests on the wire.
+    const TAG: u8;
+    /// The least that a caller must be.
+    const TRUST: Trust;
+    type Reply: Serialize + DeserializeOwned + Send + 'static;
+}
+
+/// A request with one reply.
+pub trait Call: Request {}
+
+/// A request with any number of replies, which goes on until either side ends it.
+pub trait Stream: Request {}
+
+macro_rules! requests {
+    ($($tag:literal $trust:ident $shape:ident $request:ty => $reply:ty;)*) => {
+        $(
+            impl Request for $request {
+                const TAG: u8 = $tag;
+                const TRUST: Trust = Trust::$trust;
+                type Reply = $reply;
+            }
+
+            impl $shape for $request {}
+        )*
+
+        /// Decodes `body` as the request with this tag, and as its reply. For fuzzing.
+        #[deny(unreachable_patterns, reason = "two requests must not share a tag")]
+        pub fn decodes(tag: u8, body: &[u8]) -> bool {
+            use crate::codec::decode;
+            match tag {
+                $($tag => decode::<$request>(body).is_ok() | decode::<$reply>(body).is_ok(),)*
+                _ => false,
+            }
+        }
+    };
+}
+
+requests! {
+    1  Client   Stream control::FollowView => crate::View;
+    2  Client   Call   control::GetStatus => crate::status::Status;
+    3  Operator Call   control::Identify => control::Identity;
+    4  Operator Call   control::Learn => ();
+    5  Operator Call   control::DeclareLost => ();
+    6  Operator Call   control::Configure => Result<(), String>;
+    7  Node     Call   control::FindController => control::Sighting;
+    8  Node     Call   control::Heartbeat => control::HeartbeatReply;
+    9  Node     Call   control::Complain => ();
+    10 Node     Call   control::ReportDistribution => control::Membership;
+
+    20 Node     Call   coordinator::Consult => coordinator::Consulted;
+
+    30 Client   Call   proxy::GetReadVersion => Result<crate::Version, proxy::Refusal>;
+    31 Client   Call   proxy::Commit => proxy::CommitOutcome;
+    32 Client   Call   proxy::ResolveCommits => Result<Vec<proxy::Resolution>, proxy::Refusal>;
+
+    40 Node     Call   sequencer::NextBatch => crate::Mark;
+    41 Node     Call   sequencer::ReportDurable => ();
+    42 Node     Call   sequencer::GetWatermark => crate::Mark;
+    43 Node     Stream sequencer::FollowWatermark => crate::Mark;
+
+    50 Node     Call   resolver::CheckBatch => Vec<resolver::Verdict>;
+
+    60 Node     Call   log::Open => Result<(), log::LogError>;
+    61 Node     Call   log::Append => Result<(), log::LogError>;
+    62 Node     Call   log::ConfirmUnsealed => Result<(), log::LogError>;
+    63 Node     Call   log::Seal => log::Testimony;
+    64 Node     Call   log::FetchBatch => Option<log::Batch>;
+    65 Node     Stream log::Subscribe => Result<Vec<log::Entry>, log::Unserved>;
+    66 Node     Call   log::FindCommits => Option<log::FoundCommits>;
+
+    70 Client   Call   storage::Get => Result<Option<crate::Value>, storage::ReadError>;
+    71 Client   Call   storage::Scan => Result<storage::Rows, storage::ReadError>;
+    72 Client   Stream storage::Watch => Result<crate::Version, storage::ReadError>;
+    73 Client   Call   storage::Measure => Vec<storage::Measurement>;
+    74 Operator Call   storage::Digest => Result<storage::Digested, storage::ReadError>;
+}

@@ -1,0 +1,102 @@
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{CommitId, ConflictRanges, KeyRange, Mutations, Version, Versionstamp};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Priority {
+    /// Yields to the others.
+    Batch,
+    #[default]
+    Normal,
+    /// Never slowed. Counts as `Normal` from a caller that is only a client.
+    System,
+}
+
+/// Why a proxy did nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    /// The node is not a proxy now, or its generation has failed. Try a newer view's proxies.
+    Unavailable,
+    Overloaded {
+        retry_after: Duration,
+    },
+}
+
+/// A version at or above that of every commit acknowledged before this request was sent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetReadVersion {
+    /// The generation in which the client believes the node to be a proxy. A node that has not
+    /// heard of it yet waits a moment.
+    pub ordinal: u64,
+    pub priority: Priority,
+    /// How many transactions will share the answer.
+    pub transactions: u32,
+}
+
+/// One attempt to commit. It must never be sent twice.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Commit {
+    /// As in [`GetReadVersion`].
+    pub ordinal: u64,
+    pub priority: Priority,
+    pub id: CommitId,
+    /// Even a blind write has one: it bounds how late the attempt can land.
+    pub read_version: Version,
+    /// The proxy adds the id's fence key.
+    pub reads: ConflictRanges,
+    /// The proxy adds versionstamped keys, once it knows them.
+    pub writes: ConflictRanges,
+    pub mutations: Mutations,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CommitOutcome {
+    Committed(Versionstamp),
+    /// It took no effect and never will.
+    NotCommitted(Abort),
+    /// The proxy could not learn its generation's end. Ask with [`ResolveCommits`].
+    Unknown,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Abort {
+    Conflict(Conflict),
+    /// The read version is older than the resolvers' history.
+    TooOld,
+    /// The read version has not been committed yet.
+    FutureVersion,
+    Refused(Refusal),
+    /// It breaks a limit or a permission, and would again.
+    Invalid(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Conflict {
+    /// A range that the transaction read and another then wrote.
+    pub range: KeyRange,
+    /// The loser's turn: how long to wait before taking the next read version.
+    pub retry_after: Duration,
+}
+
+/// Fences these attempts, and then says for each what became of it. Safe to repeat.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ResolveCommits {
+    /// As in [`GetReadVersion`].
+    pub ordinal: u64,
+    /// Each with its read version. At most [`Self::ATTEMPTS_MAX`].
+    pub attempts: Vec<(CommitId, Version)>,
+}
+
+impl ResolveCommits {
+    pub const ATTEMPTS_MAX: usize = 20_000;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Resolution {
+    Committed(Versionstamp),
+    NotCommitted,
+    /// It has committed or never will, but the logs no longer reach back far enough to tell.
+    Forgotten,
+}

@@ -1,0 +1,28 @@
+use serde::{Deserialize, Serialize};
+
+use crate::{Address, BatchNumber, GenerationId};
+
+/// The number and version for a proxy's next batch. Held back while too many are in flight.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NextBatch {
+    pub generation: GenerationId,
+    pub proxy: Address,
+}
+
+/// This batch is on all three of its logs. Answered once the watermark has reached it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportDurable {
+    pub generation: GenerationId,
+    pub number: BatchNumber,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetWatermark {
+    pub generation: GenerationId,
+}
+
+/// The watermark, now and as it advances.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FollowWatermark {
+    pub generation: GenerationId,
+}

@@ -1,0 +1,89 @@
+use serde::{Deserialize, Serialize};
+
+use crate::{Key, KeyRange, Value, Version};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReadError {
+    /// The server does not have these keys at this version. Try another, or look at the map again.
+    NotHere,
+    /// The version has left the window.
+    TooOld,
+    /// The server has only reached this version, and will not reach the wanted one soon.
+    Behind(Version),
+    Overloaded,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Get {
+    pub version: Version,
+    pub key: Key,
+}
+
+/// The server must hold all of the range, so a client cuts its scans at shard bounds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Scan {
+    pub version: Version,
+    pub range: KeyRange,
+    pub reverse: bool,
+    pub rows_max: u32,
+    /// The row that crosses this is the last one. The server may use a lower limit.
+    pub bytes_max: u32,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rows {
+    /// In the order of the scan.
+    pub rows: Vec<(Key, Value)>,
+    /// The scan stopped at a limit, so more may follow the last row. Never set without a row.
+    pub more: bool,
+}
+
+/// One reply, with a version at or above `version` at which the key's value is not `value`.
+/// A stream, so that the client can give it up.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Watch {
+    pub version: Version,
+    pub key: Key,
+    pub value: Option<Value>,
+}
+
+/// Estimates for each range, from the part of it that the server holds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Measure {
+    pub ranges: Vec<KeyRange>,
+    pub cut: Option<Cut>,
+}
+
+/// Asks where a range could be cut.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Cut {
+    /// Into pieces of about this many bytes.
+    EveryBytes(u64),
+    /// Into this many pieces with about the same recent traffic.
+    ByTraffic(u32),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Measurement {
+    pub bytes: u64,
+    pub reads_per_second: u64,
+    pub written_bytes_per_second: u64,
+    /// In order, and strictly inside the range.
+    pub cuts: Vec<Key>,
+}
+
+/// A checksum of the first rows of a range, the same on every replica that is right.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Digest {
+    pub version: Version,
+    pub range: KeyRange,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digested {
+    /// It covers the range up to here, a point that depends only on the data.
+    pub end: Key,
+    pub rows: u64,
+    pub bytes: u64,
+    pub checksum: u64,
+}

@@ -1,0 +1,185 @@
+//! The one small record that the coordinators keep, and the view of it that everybody follows.
+
+use std::{fmt, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Address, BatchNumber, BootId, Key, Machine, Mark, Process, limits::COPIES, shard_map::Replica,
+};
+
+/// Orders would-be controllers. The boot id keeps any two from using the same one.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Ballot {
+    pub round: u64,
+    pub boot: BootId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Record {
+    /// Rises with every change, so the newer of two chosen records has the higher one.
+    pub revision: u64,
+    pub coordinators: Coordinators,
+    pub configuration: Configuration,
+    /// The storage servers that own every key until the first shard map is written.
+    /// Chosen with the first generation.
+    pub founders: Vec<Replica>,
+    /// The logs of earlier generations that are still needed, oldest first.
+    pub retired: Vec<LogSet>,
+    /// `None` until a new cluster has recruited its first.
+    pub generation: Option<Generation>,
+}
+
+impl Record {
+    /// Every set of logs, oldest first. Each holds the batches up to the next one's `first`.
+    pub fn log_sets(&self) -> impl DoubleEndedIterator<Item = &LogSet> {
+        self.retired.iter().chain(self.generation.as_ref().map(|generation| &generation.logs))
+    }
+
+    /// The logs that hold batch `number`, and if they are retired, the last number to ask them for.
+    /// `None` if the batch was trimmed away with its generation.
+    pub fn logs_holding(&self, number: BatchNumber) -> Option<(&LogSet, Option<BatchNumber>)> {
+        let mut last = None;
+        for logs in self.log_sets().rev() {
+            if logs.first <= number {
+                return Some((logs, last));
+            }
+            last = Some(logs.first.previous());
+        }
+        None
+    }
+
+    /// The last batch that `generation` committed, if it is over and this record still tells.
+    pub fn end_of(&self, generation: GenerationId) -> Option<Mark> {
+        let successor = self.log_sets().find(|logs| logs.predecessor == Some(generation));
+        successor.map(|logs| logs.opening)
+    }
+
+    /// Zero before the first generation.
+    pub fn ordinal(&self) -> u64 {
+        self.generation.as_ref().map_or(0, |generation| generation.id().ordinal)
+    }
+}
+
+/// The nodes that keep the record. Each new set has a new epoch, and a register of its own.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Coordinators {
+    pub epoch: u64,
+    /// The processes that were appointed. A later boot at the same address must catch up first.
+    pub members: Vec<Process>,
+}
+
+impl Coordinators {
+    /// Enough to lose two.
+    pub const WANTED: usize = 5;
+
+    pub fn majority(&self) -> usize {
+        self.members.len() / 2 + 1
+    }
+
+    pub fn addresses(&self) -> impl Iterator<Item = &Address> {
+        self.members.iter().map(|member| &member.address)
+    }
+}
+
+/// What an operator has asked for. Counts that are `None` follow the cluster's size and load.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Configuration {
+    pub proxies: Option<u32>,
+    pub resolvers: Option<u32>,
+    pub log_teams: Option<u32>,
+    /// Machines to be emptied of roles and data.
+    pub excluded: Vec<Machine>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct GenerationId {
+    /// Counts chosen generations from 1.
+    pub ordinal: u64,
+    /// Drawn for each attempt to recruit one, so that racing controllers cannot be confused.
+    pub attempt: u64,
+}
+
+impl fmt::Display for GenerationId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{:04x}", self.ordinal, self.attempt as u16)
+    }
+}
+
+/// One commit pipeline. When any part of it fails, a recovery replaces all of it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Generation {
+    pub sequencer: Process,
+    pub proxies: Vec<Process>,
+    /// In key order. The first begins at the empty key and the last has no end.
+    pub resolvers: Vec<ResolverSeat>,
+    pub logs: LogSet,
+}
+
+impl Generation {
+    pub fn id(&self) -> GenerationId {
+        self.logs.generation
+    }
+
+    /// Every process with a role, once for each role.
+    pub fn processes(&self) -> impl Iterator<Item = &Process> {
+        let resolvers = self.resolvers.iter().map(|seat| &seat.process);
+        let logs = self.logs.teams.iter().flatten();
+        [&self.sequencer].into_iter().chain(&self.proxies).chain(resolvers).chain(logs)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ResolverSeat {
+    /// It checks the keys from here to the next seat's `begin`.
+    pub begin: Key,
+    pub process: Process,
+}
+
+pub type LogTeam = [Process; COPIES];
+
+/// A generation's logs. No process is in two teams.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LogSet {
+    pub generation: GenerationId,
+    pub predecessor: Option<GenerationId>,
+    /// The first batch held. Those from here to `opening` are the predecessor's copied tail.
+    pub first: BatchNumber,
+    /// The predecessor's end, and this generation's first watermark.
+    pub opening: Mark,
+    pub teams: Vec<LogTeam>,
+}
+
+impl LogSet {
+    /// The index of the team that holds batch `number`.
+    pub fn team_of(&self, number: BatchNumber) -> usize {
+        (number.0 % self.teams.len() as u64) as usize
+    }
+}
+
+/// A chosen record, and the controller's hints on where to find things. Only the record is a
+/// fact: a stale hint costs a retry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct View {
+    pub record: Arc<Record>,
+    /// The ballot of the controller that made this view, and how many it had made before.
+    pub edition: (Ballot, u64),
+    pub controller: Option<Address>,
+    pub distributor: Option<Process>,
+    /// The storage servers that say they can serve the system keys, the shard map among them.
+    pub map_holders: Vec<Address>,
+}
+
+impl View {
+    pub fn without_hints(record: Arc<Record>) -> Self {
+        let edition = Default::default();
+        Self { record, edition, controller: None, distributor: None, map_holders: Vec::new() }
+    }
+
+    /// Greater for a newer view.
+    pub fn recency(&self) -> (u64, (Ballot, u64)) {
+        (self.record.revision, self.edition)
+    }
+}

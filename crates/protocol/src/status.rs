@@ -1,0 +1,149 @@
+//! What nodes tell the controller, and what the controller tells people.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Address, BatchNumber, Configuration, Key, KeyRange, Machine, Mark, NodeId, Process, Version,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Coordinator,
+    Controller,
+    Sequencer,
+    Proxy,
+    Resolver,
+    Log,
+    Storage,
+    Distributor,
+}
+
+/// What a node's hardware is good for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum NodeClass {
+    #[default]
+    Any,
+    /// Holds shards, and takes pipeline roles only when nobody else can.
+    Storage,
+    /// Is first in line for pipeline roles, and holds no shards.
+    Pipeline,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeInfo {
+    pub id: NodeId,
+    pub process: Process,
+    pub class: NodeClass,
+}
+
+/// Sent with every heartbeat, so it must stay small.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct NodeReport {
+    /// Processor time since the process started: all threads, kernel included.
+    pub cpu: Duration,
+    /// The share of the last second for which the node's event loop was busy, from 0 to 1.
+    pub busy: f32,
+    pub disk_free_bytes: u64,
+    /// Why the disk cannot be written now, if it cannot.
+    pub disk_error: Option<String>,
+    /// Set if the node is a coordinator that may vote.
+    pub voting_epoch: Option<u64>,
+    /// The highest watermark that the node has seen.
+    pub watermark: Mark,
+    pub storage: Option<StorageReport>,
+    pub resolver: Option<ResolverReport>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StorageReport {
+    /// The last batch applied.
+    pub applied: Mark,
+    /// The last batch that would survive a power cut.
+    pub durable: Mark,
+    /// Whether it can serve all the system keys.
+    pub holds_map: bool,
+    /// Whether it holds or is copying any range at all.
+    pub holds_shards: bool,
+    pub bytes: u64,
+    /// How full the memory for versions not yet in the engine is, from 0 to 1.
+    pub window_fullness: f32,
+    pub reads_per_second: u64,
+    pub written_bytes_per_second: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ResolverReport {
+    pub transactions_per_second: u64,
+    pub conflicts_per_second: u64,
+    /// A few keys, in order, that cut this resolver's recent work into equal parts.
+    pub quantiles: Vec<Key>,
+    /// The ranges with most conflicts, and their conflicts a second.
+    pub hot_ranges: Vec<(KeyRange, u64)>,
+}
+
+/// The distributor's summary of the shard map.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Distribution {
+    pub shards: u64,
+    /// Being moved, or waiting to be.
+    pub shards_moving: u64,
+    pub moved_bytes_per_second: u64,
+    /// The fewest live copies that any shard has.
+    pub copies_min: u32,
+    /// Every batch up to here is durable on all of its owners, so losing logs cannot lose it.
+    pub durable: BatchNumber,
+    /// The committed trim point: logs may forget every batch up to here.
+    pub trim: BatchNumber,
+    /// The storage servers that the map names, as owners or destinations.
+    pub servers_in_use: Vec<crate::shard_map::Replica>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub info: NodeInfo,
+    /// `None` while the node is up.
+    pub down_for: Option<Duration>,
+    pub roles: Vec<Role>,
+    /// The last one heard.
+    pub report: NodeReport,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    /// Whether transactions can commit, and every key can be read.
+    pub available: bool,
+    /// How many more machines, the worst chosen, could be lost with no data lost and commits
+    /// going on.
+    pub failures_survivable: u32,
+    /// In plain words, what an unavailable cluster is waiting for.
+    pub waiting_for: Option<String>,
+    /// In plain words, why transactions are being slowed.
+    pub limited_by: Option<String>,
+    /// The ordinal of the current generation, which rises by one with each recovery.
+    pub generation: u64,
+    pub version: Version,
+    pub configuration: Configuration,
+    /// Excluded machines that no longer hold any role or data.
+    pub safe_to_remove: Vec<Machine>,
+    /// `None` until the distributor has reported to this controller.
+    pub distribution: Option<Distribution>,
+    pub nodes: Vec<NodeStatus>,
+    /// Nodes that the record or the map names, but that the one answering has never heard from.
+    pub unheard: Vec<Address>,
+    /// The last few, oldest first.
+    pub recoveries: Vec<RecoveryStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RecoveryStatus {
+    /// The ordinal of the generation that it began.
+    pub generation: u64,
+    pub reason: String,
+    pub seal: Duration,
+    pub copy_tail: Duration,
+    pub swap: Duration,
+}

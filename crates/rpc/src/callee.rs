@@ -1,0 +1,331 @@
+//! The side of a connection that accepts and answers.
+
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    io,
+    marker::PhantomData,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use ledgerline_protocol::{
+    ClusterId, Trust, codec,
+    messages::{self, Request},
+};
+use ledgerline_runtime::{Accepted, Runtime, Signal, race, yield_now};
+use parking_lot::Mutex;
+use tokio::io::AsyncRead;
+
+use crate::{
+    frame::{self, FRAME_BYTES_MAX, FrameReader, Header, Hello, Kind},
+    outbox::Outbox,
+};
+
+/// How far a stream may run ahead of its receiver.
+pub(crate) const STREAM_WINDOW_BYTES: usize = 2 << 20;
+/// With this much unread by a caller, we stop reading its requests.
+const QUEUED_BYTES_MAX: usize = 8 << 20;
+/// With this many unanswered, a caller's new requests are dropped.
+const OPEN_REQUESTS_MAX: usize = 100_000;
+/// After this many requests from one caller, the others get a turn.
+const REQUESTS_IN_A_ROW_MAX: usize = 128;
+const HELLO_BYTES_MAX: usize = 256;
+const SILENCE_TICK: Duration = Duration::from_secs(10);
+const SILENT_TICKS_MAX: u32 = 6;
+/// How long a refused caller has to read the reason.
+const REFUSAL_LINGER: Duration = Duration::from_secs(1);
+
+/// What a reply counts against its stream's window. Even an empty one takes memory.
+pub(crate) fn stream_cost(body_bytes: usize) -> usize {
+    body_bytes + 64
+}
+
+/// Hands each request on one connection to `handle`, until the connection ends.
+pub async fn serve(
+    runtime: &Runtime,
+    cluster: ClusterId,
+    accepted: Accepted,
+    handle: impl FnMut(Incoming),
+) {
+    let (reader, writer) = tokio::io::split(accepted.socket);
+    let session = Closing(Arc::new(Session {
+        trust: accepted.trust,
+        outbox: Outbox::default(),
+        streams: Mutex::default(),
+        open_requests: AtomicUsize::new(0),
+        silent_ticks: AtomicU32::new(0),
+        closed: Signal::new(false),
+    }));
+    let session = &session.0;
+    let read = async { session.read(runtime, cluster, reader, handle).await.unwrap_err() };
+    let io = race(read, session.outbox.drain_into(writer));
+    let error = race(io, session.silence(runtime)).await;
+    tracing::trace!(%error, "caller gone");
+}
+
+struct Session {
+    trust: Trust,
+    outbox: Outbox,
+    streams: Mutex<BTreeMap<u64, Signal<Window>>>,
+    open_requests: AtomicUsize,
+    silent_ticks: AtomicU32,
+    closed: Signal<bool>,
+}
+
+#[derive(Default)]
+struct Window {
+    unconsumed_bytes: usize,
+    closed: bool,
+}
+
+/// Tells those who hold responders that the connection is over, however it ends.
+struct Closing(Arc<Session>);
+
+impl Drop for Closing {
+    fn drop(&mut self) {
+        self.0.outbox.close();
+        self.0.closed.set(true);
+        let streams = std::mem::take(&mut *self.0.streams.lock());
+        streams.values().for_each(|window| window.update(|window| window.closed = true));
+    }
+}
+
+impl Session {
+    async fn read(
+        self: &Arc<Self>,
+        runtime: &Runtime,
+        cluster: ClusterId,
+        socket: impl AsyncRead + Unpin,
+        mut handle: impl FnMut(Incoming),
+    ) -> io::Result<Infallible> {
+        let mut reader = FrameReader::new(socket);
+        if let Some(reason) = Self::greet(&mut reader, cluster).await? {
+            self.outbox.push(Header::new(Kind::Refuse, 0), &reason);
+            runtime.sleep(REFUSAL_LINGER).await;
+            return Err(io::Error::other(reason));
+        }
+        let mut in_a_row = 0;
+        loop {
+            self.outbox.below(QUEUED_BYTES_MAX).await;
+            match reader.next(FRAME_BYTES_MAX)? {
+                Some((header, body)) => self.on_frame(header, body, &mut handle)?,
+                None => {
+                    reader.fill().await?;
+                    self.silent_ticks.store(0, Relaxed);
+                }
+            }
+            in_a_row += 1;
+            if in_a_row % REQUESTS_IN_A_ROW_MAX == 0 {
+                yield_now().await;
+            }
+        }
+    }
+
+    /// Returns the reason to refuse this caller, if there is one.
+    async fn greet(
+        reader: &mut FrameReader<impl AsyncRead + Unpin>,
+        cluster: ClusterId,
+    ) -> io::Result<Option<String>> {
+        let hello: Hello = loop {
+            match reader.next(HELLO_BYTES_MAX)? {
+                Some((Header { kind: Kind::Hello, .. }, body)) => {
+                    break codec::decode(&body).map_err(io::Error::other)?;
+                }
+                Some(_) => return Err(frame::invalid("a request before the greeting")),
+                None => reader.fill().await?,
+            }
+        };
+        let (theirs, ours) = (hello.protocol, codec::PROTOCOL_VERSION);
+        Ok(if theirs != ours {
+            Some(format!("the node speaks protocol version {ours}, not {theirs}: use one release"))
+        } else if hello.cluster != cluster {
+            let asked = hello.cluster;
+            Some(format!("the node is in cluster {cluster}, not {asked}: check the cluster file"))
+        } else {
+            None
+        })
+    }
+
+    fn on_frame(
+        self: &Arc<Self>,
+        Header { kind, tag, id }: Header,
+        body: Bytes,
+        handle: &mut impl FnMut(Incoming),
+    ) -> io::Result<()> {
+        match kind {
+            Kind::Call | Kind::OpenStream => {
+                let open = self.open_requests.fetch_add(1, Relaxed);
+                let window = (kind == Kind::OpenStream).then(Signal::default);
+                if let Some(window) = &window {
+                    self.streams.lock().insert(id, window.clone());
+                }
+                let ticket = Ticket { session: self.clone(), id, window, answered: false };
+                if open < OPEN_REQUESTS_MAX {
+                    handle(Incoming { tag, body, ticket });
+                }
+            }
+            Kind::Credit => {
+                let bytes: usize = codec::decode(&body).map_err(io::Error::other)?;
+                self.update_window(id, |w| w.unconsumed_bytes -= bytes.min(w.unconsumed_bytes));
+            }
+            Kind::Cancel => self.update_window(id, |window| window.closed = true),
+            Kind::Ping => _ = self.outbox.push(Header::new(Kind::Pong, 0), &()),
+            _ => return Err(frame::invalid("a callee's frame from a caller")),
+        }
+        Ok(())
+    }
+
+    fn update_window(&self, id: u64, change: impl FnOnce(&mut Window)) {
+        let window = self.streams.lock().get(&id).cloned();
+        window.inspect(|window| window.update(change));
+    }
+
+    async fn silence(&self, runtime: &Runtime) -> io::Error {
+        while self.silent_ticks.fetch_add(1, Relaxed) < SILENT_TICKS_MAX {
+            runtime.sleep(SILENCE_TICK).await;
+        }
+        io::ErrorKind::TimedOut.into()
+    }
+}
+
+/// The duty to answer one request. Dropping it tells the caller that nothing more will come.
+struct Ticket {
+    session: Arc<Session>,
+    id: u64,
+    window: Option<Signal<Window>>,
+    answered: bool,
+}
+
+impl Ticket {
+    fn answer(mut self, kind: Kind, body: &impl serde::Serialize) {
+        self.session.outbox.push(Header::new(kind, self.id), body);
+        self.answered = true;
+    }
+}
+
+impl Drop for Ticket {
+    fn drop(&mut self) {
+        self.session.open_requests.fetch_sub(1, Relaxed);
+        if self.window.is_some() {
+            self.session.streams.lock().remove(&self.id);
+        }
+        if !self.answered {
+            self.session.outbox.push(Header::new(Kind::End, self.id), &());
+        }
+    }
+}
+
+/// A request that has not been decoded yet. Dropping it gives the caller [`crate::RpcError::Lost`].
+pub struct Incoming {
+    tag: u8,
+    body: Bytes,
+    ticket: Ticket,
+}
+
+impl Incoming {
+    pub fn tag(&self) -> u8 {
+        self.tag
+    }
+
+    /// Opens a call whose tag is `R`'s. One that is malformed or not allowed is refused here.
+    pub fn call<R: messages::Call>(self) -> Option<(R, Responder<R>)> {
+        let (request, ticket) = self.decode()?;
+        Some((request, Responder { ticket, request: PhantomData }))
+    }
+
+    /// Likewise, for a stream.
+    pub fn stream<R: messages::Stream>(self) -> Option<(R, Feed<R>)> {
+        let (request, ticket) = self.decode()?;
+        let window = ticket.window.clone()?;
+        Some((request, Feed { ticket, window, request: PhantomData }))
+    }
+
+    fn decode<R: Request>(self) -> Option<(R, Ticket)> {
+        assert_eq!(self.tag, R::TAG, "request opened as another");
+        let trust = self.ticket.session.trust;
+        let reason = if trust < R::TRUST {
+            format!("this needs a certificate of kind {:?}, not {trust:?}", R::TRUST).to_lowercase()
+        } else {
+            match codec::decode(&self.body) {
+                Ok(request) => return Some((request, self.ticket)),
+                Err(error) => error.to_string(),
+            }
+        };
+        self.ticket.answer(Kind::Refuse, &reason);
+        None
+    }
+}
+
+/// Answers one call. Dropping it gives the caller [`crate::RpcError::Lost`].
+pub struct Responder<R> {
+    ticket: Ticket,
+    request: PhantomData<fn(R)>,
+}
+
+impl<R: Request> Responder<R> {
+    pub fn send(self, reply: &R::Reply) {
+        self.ticket.answer(Kind::Reply, reply);
+    }
+
+    /// Sends a borrowed stand-in that encodes exactly as `R::Reply` does, to spare a copy.
+    pub fn send_as(self, reply: &impl serde::Serialize) {
+        self.ticket.answer(Kind::Reply, reply);
+    }
+
+    pub fn trust(&self) -> Trust {
+        self.ticket.session.trust
+    }
+
+    /// Turns true when the caller's connection closes.
+    pub fn disconnected(&self) -> Signal<bool> {
+        self.ticket.session.closed.clone()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StreamClosed;
+
+/// Sends the replies of one stream. Dropping it ends the stream.
+pub struct Feed<R> {
+    ticket: Ticket,
+    window: Signal<Window>,
+    request: PhantomData<fn(R)>,
+}
+
+impl<R: Request> Feed<R> {
+    /// Sends `reply`, and then waits until the receiver has room for another.
+    pub async fn send(&self, reply: &R::Reply) -> Result<(), StreamClosed> {
+        let bytes =
+            self.ticket.session.outbox.push(Header::new(Kind::Reply, self.ticket.id), reply);
+        self.window.update(|window| window.unconsumed_bytes += stream_cost(bytes));
+        let room = |window: &Window| match window {
+            Window { closed: true, .. } => Some(Err(StreamClosed)),
+            _ => (window.unconsumed_bytes < STREAM_WINDOW_BYTES).then_some(Ok(())),
+        };
+        self.window.wait_for(room).await
+    }
+
+    /// Sends a last reply.
+    pub fn finish(self, reply: &R::Reply) {
+        self.ticket.session.outbox.push(Header::new(Kind::Reply, self.ticket.id), reply);
+    }
+
+    /// Waits until the receiver is gone.
+    pub async fn closed(&self) {
+        self.window.wait_until(|window| window.closed).await;
+    }
+
+    /// Runs `work`, unless the receiver goes first.
+    pub async fn while_open<T>(&self, work: impl Future<Output = T>) -> Result<T, StreamClosed> {
+        let closed = async {
+            self.closed().await;
+            Err(StreamClosed)
+        };
+        race(async { Ok(work.await) }, closed).await
+    }
+}

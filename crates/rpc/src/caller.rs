@@ -1,0 +1,301 @@
+//! The side of a connection that dials and asks.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    io,
+    sync::Arc,
+    task::Waker,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::{Stream, channel::mpsc};
+use ledgerline_protocol::{
+    Address, ClusterId, codec,
+    messages::{self, Request},
+};
+use ledgerline_runtime::{Runtime, Socket, race};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::io::AsyncRead;
+
+use crate::{
+    PendingReply, Replies, RpcError,
+    frame::{self, FRAME_BYTES_MAX, FrameReader, Header, Hello, Kind},
+    outbox::Outbox,
+};
+
+/// Beyond this, new requests fail at once instead of queueing.
+const QUEUED_BYTES_MAX: usize = 128 << 20;
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const KEEPALIVE_TICK: Duration = Duration::from_secs(1);
+/// A peer that owes replies and stays silent for this many ticks is given up.
+const SILENT_TICKS_MAX: u32 = 4;
+/// A connection that has been unused for this many ticks is closed.
+const IDLE_TICKS_MAX: u32 = 30;
+const LOOPBACK_BYTES: usize = 1 << 20;
+
+/// A process's connections to its peers. Cheap to clone.
+#[derive(Clone)]
+pub struct Rpc {
+    dialer: Arc<Dialer>,
+    peers: Arc<Mutex<BTreeMap<Address, Peer>>>,
+}
+
+struct Dialer {
+    runtime: Runtime,
+    cluster: ClusterId,
+    loopback: Option<Loopback>,
+}
+
+struct Loopback {
+    address: Address,
+    sockets: Mutex<mpsc::Sender<Box<dyn Socket>>>,
+}
+
+impl Rpc {
+    pub fn new(runtime: Runtime, cluster: ClusterId) -> Self {
+        Self::with(Dialer { runtime, cluster, loopback: None })
+    }
+
+    /// For a node, whose calls to its own `address` need no kernel. It must serve the sockets that
+    /// come out of the stream.
+    pub fn with_loopback(
+        runtime: Runtime,
+        cluster: ClusterId,
+        address: Address,
+    ) -> (Self, impl Stream<Item = Box<dyn Socket>> + Unpin) {
+        let (sender, sockets) = mpsc::channel(1);
+        let loopback = Some(Loopback { address, sockets: Mutex::new(sender) });
+        (Self::with(Dialer { runtime, cluster, loopback }), sockets)
+    }
+
+    fn with(dialer: Dialer) -> Self {
+        Self { dialer: Arc::new(dialer), peers: Arc::default() }
+    }
+
+    pub fn runtime(&self) -> &Runtime {
+        &self.dialer.runtime
+    }
+
+    /// Keep the result to spare a hot path the lookup.
+    pub fn peer(&self, address: &Address) -> Peer {
+        let mut peers = self.peers.lock();
+        let peer = peers.entry(address.clone()).or_insert_with(|| {
+            let (address, dialer) = (address.clone(), self.dialer.clone());
+            Peer(Arc::new(PeerState { address, dialer, connection: Mutex::new(None) }))
+        });
+        peer.clone()
+    }
+
+    pub fn call<R: messages::Call>(&self, to: &Address, request: &R) -> PendingReply<R::Reply> {
+        self.peer(to).call(request)
+    }
+
+    pub fn stream<R: messages::Stream>(&self, to: &Address, request: &R) -> Replies<R::Reply> {
+        self.peer(to).stream(request)
+    }
+}
+
+/// One address. It is dialled when first used, and again by the first request after a failure.
+#[derive(Clone)]
+pub struct Peer(Arc<PeerState>);
+
+struct PeerState {
+    address: Address,
+    dialer: Arc<Dialer>,
+    connection: Mutex<Option<Arc<Connection>>>,
+}
+
+impl Peer {
+    pub fn address(&self) -> &Address {
+        &self.0.address
+    }
+
+    /// Sends the request now, whether or not the reply is ever awaited.
+    pub fn call<R: messages::Call>(&self, request: &R) -> PendingReply<R::Reply> {
+        let (connection, id) = self.send(Kind::Call, request);
+        PendingReply::new(connection, id)
+    }
+
+    /// Sends the request now. Dropping the result ends the stream.
+    pub fn stream<R: messages::Stream>(&self, request: &R) -> Replies<R::Reply> {
+        let (connection, id) = self.send(Kind::OpenStream, request);
+        Replies::new(connection, id)
+    }
+
+    fn send<R: Request>(&self, kind: Kind, request: &R) -> (Arc<Connection>, u64) {
+        let (connection, id) = self.open_slot();
+        if connection.outbox.queued_bytes() < QUEUED_BYTES_MAX {
+            connection.outbox.push(Header { kind, tag: R::TAG, id }, request);
+        } else {
+            let error = RpcError::NotSent("too much is queued for it already".into());
+            connection.deliver(id, |slot| slot.end = Some(error));
+        }
+        (connection, id)
+    }
+
+    fn open_slot(&self) -> (Arc<Connection>, u64) {
+        let mut current = self.0.connection.lock();
+        if let Some(connection) = &*current
+            && let Some(id) = connection.open_slot()
+        {
+            return (connection.clone(), id);
+        }
+        let connection = current.insert(Arc::default()).clone();
+        let id = connection.open_slot().expect("a new connection is open");
+        let hello = Hello { protocol: codec::PROTOCOL_VERSION, cluster: self.0.dialer.cluster };
+        connection.outbox.push(Header::new(Kind::Hello, 0), &hello);
+        drop(current);
+        let run = connection.clone().run(self.0.dialer.clone(), self.0.address.clone());
+        self.0.dialer.runtime.spawn(run);
+        (connection, id)
+    }
+}
+
+impl Dialer {
+    async fn dial(&self, address: &Address) -> io::Result<Box<dyn Socket>> {
+        if let Some(Loopback { address: own, sockets }) = &self.loopback
+            && own == address
+        {
+            let (ours, theirs) = tokio::io::duplex(LOOPBACK_BYTES);
+            sockets.lock().try_send(Box::new(theirs)).map_err(|_| io::ErrorKind::NotConnected)?;
+            return Ok(Box::new(ours));
+        }
+        let connected = self.runtime.patiently(CONNECT_TIMEOUT, self.runtime.connect(address));
+        connected.await.map_err(|_| io::ErrorKind::TimedOut)?
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Connection {
+    pub outbox: Outbox,
+    pub calls: Mutex<Calls>,
+}
+
+#[derive(Default)]
+pub(crate) struct Calls {
+    pub slots: FxHashMap<u64, Slot>,
+    /// Set once the connection is over, for every call that is still open.
+    pub failure: Option<RpcError>,
+    last_id: u64,
+    silent_ticks: u32,
+}
+
+/// What has arrived for one call or stream.
+#[derive(Default)]
+pub(crate) struct Slot {
+    /// Apart from the rest, so that a plain call allocates nothing.
+    first: Option<Bytes>,
+    rest: VecDeque<Bytes>,
+    pub end: Option<RpcError>,
+    pub waker: Option<Waker>,
+}
+
+impl Slot {
+    fn push(&mut self, body: Bytes) {
+        match self.first {
+            None => self.first = Some(body),
+            Some(_) => self.rest.push_back(body),
+        }
+    }
+
+    pub fn pop(&mut self) -> Option<Bytes> {
+        std::mem::replace(&mut self.first, self.rest.pop_front())
+    }
+}
+
+impl Connection {
+    fn open_slot(&self) -> Option<u64> {
+        let mut calls = self.calls.lock();
+        if calls.failure.is_some() {
+            return None;
+        }
+        if calls.slots.is_empty() {
+            calls.silent_ticks = 0;
+        }
+        calls.last_id += 1;
+        let id = calls.last_id;
+        calls.slots.insert(id, Slot::default());
+        Some(id)
+    }
+
+    fn deliver(&self, id: u64, change: impl FnOnce(&mut Slot)) {
+        let waker = self.calls.lock().slots.get_mut(&id).and_then(|slot| {
+            change(slot);
+            slot.waker.take()
+        });
+        waker.inspect(|waker| waker.wake_by_ref());
+    }
+
+    async fn run(self: Arc<Self>, dialer: Arc<Dialer>, address: Address) {
+        let failure = match dialer.dial(&address).await {
+            Ok(socket) => {
+                let (reader, writer) = tokio::io::split(socket);
+                let write = async {
+                    self.outbox.drain_into(writer).await;
+                    RpcError::Lost
+                };
+                let read = async { self.read(reader).await.unwrap_or_else(read_failure) };
+                race(race(read, write), self.keep_alive(&dialer.runtime)).await
+            }
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => read_failure(error),
+            Err(error) => RpcError::NotSent(error.to_string()),
+        };
+        tracing::trace!(%address, %failure, "connection closed");
+        self.outbox.close();
+        let wakers: Vec<_> = {
+            let mut calls = self.calls.lock();
+            calls.failure = Some(failure);
+            calls.slots.values_mut().filter_map(|slot| slot.waker.take()).collect()
+        };
+        wakers.into_iter().for_each(Waker::wake);
+    }
+
+    /// Ends with the callee's refusal of the connection, or with the socket's error.
+    async fn read(&self, socket: impl AsyncRead + Unpin) -> io::Result<RpcError> {
+        let mut reader = FrameReader::new(socket);
+        let refusal = |body: &[u8]| RpcError::Refused(codec::decode(body).unwrap_or_default());
+        loop {
+            reader.fill().await?;
+            self.calls.lock().silent_ticks = 0;
+            while let Some((Header { kind, id, .. }, body)) = reader.next(FRAME_BYTES_MAX)? {
+                match kind {
+                    Kind::Reply => self.deliver(id, |slot| slot.push(body)),
+                    Kind::End => self.deliver(id, |slot| slot.end = Some(RpcError::Lost)),
+                    Kind::Refuse if id == 0 => return Ok(refusal(&body)),
+                    Kind::Refuse => self.deliver(id, |slot| slot.end = Some(refusal(&body))),
+                    Kind::Pong => {}
+                    _ => return Err(frame::invalid("a caller's frame from a callee")),
+                }
+            }
+        }
+    }
+
+    /// Ends when the connection is dead or unwanted. Pings even while replies flow, because the
+    /// callee too drops a silent peer.
+    async fn keep_alive(&self, runtime: &Runtime) -> RpcError {
+        loop {
+            runtime.sleep(KEEPALIVE_TICK).await;
+            let mut calls = self.calls.lock();
+            calls.silent_ticks += 1;
+            let in_use = !calls.slots.is_empty();
+            if calls.silent_ticks > if in_use { SILENT_TICKS_MAX } else { IDLE_TICKS_MAX } {
+                calls.failure = Some(RpcError::Lost);
+                return RpcError::Lost;
+            }
+            drop(calls);
+            if in_use {
+                self.outbox.push(Header::new(Kind::Ping, 0), &());
+            }
+        }
+    }
+}
+
+/// A socket reports a failed handshake as `PermissionDenied`. No request was read before it.
+fn read_failure(error: io::Error) -> RpcError {
+    match error.kind() {
+        io::ErrorKind::PermissionDenied => RpcError::Refused(error.to_string()),
+        _ => RpcError::Lost,
+    }
+}

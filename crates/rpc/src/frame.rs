@@ -1,0 +1,146 @@
+//! The wire format. A frame is:
+//!
+//! | bytes | field |
+//! |---|---|
+//! | 4 | the length of all that follows the checksum |
+//! | 4 | checksum: the low half of the xxh3 of the same |
+//! | 1 | [`Kind`] |
+//! | 1 | the request's tag, or zero |
+//! | 8 | the call's id, chosen by the caller, or zero |
+//! | … | body |
+//!
+//! Numbers are little-endian. The caller's first frame is a [`Hello`].
+
+use std::io;
+
+use bytes::{Buf, Bytes, BytesMut};
+use ledgerline_protocol::{ClusterId, codec};
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncReadExt};
+
+const PREFIX_BYTES: usize = 8;
+const HEADER_BYTES: usize = 10;
+/// Room for the largest transaction, even if it is all tiny keys and their framing.
+pub(crate) const FRAME_BYTES_MAX: usize = 64 << 20;
+const READ_BYTES_MIN: usize = 4 << 10;
+const READ_BYTES_MAX: usize = 256 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Kind {
+    Hello,
+    Ping,
+    Call,
+    OpenStream,
+    /// The caller has consumed this many more bytes of a stream.
+    Credit,
+    /// The caller wants no more of a stream.
+    Cancel,
+    Pong,
+    Reply,
+    /// There will be no reply, or no more.
+    End,
+    /// With a reason. Under id zero, for the whole connection.
+    Refuse,
+}
+
+impl Kind {
+    fn from_byte(byte: u8) -> Option<Self> {
+        use Kind::*;
+        let all = [Hello, Ping, Call, OpenStream, Credit, Cancel, Pong, Reply, End, Refuse];
+        all.get(usize::from(byte)).copied()
+    }
+}
+
+/// Its layout must never change, or old and new builds could not tell each other why they differ.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Hello {
+    pub protocol: u32,
+    pub cluster: ClusterId,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Header {
+    pub kind: Kind,
+    pub tag: u8,
+    pub id: u64,
+}
+
+impl Header {
+    pub fn new(kind: Kind, id: u64) -> Self {
+        Self { kind, tag: 0, id }
+    }
+}
+
+/// Appends a frame to `out`, and returns the size of its body.
+pub(crate) fn encode(header: Header, body: &impl Serialize, out: &mut Vec<u8>) -> usize {
+    let start = out.len();
+    out.extend([0; PREFIX_BYTES]);
+    out.extend([header.kind as u8, header.tag]);
+    out.extend(header.id.to_le_bytes());
+    codec::encode_into(body, out);
+    let (prefix, content) = out[start..].split_at_mut(PREFIX_BYTES);
+    prefix[..4].copy_from_slice(&(content.len() as u32).to_le_bytes());
+    prefix[4..].copy_from_slice(&(codec::checksum(content) as u32).to_le_bytes());
+    content.len() - HEADER_BYTES
+}
+
+/// Takes a frame off the front of `buffer`, if a whole one is there.
+fn decode(buffer: &mut BytesMut, bytes_max: usize) -> io::Result<Option<(Header, Bytes)>> {
+    let Some(mut prefix) = buffer.get(..PREFIX_BYTES) else { return Ok(None) };
+    let (len, checksum) = (prefix.get_u32_le() as usize, prefix.get_u32_le());
+    if !(HEADER_BYTES..=bytes_max).contains(&len) {
+        return Err(invalid("a frame of impossible length"));
+    }
+    let Some(mut content) = buffer.get(PREFIX_BYTES..PREFIX_BYTES + len) else { return Ok(None) };
+    if codec::checksum(content) as u32 != checksum {
+        return Err(invalid("a frame with a bad checksum"));
+    }
+    let kind = Kind::from_byte(content.get_u8()).ok_or_else(|| invalid("an unknown frame"))?;
+    let header = Header { kind, tag: content.get_u8(), id: content.get_u64_le() };
+    buffer.advance(PREFIX_BYTES + HEADER_BYTES);
+    Ok(Some((header, buffer.split_to(len - HEADER_BYTES).freeze())))
+}
+
+/// How many good frames `bytes` begins with. For fuzzing.
+pub fn count_frames(bytes: &[u8]) -> usize {
+    let mut buffer = BytesMut::from(bytes);
+    std::iter::from_fn(|| decode(&mut buffer, FRAME_BYTES_MAX).ok()?).count()
+}
+
+pub(crate) fn invalid(what: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, what)
+}
+
+pub(crate) struct FrameReader<R> {
+    socket: R,
+    buffer: BytesMut,
+    /// Follows the traffic, so that a quiet connection holds little memory.
+    read_bytes: usize,
+}
+
+impl<R: AsyncRead + Unpin> FrameReader<R> {
+    pub fn new(socket: R) -> Self {
+        Self { socket, buffer: BytesMut::new(), read_bytes: READ_BYTES_MIN }
+    }
+
+    /// The next frame, if it has arrived.
+    pub fn next(&mut self, bytes_max: usize) -> io::Result<Option<(Header, Bytes)>> {
+        decode(&mut self.buffer, bytes_max)
+    }
+
+    /// Waits for more bytes. The buffer grows only as they arrive, whatever a frame claims.
+    pub async fn fill(&mut self) -> io::Result<()> {
+        if self.buffer.is_empty() && self.buffer.try_reclaim(4 * READ_BYTES_MAX) {
+            self.buffer = BytesMut::new();
+        }
+        self.buffer.reserve(self.read_bytes);
+        match self.socket.read_buf(&mut self.buffer).await? {
+            0 => Err(io::ErrorKind::UnexpectedEof.into()),
+            read => {
+                let wanted = (read * 2).max(self.read_bytes - self.read_bytes / 8);
+                self.read_bytes = wanted.clamp(READ_BYTES_MIN, READ_BYTES_MAX);
+                Ok(())
+            }
+        }
+    }
+}

@@ -1,0 +1,37 @@
+//! Calls and streams between processes.
+//!
+//! A process keeps one connection to each peer that it calls. Whatever its tasks send in one turn
+//! of the event loop leaves in one write, which is where most of our batching comes from.
+//!
+//! A request is delivered at most once, and never resent. Requests to one peer arrive in order
+//! while the connection lasts. Nothing here retries, and apart from dropping a connection that
+//! has been silent for seconds, nothing here times out.
+//!
+//! Memory is bounded on both sides: a caller refuses to queue more than a fixed amount, a callee
+//! stops reading from a caller that does not read its replies, and a stream sends only what its
+//! receiver has room for.
+
+mod callee;
+mod caller;
+mod frame;
+mod outbox;
+mod replies;
+
+pub use callee::{Feed, Incoming, Responder, StreamClosed, serve};
+pub use caller::{Peer, Rpc};
+pub use frame::count_frames;
+pub use replies::{PendingReply, Replies};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RpcError {
+    /// The peer never saw the request.
+    #[error("cannot be reached: {0}")]
+    NotSent(String),
+    /// The peer may have acted on the request, but no reply will come: the connection broke, or
+    /// the role that would answer is gone.
+    #[error("did not answer")]
+    Lost,
+    /// The peer did not act on the request and will not on another like it.
+    #[error("refused: {0}")]
+    Refused(String),
+}

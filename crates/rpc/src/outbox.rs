@@ -1,0 +1,93 @@
+use std::{
+    io,
+    task::{Poll, Waker},
+};
+
+use futures::future::poll_fn;
+use parking_lot::Mutex;
+use serde::Serialize;
+use tokio::io::{AsyncWrite, AsyncWriteExt};
+
+use crate::frame::{self, Header};
+
+/// A buffer that one burst made larger than this is given back.
+const KEPT_BYTES_MAX: usize = 1 << 20;
+
+/// The frames that wait to be written to one connection.
+#[derive(Default)]
+pub(crate) struct Outbox(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    queued: Vec<u8>,
+    closed: bool,
+    writer: Option<Waker>,
+    waiting_for_room: Option<Waker>,
+}
+
+impl Outbox {
+    /// Returns the size of the body.
+    pub fn push(&self, header: Header, body: &impl Serialize) -> usize {
+        let mut state = self.0.lock();
+        if state.closed {
+            return 0;
+        }
+        let bytes = frame::encode(header, body, &mut state.queued);
+        let writer = state.writer.take();
+        drop(state);
+        writer.inspect(|writer| writer.wake_by_ref());
+        bytes
+    }
+
+    pub fn queued_bytes(&self) -> usize {
+        self.0.lock().queued.len()
+    }
+
+    /// Waits until less than `bytes` is queued. For one task at a time.
+    pub async fn below(&self, bytes: usize) {
+        poll_fn(|cx| {
+            let mut state = self.0.lock();
+            if state.queued.len() < bytes {
+                return Poll::Ready(());
+            }
+            state.waiting_for_room = Some(cx.waker().clone());
+            Poll::Pending
+        })
+        .await;
+    }
+
+    pub fn close(&self) {
+        *self.0.lock() = State { closed: true, ..State::default() };
+    }
+
+    /// Writes frames as they come, until the socket fails.
+    pub async fn drain_into(&self, mut socket: impl AsyncWrite + Unpin) -> io::Error {
+        let mut writing = Vec::new();
+        loop {
+            self.swap(&mut writing).await;
+            let written = async {
+                socket.write_all(&writing).await?;
+                socket.flush().await
+            };
+            if let Err(error) = written.await {
+                return error;
+            }
+            writing.clear();
+            writing.shrink_to(KEPT_BYTES_MAX);
+        }
+    }
+
+    async fn swap(&self, empty: &mut Vec<u8>) {
+        poll_fn(|cx| {
+            let mut state = self.0.lock();
+            if state.queued.is_empty() {
+                state.writer = Some(cx.waker().clone());
+                return Poll::Pending;
+            }
+            std::mem::swap(&mut state.queued, empty);
+            state.waiting_for_room.take().inspect(|reader| reader.wake_by_ref());
+            Poll::Ready(())
+        })
+        .await;
+    }
+}

@@ -1,0 +1,26 @@
+use std::{io, sync::Arc};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+
+/// One flat folder. Whatever an operation has done is durable when it succeeds. One that is
+/// cut short, by a crash or by being dropped, may still take effect, and a write in any part.
+pub trait Disk: Send + Sync {
+    fn list(&self) -> BoxFuture<'static, io::Result<Vec<String>>>;
+    /// Makes an empty file, in place of any that has the name.
+    fn create(&self, name: &str) -> BoxFuture<'static, io::Result<Arc<dyn File>>>;
+    fn open(&self, name: &str) -> BoxFuture<'static, io::Result<Arc<dyn File>>>;
+    /// Atomic, and replaces any file named `to`. Open files stay usable.
+    fn rename(&self, from: &str, to: &str) -> BoxFuture<'static, io::Result<()>>;
+    /// Open files stay readable.
+    fn remove(&self, name: &str) -> BoxFuture<'static, io::Result<()>>;
+    /// May be a moment old. Never blocks for long.
+    fn free_bytes(&self) -> u64;
+}
+
+pub trait File: Send + Sync {
+    /// Returns fewer than `len` bytes only at the end of the file.
+    fn read(&self, offset: u64, len: usize) -> BoxFuture<'static, io::Result<Bytes>>;
+    /// Writes and syncs, growing the file if need be.
+    fn write(&self, offset: u64, bytes: Bytes) -> BoxFuture<'static, io::Result<()>>;
+}

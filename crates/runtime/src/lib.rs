@@ -1,0 +1,86 @@
+//! Everything that differs between production and the simulator: clock, randomness, network and
+//! disk. All other code is handed these traits and touches nothing else, so the simulator runs
+//! what we ship.
+
+mod disk;
+mod network;
+mod probe;
+mod signal;
+mod tasks;
+mod time;
+
+use std::{sync::Arc, time::Duration};
+
+pub use disk::{Disk, File};
+use futures::future::BoxFuture;
+use ledgerline_protocol::Address;
+pub use network::{Accepted, Listener, Socket};
+pub use probe::{probe, set_probe_sink};
+pub use signal::Signal;
+pub use tasks::{Scope, Tasks};
+pub use time::{Instant, TimedOut, race, yield_now};
+
+/// The world as one process sees it. Use it through [`Runtime`].
+pub trait Environment: Send + Sync + 'static {
+    fn now(&self) -> Instant;
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
+    /// Runs `task` until it ends or the process does. May be called from any thread.
+    fn spawn(&self, task: BoxFuture<'static, ()>);
+    fn random(&self) -> u64;
+    fn connect(&self, address: &Address) -> BoxFuture<'static, std::io::Result<Box<dyn Socket>>>;
+    fn usage(&self) -> Usage;
+}
+
+/// Totals since the process started.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    /// Processor time of all threads, kernel included.
+    pub cpu: Duration,
+    /// Time for which the event loop had work to do.
+    pub busy: Duration,
+}
+
+/// A cheap handle to an [`Environment`], with conveniences.
+#[derive(Clone)]
+pub struct Runtime(Arc<dyn Environment>);
+
+impl Runtime {
+    pub fn new(environment: impl Environment) -> Self {
+        Self(Arc::new(environment))
+    }
+
+    pub fn now(&self) -> Instant {
+        self.0.now()
+    }
+
+    /// The wait starts at once, not at the first poll.
+    pub fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.0.sleep(duration)
+    }
+
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.0.spawn(Box::pin(task));
+    }
+
+    pub fn random(&self) -> u64 {
+        self.0.random()
+    }
+
+    /// A number in `0..bound`.
+    pub fn random_below(&self, bound: usize) -> usize {
+        ((u128::from(self.random()) * bound as u128) >> 64) as usize
+    }
+
+    /// A number in `0.0..1.0`.
+    pub fn random_fraction(&self) -> f64 {
+        (self.random() >> 11) as f64 / (1u64 << 53) as f64
+    }
+
+    pub fn connect(&self, to: &Address) -> BoxFuture<'static, std::io::Result<Box<dyn Socket>>> {
+        self.0.connect(to)
+    }
+
+    pub fn usage(&self) -> Usage {
+        self.0.usage()
+    }
+}

@@ -1,0 +1,20 @@
+use std::io;
+
+use futures::future::BoxFuture;
+use ledgerline_protocol::Trust;
+use tokio::io::{AsyncRead, AsyncWrite};
+
+/// An ordered byte stream, which may end at any point. Dropping it closes it.
+pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
+
+pub struct Accepted {
+    pub socket: Box<dyn Socket>,
+    pub trust: Trust,
+}
+
+pub trait Listener: Send {
+    /// The next connection whose handshake has succeeded. Safe to cancel.
+    fn accept(&mut self) -> BoxFuture<'_, io::Result<Accepted>>;
+}
