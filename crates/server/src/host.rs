@@ -1,0 +1,55 @@
+use std::sync::Arc;
+
+use ledgerline_protocol::{
+    Address, Machine, Record, View, messages::control::Orders, status::NodeInfo,
+};
+use ledgerline_rpc::Rpc;
+use ledgerline_runtime::{Runtime, Signal};
+
+use crate::Settings;
+
+/// What a node gives to each of its roles.
+pub struct Host {
+    pub runtime: Runtime,
+    pub rpc: Rpc,
+    pub info: NodeInfo,
+    pub settings: Settings,
+    /// Only ever replaced by a newer one. `None` until the node has heard of any record.
+    pub view: Signal<Option<Arc<View>>>,
+    pub orders: Signal<Orders>,
+    /// The controller that is answering this node's heartbeats, if any is.
+    pub controller: Signal<Option<Address>>,
+    /// The machines that an operator has declared lost since this generation began.
+    pub lost: Signal<Vec<Machine>>,
+}
+
+impl Host {
+    pub fn address(&self) -> &Address {
+        &self.info.process.address
+    }
+
+    /// The newest chosen record that the node knows.
+    pub fn record(&self) -> Option<Arc<Record>> {
+        self.view.read(|view| view.as_ref().map(|view| view.record.clone()))
+    }
+
+    /// Waits until `look` finds something in the node's record.
+    pub async fn wait_for_record<T>(&self, mut look: impl FnMut(&Arc<Record>) -> Option<T>) -> T {
+        self.view.wait_for(|view| look(&view.as_ref()?.record)).await
+    }
+
+    /// Takes in a view, unless a newer one is known.
+    pub fn learn_view(&self, new: View) {
+        if self.view.read(|old| old.as_ref().is_none_or(|old| old.recency() < new.recency())) {
+            self.view.set(Some(Arc::new(new)));
+        }
+    }
+
+    /// Takes in a chosen record, keeping the hints that are known.
+    pub fn learn(&self, record: Arc<Record>) {
+        self.learn_view(match self.view.get() {
+            Some(view) => View { record, ..View::clone(&view) },
+            None => View::without_hints(record),
+        });
+    }
+}

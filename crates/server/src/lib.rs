@@ -1,0 +1,9 @@
+//! The roles, one folder each, and the node that hosts them.
+//!
+//! Roles never import each other: they talk by messages, even inside one process. All of a node's
+//! roles share one thread and one [`host::Host`].
+
+mod host;
+mod settings;
+
+pub use settings::Settings;

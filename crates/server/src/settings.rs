@@ -1,0 +1,43 @@
+use std::time::Duration;
+
+use ledgerline_protocol::limits::{VERSIONS_PER_SECOND, WINDOW_VERSIONS};
+
+/// The few numbers that are not constants: an operator sets the memory, and the simulator shrinks
+/// the others to reach in seconds what takes production hours.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// The whole node's budget. Storage's engine gets 45%, its window 25%, and the log 10%.
+    pub memory_bytes: u64,
+    /// How much history resolvers and storage keep.
+    pub window_versions: u64,
+    /// How much history logs keep even when storage has no more need of it, so that clients can
+    /// learn what became of their commits.
+    pub log_retention_versions: u64,
+    pub log_segment_bytes: u64,
+    /// A proxy stops filling a batch here.
+    pub batch_bytes: usize,
+    /// With less disk than this free, only system transactions commit.
+    pub disk_reserve_bytes: u64,
+    /// The least silence that counts as a failure. The controller raises it after false alarms.
+    pub patience: Duration,
+    /// Shards larger than this are split.
+    pub shard_bytes_max: u64,
+    /// How long a storage server or a coordinator may be down before it is replaced.
+    pub replace_after: Duration,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            memory_bytes: 2 << 30,
+            window_versions: WINDOW_VERSIONS,
+            log_retention_versions: 30 * VERSIONS_PER_SECOND,
+            log_segment_bytes: 32 << 20,
+            batch_bytes: 1 << 20,
+            disk_reserve_bytes: 512 << 20,
+            patience: Duration::from_millis(400),
+            shard_bytes_max: 250 << 20,
+            replace_after: Duration::from_secs(20),
+        }
+    }
+}
