@@ -3,17 +3,47 @@
 //! The shard that begins at key `k` is stored under [`shard_key`]`(k)`, so a reverse scan finds
 //! the shard of any key. The map covers the user keys. The system keys are one more shard, listed
 //! too, but found through [`View::map_holders`](crate::View), as are all keys before the map exists.
+//!
+//! | key | value |
+//! |---|---|
+//! | `\xff/shards/` begin | the [`Shard`] |
+//! | `\xff/assigned/` node, begin | the end of a shard of which that node is an owner or a destination |
+//! | `\xff/stamp/` node | the last [`Revision`] that changed which keys are assigned to that node |
+//! | `\xff/trim` | the trim point, a batch number |
+//! | `\xff/distributor` | the [`Tenure`], which every change reads and writes |
+//!
+//! One transaction changes a shard, its assignments and their stamps together. So a storage server
+//! need only watch its stamp, and read its assignments when that changes. Splits and merges rewrite
+//! assignments without touching a stamp. Node ids and numbers are eight bytes, big-endian.
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Key, KeyRange, Machine, NodeId,
+    Address, Key, KeyRange, Machine, NodeId, Value,
     codec::{self, DecodeError},
 };
 
 pub const SHARDS: KeyRange = KeyRange::of_static(b"\xff/shards/", b"\xff/shards0");
 
+/// Absent until the first map is written. Until then the founders own every key.
+pub const TRIM_KEY: &[u8] = b"\xff/trim";
+pub const TENURE_KEY: &[u8] = b"\xff/distributor";
+
+const ASSIGNED: &[u8] = b"\xff/assigned/";
+const STAMPS: &[u8] = b"\xff/stamp/";
+
 const FORMAT: u8 = 1;
+
+/// Counts the changes to the map, from 1.
+pub type Revision = u64;
+
+/// Who may change the map.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tenure {
+    /// Drawn by a distributor when it takes over.
+    pub holder: u64,
+    pub revision: Revision,
+}
 
 /// A storage server: one node's disk.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -33,7 +63,8 @@ pub struct Shard {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Move {
-    pub id: u64,
+    /// The change that began it, and stamped its destinations.
+    pub id: Revision,
     /// The owners once the move is over. Those that are not owners yet are its destinations.
     pub team: Vec<Replica>,
 }
@@ -42,7 +73,57 @@ pub fn shard_key(begin: &[u8]) -> Key {
     [&SHARDS.begin[..], begin].concat().into()
 }
 
+/// The value under this key is the shard's end.
+pub fn assignment_key(node: NodeId, begin: &[u8]) -> Key {
+    [ASSIGNED, &node.0.to_be_bytes(), begin].concat().into()
+}
+
+/// All of a node's assignments, in key order. Neighbours may touch, but never overlap.
+pub fn assignments(node: NodeId) -> KeyRange {
+    KeyRange::new(assignment_key(node, b""), assignment_key(node, crate::KEYSPACE_END))
+}
+
+/// The range that a row of [`assignments`] stands for.
+pub fn assigned_range(key: &Key, value: &Value) -> KeyRange {
+    KeyRange::new(key.slice(ASSIGNED.len() + size_of::<NodeId>()..), value.clone())
+}
+
+/// Absent if nothing was ever assigned to the node.
+pub fn stamp_key(node: NodeId) -> Key {
+    [STAMPS, &node.0.to_be_bytes()].concat().into()
+}
+
+/// The value of a stamp or of the trim point.
+pub fn encode_number(number: u64) -> [u8; 8] {
+    number.to_be_bytes()
+}
+
+pub fn decode_number(value: &[u8]) -> Result<u64, DecodeError> {
+    value.try_into().map(u64::from_be_bytes).map_err(|_| DecodeError::Malformed)
+}
+
+impl Tenure {
+    pub fn encode(&self) -> Vec<u8> {
+        codec::encode_checked(FORMAT, self)
+    }
+
+    pub fn decode(value: &[u8]) -> Result<Self, DecodeError> {
+        codec::decode_checked(FORMAT, value)
+    }
+}
+
 impl Shard {
+    /// The members of the move's team that are not owners yet.
+    pub fn destinations(&self) -> impl Iterator<Item = &Replica> {
+        let team = self.moving.iter().flat_map(|moving| &moving.team);
+        team.filter(|member| self.owners.iter().all(|owner| owner.node != member.node))
+    }
+
+    /// The owners, and then the destinations.
+    pub fn assignees(&self) -> impl Iterator<Item = &Replica> {
+        self.owners.iter().chain(self.destinations())
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         codec::encode_checked(FORMAT, self)
     }

@@ -1,6 +1,6 @@
 use serde::{Deserialize, Serialize};
 
-use crate::{Key, KeyRange, Value, Version};
+use crate::{Key, KeyRange, Mark, NodeId, Value, Version, shard_map::Revision};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReadError {
@@ -86,4 +86,22 @@ pub struct Digested {
     pub rows: u64,
     pub bytes: u64,
     pub checksum: u64,
+}
+
+/// From the distributor: how far has the server got with what is assigned to it?
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inventory;
+
+/// One moment's truth: every range assigned as of `stamp`, except `lacking`, is complete on the
+/// server's disk through `durable`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holdings {
+    /// Another disk may have taken the address of the one that was asked for.
+    pub node: NodeId,
+    /// The stamp of the assignments that the server goes by. It will never act on older ones.
+    /// Zero for a founder with no map yet, and `None` until it has read them since it started.
+    pub stamp: Option<Revision>,
+    pub durable: Mark,
+    /// In order, and disjoint. They need not follow shard bounds.
+    pub lacking: Vec<KeyRange>,
 }
