@@ -5,6 +5,8 @@
 mod disk;
 mod network;
 mod probe;
+#[cfg(feature = "real")]
+pub mod real;
 mod signal;
 mod tasks;
 mod time;

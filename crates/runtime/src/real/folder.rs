@@ -1,0 +1,165 @@
+//! A real folder. Each operation, with its sync, is one job for one of tokio's blocking threads,
+//! and starts when it is called.
+
+use std::{
+    fs::{self, OpenOptions, TryLockError},
+    io,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use rustix::{buffer::spare_capacity, fs::Access, io::Errno};
+
+use crate::{Disk, File};
+
+/// A folder that no other process has open in this way.
+pub struct Folder(Arc<Locked>);
+
+struct Locked {
+    path: PathBuf,
+    /// Holds the lock, which the kernel releases however the process ends.
+    handle: fs::File,
+}
+
+impl Folder {
+    /// Makes the folder if it is missing. Fails with [`io::ErrorKind::ResourceBusy`] if another
+    /// process has it.
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let path = std::path::absolute(path)?;
+        create_durably(&path)?;
+        rustix::fs::access(&path, Access::WRITE_OK)?;
+        let handle = fs::File::open(&path)?;
+        match handle.try_lock() {
+            Ok(()) => {}
+            Err(TryLockError::WouldBlock) => return Err(io::ErrorKind::ResourceBusy.into()),
+            Err(TryLockError::Error(error)) => return Err(error),
+        }
+        // A predecessor that was killed may have left names that a power cut would take back.
+        handle.sync_all()?;
+        Ok(Self(Arc::new(Locked { path, handle })))
+    }
+
+    /// Runs `change` on the folder's entries, and makes it durable.
+    fn change<T: Send + 'static>(
+        &self,
+        change: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> BoxFuture<'static, io::Result<T>> {
+        let folder = self.0.clone();
+        blocking(move || {
+            let outcome = change()?;
+            folder.handle.sync_all()?;
+            Ok(outcome)
+        })
+    }
+}
+
+fn create_durably(path: &Path) -> io::Result<()> {
+    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
+    create_durably(parent)?;
+    fs::create_dir_all(path)?;
+    fs::File::open(parent)?.sync_all()
+}
+
+impl Disk for Folder {
+    fn list(&self) -> BoxFuture<'static, io::Result<Vec<String>>> {
+        let path = self.0.path.clone();
+        blocking(move || {
+            let mut names = Vec::new();
+            for entry in fs::read_dir(path)? {
+                let entry = entry?;
+                if entry.file_type()?.is_file() {
+                    names.extend(entry.file_name().into_string());
+                }
+            }
+            names.sort();
+            Ok(names)
+        })
+    }
+
+    fn create(&self, name: &str) -> BoxFuture<'static, io::Result<Arc<dyn File>>> {
+        let path = self.0.path.join(name);
+        self.change(move || {
+            // Not truncated: whoever has the old file open keeps it as it was.
+            match fs::remove_file(&path) {
+                Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+                _ => OpenFile::open(&path, OpenOptions::new().create_new(true)),
+            }
+        })
+    }
+
+    fn open(&self, name: &str) -> BoxFuture<'static, io::Result<Arc<dyn File>>> {
+        let path = self.0.path.join(name);
+        blocking(move || OpenFile::open(&path, &mut OpenOptions::new()))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> BoxFuture<'static, io::Result<()>> {
+        let (from, to) = (self.0.path.join(from), self.0.path.join(to));
+        self.change(move || fs::rename(from, to))
+    }
+
+    fn remove(&self, name: &str) -> BoxFuture<'static, io::Result<()>> {
+        let path = self.0.path.join(name);
+        self.change(move || fs::remove_file(path))
+    }
+
+    fn free_bytes(&self) -> u64 {
+        rustix::fs::fstatvfs(&self.0.handle).map_or(0, |disk| disk.f_bavail * disk.f_frsize)
+    }
+}
+
+struct OpenFile {
+    file: Arc<fs::File>,
+    /// The kernel reports a failed write-back to only one sync, so another that overlapped with
+    /// it could succeed falsely.
+    writing: Arc<Mutex<()>>,
+}
+
+impl OpenFile {
+    /// Syncs too: a process that was killed may have left bytes that can be read but that a power
+    /// cut would take back, and all that is read from a [`File`] is taken to be durable.
+    fn open(path: &Path, options: &mut OpenOptions) -> io::Result<Arc<dyn File>> {
+        let file = options.read(true).write(true).open(path)?;
+        file.sync_data()?;
+        Ok(Arc::new(Self { file: Arc::new(file), writing: Arc::default() }))
+    }
+}
+
+impl File for OpenFile {
+    fn read(&self, offset: u64, len: usize) -> BoxFuture<'static, io::Result<Bytes>> {
+        let file = self.file.clone();
+        blocking(move || {
+            let len = file.metadata()?.len().saturating_sub(offset).min(len as u64) as usize;
+            let mut bytes = Vec::with_capacity(len);
+            while bytes.len() < len {
+                let position = offset + bytes.len() as u64;
+                match rustix::io::pread(&*file, spare_capacity(&mut bytes), position) {
+                    Ok(0) => break,
+                    Ok(_) | Err(Errno::INTR) => {}
+                    Err(error) => return Err(error.into()),
+                }
+            }
+            bytes.truncate(len);
+            Ok(bytes.into())
+        })
+    }
+
+    fn write(&self, offset: u64, bytes: Bytes) -> BoxFuture<'static, io::Result<()>> {
+        let (file, writing) = (self.file.clone(), self.writing.clone());
+        blocking(move || {
+            let _alone = writing.lock();
+            file.write_all_at(&bytes, offset)?;
+            file.sync_data()
+        })
+    }
+}
+
+fn blocking<T: Send + 'static>(
+    job: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> BoxFuture<'static, io::Result<T>> {
+    let running = tokio::task::spawn_blocking(job);
+    Box::pin(async { running.await? })
+}

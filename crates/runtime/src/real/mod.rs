@@ -1,0 +1,70 @@
+//! The real world: the machine's clock and randomness, TCP with or without TLS, and a folder.
+#![allow(clippy::disallowed_methods, reason = "this is where the real clock is read")]
+
+mod folder;
+mod tcp;
+mod tls;
+
+use std::{io, time::Duration};
+
+pub use folder::Folder;
+use futures::future::BoxFuture;
+use ledgerline_protocol::Address;
+use rustix::time::{ClockId, clock_gettime};
+pub use tcp::{TcpListener, connect};
+pub use tls::{CERTIFICATE_FILE, CERTIFICATE_VARIABLE, Tls, certificate_name};
+use tokio::runtime::Handle;
+
+use crate::{Environment, Instant, Runtime, Socket, Usage};
+
+/// A runtime whose tasks, timers and sockets live on the current tokio runtime, whichever thread
+/// uses it later. Its sleeps end on whole milliseconds.
+///
+/// # Panics
+///
+/// Outside a tokio runtime.
+pub fn runtime(tls: Option<Tls>) -> Runtime {
+    Runtime::new(Real { tokio: Handle::current(), start: std::time::Instant::now(), tls })
+}
+
+struct Real {
+    tokio: Handle,
+    start: std::time::Instant,
+    tls: Option<Tls>,
+}
+
+impl Environment for Real {
+    fn now(&self) -> Instant {
+        Instant(self.start.elapsed())
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        let _inside = self.tokio.enter();
+        Box::pin(tokio::time::sleep(duration))
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.tokio.spawn(task);
+    }
+
+    fn random(&self) -> u64 {
+        rand::random()
+    }
+
+    fn connect(&self, address: &Address) -> BoxFuture<'static, io::Result<Box<dyn Socket>>> {
+        let (address, tls, tokio) = (address.clone(), self.tls.clone(), self.tokio.clone());
+        let mut connecting = Box::pin(async move { connect(&address, tls.as_ref()).await });
+        Box::pin(std::future::poll_fn(move |cx| {
+            let _inside = tokio.enter();
+            connecting.as_mut().poll(cx)
+        }))
+    }
+
+    fn usage(&self) -> Usage {
+        let metrics = self.tokio.metrics();
+        let workers = metrics.num_workers();
+        let busy: Duration = (0..workers).map(|i| metrics.worker_total_busy_duration(i)).sum();
+        let cpu = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
+        Usage { cpu, busy: busy / workers as u32 }
+    }
+}

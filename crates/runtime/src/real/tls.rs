@@ -1,0 +1,180 @@
+//! Mutual TLS 1.3 under a cluster's own authority.
+//!
+//! A certificate names its holder's *kind*, not its host: whoever the authority has called a node
+//! may be any node, so machines can be renamed and replaced without new certificates.
+
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use ledgerline_protocol::Trust;
+use rustls::{
+    AlertDescription, CertificateError, ClientConfig, RootCertStore, ServerConfig,
+    client::{Resumption, verify_server_name},
+    pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject},
+    server::{ParsedCertificate, WebPkiClientVerifier},
+};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::{Accepted, Socket};
+
+/// The environment variable that names a process's certificate file.
+pub const CERTIFICATE_VARIABLE: &str = "LEDGERLINE_CERTIFICATE";
+/// The certificate file that is used otherwise, if it lies beside the cluster file.
+pub const CERTIFICATE_FILE: &str = "ledgerline.pem";
+
+/// In TLS 1.3 a caller finishes its handshake before its certificate has been judged. It waits for
+/// this byte, so that a refusal comes before any request is sent.
+const WELCOME: u8 = b'+';
+
+/// The DNS name by which a certificate says what kind it is.
+pub fn certificate_name(kind: Trust) -> &'static str {
+    match kind {
+        Trust::Client => "client.ledgerline.internal",
+        Trust::Operator => "operator.ledgerline.internal",
+        Trust::Node => "node.ledgerline.internal",
+    }
+}
+
+/// A process's key and certificate, and the authority that it trusts.
+#[derive(Clone)]
+pub struct Tls {
+    kind: Trust,
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+}
+
+impl Tls {
+    /// Loads the file named by [`CERTIFICATE_VARIABLE`], or else the [`CERTIFICATE_FILE`] beside
+    /// `cluster_file`. With neither, connections are plain.
+    pub fn find(cluster_file: &Path) -> io::Result<Option<Self>> {
+        let named = std::env::var_os(CERTIFICATE_VARIABLE).filter(|name| !name.is_empty());
+        let beside = || Some(cluster_file.with_file_name(CERTIFICATE_FILE)).filter(|p| p.exists());
+        named.map(PathBuf::from).or_else(beside).map(|path| Self::load(&path)).transpose()
+    }
+
+    pub fn load(path: &Path) -> io::Result<Self> {
+        fs::read(path).and_then(|pem| Self::from_pem(&pem)).map_err(|error| {
+            let path = path.display();
+            io::Error::new(error.kind(), format!("cannot use the certificate {path}: {error}"))
+        })
+    }
+
+    /// Reads a private key, its certificate, and after that the authorities to trust: more than one
+    /// while a cluster changes authority.
+    pub fn from_pem(pem: &[u8]) -> io::Result<Self> {
+        let shape = || io::Error::other("expected a file made by `ledgerline certificates`");
+        let key = PrivateKeyDer::from_pem_slice(pem).map_err(|_| shape())?;
+        let certificates: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(pem).collect();
+        match certificates.map_err(|_| shape())?.split_first() {
+            Some((own, authorities)) if !authorities.is_empty() => {
+                let kind = kind_of(own).ok_or_else(shape)?;
+                Self::configure(kind, key, own, authorities).map_err(io::Error::other)
+            }
+            _ => Err(shape()),
+        }
+    }
+
+    fn configure(
+        kind: Trust,
+        key: PrivateKeyDer<'static>,
+        own: &CertificateDer<'static>,
+        authorities: &[CertificateDer<'static>],
+    ) -> Result<Self, Box<dyn std::error::Error + Send + Sync>> {
+        #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds anywhere")]
+        let mut provider = rustls::crypto::ring::default_provider();
+        provider.cipher_suites = vec![rustls::crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
+        let provider = Arc::new(provider);
+        let mut roots = RootCertStore::empty();
+        authorities.iter().try_for_each(|authority| roots.add(authority.clone()))?;
+        let roots = Arc::new(roots);
+
+        // Sessions are never resumed, so every connection checks the certificates' dates anew.
+        let mut client = ClientConfig::builder_with_provider(provider.clone())
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(roots.clone())
+            .with_client_auth_cert(vec![own.clone()], key.clone_key())?;
+        client.resumption = Resumption::disabled();
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
+        let mut server = ServerConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()?
+            .with_client_cert_verifier(verifier.build()?)
+            .with_single_cert(vec![own.clone()], key)?;
+        server.send_tls13_tickets = 0;
+        Ok(Self { kind, connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
+    }
+
+    pub fn kind(&self) -> Trust {
+        self.kind
+    }
+
+    pub(super) async fn connect(&self, stream: TcpStream) -> io::Result<Box<dyn Socket>> {
+        let connecting = self.connector.connect(server_name(Trust::Node), stream);
+        let mut stream = connecting.await.map_err(explain)?;
+        match stream.read_u8().await.map_err(explain)? {
+            WELCOME => Ok(Box::new(stream)),
+            _ => Err(refused("it does not speak Ledgerline's protocol")),
+        }
+    }
+
+    pub(super) async fn accept(&self, stream: TcpStream) -> io::Result<Accepted> {
+        let mut stream = self.acceptor.accept(stream).await.map_err(explain)?;
+        let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        let trust = certificate.and_then(kind_of);
+        let trust = trust.ok_or_else(|| refused("its certificate is of no known kind"))?;
+        stream.write_u8(WELCOME).await?;
+        stream.flush().await?;
+        Ok(Accepted { socket: Box::new(stream), trust })
+    }
+}
+
+fn server_name(kind: Trust) -> ServerName<'static> {
+    certificate_name(kind).try_into().expect("our names are valid")
+}
+
+fn kind_of(certificate: &CertificateDer) -> Option<Trust> {
+    let parsed = ParsedCertificate::try_from(certificate).ok()?;
+    let kinds = [Trust::Client, Trust::Operator, Trust::Node];
+    kinds.into_iter().find(|&kind| verify_server_name(&parsed, &server_name(kind)).is_ok())
+}
+
+pub(super) fn refused(reason: impl Into<String>) -> io::Error {
+    io::Error::new(io::ErrorKind::PermissionDenied, reason.into())
+}
+
+/// Says what to do about a failed handshake. A broken connection stays what it is.
+fn explain(error: io::Error) -> io::Error {
+    use CertificateError::*;
+    use rustls::Error::{AlertReceived, InvalidCertificate};
+    let Some(cause) = error.get_ref().and_then(|cause| cause.downcast_ref()) else { return error };
+    refused(match cause {
+        InvalidCertificate(UnknownIssuer | BadSignature) => {
+            "its certificate is from another authority: use a certificate of that cluster"
+        }
+        InvalidCertificate(Expired | ExpiredContext { .. }) => {
+            "its certificate has expired: renew it with `ledgerline certificates`"
+        }
+        InvalidCertificate(NotValidYet | NotValidYetContext { .. }) => {
+            "its certificate is not valid yet: check this machine's clock"
+        }
+        InvalidCertificate(
+            NotValidForName
+            | NotValidForNameContext { .. }
+            | InvalidPurpose
+            | InvalidPurposeContext { .. },
+        ) => "its certificate is not a node's",
+        AlertReceived(AlertDescription::CertificateExpired) => {
+            "this process's certificate has expired: renew it with `ledgerline certificates`"
+        }
+        AlertReceived(AlertDescription::UnknownCA | AlertDescription::DecryptError) => {
+            "this process's certificate is from another authority: use one of that cluster"
+        }
+        other => return refused(format!("the TLS handshake failed: {other}")),
+    })
+}
