@@ -4,6 +4,7 @@
 //! roles share one thread and one [`host::Host`].
 
 mod host;
+pub mod resolver;
 mod settings;
 
 pub use settings::Settings;

@@ -1,0 +1,183 @@
+//! The recent writes, arranged to answer one question: was this range written after that version?
+//!
+//! Writes far outnumber reads, and nearly all reads ask only about the last few milliseconds. So
+//! nothing is kept in key order but a directory of *buckets*, which tile the key space. Inside a
+//! bucket, writes are in version order. Recording a write is an append, and a read looks only at
+//! the writes that its bucket has had since its read version. A bucket that grows is split, which
+//! bounds the cost of even the oldest read.
+//!
+//! Invariant: for every key last written above the floor, its bucket lists that write.
+//!
+//! A span is listed, uncut, in every bucket that it touches. A write that covers a whole bucket
+//! replaces all that was in it, so a hot key ends up alone in a bucket of one write.
+
+use ledgerline_protocol::{ConflictRange, Version, key_after};
+
+use super::writes::{Write, Writes};
+
+/// A bucket with more is split.
+const BUCKET_PAGES_MAX: usize = if cfg!(test) { 8 } else { 24 };
+/// Neighbours with no more than this between them are joined.
+const JOIN_PAGES_MAX: usize = BUCKET_PAGES_MAX / 4;
+/// Every bucket is tidied once in this many versions, a few with each batch.
+const SWEEP_VERSIONS: u64 = if cfg!(test) { 50 } else { 1_000_000 };
+/// Keeps the batch after a long silence from paying for a whole sweep.
+const SWEEP_STEP_BUCKETS_MAX: usize = 256;
+
+pub struct History {
+    /// Where each bucket begins. The first is the empty key, and the last bucket has no end.
+    begins: Vec<Box<[u8]>>,
+    buckets: Vec<Writes>,
+    /// Writes up to this version no longer matter.
+    floor: Version,
+    /// The bucket last used. A transaction's keys tend to be neighbours.
+    finger: usize,
+    /// The bucket to tidy next.
+    broom: usize,
+}
+
+impl History {
+    pub fn new(floor: Version) -> Self {
+        let (begins, buckets) = (vec![Box::default()], vec![Writes::default()]);
+        Self { begins, buckets, floor, finger: 0, broom: 0 }
+    }
+
+    /// `version` must not be below the floor.
+    pub fn written_after(&mut self, range: ConflictRange<'_>, version: Version) -> bool {
+        let (first, last) = self.buckets_touching(range);
+        self.buckets[first..=last].iter().any(|bucket| {
+            bucket.newest() > version
+                && bucket.after(version).any(|write| intersect(write.range, range))
+        })
+    }
+
+    /// `version` must not be below any recorded before.
+    pub fn record(&mut self, range: ConflictRange<'_>, version: Version) {
+        let (first, mut last) = self.buckets_touching(range);
+        if last > first + 2 {
+            // One bucket will do for all those that the span covers.
+            self.begins.drain(first + 2..last);
+            self.buckets.drain(first + 2..last);
+            last = first + 2;
+        }
+        // Backwards, because a split renumbers the buckets after it.
+        for index in (first..=last).rev() {
+            self.push(index, Write { range, version });
+            self.split_while_large(index);
+        }
+    }
+
+    /// Raises the floor, and does a matching share of the tidying.
+    pub fn forget_through(&mut self, floor: Version) {
+        let share = floor.since(self.floor).saturating_mul(self.buckets.len() as u64);
+        self.floor = floor;
+        for _ in 0..(share.div_ceil(SWEEP_VERSIONS) as usize).min(SWEEP_STEP_BUCKETS_MAX) {
+            self.broom = (self.broom + 1) % self.buckets.len();
+            self.tidy(self.broom);
+        }
+    }
+
+    #[cfg(test)]
+    pub fn pages(&self) -> usize {
+        self.buckets.iter().map(|bucket| bucket.pages().max(1)).sum()
+    }
+
+    /// The first and the last.
+    fn buckets_touching(&mut self, range: ConflictRange<'_>) -> (usize, usize) {
+        let key = range.begin();
+        let at_finger = self.begins.get(self.finger).is_some_and(|begin| **begin <= *key)
+            && self.end(self.finger).is_none_or(|end| key < end);
+        if !at_finger {
+            self.finger = self.begins.partition_point(|begin| **begin <= *key) - 1;
+        }
+        let first = self.finger;
+        match range {
+            ConflictRange::Span { end, .. } if self.end(first).is_some_and(|own| own < end) => {
+                (first, self.begins.partition_point(|begin| **begin < *end) - 1)
+            }
+            _ => (first, first),
+        }
+    }
+
+    fn end(&self, index: usize) -> Option<&[u8]> {
+        self.begins.get(index + 1).map(|end| &**end)
+    }
+
+    fn push(&mut self, index: usize, write: Write<'_>) {
+        let begin = &*self.begins[index];
+        let covers = self.end(index).is_some_and(|end| match write.range {
+            ConflictRange::Key(key) => end.split_last() == Some((&0, key)) && key == begin,
+            ConflictRange::Span { begin: from, end: to } => from <= begin && end <= to,
+        });
+        if covers {
+            self.buckets[index].clear();
+        }
+        self.buckets[index].push(write);
+    }
+
+    fn split_while_large(&mut self, index: usize) {
+        if self.buckets[index].pages() > BUCKET_PAGES_MAX {
+            self.buckets[index].forget_through(self.floor);
+        }
+        if self.buckets[index].pages() <= BUCKET_PAGES_MAX {
+            return;
+        }
+        let bucket = std::mem::take(&mut self.buckets[index]);
+        let writes: Vec<Write<'_>> = bucket.after(self.floor).collect();
+        let middle = self.middle(index, &writes);
+        self.begins.insert(index + 1, middle.clone());
+        self.buckets.insert(index + 1, Writes::default());
+        for &write in writes.iter().rev() {
+            if write.range.begin() < &*middle {
+                self.push(index, write);
+            }
+            if write.range.reaches(&middle) {
+                self.push(index + 1, write);
+            }
+        }
+        self.split_while_large(index + 1);
+        self.split_while_large(index);
+    }
+
+    /// The median of the bounds of `writes` that lie strictly inside the bucket. All but the
+    /// oldest write have such a bound, or they would have covered the bucket.
+    fn middle(&self, index: usize, writes: &[Write<'_>]) -> Box<[u8]> {
+        const SAMPLES: usize = 32;
+        let inside =
+            |key: &[u8]| *self.begins[index] < *key && self.end(index).is_none_or(|end| key < end);
+        let mut bounds: Vec<Box<[u8]>> = Vec::new();
+        for write in writes.iter().step_by(writes.len().div_ceil(SAMPLES)) {
+            let (begin, end) = match write.range {
+                ConflictRange::Key(key) => (key, &*key_after(key)),
+                ConflictRange::Span { begin, end } => (begin, end),
+            };
+            bounds.extend([begin, end].into_iter().filter(|key| inside(key)).map(Box::from));
+        }
+        bounds.sort_unstable();
+        bounds.swap_remove(bounds.len() / 2)
+    }
+
+    /// Frees a bucket's old pages, and joins it to the one before if both are small.
+    fn tidy(&mut self, index: usize) {
+        self.buckets[index].forget_through(self.floor);
+        let Some(before) = index.checked_sub(1) else { return };
+        if self.buckets[before].pages() + self.buckets[index].pages() > JOIN_PAGES_MAX {
+            return;
+        }
+        self.begins.remove(index);
+        let pair = [self.buckets.remove(index), std::mem::take(&mut self.buckets[before])];
+        let mut writes: Vec<Write<'_>> =
+            pair.iter().flat_map(|bucket| bucket.after(self.floor)).collect();
+        writes.sort_by_key(|write| write.version);
+        writes.into_iter().for_each(|write| self.push(before, write));
+        self.broom = before;
+    }
+}
+
+/// Two single keys, the commonest case by far, mostly differ in length and need no comparing.
+fn intersect(a: ConflictRange<'_>, b: ConflictRange<'_>) -> bool {
+    match (a, b) {
+        (ConflictRange::Key(a), ConflictRange::Key(b)) => a == b,
+        _ => a.intersects(b),
+    }
+}

@@ -1,0 +1,94 @@
+//! The resolver: refuses each transaction that read something which was written after its read
+//! version.
+//!
+//! Batches come from all proxies in any order, and are checked strictly in number order. The
+//! resolver keeps nothing on disk. A new generation's resolvers start with no history, and refuse
+//! every read version from before the generation's opening.
+//!
+//! With several resolvers, each sees only its own keys, so it may record the writes of a
+//! transaction that another refuses. That can cause a needless conflict later, never a missed one.
+
+mod checker;
+mod history;
+mod meter;
+#[cfg(test)]
+mod tests;
+mod writes;
+
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
+
+pub use checker::Checker;
+use ledgerline_protocol::{
+    BatchNumber, Generation, messages::resolver::CheckBatch, status::ResolverReport,
+};
+use ledgerline_rpc::Responder;
+use ledgerline_runtime::{Tasks, probe};
+use meter::Meter;
+
+use crate::host::Host;
+
+const REPORT_PERIOD: Duration = Duration::from_secs(1);
+
+pub struct Resolver {
+    state: RefCell<State>,
+    report: RefCell<ResolverReport>,
+}
+
+struct State {
+    next: BatchNumber,
+    /// Batches that overtook `next`. The sequencer bounds how many are in flight.
+    early: BTreeMap<BatchNumber, (CheckBatch, Responder<CheckBatch>)>,
+    checker: Checker,
+    meter: Meter,
+}
+
+impl Resolver {
+    pub fn start(host: Rc<Host>, tasks: Tasks, generation: &Generation, seat: usize) -> Rc<Self> {
+        let opening = generation.logs.opening;
+        let history_bytes_max = host.settings.memory_bytes / 5;
+        let state = State {
+            next: opening.number.next(),
+            early: BTreeMap::new(),
+            checker: Checker::new(
+                opening.version,
+                host.settings.window_versions,
+                history_bytes_max,
+            ),
+            meter: Meter::new(generation.resolvers[seat].begin.clone()),
+        };
+        let resolver = Rc::new(Self { state: state.into(), report: RefCell::default() });
+        tasks.spawn(resolver.clone().keep_report(host));
+        resolver
+    }
+
+    pub fn on_check(&self, batch: CheckBatch, responder: Responder<CheckBatch>) {
+        let state = &mut *self.state.borrow_mut();
+        let number = batch.mark.number;
+        if number < state.next {
+            return;
+        }
+        if number > state.next {
+            probe("resolver: a batch came early");
+        }
+        state.early.entry(number).or_insert((batch, responder));
+        while let Some((batch, responder)) = state.early.remove(&state.next) {
+            let verdicts = state.checker.check(batch.mark.version, &batch.transactions);
+            responder.send(&verdicts);
+            state.meter.observe(&batch.transactions, &verdicts);
+            state.next = state.next.next();
+        }
+    }
+
+    pub fn report(&self) -> ResolverReport {
+        self.report.borrow().clone()
+    }
+
+    async fn keep_report(self: Rc<Self>, host: Rc<Host>) {
+        loop {
+            let began = host.runtime.now();
+            host.runtime.sleep(REPORT_PERIOD).await;
+            let elapsed = host.runtime.now() - began;
+            self.report.replace(self.state.borrow_mut().meter.take_report(elapsed));
+        }
+    }
+}

@@ -1,0 +1,171 @@
+use std::time::Duration;
+
+use ledgerline_protocol::{
+    ConflictRange, ConflictRanges, Key, KeyRange, Version,
+    messages::resolver::{Footprint, Verdict},
+};
+use proptest::{collection::vec, prelude::*};
+
+use super::{Checker, history::History, meter::Meter};
+
+const WINDOW: u64 = 300;
+
+fn pack(ranges: &[KeyRange]) -> ConflictRanges {
+    ranges.iter().filter_map(|range| ConflictRange::between(&range.begin, &range.end)).collect()
+}
+
+fn footprint(read_version: u64, reads: &[KeyRange], writes: &[KeyRange]) -> Footprint {
+    Footprint {
+        read_version: Some(Version(read_version)),
+        reads: pack(reads),
+        writes: pack(writes),
+    }
+}
+
+/// A verdict in a form that is easy to compare.
+#[derive(Debug, PartialEq)]
+enum Outcome {
+    Pass,
+    Conflict(KeyRange),
+    TooOld,
+}
+
+fn outcomes(verdicts: Vec<Verdict>) -> Vec<Outcome> {
+    let outcome = |verdict| match verdict {
+        Verdict::Pass => Outcome::Pass,
+        Verdict::Conflict(conflict) => Outcome::Conflict(conflict.range),
+        Verdict::TooOld => Outcome::TooOld,
+    };
+    verdicts.into_iter().map(outcome).collect()
+}
+
+/// Keeps every write, and compares each read with all of them.
+struct Naive {
+    opening: Version,
+    writes: Vec<(Version, KeyRange)>,
+}
+
+impl Naive {
+    fn check(&mut self, version: Version, transaction: &Footprint) -> Outcome {
+        if let Some(read_version) = transaction.read_version {
+            if read_version < self.opening.max(version.minus(WINDOW)) {
+                return Outcome::TooOld;
+            }
+            let unseen = self.writes.iter().filter(|(at, _)| *at > read_version || *at == version);
+            for read in transaction.reads.iter().map(ConflictRange::to_key_range) {
+                if unseen.clone().any(|(_, write)| write.intersects(&read)) {
+                    return Outcome::Conflict(read);
+                }
+            }
+        }
+        self.writes.extend(transaction.writes.iter().map(|write| (version, write.to_key_range())));
+        Outcome::Pass
+    }
+}
+
+/// Short keys over a few letters, so that equal keys, prefixes and successors are all common.
+fn any_key() -> impl Strategy<Value = Vec<u8>> {
+    vec(prop::sample::select(&[0, 1, b'a', b'b', 0xff][..]), 0..5)
+}
+
+fn any_range() -> impl Strategy<Value = KeyRange> {
+    prop_oneof![
+        30 => any_key().prop_map(|key| KeyRange::single(&key)),
+        10 => (any_key(), any_key(), any_key()).prop_map(|(prefix, begin, end)| {
+            KeyRange::new([&prefix[..], &begin].concat(), [prefix, end].concat())
+        }),
+        1 => (any_key(), any_key()).prop_map(|(begin, end)| KeyRange::new(begin, end)),
+    ]
+}
+
+proptest! {
+    #[test]
+    fn verdicts_match_a_naive_model(
+        batches in vec((1..12u64, vec((
+            prop_oneof![0..20u64, 0..WINDOW + 20],
+            vec(any_range(), 0..3),
+            vec(any_range(), 0..6),
+        ), 0..5)), 1..200),
+    ) {
+        let mut version = Version(1000);
+        let mut checker = Checker::new(version, WINDOW, u64::MAX);
+        let mut naive = Naive { opening: version, writes: Vec::new() };
+        for (step, batch) in batches {
+            version = version.plus(step);
+            let batch: Vec<_> = batch
+                .iter()
+                .map(|(age, reads, writes)| footprint(version.0 - age, reads, writes))
+                .collect();
+            let expected: Vec<_> = batch.iter().map(|each| naive.check(version, each)).collect();
+            prop_assert_eq!(outcomes(checker.check(version, &batch)), expected);
+        }
+    }
+}
+
+#[test]
+fn a_fence_passes_and_defeats_its_attempt() {
+    let key = [KeyRange::single(b"\xff\xffattempt")];
+    let fence = Footprint { read_version: None, ..footprint(0, &[], &key) };
+    let mut checker = Checker::new(Version(10), WINDOW, u64::MAX);
+    let verdicts = checker.check(Version(11), &[fence, footprint(10, &key, &[])]);
+    assert_eq!(outcomes(verdicts), [Outcome::Pass, Outcome::Conflict(key[0].clone())]);
+}
+
+#[test]
+fn a_read_version_from_before_the_opening_is_too_old_even_with_no_reads() {
+    let mut checker = Checker::new(Version(10), WINDOW, u64::MAX);
+    let verdicts = checker.check(Version(11), &[footprint(9, &[], &[]), footprint(10, &[], &[])]);
+    assert_eq!(outcomes(verdicts), [Outcome::TooOld, Outcome::Pass]);
+}
+
+#[test]
+fn history_that_outgrows_its_memory_is_shortened_and_not_ignored() {
+    let large = [KeyRange::single(&[7; 1000])];
+    let mut checker = Checker::new(Version(0), WINDOW, 1500);
+    checker.check(Version(1), &[footprint(0, &[], &large)]);
+    checker.check(Version(2), &[footprint(0, &[], &large)]);
+    let batch = [0, 1, 2].map(|read_version| footprint(read_version, &large, &[]));
+    assert_eq!(
+        outcomes(checker.check(Version(3), &batch)),
+        [Outcome::TooOld, Outcome::Conflict(large[0].clone()), Outcome::Pass]
+    );
+}
+
+#[test]
+fn memory_is_flat_under_a_moving_queue_and_a_hot_key_and_is_freed_afterwards() {
+    let mut history = History::new(Version(0));
+    let mut most_pages = 0;
+    for now in 1..20_000u64 {
+        let (version, tail) = (Version(now), now.to_be_bytes());
+        history.forget_through(version.minus(WINDOW));
+        if now < 19_000 {
+            let head = (now / 2).to_be_bytes();
+            history.record(ConflictRange::Key(&tail), version);
+            history.record(ConflictRange::Span { begin: b"", end: &head }, version);
+            history.record(ConflictRange::Key(b"hot"), version);
+        }
+        most_pages = most_pages.max(history.pages());
+    }
+    assert!(most_pages < WINDOW as usize, "{most_pages} pages");
+    assert_eq!(history.pages(), 1);
+}
+
+#[test]
+fn the_report_has_rates_quantiles_and_the_hottest_range() {
+    let hot = [KeyRange::single(b"hot")];
+    let mut checker = Checker::new(Version(0), 10_000, u64::MAX);
+    let mut meter = Meter::new(Key::new());
+    for n in 1..=8000u64 {
+        let own = [KeyRange::single(&n.to_be_bytes())];
+        let mut batch = vec![footprint(n - 1, &own, &own)];
+        if n % 80 == 0 {
+            batch.extend([footprint(n - 1, &hot, &hot), footprint(n - 1, &hot, &hot)]);
+        }
+        meter.observe(&batch, &checker.check(Version(n), &batch));
+    }
+    let report = meter.take_report(Duration::from_secs(2));
+    assert_eq!((report.transactions_per_second, report.conflicts_per_second), (4100, 50));
+    assert_eq!(report.hot_ranges, [(hot[0].clone(), 50)]);
+    let median = u64::from_be_bytes(report.quantiles[3][..].try_into().unwrap());
+    assert!((3500..4700).contains(&median), "{median}");
+}

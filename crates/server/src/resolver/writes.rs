@@ -1,0 +1,98 @@
+//! A list of writes in version order, packed into pages so that it can be read from its newest
+//! end and dropped from its oldest.
+//!
+//! A packed write is its two bounds, their lengths (2 bytes each) and its version (8 bytes). A
+//! single key has an end of length zero.
+
+use std::collections::VecDeque;
+
+use ledgerline_protocol::{ConflictRange, Version};
+
+/// A write that is larger gets a page to itself. Tests use tiny pages, so as to fill many.
+const PAGE_BYTES: usize = if cfg!(test) { 40 } else { 2048 };
+const TRAILER_BYTES: usize = 12;
+
+#[derive(Clone, Copy)]
+pub struct Write<'a> {
+    pub range: ConflictRange<'a>,
+    pub version: Version,
+}
+
+#[derive(Default)]
+pub struct Writes {
+    /// Oldest first, each with the version of its newest write.
+    full: VecDeque<(Version, Vec<u8>)>,
+    open: Vec<u8>,
+    newest: Version,
+}
+
+impl Writes {
+    pub fn pages(&self) -> usize {
+        self.full.len() + usize::from(!self.open.is_empty())
+    }
+
+    /// The version of the last write pushed, which can be had without touching a page.
+    pub fn newest(&self) -> Version {
+        self.newest
+    }
+
+    pub fn push(&mut self, write: Write<'_>) {
+        let (begin, end): (&[u8], &[u8]) = match write.range {
+            ConflictRange::Key(key) => (key, &[]),
+            ConflictRange::Span { begin, end } => (begin, end),
+        };
+        let bytes = begin.len() + end.len() + TRAILER_BYTES;
+        if self.open.len() + bytes > self.open.capacity() {
+            let page = std::mem::replace(&mut self.open, Vec::with_capacity(bytes.max(PAGE_BYTES)));
+            if !page.is_empty() {
+                self.full.push_back((self.newest, page));
+            }
+        }
+        let mut trailer = [0; TRAILER_BYTES];
+        trailer[..2].copy_from_slice(&(begin.len() as u16).to_le_bytes());
+        trailer[2..4].copy_from_slice(&(end.len() as u16).to_le_bytes());
+        trailer[4..].copy_from_slice(&write.version.0.to_le_bytes());
+        self.open.extend_from_slice(begin);
+        self.open.extend_from_slice(end);
+        self.open.extend_from_slice(&trailer);
+        self.newest = write.version;
+    }
+
+    /// The writes above `version`, newest first.
+    pub fn after(&self, version: Version) -> impl Iterator<Item = Write<'_>> {
+        let mut pages = self.full.iter();
+        let mut rest = &self.open[..];
+        std::iter::from_fn(move || {
+            if rest.is_empty() {
+                rest = &pages.next_back()?.1;
+            }
+            let write;
+            (rest, write) = unpack_last(rest)?;
+            (write.version > version).then_some(write)
+        })
+    }
+
+    pub fn clear(&mut self) {
+        self.full.clear();
+        self.open.clear();
+    }
+
+    /// Frees the pages that hold nothing above `version`.
+    pub fn forget_through(&mut self, version: Version) {
+        if self.newest <= version {
+            *self = Self::default();
+        }
+        while self.full.front().is_some_and(|(newest, _)| *newest <= version) {
+            self.full.pop_front();
+        }
+    }
+}
+
+fn unpack_last(page: &[u8]) -> Option<(&[u8], Write<'_>)> {
+    let (rest, &[b0, b1, e0, e1, ref version @ ..]) = page.split_last_chunk::<TRAILER_BYTES>()?;
+    let (rest, end) = rest.split_at(rest.len() - usize::from(u16::from_le_bytes([e0, e1])));
+    let (rest, begin) = rest.split_at(rest.len() - usize::from(u16::from_le_bytes([b0, b1])));
+    let range =
+        if end.is_empty() { ConflictRange::Key(begin) } else { ConflictRange::Span { begin, end } };
+    Some((rest, Write { range, version: Version(u64::from_le_bytes(*version)) }))
+}
