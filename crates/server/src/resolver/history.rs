@@ -13,7 +13,10 @@
 
 use ledgerline_protocol::{ConflictRange, Version, key_after};
 
-use super::writes::{Write, Writes};
+use super::{
+    directory::Directory,
+    writes::{Write, Writes},
+};
 
 /// A bucket with more is split.
 const BUCKET_PAGES_MAX: usize = if cfg!(test) { 8 } else { 24 };
@@ -25,26 +28,22 @@ const SWEEP_VERSIONS: u64 = if cfg!(test) { 50 } else { 1_000_000 };
 const SWEEP_STEP_BUCKETS_MAX: usize = 256;
 
 pub struct History {
-    /// Where each bucket begins. The first is the empty key, and the last bucket has no end.
-    begins: Vec<Box<[u8]>>,
+    directory: Directory,
     buckets: Vec<Writes>,
     /// Writes up to this version no longer matter.
     floor: Version,
-    /// The bucket last used. A transaction's keys tend to be neighbours.
-    finger: usize,
     /// The bucket to tidy next.
     broom: usize,
 }
 
 impl History {
     pub fn new(floor: Version) -> Self {
-        let (begins, buckets) = (vec![Box::default()], vec![Writes::default()]);
-        Self { begins, buckets, floor, finger: 0, broom: 0 }
+        Self { directory: Directory::new(), buckets: vec![Writes::default()], floor, broom: 0 }
     }
 
     /// `version` must not be below the floor.
     pub fn written_after(&mut self, range: ConflictRange<'_>, version: Version) -> bool {
-        let (first, last) = self.buckets_touching(range);
+        let (first, last) = self.directory.touching(range);
         self.buckets[first..=last].iter().any(|bucket| {
             bucket.newest() > version
                 && bucket.after(version).any(|write| intersect(write.range, range))
@@ -53,10 +52,10 @@ impl History {
 
     /// `version` must not be below any recorded before.
     pub fn record(&mut self, range: ConflictRange<'_>, version: Version) {
-        let (first, mut last) = self.buckets_touching(range);
+        let (first, mut last) = self.directory.touching(range);
         if last > first + 2 {
             // One bucket will do for all those that the span covers.
-            self.begins.drain(first + 2..last);
+            self.directory.remove(first + 2..last);
             self.buckets.drain(first + 2..last);
             last = first + 2;
         }
@@ -82,30 +81,9 @@ impl History {
         self.buckets.iter().map(|bucket| bucket.pages().max(1)).sum()
     }
 
-    /// The first and the last.
-    fn buckets_touching(&mut self, range: ConflictRange<'_>) -> (usize, usize) {
-        let key = range.begin();
-        let at_finger = self.begins.get(self.finger).is_some_and(|begin| **begin <= *key)
-            && self.end(self.finger).is_none_or(|end| key < end);
-        if !at_finger {
-            self.finger = self.begins.partition_point(|begin| **begin <= *key) - 1;
-        }
-        let first = self.finger;
-        match range {
-            ConflictRange::Span { end, .. } if self.end(first).is_some_and(|own| own < end) => {
-                (first, self.begins.partition_point(|begin| **begin < *end) - 1)
-            }
-            _ => (first, first),
-        }
-    }
-
-    fn end(&self, index: usize) -> Option<&[u8]> {
-        self.begins.get(index + 1).map(|end| &**end)
-    }
-
     fn push(&mut self, index: usize, write: Write<'_>) {
-        let begin = &*self.begins[index];
-        let covers = self.end(index).is_some_and(|end| match write.range {
+        let begin = self.directory.begin(index);
+        let covers = self.directory.end(index).is_some_and(|end| match write.range {
             ConflictRange::Key(key) => end.split_last() == Some((&0, key)) && key == begin,
             ConflictRange::Span { begin: from, end: to } => from <= begin && end <= to,
         });
@@ -125,7 +103,7 @@ impl History {
         let bucket = std::mem::take(&mut self.buckets[index]);
         let writes: Vec<Write<'_>> = bucket.after(self.floor).collect();
         let middle = self.middle(index, &writes);
-        self.begins.insert(index + 1, middle.clone());
+        self.directory.insert(index + 1, &middle);
         self.buckets.insert(index + 1, Writes::default());
         for &write in writes.iter().rev() {
             if write.range.begin() < &*middle {
@@ -143,8 +121,10 @@ impl History {
     /// oldest write have such a bound, or they would have covered the bucket.
     fn middle(&self, index: usize, writes: &[Write<'_>]) -> Box<[u8]> {
         const SAMPLES: usize = 32;
-        let inside =
-            |key: &[u8]| *self.begins[index] < *key && self.end(index).is_none_or(|end| key < end);
+        let inside = |key: &[u8]| {
+            self.directory.begin(index) < key
+                && self.directory.end(index).is_none_or(|end| key < end)
+        };
         let mut bounds: Vec<Box<[u8]>> = Vec::new();
         for write in writes.iter().step_by(writes.len().div_ceil(SAMPLES)) {
             let (begin, end) = match write.range {
@@ -164,7 +144,7 @@ impl History {
         if self.buckets[before].pages() + self.buckets[index].pages() > JOIN_PAGES_MAX {
             return;
         }
-        self.begins.remove(index);
+        self.directory.remove(index..index + 1);
         let pair = [self.buckets.remove(index), std::mem::take(&mut self.buckets[before])];
         let mut writes: Vec<Write<'_>> =
             pair.iter().flat_map(|bucket| bucket.after(self.floor)).collect();

@@ -9,6 +9,7 @@
 //! transaction that another refuses. That can cause a needless conflict later, never a missed one.
 
 mod checker;
+mod directory;
 mod history;
 mod meter;
 #[cfg(test)]

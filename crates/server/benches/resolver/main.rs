@@ -1,0 +1,76 @@
+//! How many transactions one core can check, with five seconds of history.
+//!
+//!     cargo bench -p ledgerline-server --bench resolver [-- MIX...]
+//!
+//! Versions advance as if 250,000 transactions arrived each second, however fast they are in fact
+//! checked. Five such seconds fill the history, and the next five are timed.
+
+#![allow(clippy::disallowed_methods, reason = "it measures real time")]
+
+mod mixes;
+mod rivals;
+
+use std::time::{Duration, Instant};
+
+use ledgerline_protocol::{
+    Version,
+    limits::{VERSIONS_PER_SECOND, WINDOW_VERSIONS},
+    messages::resolver::{Footprint, Verdict},
+};
+use ledgerline_server::resolver::Checker;
+use mixes::{Generator, MIXES, Mix};
+use rivals::{IntervalMap, Rival, SortedRuns};
+
+/// As in the `ledgerline` binary.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const TRANSACTIONS_PER_SECOND: u64 = 250_000;
+const BATCHES_PER_SECOND: u64 = 2_000;
+
+fn main() {
+    let wanted: Vec<String> = std::env::args().skip(1).filter(|arg| arg != "--bench").collect();
+    println!("mix        structure     checked/s  conflicts  batch p50      p99.9        max");
+    for mix in &MIXES {
+        if wanted.is_empty() || wanted.iter().any(|name| name == mix.name) {
+            let mut checker = Checker::new(Version(0), WINDOW_VERSIONS, u64::MAX);
+            measure(mix, "buckets", move |version, batch| checker.check(version, batch));
+            let mut runs = SortedRuns::default();
+            measure(mix, "sorted runs", move |version, batch| runs.check(version, batch));
+            let mut map = IntervalMap::default();
+            measure(mix, "interval map", move |version, batch| map.check(version, batch));
+        }
+    }
+}
+
+fn measure(
+    mix: &Mix,
+    structure: &str,
+    mut check: impl FnMut(Version, &[Footprint]) -> Vec<Verdict>,
+) {
+    let mut generator = Generator::default();
+    let mut pauses = Vec::new();
+    let (mut checked, mut conflicts) = (0, 0);
+    let step = VERSIONS_PER_SECOND / BATCHES_PER_SECOND;
+    for version in (1..=2 * WINDOW_VERSIONS / step).map(|batch| Version(batch * step)) {
+        let batch: Vec<Footprint> = (0..TRANSACTIONS_PER_SECOND / BATCHES_PER_SECOND)
+            .map(|_| (mix.transaction)(&mut generator, version))
+            .collect();
+        let began = Instant::now();
+        let verdicts = check(version, &batch);
+        if version.0 > WINDOW_VERSIONS {
+            pauses.push(began.elapsed());
+            checked += verdicts.len();
+            conflicts += verdicts.iter().filter(|verdict| **verdict != Verdict::Pass).count();
+        }
+    }
+    pauses.sort();
+    println!(
+        "{:10} {structure:12} {:10.0} {conflicts:10} {:10.1?} {:10.1?} {:10.1?}",
+        mix.name,
+        checked as f64 / pauses.iter().sum::<Duration>().as_secs_f64(),
+        pauses[pauses.len() / 2],
+        pauses[pauses.len() * 999 / 1000],
+        pauses[pauses.len() - 1],
+    );
+}
