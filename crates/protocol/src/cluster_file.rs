@@ -36,13 +36,16 @@ impl FromStr for ClusterFile {
     }
 }
 
-fn parse_address(text: &str) -> Result<Address, ClusterFileError> {
-    match text.trim().rsplit_once(':') {
-        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => {
-            Ok(Address::new(text.trim()))
-        }
-        _ => Err(ClusterFileError::Address(text.into())),
+impl Address {
+    /// `None` unless `text` has the form `host:port`.
+    pub fn parse(text: &str) -> Option<Self> {
+        let (host, port) = text.trim().rsplit_once(':')?;
+        (!host.is_empty() && port.parse::<u16>().is_ok()).then(|| Self::new(text.trim()))
     }
+}
+
+fn parse_address(text: &str) -> Result<Address, ClusterFileError> {
+    Address::parse(text).ok_or_else(|| ClusterFileError::Address(text.into()))
 }
 
 impl fmt::Display for ClusterFile {
