@@ -1,0 +1,14 @@
+//! Data models built on transactions alone: [`tuple`]s and subspaces, a [`records`] store with
+//! indexes and a change log, and a [`queue`].
+//!
+//! A layer only reads and writes through the transaction that it is given, so any number of
+//! layers, and the application's own keys, can change together atomically.
+
+pub mod memory;
+pub mod queue;
+pub mod records;
+mod store;
+
+/// FoundationDB's order-preserving encoding of tuples, and subspaces made of it.
+pub use foundationdb_tuple as tuple;
+pub use store::{Error, Result, Row, Scan, Store, Transaction, range_of};

@@ -1,0 +1,241 @@
+//! A [`Store`] in this process's memory, for testing layers and whatever is built on them. It has
+//! snapshots and conflicts, keeps every version for ever, and misbehaves on request.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use ledgerline_protocol::{KeyRange, MutationKind, Version, Versionstamp, atomic};
+use ledgerline_runtime::yield_now;
+use parking_lot::Mutex;
+
+use crate::{Error, Result, Row, Scan, Store, Transaction};
+
+#[derive(Clone, Default)]
+pub struct MemoryStore(Arc<Mutex<History>>);
+
+/// What a commit can suffer. The first two are within a store's rights, and the rest are bugs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mishap {
+    UnknownAndCommitted,
+    UnknownAndNotCommitted,
+    AcknowledgedButLost,
+    RefusedButCommitted,
+    ConflictsIgnored,
+    /// Acknowledged, but the next transaction is given an older read version.
+    SeenLate,
+}
+
+#[derive(Default)]
+struct History {
+    values: BTreeMap<Bytes, Vec<(Version, Option<Bytes>)>>,
+    version: Version,
+    mishaps: VecDeque<Mishap>,
+    stale_version: Option<Version>,
+    written: Written,
+}
+
+/// Totals over all commits.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Written {
+    pub commits: usize,
+    pub mutations: usize,
+    pub bytes: usize,
+}
+
+pub struct MemoryTransaction {
+    store: MemoryStore,
+    attempt: Mutex<Attempt>,
+}
+
+#[derive(Default)]
+struct Attempt {
+    read_version: Option<Version>,
+    reads: Vec<KeyRange>,
+    writes: Vec<Write>,
+}
+
+type Write = (MutationKind, Bytes, Bytes);
+
+impl MemoryStore {
+    /// Has the next commit that writes, and that has no mishap coming yet, suffer this one.
+    pub fn inflict(&self, mishap: Mishap) {
+        self.0.lock().mishaps.push_back(mishap);
+    }
+
+    pub fn written(&self) -> Written {
+        self.0.lock().written
+    }
+}
+
+impl Store for MemoryStore {
+    type Transaction = MemoryTransaction;
+
+    fn begin(&self) -> MemoryTransaction {
+        MemoryTransaction { store: self.clone(), attempt: Mutex::default() }
+    }
+}
+
+impl History {
+    fn rows(&self, range: &KeyRange, at: Version) -> BTreeMap<Bytes, Bytes> {
+        let keys = self.values.range(range.begin.clone()..range.end.clone());
+        keys.filter_map(|(key, versions)| {
+            let (_, value) = versions.iter().rfind(|(version, _)| *version <= at)?;
+            Some((key.clone(), value.clone()?))
+        })
+        .collect()
+    }
+
+    fn changed_since(&self, range: &KeyRange, since: Version) -> bool {
+        let mut keys = self.values.range(range.begin.clone()..range.end.clone());
+        keys.any(|(_, versions)| versions.last().is_some_and(|(version, _)| *version > since))
+    }
+
+    fn apply(&mut self, write: &Write) {
+        self.written.mutations += 1;
+        self.written.bytes += write.1.len() + write.2.len();
+        let write = stamped(write, self.version);
+        let range = extent(&write);
+        let mut rows = self.rows(&range, self.version);
+        let old_keys: Vec<_> = rows.keys().cloned().collect();
+        overlay(&mut rows, &write);
+        for key in old_keys.into_iter().chain(rows.keys().cloned()) {
+            let value = rows.get(&key).cloned();
+            self.values.entry(key).or_default().push((self.version, value));
+        }
+    }
+}
+
+fn extent((kind, key, operand): &Write) -> KeyRange {
+    match kind {
+        MutationKind::ClearRange => KeyRange::new(key.clone(), operand.clone()),
+        _ => KeyRange::single(key),
+    }
+}
+
+fn overlay(rows: &mut BTreeMap<Bytes, Bytes>, write @ (kind, key, operand): &Write) {
+    let value = atomic::apply(*kind, rows.get(key).map(|old| &old[..]), operand);
+    let range = extent(write);
+    rows.retain(|key, _| !range.contains(key));
+    rows.extend(value.map(|value| (key.clone(), value.into())));
+}
+
+fn stamped((kind, key, operand): &Write, version: Version) -> Write {
+    let fill = |template: &[u8]| {
+        let (bytes, offset) = template.split_last_chunk().expect("a template ends in an offset");
+        let mut bytes = bytes.to_vec();
+        bytes[u32::from_le_bytes(*offset) as usize..][..Versionstamp::BYTES]
+            .copy_from_slice(&Versionstamp { version, index: 0 }.to_bytes());
+        Bytes::from(bytes)
+    };
+    match kind {
+        MutationKind::SetVersionstampedKey => (MutationKind::Set, fill(key), operand.clone()),
+        MutationKind::SetVersionstampedValue => (MutationKind::Set, key.clone(), fill(operand)),
+        _ => (*kind, key.clone(), operand.clone()),
+    }
+}
+
+impl MemoryTransaction {
+    fn write(&self, kind: MutationKind, key: impl Into<Bytes>, operand: impl Into<Bytes>) {
+        self.attempt.lock().writes.push((kind, key.into(), operand.into()));
+    }
+}
+
+impl Transaction for MemoryTransaction {
+    async fn read_version(&self) -> Result<Version> {
+        yield_now().await;
+        Ok(*self.attempt.lock().read_version.get_or_insert_with(|| {
+            let mut history = self.store.0.lock();
+            history.stale_version.take().unwrap_or(history.version)
+        }))
+    }
+
+    async fn get(&self, key: Vec<u8>) -> Result<Option<Bytes>> {
+        Ok(self.scan(Scan::of(KeyRange::single(&key))).await?.pop().map(|(_, value)| value))
+    }
+
+    async fn scan(&self, scan: Scan) -> Result<Vec<Row>> {
+        let version = self.read_version().await?;
+        let mut attempt = self.attempt.lock();
+        let mut rows = self.store.0.lock().rows(&scan.range, version);
+        for write in attempt.writes.iter().filter(|write| extent(write).intersects(&scan.range)) {
+            overlay(&mut rows, write);
+        }
+        let mut rows: Vec<_> = rows.into_iter().collect();
+        if scan.reverse {
+            rows.reverse();
+        }
+        rows.truncate(scan.limit.unwrap_or(usize::MAX));
+        if !scan.snapshot {
+            attempt.reads.push(scan.range);
+        }
+        Ok(rows)
+    }
+
+    fn set(&self, key: Vec<u8>, value: Vec<u8>) {
+        self.write(MutationKind::Set, key, value);
+    }
+
+    fn clear(&self, key: Vec<u8>) {
+        self.write(MutationKind::Clear, key, Bytes::new());
+    }
+
+    fn clear_range(&self, range: KeyRange) {
+        self.write(MutationKind::ClearRange, range.begin, range.end);
+    }
+
+    fn add(&self, key: Vec<u8>, amount: i64) {
+        self.write(MutationKind::Add, key, amount.to_le_bytes().to_vec());
+    }
+
+    fn set_stamped_key(&self, key: Vec<u8>, value: Vec<u8>) {
+        self.write(MutationKind::SetVersionstampedKey, key, value);
+    }
+
+    fn set_stamped_value(&self, key: Vec<u8>, value: Vec<u8>) {
+        self.write(MutationKind::SetVersionstampedValue, key, value);
+    }
+
+    fn depend_on(&self, key: &[u8]) {
+        self.attempt.lock().reads.push(KeyRange::single(key));
+    }
+
+    async fn commit(&self) -> Result<Version> {
+        use Mishap::*;
+        let failure = |code, message: &str, not_committed| {
+            Err(Error::Foreign { code, message: message.into(), not_committed })
+        };
+        let read_version = self.read_version().await?;
+        let attempt = self.attempt.lock();
+        if attempt.writes.is_empty() {
+            return Ok(read_version);
+        }
+        let mut history = self.store.0.lock();
+        let mishap = history.mishaps.pop_front();
+        let conflict = attempt.reads.iter().any(|read| history.changed_since(read, read_version));
+        if conflict && mishap != Some(ConflictsIgnored) {
+            return failure(1020, "conflict", true);
+        }
+        if mishap == Some(SeenLate) {
+            history.stale_version = Some(history.version);
+        }
+        history.version.0 += 1;
+        if !matches!(mishap, Some(UnknownAndNotCommitted | AcknowledgedButLost)) {
+            history.written.commits += 1;
+            attempt.writes.iter().for_each(|write| history.apply(write));
+        }
+        match mishap {
+            Some(UnknownAndCommitted | UnknownAndNotCommitted) => failure(1021, "unknown", false),
+            Some(RefusedButCommitted) => failure(1020, "conflict", true),
+            _ => Ok(history.version),
+        }
+    }
+
+    async fn on_error(&self, error: Error) -> Result<()> {
+        let Error::Foreign { .. } = error else { return Err(error) };
+        *self.attempt.lock() = Attempt::default();
+        Ok(())
+    }
+}

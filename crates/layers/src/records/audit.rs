@@ -1,0 +1,73 @@
+//! Holds everything that a store derives from its records against those records.
+
+use std::collections::BTreeMap;
+
+use super::{COUNTERS, HEADER, Head, RECORDS, Record, RecordId, RecordStore, Slot, Usage};
+use crate::{Error, Result, Row, Scan, Transaction, ensure, range_of, tuple};
+
+impl<R: Record> RecordStore<R> {
+    /// Reads the whole store, which must be small enough for one transaction, and returns its
+    /// slots. Fails unless every other row is exactly what they call for: each index entry,
+    /// change and counter, and nothing more.
+    pub async fn audit(&self, transaction: &impl Transaction) -> Result<Vec<Slot<R>>> {
+        let rows = transaction.scan(Scan::of(range_of(&self.space))).await?;
+        let (parts, header) = (self.key(&RECORDS), self.key(&HEADER));
+        let (parts, derived): (Vec<_>, Vec<_>) = rows
+            .into_iter()
+            .filter(|(key, _)| *key != header)
+            .partition(|(key, _)| key.starts_with(&parts));
+        let slots = self.slots(&parts)?;
+
+        let mut expected = self.derived_rows(&slots);
+        for (key, value) in derived {
+            let (name, expected) = (key.escape_ascii(), expected.remove(&key[..]));
+            let Some(expected) = expected else {
+                return Err(Error::Inconsistent(format!("no record calls for the row {name}")));
+            };
+            ensure!(value == expected, "{name} holds {:?}, not {expected:?}", &value[..]);
+        }
+        // A counter to which nothing was ever added has no row.
+        let counters = self.key(&COUNTERS);
+        expected.retain(|key, value| !(key.starts_with(&counters) && *value == [0; 8]));
+        match expected.first_key_value() {
+            Some((key, _)) => {
+                Err(Error::Inconsistent(format!("{} is missing", key.escape_ascii())))
+            }
+            None => Ok(slots),
+        }
+    }
+
+    fn slots(&self, mut rows: &[Row]) -> Result<Vec<Slot<R>>> {
+        let mut slots = Vec::new();
+        while let Some((key, first)) = rows.first() {
+            let (_, id, number): (u16, RecordId, usize) = self.space.unpack(key)?;
+            ensure!(number == 0, "part {number} of record {id} is left over");
+            let parts;
+            (parts, rows) = rows.split_at(Head::decode(first)?.parts().min(rows.len()));
+            for (number, (key, _)) in parts.iter().enumerate() {
+                ensure!(*key == self.part_key(id, number), "record {id} lacks part {number}");
+            }
+            slots.push(Slot::assemble(id, first, &parts[1..])?);
+        }
+        Ok(slots)
+    }
+
+    fn derived_rows(&self, slots: &[Slot<R>]) -> BTreeMap<Vec<u8>, Vec<u8>> {
+        let mut rows = BTreeMap::new();
+        let mut usage = Usage::default();
+        for slot in slots {
+            let entries = self.index_keys(slot.id, slot.record.as_ref());
+            rows.extend(entries.into_iter().map(|key| (key, Vec::new())));
+            rows.extend(slot.change().map(|change| {
+                (self.change_key(change.at), tuple::pack(&(change.revision, change.deleted)))
+            }));
+            usage.records += i64::from(slot.record.is_some());
+            usage.bytes += slot.bytes() as i64;
+            usage.changes += slot.revision() as i64;
+        }
+        for (counter, total) in usage.counters() {
+            rows.insert(self.key(&(COUNTERS, counter)), total.to_le_bytes().to_vec());
+        }
+        rows
+    }
+}

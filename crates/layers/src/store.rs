@@ -1,0 +1,142 @@
+//! The little that layers need from a database. [`ledgerline_client::Database`] is the
+//! implementation that matters; the traits exist so that the same code can be measured on other
+//! stores and tested in memory.
+
+use bytes::Bytes;
+use ledgerline_protocol::{KeyRange, Version};
+
+use crate::tuple::{PackError, Subspace};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    /// From a store other than the Rust client, with FoundationDB's code for it.
+    #[error("{message} ({code})")]
+    Foreign { code: i32, message: String, not_committed: bool },
+    /// What was read cannot be right. Retrying cannot help.
+    #[error("{0}")]
+    Inconsistent(String),
+}
+
+impl Error {
+    /// Whether a commit that failed with this error may take effect all the same.
+    pub fn may_have_committed(&self) -> bool {
+        match self {
+            Self::Foreign { not_committed, .. } => !not_committed,
+            Self::Inconsistent(_) => false,
+        }
+    }
+}
+
+impl From<PackError> for Error {
+    fn from(error: PackError) -> Self {
+        Self::Inconsistent(format!("a key or value is not the expected tuple: {error}"))
+    }
+}
+
+/// Returns [`Error::Inconsistent`], with a formatted message, unless the condition holds.
+#[macro_export]
+macro_rules! ensure {
+    ($holds:expr, $($message:tt)+) => {
+        if !$holds {
+            return Err($crate::Error::Inconsistent(format!($($message)+)));
+        }
+    };
+}
+
+pub type Row = (Bytes, Bytes);
+
+/// Which rows to read.
+#[derive(Clone, Debug)]
+pub struct Scan {
+    pub range: KeyRange,
+    pub limit: Option<usize>,
+    pub reverse: bool,
+    /// Whether to read without conflicting with writers of the range.
+    pub snapshot: bool,
+}
+
+impl Scan {
+    pub fn of(range: KeyRange) -> Self {
+        Self { range, limit: None, reverse: false, snapshot: false }
+    }
+
+    pub fn limit(self, rows: usize) -> Self {
+        Self { limit: Some(rows), ..self }
+    }
+
+    pub fn reversed(self) -> Self {
+        Self { reverse: true, ..self }
+    }
+
+    pub fn snapshot(self) -> Self {
+        Self { snapshot: true, ..self }
+    }
+}
+
+/// The keys of all tuples in `space`.
+pub fn range_of(space: &Subspace) -> KeyRange {
+    let (begin, end) = space.range();
+    KeyRange::new(begin, end)
+}
+
+pub trait Store {
+    type Transaction: Transaction;
+
+    fn begin(&self) -> Self::Transaction;
+
+    /// Runs `body` and commits, again and again until that succeeds or cannot. After an unknown
+    /// outcome `body` runs again, so it may take effect twice.
+    fn transact<T>(
+        &self,
+        mut body: impl AsyncFnMut(&Self::Transaction) -> Result<T>,
+    ) -> impl Future<Output = Result<T>> {
+        self.retry(async move |transaction| {
+            let result = body(transaction).await?;
+            transaction.commit().await?;
+            Ok(result)
+        })
+    }
+
+    /// Like [`Self::transact`], for a `body` that only reads, or that commits by itself.
+    fn retry<T>(
+        &self,
+        mut body: impl AsyncFnMut(&Self::Transaction) -> Result<T>,
+    ) -> impl Future<Output = Result<T>> {
+        async move {
+            let transaction = self.begin();
+            loop {
+                match body(&transaction).await {
+                    Ok(result) => return Ok(result),
+                    Err(error) => transaction.on_error(error).await?,
+                }
+            }
+        }
+    }
+}
+
+/// Each method means what the Rust client's does. A write that is refused fails the commit.
+pub trait Transaction {
+    fn read_version(&self) -> impl Future<Output = Result<Version>>;
+    fn get(&self, key: Vec<u8>) -> impl Future<Output = Result<Option<Bytes>>>;
+    /// Returns fewer rows than the limit only if there are no more.
+    fn scan(&self, scan: Scan) -> impl Future<Output = Result<Vec<Row>>>;
+
+    fn set(&self, key: Vec<u8>, value: Vec<u8>);
+    fn clear(&self, key: Vec<u8>);
+    fn clear_range(&self, range: KeyRange);
+    /// Adds to an eight-byte little-endian integer, without reading it.
+    fn add(&self, key: Vec<u8>, amount: i64);
+    /// The last four bytes of `key` say where in the rest of it the versionstamp goes.
+    fn set_stamped_key(&self, key: Vec<u8>, value: Vec<u8>);
+    /// The last four bytes of `value` say where in the rest of it the versionstamp goes.
+    fn set_stamped_value(&self, key: Vec<u8>, value: Vec<u8>);
+    /// Conflicts with writers of `key`, as if it had been read.
+    fn depend_on(&self, key: &[u8]);
+
+    /// Returns the version of the commit, which means nothing if there were no writes.
+    fn commit(&self) -> impl Future<Output = Result<Version>>;
+    /// Waits and resets the transaction if trying again can help, and else returns the error.
+    fn on_error(&self, error: Error) -> impl Future<Output = Result<()>>;
+}
