@@ -8,7 +8,6 @@
 #![allow(clippy::disallowed_methods, reason = "it measures real time")]
 
 mod mixes;
-mod rivals;
 
 use std::time::{Duration, Instant};
 
@@ -19,7 +18,6 @@ use ledgerline_protocol::{
 };
 use ledgerline_server::resolver::Checker;
 use mixes::{Generator, MIXES, Mix};
-use rivals::{IntervalMap, Rival, SortedRuns};
 
 /// As in the `ledgerline` binary.
 #[global_allocator]
@@ -30,24 +28,16 @@ const BATCHES_PER_SECOND: u64 = 2_000;
 
 fn main() {
     let wanted: Vec<String> = std::env::args().skip(1).filter(|arg| arg != "--bench").collect();
-    println!("mix        structure     checked/s  conflicts  batch p50      p99.9        max");
+    println!("mix         checked/s  conflicts  batch p50      p99.9        max");
     for mix in &MIXES {
         if wanted.is_empty() || wanted.iter().any(|name| name == mix.name) {
-            let mut checker = Checker::new(Version(0), WINDOW_VERSIONS, u64::MAX);
-            measure(mix, "buckets", move |version, batch| checker.check(version, batch));
-            let mut runs = SortedRuns::default();
-            measure(mix, "sorted runs", move |version, batch| runs.check(version, batch));
-            let mut map = IntervalMap::default();
-            measure(mix, "interval map", move |version, batch| map.check(version, batch));
+            measure(mix);
         }
     }
 }
 
-fn measure(
-    mix: &Mix,
-    structure: &str,
-    mut check: impl FnMut(Version, &[Footprint]) -> Vec<Verdict>,
-) {
+fn measure(mix: &Mix) {
+    let mut checker = Checker::new(Version(0), WINDOW_VERSIONS, u64::MAX);
     let mut generator = Generator::default();
     let mut pauses = Vec::new();
     let (mut checked, mut conflicts) = (0, 0);
@@ -57,7 +47,7 @@ fn measure(
             .map(|_| (mix.transaction)(&mut generator, version))
             .collect();
         let began = Instant::now();
-        let verdicts = check(version, &batch);
+        let verdicts = checker.check(version, &batch);
         if version.0 > WINDOW_VERSIONS {
             pauses.push(began.elapsed());
             checked += verdicts.len();
@@ -66,7 +56,7 @@ fn measure(
     }
     pauses.sort();
     println!(
-        "{:10} {structure:12} {:10.0} {conflicts:10} {:10.1?} {:10.1?} {:10.1?}",
+        "{:10} {:10.0} {conflicts:10} {:10.1?} {:10.1?} {:10.1?}",
         mix.name,
         checked as f64 / pauses.iter().sum::<Duration>().as_secs_f64(),
         pauses[pauses.len() / 2],

@@ -1,0 +1,62 @@
+# The resolver's history
+
+## The problem
+
+At Quillbox's peak, 250,000 saves a second of 13 writes each, five seconds of history is 16 million
+keys, or about a gigabyte. One core has 4 µs for a save. That is a few dozen cache misses, and an
+ordered map of that size spends as many on two or three keys.
+
+Two facts about the job suggest a way out. Writes outnumber reads three to one, and most writes are
+never looked at again, because nearly every read version is a few milliseconds old.
+
+## Options
+
+All three were built (commit `c466763`), and give the same number of conflicts on every mix.
+
+- **Interval map.** One B-tree of keys and one of span boundaries, swept a little after each batch.
+  It is the shape of FoundationDB's skip list, without its prefetching or its sorting of each batch,
+  so it says little about FoundationDB's own speed.
+- **Sorted runs.** A pair of small B-trees for each 65,536 keys' worth of time. The newest stays in
+  the cache, old ones are dropped whole, and a read skips all that are older than its read version.
+- **Buckets.** Key order only in a directory of some tens of thousands of buckets; version order
+  inside each. A write is an append, and a read looks at what its bucket has had since its read
+  version. Buckets split and join with the load.
+
+Not built: a hash table for single keys, because a save reads its old note as a span and so the keys
+need an order anyway; and hash chains by key prefix, because one old, wide span read would walk the
+whole history.
+
+## Numbers
+
+`cargo bench -p ledgerline-server --bench resolver`: transactions checked a second on one core, with
+five seconds of history at 250,000 a second. One read version in a hundred is up to 4 s old. One run
+each, on a shared Xeon VM with a load average of 10; runs differ by up to a quarter.
+
+| mix | buckets | sorted runs | interval map |
+|---|---|---|---|
+| saves: 4 reads, 13 writes, under one user's prefix | **353,000** | 82,000 | 51,000 |
+| spans: 4 span reads, 4 span writes | **423,000** | 109,000 | 32,000 |
+| scattered: a save's keys, each under another user | **206,000** | 84,000 | 24,000 |
+| queues: moving tails beside hot keys | **2,780,000** | 1,400,000 | 183,000 |
+
+A batch of 125 saves takes 0.3 ms at the median and 5.5 ms at worst.
+
+How buckets got there, on saves and on scattered keys:
+
+| step | saves | scattered | slowest batch of saves |
+|---|---|---|---|
+| first version (`fbbe40b`), system allocator | 199,000 | 68,000 | 1.5 ms |
+| with mimalloc, as in the shipped binary | 278,000 | 132,000 | 5.7 ms |
+| the first 32 bytes of each bound kept inline in the directory | 333,000 | 188,000 | 7.1 ms |
+
+The first version missed the target, and a profile put most of its time in `memcmp`: each step of the
+directory search followed a pointer. The longer pauses came with the allocator, not with the
+structure: all three options show them, and the profile shows the kernel clearing fresh pages.
+
+## Choice
+
+Buckets. They are four times as fast as the next on saves, no operation touches more than one
+bucket's writes at a time, and there is no unsafe code.
+
+What it costs: the time of a read grows with its age, up to one bucket (about 800 writes) for each
+bucket that it touches. Keys that share more than 32 bytes get the speed of the second row above.
