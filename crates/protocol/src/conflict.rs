@@ -146,6 +146,15 @@ impl ConflictRangesBuilder {
         self.0.extend_from_slice(&ranges.0);
     }
 
+    /// In packed bytes.
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn finish(self) -> ConflictRanges {
         ConflictRanges(self.0.into())
     }

@@ -112,12 +112,7 @@ pub struct Mutations(Bytes);
 
 impl Mutations {
     pub fn iter(&self) -> impl Iterator<Item = Mutation<'_>> + Clone {
-        let mut rest = &self.0[..];
-        std::iter::from_fn(move || {
-            let (mutation, after) = Mutation::unpack(rest)?;
-            rest = after;
-            Some(mutation)
-        })
+        unpack_all(&self.0)
     }
 
     /// The buffer that [`Self::iter`] borrows from, for `slice_ref`.
@@ -128,6 +123,14 @@ impl Mutations {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
+}
+
+fn unpack_all(mut packed: &[u8]) -> impl Iterator<Item = Mutation<'_>> + Clone {
+    std::iter::from_fn(move || {
+        let (mutation, rest) = Mutation::unpack(packed)?;
+        packed = rest;
+        Some(mutation)
+    })
 }
 
 impl TryFrom<Bytes> for Mutations {
@@ -174,6 +177,20 @@ impl MutationsBuilder {
         self.0.extend(operand_len.to_le_bytes());
         self.0.extend_from_slice(mutation.key);
         self.0.extend_from_slice(mutation.operand);
+    }
+
+    /// In packed bytes.
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Those pushed since [`Self::len`] was `len`.
+    pub fn iter_from(&self, len: usize) -> impl Iterator<Item = Mutation<'_>> {
+        unpack_all(&self.0[len..])
     }
 
     pub fn finish(self) -> Mutations {

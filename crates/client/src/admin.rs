@@ -1,0 +1,178 @@
+//! Operating a cluster. Nothing here needs transactions to work, and nothing waits for long.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use ledgerline_protocol::{
+    Address, ClusterFile, Coordinators, Machine, Process, Record, View,
+    limits::COPIES,
+    messages::{
+        Call,
+        control::{Configure, DeclareLost, FollowView, GetStatus, Identify, Learn},
+    },
+    status::Status,
+};
+use ledgerline_rpc::{Rpc, RpcError};
+
+const PATIENCE: Duration = Duration::from_secs(4);
+/// How long a first answer waits for a better one.
+const SECOND_OPINION: Duration = Duration::from_millis(300);
+const CONFIGURE_PATIENCE: Duration = Duration::from_secs(10);
+const CONFIGURE_RETRY: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AdminError {
+    #[error("the cluster has been founded already")]
+    AlreadyFounded,
+    #[error("the cluster file's nodes span {0} machines, and a cluster needs at least {COPIES}")]
+    TooFewMachines(usize),
+    #[error("{address} {reason}")]
+    Unreachable { address: Address, reason: RpcError },
+    #[error("no controller answered, so the change may not have been made: see `status`")]
+    NoController,
+    #[error("{0}")]
+    Rejected(String),
+}
+
+/// Makes a cluster of the nodes that the file names. All must be up, and none may be part of one.
+pub async fn found(rpc: &Rpc, cluster: &ClusterFile) -> Result<(), AdminError> {
+    let identities = join_all(cluster.seeds.iter().map(|seed| call(rpc, seed, &Identify))).await;
+    if identities.iter().flatten().any(|identity| identity.record.is_some()) {
+        return Err(AdminError::AlreadyFounded);
+    }
+    let mut members: Vec<Process> = Vec::new();
+    for identity in identities {
+        let process = identity?.info.process;
+        if members.iter().all(|member| member.machine != process.machine) {
+            members.push(process);
+        }
+    }
+    if members.len() < COPIES {
+        return Err(AdminError::TooFewMachines(members.len()));
+    }
+    members.truncate(Coordinators::WANTED);
+    let learn = Learn(Arc::new(Record {
+        revision: 0,
+        coordinators: Coordinators { epoch: 0, members },
+        configuration: Default::default(),
+        founders: Vec::new(),
+        retired: Vec::new(),
+        generation: None,
+    }));
+    // One node that has learned the record is enough: it tells the others.
+    any_success(join_all(cluster.seeds.iter().map(|seed| call(rpc, seed, &learn))).await).map(drop)
+}
+
+/// The controller's account, or if there is none, that of the best-informed node that answers.
+pub async fn status(rpc: &Rpc, cluster: &ClusterFile) -> Result<Status, AdminError> {
+    let request = GetStatus { forwarded: false };
+    let answers = cluster.seeds.iter().map(|seed| call(rpc, seed, &request));
+    let rank = |status: &Status| (status.available, status.generation, status.nodes.len());
+    best_answer(rpc, answers, |status| status.available, rank).await
+}
+
+/// Returns once the change is chosen. Every change is safe to repeat.
+pub async fn configure(
+    rpc: &Rpc,
+    cluster: &ClusterFile,
+    change: Configure,
+) -> Result<(), AdminError> {
+    let persist = async {
+        loop {
+            if let Some(controller) = newest_view(rpc, cluster).await?.controller {
+                match call(rpc, &controller, &change).await {
+                    Ok(verdict) => return verdict.map_err(AdminError::Rejected),
+                    Err(error @ AdminError::Unreachable { reason: RpcError::Refused(_), .. }) => {
+                        return Err(error);
+                    }
+                    Err(_) => {}
+                }
+            }
+            rpc.runtime().sleep(CONFIGURE_RETRY).await;
+        }
+    };
+    let outcome = rpc.runtime().timeout(CONFIGURE_PATIENCE, persist).await;
+    outcome.unwrap_or(Err(AdminError::NoController))
+}
+
+/// Tells every node that can be reached to stop waiting for `machine`. Returns how many were told.
+pub async fn declare_lost(
+    rpc: &Rpc,
+    cluster: &ClusterFile,
+    machine: Machine,
+) -> Result<usize, AdminError> {
+    let mut nodes: BTreeSet<Address> = cluster.seeds.iter().cloned().collect();
+    let (view, status) = futures::join!(newest_view(rpc, cluster), status(rpc, cluster));
+    if let Ok(View { record, controller, .. }) = view {
+        let pipeline = record.generation.iter().flat_map(|generation| generation.processes());
+        let processes = pipeline.chain(&record.coordinators.members);
+        nodes.extend(processes.map(|process| process.address.clone()).chain(controller));
+    }
+    nodes.extend(status.into_iter().flat_map(|s| s.nodes).map(|node| node.info.process.address));
+    let request = DeclareLost(machine);
+    any_success(join_all(nodes.iter().map(|node| call(rpc, node, &request))).await)
+}
+
+async fn newest_view(rpc: &Rpc, cluster: &ClusterFile) -> Result<View, AdminError> {
+    let views = cluster.seeds.iter().map(|seed| async move {
+        answer_of(rpc, seed, rpc.stream(seed, &FollowView).next()).await
+    });
+    best_answer(rpc, views, |_| false, View::recency).await
+}
+
+async fn call<R: Call>(rpc: &Rpc, to: &Address, request: &R) -> Result<R::Reply, AdminError> {
+    answer_of(rpc, to, rpc.call(to, request)).await
+}
+
+async fn answer_of<T>(
+    rpc: &Rpc,
+    address: &Address,
+    reply: impl Future<Output = Result<T, RpcError>>,
+) -> Result<T, AdminError> {
+    let reply = rpc.runtime().timeout(PATIENCE, reply).await.unwrap_or(Err(RpcError::Lost));
+    reply.map_err(|reason| AdminError::Unreachable { address: address.clone(), reason })
+}
+
+/// The first answer that `suffices`, or else the highest in `rank` of those that come promptly.
+async fn best_answer<T, K: Ord>(
+    rpc: &Rpc,
+    answers: impl Iterator<Item = impl Future<Output = Result<T, AdminError>>>,
+    suffices: impl Fn(&T) -> bool,
+    rank: impl Fn(&T) -> K,
+) -> Result<T, AdminError> {
+    let mut answers: FuturesUnordered<_> = answers.collect();
+    let mut errors = Vec::new();
+    let mut best = loop {
+        match answers.next().await {
+            Some(Ok(answer)) => break answer,
+            Some(Err(error)) => errors.push(error),
+            None => return Err(most_telling(errors)),
+        }
+    };
+    let improve = async {
+        while !suffices(&best) {
+            match answers.next().await {
+                Some(Ok(answer)) if rank(&answer) > rank(&best) => best = answer,
+                Some(_) => {}
+                None => break,
+            }
+        }
+    };
+    _ = rpc.runtime().timeout(SECOND_OPINION, improve).await;
+    Ok(best)
+}
+
+fn any_success(results: Vec<Result<(), AdminError>>) -> Result<usize, AdminError> {
+    match results.iter().flatten().count() {
+        0 => Err(most_telling(results.into_iter().filter_map(Result::err).collect())),
+        successes => Ok(successes),
+    }
+}
+
+/// A refusal gives a reason, which silence does not.
+fn most_telling(errors: Vec<AdminError>) -> AdminError {
+    let is_silence = |error: &AdminError| {
+        !matches!(error, AdminError::Unreachable { reason: RpcError::Refused(_), .. })
+    };
+    errors.into_iter().min_by_key(is_silence).unwrap_or(AdminError::TooFewMachines(0))
+}

@@ -1,0 +1,163 @@
+//! Commits with definite outcomes.
+//!
+//! An attempt is sent once. If its answer is lost it is *in doubt*, and the client asks the
+//! current proxies to fence it and say what became of it. Silence alone never settles anything.
+
+use std::{
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Duration,
+};
+
+use futures::{FutureExt, channel::oneshot, future::pending};
+use ledgerline_protocol::{
+    CommitId, Version, Versionstamp,
+    messages::proxy::{Abort, Commit, CommitOutcome, Refusal, Resolution, ResolveCommits},
+};
+use ledgerline_rpc::RpcError;
+use ledgerline_runtime::{Runtime, Signal, probe, race};
+
+use super::{Cluster, proxies::overloaded};
+use crate::{Error, backoff::Backoff, error::Setback};
+
+/// A proxy that outlives its generation answers by itself, and more cheaply, within this time.
+const OLD_PROXY_PATIENCE: Duration = Duration::from_millis(30);
+/// A search of the logs is slow and costly, so a second proxy is not asked soon.
+const RESOLVE_HEDGE: Duration = Duration::from_millis(250);
+const RESOLVE_RETRY: Backoff = Backoff::from_millis(10, 500);
+
+type Outcome = Result<Versionstamp, Setback>;
+
+pub(super) struct Doubts {
+    client: u64,
+    next_attempt: AtomicU64,
+    unasked: Signal<Vec<Doubt>>,
+}
+
+struct Doubt {
+    attempt: (CommitId, Version),
+    resolution: oneshot::Sender<Resolution>,
+}
+
+impl Doubts {
+    pub fn new(runtime: &Runtime) -> Self {
+        let next_attempt = AtomicU64::new(runtime.random());
+        Self { client: runtime.random(), next_attempt, unasked: Signal::default() }
+    }
+}
+
+impl Cluster {
+    /// Sends the attempt that `build` makes from an ordinal and an id, and waits for as long as it
+    /// takes to learn its outcome. Until `build` is called, nothing has been sent.
+    pub async fn commit(&self, build: impl FnOnce(u64, CommitId) -> Commit) -> Outcome {
+        let proxies = self.proxies().await?;
+        let attempt = self.doubts.next_attempt.fetch_add(1, Relaxed);
+        let commit = build(proxies.ordinal, CommitId { client: self.doubts.client, attempt });
+        let (attempt, proxy) = ((commit.id, commit.read_version), proxies.for_commit());
+        let mut answer = proxy.peer.call(&commit).map(definite);
+        drop(commit);
+
+        let superseded = async {
+            self.generation_after(proxies.ordinal).await;
+            self.runtime().sleep(OLD_PROXY_PATIENCE).await;
+            probe("client: a commit's proxy stayed silent after a recovery");
+            None
+        };
+        let outcome = match race((&mut answer).map(Some), superseded).await {
+            Some(Some(outcome)) => outcome,
+            Some(None) => self.resolve(attempt).await,
+            None => {
+                let late_answer = async {
+                    match answer.await {
+                        Some(outcome) => outcome,
+                        None => pending().await,
+                    }
+                };
+                race(late_answer, self.resolve(attempt)).await
+            }
+        };
+        if matches!(outcome, Err(Setback { error: Error::Interrupted, .. })) {
+            proxy.shun(self.runtime().now());
+        }
+        outcome
+    }
+
+    async fn resolve(&self, attempt: (CommitId, Version)) -> Outcome {
+        let (resolution, resolved) = oneshot::channel();
+        self.doubts.unasked.update(|doubts| {
+            if doubts.len() == doubts.capacity() {
+                doubts.retain(|doubt| !doubt.resolution.is_canceled());
+            }
+            doubts.push(Doubt { attempt, resolution });
+        });
+        match resolved.await {
+            Ok(Resolution::Committed(stamp)) => {
+                probe("client: a commit in doubt had landed");
+                Ok(stamp)
+            }
+            Ok(Resolution::NotCommitted) => {
+                probe("client: a commit in doubt had not landed");
+                Err(Error::Interrupted.into())
+            }
+            Ok(Resolution::Forgotten) => Err(Error::CommitForgotten.into()),
+            // The runtime is shutting down, and the attempt is not fenced.
+            Err(oneshot::Canceled) => Err(Error::CommitTimedOut.into()),
+        }
+    }
+
+    pub(super) async fn resolve_doubts(&self) {
+        let mut backoff = RESOLVE_RETRY;
+        loop {
+            self.doubts.unasked.wait_until(|doubts| !doubts.is_empty()).await;
+            // A failure usually puts many in doubt at once. Those that come while there is no
+            // generation to ask share one request too, as it is made anew for each try.
+            let asked = parking_lot::Mutex::new(Vec::new());
+            let request = |ordinal| {
+                let mut asked = asked.lock();
+                asked.retain(|doubt: &Doubt| !doubt.resolution.is_canceled());
+                self.doubts.unasked.update(|doubts| {
+                    let room = ResolveCommits::ATTEMPTS_MAX - asked.len();
+                    asked.extend(doubts.drain(..room.min(doubts.len())));
+                });
+                ResolveCommits { ordinal, attempts: asked.iter().map(|d| d.attempt).collect() }
+            };
+            let answer = self.ask_proxies(RESOLVE_HEDGE, request).await;
+            let asked = asked.into_inner();
+            match answer {
+                Ok(resolutions) if resolutions.len() == asked.len() => {
+                    backoff = RESOLVE_RETRY;
+                    for (doubt, resolution) in asked.into_iter().zip(resolutions) {
+                        _ = doubt.resolution.send(resolution);
+                    }
+                }
+                _ => {
+                    self.doubts.unasked.update(|doubts| doubts.extend(asked));
+                    backoff.wait(self.runtime()).await;
+                }
+            }
+        }
+    }
+}
+
+/// What a proxy's reply proves, if anything.
+fn definite(reply: Result<CommitOutcome, RpcError>) -> Option<Outcome> {
+    Some(match reply {
+        Ok(CommitOutcome::Committed(stamp)) => Ok(stamp),
+        Ok(CommitOutcome::NotCommitted(abort)) => Err(setback(abort)),
+        Err(RpcError::NotSent(_) | RpcError::Refused(_)) => Err(Error::Interrupted.into()),
+        Ok(CommitOutcome::Unknown) | Err(RpcError::Lost) => return None,
+    })
+}
+
+fn setback(abort: Abort) -> Setback {
+    match abort {
+        Abort::Conflict(conflict) => Setback {
+            error: Error::Conflict(Some(conflict.range)),
+            retry_after: Some(conflict.retry_after),
+        },
+        Abort::TooOld => Error::TooOld.into(),
+        Abort::FutureVersion => Error::FutureVersion.into(),
+        Abort::Refused(Refusal::Unavailable) => Error::Interrupted.into(),
+        Abort::Refused(Refusal::Overloaded { retry_after }) => overloaded(retry_after),
+        Abort::Invalid(reason) => Error::Rejected(reason).into(),
+    }
+}

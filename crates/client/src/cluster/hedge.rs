@@ -1,0 +1,164 @@
+//! Asking a question that any of several servers can answer.
+//!
+//! The best server is asked first. The next is asked as soon as that one fails, or when it has
+//! taken several times as long as the *next* one usually does. So one slow server costs a few
+//! milliseconds, and when all are slow, nobody adds to their load.
+
+use std::{cmp::Reverse, pin::Pin, sync::Arc, task::Poll, time::Duration};
+
+use futures::future::poll_fn;
+use ledgerline_protocol::messages::Call;
+use ledgerline_rpc::{PendingReply, RpcError};
+use ledgerline_runtime::{Instant, Runtime, probe, race};
+use smallvec::SmallVec;
+
+use super::{
+    Cluster,
+    server::{Errand, Server, Standing},
+};
+
+/// How many times the next server's usual latency the wait for a hedge is.
+const LATENCIES_BEFORE_HEDGE: u32 = 4;
+/// Added to the wait when the next server is itself in doubt.
+const SUSPECT_DELAY: Duration = Duration::from_millis(20);
+
+/// How a server's reply bears on the question.
+pub(super) enum Reply<T, E> {
+    /// No other server would say better.
+    Answer(T),
+    Excuse(E),
+}
+
+pub(super) struct Outcome<T, E> {
+    /// With the index of the server that gave it.
+    pub answer: Option<(T, usize)>,
+    /// One for each server that failed: `None` if it could not be reached.
+    pub excuses: Vec<Option<E>>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Patience {
+    /// The least wait before a hedge.
+    pub hedge: Duration,
+    /// The wait for silent servers once all the others have failed. Failures may mean that the
+    /// list of servers is stale, and then it is better to get a new one than to wait.
+    pub last_hope: Duration,
+}
+
+impl Cluster {
+    pub(super) async fn ask<R: Call, T, E>(
+        &self,
+        servers: &[Arc<Server>],
+        request: &R,
+        patience: Patience,
+        judge: impl Fn(R::Reply) -> Reply<T, E>,
+    ) -> Outcome<T, E> {
+        let runtime = self.runtime();
+        let mut now = runtime.now();
+        let mut queue = worst_first(servers, now);
+        let mut flights = Flights::<R> { runtime, flights: SmallVec::new() };
+        let mut excuses = Vec::new();
+        loop {
+            if let Some((_, index)) = queue.pop() {
+                let errand = Errand::begin(&servers[index], now);
+                flights.flights.push(Flight {
+                    index,
+                    errand,
+                    reply: servers[index].peer.call(request),
+                });
+            } else if flights.flights.is_empty() {
+                return Outcome { answer: None, excuses };
+            }
+            let wait = match queue.last() {
+                Some((next, _)) => Some(patience.hedge + hedge_delay(next)),
+                None => (!excuses.is_empty()).then_some(patience.last_hope),
+            };
+            let landed = match wait {
+                Some(wait) => {
+                    let alarm = async {
+                        self.alarms.until(now + wait).await;
+                        None
+                    };
+                    race(async { Some(flights.next().await) }, alarm).await
+                }
+                None => Some(flights.next().await),
+            };
+            now = runtime.now();
+            let Some((Flight { index, errand, .. }, reply)) = landed else {
+                probe("client: a request was overdue");
+                flights.flights.iter_mut().for_each(|flight| flight.errand.mark_overdue());
+                if queue.is_empty() {
+                    return Outcome { answer: None, excuses };
+                }
+                continue;
+            };
+            excuses.push(match reply.map(&judge) {
+                Ok(Reply::Answer(answer)) => {
+                    errand.succeed(now);
+                    return Outcome { answer: Some((answer, index)), excuses };
+                }
+                Ok(Reply::Excuse(excuse)) => Some(excuse),
+                Err(_) => None,
+            });
+            errand.fail(now);
+        }
+    }
+}
+
+/// The servers' indexes, so that popping gives the best.
+pub(super) fn worst_first(
+    servers: &[Arc<Server>],
+    now: Instant,
+) -> SmallVec<[(Standing, usize); 4]> {
+    let mut queue: SmallVec<[_; 4]> =
+        servers.iter().map(|server| server.standing(now)).zip(0..).collect();
+    queue.sort_unstable_by_key(|&entry| Reverse(entry));
+    queue
+}
+
+fn hedge_delay(next: &Standing) -> Duration {
+    let doubt = if next.is_suspect { SUSPECT_DELAY } else { Duration::ZERO };
+    next.latency * LATENCIES_BEFORE_HEDGE + doubt
+}
+
+struct Flight<R: Call> {
+    index: usize,
+    errand: Errand,
+    reply: PendingReply<R::Reply>,
+}
+
+struct Flights<'a, R: Call> {
+    runtime: &'a Runtime,
+    flights: SmallVec<[Flight<R>; 1]>,
+}
+
+impl<R: Call> Flights<'_, R> {
+    async fn next(&mut self) -> (Flight<R>, Result<R::Reply, RpcError>) {
+        poll_fn(|cx| {
+            for index in 0..self.flights.len() {
+                if let Poll::Ready(reply) = Pin::new(&mut self.flights[index].reply).poll(cx) {
+                    return Poll::Ready((self.flights.remove(index), reply));
+                }
+            }
+            Poll::Pending
+        })
+        .await
+    }
+}
+
+impl<R: Call> Drop for Flights<'_, R> {
+    /// An overdue request is seen through, since its server is avoided until it ends.
+    fn drop(&mut self) {
+        while let Some(Flight { errand, reply, .. }) = self.flights.pop() {
+            if errand.is_overdue() {
+                let runtime = self.runtime.clone();
+                self.runtime.spawn(async move {
+                    match reply.await {
+                        Ok(_) => errand.succeed(runtime.now()),
+                        Err(_) => errand.fail(runtime.now()),
+                    }
+                });
+            }
+        }
+    }
+}

@@ -1,0 +1,301 @@
+//! The cache of the shard map.
+//!
+//! A stale entry can only cost time, because a storage server refuses what it cannot answer
+//! rightly. So entries never expire: they are looked up again when a replica fails a read. One
+//! background loop does all lookups, so a thousand transactions that miss together cause one.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Bound,
+    sync::Arc,
+    time::Duration,
+};
+
+use futures::future::{try_join, try_join_all};
+use ledgerline_protocol::{
+    Address, Key, KeyRange, SYSTEM_BEGIN, Value, Version, View, key_after,
+    messages::proxy::Priority,
+    shard_map::{SHARDS, Shard, shard_key},
+};
+use ledgerline_runtime::{Instant, Signal, probe};
+use parking_lot::Mutex;
+
+use super::{Cluster, Wanted, server::Server};
+use crate::{Error, ErrorKind, Result, backoff::Backoff};
+
+/// Holds the map of a 40 TB cluster, in about 50 MB.
+const TEAMS_MAX: usize = 200_000;
+/// How many shards on each side of a wanted key come along with it.
+const NEIGHBOURS: usize = 64;
+const LOOKUPS_AT_ONCE: usize = 8;
+/// Whoever is left out asks again after the next round of lookups.
+const WANTED_MAX: usize = 1024;
+/// How often a shard that is still readable is looked up for one failing replica, and how often
+/// a cluster with no map is checked for one.
+const RECHECK_INTERVAL: Duration = Duration::from_millis(500);
+const RETRY: Backoff = Backoff::from_millis(5, 500);
+
+/// A shard, and the storage servers that own it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Location {
+    pub range: KeyRange,
+    pub addresses: Vec<Address>,
+}
+
+/// The servers to ask for a range.
+pub(super) struct Team {
+    pub range: KeyRange,
+    pub servers: Vec<Arc<Server>>,
+    /// When the map last said so, or was last asked.
+    checked: Mutex<Instant>,
+}
+
+impl Team {
+    fn addresses(&self) -> impl Iterator<Item = &Address> {
+        self.servers.iter().map(|server| server.peer.address())
+    }
+
+    fn is_at(&self, location: &Location) -> bool {
+        self.range == location.range
+            && self.servers.len() == location.addresses.len()
+            && self.addresses().all(|address| location.addresses.contains(address))
+    }
+}
+
+/// A place in the key space.
+#[derive(Clone, Copy)]
+pub(super) enum Spot<'a> {
+    At(&'a [u8]),
+    /// Where a reverse scan that ends at this key starts.
+    Before(&'a [u8]),
+}
+
+impl<'a> Spot<'a> {
+    fn key(self) -> &'a [u8] {
+        match self {
+            Self::At(key) | Self::Before(key) => key,
+        }
+    }
+
+    fn is_below(self, bound: &[u8]) -> bool {
+        match self {
+            Self::At(key) => key < bound,
+            Self::Before(key) => key <= bound,
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Locations {
+    cache: Signal<Cache>,
+    wanted: Signal<BTreeSet<Key>>,
+    servers: Mutex<BTreeMap<Address, Arc<Server>>>,
+}
+
+#[derive(Default)]
+struct Cache {
+    /// By the first key of each. They never overlap.
+    teams: BTreeMap<Key, Arc<Team>>,
+    /// The map's holders, as the team of the user keys and as that of the system keys.
+    map_holders: Option<[Arc<Team>; 2]>,
+    /// The cluster has no map yet, so its holders have every key.
+    is_unmapped: bool,
+    rounds: u64,
+    /// Why the last round of lookups failed, if trying again will not help.
+    failure: Option<Error>,
+}
+
+impl Cache {
+    fn find(&self, spot: Spot<'_>) -> Option<&Arc<Team>> {
+        let is_system = !spot.is_below(SYSTEM_BEGIN);
+        if is_system || self.is_unmapped {
+            return Some(&self.map_holders.as_ref()?[usize::from(is_system)]);
+        }
+        let bound = match spot {
+            Spot::At(key) => Bound::Included(key),
+            Spot::Before(key) => Bound::Excluded(key),
+        };
+        let (_, team) = self.teams.range::<[u8], _>((Bound::Unbounded, bound)).next_back()?;
+        spot.is_below(&team.range.end).then_some(team)
+    }
+
+    fn insert(&mut self, team: Team) {
+        while let Some((begin, old)) = self.teams.range::<Key, _>(..&team.range.end).next_back()
+            && old.range.end > team.range.begin
+        {
+            self.teams.remove(&begin.clone());
+        }
+        if self.teams.len() >= TEAMS_MAX {
+            self.forget_older_half();
+        }
+        self.teams.insert(team.range.begin.clone(), Arc::new(team));
+    }
+
+    fn forget_older_half(&mut self) {
+        let mut times: Vec<_> = self.teams.values().map(|team| *team.checked.lock()).collect();
+        let median = *times.select_nth_unstable(self.teams.len() / 2).1;
+        self.teams.retain(|_, team| *team.checked.lock() > median);
+    }
+}
+
+impl Cluster {
+    pub(super) async fn locate(&self, spot: Spot<'_>) -> Result<Arc<Team>> {
+        let mut first_round = None;
+        let look = |cache: &Cache| {
+            if let Some(team) = cache.find(spot) {
+                return Some(Ok(team.clone()));
+            }
+            if *first_round.get_or_insert(cache.rounds) < cache.rounds && cache.failure.is_some() {
+                return cache.failure.clone().map(Err);
+            }
+            self.want(spot);
+            None
+        };
+        self.locations.cache.wait_for(look).await
+    }
+
+    /// Has the map checked again, and ends when the cache names another team for `spot`.
+    pub(super) async fn relocate(&self, spot: Spot<'_>, stale: &Arc<Team>) {
+        if spot.is_below(SYSTEM_BEGIN) {
+            self.want(spot);
+        }
+        let moved = |cache: &Cache| cache.find(spot).is_none_or(|team| !Arc::ptr_eq(team, stale));
+        self.locations.cache.wait_until(moved).await;
+        probe("client: followed a shard that had moved");
+    }
+
+    /// For a team with a member that fails, and so may have been replaced.
+    pub(super) fn recheck(&self, spot: Spot<'_>, team: &Team) {
+        let now = self.runtime().now();
+        let mut checked = team.checked.lock();
+        if now - *checked >= RECHECK_INTERVAL && spot.is_below(SYSTEM_BEGIN) {
+            *checked = now;
+            drop(checked);
+            self.want(spot);
+        }
+    }
+
+    fn want(&self, spot: Spot<'_>) {
+        let is_news =
+            |wanted: &BTreeSet<Key>| wanted.len() < WANTED_MAX && !wanted.contains(spot.key());
+        if self.locations.wanted.read(is_news) {
+            self.locations.wanted.update(|wanted| wanted.insert(Key::copy_from_slice(spot.key())));
+        }
+    }
+
+    pub(super) fn adopt_map_holders(&self, view: &View) {
+        let known = self.locations.cache.read(|cache| cache.map_holders.clone());
+        let addresses = match (&view.map_holders[..], &known) {
+            // A new controller has yet to hear from them. They have probably not changed.
+            ([], Some(_)) => return,
+            ([], None) => view.record.founders.iter().map(|f| f.address.clone()).collect(),
+            (holders, _) => holders.to_vec(),
+        };
+        let locations = [KeyRange::USER, KeyRange::SYSTEM]
+            .map(|range| Location { range, addresses: addresses.clone() });
+        if !addresses.is_empty() && known.is_none_or(|[user, _]| !user.is_at(&locations[0])) {
+            let teams = locations.map(|location| Arc::new(self.team_at(location)));
+            self.locations.cache.update(|cache| cache.map_holders = Some(teams));
+        }
+    }
+
+    fn team_at(&self, Location { range, addresses }: Location) -> Team {
+        let mut known = self.locations.servers.lock();
+        let server = |address| {
+            known.entry(address).or_insert_with_key(|to| Server::new(self.rpc.peer(to))).clone()
+        };
+        let mut servers: Vec<_> = addresses.into_iter().map(server).collect();
+        // Ties go to the first, and all clients must not start with the same one.
+        let first = self.runtime().random_below(servers.len());
+        servers.rotate_left(first);
+        Team { range, servers, checked: Mutex::new(self.runtime().now()) }
+    }
+
+    pub(super) async fn look_up_locations(&self) {
+        let Locations { cache, wanted, .. } = &self.locations;
+        let mut backoff = RETRY;
+        loop {
+            let any_wanted = wanted.wait_until(|wanted| !wanted.is_empty());
+            if !cache.read(|cache| cache.is_unmapped) {
+                any_wanted.await;
+            } else if self.runtime().timeout(RECHECK_INTERVAL, any_wanted).await.is_err() {
+                self.want(Spot::At(b""));
+            }
+            let failure = self.look_up_wanted().await.err();
+            let has_failed = failure.is_some();
+            cache.update(|cache| {
+                cache.rounds += 1;
+                cache.failure = failure.filter(|error| error.kind() == ErrorKind::Fatal);
+            });
+            if has_failed {
+                backoff.wait(self.runtime()).await;
+            } else {
+                backoff = RETRY;
+            }
+        }
+    }
+
+    /// Looks up a few of the wanted keys, spread out so that their neighbours cover many others.
+    async fn look_up_wanted(&self) -> Result<()> {
+        let version = self.read_version(Priority::System).get().await?;
+        let wanted = self.locations.wanted.update(std::mem::take);
+        let keys = wanted.iter().step_by(wanted.len().div_ceil(LOOKUPS_AT_ONCE).max(1));
+        for shards in try_join_all(keys.map(|key| self.shards_around(version, key))).await? {
+            self.remember(&shards);
+        }
+        Ok(())
+    }
+
+    async fn shards_around(&self, version: Version, key: &[u8]) -> Result<Vec<Location>> {
+        let pivot = key_after(&shard_key(key));
+        let before = KeyRange::new(SHARDS.begin, pivot.clone());
+        let after = KeyRange::new(pivot, SHARDS.end);
+        let wanted = |reverse| Wanted { reverse, rows: NEIGHBOURS, bytes: usize::MAX };
+        let (before, after) = try_join(
+            self.scan(version, &before, wanted(true)),
+            self.scan(version, &after, wanted(false)),
+        )
+        .await?;
+        before.rows.iter().chain(&after.rows).map(decode).collect()
+    }
+
+    /// No shards at all means that there is no map.
+    fn remember(&self, shards: &[Location]) {
+        let now = self.runtime().now();
+        self.locations.cache.update(|cache| {
+            cache.is_unmapped = shards.is_empty();
+            for shard in shards.iter().filter(|shard| shard.range.begin < SYSTEM_BEGIN) {
+                match cache.teams.get(&shard.range.begin) {
+                    Some(team) if team.is_at(shard) => *team.checked.lock() = now,
+                    _ => cache.insert(self.team_at(shard.clone())),
+                }
+            }
+        });
+    }
+
+    /// The shards that touch `range`, from the map as it is now.
+    pub async fn locations(&self, range: &KeyRange) -> Result<Vec<Location>> {
+        let version = self.read_version(Priority::System).get().await?;
+        let mut shards: Vec<Location> = Vec::new();
+        let mut next = range.begin.clone();
+        while next < range.end {
+            let mut found = self.shards_around(version, &next).await?;
+            self.remember(&found);
+            if found.is_empty() {
+                let holders = self.locate(Spot::At(SYSTEM_BEGIN)).await?;
+                let addresses = holders.addresses().cloned().collect();
+                found.push(Location { range: KeyRange::ALL, addresses });
+            }
+            found.retain(|shard| shard.range.end > next && shard.range.begin < range.end);
+            found.sort_by(|a, b| a.range.cmp(&b.range));
+            next = found.last().ok_or(Error::CorruptShardMap)?.range.end.clone();
+            shards.extend(found);
+        }
+        Ok(shards)
+    }
+}
+
+fn decode((_, value): &(Key, Value)) -> Result<Location> {
+    let Shard { range, owners, .. } = Shard::decode(value).map_err(|_| Error::CorruptShardMap)?;
+    Ok(Location { range, addresses: owners.into_iter().map(|owner| owner.address).collect() })
+}

@@ -1,0 +1,84 @@
+//! The cluster as one client sees it: where the servers are, which of them are well, and what to
+//! do when they fail. It hides every failure that it can, and knows nothing of what a transaction
+//! means.
+
+mod alarms;
+mod commits;
+mod hedge;
+mod locations;
+mod proxies;
+mod read_versions;
+mod server;
+mod storage;
+mod views;
+
+use std::sync::Arc;
+
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use ledgerline_protocol::{Address, View, messages::proxy::Priority};
+use ledgerline_rpc::Rpc;
+use ledgerline_runtime::{Runtime, Signal};
+pub use locations::Location;
+pub(crate) use read_versions::ReadVersion;
+pub(crate) use storage::Wanted;
+
+use self::{
+    alarms::Alarms, commits::Doubts, locations::Locations, proxies::Pipeline,
+    read_versions::ReadVersions,
+};
+
+pub(crate) struct Cluster {
+    pub rpc: Rpc,
+    pub view: Signal<Option<Arc<View>>>,
+    pipeline: Signal<Pipeline>,
+    read_versions: ReadVersions,
+    doubts: Doubts,
+    locations: Locations,
+    alarms: Alarms,
+}
+
+impl Cluster {
+    pub fn new(rpc: Rpc, view: Signal<Option<Arc<View>>>) -> Self {
+        Self {
+            doubts: Doubts::new(rpc.runtime()),
+            rpc,
+            view,
+            pipeline: Signal::default(),
+            read_versions: ReadVersions::default(),
+            locations: Locations::default(),
+            alarms: Alarms::default(),
+        }
+    }
+
+    pub fn runtime(&self) -> &Runtime {
+        self.rpc.runtime()
+    }
+
+    /// The background work, which never ends. Without `seeds`, someone else keeps the view fresh.
+    pub async fn run(&self, seeds: &[Address]) {
+        let loops = [
+            self.follow_views(seeds).boxed(),
+            self.adopt_views().boxed(),
+            self.serve_rounds(Priority::Batch).boxed(),
+            self.serve_rounds(Priority::Normal).boxed(),
+            self.serve_rounds(Priority::System).boxed(),
+            self.resolve_doubts().boxed(),
+            self.look_up_locations().boxed(),
+            self.alarms.ring(self.runtime()).boxed(),
+        ];
+        // Unlike a join, this polls only the loop that was woken.
+        FuturesUnordered::from_iter(loops).count().await;
+    }
+
+    async fn adopt_views(&self) {
+        let mut adopted: Option<Arc<View>> = None;
+        loop {
+            let is_new =
+                |view: &Arc<View>| adopted.as_ref().is_none_or(|old| !Arc::ptr_eq(old, view));
+            let view = self.view.wait_for(|view| view.clone().filter(is_new)).await;
+            self.adopt_generation(&view);
+            self.adopt_map_holders(&view);
+            adopted = Some(view);
+        }
+    }
+}

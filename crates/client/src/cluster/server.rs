@@ -1,0 +1,120 @@
+//! What a client has learned of one server from its own requests, and which server to ask next.
+
+use std::{sync::Arc, time::Duration};
+
+use ledgerline_rpc::Peer;
+use ledgerline_runtime::Instant;
+use parking_lot::Mutex;
+
+/// A latency that is not measured again counts half after this long, so a server that was slow
+/// gets another request now and then.
+const LATENCY_HALF_LIFE: Duration = Duration::from_millis(100);
+/// Keeps one freeze from being held against a server for long.
+const LATENCY_SAMPLE_MAX: Duration = Duration::from_millis(200);
+/// This many requests in flight double a server's cost. It is high so that a burst of requests
+/// stays together: a message costs a server much less than a system call does.
+const IN_FLIGHT_TO_DOUBLE: u32 = 16;
+const SHUN_FIRST: Duration = Duration::from_millis(10);
+const SHUN_DOUBLINGS_MAX: u32 = 6;
+
+pub(super) struct Server {
+    pub peer: Peer,
+    health: Mutex<Health>,
+}
+
+#[derive(Default)]
+struct Health {
+    /// Smoothed over the last few answers.
+    latency: Duration,
+    last_tried: Instant,
+    in_flight: u32,
+    /// Requests that were hedged and are still unanswered. A frozen server thus gets no more
+    /// requests, and its first sign of life brings it back.
+    overdue: u32,
+    shunned_until: Instant,
+    failures_in_a_row: u32,
+}
+
+/// Lower is better.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Standing {
+    pub is_suspect: bool,
+    cost: u64,
+    pub latency: Duration,
+}
+
+impl Server {
+    pub fn new(peer: Peer) -> Arc<Self> {
+        Arc::new(Self { peer, health: Mutex::default() })
+    }
+
+    pub fn standing(&self, now: Instant) -> Standing {
+        let health = self.health.lock();
+        let halvings =
+            (now - health.last_tried).as_millis() as u64 / LATENCY_HALF_LIFE.as_millis() as u64;
+        let believed = (health.latency.as_nanos() as u64 + 1) >> halvings.min(63);
+        Standing {
+            is_suspect: health.overdue > 0 || now < health.shunned_until,
+            cost: believed * u64::from(IN_FLIGHT_TO_DOUBLE + health.in_flight),
+            latency: health.latency,
+        }
+    }
+
+    /// Puts the server last in line for a while, which doubles as long as it keeps failing.
+    pub fn shun(&self, now: Instant) {
+        let mut health = self.health.lock();
+        // Requests that were sent together fail together, and count once.
+        if now >= health.shunned_until {
+            health.shunned_until = now + SHUN_FIRST * (1 << health.failures_in_a_row);
+            health.failures_in_a_row = (health.failures_in_a_row + 1).min(SHUN_DOUBLINGS_MAX);
+        }
+    }
+}
+
+/// One request's entry in its server's books.
+pub(super) struct Errand {
+    server: Arc<Server>,
+    sent: Instant,
+    is_overdue: bool,
+    answered: Option<Instant>,
+}
+
+impl Errand {
+    pub fn begin(server: &Arc<Server>, now: Instant) -> Self {
+        let mut health = server.health.lock();
+        health.in_flight += 1;
+        health.last_tried = now;
+        Self { server: server.clone(), sent: now, is_overdue: false, answered: None }
+    }
+
+    pub fn is_overdue(&self) -> bool {
+        self.is_overdue
+    }
+
+    pub fn mark_overdue(&mut self) {
+        if !std::mem::replace(&mut self.is_overdue, true) {
+            self.server.health.lock().overdue += 1;
+        }
+    }
+
+    pub fn succeed(mut self, now: Instant) {
+        self.answered = Some(now);
+    }
+
+    pub fn fail(self, now: Instant) {
+        self.server.shun(now);
+    }
+}
+
+impl Drop for Errand {
+    fn drop(&mut self) {
+        let mut health = self.server.health.lock();
+        health.in_flight -= 1;
+        health.overdue -= u32::from(self.is_overdue);
+        if let Some(answered) = self.answered {
+            let sample = (answered - self.sent).min(LATENCY_SAMPLE_MAX);
+            health.latency = (health.latency * 3 + sample) / 4;
+            health.failures_in_a_row = 0;
+        }
+    }
+}

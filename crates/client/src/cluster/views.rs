@@ -1,0 +1,135 @@
+//! Following the view, from a few nodes at once so that no two failures can hide a recovery.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use ledgerline_protocol::{Address, View, limits::COPIES, messages::control::FollowView};
+use ledgerline_rpc::RpcError;
+use ledgerline_runtime::{Instant, race};
+use parking_lot::Mutex;
+
+use super::Cluster;
+use crate::backoff::Backoff;
+
+/// How long a node may lag behind the others, or give no view at all, before another is tried.
+const LAG_MAX: Duration = Duration::from_secs(1);
+/// How long a node that failed stays at the back of the line.
+const GRUDGE: Duration = Duration::from_secs(5);
+const RETRY: Backoff = Backoff::from_millis(10, 250);
+
+#[derive(Default)]
+struct Sources {
+    followed: Vec<Address>,
+    /// The last failure of each candidate that has not given a view since.
+    failures: BTreeMap<Address, (Instant, RpcError)>,
+}
+
+impl Cluster {
+    pub(super) async fn follow_views(&self, seeds: &[Address]) {
+        if !seeds.is_empty() {
+            let sources = Mutex::default();
+            join_all((0..COPIES).map(|_| self.keep_following(seeds, &sources))).await;
+        }
+    }
+
+    async fn keep_following(&self, seeds: &[Address], sources: &Mutex<Sources>) {
+        let mut backoff = RETRY;
+        loop {
+            let Some(node) = self.choose_source(seeds, sources) else {
+                // The other followers have taken all the candidates that there are so far.
+                _ = self.runtime().timeout(LAG_MAX, self.view_newer_than(self.view.get())).await;
+                continue;
+            };
+            let began = self.runtime().now();
+            let ended = self.follow(&node, sources).await;
+            let now = self.runtime().now();
+            sources.lock().followed.retain(|followed| *followed != node);
+            if let Err(error) = ended {
+                sources.lock().failures.insert(node, (now, error));
+                self.note_refusal(seeds, sources);
+                if now - began > GRUDGE {
+                    backoff = RETRY;
+                }
+                backoff.wait(self.runtime()).await;
+            }
+        }
+    }
+
+    /// Each node that might give a view, and whether it is a coordinator. Those are preferred,
+    /// because they are on different machines and are replaced when they fail.
+    fn candidates(&self, seeds: &[Address]) -> BTreeMap<Address, bool> {
+        let mut candidates: BTreeMap<_, _> =
+            seeds.iter().map(|seed| (seed.clone(), false)).collect();
+        if let Some(view) = self.view.get() {
+            let pipeline = view.record.generation.iter().flat_map(|current| current.processes());
+            let others = pipeline.map(|process| &process.address).chain(&view.map_holders);
+            candidates.extend(others.map(|node| (node.clone(), false)));
+            candidates
+                .extend(view.record.coordinators.addresses().map(|node| (node.clone(), true)));
+        }
+        candidates
+    }
+
+    fn choose_source(&self, seeds: &[Address], sources: &Mutex<Sources>) -> Option<Address> {
+        let (candidates, now) = (self.candidates(seeds), self.runtime().now());
+        let mut sources = sources.lock();
+        sources.failures.retain(|node, _| candidates.contains_key(node));
+        let free = candidates.into_iter().filter(|(node, _)| !sources.followed.contains(node));
+        let (node, _) = free.min_by_key(|(node, is_coordinator)| {
+            let failed = sources.failures.get(node).map(|(at, _)| *at);
+            (failed.filter(|at| now - *at < GRUDGE), !is_coordinator, self.runtime().random())
+        })?;
+        sources.followed.push(node.clone());
+        Some(node)
+    }
+
+    /// Ends well if the node has served to find the coordinators, and should make way for one.
+    async fn follow(&self, node: &Address, sources: &Mutex<Sources>) -> Result<(), RpcError> {
+        let is_first_contact = self.view.read(Option::is_none);
+        let mut views = self.rpc.stream(node, &FollowView);
+        let mut last = None;
+        loop {
+            let lagging = async {
+                if last.is_some() {
+                    self.view_newer_than(last).await;
+                }
+                self.runtime().sleep(LAG_MAX).await;
+                Err(RpcError::Lost)
+            };
+            let view = Arc::new(race(views.next(), lagging).await?);
+            sources.lock().failures.remove(node);
+            self.set_refusal(None);
+            if self.view.read(|newest| is_newer(Some(&view), newest.as_ref())) {
+                self.view.set(Some(view.clone()));
+            }
+            if is_first_contact && view.record.coordinators.addresses().all(|other| other != node) {
+                return Ok(());
+            }
+            last = Some(view);
+        }
+    }
+
+    async fn view_newer_than(&self, known: Option<Arc<View>>) {
+        self.view.wait_until(|newest| is_newer(newest.as_ref(), known.as_ref())).await;
+    }
+
+    /// Transactions fail, instead of waiting, once every candidate has failed and some have
+    /// refused us. One refusal among nodes that are down may be a reused address, so
+    /// after first contact it takes a majority of all.
+    fn note_refusal(&self, seeds: &[Address], sources: &Mutex<Sources>) {
+        let candidates = self.candidates(seeds);
+        let sources = sources.lock();
+        let failures = candidates.keys().map(|node| Some((node, &sources.failures.get(node)?.1)));
+        let Some(failures) = failures.collect::<Option<Vec<_>>>() else { return };
+        let mut refusals = failures.iter().filter_map(|(node, error)| match error {
+            RpcError::Refused(reason) => Some(format!("{node}: {reason}")),
+            _ => None,
+        });
+        let tolerated = if self.view.read(Option::is_some) { candidates.len() / 2 } else { 0 };
+        self.set_refusal(refusals.nth(tolerated));
+    }
+}
+
+fn is_newer(view: Option<&Arc<View>>, other: Option<&Arc<View>>) -> bool {
+    view.map(|view| view.recency()) > other.map(|other| other.recency())
+}

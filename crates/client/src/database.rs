@@ -1,0 +1,149 @@
+use std::sync::Arc;
+
+use futures::channel::oneshot;
+use ledgerline_protocol::{ClusterFile, View};
+use ledgerline_rpc::Rpc;
+use ledgerline_runtime::{Runtime, Signal, race};
+
+use crate::{BodyError, ErrorKind, Options, Result, Transaction, cluster::Cluster};
+
+/// A connection to a cluster. Make one for each process and clone it freely: the more transactions
+/// share one, the better their requests are batched.
+#[derive(Clone)]
+pub struct Database {
+    connection: Arc<Connection>,
+    options: Options,
+}
+
+struct Connection {
+    cluster: Arc<Cluster>,
+    /// Dropped with the last handle, which ends the background work.
+    _in_use: oneshot::Sender<()>,
+}
+
+impl Database {
+    /// Returns at once. Transactions wait until the cluster has been found.
+    pub fn connect(runtime: Runtime, cluster: &ClusterFile) -> Self {
+        let rpc = Rpc::new(runtime, cluster.id);
+        Self::start(Cluster::new(rpc, Signal::default()), cluster.seeds.clone())
+    }
+
+    /// For a node, which has connections and follows the view already.
+    pub fn attach(rpc: Rpc, view: Signal<Option<Arc<View>>>) -> Self {
+        Self::start(Cluster::new(rpc, view), Vec::new())
+    }
+
+    fn start(cluster: Cluster, seeds: Vec<crate::Address>) -> Self {
+        let (in_use, unused) = oneshot::channel();
+        let connection = Connection { cluster: Arc::new(cluster), _in_use: in_use };
+        let cluster = connection.cluster.clone();
+        connection.cluster.runtime().spawn(async move {
+            race(async { _ = unused.await }, cluster.run(&seeds)).await;
+        });
+        Self { connection: Arc::new(connection), options: Options::default() }
+    }
+
+    /// The same connection, with other defaults for its transactions.
+    pub fn with_options(&self, options: Options) -> Self {
+        Self { connection: self.connection.clone(), options }
+    }
+
+    pub fn options(&self) -> &Options {
+        &self.options
+    }
+
+    pub fn runtime(&self) -> &Runtime {
+        self.cluster().runtime()
+    }
+
+    pub fn rpc(&self) -> &Rpc {
+        &self.cluster().rpc
+    }
+
+    /// The newest view of the cluster that this client has seen.
+    pub fn view(&self) -> &Signal<Option<Arc<View>>> {
+        &self.cluster().view
+    }
+
+    pub(crate) fn cluster(&self) -> &Cluster {
+        &self.connection.cluster
+    }
+
+    /// A transaction to commit and retry by hand. Most callers want [`Self::run`].
+    pub fn begin(&self) -> Transaction {
+        Transaction::new(self.clone())
+    }
+
+    /// Runs `body` in a transaction and commits it, again and again until it commits.
+    ///
+    /// On `Ok`, exactly one run of `body` took effect, so it need not be idempotent. On an error
+    /// none did, unless its kind is [`ErrorKind::Unknown`]: then one may have.
+    pub async fn run<T, F>(&self, body: impl FnMut(Transaction) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        self.try_run(body).await
+    }
+
+    /// Like [`Self::run`], for a body with errors of its own. They end the loop with nothing
+    /// committed.
+    pub async fn try_run<T, E, F>(&self, mut body: impl FnMut(Transaction) -> F) -> Result<T, E>
+    where
+        E: BodyError,
+        F: Future<Output = Result<T, E>>,
+    {
+        let tx = self.begin();
+        loop {
+            let error = match body(tx.clone()).await {
+                Ok(output) if tx.is_committed() => return Ok(output),
+                Ok(output) => match tx.commit().await {
+                    Ok(_) => return Ok(output),
+                    Err(error) if error.kind() == ErrorKind::NotCommitted => error,
+                    Err(error) => return Err(error.into()),
+                },
+                Err(error) => match error.store_error() {
+                    // A body is free to commit by itself, and then it must not run again.
+                    Some(cause) if cause.kind() == ErrorKind::NotCommitted && !tx.may_commit() => {
+                        cause.clone()
+                    }
+                    _ => return Err(error),
+                },
+            };
+            tx.on_error(error).await?;
+        }
+    }
+}
+
+#[cfg(feature = "real")]
+pub use open::OpenError;
+
+#[cfg(feature = "real")]
+mod open {
+    use std::path::{Path, PathBuf};
+
+    use ledgerline_runtime::real;
+
+    use super::{ClusterFile, Database};
+
+    #[derive(Debug, thiserror::Error)]
+    #[error("cannot open the cluster file {}: {reason}", .path.display())]
+    pub struct OpenError {
+        pub path: PathBuf,
+        pub reason: Box<dyn std::error::Error + Send + Sync>,
+    }
+
+    impl Database {
+        /// Connects to the cluster that a cluster file names. Call it inside a tokio runtime.
+        ///
+        /// It uses TLS if `$LEDGERLINE_CERTIFICATE` names a certificate, or if `ledgerline.pem`
+        /// lies beside the cluster file.
+        pub fn open(path: impl AsRef<Path>) -> Result<Self, OpenError> {
+            let path = path.as_ref();
+            let open = || {
+                let cluster: ClusterFile = std::fs::read_to_string(path)?.parse()?;
+                Ok(Self::connect(real::runtime(real::Tls::find(path)?), &cluster))
+            };
+            open().map_err(|reason| OpenError { path: path.into(), reason })
+        }
+    }
+}

@@ -1,0 +1,157 @@
+use std::time::Duration;
+
+use ledgerline_protocol::KeyRange;
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// What an [`Error`] means for the caller's next move.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ErrorKind {
+    /// The transaction took no effect, and running it again may succeed.
+    NotCommitted,
+    /// The transaction may have taken effect, once. Repeat it only if that is harmless.
+    Unknown,
+    /// The operation took no effect, and running the transaction again cannot help.
+    Fatal,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// With a range that both transactions touched, where that is known.
+    #[error("not committed: another transaction changed {}", describe(.0))]
+    Conflict(Option<KeyRange>),
+    #[error("not committed: a failure or a recovery interrupted the commit")]
+    Interrupted,
+    #[error("the transaction is too old: its read version is no longer kept")]
+    TooOld,
+    #[error("the read version is in the future: the servers have not reached it")]
+    FutureVersion,
+    #[error("the cluster is overloaded and turned the transaction away")]
+    Overloaded,
+
+    #[error("outcome unknown: the commit has landed or never will, but the logs no longer tell")]
+    CommitForgotten,
+    #[error("outcome unknown: the commit timed out, and may have landed or may still land")]
+    CommitTimedOut,
+
+    #[error("the transaction timed out, and was not committed")]
+    TimedOut,
+    #[error("the transaction was reset or dropped before the operation ended")]
+    Cancelled,
+    #[error("a key of {bytes} bytes is over the limit of {limit}")]
+    KeyTooLarge { bytes: usize, limit: usize },
+    #[error("a value of {bytes} bytes is over the limit of {limit}")]
+    ValueTooLarge { bytes: usize, limit: usize },
+    #[error("a transaction of {bytes} bytes is over the limit of {limit}")]
+    TransactionTooLarge { bytes: usize, limit: usize },
+    #[error("the range is reversed: its begin is after its end")]
+    ReversedRange,
+    #[error("keys from \\xff up belong to the system, and this transaction has no access to them")]
+    SystemKey,
+    #[error("what was read depends on a versionstamp, which is not known until the commit")]
+    Unreadable,
+    #[error("the last four bytes must be a little-endian offset at which a versionstamp fits")]
+    BadVersionstamp,
+    #[error("the metadata version can only be set to a bare versionstamp")]
+    BadMetadataVersion,
+    #[error("the transaction wrote nothing, so it has no versionstamp")]
+    NoVersionstamp,
+    #[error("the transaction already has a read version")]
+    ReadVersionAlreadySet,
+    #[error("the transaction was used after its commit began")]
+    UsedAfterCommit,
+    #[error("watches need read-your-writes, which this transaction has turned off")]
+    WatchesDisabled,
+    #[error("the cluster rejected the transaction: {0}")]
+    Rejected(String),
+    /// The cluster file names another cluster, or a certificate or protocol version is wrong.
+    #[error("the cluster refuses this client: {0}")]
+    Refused(String),
+    #[error("the shard map is damaged, or was written by a newer release")]
+    CorruptShardMap,
+}
+
+fn describe(range: &Option<KeyRange>) -> String {
+    range.as_ref().map_or_else(|| "what this one read".into(), KeyRange::to_string)
+}
+
+impl Error {
+    pub fn kind(&self) -> ErrorKind {
+        match self {
+            Self::Conflict(_)
+            | Self::Interrupted
+            | Self::TooOld
+            | Self::FutureVersion
+            | Self::Overloaded => ErrorKind::NotCommitted,
+            Self::CommitForgotten | Self::CommitTimedOut => ErrorKind::Unknown,
+            _ => ErrorKind::Fatal,
+        }
+    }
+
+    /// FoundationDB's number for the nearest error that it has.
+    pub fn code(&self) -> i32 {
+        match self {
+            Self::TooOld => 1007,
+            Self::FutureVersion => 1009,
+            Self::Conflict(_) | Self::Interrupted => 1020,
+            Self::CommitForgotten => 1021,
+            Self::Cancelled => 1025,
+            Self::CommitTimedOut | Self::TimedOut => 1031,
+            Self::WatchesDisabled => 1034,
+            Self::Unreadable => 1036,
+            Self::Overloaded => 1037,
+            Self::BadVersionstamp | Self::BadMetadataVersion | Self::Rejected(_) => 2000,
+            Self::SystemKey => 2004,
+            Self::ReversedRange => 2005,
+            Self::ReadVersionAlreadySet => 2010,
+            Self::UsedAfterCommit => 2017,
+            Self::NoVersionstamp => 2021,
+            Self::TransactionTooLarge { .. } => 2101,
+            Self::KeyTooLarge { .. } => 2102,
+            Self::ValueTooLarge { .. } => 2103,
+            Self::CorruptShardMap => 4100,
+            Self::Refused(_) => 6000,
+        }
+    }
+
+    /// The error with this [code](Self::code), if it is one that
+    /// [`on_error`](crate::Transaction::on_error) retries.
+    pub fn from_code(code: i32) -> Option<Self> {
+        use Error::*;
+        [TooOld, FutureVersion, Conflict(None), CommitForgotten, Overloaded]
+            .into_iter()
+            .find(|error| error.code() == code)
+    }
+}
+
+/// An error type of your own, for the body of [`Database::try_run`](crate::Database::try_run).
+pub trait BodyError: From<Error> {
+    /// The store's error inside this one, if any. The loop retries nothing else.
+    fn store_error(&self) -> Option<&Error>;
+}
+
+impl BodyError for Error {
+    fn store_error(&self) -> Option<&Error> {
+        Some(self)
+    }
+}
+
+impl BodyError for anyhow::Error {
+    fn store_error(&self) -> Option<&Error> {
+        self.chain().find_map(|cause| cause.downcast_ref())
+    }
+}
+
+/// An error, with the cluster's word on when to try again. The word stays inside the transaction,
+/// so that it is obeyed even by callers that hand back only an error code.
+#[derive(Clone, Debug)]
+pub(crate) struct Setback {
+    pub error: Error,
+    pub retry_after: Option<Duration>,
+}
+
+impl From<Error> for Setback {
+    fn from(error: Error) -> Self {
+        Self { error, retry_after: None }
+    }
+}

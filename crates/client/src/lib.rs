@@ -1,0 +1,48 @@
+//! Transactions on a Ledgerline cluster.
+//!
+//! ```
+//! use ledgerline_client::{Database, Result};
+//!
+//! /// Moves a note to the trash, exactly once, whatever fails on the way.
+//! async fn trash(db: &Database, name: &str) -> Result<bool> {
+//!     db.run(|tx| async move {
+//!         let Some(note) = tx.get(format!("notes/{name}")).await? else { return Ok(false) };
+//!         tx.clear(format!("notes/{name}"));
+//!         tx.set(format!("trash/{name}"), note);
+//!         tx.add("trashed", 1);
+//!         Ok(true)
+//!     })
+//!     .await
+//! }
+//! ```
+//!
+//! The semantics are FoundationDB's, because our implementation of its C API sits on this crate.
+//!
+//! The crate has two halves. `transaction` knows what one transaction means, and nothing of
+//! servers. `cluster` knows where the servers are and how they fail, and is shared by all
+//! transactions of a [`Database`].
+
+pub mod admin;
+mod backoff;
+mod cluster;
+mod database;
+mod error;
+mod options;
+mod scan;
+mod transaction;
+
+pub use cluster::Location;
+pub use database::Database;
+#[cfg(feature = "real")]
+pub use database::OpenError;
+pub use error::{BodyError, Error, ErrorKind, Result};
+pub use ledgerline_protocol::{
+    Address, ClusterFile, Key, KeyRange, MutationKind, Value, Version, Versionstamp, key_after,
+    messages::proxy::Priority,
+};
+pub use options::{Options, SystemKeys};
+pub use scan::{KeySelector, Page, Scan};
+pub use transaction::Transaction;
+
+/// An operation's result to come. It borrows nothing, so any number can be in flight.
+pub type Pending<T> = futures::future::BoxFuture<'static, Result<T>>;

@@ -1,0 +1,144 @@
+//! The state of one attempt at a transaction. A retry starts with a new one.
+
+use futures::channel::oneshot;
+use ledgerline_protocol::{ConflictRange, ConflictRanges, ConflictRangesBuilder};
+use slab::Slab;
+
+use super::{
+    overlay::{Effect, Overlay},
+    writes::Writes,
+};
+use crate::{
+    Error, ErrorKind, Key, KeyRange, Options, Result, Value, Version, Versionstamp,
+    cluster::{Cluster, ReadVersion},
+    error::Setback,
+};
+
+const READ_BYTES_FIRST: usize = 256;
+
+#[derive(Default)]
+pub(super) struct Attempt {
+    pub phase: Phase,
+    pub read_version: Option<ReadVersion>,
+    reads: ConflictRangesBuilder,
+    /// All that each range read in flight may come to depend on. A commit counts these as read
+    /// instead of waiting for them, since their caller may never poll them again.
+    pub unfinished_reads: Slab<KeyRange>,
+    pub writes: Writes,
+    /// The first bad write or failed read. The attempt cannot commit after it.
+    pub spoiled_by: Option<Error>,
+    pub watches: Vec<UnarmedWatch>,
+    pub stamp_waiters: Vec<oneshot::Sender<Result<Versionstamp>>>,
+}
+
+#[derive(Default)]
+pub(super) enum Phase {
+    #[default]
+    Open,
+    /// The commit has begun, with these conflict ranges.
+    Sealed {
+        reads: ConflictRanges,
+        writes: ConflictRanges,
+        outcome: Option<Result<Option<Versionstamp>, Setback>>,
+    },
+}
+
+pub(super) struct UnarmedWatch {
+    pub key: Key,
+    /// What the transaction had done to the key when the watch was asked for.
+    pub effect: Option<Effect>,
+    /// Gets the version to watch from, and the value to compare with.
+    pub arm: oneshot::Sender<Result<(Version, Option<Value>)>>,
+}
+
+impl Attempt {
+    pub fn check_open(&self) -> Result<()> {
+        match (&self.phase, &self.spoiled_by) {
+            (Phase::Sealed { .. }, _) => Err(Error::UsedAfterCommit),
+            (Phase::Open, spoiled_by) => spoiled_by.clone().map_or(Ok(()), Err),
+        }
+    }
+
+    pub fn spoil(&mut self, error: Error) {
+        self.spoiled_by.get_or_insert(error);
+    }
+
+    pub fn read_version(&mut self, cluster: &Cluster, options: &Options) -> ReadVersion {
+        self.read_version.get_or_insert_with(|| cluster.read_version(options.priority)).clone()
+    }
+
+    /// The writes so far, as far as they matter to a read within `reach`.
+    pub fn overlay(&mut self, reach: ConflictRange<'_>, options: &Options) -> Option<Overlay> {
+        if !options.read_your_writes || self.writes.bytes() == 0 {
+            return None;
+        }
+        let floor = self.read_version.as_ref().and_then(|version| version.peek()?.ok());
+        let mut overlay = self.writes.overlay(reach, floor.unwrap_or_default())?.clone();
+        if options.bypass_unreadable {
+            overlay.make_all_readable();
+        }
+        Some(overlay)
+    }
+
+    pub fn note_read(&mut self, range: ConflictRange<'_>) {
+        if self.reads.is_empty() {
+            self.reads = ConflictRangesBuilder::with_capacity(READ_BYTES_FIRST);
+        }
+        self.reads.push(range);
+    }
+
+    /// Notes the parts of `range` that the writes in `overlay` had not settled.
+    pub fn note_range_read(&mut self, range: &KeyRange, overlay: Option<&Overlay>) {
+        match overlay {
+            Some(overlay) => overlay.for_each_unsettled(range, |part| self.note_read(part)),
+            None => _ = ConflictRange::between(&range.begin, &range.end).map(|r| self.note_read(r)),
+        }
+    }
+
+    pub fn take_reads(&mut self) -> ConflictRanges {
+        for (_, range) in std::mem::take(&mut self.unfinished_reads) {
+            self.note_range_read(&range, None);
+        }
+        std::mem::take(&mut self.reads).finish()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.reads.len() + self.writes.bytes()
+    }
+
+    /// What was read, and what was written.
+    pub fn conflict_ranges(&self) -> [ConflictRanges; 2] {
+        match &self.phase {
+            Phase::Open => [self.reads.clone().finish(), self.writes.conflicts()],
+            Phase::Sealed { reads, writes, .. } => [reads.clone(), writes.clone()],
+        }
+    }
+
+    pub fn outcome(&self) -> Option<&Result<Option<Versionstamp>, Setback>> {
+        match &self.phase {
+            Phase::Open => None,
+            Phase::Sealed { outcome, .. } => outcome.as_ref(),
+        }
+    }
+
+    /// Whether the attempt has taken effect, or still might.
+    pub fn may_commit(&self) -> bool {
+        match (&self.phase, self.outcome()) {
+            (Phase::Open, _) => false,
+            (_, Some(Err(setback))) => setback.error.kind() == ErrorKind::Unknown,
+            _ => true,
+        }
+    }
+
+    /// What the cluster said when it turned the attempt down, if it did.
+    pub fn setback(&self) -> Option<Setback> {
+        let refused = self.read_version.as_ref().and_then(|version| version.peek()?.err());
+        refused.or_else(|| self.outcome()?.clone().err())
+    }
+
+    /// Passes on to those who wait for the commit that there will be none.
+    pub fn fail_waiters(&mut self, error: &Error) {
+        self.watches.drain(..).for_each(|watch| _ = watch.arm.send(Err(error.clone())));
+        self.stamp_waiters.drain(..).for_each(|waiter| _ = waiter.send(Err(error.clone())));
+    }
+}

@@ -1,0 +1,198 @@
+//! The commit, and the futures that wait for it.
+
+use std::pin::pin;
+
+use futures::{
+    channel::oneshot,
+    future::{ready, try_join_all},
+};
+use ledgerline_protocol::{ConflictRanges, Mutations, messages::proxy::Commit};
+
+use super::{
+    Ticket, Transaction,
+    attempt::{Attempt, Phase, UnarmedWatch},
+    check_size,
+    reads::value_of,
+    writes::check_key,
+};
+use crate::{
+    Error, Key, KeyRange, Options, Pending, Priority, Result, Value, Versionstamp,
+    cluster::ReadVersion, error::Setback,
+};
+
+type Outcome = Result<Option<Versionstamp>, Setback>;
+
+/// An attempt on its way to being committed.
+struct Sealed {
+    ticket: Ticket,
+    priority: Priority,
+    version: ReadVersion,
+    reads: ConflictRanges,
+    writes: ConflictRanges,
+    mutations: Mutations,
+    watches: Vec<UnarmedWatch>,
+}
+
+impl Transaction {
+    /// Commits, and returns the versionstamp, or `None` if there was nothing to write.
+    ///
+    /// If the answer is lost, it finds out what happened, so short of a timeout the outcome is
+    /// definite. Dropping the future leaves the outcome unknown.
+    pub fn commit(&self) -> Pending<Option<Versionstamp>> {
+        match self.prepare(seal) {
+            Ok(Some(sealed)) => Box::pin(sealed.commit()),
+            Ok(None) => Box::pin(ready(Ok(None))),
+            Err(error) => {
+                let attempt = &mut self.state().attempt;
+                if let Phase::Open = attempt.phase {
+                    attempt.fail_waiters(&error);
+                }
+                // A second call must not pass for proof that the first did not commit.
+                let is_repeat = attempt.may_commit();
+                Box::pin(ready(Err(if is_repeat { Error::UsedAfterCommit } else { error })))
+            }
+        }
+    }
+
+    /// The versionstamp, once a commit that wrote something has succeeded.
+    pub fn committed(&self) -> Option<Versionstamp> {
+        *self.state().attempt.outcome()?.as_ref().ok()?
+    }
+
+    /// After a commit has failed with a conflict: a range that it read and another then wrote.
+    pub fn conflicting_range(&self) -> Option<KeyRange> {
+        match self.state().attempt.setback()?.error {
+            Error::Conflict(range) => range,
+            _ => None,
+        }
+    }
+
+    /// The versionstamp that the commit will get. Await it only after the commit.
+    pub fn versionstamp(&self) -> Pending<Versionstamp> {
+        let (waiter, stamp) = oneshot::channel();
+        let attempt = &mut self.state().attempt;
+        match attempt.outcome() {
+            Some(outcome) => _ = waiter.send(stamp_of(outcome)),
+            None => attempt.stamp_waiters.push(waiter),
+        }
+        Box::pin(async { stamp.await.unwrap_or(Err(Error::Cancelled)) })
+    }
+
+    /// Ends when `key` has another value than this transaction sees now. The watch begins with
+    /// the commit and outlives the transaction, so return it from the body and await it outside.
+    ///
+    /// A change that is soon undone may go unnoticed.
+    pub fn watch(&self, key: impl AsRef<[u8]>) -> Pending<()> {
+        let key = Key::copy_from_slice(key.as_ref());
+        self.operate(|_, attempt, options| {
+            if !options.read_your_writes {
+                return Err(Error::WatchesDisabled);
+            }
+            check_key(&key)?;
+            let effect = self.read_key(&key, attempt, options)?;
+            let (arm, armed) = oneshot::channel();
+            attempt.watches.push(UnarmedWatch { key: key.clone(), effect, arm });
+            let database = self.database().clone();
+            Ok(async move {
+                let (version, value) = armed.await.unwrap_or(Err(Error::Cancelled))?;
+                database.cluster().watch(version, key, value).await
+            })
+        })
+    }
+
+    pub(crate) fn is_committed(&self) -> bool {
+        self.state().attempt.outcome().is_some_and(Result::is_ok)
+    }
+
+    pub(crate) fn may_commit(&self) -> bool {
+        self.state().attempt.may_commit()
+    }
+}
+
+/// Closes the attempt to further operations. `None` if that is all that its commit takes.
+fn seal(ticket: Ticket, attempt: &mut Attempt, options: &Options) -> Result<Option<Sealed>> {
+    let is_read_only = attempt.writes.bytes() == 0;
+    if !is_read_only {
+        check_size(attempt.bytes(), options.size_limit)?;
+    }
+    let reads = attempt.take_reads();
+    let (mutations, writes) = std::mem::take(&mut attempt.writes).finish();
+    attempt.phase = Phase::Sealed { reads: reads.clone(), writes: writes.clone(), outcome: None };
+    if is_read_only && attempt.watches.is_empty() {
+        conclude(attempt, Ok(None));
+        return Ok(None);
+    }
+    let version = attempt.read_version(ticket.cluster(), options);
+    let watches = std::mem::take(&mut attempt.watches);
+    Ok(Some(Sealed {
+        ticket,
+        priority: options.priority,
+        version,
+        reads,
+        writes,
+        mutations,
+        watches,
+    }))
+}
+
+impl Sealed {
+    async fn commit(self) -> Result<Option<Versionstamp>> {
+        let Self { ticket, priority, version, reads, writes, mutations, watches } = self;
+        let (mut is_sent, mut watched) = (false, None);
+        let outcome = ticket
+            .in_time(pin!(async {
+                let read_version = version.clone().get().await?;
+                watched = Some((read_version, watched_values(&ticket, &version, &watches).await?));
+                // An attempt that was abandoned meanwhile must not land behind its successor's back.
+                ticket.with_attempt(|_| {})?;
+                if mutations.is_empty() && writes.is_empty() {
+                    return Ok(Ok(None));
+                }
+                let build = |ordinal, id| {
+                    is_sent = true;
+                    Commit { ordinal, priority, id, read_version, reads, writes, mutations }
+                };
+                Ok(ticket.cluster().commit(build).await.map(Some))
+            }))
+            .await;
+        let outcome = match outcome {
+            Err(Error::TimedOut) if is_sent => Err(Error::CommitTimedOut.into()),
+            other => other.unwrap_or_else(|error| Err(error.into())),
+        };
+
+        let result = outcome.clone().map_err(|setback| setback.error);
+        let (read_version, mut values) = watched.unwrap_or_default();
+        for watch in watches.into_iter().rev() {
+            let from =
+                result.clone().map(|stamp| stamp.map_or(read_version, |stamp| stamp.version));
+            _ = watch.arm.send(from.map(|version| (version, values.pop().flatten())));
+        }
+        _ = ticket.with_attempt(|attempt| conclude(attempt, outcome));
+        result
+    }
+}
+
+async fn watched_values(
+    ticket: &Ticket,
+    version: &ReadVersion,
+    watches: &[UnarmedWatch],
+) -> Result<Vec<Option<Value>>> {
+    if watches.is_empty() {
+        return Ok(Vec::new());
+    }
+    let value = |watch: &UnarmedWatch| {
+        value_of(ticket.cluster(), version.clone(), watch.key.clone(), watch.effect.clone())
+    };
+    try_join_all(watches.iter().map(value)).await
+}
+
+fn conclude(attempt: &mut Attempt, result: Outcome) {
+    attempt.stamp_waiters.drain(..).for_each(|waiter| _ = waiter.send(stamp_of(&result)));
+    if let Phase::Sealed { outcome, .. } = &mut attempt.phase {
+        *outcome = Some(result);
+    }
+}
+
+fn stamp_of(outcome: &Outcome) -> Result<Versionstamp> {
+    outcome.clone().map_err(|setback| setback.error)?.ok_or(Error::NoVersionstamp)
+}

@@ -1,0 +1,287 @@
+//! What one transaction means.
+//!
+//! Every operation does its bookkeeping at the call, under the transaction's lock, and returns a
+//! future for the rest. So the order of calls alone decides what a read sees, however the futures
+//! are polled, and no future that is dropped or neglected can hold up another.
+
+mod attempt;
+mod commit;
+mod cursor;
+mod overlay;
+mod reads;
+mod retry;
+mod spans;
+mod writes;
+
+use std::sync::Arc;
+
+use ledgerline_protocol::{
+    ConflictRange, ConflictRanges, METADATA_VERSION_KEY, Mutation, limits::TRANSACTION_BYTES_MAX,
+};
+use ledgerline_runtime::Instant;
+use parking_lot::{Mutex, MutexGuard};
+
+use self::{
+    attempt::Attempt,
+    retry::Retries,
+    writes::{admit, admit_range, written_by},
+};
+use crate::{
+    Database, Error, KeyRange, MutationKind, Options, Pending, Result, cluster::Cluster, key_after,
+};
+
+/// Reads from one snapshot, and writes that take effect together or not at all.
+///
+/// A read sees the writes that were made before it was *called*. Writes return nothing: a bad one
+/// makes later reads and the commit fail with its error. Clones are handles to the same transaction.
+#[derive(Clone)]
+pub struct Transaction {
+    shared: Arc<Shared>,
+    is_snapshot: bool,
+    adds_write_conflicts: bool,
+}
+
+struct Shared {
+    database: Database,
+    state: Mutex<State>,
+}
+
+struct State {
+    options: Options,
+    begun: Instant,
+    retries: Retries,
+    /// Tells the futures of earlier attempts that they are too late.
+    attempt_number: u64,
+    attempt: Attempt,
+}
+
+/// What an operation keeps from the moment of its call.
+#[derive(Clone)]
+struct Ticket {
+    shared: Arc<Shared>,
+    attempt_number: u64,
+    deadline: Option<Instant>,
+}
+
+impl Transaction {
+    pub(crate) fn new(database: Database) -> Self {
+        let state = Mutex::new(State::new(&database, 0));
+        let shared = Arc::new(Shared { database, state });
+        Self { shared, is_snapshot: false, adds_write_conflicts: true }
+    }
+
+    /// A handle whose reads add no conflict ranges: the transaction can commit even if what they
+    /// returned has changed.
+    pub fn snapshot(&self) -> Self {
+        Self { is_snapshot: true, ..self.clone() }
+    }
+
+    /// A handle whose writes add no conflict ranges: they make no other transaction fail.
+    pub fn without_write_conflicts(&self) -> Self {
+        Self { adds_write_conflicts: false, ..self.clone() }
+    }
+
+    pub fn database(&self) -> &Database {
+        &self.shared.database
+    }
+
+    pub fn options(&self) -> Options {
+        self.state().options
+    }
+
+    /// Changes options for the operations that are called from now on, in this attempt and later ones.
+    pub fn configure(&self, change: impl FnOnce(&mut Options)) {
+        let mut options = self.options();
+        change(&mut options);
+        self.state().options = options;
+    }
+
+    pub fn set(&self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) {
+        self.atomic(MutationKind::Set, key, value);
+    }
+
+    pub fn clear(&self, key: impl AsRef<[u8]>) {
+        self.atomic(MutationKind::Clear, key, b"");
+    }
+
+    /// Clears the keys from `begin` up to, but not including, `end`.
+    pub fn clear_range(&self, begin: impl AsRef<[u8]>, end: impl AsRef<[u8]>) {
+        self.atomic(MutationKind::ClearRange, begin, end);
+    }
+
+    /// Adds to a counter of eight little-endian bytes without reading it, so without conflicts.
+    pub fn add(&self, key: impl AsRef<[u8]>, delta: i64) {
+        self.atomic(MutationKind::Add, key, delta.to_le_bytes());
+    }
+
+    /// Sets a key that will hold the commit's versionstamp. The last four bytes of `key` are not
+    /// part of it: they give, little-endian, the offset of the ten bytes to replace.
+    pub fn set_versionstamped_key(&self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) {
+        self.atomic(MutationKind::SetVersionstampedKey, key, value);
+    }
+
+    /// Like [`Self::set_versionstamped_key`], with the versionstamp and its offset in the value.
+    pub fn set_versionstamped_value(&self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) {
+        self.atomic(MutationKind::SetVersionstampedValue, key, value);
+    }
+
+    /// Any mutation. It applies to whatever value the key has at the commit.
+    pub fn atomic(&self, kind: MutationKind, key: impl AsRef<[u8]>, operand: impl AsRef<[u8]>) {
+        self.mutate(Mutation::new(kind, key.as_ref(), operand.as_ref()));
+    }
+
+    fn mutate(&self, mutation: Mutation<'_>) {
+        self.change(|attempt, options| {
+            let Some(mutation) = admit(mutation, options)? else { return Ok(()) };
+            attempt.writes.push(mutation);
+            if let Some(range) = written_by(mutation).filter(|_| self.adds_write_conflicts) {
+                attempt.writes.push_conflict(range);
+            }
+            Ok(())
+        });
+    }
+
+    /// Makes the transaction conflict as if it had read these keys.
+    pub fn add_read_conflict_range(&self, begin: impl AsRef<[u8]>, end: impl AsRef<[u8]>) {
+        let (begin, end) = (begin.as_ref(), end.as_ref());
+        self.change(|attempt, options| {
+            let is_public = ConflictRange::between(begin, end)
+                == Some(ConflictRange::Key(METADATA_VERSION_KEY));
+            let (begin, end) =
+                admit_range(begin, end, if is_public { end } else { options.read_end() })?;
+            if let Some(range) = ConflictRange::between(begin, end) {
+                let overlay = attempt.overlay(range, options);
+                attempt.note_range_read(&range.to_key_range(), overlay.as_ref());
+            }
+            Ok(())
+        });
+    }
+
+    /// Makes other transactions conflict as if this one had written these keys.
+    pub fn add_write_conflict_range(&self, begin: impl AsRef<[u8]>, end: impl AsRef<[u8]>) {
+        self.change(|attempt, options| {
+            let (begin, end) = admit_range(begin.as_ref(), end.as_ref(), options.write_end())?;
+            if let Some(range) = ConflictRange::between(begin, end) {
+                attempt.writes.push_conflict(range);
+            }
+            Ok(())
+        });
+    }
+
+    pub fn add_read_conflict_key(&self, key: impl AsRef<[u8]>) {
+        self.add_read_conflict_range(&key, key_after(key.as_ref()));
+    }
+
+    pub fn add_write_conflict_key(&self, key: impl AsRef<[u8]>) {
+        self.add_write_conflict_range(&key, key_after(key.as_ref()));
+    }
+
+    /// The bytes of mutations and conflict ranges so far, which is what the size limit counts.
+    pub fn approximate_size(&self) -> usize {
+        self.state().attempt.bytes()
+    }
+
+    /// In order, with those that touch merged.
+    pub fn read_conflict_ranges(&self) -> Vec<KeyRange> {
+        coalesce(&self.state().attempt.conflict_ranges()[0])
+    }
+
+    /// In order, with those that touch merged. Versionstamped keys are not among them.
+    pub fn write_conflict_ranges(&self) -> Vec<KeyRange> {
+        coalesce(&self.state().attempt.conflict_ranges()[1])
+    }
+
+    /// Makes a change that has no result of its own to report an error in.
+    fn change(&self, change: impl FnOnce(&mut Attempt, &Options) -> Result<()>) {
+        let State { attempt, options, .. } = &mut *self.state();
+        let changed = attempt.check_open().and_then(|()| change(attempt, options));
+        // The caller's own limit may still be raised, so it is checked only at the commit.
+        if let Err(error) =
+            changed.and_then(|()| check_size(attempt.bytes(), TRANSACTION_BYTES_MAX))
+        {
+            attempt.spoil(error);
+        }
+    }
+
+    /// Starts an operation. `prepare` runs now, and returns the part that waits.
+    fn operate<T, F>(
+        &self,
+        prepare: impl FnOnce(Ticket, &mut Attempt, &Options) -> Result<F>,
+    ) -> Pending<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        match self.prepare(prepare) {
+            Ok(rest) => Box::pin(rest),
+            Err(error) => Box::pin(std::future::ready(Err(error))),
+        }
+    }
+
+    fn prepare<P>(
+        &self,
+        prepare: impl FnOnce(Ticket, &mut Attempt, &Options) -> Result<P>,
+    ) -> Result<P> {
+        let state = &mut *self.state();
+        let ticket = self.ticket(state)?;
+        state.attempt.check_open()?;
+        prepare(ticket, &mut state.attempt, &state.options)
+    }
+
+    fn ticket(&self, state: &State) -> Result<Ticket> {
+        let deadline = state.options.timeout.map(|timeout| state.begun + timeout);
+        if deadline.is_some_and(|deadline| self.database().runtime().now() >= deadline) {
+            return Err(Error::TimedOut);
+        }
+        Ok(Ticket { shared: self.shared.clone(), attempt_number: state.attempt_number, deadline })
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.shared.state.lock()
+    }
+}
+
+impl State {
+    fn new(database: &Database, attempt_number: u64) -> Self {
+        let (options, begun) = (*database.options(), database.runtime().now());
+        Self { options, begun, retries: Retries::NONE, attempt_number, attempt: Attempt::default() }
+    }
+}
+
+impl Ticket {
+    fn cluster(&self) -> &Cluster {
+        self.shared.database.cluster()
+    }
+
+    /// Gives up on `work` at the transaction's deadline. It comes pinned, so that it is not
+    /// copied into this future, which would double the size of every operation.
+    async fn in_time<T>(&self, work: impl Future<Output = Result<T>> + Unpin) -> Result<T> {
+        let Some(deadline) = self.deadline else { return work.await };
+        let runtime = self.cluster().runtime();
+        runtime.timeout(deadline - runtime.now(), work).await.unwrap_or(Err(Error::TimedOut))
+    }
+
+    /// Fails if the operation's attempt is over.
+    fn with_attempt<T>(&self, change: impl FnOnce(&mut Attempt) -> T) -> Result<T> {
+        let mut state = self.shared.state.lock();
+        let is_current = state.attempt_number == self.attempt_number;
+        is_current.then(|| change(&mut state.attempt)).ok_or(Error::Cancelled)
+    }
+}
+
+fn check_size(bytes: usize, limit: usize) -> Result<()> {
+    if bytes > limit { Err(Error::TransactionTooLarge { bytes, limit }) } else { Ok(()) }
+}
+
+fn coalesce(ranges: &ConflictRanges) -> Vec<KeyRange> {
+    let mut ranges: Vec<_> = ranges.iter().map(ConflictRange::to_key_range).collect();
+    ranges.sort();
+    ranges.dedup_by(|next, merged| {
+        let touches = next.begin <= merged.end;
+        if touches && next.end > merged.end {
+            merged.end = next.end.clone();
+        }
+        touches
+    });
+    ranges
+}

@@ -1,0 +1,348 @@
+//! A transaction's reads, and the conflict ranges that they leave.
+//!
+//! A read conflicts with exactly the keys on which its result depended: not with those past the
+//! row that filled its page, and not with those that the transaction had set or cleared itself.
+
+use std::pin::pin;
+
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
+use ledgerline_protocol::{ConflictRange, METADATA_VERSION_KEY, messages::storage::Cut};
+use smallvec::SmallVec;
+
+use super::{
+    Ticket, Transaction,
+    attempt::{Attempt, Phase},
+    cursor::{Cursor, Lens, pivot},
+    overlay::{Effect, Overlay},
+    writes::{admit_range, check_key},
+};
+use crate::{
+    Error, Key, KeyRange, KeySelector, Location, Options, Page, Pending, Result, Scan, Value,
+    Version,
+    cluster::{Cluster, ReadVersion},
+};
+
+/// A stream's pages grow from the first size to the last, so that a caller who stops early has
+/// read, and conflicts with, little more than it used.
+const STREAM_PAGE_BYTES: (usize, usize) = (16 << 10, 256 << 10);
+
+impl Transaction {
+    /// The value of `key`, or `None` if it has none.
+    pub fn get(&self, key: impl AsRef<[u8]>) -> Pending<Option<Value>> {
+        self.get_value(key.as_ref())
+    }
+
+    fn get_value(&self, key: &[u8]) -> Pending<Option<Value>> {
+        self.operate(|ticket, attempt, options| {
+            let effect = self.read_key(key, attempt, options)?;
+            let version = attempt.read_version(ticket.cluster(), options);
+            let key = Key::copy_from_slice(key);
+            Ok(async move {
+                let value =
+                    ticket.in_time(pin!(value_of(ticket.cluster(), version, key, effect))).await;
+                ticket.end_read(value, |_| {})
+            })
+        })
+    }
+
+    /// Notes a read of `key`, and returns what the transaction has done to that key.
+    pub(super) fn read_key(
+        &self,
+        key: &[u8],
+        attempt: &mut Attempt,
+        options: &Options,
+    ) -> Result<Option<Effect>> {
+        if key >= options.read_end() && key != METADATA_VERSION_KEY {
+            return Err(Error::SystemKey);
+        }
+        if check_key(key).is_err() {
+            // No such key can exist, and FoundationDB says just that.
+            return Ok(Some(Effect::Cleared));
+        }
+        let overlay = self.overlay(ConflictRange::Key(key), attempt, options);
+        if overlay.as_ref().is_some_and(|overlay| !overlay.is_readable(key)) {
+            return Err(Error::Unreadable);
+        }
+        let effect = overlay.and_then(|overlay| overlay.effect_on(key).cloned());
+        if !self.is_snapshot && !effect.as_ref().is_some_and(Effect::is_settled) {
+            attempt.note_read(ConflictRange::Key(key));
+        }
+        Ok(effect)
+    }
+
+    /// The key that `selector` picks. Before the first key that is `""`, and after the last it is
+    /// `"\xff"`, or `"\xff\xff"` with access to system keys.
+    pub fn get_key(&self, selector: KeySelector) -> Pending<Key> {
+        self.operate(|ticket, attempt, options| {
+            let reach = reach([&selector], options)?;
+            let mut read = self.range_read(ticket, reach, attempt, options);
+            Ok(async move {
+                let selecting = read.lens.select(read.ticket.cluster(), &selector);
+                let key = read.ticket.in_time(pin!(selecting)).await.map(|(key, seen)| {
+                    read.seen.push(seen);
+                    key
+                });
+                read.end(key)
+            })
+        })
+    }
+
+    /// All the rows of a scan, up to its limit or byte target.
+    pub fn get_range(&self, scan: impl Into<Scan>) -> Pending<Page> {
+        let scan = scan.into();
+        self.operate(|ticket, attempt, options| {
+            let mut read =
+                self.range_read(ticket, reach_of_scan(&scan, options)?, attempt, options);
+            Ok(async move { read.next_page(&scan, &mut None).await })
+        })
+    }
+
+    /// The rows of a scan, fetched page by page as the stream is polled.
+    pub fn scan(&self, scan: impl Into<Scan>) -> BoxStream<'static, Result<(Key, Value)>> {
+        let mut scan = scan.into();
+        scan.bytes_target = scan.bytes_target.min(STREAM_PAGE_BYTES.0);
+        let read = self.prepare(|ticket, attempt, options| {
+            let mut read =
+                self.range_read(ticket, reach_of_scan(&scan, options)?, attempt, options);
+            // The caller learns nothing until it polls, and then only of the pages that it got.
+            read.finish(attempt);
+            Ok(read)
+        });
+        let pages = stream::try_unfold(Some((read, scan, None)), |state| async move {
+            let Some((read, mut scan, mut cursor)) = state else { return Ok(None) };
+            let mut read = read?;
+            let Page { rows, more } = read.next_page(&scan, &mut cursor).await?;
+            scan.rows_max -= rows.len();
+            scan.bytes_target = (scan.bytes_target * 2).min(STREAM_PAGE_BYTES.1);
+            let rest = (more && scan.rows_max > 0).then_some((Ok(read), scan, cursor));
+            Ok::<_, Error>(Some((stream::iter(rows).map(Ok), rest)))
+        });
+        pages.try_flatten().boxed()
+    }
+
+    /// The version of the snapshot that the transaction reads.
+    pub fn read_version(&self) -> Pending<Version> {
+        let state = &mut *self.state();
+        let ticket = self.ticket(state);
+        let version = state.attempt.read_version(self.database().cluster(), &state.options);
+        Box::pin(async move { ticket?.in_time(pin!(version.get())).await })
+    }
+
+    /// Reads at `version`, which must be from the last five seconds, instead of at the newest.
+    pub fn set_read_version(&self, version: Version) {
+        self.change(|attempt, _| {
+            if attempt.read_version.is_some() {
+                return Err(Error::ReadVersionAlreadySet);
+            }
+            attempt.read_version = Some(ReadVersion::Given(version));
+            Ok(())
+        });
+    }
+
+    /// Roughly how many bytes `range` holds now. Like the next two, it is no part of the snapshot.
+    pub fn estimated_size(&self, range: KeyRange) -> Pending<u64> {
+        self.survey(range, |ticket, range| async move {
+            let parts = ticket.cluster().measure(&range, None).await?;
+            Ok(parts.iter().map(|(_, part)| part.bytes).sum())
+        })
+    }
+
+    /// Keys that cut `range` into pieces of about `chunk_bytes`, from its begin to its end.
+    pub fn split_points(&self, range: KeyRange, chunk_bytes: u64) -> Pending<Vec<Key>> {
+        let (begin, end) = (range.begin.clone(), range.end.clone());
+        self.survey(range, move |ticket, range| async move {
+            let cut = Some(Cut::EveryBytes(chunk_bytes.max(1)));
+            let mut points = vec![begin];
+            for (part, measurement) in ticket.cluster().measure(&range, cut).await? {
+                points.extend(measurement.cuts);
+                points.extend((part.end < range.end).then_some(part.end));
+            }
+            points.push(end);
+            Ok(points)
+        })
+    }
+
+    /// The shards that touch `range`, in order.
+    pub fn locations(&self, range: KeyRange) -> Pending<Vec<Location>> {
+        self.survey(range, |ticket, range| async move { ticket.cluster().locations(&range).await })
+    }
+
+    fn survey<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+        &self,
+        range: KeyRange,
+        survey: impl FnOnce(Ticket, KeyRange) -> F,
+    ) -> Pending<T> {
+        self.operate(|ticket, _, _| {
+            let (begin, end) = admit_range(&range.begin, &range.end, &range.end)?;
+            let [begin, end] = [begin, end].map(|bound| bound.min(&KeyRange::ALL.end).to_vec());
+            let survey = survey(ticket.clone(), KeyRange::new(begin, end));
+            Ok(async move { ticket.in_time(pin!(survey)).await })
+        })
+    }
+
+    fn overlay(
+        &self,
+        reach: ConflictRange<'_>,
+        attempt: &mut Attempt,
+        options: &Options,
+    ) -> Option<Overlay> {
+        let sees_writes = !self.is_snapshot || options.snapshot_read_your_writes;
+        sees_writes.then(|| attempt.overlay(reach, options))?
+    }
+
+    fn range_read(
+        &self,
+        ticket: Ticket,
+        reach: KeyRange,
+        attempt: &mut Attempt,
+        options: &Options,
+    ) -> RangeRead {
+        let overlay = ConflictRange::between(&reach.begin, &reach.end)
+            .and_then(|reach| self.overlay(reach, attempt, options));
+        let version = attempt.read_version(ticket.cluster(), options);
+        RangeRead {
+            ticket,
+            lens: Lens { version, overlay, end: Key::from_static(options.read_end()) },
+            conflicts: !self.is_snapshot,
+            unfinished: (!self.is_snapshot).then(|| attempt.unfinished_reads.insert(reach)),
+            seen: SmallVec::new(),
+        }
+    }
+}
+
+pub(super) async fn value_of(
+    cluster: &Cluster,
+    version: ReadVersion,
+    key: Key,
+    effect: Option<Effect>,
+) -> Result<Option<Value>> {
+    let stored = match &effect {
+        Some(effect) if effect.is_settled() => None,
+        _ => cluster.get(version.get().await?, key).await?,
+    };
+    Ok(match effect {
+        Some(effect) => effect.over(stored),
+        None => stored,
+    })
+}
+
+struct RangeRead {
+    ticket: Ticket,
+    lens: Lens,
+    conflicts: bool,
+    /// Its entry among the attempt's unfinished reads.
+    unfinished: Option<usize>,
+    /// What it has depended on, and the attempt has not been told yet.
+    seen: SmallVec<[KeyRange; 1]>,
+}
+
+impl RangeRead {
+    /// The cursor is `None` before the first page.
+    async fn next_page(&mut self, scan: &Scan, cursor: &mut Option<Cursor>) -> Result<Page> {
+        let Self { ticket, lens, seen, .. } = self;
+        let page = ticket
+            .in_time(pin!(async {
+                let cluster = ticket.cluster();
+                if scan.rows_max == 0 {
+                    return Ok(Page::default());
+                }
+                let cursor = match cursor {
+                    Some(cursor) => cursor,
+                    None => {
+                        let begin = bound(lens, cluster, &scan.begin, seen).await?;
+                        let end = bound(lens, cluster, &scan.end, seen).await?;
+                        cursor.insert(Cursor {
+                            unread: KeyRange::new(begin, end),
+                            reverse: scan.reverse,
+                        })
+                    }
+                };
+                let ahead = cursor.unread.clone();
+                let page =
+                    lens.read_page(cluster, cursor, scan.rows_max, scan.bytes_target).await?;
+                seen.push(cursor.read_part_of(ahead));
+                Ok(page)
+            }))
+            .await;
+        self.end(page)
+    }
+
+    fn end<T>(&mut self, result: Result<T>) -> Result<T> {
+        let mut is_counted = !self.conflicts || self.unfinished.is_some();
+        let output = self.ticket.clone().end_read(result, |attempt| {
+            self.finish(attempt);
+            is_counted = true;
+        })?;
+        // A stream's page that arrives after the commit began is not among its conflict ranges.
+        if is_counted { Ok(output) } else { Err(Error::UsedAfterCommit) }
+    }
+
+    fn finish(&mut self, attempt: &mut Attempt) {
+        if let Some(entry) = self.unfinished.take() {
+            attempt.unfinished_reads.remove(entry);
+        }
+        for range in self.seen.drain(..).filter(|_| self.conflicts) {
+            attempt.note_range_read(&range, self.lens.overlay.as_ref());
+        }
+    }
+}
+
+impl Ticket {
+    fn end_read<T>(&self, result: Result<T>, note: impl FnOnce(&mut Attempt)) -> Result<T> {
+        self.with_attempt(|attempt| match (&attempt.phase, &result) {
+            (Phase::Sealed { .. }, _) | (_, Err(Error::Unreadable)) => {}
+            (Phase::Open, Ok(_)) => note(attempt),
+            (Phase::Open, Err(error)) => attempt.spoil(error.clone()),
+        })?;
+        result
+    }
+}
+
+/// The key at which a selector makes a range begin or end.
+async fn bound(
+    lens: &Lens,
+    cluster: &Cluster,
+    selector: &KeySelector,
+    seen: &mut SmallVec<[KeyRange; 1]>,
+) -> Result<Key> {
+    // No key lies between the pivot and the first key from it on, so there is no need to look.
+    if selector.offset == 1 {
+        return Ok(lens.pivot(selector));
+    }
+    let (key, range) = Box::pin(lens.select(cluster, selector)).await?;
+    seen.push(range);
+    Ok(key)
+}
+
+fn reach_of_scan(scan: &Scan, options: &Options) -> Result<KeyRange> {
+    if scan.is_reversed_range {
+        return Err(Error::ReversedRange);
+    }
+    let (begin, end) = (&scan.begin, &scan.end);
+    if begin.offset != 1 || end.offset != 1 {
+        return reach([begin, end], options);
+    }
+    let [begin, end] = pivots([begin, end], options)?;
+    Ok(KeyRange::new(begin, end))
+}
+
+/// Everything on which the keys that `selectors` pick, and the keys between those, may depend.
+fn reach<const N: usize>(selectors: [&KeySelector; N], options: &Options) -> Result<KeyRange> {
+    let pivots = pivots(selectors, options)?;
+    let looks_back = selectors.iter().any(|selector| selector.offset <= 0);
+    let looks_ahead = selectors.iter().any(|selector| selector.offset > 0);
+    let begin = pivots.iter().min().filter(|_| !looks_back).cloned().unwrap_or_default();
+    let end = pivots.iter().max().filter(|_| !looks_ahead).cloned();
+    Ok(KeyRange::new(begin, end.unwrap_or(Key::from_static(options.read_end()))))
+}
+
+fn pivots<const N: usize>(selectors: [&KeySelector; N], options: &Options) -> Result<[Key; N]> {
+    let end = Key::from_static(options.read_end());
+    if selectors.iter().any(|selector| selector.key > end) {
+        return Err(Error::SystemKey);
+    }
+    Ok(selectors.map(|selector| pivot(selector, &end)))
+}

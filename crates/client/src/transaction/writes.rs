@@ -1,0 +1,143 @@
+//! A transaction's writes, kept as the bytes that its commit will send.
+//!
+//! Most transactions never read what they wrote, so the index for that is built only when a read
+//! needs it.
+
+use ledgerline_protocol::{
+    ConflictRange, ConflictRanges, ConflictRangesBuilder, METADATA_VERSION_KEY, Mutation,
+    Mutations, MutationsBuilder,
+    limits::{VALUE_BYTES_MAX, key_bytes_max},
+};
+
+use super::overlay::{Overlay, stamped_range};
+use crate::{Error, MutationKind, Options, Result, Version, Versionstamp};
+
+/// Up to this many writes are searched one by one instead of being indexed.
+const UNINDEXED_MAX: usize = 64;
+/// Spares a typical transaction the first few doublings of its buffers.
+const MUTATION_BYTES_FIRST: usize = 2048;
+const CONFLICT_BYTES_FIRST: usize = 512;
+
+#[derive(Default)]
+pub(super) struct Writes {
+    mutations: MutationsBuilder,
+    conflicts: ConflictRangesBuilder,
+    /// `None` while it is empty.
+    overlay: Option<Overlay>,
+    /// How much of `mutations` the overlay reflects.
+    indexed_bytes: usize,
+    unindexed: usize,
+}
+
+impl Writes {
+    pub fn push(&mut self, mutation: Mutation<'_>) {
+        if self.mutations.is_empty() {
+            self.mutations = MutationsBuilder::with_capacity(MUTATION_BYTES_FIRST);
+        }
+        self.mutations.push(mutation);
+        self.unindexed += 1;
+    }
+
+    pub fn push_conflict(&mut self, range: ConflictRange<'_>) {
+        if self.conflicts.is_empty() {
+            self.conflicts = ConflictRangesBuilder::with_capacity(CONFLICT_BYTES_FIRST);
+        }
+        self.conflicts.push(range);
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.mutations.len() + self.conflicts.len()
+    }
+
+    pub fn conflicts(&self) -> ConflictRanges {
+        self.conflicts.clone().finish()
+    }
+
+    /// An overlay that is right within `reach`, or `None` if nothing was written there.
+    pub fn overlay(&mut self, reach: ConflictRange<'_>, floor: Version) -> Option<&Overlay> {
+        let mut unindexed = self.mutations.iter_from(self.indexed_bytes);
+        if self.unindexed > UNINDEXED_MAX || unindexed.any(|m| touches(m, reach, floor)) {
+            let overlay = self.overlay.get_or_insert_default();
+            self.mutations.iter_from(self.indexed_bytes).for_each(|m| overlay.apply(m, floor));
+            (self.indexed_bytes, self.unindexed) = (self.mutations.len(), 0);
+        }
+        self.overlay.as_ref()
+    }
+
+    pub fn finish(self) -> (Mutations, ConflictRanges) {
+        (self.mutations.finish(), self.conflicts.finish())
+    }
+}
+
+/// The keys that a mutation writes. Only the proxy knows them for a versionstamped key.
+pub(super) fn written_by(mutation: Mutation<'_>) -> Option<ConflictRange<'_>> {
+    match mutation.kind {
+        MutationKind::ClearRange => ConflictRange::between(mutation.key, mutation.operand),
+        MutationKind::SetVersionstampedKey => None,
+        _ => Some(ConflictRange::Key(mutation.key)),
+    }
+}
+
+fn touches(mutation: Mutation<'_>, reach: ConflictRange<'_>, floor: Version) -> bool {
+    if mutation.kind == MutationKind::SetVersionstampedKey {
+        let range = stamped_range(mutation.key, floor);
+        return ConflictRange::between(&range.begin, &range.end)
+            .is_some_and(|r| r.intersects(reach));
+    }
+    written_by(mutation).is_some_and(|written| written.intersects(reach))
+}
+
+/// The mutation as it should be sent, or `None` if it can change nothing.
+pub(super) fn admit<'a>(mutation: Mutation<'a>, options: &Options) -> Result<Option<Mutation<'a>>> {
+    let Mutation { kind, key, operand } = mutation;
+    match kind {
+        MutationKind::ClearRange => {
+            let (begin, end) = admit_range(key, operand, options.write_end())?;
+            return Ok((begin < end).then_some(Mutation::new(kind, begin, end)));
+        }
+        _ if key == METADATA_VERSION_KEY => {
+            let is_bare_stamp = operand == [0; Versionstamp::BYTES + size_of::<u32>()];
+            let is_allowed = kind == MutationKind::SetVersionstampedValue && is_bare_stamp;
+            return if is_allowed { Ok(Some(mutation)) } else { Err(Error::BadMetadataVersion) };
+        }
+        _ if key >= options.write_end() => return Err(Error::SystemKey),
+        MutationKind::Clear => {
+            return Ok(check_key(key).ok().map(|()| Mutation::new(kind, key, b"")));
+        }
+        _ => check_key(key)?,
+    }
+    if operand.len() > VALUE_BYTES_MAX {
+        return Err(Error::ValueTooLarge { bytes: operand.len(), limit: VALUE_BYTES_MAX });
+    }
+    let template = match kind {
+        MutationKind::SetVersionstampedKey => key,
+        MutationKind::SetVersionstampedValue => operand,
+        _ => return Ok(Some(mutation)),
+    };
+    Mutation::stamp_template(template).map(|_| Some(mutation)).ok_or(Error::BadVersionstamp)
+}
+
+pub(super) fn check_key(key: &[u8]) -> Result<()> {
+    let (bytes, limit) = (key.len(), key_bytes_max(key));
+    if bytes > limit { Err(Error::KeyTooLarge { bytes, limit }) } else { Ok(()) }
+}
+
+/// Checks a range's bounds, and shortens them.
+pub(super) fn admit_range<'a>(
+    begin: &'a [u8],
+    end: &'a [u8],
+    allowed_end: &[u8],
+) -> Result<(&'a [u8], &'a [u8])> {
+    if begin > end {
+        return Err(Error::ReversedRange);
+    }
+    if end > allowed_end {
+        return Err(Error::SystemKey);
+    }
+    Ok((shorten(begin), shorten(end)))
+}
+
+/// A bound of limited length that has the same keys on each side of it.
+pub(super) fn shorten(bound: &[u8]) -> &[u8] {
+    &bound[..bound.len().min(key_bytes_max(bound) + 1)]
+}
