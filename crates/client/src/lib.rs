@@ -24,6 +24,7 @@
 
 pub mod admin;
 mod backoff;
+pub mod check;
 mod cluster;
 mod database;
 mod error;
