@@ -3,6 +3,7 @@
 //! Roles never import each other: they talk by messages, even inside one process. All of a node's
 //! roles share one thread and one [`host::Host`].
 
+pub mod distributor;
 mod host;
 pub mod resolver;
 mod settings;

@@ -1,0 +1,195 @@
+//! The distributor decides which storage servers hold which keys.
+//!
+//! It is the shard map's only writer. A move is four steps, and the commit path hears of none:
+//!
+//! 1. The distributor commits the destinations. From then on they hold back the trim point.
+//! 2. Each destination sees its assignment, and copies the range from the owners.
+//! 3. The distributor learns by [`Inventory`] that the copies are durable, at or above the trim
+//!    point, and commits the new owners.
+//! 4. The old owners see that the range is no longer assigned to them, and drop it.
+//!
+//! All that lasts is in the map, so a distributor may be stopped at any moment, and the next
+//! carries on. [`plan`] makes every decision, [`store`] commits them, and this file runs the loops
+//! that feed them.
+
+mod plan;
+mod store;
+
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    rc::Rc,
+    time::Duration,
+};
+
+use futures::{StreamExt, future::join_all};
+use ledgerline_client::Database;
+use ledgerline_protocol::{
+    Address, BatchNumber, KeyRange, NodeId,
+    messages::{
+        control::ReportDistribution,
+        storage::{Cut, Inventory, Measure, Measurement},
+    },
+    shard_map::Replica,
+};
+use ledgerline_runtime::{Tasks, probe};
+
+use self::{
+    plan::{Cutting, Planner},
+    store::{Store, StoreError},
+};
+use crate::host::Host;
+
+/// Between turns of the planner, and between inventories of a server that a move waits for.
+const TURN: Duration = Duration::from_millis(100);
+const REPORT_INTERVAL: Duration = Duration::from_millis(200);
+const SURVEY_INTERVAL: Duration = Duration::from_millis(500);
+/// Other servers are asked in rotation: each at most every third turn, and this many in one.
+const INVENTORIES_PER_TURN: usize = 100;
+const CUTTINGS_AT_ONCE: usize = 16;
+/// A server that takes longer to answer does not count as a copy until it answers again.
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Gives the view time to settle, when two nodes both believe that they are the distributor.
+const RESTART_DELAY: Duration = Duration::from_secs(1);
+
+/// Runs until it is dropped.
+pub async fn run(host: Rc<Host>, database: Database) {
+    loop {
+        // One that is cut off from the controller may have been replaced without knowing.
+        host.controller.wait_until(Option::is_some).await;
+        let Err(error) = Tasks::run(async |tasks| serve(&host, &database, &tasks).await).await;
+        probe("distributor: had to take over again");
+        tracing::warn!(%error, "the distributor is starting again");
+        host.runtime.sleep(RESTART_DELAY).await;
+    }
+}
+
+async fn serve(
+    host: &Rc<Host>,
+    database: &Database,
+    tasks: &Tasks,
+) -> Result<Infallible, StoreError> {
+    let (mut store, planner) = take_over(host, database).await?;
+    let planner = RefCell::new(planner);
+    let distributor =
+        Rc::new(Distributor { host: host.clone(), planner, asked: RefCell::default() });
+    tasks.spawn(distributor.clone().report());
+    tasks.spawn(distributor.clone().take_inventories(tasks.clone()));
+    tasks.spawn(distributor.clone().survey());
+    loop {
+        let turn = host.runtime.sleep(TURN);
+        let edit = distributor.planner.borrow_mut().plan(host.runtime.now());
+        if let Some(edit) = edit {
+            store.commit(&edit).await?;
+            distributor.planner.borrow_mut().on_committed();
+        }
+        turn.await;
+    }
+}
+
+/// Loads the map, or writes the first one.
+async fn take_over(host: &Host, database: &Database) -> Result<(Store, Planner), StoreError> {
+    let (mut store, trim) = Store::take_over(database).await?;
+    let (revision, now) = (store.tenure().revision, host.runtime.now());
+    let mut planner = Planner::new(&host.settings, revision, trim.unwrap_or(BatchNumber(0)), now);
+    if trim.is_some() {
+        store.load(|shard| planner.restore(shard)).await?;
+    } else {
+        let founded = host.wait_for_record(|record| (record.ordinal() > 0).then(|| record.clone()));
+        store.commit(&planner.found(&founded.await.founders)).await?;
+    }
+    planner.on_committed();
+    tracing::info!(revision, "took over the shard map");
+    Ok((store, planner))
+}
+
+struct Distributor {
+    host: Rc<Host>,
+    planner: RefCell<Planner>,
+    /// The servers with an inventory under way. One at a time keeps their answers in order.
+    asked: RefCell<BTreeSet<NodeId>>,
+}
+
+impl Distributor {
+    /// Trades a summary of the map for news of the nodes.
+    async fn report(self: Rc<Self>) {
+        let Host { runtime, rpc, controller, .. } = &*self.host;
+        loop {
+            let controller = controller.wait_for(Clone::clone).await;
+            let interval = runtime.sleep(REPORT_INTERVAL);
+            let report = ReportDistribution(self.planner.borrow_mut().summary(runtime.now()));
+            let answer = runtime.timeout(ANSWER_TIMEOUT, rpc.call(&controller, &report)).await;
+            if let (Ok(Ok(membership)), Some(record)) = (answer, self.host.record()) {
+                let excluded = &record.configuration.excluded;
+                self.planner.borrow_mut().on_membership(&membership, excluded, runtime.now());
+            }
+            interval.await;
+        }
+    }
+
+    async fn take_inventories(self: Rc<Self>, tasks: Tasks) {
+        for turn in 0.. {
+            let due: Vec<Replica> = {
+                let planner = self.planner.borrow();
+                let period = (planner.inventories().count() / INVENTORIES_PER_TURN).max(3);
+                let servers = planner.inventories().zip(turn..);
+                let due = servers.filter(|((_, awaited), slot)| *awaited || slot % period == 0);
+                due.map(|((server, _), _)| server.clone()).collect()
+            };
+            for server in due {
+                if self.asked.borrow_mut().insert(server.node) {
+                    tasks.spawn(self.clone().take_inventory(server));
+                }
+            }
+            self.host.runtime.sleep(TURN).await;
+        }
+    }
+
+    async fn take_inventory(self: Rc<Self>, server: Replica) {
+        let answer = self.host.rpc.call(&server.address, &Inventory);
+        let answer = self.host.runtime.patiently(ANSWER_TIMEOUT, answer).await;
+        self.planner.borrow_mut().on_holdings(server.node, answer.ok().and_then(Result::ok));
+        self.asked.borrow_mut().remove(&server.node);
+    }
+
+    /// Measures a batch of shards, and asks where to cut those that are too large or too busy.
+    async fn survey(self: Rc<Self>) {
+        loop {
+            let interval = self.host.runtime.sleep(SURVEY_INTERVAL);
+            let survey = self.planner.borrow_mut().next_survey();
+            let asking = survey.iter().map(|(server, ranges)| self.measure(server, ranges, None));
+            let mut answers = BTreeMap::<KeyRange, Vec<Measurement>>::new();
+            for (ranges, measurements) in survey.values().zip(join_all(asking).await) {
+                for (range, measurement) in ranges.iter().zip(measurements) {
+                    answers.entry(range.clone()).or_default().push(measurement);
+                }
+            }
+            let cuttings = self.planner.borrow_mut().on_survey(answers);
+            let cuttings = futures::stream::iter(cuttings);
+            let cutting = cuttings.for_each_concurrent(CUTTINGS_AT_ONCE, |of| self.find_cuts(of));
+            // What is left undone comes up again in a later survey.
+            _ = self.host.runtime.timeout(2 * ANSWER_TIMEOUT, cutting).await;
+            interval.await;
+        }
+    }
+
+    async fn find_cuts(&self, Cutting { server, range, cut }: Cutting) {
+        let answer = self.measure(&server, std::slice::from_ref(&range), Some(cut)).await.pop();
+        if let Some(measurement) = answer {
+            self.planner.borrow_mut().on_cuts(range, measurement.cuts);
+        }
+    }
+
+    /// Empty if the server does not answer.
+    async fn measure(
+        &self,
+        at: &Address,
+        ranges: &[KeyRange],
+        cut: Option<Cut>,
+    ) -> Vec<Measurement> {
+        let answer = self.host.rpc.call(at, &Measure { ranges: ranges.to_vec(), cut });
+        let answer = self.host.runtime.timeout(ANSWER_TIMEOUT, answer).await;
+        answer.ok().and_then(Result::ok).unwrap_or_default()
+    }
+}

@@ -1,0 +1,344 @@
+//! The shard map in memory, with the indexes that spare the planner from ever walking all of it.
+//!
+//! Every change goes through [`Map::put`] and [`Map::take`], which keep the indexes in step, and
+//! adds its writes to the next [`Edit`].
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    iter::Sum,
+    ops::{Add, Bound, Sub},
+    rc::Rc,
+};
+
+use ledgerline_protocol::{
+    BatchNumber, Key, KeyRange, NodeId, Value,
+    shard_map::{self, Replica, Revision, Shard},
+};
+use ledgerline_runtime::Instant;
+
+/// An edit takes no new work beyond this, which keeps it far below a transaction's limit.
+const EDIT_BYTES_MAX: usize = 500_000;
+
+/// Replicas in order of node id.
+pub type Team = Rc<[Replica]>;
+
+/// What one copy of some keys costs its server.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Load {
+    pub bytes: u64,
+    /// Work a second, counted in reads.
+    pub traffic: u64,
+}
+
+#[derive(Clone, Debug)]
+pub struct Entry {
+    pub shard: Shard,
+    pub load: Load,
+    /// Until then `load` is a guess.
+    pub measured: bool,
+    /// When it got its bounds.
+    pub cut_at: Instant,
+    /// When its owners or its move last changed.
+    pub placed_at: Instant,
+}
+
+/// One server's part of the map.
+#[derive(Debug, Default)]
+pub struct Share {
+    /// Where each shard of which it is an owner or a destination begins.
+    pub shards: BTreeSet<Key>,
+    /// This and `load` are as they will be once all moves are over.
+    pub teams: BTreeSet<Team>,
+    pub load: Load,
+    pub inbound: Flow,
+    /// The moves that may be copying from it.
+    pub outbound: Flow,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Flow {
+    pub moves: u64,
+    pub bytes: u64,
+}
+
+/// The writes that take the stored map from the revision before to this one.
+#[derive(Debug)]
+pub struct Edit {
+    pub revision: Revision,
+    /// `None` clears the key.
+    pub writes: BTreeMap<Key, Option<Value>>,
+}
+
+#[derive(Default)]
+pub struct Map {
+    entries: BTreeMap<Key, Entry>,
+    /// Each shard is listed under its [`Entry::target`].
+    teams: BTreeMap<Team, BTreeSet<Key>>,
+    shares: BTreeMap<NodeId, Share>,
+    moving: BTreeSet<Key>,
+    total: Load,
+    trim: BatchNumber,
+    revision: Revision,
+    writes: BTreeMap<Key, Option<Value>>,
+    written_bytes: usize,
+}
+
+impl Entry {
+    pub fn new(shard: Shard, now: Instant) -> Self {
+        Self { shard, load: Load::default(), measured: false, cut_at: now, placed_at: now }
+    }
+
+    /// Its owners once any move is over.
+    pub fn target(&self) -> &[Replica] {
+        self.shard.moving.as_ref().map_or(&self.shard.owners, |moving| &moving.team)
+    }
+
+    pub fn is_system(&self) -> bool {
+        self.shard.range == KeyRange::SYSTEM
+    }
+}
+
+impl Map {
+    pub fn new(revision: Revision, trim: BatchNumber) -> Self {
+        Self { revision, trim, ..Self::default() }
+    }
+
+    /// Takes in a shard that is already stored.
+    pub fn restore(&mut self, mut entry: Entry) {
+        // Share the team's strings: a copy for each shard would double the map's memory.
+        if let Some((team, _)) = self.teams.get_key_value(&entry.shard.owners[..]) {
+            entry.shard.owners = team.to_vec();
+        }
+        self.index(entry);
+    }
+
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn get(&self, begin: &Key) -> Option<&Entry> {
+        self.entries.get(begin)
+    }
+
+    /// For a key that came from one of the indexes.
+    pub fn entry(&self, begin: &Key) -> &Entry {
+        &self.entries[begin]
+    }
+
+    pub fn before(&self, begin: &Key) -> Option<&Entry> {
+        self.entries.range::<Key, _>(..begin).next_back().map(|(_, entry)| entry)
+    }
+
+    /// Every shard once, starting after `cursor` and wrapping around.
+    pub fn around(&self, cursor: &Key) -> impl Iterator<Item = &Entry> {
+        let after = self.entries.range::<Key, _>((Bound::Excluded(cursor), Bound::Unbounded));
+        after.chain(self.entries.range::<Key, _>(..=cursor)).map(|(_, entry)| entry)
+    }
+
+    /// The shards assigned to `node` that overlap `range`.
+    pub fn assigned_within(&self, node: NodeId, range: &KeyRange) -> impl Iterator<Item = &Entry> {
+        let shards = self.shares.get(&node).into_iter().flat_map(|share| {
+            let first = share.shards.range::<Key, _>(..&range.begin).next_back();
+            let rest = share.shards.range::<Key, _>(&range.begin..);
+            first.into_iter().chain(rest.take_while(|begin| **begin < range.end))
+        });
+        shards.map(|begin| self.entry(begin)).filter(|entry| entry.shard.range.intersects(range))
+    }
+
+    pub fn teams(&self) -> &BTreeMap<Team, BTreeSet<Key>> {
+        &self.teams
+    }
+
+    /// Has only the servers that the map names.
+    pub fn shares(&self) -> &BTreeMap<NodeId, Share> {
+        &self.shares
+    }
+
+    pub fn load_of(&self, node: NodeId) -> Load {
+        self.shares.get(&node).map_or(Load::default(), |share| share.load)
+    }
+
+    pub fn moving(&self) -> &BTreeSet<Key> {
+        &self.moving
+    }
+
+    /// One copy of everything.
+    pub fn total(&self) -> Load {
+        self.total
+    }
+
+    pub fn trim(&self) -> BatchNumber {
+        self.trim
+    }
+
+    pub fn set_trim(&mut self, trim: BatchNumber) {
+        assert!(trim >= self.trim, "the trim point went back");
+        self.trim = trim;
+        self.write_number(shard_map::TRIM_KEY.into(), trim.0);
+    }
+
+    pub fn set_load(&mut self, begin: &Key, load: Load) {
+        let entry = self.unindex(begin);
+        self.index(Entry { load, measured: true, ..entry });
+    }
+
+    /// Removes a shard. Others must be put in its place before the edit is taken.
+    pub fn take(&mut self, begin: &Key) -> Entry {
+        let entry = self.unindex(begin);
+        self.write(shard_map::shard_key(begin), None);
+        for assignee in entry.shard.assignees() {
+            self.write(shard_map::assignment_key(assignee.node, begin), None);
+        }
+        entry
+    }
+
+    pub fn put(&mut self, entry: Entry) {
+        let KeyRange { begin, end } = &entry.shard.range;
+        self.write(shard_map::shard_key(begin), Some(entry.shard.encode().into()));
+        for assignee in entry.shard.assignees() {
+            self.write(shard_map::assignment_key(assignee.node, begin), Some(end.clone()));
+        }
+        self.index(entry);
+    }
+
+    /// Changes who has a shard, and stamps the servers that need to know.
+    pub fn place(&mut self, shard: Shard, now: Instant) {
+        let old = self.take(&shard.range.begin);
+        assert_eq!(old.shard.range, shard.range);
+        let nodes = |shard: &Shard| shard.assignees().map(|replica| replica.node).collect();
+        let (before, after): (BTreeSet<_>, BTreeSet<_>) = (nodes(&old.shard), nodes(&shard));
+        let destinations = shard.destinations().map(|replica| &replica.node);
+        for &node in before.symmetric_difference(&after).chain(destinations) {
+            self.stamp(node);
+        }
+        self.put(Entry { shard, placed_at: now, ..old });
+    }
+
+    pub fn stamp(&mut self, node: NodeId) {
+        self.write_number(shard_map::stamp_key(node), self.next_revision());
+    }
+
+    /// The revision that the edit under way will have.
+    pub fn next_revision(&self) -> Revision {
+        self.revision + 1
+    }
+
+    pub fn edit_is_full(&self) -> bool {
+        self.written_bytes >= EDIT_BYTES_MAX
+    }
+
+    pub fn take_edit(&mut self) -> Option<Edit> {
+        (!self.writes.is_empty()).then(|| {
+            self.revision += 1;
+            self.written_bytes = 0;
+            Edit { revision: self.revision, writes: std::mem::take(&mut self.writes) }
+        })
+    }
+
+    fn write_number(&mut self, key: Key, number: u64) {
+        self.write(key, Some(shard_map::encode_number(number).to_vec().into()));
+    }
+
+    fn write(&mut self, key: Key, value: Option<Value>) {
+        // A key counts three times: once for the write, and twice for its conflict range.
+        self.written_bytes += 3 * key.len() + value.as_ref().map_or(0, Value::len);
+        self.writes.insert(key, value);
+    }
+
+    fn index(&mut self, entry: Entry) {
+        let (shard, begin) = (&entry.shard, &entry.shard.range.begin);
+        let known = self.teams.get_key_value(entry.target());
+        let team = known.map_or_else(|| entry.target().into(), |(team, _)| team.clone());
+        self.teams.entry(team.clone()).or_default().insert(begin.clone());
+        for assignee in shard.assignees() {
+            self.shares.entry(assignee.node).or_default().shards.insert(begin.clone());
+        }
+        for member in team.iter() {
+            let share = self.share_mut(member);
+            share.load = share.load + entry.load;
+            share.teams.insert(team.clone());
+        }
+        self.change_flows(shard, |flow| {
+            flow.moves += 1;
+            flow.bytes += entry.load.bytes;
+        });
+        if shard.moving.is_some() {
+            self.moving.insert(begin.clone());
+        }
+        self.total = self.total + entry.load;
+        let replaced = self.entries.insert(begin.clone(), entry);
+        assert!(replaced.is_none(), "two shards begin at one key");
+    }
+
+    fn unindex(&mut self, begin: &Key) -> Entry {
+        let entry = self.entries.remove(begin).expect("the shard is in the map");
+        self.total = self.total - entry.load;
+        self.moving.remove(begin);
+        self.change_flows(&entry.shard, |flow| {
+            flow.moves -= 1;
+            flow.bytes -= entry.load.bytes;
+        });
+        let team = entry.target();
+        let shards = self.teams.get_mut(team).expect("every shard's team is indexed");
+        shards.remove(begin);
+        let disbanded = shards.is_empty() && self.teams.remove(team).is_some();
+        for member in team {
+            let share = self.share_mut(member);
+            share.load = share.load - entry.load;
+            if disbanded {
+                share.teams.remove(team);
+            }
+        }
+        for assignee in entry.shard.assignees() {
+            let shards = &mut self.share_mut(assignee).shards;
+            shards.remove(begin);
+            if shards.is_empty() {
+                self.shares.remove(&assignee.node);
+            }
+        }
+        entry
+    }
+
+    fn change_flows(&mut self, shard: &Shard, change: impl Fn(&mut Flow)) {
+        if shard.moving.is_some() {
+            shard.owners.iter().for_each(|owner| change(&mut self.share_mut(owner).outbound));
+            shard.destinations().for_each(|to| change(&mut self.share_mut(to).inbound));
+        }
+    }
+
+    fn share_mut(&mut self, assignee: &Replica) -> &mut Share {
+        self.shares.get_mut(&assignee.node).expect("every assignee has a share")
+    }
+}
+
+pub fn includes(team: &[Replica], node: NodeId) -> bool {
+    team.iter().any(|member| member.node == node)
+}
+
+impl Load {
+    pub fn divided(self, parts: u64) -> Self {
+        Self { bytes: self.bytes / parts, traffic: self.traffic / parts }
+    }
+}
+
+impl Add for Load {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self { bytes: self.bytes + other.bytes, traffic: self.traffic + other.traffic }
+    }
+}
+
+impl Sub for Load {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        Self { bytes: self.bytes - other.bytes, traffic: self.traffic - other.traffic }
+    }
+}
+
+impl Sum for Load {
+    fn sum<I: Iterator<Item = Self>>(loads: I) -> Self {
+        loads.fold(Self::default(), Add::add)
+    }
+}

@@ -1,0 +1,165 @@
+//! Decides what to do with the shard map. No I/O: observations go in, and edits come out.
+//!
+//! The planner changes its own copy of the map at once, and hands out the change as an [`Edit`].
+//! Its caller must commit each edit before asking for the next, or else throw the planner away.
+//!
+//! A turn of [`Planner::plan`] costs time in proportion to the servers, the teams and the moves
+//! under way, but not to the shards.
+
+mod balance;
+mod map;
+mod moves;
+mod repair;
+mod resize;
+mod roster;
+mod summary;
+mod survey;
+#[cfg(test)]
+mod tests;
+mod trim;
+
+use std::collections::BTreeSet;
+
+use ledgerline_protocol::{
+    BatchNumber, KeyRange, Machine, NodeId,
+    limits::COPIES,
+    messages::{control::Membership, storage::Holdings},
+    shard_map::{Replica, Revision, Shard},
+};
+use ledgerline_runtime::Instant;
+
+pub use self::{map::Edit, resize::Cutting};
+use self::{
+    map::{Entry, Load, Map},
+    roster::Roster,
+};
+use crate::Settings;
+
+pub struct Planner {
+    settings: Settings,
+    /// As of the last call that told.
+    now: Instant,
+    /// Every server that is up has been asked what it holds. Until then nothing is decided.
+    is_acquainted: bool,
+    map: Map,
+    roster: Roster,
+    retention: trim::Retention,
+    surveyor: survey::Surveyor,
+    resizer: resize::Resizer,
+    balancer: balance::Balancer,
+    arrivals: summary::Arrivals,
+    committed: Committed,
+}
+
+/// What the stored map is known to say, while an edit may be on its way.
+#[derive(Default)]
+struct Committed {
+    trim: BatchNumber,
+    servers: BTreeSet<NodeId>,
+}
+
+impl Planner {
+    /// Its map is empty until the stored shards are restored, or the first are founded.
+    pub fn new(settings: &Settings, revision: Revision, trim: BatchNumber, now: Instant) -> Self {
+        Self {
+            settings: settings.clone(),
+            now,
+            is_acquainted: false,
+            map: Map::new(revision, trim),
+            roster: Roster::new(settings),
+            retention: trim::Retention::new(settings.log_retention_versions),
+            surveyor: survey::Surveyor::default(),
+            resizer: resize::Resizer::default(),
+            balancer: balance::Balancer::default(),
+            arrivals: summary::Arrivals::default(),
+            committed: Committed { trim, servers: BTreeSet::new() },
+        }
+    }
+
+    pub fn restore(&mut self, shard: Shard) {
+        shard.assignees().for_each(|replica| self.roster.enlist(replica, self.now));
+        self.map.restore(Entry::new(shard, self.now));
+    }
+
+    /// The first map, which says what was true without it: the founders own everything.
+    pub fn found(&mut self, founders: &[Replica]) -> Edit {
+        let mut owners = founders.to_vec();
+        owners.sort();
+        for owner in &owners {
+            self.roster.enlist(owner, self.now);
+            self.map.stamp(owner.node);
+        }
+        for range in [KeyRange::USER, KeyRange::SYSTEM] {
+            let shard = Shard { range, owners: owners.clone(), moving: None };
+            self.map.put(Entry::new(shard, self.now));
+        }
+        self.map.set_trim(BatchNumber(0));
+        self.map.take_edit().expect("the first map has been written")
+    }
+
+    pub fn on_membership(&mut self, membership: &Membership, excluded: &[Machine], now: Instant) {
+        self.roster.on_membership(membership, excluded, now);
+        if let Some(watermark) = membership.nodes.iter().map(|node| node.report.watermark).max() {
+            self.retention.on_watermark(watermark);
+        }
+        self.review(now);
+    }
+
+    /// The servers to take inventory of, each with whether a move is waiting for its answer.
+    pub fn inventories(&self) -> impl Iterator<Item = (&Replica, bool)> {
+        self.roster.servers().filter(|server| server.is_up()).map(|server| {
+            let share = self.map.shares().get(&server.replica.node);
+            (&server.replica, share.is_some_and(|share| share.inbound.moves > 0))
+        })
+    }
+
+    /// `None` if the server did not answer.
+    pub fn on_holdings(&mut self, node: NodeId, holdings: Option<Holdings>) {
+        self.roster.on_holdings(node, holdings, self.retention.version());
+    }
+
+    /// The most urgent changes first, as many as fit in one edit.
+    pub fn plan(&mut self, now: Instant) -> Option<Edit> {
+        self.review(now);
+        if !self.is_acquainted {
+            return None;
+        }
+        self.finish_moves();
+        let repairing = self.repair();
+        if self.surveyor.has_seen_all() {
+            self.split();
+            if !repairing {
+                self.merge();
+                self.balance();
+            }
+        }
+        self.advance_trim();
+        self.map.take_edit()
+    }
+
+    pub fn on_committed(&mut self) {
+        let servers = self.map.shares().keys().copied().collect();
+        self.committed = Committed { trim: self.map.trim(), servers };
+    }
+
+    fn review(&mut self, now: Instant) {
+        self.now = now;
+        let (shares, committed) = (self.map.shares(), &self.committed.servers);
+        let in_use = |node| shares.contains_key(&node) || committed.contains(&node);
+        self.roster.review(in_use, self.retention.version(), now);
+        self.is_acquainted = self.is_acquainted || self.roster.has_asked_all();
+    }
+
+    /// What each server would carry in a perfect balance. Never so small that evening out a
+    /// difference of that order would be wasted effort.
+    fn fair_share(&self) -> Load {
+        let servers = self.roster.servers().filter(|server| server.is_staying()).count();
+        let total = self.map.total();
+        let share = |total: u64| total * COPIES as u64 / servers.max(COPIES) as u64;
+        let largest = self.settings.shard_bytes_max;
+        Load {
+            bytes: share(total.bytes).max((largest / 32).max(largest.min(1 << 16))),
+            traffic: share(total.traffic).max((largest / 256).clamp(100, 1000)),
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! Starting and finishing moves, and the limits on how many may run.
+//!
+//! An owner leaves a shard in only one place, [`Planner::settled`], and only when every member
+//! of the team that stays has a whole copy. So no decision made elsewhere, however wrong about who
+//! has failed, can cost a copy.
+
+use ledgerline_protocol::{
+    Key, NodeId,
+    shard_map::{Move, Replica, Shard},
+};
+use ledgerline_runtime::probe;
+
+use super::{
+    Planner,
+    map::{Entry, Flow, includes},
+};
+
+/// A team is formed only if each newcomer to it is in fewer than this many. That bounds the teams
+/// at this multiple of the servers, so that three random failures rarely share a shard, and still
+/// leaves a lost server about twenty partners to be copied from.
+const TEAMS_PER_SERVER: usize = 12;
+
+/// Moves that one server may be copying at once. Storage paces the copying itself. This only has
+/// to keep it supplied, while finished copies wait to become durable.
+const INBOUND_MOVES_MAX: u64 = 16;
+/// The same limit in bytes, as a multiple of the largest shard.
+const INBOUND_SHARDS_MAX: u64 = 4;
+/// The owners of a shard share the work of being its source, so each may have more.
+const OUTBOUND_FACTOR: u64 = 4;
+/// In the whole cluster. Each is looked at in every turn.
+const MOVES_MAX: usize = 2048;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Urgency {
+    Routine,
+    /// May go beyond the limits for routine moves, so that it never has to wait for them.
+    Repair,
+}
+
+impl Planner {
+    pub(super) fn finish_moves(&mut self) {
+        let arrived = |begin: &&Key| {
+            let shard = &self.map.entry(begin).shard;
+            shard.destinations().all(|destination| self.holds(destination, shard))
+        };
+        for begin in self.map.moving().iter().filter(arrived).cloned().collect::<Vec<_>>() {
+            if self.map.edit_is_full() {
+                return;
+            }
+            let entry = self.map.entry(&begin);
+            let copies = entry.shard.destinations().count() as u64;
+            self.arrivals.record(entry.load.bytes * copies, self.now);
+            self.map.place(self.settled(&entry.shard, entry.target()), self.now);
+            self.resizer.consider_merging(begin);
+        }
+    }
+
+    /// Sends a shard toward `team`, in place of any move under way. Says whether anything changed.
+    pub(super) fn send(&mut self, begin: &Key, mut team: Vec<Replica>) -> bool {
+        team.sort();
+        let old = &self.map.entry(begin).shard;
+        if old.moving.as_ref().is_some_and(|moving| moving.team == team) {
+            return false;
+        }
+        let new = if team.iter().all(|member| includes(&old.owners, member.node)) {
+            self.settled(old, &team)
+        } else {
+            Shard { moving: Some(Move { id: self.map.next_revision(), team }), ..old.clone() }
+        };
+        if new == *old {
+            return false;
+        }
+        if old.moving.is_some() {
+            probe("distributor: redirected or cancelled a move");
+        }
+        self.map.place(new, self.now);
+        true
+    }
+
+    /// The shard at rest, given a team of owners and of destinations that have arrived.
+    fn settled(&self, shard: &Shard, team: &[Replica]) -> Shard {
+        let mut owners = team.to_vec();
+        if !team.iter().all(|member| self.holds(member, shard)) {
+            owners.extend(shard.owners.iter().filter(|old| !includes(team, old.node)).cloned());
+            owners.sort();
+        }
+        Shard { range: shard.range.clone(), owners, moving: None }
+    }
+
+    /// Whether an owner or a destination has a live, durable copy.
+    pub(super) fn holds(&self, assignee: &Replica, shard: &Shard) -> bool {
+        let moving = shard.moving.as_ref().filter(|_| !includes(&shard.owners, assignee.node));
+        let assigned_by = moving.map_or(0, |moving| moving.id);
+        self.roster.server(assignee.node).holds(&shard.range, assigned_by, self.map.trim())
+    }
+
+    /// Whether a move of this shard could start now, given a destination with room.
+    pub(super) fn can_leave(&self, entry: &Entry, urgency: Urgency) -> bool {
+        let shard = &entry.shard;
+        let is_source = |owner: &Replica| {
+            let outbound = self.map.shares()[&owner.node].outbound;
+            self.holds(owner, shard) && self.is_within(outbound, OUTBOUND_FACTOR, urgency)
+        };
+        !self.map.edit_is_full()
+            && self.map.moving().len() < MOVES_MAX * urgency.allowance() as usize
+            && shard.owners.iter().any(is_source)
+    }
+
+    pub(super) fn has_room(&self, node: NodeId, bytes: u64, urgency: Urgency) -> bool {
+        let server = self.roster.server(node);
+        let inbound = self.map.shares().get(&node).map_or(Flow::default(), |share| share.inbound);
+        let spare = server.disk_free_bytes.saturating_sub(self.settings.disk_reserve_bytes);
+        server.is_eligible() && self.is_within(inbound, 1, urgency) && inbound.bytes + bytes < spare
+    }
+
+    /// The last few places are kept for teams with one newcomer, the cheapest to form.
+    pub(super) fn may_join_new_team(&self, node: NodeId, newcomers: usize) -> bool {
+        let limit = if newcomers == 1 { TEAMS_PER_SERVER } else { TEAMS_PER_SERVER * 2 / 3 };
+        self.map.shares().get(&node).is_none_or(|share| share.teams.len() < limit)
+    }
+
+    fn is_within(&self, flow: Flow, factor: u64, urgency: Urgency) -> bool {
+        let factor = factor * urgency.allowance();
+        flow.moves < INBOUND_MOVES_MAX * factor
+            && flow.bytes < INBOUND_SHARDS_MAX * factor * self.settings.shard_bytes_max
+    }
+}
+
+impl Urgency {
+    fn allowance(self) -> u64 {
+        match self {
+            Self::Routine => 1,
+            Self::Repair => 2,
+        }
+    }
+}
+
+/// Whether `newcomer` shares a machine with no member.
+pub fn is_apart(team: &[Replica], newcomer: &Replica) -> bool {
+    team.iter().all(|member| member.machine != newcomer.machine)
+}

@@ -1,0 +1,201 @@
+//! Splits and merges shards, so that each is a small part of one server's load.
+//!
+//! The limit follows the size of the data: a few hundred megabytes need shards of a few megabytes
+//! to be spread evenly, and terabytes need the largest. A split makes pieces of half the limit,
+//! and a merge makes at most a quarter, so neither undoes the other.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ledgerline_protocol::{Address, Key, KeyRange, messages::storage::Cut, shard_map::Shard};
+use ledgerline_runtime::probe;
+
+use super::{
+    Planner,
+    map::{Entry, Load, includes},
+    moves::Urgency,
+};
+
+/// No shard may have more than this part of a server's fair share of bytes, or of traffic.
+const BYTES_DIVISOR: u64 = 16;
+const TRAFFIC_DIVISOR: u64 = 8;
+const PIECES_BY_TRAFFIC_MAX: u64 = 16;
+/// Bounds each of the resizer's two lists. What does not fit comes up again in a later survey.
+const BACKLOG_MAX: usize = 4096;
+
+type Pair<'a> = (&'a Entry, &'a Entry);
+
+/// A question for a server: where would this range be cut?
+#[derive(Debug)]
+pub struct Cutting {
+    pub server: Address,
+    pub range: KeyRange,
+    pub cut: Cut,
+}
+
+#[derive(Default)]
+pub struct Resizer {
+    splits: BTreeMap<KeyRange, Vec<Key>>,
+    /// Shards that may be small enough to merge with a neighbour.
+    small: BTreeSet<Key>,
+}
+
+impl Resizer {
+    pub fn consider_merging(&mut self, begin: Key) {
+        if self.small.len() < BACKLOG_MAX {
+            self.small.insert(begin);
+        }
+    }
+}
+
+impl Planner {
+    /// Sorts freshly measured shards into those to cut, to merge, and to keep an eye on.
+    pub(super) fn size_up(&mut self, measured: Vec<Key>) -> Vec<Cutting> {
+        let limit = self.shard_limit();
+        let mut cuttings = Vec::new();
+        for begin in measured {
+            let entry = self.map.entry(&begin);
+            cuttings.extend(self.cutting(entry, limit));
+            if entry.load.traffic > limit.traffic / 2 {
+                self.surveyor.watch(begin);
+            } else if is_small(entry.load, limit) {
+                self.resizer.consider_merging(begin);
+            }
+        }
+        cuttings
+    }
+
+    pub fn on_cuts(&mut self, range: KeyRange, cuts: Vec<Key>) {
+        let are_inside = cuts.first().is_some_and(|first| range.begin < *first)
+            && cuts.last().is_some_and(|last| *last < range.end);
+        let are_ordered = cuts.is_sorted_by(|left, right| left < right);
+        if are_inside && are_ordered && self.resizer.splits.len() < BACKLOG_MAX {
+            self.resizer.splits.insert(range, cuts);
+        }
+    }
+
+    pub(super) fn split(&mut self) {
+        while !self.map.edit_is_full()
+            && let Some((range, cuts)) = self.resizer.splits.pop_first()
+        {
+            if self.map.get(&range.begin).is_some_and(|entry| entry.shard.range == range) {
+                self.split_at(range, cuts);
+            }
+        }
+    }
+
+    /// Joins all that can be joined before it moves any, or a shard could be sent away from a
+    /// neighbour that has just come to join it.
+    pub(super) fn merge(&mut self) {
+        let limit = self.shard_limit();
+        let mut apart = Vec::new();
+        while !self.map.edit_is_full()
+            && let Some(begin) = self.resizer.small.pop_first()
+        {
+            let pairs = self.mergeable_pairs(&begin, limit);
+            match pairs.iter().find(|(left, right)| left.shard.owners == right.shard.owners) {
+                Some((left, _)) => self.join(left.shard.range.begin.clone()),
+                None if pairs.is_empty() => {}
+                None => apart.push(begin),
+            }
+        }
+        for begin in apart {
+            let pairs = self.mergeable_pairs(&begin, limit);
+            if let Some((mover, host)) = pairs.iter().find_map(|&pair| self.reunion(pair)) {
+                probe("distributor: moved a shard to merge it");
+                self.send(&mover.shard.range.begin.clone(), host.shard.owners.clone());
+            }
+        }
+    }
+
+    fn mergeable_pairs(&self, begin: &Key, limit: Load) -> Vec<Pair<'_>> {
+        let Some(entry) = self.map.get(begin) else { return Vec::new() };
+        let before = self.map.before(begin).map(|before| (before, entry));
+        let after = self.map.get(&entry.shard.range.end).map(|after| (entry, after));
+        let pairs = [before, after].into_iter().flatten();
+        pairs.filter(|(left, right)| self.may_merge(left, right, limit)).collect()
+    }
+
+    fn shard_limit(&self) -> Load {
+        let (fair, largest) = (self.fair_share(), self.settings.shard_bytes_max);
+        let bytes = (fair.bytes / BYTES_DIVISOR).min(largest);
+        Load { bytes: bytes.max(1), traffic: fair.traffic / TRAFFIC_DIVISOR }
+    }
+
+    fn cutting(&self, entry: &Entry, limit: Load) -> Option<Cutting> {
+        // Writes at the end of a range would otherwise shave off a cold sliver in every survey.
+        let has_aged = self.now - entry.cut_at >= self.settings.replace_after / 4;
+        let cut = if entry.is_system() {
+            return None;
+        } else if entry.load.bytes > limit.bytes {
+            Cut::EveryBytes(limit.bytes.div_ceil(2))
+        } else if entry.load.traffic > limit.traffic && has_aged {
+            let pieces = 2 * entry.load.traffic / limit.traffic;
+            Cut::ByTraffic(pieces.min(PIECES_BY_TRAFFIC_MAX) as u32)
+        } else {
+            return None;
+        };
+        let shard = &entry.shard;
+        let owner = shard.owners.iter().find(|owner| self.holds(owner, shard))?;
+        let server = self.roster.server(owner.node).replica.address.clone();
+        Some(Cutting { server, range: shard.range.clone(), cut })
+    }
+
+    /// The pieces of a shard that is moving move on, each by itself.
+    fn split_at(&mut self, range: KeyRange, cuts: Vec<Key>) {
+        probe("distributor: split a shard");
+        let whole = self.map.take(&range.begin);
+        let piece_load = whole.load.divided(cuts.len() as u64 + 1);
+        let (mut begin, mut load_left) = (range.begin, whole.load);
+        let mut cuts = cuts.into_iter();
+        while begin < range.end {
+            let (end, load) = match cuts.next().filter(|_| !self.map.edit_is_full()) {
+                Some(cut) => (cut, piece_load),
+                None => (range.end.clone(), load_left),
+            };
+            load_left = load_left - load;
+            self.surveyor.watch(begin.clone());
+            let shard = Shard { range: KeyRange::new(begin, end.clone()), ..whole.shard.clone() };
+            self.map.put(Entry { shard, load, measured: false, cut_at: self.now, ..whole });
+            begin = end;
+        }
+    }
+
+    fn may_merge(&self, left: &Entry, right: &Entry, limit: Load) -> bool {
+        let is_at_rest = |entry: &Entry| {
+            let has_aged = self.now - entry.cut_at >= self.settings.replace_after;
+            entry.measured && has_aged && entry.shard.moving.is_none() && !entry.is_system()
+        };
+        is_at_rest(left) && is_at_rest(right) && is_small(left.load + right.load, limit)
+    }
+
+    fn join(&mut self, begin: Key) {
+        probe("distributor: merged two shards");
+        let mut left = self.map.take(&begin);
+        let right = self.map.take(&left.shard.range.end);
+        left.shard.range.end = right.shard.range.end;
+        self.map.put(Entry { load: left.load + right.load, ..left });
+        self.resizer.consider_merging(begin);
+    }
+
+    /// Which of two neighbours should go to the other's team, if it can now.
+    fn reunion<'a>(&self, (left, right): Pair<'a>) -> Option<Pair<'a>> {
+        let (mover, host, beyond) = if left.load.bytes < right.load.bytes {
+            (left, right, self.map.before(&left.shard.range.begin))
+        } else {
+            (right, left, self.map.get(&right.shard.range.end))
+        };
+        // Its other neighbour may be on the way to join it.
+        let is_awaited = beyond.is_some_and(|beyond| beyond.shard.moving.is_some());
+        let is_welcome = host.shard.owners.iter().all(|owner| {
+            let is_there = includes(&mover.shard.owners, owner.node);
+            self.holds(owner, &host.shard)
+                && (is_there || self.has_room(owner.node, mover.load.bytes, Urgency::Routine))
+        });
+        let may_go = !is_awaited && is_welcome && self.can_leave(mover, Urgency::Routine);
+        may_go.then_some((mover, host))
+    }
+}
+
+fn is_small(load: Load, limit: Load) -> bool {
+    load.bytes <= limit.bytes / 4 && load.traffic <= limit.traffic / 4
+}

@@ -1,0 +1,207 @@
+//! What is known of each storage server: the controller's word on whether it is up, and its own on
+//! what it holds.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use ledgerline_protocol::{
+    BatchNumber, KeyRange, Machine, NodeId, Version,
+    limits::VERSIONS_PER_SECOND,
+    messages::{control::Membership, storage::Holdings},
+    shard_map::{Replica, Revision},
+    status::{NodeClass, NodeStatus},
+};
+use ledgerline_runtime::Instant;
+
+use crate::Settings;
+
+pub struct Server {
+    /// Where it was last seen, which the map may not say yet.
+    pub replica: Replica,
+    /// Its last answer, however old.
+    pub holdings: Option<Holdings>,
+    pub disk_free_bytes: u64,
+    /// Up in the controller's eyes, with a disk that works.
+    up: bool,
+    /// Whether it answered the last inventory, if there has been one.
+    answering: Option<bool>,
+    /// Another disk has taken its address, or it has stopped being a storage server.
+    gone: bool,
+    excluded: bool,
+    /// The cluster's version when its durable mark last moved.
+    progressed_at: Version,
+    troubled_since: Option<Instant>,
+    /// Gone, or in trouble for so long that its copies are made anew elsewhere.
+    failed: bool,
+}
+
+pub struct Roster {
+    servers: BTreeMap<NodeId, Server>,
+    replace_after: Duration,
+    /// A server that makes nothing durable while this many versions pass is stuck.
+    stuck_after_versions: u64,
+}
+
+impl Server {
+    fn new(replica: Replica, now: Instant) -> Self {
+        Self {
+            replica,
+            holdings: None,
+            disk_free_bytes: 0,
+            up: false,
+            answering: None,
+            gone: false,
+            excluded: false,
+            progressed_at: Version(0),
+            troubled_since: Some(now),
+            failed: false,
+        }
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.up
+    }
+
+    /// Working at this moment, as far as anyone knows.
+    pub fn is_sound(&self) -> bool {
+        self.troubled_since.is_none()
+    }
+
+    /// Worth leaving data on.
+    pub fn is_staying(&self) -> bool {
+        !self.failed && !self.excluded
+    }
+
+    /// Worth moving data to.
+    pub fn is_eligible(&self) -> bool {
+        self.is_sound() && self.is_staying()
+    }
+
+    pub fn troubled_for(&self, now: Instant) -> Duration {
+        self.troubled_since.map_or(Duration::ZERO, |since| now - since)
+    }
+
+    pub fn durable(&self) -> Option<BatchNumber> {
+        self.holdings.as_ref().map(|holdings| holdings.durable.number)
+    }
+
+    /// Whether it works, and the logs still have all that it has not made durable.
+    pub fn is_current(&self, trim: BatchNumber) -> bool {
+        self.is_sound() && self.durable() >= Some(trim)
+    }
+
+    /// Whether it has a whole, durable copy of a range that was assigned to it by `revision`.
+    ///
+    /// An answer from before that revision proves nothing: the server may have the range left
+    /// over from an earlier stay, and be about to drop it.
+    pub fn holds(&self, range: &KeyRange, revision: Revision, trim: BatchNumber) -> bool {
+        let Some(Holdings { stamp, lacking, .. }) = &self.holdings else { return false };
+        let nearest = lacking.get(lacking.partition_point(|lack| lack.end <= range.begin));
+        self.is_current(trim)
+            && *stamp >= Some(revision)
+            && !nearest.is_some_and(|lack| lack.intersects(range))
+    }
+
+    fn on_status(&mut self, status: &NodeStatus, now: Instant) {
+        self.replica = replica_of(status);
+        self.gone = status.info.class == NodeClass::Pipeline;
+        self.up = !self.gone && status.down_for.is_none() && status.report.disk_error.is_none();
+        self.disk_free_bytes = status.report.disk_free_bytes;
+        if let Some(silence) = status.down_for {
+            self.on_silence(silence, now);
+        }
+    }
+
+    /// The controller may have been counting for longer than this distributor has lived.
+    fn on_silence(&mut self, silence: Duration, now: Instant) {
+        self.up = false;
+        let since = Instant(now.0.saturating_sub(silence));
+        self.troubled_since = Some(self.troubled_since.map_or(since, |known| known.min(since)));
+    }
+}
+
+impl Roster {
+    pub fn new(settings: &Settings) -> Self {
+        // Storage may sit on a window of versions before it writes any.
+        let stuck_after_versions = 2 * settings.window_versions + 5 * VERSIONS_PER_SECOND;
+        let replace_after = settings.replace_after;
+        Self { servers: BTreeMap::new(), replace_after, stuck_after_versions }
+    }
+
+    /// For a server that the map names.
+    pub fn server(&self, node: NodeId) -> &Server {
+        &self.servers[&node]
+    }
+
+    pub fn servers(&self) -> impl Iterator<Item = &Server> {
+        self.servers.values()
+    }
+
+    pub fn has_asked_all(&self) -> bool {
+        let mut up = self.servers().filter(|server| server.up).peekable();
+        up.peek().is_some() && up.all(|server| server.answering.is_some())
+    }
+
+    pub fn enlist(&mut self, replica: &Replica, now: Instant) {
+        self.servers.entry(replica.node).or_insert_with(|| Server::new(replica.clone(), now));
+    }
+
+    pub fn on_membership(&mut self, membership: &Membership, excluded: &[Machine], now: Instant) {
+        let mut heard = BTreeMap::<NodeId, &NodeStatus>::new();
+        for status in &membership.nodes {
+            // A node that has moved is listed at its old address too.
+            let latest = heard.entry(status.info.id).or_insert(status);
+            if status.down_for < latest.down_for {
+                *latest = status;
+            }
+            if status.info.class != NodeClass::Pipeline && status.down_for.is_none() {
+                self.enlist(&replica_of(status), now);
+            }
+        }
+        let taken = |replica: &Replica| {
+            membership.nodes.iter().any(|status| status.info.process.address == replica.address)
+        };
+        for (node, server) in &mut self.servers {
+            if let Some(status) = heard.get(node) {
+                server.on_status(status, now);
+            } else {
+                server.gone = taken(&server.replica);
+                server.on_silence(membership.listening_for, now);
+            }
+            server.excluded = excluded.contains(&server.replica.machine);
+        }
+    }
+
+    /// `None` if the server did not answer.
+    pub fn on_holdings(&mut self, node: NodeId, holdings: Option<Holdings>, version: Version) {
+        let Some(server) = self.servers.get_mut(&node) else { return };
+        let holdings = holdings.filter(|answer| answer.node == node && answer.stamp.is_some());
+        server.answering = Some(holdings.is_some());
+        if let Some(holdings) = holdings {
+            if server.durable() != Some(holdings.durable.number) {
+                server.progressed_at = version;
+            }
+            server.holdings = Some(holdings);
+        }
+    }
+
+    /// Judges every server anew, and forgets those that are down and that the map does not name.
+    pub fn review(&mut self, in_use: impl Fn(NodeId) -> bool, version: Version, now: Instant) {
+        self.servers.retain(|&node, server| {
+            let in_use = in_use(node);
+            if !in_use {
+                server.progressed_at = version;
+            }
+            let stuck = version.since(server.progressed_at) > self.stuck_after_versions;
+            let sound = server.up && server.answering == Some(true) && !stuck;
+            server.troubled_since = if sound { None } else { server.troubled_since.or(Some(now)) };
+            server.failed = server.gone || server.troubled_for(now) > self.replace_after;
+            in_use || server.up
+        });
+    }
+}
+
+fn replica_of(status: &NodeStatus) -> Replica {
+    let process = &status.info.process;
+    let (address, machine) = (process.address.clone(), process.machine.clone());
+    Replica { node: status.info.id, address, machine }
+}

@@ -1,0 +1,339 @@
+mod model;
+
+use std::collections::BTreeSet;
+
+use ledgerline_protocol::{
+    Address, KeyRange, SYSTEM_BEGIN, messages::storage::Measurement, status::NodeClass,
+};
+
+use self::model::{CELLS, Model};
+use super::*;
+
+const MB: u64 = 1 << 20;
+
+fn settled(servers: usize) -> Model {
+    let mut model = Model::new(servers);
+    model.fill(325 * MB);
+    model.run(15);
+    assert_healthy(&mut model);
+    model
+}
+
+fn assert_healthy(model: &mut Model) {
+    let summary = model.summary();
+    assert_eq!((summary.copies_min, summary.shards_moving), (3, 0));
+    for shard in model.shards() {
+        let machines: BTreeSet<_> = shard.owners.iter().map(|owner| &owner.machine).collect();
+        assert_eq!((shard.owners.len(), machines.len()), (3, 3));
+    }
+}
+
+fn assert_even(totals: &[u64], tolerance: f64) {
+    let mean = totals.iter().sum::<u64>() as f64 / totals.len() as f64;
+    let is_near = |total: &u64| (*total as f64 / mean - 1.0).abs() <= tolerance;
+    assert!(totals.iter().all(is_near), "{totals:?}");
+}
+
+fn assert_at_rest(model: &mut Model) {
+    let edits = model.edits;
+    model.run(30);
+    assert_eq!(model.edits, edits, "the map never settles");
+}
+
+fn is_in_use(model: &mut Model, index: usize) -> bool {
+    let node = model.servers[index].replica.node;
+    model.summary().servers_in_use.iter().any(|server| server.node == node)
+}
+
+/// Runs until the last server is the destination of a move.
+fn start_moves_to_a_newcomer(model: &mut Model) -> usize {
+    model.add_server();
+    let newcomer = model.servers.len() - 1;
+    while !is_in_use(model, newcomer) {
+        model.step();
+    }
+    newcomer
+}
+
+fn is_owner(model: &Model, index: usize) -> bool {
+    model.shards().iter().any(|shard| shard.owners.contains(&model.servers[index].replica))
+}
+
+#[test]
+fn a_bulk_load_is_spread_as_it_comes_and_then_left_alone() {
+    let mut model = Model::new(16);
+    for second in 1..=10 {
+        model.fill(second * 32 * MB);
+        model.run(1);
+    }
+    assert_even(&model.totals(|cell| cell.bytes), 0.6);
+    model.run(40);
+    assert_even(&model.totals(|cell| cell.bytes), 0.11);
+    assert_healthy(&mut model);
+    assert_at_rest(&mut model);
+}
+
+#[test]
+fn new_servers_take_their_share_in_few_teams() {
+    let mut model = settled(5);
+    (5..40).for_each(|_| model.add_server());
+    model.run(30);
+    assert_even(&model.totals(|cell| cell.bytes), 0.11);
+    let teams: BTreeSet<_> = model.shards().into_iter().map(|shard| shard.owners).collect();
+    assert!(teams.len() <= 40 * 6, "{} teams", teams.len());
+}
+
+#[test]
+fn a_hot_range_is_spread_without_upsetting_the_bytes() {
+    let mut model = settled(16);
+    model.cells[..CELLS].iter_mut().for_each(|cell| cell.reads = 5);
+    model.cells[700..760].iter_mut().for_each(|cell| cell.reads = 500);
+    model.run(60);
+    assert_even(&model.totals(|cell| cell.reads), 0.2);
+    assert_even(&model.totals(|cell| cell.bytes), 0.2);
+    assert_at_rest(&mut model);
+}
+
+#[test]
+fn one_hot_key_is_not_chased_for_ever() {
+    let mut model = settled(8);
+    model.cells[1000].reads = 100_000;
+    model.run(60);
+    assert!(model.totals(|cell| cell.bytes).iter().all(|&bytes| bytes < 325 * MB * 3 / 8 * 5 / 4));
+    assert_at_rest(&mut model);
+}
+
+#[test]
+fn noise_in_the_traffic_moves_nothing() {
+    let mut model = settled(16);
+    let mut random = 1u64;
+    let mut edits = 0;
+    for second in 0..90 {
+        for cell in &mut model.cells[..CELLS] {
+            random = random.wrapping_mul(6364136223846793005).wrapping_add(1);
+            cell.reads = (random >> 33) % 50;
+        }
+        model.run(1);
+        edits = if second == 30 { model.edits } else { edits };
+    }
+    assert_eq!(model.edits, edits);
+}
+
+#[test]
+fn emptied_shards_are_merged() {
+    let mut model = settled(16);
+    model.fill(0);
+    model.run(60);
+    assert_eq!(model.shards().len(), 2);
+    assert_healthy(&mut model);
+}
+
+#[test]
+fn wiped_servers_are_replaced_at_once_from_many_sources() {
+    let mut model = settled(16);
+    for pair in [[0, 1], [2, 3]] {
+        pair.into_iter().for_each(|index| model.wipe(index));
+        model.run(1);
+        assert!(model.summary().copies_min < 3);
+        let moving = model.shards().into_iter().filter(|shard| shard.moving.is_some());
+        let sources: BTreeSet<_> = moving.flat_map(|shard| shard.owners).collect();
+        assert!(sources.len() > 10, "{} sources", sources.len());
+        model.run(9);
+        assert_healthy(&mut model);
+    }
+    assert_even(&model.totals(|cell| cell.bytes), 0.11);
+}
+
+#[test]
+fn a_short_outage_is_reported_and_waited_out() {
+    let mut model = settled(8);
+    let edits = model.edits;
+    model.kill(4);
+    model.step();
+    assert_eq!(model.summary().copies_min, 2);
+    model.run(15);
+    model.servers[4].down_since = None;
+    model.step();
+    assert_healthy(&mut model);
+    assert_eq!(model.edits, edits);
+}
+
+#[test]
+fn a_dead_server_pins_the_logs_only_until_it_is_replaced() {
+    let mut model = settled(8);
+    let died_at = model.tick;
+    model.kill(0);
+    model.run(12);
+    model.restart_planner();
+    model.run(12);
+    assert!(!is_in_use(&mut model, 0));
+    model.run(30);
+    assert_healthy(&mut model);
+    assert!(model.trim().0 > died_at);
+}
+
+#[test]
+fn a_server_that_makes_nothing_durable_is_replaced() {
+    let mut model = settled(8);
+    model.servers[5].stuck_at = Some(model.tick);
+    model.run(37);
+    assert!(!is_owner(&model, 5));
+}
+
+#[test]
+fn with_nobody_to_replace_a_dead_owner_the_logs_stay_its_copy() {
+    let mut model = settled(3);
+    let died_at = model.tick;
+    model.kill(2);
+    model.run(60);
+    assert_eq!(model.summary().copies_min, 2);
+    assert!(model.trim().0 <= died_at);
+    model.add_server();
+    model.run(40);
+    assert_healthy(&mut model);
+    assert!(model.trim().0 > died_at);
+}
+
+#[test]
+fn with_one_spare_for_two_dead_owners_it_makes_what_copies_it_can() {
+    let mut model = settled(4);
+    model.kill(0);
+    model.kill(1);
+    model.run(30);
+    assert_eq!(model.summary().copies_min, 2);
+    assert_at_rest(&mut model);
+    model.servers[0].down_since = None;
+    model.run(10);
+    assert_healthy(&mut model);
+}
+
+#[test]
+fn a_destination_holds_back_the_trim_point() {
+    let mut model = settled(5);
+    model.run(30);
+    let newcomer = start_moves_to_a_newcomer(&mut model);
+    model.servers[newcomer].stuck_at = Some(model.trim().0);
+    let trim = model.trim();
+    model.run(5);
+    assert_eq!(model.trim(), trim);
+}
+
+#[test]
+fn a_copy_from_before_the_trim_point_makes_no_owner() {
+    let mut model = settled(5);
+    model.run(30);
+    let newcomer = start_moves_to_a_newcomer(&mut model);
+    model.servers[newcomer].stuck_at = Some(model.trim().0 - 1);
+    model.run(5);
+    assert!(!is_owner(&model, newcomer));
+}
+
+#[test]
+fn an_inventory_from_before_the_move_makes_no_owner() {
+    let mut model = settled(5);
+    let newcomer = start_moves_to_a_newcomer(&mut model);
+    model.servers[newcomer].deaf = true;
+    model.run(5);
+    assert!(!is_owner(&model, newcomer));
+}
+
+#[test]
+fn moves_to_a_dead_destination_are_called_off() {
+    let mut model = settled(5);
+    let newcomer = start_moves_to_a_newcomer(&mut model);
+    model.kill(newcomer);
+    model.run(10);
+    assert!(!is_in_use(&mut model, newcomer));
+    assert_healthy(&mut model);
+}
+
+#[test]
+fn an_owner_stays_while_another_is_missing() {
+    let mut model = settled(5);
+    start_moves_to_a_newcomer(&mut model);
+    model.kill(3);
+    model.kill(4);
+    model.run(5);
+    model.servers[3].down_since = None;
+    model.run(30);
+    assert_healthy(&mut model);
+}
+
+#[test]
+fn an_owner_that_has_lost_its_data_is_not_counted() {
+    let mut model = settled(5);
+    model.servers[4].lose_data();
+    model.step();
+    let summary = model.summary();
+    assert!(summary.copies_min == 2 && summary.shards_moving > 0);
+    model.run(2);
+    assert_healthy(&mut model);
+}
+
+#[test]
+fn excluded_and_pipeline_machines_are_emptied() {
+    let mut model = settled(8);
+    model.excluded.push(model.servers[0].replica.machine.clone());
+    for _ in 0..100 {
+        model.step();
+        assert_eq!(model.summary().copies_min, 3);
+    }
+    model.servers[1].class = NodeClass::Pipeline;
+    model.run(10);
+    assert!(!is_in_use(&mut model, 0) && !is_in_use(&mut model, 1));
+    model.excluded.clear();
+    model.run(10);
+    assert!(is_owner(&model, 0));
+}
+
+#[test]
+fn servers_that_change_address_or_machine_are_followed() {
+    let mut model = settled(6);
+    model.servers[0].replica.address = Address::new("elsewhere:1");
+    model.servers[1].replica.machine = model.servers[2].replica.machine.clone();
+    model.step();
+    assert_eq!(model.summary().copies_min, 2);
+    model.run(15);
+    assert_healthy(&mut model);
+    assert!(is_owner(&model, 0));
+}
+
+/// 40 TB on 1,000 servers: one is lost, and every partner of its sets to work at once.
+#[test]
+fn a_large_map_is_managed_in_small_edits() {
+    const SERVERS: usize = 1000;
+    const SHARDS: usize = 160_000;
+    let now = Instant::default();
+    let mut planner = Planner::new(&Settings::default(), 1, BatchNumber(0), now);
+    let user = (1..SHARDS).map(model::key);
+    let bounds: Vec<_> = ["".into()]
+        .into_iter()
+        .chain(user)
+        .chain([SYSTEM_BEGIN.into(), KeyRange::ALL.end])
+        .collect();
+    for (index, pair) in bounds.windows(2).enumerate() {
+        let stride = 1 + 7 * (index / SERVERS % 4);
+        let members = [0, stride, 3 * stride].map(|step| model::replica((index + step) % SERVERS));
+        let owners = BTreeSet::from(members).into_iter().collect();
+        let range = KeyRange::new(pair[0].clone(), pair[1].clone());
+        planner.restore(Shard { range, owners, moving: None });
+    }
+    let mut nodes: Vec<_> =
+        (0..SERVERS).map(|index| model::status(&model::replica(index), model::mark(1))).collect();
+    nodes[500].info.id = NodeId(5000);
+    let membership = Membership { nodes, listening_for: Default::default() };
+    planner.on_membership(&membership, &[], now);
+    for node in membership.nodes.iter().map(|status| status.info.id) {
+        let (stamp, durable) = (Some(1), model::mark(1));
+        planner.on_holdings(node, Some(Holdings { node, stamp, durable, lacking: Vec::new() }));
+    }
+    assert_eq!(planner.summary(now).unwrap().copies_min, 2);
+    while !planner.surveyor.has_seen_all() {
+        let ranges = planner.next_survey().into_values().flatten();
+        let measured = vec![Measurement { bytes: 240 * MB, ..Measurement::default() }];
+        planner.on_survey(ranges.map(|range| (range, measured.clone())).collect());
+    }
+    assert!(planner.plan(now).unwrap().writes.len() < 10_000);
+    let sources = planner.map.shares().values().filter(|share| share.outbound.moves > 0);
+    assert!(sources.count() > 20);
+}

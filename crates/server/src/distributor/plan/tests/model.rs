@@ -1,0 +1,329 @@
+//! A cluster without I/O for the planner to manage. Its servers know only what the committed
+//! edits say, and every edit is checked against what they really hold.
+
+use std::{collections::BTreeMap, ops::Range, time::Duration};
+
+use ledgerline_protocol::{
+    Address, BatchNumber, BootId, Key, KeyRange, Machine, Mark, NodeId, Process, SYSTEM_BEGIN,
+    Value, Version,
+    messages::{
+        control::Membership,
+        storage::{Cut, Holdings, Measurement},
+    },
+    shard_map::{self, Replica, SHARDS, Shard},
+    status::{Distribution, NodeClass, NodeInfo, NodeReport, NodeStatus},
+};
+use ledgerline_runtime::Instant;
+
+use super::super::{Edit, Planner};
+use crate::Settings;
+
+/// The user keys are this many cells, and the system keys one more.
+pub const CELLS: usize = 2048;
+const TICK: Duration = Duration::from_millis(100);
+const TICKS_TO_COPY: u64 = 10;
+
+#[derive(Clone, Copy, Default)]
+pub struct Cell {
+    pub bytes: u64,
+    pub reads: u64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Copy {
+    Absent,
+    DoneAt(u64),
+}
+
+pub struct Server {
+    pub replica: Replica,
+    pub class: NodeClass,
+    pub down_since: Option<u64>,
+    /// It does not notice that its stamp has changed.
+    pub deaf: bool,
+    /// Set to keep its durable mark from moving.
+    pub stuck_at: Option<u64>,
+    stamp: Option<u64>,
+    durable: u64,
+    copies: Vec<Copy>,
+}
+
+pub struct Model {
+    pub planner: Planner,
+    pub servers: Vec<Server>,
+    pub cells: Vec<Cell>,
+    pub excluded: Vec<Machine>,
+    /// Also the number of the last batch.
+    pub tick: u64,
+    /// Edits that changed more than the trim point.
+    pub edits: usize,
+    stored: BTreeMap<Key, Value>,
+    revision: u64,
+}
+
+impl Server {
+    fn holds(&self, cells: Range<usize>, tick: u64) -> bool {
+        self.copies[cells].iter().all(|copy| matches!(copy, Copy::DoneAt(at) if *at <= tick))
+    }
+
+    /// As after corruption: the same node, with nothing on its disk.
+    pub fn lose_data(&mut self) {
+        self.copies.fill(Copy::Absent);
+        self.stamp = None;
+    }
+}
+
+impl Model {
+    /// The first three servers are the founders.
+    pub fn new(servers: usize) -> Self {
+        let planner = Planner::new(&Settings::default(), 0, BatchNumber(0), Instant::default());
+        let (cells, stored) = (vec![Cell::default(); CELLS + 1], BTreeMap::new());
+        let (excluded, tick, edits, revision) = Default::default();
+        let mut model =
+            Self { planner, servers: Vec::new(), cells, excluded, tick, edits, stored, revision };
+        (0..servers).for_each(|_| model.add_server());
+        model.servers[..3].iter_mut().for_each(|server| server.copies.fill(Copy::DoneAt(0)));
+        let founders: Vec<_> = model.servers[..3].iter().map(|of| of.replica.clone()).collect();
+        let edit = model.planner.found(&founders);
+        model.commit(edit);
+        model
+    }
+
+    pub fn add_server(&mut self) {
+        self.servers.push(Server {
+            replica: replica(self.servers.len()),
+            class: NodeClass::Any,
+            down_since: None,
+            deaf: false,
+            stuck_at: None,
+            stamp: None,
+            durable: self.tick,
+            copies: vec![Copy::Absent; CELLS + 1],
+        });
+    }
+
+    pub fn kill(&mut self, index: usize) {
+        self.servers[index].down_since = Some(self.tick);
+    }
+
+    pub fn wipe(&mut self, index: usize) {
+        self.servers[index].replica.node.0 += 1_000;
+        self.servers[index].lose_data();
+    }
+
+    pub fn fill(&mut self, bytes: u64) {
+        self.cells[..CELLS].iter_mut().for_each(|cell| cell.bytes = bytes / CELLS as u64);
+    }
+
+    /// A new distributor takes over.
+    pub fn restart_planner(&mut self) {
+        self.planner = Planner::new(&Settings::default(), self.revision, self.trim(), self.now());
+        self.shards().into_iter().for_each(|shard| self.planner.restore(shard));
+        self.planner.on_committed();
+    }
+
+    pub fn run(&mut self, seconds: u64) {
+        (0..seconds * 10).for_each(|_| self.step());
+    }
+
+    pub fn step(&mut self) {
+        self.tick += 1;
+        self.planner.on_membership(&self.membership(), &self.excluded, self.now());
+        for index in 0..self.servers.len() {
+            let holdings = self.serve(index);
+            self.planner.on_holdings(self.servers[index].replica.node, holdings);
+        }
+        if self.tick.is_multiple_of(5) {
+            self.survey();
+        }
+        if let Some(edit) = self.planner.plan(self.now()) {
+            self.commit(edit);
+        }
+    }
+
+    pub fn summary(&mut self) -> Distribution {
+        self.planner.summary(self.now()).expect("every server has been asked")
+    }
+
+    pub fn shards(&self) -> Vec<Shard> {
+        let rows = self.stored.range(SHARDS.begin..SHARDS.end);
+        rows.map(|(_, value)| Shard::decode(value).unwrap()).collect()
+    }
+
+    pub fn trim(&self) -> BatchNumber {
+        BatchNumber(self.number(shard_map::TRIM_KEY))
+    }
+
+    /// What each server really holds.
+    pub fn totals(&self, of: impl Fn(&Cell) -> u64) -> Vec<u64> {
+        let total = |server: &Server| {
+            let held = (0..CELLS).filter(|&cell| server.holds(cell..cell + 1, self.tick));
+            held.map(|cell| of(&self.cells[cell])).sum()
+        };
+        self.servers.iter().map(total).collect()
+    }
+
+    fn now(&self) -> Instant {
+        Instant(TICK * self.tick as u32)
+    }
+
+    fn number(&self, key: &[u8]) -> u64 {
+        self.stored.get(key).map_or(0, |value| shard_map::decode_number(value).unwrap())
+    }
+
+    fn assignments(&self, node: NodeId) -> Vec<KeyRange> {
+        let KeyRange { begin, end } = shard_map::assignments(node);
+        let rows = self.stored.range(begin..end);
+        rows.map(|(key, value)| shard_map::assigned_range(key, value)).collect()
+    }
+
+    fn membership(&self) -> Membership {
+        let status = |server: &Server| {
+            let down_for = server.down_since.map(|since| TICK * (self.tick - since) as u32);
+            let mut status = status(&server.replica, mark(self.tick));
+            status.info.class = server.class;
+            NodeStatus { down_for, ..status }
+        };
+        Membership { nodes: self.servers.iter().map(status).collect(), listening_for: self.now().0 }
+    }
+
+    fn serve(&mut self, index: usize) -> Option<Holdings> {
+        let (node, tick) = (self.servers[index].replica.node, self.tick);
+        let (stamp, assigned) = (self.number(&shard_map::stamp_key(node)), self.assignments(node));
+        let server = &mut self.servers[index];
+        if server.down_since.is_some() {
+            return None;
+        }
+        if server.stamp != Some(stamp) && !server.deaf {
+            let old = std::mem::replace(&mut server.copies, vec![Copy::Absent; CELLS + 1]);
+            for cell in assigned.iter().flat_map(cells_of) {
+                let is_new = old[cell] == Copy::Absent;
+                server.copies[cell] =
+                    if is_new { Copy::DoneAt(tick + TICKS_TO_COPY) } else { old[cell] };
+            }
+            server.stamp = Some(stamp);
+        }
+        server.durable = server.stuck_at.unwrap_or(tick);
+        let is_copying = |copy: &Copy| matches!(copy, Copy::DoneAt(at) if *at > tick);
+        let lacking =
+            assigned.into_iter().filter(|r| server.copies[cells_of(r)].iter().any(is_copying));
+        let (stamp, durable) = (server.stamp, mark(server.durable));
+        Some(Holdings { node, stamp, durable, lacking: lacking.collect() })
+    }
+
+    fn survey(&mut self) {
+        let mut answers = BTreeMap::<_, Vec<_>>::new();
+        for range in self.planner.next_survey().into_values().flatten() {
+            let cells = &self.cells[cells_of(&range)];
+            answers.entry(range).or_default().push(Measurement {
+                bytes: cells.iter().map(|cell| cell.bytes).sum(),
+                reads_per_second: cells.iter().map(|cell| cell.reads).sum(),
+                ..Measurement::default()
+            });
+        }
+        for cutting in self.planner.on_survey(answers) {
+            let cuts = self.cuts(&cutting.range, cutting.cut);
+            self.planner.on_cuts(cutting.range, cuts);
+        }
+    }
+
+    fn cuts(&self, range: &KeyRange, cut: Cut) -> Vec<Key> {
+        let reads: u64 = self.cells[cells_of(range)].iter().map(|cell| cell.reads).sum();
+        let (size, piece): (fn(&Cell) -> u64, u64) = match cut {
+            Cut::EveryBytes(bytes) => (|cell| cell.bytes, bytes),
+            Cut::ByTraffic(pieces) => (|cell| cell.reads, reads / u64::from(pieces)),
+        };
+        let (mut cuts, mut sum) = (Vec::new(), 0);
+        for cell in cells_of(range) {
+            if sum >= piece.max(1) {
+                cuts.push(key(cell));
+                sum = 0;
+            }
+            sum += size(&self.cells[cell]);
+        }
+        cuts
+    }
+
+    fn commit(&mut self, edit: Edit) {
+        assert_eq!(edit.revision, self.revision + 1);
+        self.revision = edit.revision;
+        self.edits += usize::from(edit.writes.keys().any(|key| key != shard_map::TRIM_KEY));
+        let (before, trim_before) = (self.shards(), self.trim());
+        for (key, value) in edit.writes {
+            match value {
+                Some(value) => self.stored.insert(key, value),
+                None => self.stored.remove(&key),
+            };
+        }
+        self.planner.on_committed();
+        let after = self.shards();
+        self.check_layout(&after);
+        after.iter().for_each(|shard| self.check_change(&before, shard, self.trim() > trim_before));
+    }
+
+    fn check_layout(&self, shards: &[Shard]) {
+        assert!(shards[0].range.begin.is_empty());
+        assert!(shards.is_sorted_by(|left, right| left.range.end == right.range.begin));
+        assert_eq!(shards.last().unwrap().range, KeyRange::SYSTEM);
+        for node in self.servers.iter().map(|server| server.replica.node) {
+            let own = shards.iter().filter(|shard| shard.assignees().any(|to| to.node == node));
+            let own: Vec<_> = own.map(|shard| shard.range.clone()).collect();
+            assert_eq!(self.assignments(node), own);
+        }
+    }
+
+    fn check_change(&self, before: &[Shard], shard: &Shard, trimmed: bool) {
+        let server = |of: &Replica| self.servers.iter().find(|is| is.replica.node == of.node);
+        let has_copy = |owner: &Replica| {
+            server(owner).is_some_and(|server| {
+                server.holds(cells_of(&shard.range), self.tick) && server.durable >= self.trim().0
+            })
+        };
+        for assignee in shard.assignees().filter_map(server).filter(|_| trimmed) {
+            assert!(assignee.durable >= self.trim().0, "trimmed what a server still needs");
+        }
+        let Some(old) = before.iter().find(|old| old.range.contains(&shard.range.begin)) else {
+            return;
+        };
+        let is_among = |all: &[Replica], one: &Replica| all.iter().any(|of| of.node == one.node);
+        for owner in shard.owners.iter().filter(|owner| !is_among(&old.owners, owner)) {
+            assert!(has_copy(owner), "made an owner of a server without a usable copy");
+            assert!(server(owner).unwrap().stamp >= old.moving.as_ref().map(|moving| moving.id));
+        }
+        if old.owners.iter().any(|owner| !is_among(&shard.owners, owner)) {
+            let copies = shard.owners.iter().filter(|owner| has_copy(owner)).count();
+            assert!(copies >= 3, "dropped an owner that was needed");
+        }
+    }
+}
+
+pub fn replica(index: usize) -> Replica {
+    let (address, machine) = (Address::new(format!("n{index}:1")), format!("m{index}"));
+    Replica { node: NodeId(index as u64), address, machine: Machine::new(machine) }
+}
+
+pub fn status(replica: &Replica, watermark: Mark) -> NodeStatus {
+    let Replica { node: id, address, machine } = replica.clone();
+    let process = Process { address, machine, boot: BootId(0) };
+    let report = NodeReport { disk_free_bytes: 1 << 50, watermark, ..NodeReport::default() };
+    let info = NodeInfo { id, process, class: NodeClass::Any };
+    NodeStatus { info, down_for: None, roles: Vec::new(), report }
+}
+
+pub fn mark(tick: u64) -> Mark {
+    Mark { number: BatchNumber(tick), version: Version(tick * 100_000) }
+}
+
+pub fn key(cell: usize) -> Key {
+    (cell as u32).to_be_bytes().to_vec().into()
+}
+
+fn cells_of(range: &KeyRange) -> Range<usize> {
+    let cell = |key: &[u8]| match key {
+        [] => 0,
+        SYSTEM_BEGIN => CELLS,
+        [0xff, 0xff] => CELLS + 1,
+        _ => u32::from_be_bytes(key.try_into().unwrap()) as usize,
+    };
+    cell(&range.begin)..cell(&range.end)
+}

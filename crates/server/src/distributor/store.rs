@@ -1,0 +1,120 @@
+//! Reads and changes the stored map, by ordinary transactions.
+//!
+//! A distributor takes over by writing its own [`Tenure`], and each of its later transactions reads
+//! that key and goes on only if it is unchanged. So at most one distributor can commit, and it has
+//! seen every change before its own: to have read the tenure is to have read the whole map.
+
+use std::time::Duration;
+
+use ledgerline_client::{Database, Options, Scan, Transaction};
+use ledgerline_protocol::{
+    BatchNumber, Key,
+    codec::DecodeError,
+    key_after,
+    shard_map::{self, SHARDS, Shard, TENURE_KEY, TRIM_KEY, Tenure},
+};
+
+use super::plan::Edit;
+
+const PAGE_BYTES: usize = 256 << 10;
+/// The map is changed by nobody else, so there is no reason to back off far.
+const RETRY_DELAY_MAX: Duration = Duration::from_millis(200);
+
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    #[error("another distributor has taken over")]
+    Deposed,
+    #[error("the shard map cannot be read: {0}")]
+    Corrupt(#[from] DecodeError),
+    #[error(transparent)]
+    Transaction(#[from] ledgerline_client::Error),
+}
+
+impl ledgerline_client::BodyError for StoreError {
+    fn store_error(&self) -> Option<&ledgerline_client::Error> {
+        match self {
+            Self::Transaction(error) => Some(error),
+            _ => None,
+        }
+    }
+}
+
+pub struct Store {
+    database: Database,
+    tenure: Tenure,
+}
+
+impl Store {
+    /// Fences every earlier distributor. Also returns the trim point, if there is a map yet.
+    pub async fn take_over(database: &Database) -> Result<(Self, Option<BatchNumber>), StoreError> {
+        let options = Options { retry_delay_max: Some(RETRY_DELAY_MAX), ..Options::system() };
+        let database = database.with_options(options);
+        let holder = database.runtime().random();
+        let (tenure, trim) = database
+            .try_run(async |tx| {
+                let tenure = Tenure { holder, ..read_tenure(&tx).await? };
+                tx.set(TENURE_KEY, tenure.encode());
+                let trim = tx.get(TRIM_KEY).await?;
+                let trim = trim.map(|trim| shard_map::decode_number(&trim)).transpose()?;
+                Ok::<_, StoreError>((tenure, trim.map(BatchNumber)))
+            })
+            .await?;
+        Ok((Self { database, tenure }, trim))
+    }
+
+    pub fn tenure(&self) -> Tenure {
+        self.tenure
+    }
+
+    /// Hands over every shard in order, reading a page in each transaction.
+    pub async fn load(&self, mut on_shard: impl FnMut(Shard)) -> Result<(), StoreError> {
+        let mut from = Some(SHARDS.begin);
+        while let Some(begin) = from {
+            let page = self.database.try_run(async |tx| self.read_page(&tx, &begin).await).await?;
+            for (_, value) in &page.rows {
+                on_shard(Shard::decode(value)?);
+            }
+            from = page.rows.last().filter(|_| page.more).map(|(key, _)| key_after(key));
+        }
+        Ok(())
+    }
+
+    /// After an error the edit may or may not have been made, and the store is of no more use.
+    pub async fn commit(&mut self, edit: &Edit) -> Result<(), StoreError> {
+        assert_eq!(edit.revision, self.tenure.revision + 1, "an edit was skipped");
+        let next = Tenure { revision: edit.revision, ..self.tenure };
+        self.database
+            .try_run(async |tx| {
+                self.check_tenure(&tx).await?;
+                tx.set(TENURE_KEY, next.encode());
+                for (key, value) in &edit.writes {
+                    match value {
+                        Some(value) => tx.set(key, value),
+                        None => tx.clear(key),
+                    }
+                }
+                Ok::<_, StoreError>(())
+            })
+            .await?;
+        self.tenure = next;
+        Ok(())
+    }
+
+    async fn read_page(
+        &self,
+        tx: &Transaction,
+        begin: &Key,
+    ) -> Result<ledgerline_client::Page, StoreError> {
+        self.check_tenure(tx).await?;
+        Ok(tx.get_range(Scan::new(begin.clone(), SHARDS.end).bytes_target(PAGE_BYTES)).await?)
+    }
+
+    async fn check_tenure(&self, tx: &Transaction) -> Result<(), StoreError> {
+        if read_tenure(tx).await? == self.tenure { Ok(()) } else { Err(StoreError::Deposed) }
+    }
+}
+
+async fn read_tenure(tx: &Transaction) -> Result<Tenure, StoreError> {
+    let value = tx.get(TENURE_KEY).await?;
+    Ok(value.map(|value| Tenure::decode(&value)).transpose()?.unwrap_or_default())
+}
