@@ -1,0 +1,107 @@
+//! A cluster's certificate authority.
+//!
+//! Each file that it issues is all that one kind of process needs: a private key, its certificate,
+//! and the authority's certificate.
+
+use std::{fs, io, path::Path, time::Duration};
+
+use anyhow::{Context, Result};
+use ledgerline_protocol::Trust;
+use ledgerline_runtime::real::certificate_name;
+use rcgen::{
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
+    Issuer, KeyPair, KeyUsagePurpose,
+};
+use time::OffsetDateTime;
+
+use crate::files;
+
+pub const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+const AUTHORITY_FILE: &str = "authority.pem";
+const AUTHORITY_LIFETIME: Duration = DAY.saturating_mul(30 * 365);
+const CERTIFICATE_HEADING: &str = "-----BEGIN CERTIFICATE-----";
+
+pub struct Authority {
+    issuer: Issuer<'static, KeyPair>,
+    certificate: String,
+}
+
+impl Authority {
+    pub fn generate() -> Result<Self> {
+        let (key, mut parameters) = (KeyPair::generate()?, authority_parameters());
+        parameters.not_before = OffsetDateTime::now_utc() - DAY;
+        parameters.not_after = OffsetDateTime::now_utc() + AUTHORITY_LIFETIME;
+        let certificate = parameters.self_signed(&key)?.pem();
+        Ok(Self { issuer: Issuer::new(parameters, key), certificate })
+    }
+
+    /// The authority in `folder`, which is made if there is none.
+    pub fn open(folder: &Path) -> Result<Self> {
+        let path = folder.join(AUTHORITY_FILE);
+        match fs::read_to_string(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                let new = Self::generate()?;
+                files::write_secret(&path, new.issuer.key().serialize_pem() + &new.certificate)?;
+                Ok(new)
+            }
+            read => read
+                .map_err(Into::into)
+                .and_then(|pem| Self::from_pem(&pem))
+                .with_context(|| format!("cannot use the authority in {}", path.display())),
+        }
+    }
+
+    fn from_pem(pem: &str) -> Result<Self> {
+        let (key, certificate) =
+            pem.split_at(pem.find(CERTIFICATE_HEADING).context("no certificate")?);
+        let issuer = Issuer::new(authority_parameters(), KeyPair::from_pem(key)?);
+        Ok(Self { issuer, certificate: certificate.into() })
+    }
+
+    /// The text of a certificate file with a new key.
+    pub fn issue(&self, kind: Trust, expiry: OffsetDateTime) -> Result<String> {
+        let mut parameters = CertificateParams::new([certificate_name(kind).to_string()])?;
+        parameters.distinguished_name = common_name(certificate_name(kind));
+        // A day early, for machines whose clocks are behind.
+        parameters.not_before = expiry.min(OffsetDateTime::now_utc()) - DAY;
+        parameters.not_after = expiry;
+        parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
+        if kind == Trust::Node {
+            parameters.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
+        }
+        let key = KeyPair::generate()?;
+        let certificate = parameters.signed_by(&key, &self.issuer)?;
+        Ok(key.serialize_pem() + &certificate.pem() + &self.certificate)
+    }
+
+    /// Writes a file of each kind into `folder`, in place of any that is there.
+    pub fn issue_all(&self, folder: &Path, lifetime: Duration) -> Result<()> {
+        for kind in [Trust::Node, Trust::Operator, Trust::Client] {
+            let pem = self.issue(kind, OffsetDateTime::now_utc() + lifetime)?;
+            files::write_secret(&folder.join(file_name(kind)), pem)?;
+        }
+        Ok(())
+    }
+}
+
+pub fn file_name(kind: Trust) -> &'static str {
+    match kind {
+        Trust::Client => "client.pem",
+        Trust::Operator => "operator.pem",
+        Trust::Node => "node.pem",
+    }
+}
+
+fn authority_parameters() -> CertificateParams {
+    let mut parameters = CertificateParams::default();
+    parameters.distinguished_name = common_name("Ledgerline authority");
+    parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    parameters
+}
+
+fn common_name(name: &str) -> DistinguishedName {
+    let mut distinguished = DistinguishedName::new();
+    distinguished.push(DnType::CommonName, name);
+    distinguished
+}

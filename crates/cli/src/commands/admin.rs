@@ -1,0 +1,282 @@
+//! The commands that change a cluster, all of which need an operator's certificate.
+
+use std::{
+    collections::BTreeSet,
+    io::{self, IsTerminal},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use bytesize::ByteSize;
+use clap::Args;
+use ledgerline_client::admin::{self, AdminError};
+use ledgerline_protocol::{
+    Machine,
+    messages::control::Configure,
+    status::{NodeStatus, Status},
+};
+use tokio::time::sleep;
+
+use super::{Cluster, ClusterArgs};
+use crate::progress::Progress;
+
+const POLL: Duration = Duration::from_millis(500);
+/// How long `init` waits for nodes that are still starting, and then for the first generation.
+const INIT_PATIENCE: Duration = Duration::from_secs(15);
+
+#[derive(Args)]
+pub struct Init {
+    #[command(flatten)]
+    cluster: ClusterArgs,
+}
+
+impl Init {
+    pub async fn run(self) -> Result<()> {
+        let cluster = self.cluster.connect()?;
+        let mut progress = Progress::default();
+        let deadline = Instant::now() + INIT_PATIENCE;
+        while let Err(error) = admin::found(cluster.database.rpc(), &cluster.file).await {
+            if !matches!(error, AdminError::Unreachable { .. }) || Instant::now() > deadline {
+                return Err(error.into());
+            }
+            progress.show(format!("Waiting: {error}"));
+            sleep(POLL).await;
+        }
+        let deadline = Instant::now() + INIT_PATIENCE;
+        while !cluster.status().await.is_ok_and(|status| status.available) {
+            ensure!(
+                Instant::now() < deadline,
+                "founded, but not available: see `ledgerline status`"
+            );
+            progress.show("Founded. Waiting for the first generation".into());
+            sleep(POLL).await;
+        }
+        drop(progress);
+        println!("Cluster {} is founded and available.", cluster.file.id);
+        Ok(())
+    }
+}
+
+#[derive(Args)]
+pub struct Exclude {
+    #[command(flatten)]
+    cluster: ClusterArgs,
+    /// Machines, each by its name or by the address of one of its nodes
+    #[arg(required = true, value_name = "MACHINE")]
+    machines: Vec<String>,
+    /// Return as soon as the exclusion is recorded
+    #[arg(long)]
+    no_wait: bool,
+}
+
+impl Exclude {
+    pub async fn run(self) -> Result<()> {
+        let cluster = self.cluster.connect()?;
+        let machines = find_machines(&cluster.status().await?, &self.machines)?;
+        configure(&cluster, Configure::Exclude(machines.clone())).await?;
+        println!("Excluded {}.", list(&machines));
+        if self.no_wait {
+            println!("`ledgerline status` says when it is safe to remove.");
+            return Ok(());
+        }
+        println!("Waiting for roles and data to move. They go on moving if you press Ctrl-C.");
+        wait_until_drained(&cluster, &machines).await?;
+        println!("It is safe to remove {}.", list(&machines));
+        Ok(())
+    }
+}
+
+async fn wait_until_drained(cluster: &Cluster, machines: &[Machine]) -> Result<()> {
+    let mut progress = Progress::default();
+    loop {
+        match cluster.status().await {
+            Ok(status) if machines.iter().all(|m| status.safe_to_remove.contains(m)) => {
+                return Ok(());
+            }
+            Ok(status) => {
+                let excluded = machines.iter().all(|m| status.configuration.excluded.contains(m));
+                ensure!(excluded || !status.available, "somebody has undone the exclusion");
+                progress.show(describe_drain(&status, machines));
+            }
+            Err(error) => progress.show(format!("Waiting: {error}")),
+        }
+        sleep(POLL).await;
+    }
+}
+
+fn describe_drain(status: &Status, machines: &[Machine]) -> String {
+    if let Some(reason) = &status.waiting_for {
+        return format!("The cluster is unavailable: {reason}");
+    }
+    let nodes = status.nodes.iter().filter(|node| machines.contains(&node.info.process.machine));
+    let bytes = nodes.clone().filter_map(|node| Some(node.report.storage.as_ref()?.bytes)).sum();
+    let roles: usize = nodes.map(|node| node.roles.len()).sum();
+    let moves = status.distribution.clone().unwrap_or_default();
+    format!(
+        "Left: {}, roles: {roles}. Shards moving: {}, at {}/s",
+        ByteSize(bytes),
+        moves.shards_moving,
+        ByteSize(moves.moved_bytes_per_second),
+    )
+}
+
+#[derive(Args)]
+pub struct Include {
+    #[command(flatten)]
+    cluster: ClusterArgs,
+    /// Machines, each by its name or by the address of one of its nodes
+    #[arg(required_unless_present = "all", value_name = "MACHINE")]
+    machines: Vec<String>,
+    /// Every excluded machine
+    #[arg(long, conflicts_with = "machines")]
+    all: bool,
+}
+
+impl Include {
+    pub async fn run(self) -> Result<()> {
+        let cluster = self.cluster.connect()?;
+        let status = cluster.status().await?;
+        let machines = match self.all {
+            true => status.configuration.excluded,
+            false => find_machines(&status, &self.machines)?,
+        };
+        configure(&cluster, Configure::Include(machines.clone())).await?;
+        println!(
+            "Included {}.",
+            if machines.is_empty() { "nothing".into() } else { list(&machines) }
+        );
+        Ok(())
+    }
+}
+
+#[derive(Args)]
+pub struct ConfigureCounts {
+    #[command(flatten)]
+    cluster: ClusterArgs,
+    /// How many proxies, or `auto` to follow the cluster's size and load
+    #[arg(long, value_name = "COUNT", value_parser = parse_count)]
+    proxies: Option<Count>,
+    /// How many resolvers, or `auto`
+    #[arg(long, value_name = "COUNT", value_parser = parse_count)]
+    resolvers: Option<Count>,
+    /// How many teams of three logs, or `auto`
+    #[arg(long, value_name = "COUNT", value_parser = parse_count)]
+    log_teams: Option<Count>,
+}
+
+/// `None` is automatic.
+type Count = Option<u32>;
+
+fn parse_count(text: &str) -> Result<Count, &'static str> {
+    match text.parse() {
+        Ok(count) if count > 0 => Ok(Some(count)),
+        _ if text == "auto" => Ok(None),
+        _ => Err("expected a number from 1 up, or `auto`"),
+    }
+}
+
+impl ConfigureCounts {
+    pub async fn run(self) -> Result<()> {
+        let cluster = self.cluster.connect()?;
+        let changes = [
+            self.proxies.map(Configure::Proxies),
+            self.resolvers.map(Configure::Resolvers),
+            self.log_teams.map(Configure::LogTeams),
+        ];
+        for change in changes.into_iter().flatten() {
+            configure(&cluster, change).await?;
+        }
+        let now = cluster.status().await?.configuration;
+        let counts =
+            [("proxies", now.proxies), ("resolvers", now.resolvers), ("log teams", now.log_teams)];
+        for (name, count) in counts {
+            println!("{name:<10} {}", count.map_or("auto".into(), |count| count.to_string()));
+        }
+        Ok(())
+    }
+}
+
+#[derive(Args)]
+pub struct DeclareLost {
+    #[command(flatten)]
+    cluster: ClusterArgs,
+    /// The machine that `ledgerline status` says the cluster is waiting for
+    machine: String,
+    /// Do not ask for confirmation
+    #[arg(long, short)]
+    yes: bool,
+}
+
+impl DeclareLost {
+    pub async fn run(self) -> Result<()> {
+        let cluster = self.cluster.connect()?;
+        let status = cluster.status().await?;
+        let machine = find_machine(&status, &self.machine)
+            .or_else(|| find_in_record(&cluster, &self.machine))
+            .with_context(|| unknown_machine(&self.machine))?;
+        let is_up =
+            |node: &NodeStatus| node.info.process.machine == machine && node.down_for.is_none();
+        ensure!(
+            !status.nodes.iter().any(is_up),
+            "{machine} is up: to take it out of the cluster, use `ledgerline exclude`"
+        );
+        if !self.yes && io::stdin().is_terminal() {
+            confirm(&machine)?;
+        }
+        let told =
+            admin::declare_lost(cluster.database.rpc(), &cluster.file, machine.clone()).await?;
+        println!("Told {told} nodes that {machine} is lost. Erase its data before it joins again.");
+        Ok(())
+    }
+}
+
+fn confirm(machine: &Machine) -> Result<()> {
+    eprint!(
+        "Do this only if {machine} has stopped, and will never run again with its data.\n\
+         Type its name to go on: "
+    );
+    let mut answer = String::new();
+    io::stdin().read_line(&mut answer)?;
+    if answer.trim() != machine.as_str() {
+        bail!("nothing was declared");
+    }
+    Ok(())
+}
+
+async fn configure(cluster: &Cluster, change: Configure) -> Result<()> {
+    Ok(admin::configure(cluster.database.rpc(), &cluster.file, change).await?)
+}
+
+fn find_machines(status: &Status, names: &[String]) -> Result<Vec<Machine>> {
+    let find = |name: &String| find_machine(status, name).with_context(|| unknown_machine(name));
+    Ok(names.iter().map(find).collect::<Result<BTreeSet<_>>>()?.into_iter().collect())
+}
+
+fn find_machine(status: &Status, name: &str) -> Option<Machine> {
+    let heard = status.nodes.iter().map(|node| &node.info.process);
+    let heard = heard.map(|process| (&process.machine, process.address.as_str()));
+    let in_map = status.distribution.iter().flat_map(|map| &map.servers_in_use);
+    let in_map = in_map.map(|server| (&server.machine, server.address.as_str()));
+    let excluded = status.configuration.excluded.iter().map(|machine| (machine, machine.as_str()));
+    let mut known = heard.chain(in_map).chain(excluded);
+    known
+        .find(|&(machine, address)| machine.as_str() == name || address == name)
+        .map(|m| m.0.clone())
+}
+
+/// A machine that did not return from a power cut is known only from the record.
+fn find_in_record(cluster: &Cluster, name: &str) -> Option<Machine> {
+    let record = cluster.database.view().get()?.record.clone();
+    let logs = record.log_sets().flat_map(|logs| logs.teams.iter().flatten());
+    let mut processes = record.coordinators.members.iter().chain(logs);
+    let found = processes.find(|p| p.machine.as_str() == name || p.address.as_str() == name);
+    found.map(|process| process.machine.clone())
+}
+
+fn unknown_machine(name: &str) -> String {
+    format!("the cluster knows no machine called {name}: `ledgerline status` lists them")
+}
+
+fn list(machines: &[Machine]) -> String {
+    machines.iter().map(Machine::as_str).collect::<Vec<_>>().join(", ")
+}

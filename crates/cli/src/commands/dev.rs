@@ -1,0 +1,117 @@
+//! `ledgerline dev`: a whole cluster on this machine.
+
+use std::{collections::BTreeSet, path::PathBuf, time::Duration};
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use clap::Args;
+use ledgerline_runtime::race;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::local::{LocalCluster, Plan};
+
+const SLOW_START: Duration = Duration::from_secs(30);
+
+#[derive(Args)]
+pub struct Dev {
+    /// Where data, logs and the cluster file go. The same folder starts again with its data
+    #[arg(long, default_value = "ledgerline-dev")]
+    dir: PathBuf,
+    /// How many node processes to start [default: 5, or as last time]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(3..=1000))]
+    nodes: Option<u16>,
+    /// The first node's port; the others follow it [default: 4500, or as last time]
+    #[arg(long, value_name = "PORT")]
+    base_port: Option<u16>,
+    /// Each node's memory budget, such as 512MiB [default: a share of half the machine's, up to 2GiB]
+    #[arg(long, value_name = "SIZE")]
+    memory: Option<ByteSize>,
+    /// Keep this many nodes free of data, for the commit pipeline [default: 0, or as last time]
+    #[arg(long, value_name = "COUNT")]
+    pipeline_nodes: Option<usize>,
+    /// Serve each node's metrics over HTTP, from this port upward
+    #[arg(long, value_name = "PORT")]
+    metrics_base_port: Option<u16>,
+    /// Make certificates, and use TLS on every connection
+    #[arg(long)]
+    tls: bool,
+    /// More arguments for every `ledgerline node`
+    #[arg(last = true)]
+    node_arguments: Vec<String>,
+}
+
+impl Dev {
+    pub async fn run(self) -> Result<()> {
+        let plan = self.plan()?;
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        let mut terminate = signal(SignalKind::terminate())?;
+        let stopped = async {
+            race(interrupt.recv(), terminate.recv()).await;
+            Ok(())
+        };
+        race(stopped, host(plan)).await
+    }
+
+    fn plan(self) -> Result<Plan> {
+        let new = Plan::new(std::env::current_exe()?, self.dir);
+        let old = Plan::recall(&new.dir).unwrap_or_else(|| new.clone());
+        Ok(Plan {
+            nodes: self.nodes.map_or(old.nodes, usize::from),
+            base_port: self.base_port.unwrap_or(old.base_port),
+            pipeline_nodes: self.pipeline_nodes.unwrap_or(old.pipeline_nodes),
+            memory_bytes: self.memory.map(|size| size.as_u64()),
+            metrics_base_port: self.metrics_base_port,
+            tls: self.tls,
+            node_arguments: self.node_arguments,
+            ..new
+        })
+    }
+}
+
+/// Runs the cluster until this is dropped.
+async fn host(plan: Plan) -> Result<()> {
+    eprintln!("Starting {} nodes in {} ...", plan.nodes, plan.dir.display());
+    let mut child_ended = signal(SignalKind::child())?;
+    let hint = hint_if_slow(plan.nodes_cluster_file());
+    let mut cluster = race(LocalCluster::start(plan), async { match hint.await {} }).await?;
+    print_welcome(&cluster);
+
+    let mut ended = BTreeSet::new();
+    while child_ended.recv().await.is_some() {
+        for index in 0..cluster.nodes().len() {
+            if let Err(error) = cluster.node(index).check_running()
+                && ended.insert(index)
+            {
+                crate::progress::note(format_args!(
+                    "{error}. Its argv in nodes.json starts it again."
+                ));
+            }
+        }
+    }
+    Ok(())
+}
+
+async fn hint_if_slow(cluster_file: PathBuf) -> std::convert::Infallible {
+    tokio::time::sleep(SLOW_START).await;
+    eprintln!(
+        "Still waiting. To see for what: ledgerline status --cluster {}",
+        cluster_file.display()
+    );
+    std::future::pending().await
+}
+
+fn print_welcome(cluster: &LocalCluster) {
+    let (plan, file) = (cluster.plan(), cluster.cluster_file());
+    let (program, file) = (plan.program.display(), file.display());
+    println!(
+        "Ledgerline is ready: {} nodes, from {} upward. Ctrl-C stops them.
+
+  export LEDGERLINE_CLUSTER={file}
+  {program} status
+  {program} shell
+  {program} bench quillbox
+",
+        plan.nodes,
+        plan.address(0),
+    );
+}

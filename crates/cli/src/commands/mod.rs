@@ -1,0 +1,128 @@
+//! One module for each command, or family of them.
+
+mod admin;
+mod dev;
+mod prepare;
+mod shell;
+mod status;
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::{Args, Parser};
+use ledgerline_client::Database;
+use ledgerline_protocol::{Address, ClusterFile};
+use ledgerline_runtime::real::{self, Tls};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::runtime::Builder;
+
+use crate::files;
+
+/// A distributed, ordered key-value store with strictly serializable transactions.
+///
+/// To try it, run `ledgerline dev`.
+#[derive(Parser)]
+#[command(name = "ledgerline", version)]
+pub enum Command {
+    /// Run a whole cluster on this machine
+    Dev(dev::Dev),
+    /// Say how a cluster is doing, and what to do next
+    Status(status::ShowStatus),
+    /// Read and write keys at a prompt
+    Shell(shell::Shell),
+    /// Write the file by which nodes and clients will find a new cluster
+    ClusterFile(prepare::NewClusterFile),
+    /// Make a cluster's authority, and its node, operator and client certificates
+    Certificates(prepare::Certificates),
+    /// Found a new cluster, once the nodes in its cluster file are running
+    Init(admin::Init),
+    /// Move all roles and data off machines, and wait until they are safe to remove
+    Exclude(admin::Exclude),
+    /// Let excluded machines take roles and data again
+    Include(admin::Include),
+    /// Show or override the numbers of proxies, resolvers and log teams
+    Configure(admin::ConfigureCounts),
+    /// Let a cluster stop waiting for a machine whose disks are gone for good
+    DeclareLost(admin::DeclareLost),
+}
+
+impl Command {
+    pub fn run(self) -> Result<()> {
+        raise_open_files_limit();
+        match self {
+            Self::Dev(command) => block_on(command.run()),
+            Self::Status(command) => block_on(command.run()),
+            Self::Shell(command) => block_on(command.run()),
+            Self::ClusterFile(command) => command.run(),
+            Self::Certificates(command) => command.run(),
+            Self::Init(command) => block_on(command.run()),
+            Self::Exclude(command) => block_on(command.run()),
+            Self::Include(command) => block_on(command.run()),
+            Self::Configure(command) => block_on(command.run()),
+            Self::DeclareLost(command) => block_on(command.run()),
+        }
+    }
+}
+
+/// Runs a command, and every task that it spawns, on this thread.
+fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
+    let tokio = Builder::new_current_thread().enable_all().build()?;
+    let outcome = tokio.block_on(command);
+    tokio.shutdown_background();
+    outcome
+}
+
+/// The usual soft limit, 1,024, is less than one large cluster's connections.
+fn raise_open_files_limit() {
+    let limit = getrlimit(Resource::Nofile);
+    _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+}
+
+/// How every command finds its cluster.
+#[derive(Args, Clone)]
+struct ClusterArgs {
+    /// The cluster file
+    #[arg(
+        long,
+        short = 'C',
+        env = "LEDGERLINE_CLUSTER",
+        default_value = "ledgerline.cluster",
+        value_name = "FILE"
+    )]
+    cluster: PathBuf,
+    /// This process's certificate [default: $LEDGERLINE_CERTIFICATE, or any ledgerline.pem beside the cluster file]
+    #[arg(long, value_name = "FILE")]
+    certificate: Option<PathBuf>,
+}
+
+impl ClusterArgs {
+    fn load(&self) -> Result<(ClusterFile, Option<Tls>)> {
+        let file = files::read_cluster_file(&self.cluster)?;
+        let tls = match &self.certificate {
+            Some(path) => Some(Tls::load(path)?),
+            None => Tls::find(&self.cluster)?,
+        };
+        Ok((file, tls))
+    }
+
+    /// A client on the current tokio runtime.
+    fn connect(&self) -> Result<Cluster> {
+        let (file, tls) = self.load()?;
+        Ok(Cluster { database: Database::connect(real::runtime(tls), &file), file })
+    }
+}
+
+struct Cluster {
+    file: ClusterFile,
+    database: Database,
+}
+
+impl Cluster {
+    async fn status(&self) -> Result<ledgerline_protocol::status::Status> {
+        Ok(ledgerline_client::admin::status(self.database.rpc(), &self.file).await?)
+    }
+}
+
+fn parse_address(text: &str) -> Result<Address, &'static str> {
+    Address::parse(text).ok_or("expected HOST:PORT")
+}

@@ -1,0 +1,67 @@
+//! The files that a new cluster needs before its first node starts.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use ledgerline_protocol::{ClusterFile, ClusterId, limits::COPIES};
+
+use super::parse_address;
+use crate::{
+    authority::{Authority, DAY},
+    files,
+};
+
+#[derive(Args)]
+pub struct NewClusterFile {
+    /// Where the first nodes will listen: five, on five machines, if you have them
+    #[arg(required = true, value_name = "HOST:PORT", value_delimiter = ',', value_parser = parse_address)]
+    seeds: Vec<ledgerline_protocol::Address>,
+    #[arg(long, short, default_value = "ledgerline.cluster", value_name = "FILE")]
+    output: PathBuf,
+}
+
+impl NewClusterFile {
+    pub fn run(self) -> Result<()> {
+        let name = self.output.display();
+        ensure!(self.seeds.len() >= COPIES, "name at least {COPIES} nodes, on different machines");
+        ensure!(
+            !self.output.exists(),
+            "{name} exists, and a new file would name another cluster: edit it, or choose another --output"
+        );
+        let file = ClusterFile { id: ClusterId(rand::random()), seeds: self.seeds };
+        files::write(&self.output, format!("{file}\n"))?;
+        println!(
+            "Wrote {name}. Copy it to every machine, start the nodes, and run `ledgerline init`."
+        );
+        Ok(())
+    }
+}
+
+#[derive(Args)]
+pub struct Certificates {
+    /// Where the files go. An authority that is there already is used again, which renews the rest
+    #[arg(long, default_value = "certificates")]
+    dir: PathBuf,
+    /// How long the node, operator and client certificates last
+    #[arg(long, default_value_t = 730, value_parser = clap::value_parser!(u32).range(1..=10_000))]
+    days: u32,
+}
+
+impl Certificates {
+    pub fn run(self) -> Result<()> {
+        Authority::open(&self.dir)?.issue_all(&self.dir, DAY * self.days)?;
+        println!(
+            "Each file in {} holds a private key:
+  authority.pem  makes the others. Keep it away from the cluster's machines.
+  node.pem       for `ledgerline node`.
+  operator.pem   for the other commands. May also write system keys.
+  client.pem     for applications.
+Give a process its file as ledgerline.pem beside its cluster file, or in LEDGERLINE_CERTIFICATE.
+Run this again within {} days to renew the last three.",
+            self.dir.display(),
+            self.days,
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,68 @@
+//! `ledgerline shell`: transactions by hand.
+
+mod prompt;
+mod session;
+mod statement;
+
+use std::{
+    io::{self, IsTerminal},
+    time::Duration,
+};
+
+use anyhow::Result;
+use clap::Args;
+use ledgerline_runtime::race;
+
+use self::{prompt::Prompt, session::Session};
+use super::ClusterArgs;
+
+#[derive(Args)]
+pub struct Shell {
+    #[command(flatten)]
+    cluster: ClusterArgs,
+    /// Run these statements instead of prompting, and fail at the first error
+    #[arg(long, short, value_name = "STATEMENTS")]
+    exec: Option<String>,
+    /// How long one statement may take
+    #[arg(long, default_value = "10s", value_name = "TIME", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+}
+
+impl Shell {
+    pub async fn run(self) -> Result<()> {
+        let mut session = Session::new(self.cluster.connect()?, self.timeout);
+        match self.exec {
+            Some(script) => session.run(&script).await?,
+            None if io::stdin().is_terminal() => return converse(session).await,
+            None => {
+                while !session.is_over()
+                    && let Some(line) = read_line().await?
+                {
+                    session.run(&line).await?;
+                }
+            }
+        }
+        session.finish()
+    }
+}
+
+async fn read_line() -> Result<Option<String>> {
+    Ok(tokio::task::spawn_blocking(|| io::stdin().lines().next().transpose()).await??)
+}
+
+async fn converse(mut session: Session) -> Result<()> {
+    println!("Type `help` for the statements, Tab to complete one, and Ctrl-D to leave.");
+    let prompt = Prompt::new()?;
+    while !session.is_over()
+        && let Some(line) = prompt.read(session.prompt()).await?
+    {
+        let interrupted = async {
+            tokio::signal::ctrl_c().await?;
+            anyhow::bail!("interrupted; a commit under way may still take effect")
+        };
+        if let Err(error) = race(session.run(&line), interrupted).await {
+            eprintln!("error: {error:#}");
+        }
+    }
+    session.finish()
+}

@@ -1,0 +1,146 @@
+//! What can be said at the prompt.
+
+use std::str::FromStr;
+
+use anyhow::{Result, anyhow};
+
+use crate::escape::{Escaped, Word};
+
+const ROWS_DEFAULT: usize = 100;
+
+#[derive(Debug, PartialEq)]
+pub enum Statement {
+    Operate(Operation),
+    Watch(Word),
+    Begin,
+    Commit,
+    Rollback,
+    SystemKeys(bool),
+    Status,
+    Help(Option<Word>),
+    Exit,
+}
+
+/// A step of the open transaction, or else a transaction of its own.
+#[derive(Debug, PartialEq)]
+pub enum Operation {
+    Get(Word),
+    Range(Word, Word, Rows),
+    Prefix(Word, Rows),
+    Set(Word, Word),
+    Add(Word, i64),
+    Clear(Word),
+    ClearRange(Word, Word),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Rows {
+    pub limit: usize,
+    pub reverse: bool,
+}
+
+pub struct Form {
+    pub name: &'static str,
+    pub arguments: &'static str,
+    pub meaning: &'static str,
+}
+
+const fn form(name: &'static str, arguments: &'static str, meaning: &'static str) -> Form {
+    Form { name, arguments, meaning }
+}
+
+pub const FORMS: &[Form] = &[
+    form("get", "KEY", "print a value"),
+    form("range", "[BEGIN [END]] [limit N] [reverse]", "list from BEGIN up to, but not, END"),
+    form("prefix", "PREFIX [limit N] [reverse]", "list the keys that begin with PREFIX"),
+    form("set", "KEY VALUE", "write a value"),
+    form("add", "KEY NUMBER", "add atomically to an 8-byte little-endian number"),
+    form("clear", "KEY", "remove a key"),
+    form("clearrange", "BEGIN END", "remove from BEGIN up to, but not, END"),
+    form("watch", "KEY", "wait until a value changes"),
+    form("begin", "", "open a transaction; once it has read, it has 5 s"),
+    form("commit", "", "commit the open transaction"),
+    form("rollback", "", "abandon the open transaction"),
+    form("system", "on|off", r"allow reading the system's keys, from \xff up"),
+    form("status", "", "say how the cluster is doing"),
+    form("help", "[STATEMENT]", "explain the statements"),
+    form("exit", "", "leave"),
+];
+
+pub const SYNTAX: &str = r#"Outside begin and commit, each statement is a transaction of its own. Separate statements
+with `;`. Quote words with spaces, "like this", and write any byte as \xNN."#;
+
+impl Statement {
+    pub fn parse(words: &[Word]) -> Result<Self> {
+        let (name, arguments) = words.split_first().expect("statements are never empty");
+        Self::recognize(name, arguments).ok_or_else(|| {
+            match FORMS.iter().find(|form| form.name.as_bytes() == name) {
+                Some(form) => anyhow!("usage: {} {}", form.name, form.arguments),
+                None => anyhow!("there is no statement `{}`: try `help`", Escaped(name)),
+            }
+        })
+    }
+
+    fn recognize(name: &[u8], arguments: &[Word]) -> Option<Self> {
+        Some(match (name, arguments) {
+            (b"watch", [key]) => Self::Watch(key.clone()),
+            (b"begin", []) => Self::Begin,
+            (b"commit", []) => Self::Commit,
+            (b"rollback", []) => Self::Rollback,
+            (b"system", [word]) if word == b"on" || word == b"off" => {
+                Self::SystemKeys(word == b"on")
+            }
+            (b"status", []) => Self::Status,
+            (b"help", [] | [_]) => Self::Help(arguments.first().cloned()),
+            (b"exit" | b"quit", []) => Self::Exit,
+            _ => Self::Operate(Operation::recognize(name, arguments)?),
+        })
+    }
+}
+
+impl Operation {
+    fn recognize(name: &[u8], arguments: &[Word]) -> Option<Self> {
+        Some(match (name, arguments) {
+            (b"get", [key]) => Self::Get(key.clone()),
+            (b"set", [key, value]) => Self::Set(key.clone(), value.clone()),
+            (b"add", [key, delta]) => Self::Add(key.clone(), number(delta)?),
+            (b"clear", [key]) => Self::Clear(key.clone()),
+            (b"clearrange", [begin, end]) => Self::ClearRange(begin.clone(), end.clone()),
+            (b"prefix", [prefix, rest @ ..]) => match Rows::take_from(rest)? {
+                ([], rows) => Self::Prefix(prefix.clone(), rows),
+                _ => return None,
+            },
+            (b"range", _) => match Rows::take_from(arguments)? {
+                ([], rows) => Self::Range(vec![], vec![0xff], rows),
+                ([begin], rows) => Self::Range(begin.clone(), vec![0xff], rows),
+                ([begin, end], rows) => Self::Range(begin.clone(), end.clone(), rows),
+                ([begin, end, limit], rows) => {
+                    let limit = number(limit).filter(|&limit| limit > 0)?;
+                    Self::Range(begin.clone(), end.clone(), Rows { limit, ..rows })
+                }
+                _ => return None,
+            },
+            _ => return None,
+        })
+    }
+}
+
+impl Rows {
+    /// Takes `limit N` and `reverse` off the end of `words`.
+    fn take_from(mut words: &[Word]) -> Option<(&[Word], Self)> {
+        let mut rows = Self { limit: ROWS_DEFAULT, reverse: false };
+        loop {
+            match words {
+                [rest @ .., last] if last == b"reverse" => (words, rows.reverse) = (rest, true),
+                [rest @ .., name, limit] if name == b"limit" => {
+                    (words, rows.limit) = (rest, number(limit).filter(|&limit| limit > 0)?);
+                }
+                _ => return Some((words, rows)),
+            }
+        }
+    }
+}
+
+fn number<T: FromStr>(word: &[u8]) -> Option<T> {
+    str::from_utf8(word).ok()?.parse().ok()
+}

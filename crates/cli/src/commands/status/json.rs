@@ -1,0 +1,81 @@
+//! Scripts depend on these names: add to them, but change none.
+
+use ledgerline_protocol::status::{NodeStatus, RecoveryStatus, Status};
+use serde_json::{Value, json};
+
+use crate::escape::Escaped;
+
+pub fn status(status: &Status) -> Value {
+    let map = status.distribution.as_ref();
+    let heard = status.nodes.iter().map(|one| node(status, one));
+    let unheard = status.unheard.iter().map(|at| json!({"address": at, "up": false, "roles": []}));
+    json!({
+        "available": status.available,
+        "healthy": super::is_healthy(status),
+        "failures_survivable": status.failures_survivable,
+        "waiting_for": status.waiting_for,
+        "limited_by": status.limited_by,
+        "generation": status.generation,
+        "version": status.version,
+        "shards": map.map(|map| map.shards),
+        "shards_moving": map.map_or(0, |map| map.shards_moving),
+        "moved_bytes_per_second": map.map_or(0, |map| map.moved_bytes_per_second),
+        "copies_min": map.map(|map| map.copies_min),
+        "configuration": status.configuration,
+        "safe_to_remove": status.safe_to_remove,
+        "nodes": heard.chain(unheard).collect::<Value>(),
+        "recoveries": status.recoveries.iter().map(recovery).collect::<Value>(),
+    })
+}
+
+fn node(status: &Status, node: &NodeStatus) -> Value {
+    let report = &node.report;
+    let storage = report.storage.as_ref().map(|storage| {
+        json!({
+            "bytes": storage.bytes,
+            "lag_seconds": super::lag(status, node).map(|lag| lag.as_secs_f64()),
+            "applied_version": storage.applied.version,
+            "durable_version": storage.durable.version,
+            "window_fullness": storage.window_fullness,
+            "reads_per_second": storage.reads_per_second,
+            "written_bytes_per_second": storage.written_bytes_per_second,
+        })
+    });
+    let resolver = report.resolver.as_ref().map(|resolver| {
+        let hot = resolver.hot_ranges.iter().map(|(range, rate)| {
+            let [begin, end] = [&range.begin, &range.end].map(|key| Escaped(key).to_string());
+            json!({"begin": begin, "end": end, "conflicts_per_second": rate})
+        });
+        json!({
+            "transactions_per_second": resolver.transactions_per_second,
+            "conflicts_per_second": resolver.conflicts_per_second,
+            "hot_ranges": hot.collect::<Value>(),
+        })
+    });
+    json!({
+        "address": node.info.process.address,
+        "machine": node.info.process.machine,
+        "id": node.info.id.to_string(),
+        "class": node.info.class,
+        "up": node.down_for.is_none(),
+        "down_seconds": node.down_for.map(|time| time.as_secs_f64()),
+        "excluded": super::is_excluded(status, node),
+        "roles": node.roles,
+        "cpu_seconds": report.cpu.as_secs_f64(),
+        "busy": report.busy,
+        "disk_free_bytes": report.disk_free_bytes,
+        "disk_error": report.disk_error,
+        "storage": storage,
+        "resolver": resolver,
+    })
+}
+
+fn recovery(recovery: &RecoveryStatus) -> Value {
+    json!({
+        "generation": recovery.generation,
+        "reason": recovery.reason,
+        "seal_seconds": recovery.seal.as_secs_f64(),
+        "copy_tail_seconds": recovery.copy_tail.as_secs_f64(),
+        "swap_seconds": recovery.swap.as_secs_f64(),
+    })
+}

@@ -1,0 +1,67 @@
+//! `ledgerline status`, for people and for programs.
+
+mod json;
+mod text;
+
+use anyhow::Result;
+use clap::Args;
+use ledgerline_protocol::status::{NodeStatus, Status};
+pub use text::Report;
+
+use super::ClusterArgs;
+
+#[derive(Args)]
+pub struct ShowStatus {
+    #[command(flatten)]
+    cluster: ClusterArgs,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+impl ShowStatus {
+    /// Succeeds if any node answers, however bad its news.
+    pub async fn run(self) -> Result<()> {
+        let cluster = self.cluster.connect()?;
+        let answer = cluster.status().await;
+        match &answer {
+            Ok(status) if self.json => println!("{:#}", json::status(status)),
+            Ok(status) => print!("{}", Report(status)),
+            Err(error) if self.json => {
+                let (waiting_for, unheard) = (Some(error.to_string()), cluster.file.seeds);
+                println!(
+                    "{:#}",
+                    json::status(&Status { waiting_for, unheard, ..Status::default() })
+                );
+            }
+            Err(_) => {}
+        }
+        answer.map(drop)
+    }
+}
+
+/// Whether there is nothing for an operator to do, or to wait for, before stopping a machine.
+fn is_healthy(status: &Status) -> bool {
+    let machines = status.nodes.iter().filter(|node| !is_excluded(status, node));
+    let machines: std::collections::BTreeSet<_> =
+        machines.map(|n| &n.info.process.machine).collect();
+    let achievable = machines.len().saturating_sub(3).min(2);
+    let in_trouble =
+        |node: &NodeStatus| node.down_for.is_some() || node.report.disk_error.is_some();
+    status.available
+        && status.failures_survivable as usize >= achievable
+        && status.distribution.as_ref().is_some_and(|map| map.copies_min >= 3)
+        && !status.nodes.iter().any(|node| in_trouble(node) && !is_excluded(status, node))
+}
+
+fn is_excluded(status: &Status, node: &NodeStatus) -> bool {
+    status.configuration.excluded.contains(&node.info.process.machine)
+}
+
+/// How far a storage server that holds shards is behind the newest commit.
+fn lag(status: &Status, node: &NodeStatus) -> Option<std::time::Duration> {
+    let storage = node.report.storage.as_ref().filter(|storage| storage.holds_shards)?;
+    let newest =
+        if node.down_for.is_some() { status.version } else { node.report.watermark.version };
+    Some(std::time::Duration::from_micros(newest.since(storage.applied.version)))
+}

@@ -1,0 +1,239 @@
+//! Status for a person: the verdict first, then the evidence, then what to do.
+
+use std::{
+    collections::BTreeSet,
+    fmt::{self, Formatter},
+    time::Duration,
+};
+
+use bytesize::ByteSize;
+use ledgerline_protocol::{
+    KeyRange, key_after,
+    limits::COPIES,
+    status::{NodeStatus, Status},
+};
+
+use super::{is_excluded, is_healthy, lag};
+use crate::escape::Escaped;
+
+/// Of more nodes than this, the table shows only the troubled and the busiest.
+const ROWS_MAX: usize = 40;
+const HOT_RANGES_MAX: usize = 3;
+/// A range with fewer conflicts a second is not worth anyone's attention.
+const HOT_CONFLICTS_MIN: u64 = 10;
+const SATURATED: f32 = 0.9;
+const DISK_LOW_BYTES: u64 = 2 << 30;
+
+pub struct Report<'a>(pub &'a Status);
+
+impl fmt::Display for Report<'_> {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{}\n", self.verdict())?;
+        if self.0.available {
+            for (label, line) in self.facts() {
+                writeln!(f, "  {label:<11} {line}")?;
+            }
+            writeln!(f)?;
+        }
+        self.write_nodes(f)?;
+        let steps = self.next_steps();
+        if steps.is_empty() {
+            return writeln!(f, "\nThere is nothing to do.");
+        }
+        writeln!(f, "\nWhat to do next:")?;
+        steps.iter().try_for_each(|step| writeln!(f, "  - {step}"))
+    }
+}
+
+impl Report<'_> {
+    fn verdict(&self) -> String {
+        if !self.0.available {
+            let reason = self.0.waiting_for.as_deref().unwrap_or("a recovery is under way");
+            return format!("UNAVAILABLE: {reason}");
+        }
+        let state = if is_healthy(self.0) { "Healthy" } else { "Available, but DEGRADED" };
+        match self.0.failures_survivable {
+            0 => format!("{state}. Losing any one machine may stop commits."),
+            1 => format!("{state}. It can survive the loss of 1 more machine."),
+            count => format!("{state}. It can survive the loss of {count} more machines."),
+        }
+    }
+
+    fn facts(&self) -> Vec<(&'static str, String)> {
+        let mut facts = vec![("Load", self.load()), ("Limited by", self.limit())];
+        facts.extend(self.hot_ranges().into_iter().map(|(range, rate)| {
+            ("Hot", format!("{}: {rate} conflicts/s", describe_range(range)))
+        }));
+        if let Some(map) = &self.0.distribution {
+            let storage = self.up().filter_map(|node| node.report.storage.as_ref());
+            let bytes = ByteSize(storage.map(|storage| storage.bytes).sum());
+            let (shards, copies) = (map.shards, map.copies_min);
+            let data = format!("{bytes} with copies; shards: {shards}; fewest copies: {copies}");
+            let moving = match map.shards_moving {
+                0 => "nothing".into(),
+                n => format!("{n} of the shards, at {}/s", ByteSize(map.moved_bytes_per_second)),
+            };
+            facts.extend([("Data", data), ("Moving", moving)]);
+        }
+        let began = self.0.recoveries.last().filter(|last| last.generation == self.0.generation);
+        let began = began.map_or(String::new(), |last| {
+            let took = last.seal + last.copy_tail + last.swap;
+            format!(", recovered in {took:.1?}: {}", last.reason)
+        });
+        facts.push(("Generation", format!("{}{began}", self.0.generation)));
+        facts
+    }
+
+    fn up(&self) -> impl Iterator<Item = &NodeStatus> + Clone {
+        self.0.nodes.iter().filter(|node| node.down_for.is_none())
+    }
+
+    fn load(&self) -> String {
+        let resolvers = self.up().filter_map(|node| node.report.resolver.as_ref());
+        let storage = self.up().filter_map(|node| node.report.storage.as_ref());
+        format!(
+            "{} commits/s, {} conflicts/s, {} reads/s, {}/s written with copies",
+            resolvers.clone().map(|one| one.transactions_per_second).max().unwrap_or(0),
+            resolvers.map(|one| one.conflicts_per_second).sum::<u64>(),
+            storage.clone().map(|one| one.reads_per_second).sum::<u64>(),
+            ByteSize(storage.map(|one| one.written_bytes_per_second).sum()),
+        )
+    }
+
+    fn saturated(&self) -> Option<&NodeStatus> {
+        let busiest = self.up().max_by(|a, b| a.report.busy.total_cmp(&b.report.busy));
+        busiest.filter(|node| node.report.busy >= SATURATED)
+    }
+
+    fn limit(&self) -> String {
+        let processor = |node: &NodeStatus| {
+            format!("the processor of {} ({})", node.info.process.address, roles(node))
+        };
+        let limit = self.0.limited_by.clone().or_else(|| self.saturated().map(processor));
+        limit.unwrap_or_else(|| "nothing: there is room for more load".into())
+    }
+
+    fn hot_ranges(&self) -> Vec<&(KeyRange, u64)> {
+        let resolvers = self.up().filter_map(|node| node.report.resolver.as_ref());
+        let ranges = resolvers.flat_map(|resolver| &resolver.hot_ranges);
+        let mut hot: Vec<_> = ranges.filter(|(_, rate)| *rate >= HOT_CONFLICTS_MIN).collect();
+        hot.sort_by_key(|(_, rate)| std::cmp::Reverse(*rate));
+        hot.truncate(HOT_RANGES_MAX);
+        hot
+    }
+
+    fn write_nodes(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let mut nodes: Vec<_> = self.0.nodes.iter().collect();
+        if nodes.len() > ROWS_MAX {
+            let interest =
+                |node: &NodeStatus| (self.state(node) != "up", (node.report.busy * 100.0) as u8);
+            nodes.sort_by_cached_key(|node| std::cmp::Reverse(interest(node)));
+            nodes.truncate(ROWS_MAX);
+        }
+        let heading = ["ADDRESS", "MACHINE", "STATE", "BUSY", "DATA", "LAG", "DISK FREE", "ROLES"];
+        let mut rows = vec![heading.map(String::from).to_vec()];
+        rows.extend(nodes.iter().map(|node| self.row(node)));
+        let unheard = self.0.unheard.iter().take(ROWS_MAX);
+        rows.extend(unheard.map(|address| vec![address.to_string(), "?".into(), "unheard".into()]));
+        write_table(f, &rows)?;
+        match self.0.nodes.len() + self.0.unheard.len() + 1 - rows.len() {
+            0 => Ok(()),
+            more => writeln!(f, "  ... and {more} more, which --json lists"),
+        }
+    }
+
+    fn row(&self, node: &NodeStatus) -> Vec<String> {
+        let (process, report) = (&node.info.process, &node.report);
+        let mut row =
+            vec![process.address.to_string(), process.machine.to_string(), self.state(node)];
+        if node.down_for.is_none() {
+            row.extend([
+                format!("{:.0}%", report.busy * 100.0),
+                report.storage.as_ref().map_or("-".into(), |one| ByteSize(one.bytes).to_string()),
+                lag(self.0, node).map_or("-".into(), |lag| format!("{} ms", lag.as_millis())),
+                ByteSize(report.disk_free_bytes).to_string(),
+                roles(node),
+            ]);
+        }
+        row
+    }
+
+    fn state(&self, node: &NodeStatus) -> String {
+        match node.down_for {
+            _ if self.0.safe_to_remove.contains(&node.info.process.machine) => "drained".into(),
+            Some(time) => {
+                format!("DOWN {}", humantime::format_duration(Duration::from_secs(time.as_secs())))
+            }
+            None if node.report.disk_error.is_some() => "DISK ERROR".into(),
+            None if is_excluded(self.0, node) => "draining".into(),
+            None => "up".into(),
+        }
+    }
+
+    fn next_steps(&self) -> Vec<String> {
+        let mut steps = self.steps_for_nodes();
+        steps.truncate(ROWS_MAX);
+        if !self.0.available {
+            steps.push(match self.0.generation {
+                0 => "If the cluster is new, start its nodes and run `ledgerline init`.",
+                _ => "Start the machines that are missing. For one whose disks are gone for good, \
+                      run `ledgerline declare-lost MACHINE`.",
+            }.into());
+            return steps;
+        }
+        if self.0.distribution.as_ref().is_some_and(|map| (map.copies_min as usize) < COPIES) {
+            steps.push("Some data has too few copies: stop no machine until it has three.".into());
+        }
+        let machines = self.0.nodes.iter().filter(|node| !is_excluded(self.0, node));
+        if machines.map(|node| &node.info.process.machine).collect::<BTreeSet<_>>().len() < 5 {
+            steps.push("Add machines: it takes five to keep committing after losing two.".into());
+        }
+        if !self.hot_ranges().is_empty() {
+            steps.push("Use atomic operations on the hot keys, or spread them over more.".into());
+        }
+        if self.saturated().is_some() {
+            steps.push("For more throughput, add nodes: each uses about one core.".into());
+        }
+        let drained = self.0.safe_to_remove.iter();
+        let running = drained.filter(|&m| self.up().any(|node| node.info.process.machine == *m));
+        steps.extend(running.map(|machine| format!("{machine} is drained, and safe to remove.")));
+        steps
+    }
+
+    fn steps_for_nodes(&self) -> Vec<String> {
+        let step = |node: &NodeStatus| {
+            let (address, machine) = (&node.info.process.address, &node.info.process.machine);
+            if node.down_for.is_some() {
+                Some(format!("Start {address}, or give it up with `ledgerline exclude {machine}`."))
+            } else if let Some(error) = &node.report.disk_error {
+                Some(format!("Free or repair the disk of {address}: {error}"))
+            } else {
+                let low = node.report.disk_free_bytes < DISK_LOW_BYTES;
+                low.then(|| {
+                    format!("The disk of {address} is nearly full: free some, or add nodes.")
+                })
+            }
+        };
+        self.0.nodes.iter().filter(|node| !is_excluded(self.0, node)).filter_map(step).collect()
+    }
+}
+
+fn roles(node: &NodeStatus) -> String {
+    node.roles.iter().map(|role| format!("{role:?}").to_lowercase()).collect::<Vec<_>>().join(" ")
+}
+
+fn describe_range(range: &KeyRange) -> String {
+    match range.end == key_after(&range.begin) {
+        true => Escaped(&range.begin).to_string(),
+        false => format!("{} to {}", Escaped(&range.begin), Escaped(&range.end)),
+    }
+}
+
+fn write_table(f: &mut Formatter<'_>, rows: &[Vec<String>]) -> fmt::Result {
+    let width = |column| rows.iter().filter_map(|row| row.get(column)).map(String::len).max();
+    let widths: Vec<_> = (0..).map_while(width).collect();
+    rows.iter().try_for_each(|row| {
+        let cells = row.iter().zip(&widths).map(|(cell, width)| format!("  {cell:width$}"));
+        writeln!(f, "{}", cells.collect::<String>().trim_end())
+    })
+}

@@ -1,0 +1,95 @@
+//! Bytes as people read and type them.
+
+use std::fmt::{self, Write};
+
+/// Shows bytes as one word that the shell reads back as the same bytes.
+pub struct Escaped<'a>(pub &'a [u8]);
+
+impl fmt::Display for Escaped<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let quoted = self.0.is_empty() || self.0.iter().any(|byte| b" ;".contains(byte));
+        let quote = if quoted { "\"" } else { "" };
+        f.write_str(quote)?;
+        for &byte in self.0 {
+            match byte {
+                b'\\' | b'"' => write!(f, "\\{}", byte as char)?,
+                b' '..=b'~' => f.write_char(byte as char)?,
+                _ => write!(f, "\\x{byte:02x}")?,
+            }
+        }
+        f.write_str(quote)
+    }
+}
+
+pub type Word = Vec<u8>;
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SyntaxError {
+    #[error("a quote is not closed")]
+    OpenQuote,
+    #[error(r#"a backslash must begin \xNN, \n, \t, \\, \", \; or an escaped space"#)]
+    Escape,
+}
+
+/// Cuts text into statements at semicolons and line ends, and those into words at spaces.
+pub fn split(text: &str) -> Result<Vec<Vec<Word>>, SyntaxError> {
+    let (mut statements, mut words, mut word) = (Vec::new(), Vec::new(), None::<Word>);
+    let mut quoted = false;
+    let mut bytes = text.bytes();
+    while let Some(byte) = bytes.next() {
+        match byte {
+            b'\\' => {
+                word.get_or_insert_default().push(unescape(&mut bytes).ok_or(SyntaxError::Escape)?)
+            }
+            b'"' => {
+                quoted = !quoted;
+                word.get_or_insert_default();
+            }
+            b';' | b'\n' if !quoted => {
+                words.extend(word.take());
+                statements.push(std::mem::take(&mut words));
+            }
+            _ if byte.is_ascii_whitespace() && !quoted => words.extend(word.take()),
+            _ => word.get_or_insert_default().push(byte),
+        }
+    }
+    words.extend(word);
+    statements.push(words);
+    statements.retain(|words| !words.is_empty());
+    if quoted { Err(SyntaxError::OpenQuote) } else { Ok(statements) }
+}
+
+fn unescape(bytes: &mut impl Iterator<Item = u8>) -> Option<u8> {
+    match bytes.next()? {
+        b'x' => {
+            let mut digit = || char::from(bytes.next()?).to_digit(16);
+            Some((digit()? * 16 + digit()?) as u8)
+        }
+        b'n' => Some(b'\n'),
+        b't' => Some(b'\t'),
+        byte @ (b'\\' | b'"' | b';' | b' ') => Some(byte),
+        _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn splits_statements_and_words() {
+        let set = [&b"set"[..], b"a;\xff b", b""].map(Word::from).to_vec();
+        assert_eq!(split(r#" set "a;\xFF "b "" ;; commit"#), Ok(vec![set, vec![b"commit".into()]]));
+        assert_eq!(split(r#"get "a"#), Err(SyntaxError::OpenQuote));
+        assert_eq!(split(r"get \x4"), Err(SyntaxError::Escape));
+    }
+
+    proptest! {
+        #[test]
+        fn reads_back_what_it_shows(bytes: Vec<u8>) {
+            prop_assert_eq!(split(&Escaped(&bytes).to_string()), Ok(vec![vec![bytes]]));
+        }
+    }
+}
