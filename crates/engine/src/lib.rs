@@ -118,10 +118,4 @@ pub trait Engine {
 
     /// Makes all completed writes survive a power cut.
     fn make_durable(&self) -> Pending<()>;
-
-    /// Estimates the bytes stored in each range.
-    fn sizes(&self, ranges: Vec<Range<Vec<u8>>>) -> Pending<Vec<u64>>;
-
-    /// Increasing keys strictly inside `range` that cut it into at most `parts` of similar size.
-    fn split_points(&self, range: Range<&[u8]>, parts: usize) -> Pending<Vec<Vec<u8>>>;
 }

@@ -203,24 +203,6 @@ impl Disk {
         self.unsynced.push(undo);
         Ok(())
     }
-
-    fn size(&self, begin: &[u8], end: &[u8]) -> u64 {
-        self.range(begin, end).map(|(key, value)| (key.len() + value.len()) as u64).sum()
-    }
-
-    fn split_points(&self, begin: &[u8], end: &[u8], parts: usize) -> Vec<Vec<u8>> {
-        let total = self.size(begin, end);
-        let mut points = Vec::new();
-        let mut before = 0;
-        for (key, value) in self.range(begin, end) {
-            let part = points.len() + 1;
-            if part < parts && before > 0 && before * parts as u64 >= total * part as u64 {
-                points.push(key.clone());
-            }
-            before += (key.len() + value.len()) as u64;
-        }
-        points
-    }
 }
 
 struct ModelEngine {
@@ -317,19 +299,5 @@ impl Engine for ModelEngine {
 
     fn make_durable(&self) -> Pending<()> {
         self.run(Operation::Sync, |disk| disk.check_writable().map(|()| disk.unsynced.clear()))
-    }
-
-    fn sizes(&self, ranges: Vec<Range<Vec<u8>>>) -> Pending<Vec<u64>> {
-        self.run(Operation::Read, move |disk| {
-            disk.check_open()?;
-            Ok(ranges.iter().map(|range| disk.size(&range.start, &range.end)).collect())
-        })
-    }
-
-    fn split_points(&self, range: Range<&[u8]>, parts: usize) -> Pending<Vec<Vec<u8>>> {
-        let (begin, end) = (range.start.to_vec(), range.end.to_vec());
-        self.run(Operation::Read, move |disk| {
-            disk.check_open().map(|()| disk.split_points(&begin, &end, parts))
-        })
     }
 }

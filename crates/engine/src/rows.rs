@@ -15,7 +15,7 @@ pub struct Rows {
 }
 
 impl Rows {
-    pub fn iter(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (&[u8], &[u8])> {
         let mut start = 0;
         self.ends.iter().map(move |&(key_end, value_end)| {
             let row = (&self.data[start..key_end], &self.data[key_end..value_end]);
@@ -29,7 +29,22 @@ impl Rows {
         self.limited
     }
 
-    pub(crate) fn push(&mut self, key: &[u8], value: &[u8], limit: Limit) -> ControlFlow<()> {
+    /// What is left of `limit` after these rows.
+    pub fn rest_of(&self, limit: Limit) -> Limit {
+        Limit {
+            rows: limit.rows.saturating_sub(self.ends.len()),
+            bytes: limit.bytes.saturating_sub(self.data.len()),
+        }
+    }
+
+    pub fn clear(&mut self) {
+        self.data.clear();
+        self.ends.clear();
+        self.limited = false;
+    }
+
+    /// Adds a row, and says whether `limit` allows another.
+    pub fn push(&mut self, key: &[u8], value: &[u8], limit: Limit) -> ControlFlow<()> {
         self.data.extend_from_slice(key);
         let key_end = self.data.len();
         self.data.extend_from_slice(value);

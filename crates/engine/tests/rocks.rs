@@ -132,21 +132,6 @@ async fn filled(folder: &std::path::Path, rows: u32) -> RocksEngine {
 }
 
 #[test]
-fn split_points_cut_a_range_into_similar_parts() {
-    block_on(async {
-        let folder = tempfile::tempdir().unwrap();
-        let engine = filled(folder.path(), 20_000).await;
-        let points = engine.split_points(b""..KEY_END, 4).await.unwrap();
-        assert_eq!(points.len(), 3);
-        for (part, point) in (1..).zip(points) {
-            assert!(
-                (numbered_key(part * 5000 - 500)..numbered_key(part * 5000 + 500)).contains(&point)
-            );
-        }
-    });
-}
-
-#[test]
 fn a_damaged_file_is_reported_as_corrupt_and_wiping_cures_it() {
     block_on(async {
         let folder = tempfile::tempdir().unwrap();

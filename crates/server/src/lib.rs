@@ -7,5 +7,6 @@ pub mod distributor;
 mod host;
 pub mod resolver;
 mod settings;
+pub mod storage;
 
 pub use settings::Settings;

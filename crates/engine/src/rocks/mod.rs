@@ -5,7 +5,6 @@
 
 mod options;
 mod pool;
-mod split;
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -120,15 +119,6 @@ impl Engine for RocksEngine {
 
     fn make_durable(&self) -> Pending<()> {
         self.run(&self.writer, |db| Ok(db.flush()?))
-    }
-
-    fn sizes(&self, ranges: Vec<Range<Vec<u8>>>) -> Pending<Vec<u64>> {
-        self.run(&self.readers, move |db| split::sizes(db, &ranges))
-    }
-
-    fn split_points(&self, range: Range<&[u8]>, parts: usize) -> Pending<Vec<Vec<u8>>> {
-        let range = range.start.to_vec()..range.end.to_vec();
-        self.run(&self.readers, move |db| split::split_points(db, &range, parts))
     }
 }
 

@@ -1,0 +1,134 @@
+//! Learning from the shard map which ranges this server should hold, and letting go of the others.
+//!
+//! A range may be dropped only on the word of a map that is newer than its acquisition. That holds
+//! here by construction: ranges are acquired only because of an earlier reading, every reading is
+//! at a fresh read version, and the server acts only on the last one, whose stamp it reports.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use ledgerline_client::{Database, Pending, Transaction};
+use ledgerline_protocol::shard_map::{self, Revision};
+use ledgerline_protocol::{KeyRange, NodeId};
+use ledgerline_runtime::{Signal, probe};
+
+use super::range_map::RangeSet;
+use super::server::{Ending, Server};
+use crate::host::Host;
+
+/// The stamp is read this often even if its watch stays silent.
+const POLL_EVERY: Duration = Duration::from_secs(2);
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+
+/// The ranges of which this server is an owner or a destination.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Assignment {
+    pub stamp: Revision,
+    pub ranges: Rc<RangeSet>,
+}
+
+pub fn is_founder(host: &Host) -> bool {
+    host.record()
+        .is_some_and(|record| record.founders.iter().any(|founder| founder.node == host.info.id))
+}
+
+/// Keeps `latest` up to date.
+pub async fn track(host: Rc<Host>, database: Database, latest: Signal<Option<Assignment>>) {
+    host.wait_for_record(|record| record.generation.as_ref().map(drop)).await;
+    loop {
+        let known = latest.get();
+        let reading = database.run(|tx| read(tx, host.info.id, is_founder(&host), known.clone()));
+        match reading.await {
+            Ok((assignment, stamp_changed)) => {
+                if known.as_ref() != Some(&assignment) {
+                    latest.set(Some(assignment));
+                }
+                if let Ok(Err(_)) = host.runtime.timeout(POLL_EVERY, stamp_changed).await {
+                    host.runtime.sleep(RETRY_AFTER).await;
+                }
+            }
+            Err(error) => {
+                tracing::warn!(%error, "storage cannot read its assignments");
+                host.runtime.sleep(POLL_EVERY).await;
+            }
+        }
+    }
+}
+
+/// All at one version: pages read at different ones could miss a shard that merged between them.
+async fn read(
+    tx: Transaction,
+    node: NodeId,
+    is_founder: bool,
+    known: Option<Assignment>,
+) -> ledgerline_client::Result<(Assignment, Pending<()>)> {
+    let stamp_key = shard_map::stamp_key(node);
+    let (stamp, trim) = futures::try_join!(tx.get(&stamp_key), tx.get(shard_map::TRIM_KEY))?;
+    let stamp = stamp.map_or(Ok(0), |stamp| shard_map::decode_number(&stamp));
+    let stamp = stamp.map_err(|_| ledgerline_client::Error::CorruptShardMap)?;
+    let ranges = match known {
+        _ if trim.is_none() => Rc::new(is_founder.then_some(KeyRange::ALL).into_iter().collect()),
+        Some(known) if known.stamp == stamp && stamp > 0 => known.ranges,
+        _ => {
+            let rows = tx.scan(shard_map::assignments(node));
+            let ranges: Vec<_> = rows
+                .map_ok(|(key, end)| shard_map::assigned_range(&key, &end))
+                .try_collect()
+                .await?;
+            Rc::new(ranges.into_iter().collect())
+        }
+    };
+    Ok((Assignment { stamp, ranges }, tx.watch(&stamp_key)))
+}
+
+impl Server {
+    /// Goes by each new assignment.
+    pub async fn obey(self: Rc<Self>, latest: Signal<Option<Assignment>>) {
+        loop {
+            let is_news = |latest: &Assignment| self.assignment.borrow().as_ref() != Some(latest);
+            let assignment = latest.wait_for(|latest| latest.clone().filter(is_news)).await;
+            self.store
+                .borrow_mut()
+                .end_flights(|range| assignment.ranges.max_over(range).is_none());
+            self.assignment.replace(Some(assignment));
+            self.update_followed();
+        }
+    }
+
+    /// Drops what is held but not assigned, after a pause in which transactions under way can end.
+    /// Their versions may be older than any that the new owners have.
+    pub async fn shed(&self) -> Ending {
+        let pause = Duration::from_micros(self.host.settings.window_versions / 5);
+        let unassigned = |held: &RangeSet| held.without(self.assigned().ranges());
+        loop {
+            let leaving = self.wait_for(|store| {
+                self.assignment.borrow().as_ref()?;
+                let leaving = unassigned(&store.held().without([]));
+                (!leaving.is_empty() || self.assigned().is_empty()).then_some(leaving)
+            });
+            let leaving = leaving.await;
+            self.host.runtime.sleep(pause).await;
+            for range in unassigned(&leaving).ranges() {
+                probe("storage: dropped a range");
+                self.store.borrow_mut().drop_range(range);
+            }
+            if self.assigned().is_empty() && self.store.borrow().held().is_empty() {
+                return Ending::Emptied;
+            }
+            self.watches.wake_all();
+            self.update_followed();
+        }
+    }
+
+    fn update_followed(&self) {
+        let mut ranges = RangeSet::clone(&self.assigned());
+        self.store.borrow().held().ranges().for_each(|range| ranges.insert(range.clone(), ()));
+        if self.followed.read(|(_, followed)| !followed.iter().eq(ranges.ranges())) {
+            self.followed.update(|followed| {
+                *followed = (followed.0 + 1, ranges.ranges().cloned().collect())
+            });
+        }
+        self.changed.set(());
+    }
+}

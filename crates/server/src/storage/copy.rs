@@ -1,0 +1,173 @@
+//! Fetching the ranges that are assigned but not held, from the servers that have them.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use ledgerline_client::{Database, Scan as MapScan, Transaction};
+use ledgerline_protocol::messages::storage::{Rows, Scan};
+use ledgerline_protocol::shard_map::{self, Shard};
+use ledgerline_protocol::{Address, Key, KeyRange, SYSTEM_BEGIN, Version, key_after};
+use ledgerline_runtime::probe;
+
+use super::server::Server;
+
+/// Shards copied at once, usually from different servers.
+const COPIERS: usize = 3;
+const CHUNK_BYTES_MAX: u64 = 1 << 20;
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(5);
+const RETRY_AFTER: Duration = Duration::from_millis(200);
+
+/// A cluster that commits batches closer together than this has clients who would feel a copy. So
+/// chunks shrink, which keeps each turn of the source's event loop short, and pauses follow them.
+const BUSY_BATCH_GAP: Duration = Duration::from_millis(10);
+const BUSY_CHUNK_DIVISOR: u64 = 4;
+const BUSY_PAUSE_FACTOR: u32 = 2;
+const BUSY_PAUSE_MAX: Duration = Duration::from_millis(20);
+
+/// Which copier works on what.
+#[derive(Default)]
+struct Claims {
+    ranges: Vec<KeyRange>,
+    /// Claims go round the key space, so that shards without a live source don't block the rest.
+    cursor: Key,
+}
+
+/// A part of one shard, and where to get it.
+struct Job {
+    range: KeyRange,
+    sources: Vec<Address>,
+    /// A version that the sources should have, even if this server is far behind.
+    version: Version,
+}
+
+impl Server {
+    pub async fn copy(self: Rc<Self>, database: Database) {
+        let claims = RefCell::default();
+        join_all((0..COPIERS).map(|_| self.run_copier(&database, &claims))).await;
+    }
+
+    async fn run_copier(&self, database: &Database, claims: &RefCell<Claims>) {
+        loop {
+            let mut claim = self.claim(claims).await;
+            let job = database.run(|tx| plan(tx, claim.clone())).await.ok().flatten();
+            let mut is_done = false;
+            if let Some(mut job) = job {
+                self.change_claim(claims, &claim, Some(&job.range));
+                claim = job.range.clone();
+                self.complete_sources(&mut job);
+                is_done = self.copy_range(job).await;
+            }
+            if !is_done {
+                probe("storage: a copy must start again");
+                self.host.runtime.sleep(RETRY_AFTER).await;
+            }
+            self.change_claim(claims, &claim, None);
+        }
+    }
+
+    async fn claim(&self, claims: &RefCell<Claims>) -> KeyRange {
+        let claim = self.wait_for(|store| {
+            let claims = &mut *claims.borrow_mut();
+            let free = store.copyable(&self.assigned()).without(&claims.ranges);
+            let ahead = KeyRange::new(claims.cursor.clone(), KeyRange::ALL.end);
+            let claim = free
+                .ranges()
+                .find_map(|range| range.intersection(&ahead))
+                .or(free.ranges().next().cloned())?;
+            claims.ranges.push(claim.clone());
+            claims.cursor = claim.end.clone();
+            Some(claim)
+        });
+        claim.await
+    }
+
+    fn change_claim(&self, claims: &RefCell<Claims>, old: &KeyRange, new: Option<&KeyRange>) {
+        let claims = &mut *claims.borrow_mut();
+        claims.ranges.retain(|range| range != old);
+        if let Some(new) = new {
+            claims.ranges.push(new.clone());
+            claims.cursor = new.end.clone();
+        }
+        self.changed.set(());
+    }
+
+    fn complete_sources(&self, job: &mut Job) {
+        if job.range.begin >= SYSTEM_BEGIN {
+            job.sources
+                .extend(self.host.view.get().iter().flat_map(|view| view.map_holders.clone()));
+        }
+        job.sources.retain(|source| source != self.host.address());
+        job.sources.sort();
+        job.sources.dedup();
+        let first = self.host.runtime.random_below(job.sources.len());
+        job.sources.rotate_left(first);
+    }
+
+    /// Returns whether it got to the end. What it has copied stays either way.
+    async fn copy_range(&self, mut job: Job) -> bool {
+        let runtime = &self.host.runtime;
+        while let Some(source) = job.sources.last() {
+            self.wait_for(|store| store.has_room_for_copy().then_some(())).await;
+            // The stream carries all that is assigned, and only the claim's holder can land in it.
+            if self.assigned().max_over(&job.range).is_none() {
+                return false;
+            }
+            let (began, is_busy) =
+                (runtime.now(), self.store.borrow().batch_gap() < BUSY_BATCH_GAP);
+            let Some(end) = self.copy_chunk(&job, source, self.chunk_bytes(is_busy)).await else {
+                job.sources.pop();
+                continue;
+            };
+            self.changed.set(());
+            job.range.begin = end;
+            if job.range.is_empty() {
+                return true;
+            }
+            if is_busy {
+                runtime
+                    .sleep(BUSY_PAUSE_MAX.min((runtime.now() - began) * BUSY_PAUSE_FACTOR))
+                    .await;
+            }
+        }
+        false
+    }
+
+    /// Copies the first rows of the job's range, and returns where they end.
+    async fn copy_chunk(&self, job: &Job, source: &Address, bytes_max: u32) -> Option<Key> {
+        let range = job.range.clone();
+        let version = self.store.borrow_mut().take_off(&range, job.version);
+        let request = Scan { version, range, reverse: false, rows_max: u32::MAX, bytes_max };
+        let reply =
+            self.host.runtime.timeout(CHUNK_TIMEOUT, self.host.rpc.call(source, &request)).await;
+        let mut store = self.store.borrow_mut();
+        let Ok(Ok(Ok(Rows { rows, more }))) = reply else {
+            store.end_flights(|range| *range == job.range);
+            return None;
+        };
+        let end =
+            rows.last().filter(|_| more).map_or(job.range.end.clone(), |(key, _)| key_after(key));
+        store.land(KeyRange::new(job.range.begin.clone(), end.clone()), rows).then_some(end)
+    }
+
+    fn chunk_bytes(&self, is_busy: bool) -> u32 {
+        let settings = &self.host.settings;
+        let bytes =
+            CHUNK_BYTES_MAX.min(settings.memory_bytes / 128).min(settings.shard_bytes_max / 4);
+        (if is_busy { bytes / BUSY_CHUNK_DIVISOR } else { bytes }) as u32
+    }
+}
+
+/// Looks up the first shard of `wanted`.
+async fn plan(tx: Transaction, wanted: KeyRange) -> ledgerline_client::Result<Option<Job>> {
+    let up_to = key_after(&shard_map::shard_key(&wanted.begin));
+    let page =
+        tx.get_range(MapScan::new(shard_map::SHARDS.begin, up_to).reverse().limit(1)).await?;
+    let version = tx.read_version().await?;
+    let shard = page.rows.first().and_then(|(_, value)| Shard::decode(value).ok());
+    Ok(shard.and_then(|shard| {
+        let sources = shard.assignees().map(|replica| replica.address.clone()).collect();
+        Some(Job { range: shard.range.intersection(&wanted)?, sources, version })
+    }))
+}

@@ -1,0 +1,112 @@
+//! Keeping the store up with the commit stream, from one generation's logs to the next's.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use ledgerline_engine::EngineError;
+use ledgerline_protocol::messages::log::Entry;
+use ledgerline_protocol::{BatchNumber, Record};
+use ledgerline_runtime::{probe, race, yield_now};
+
+use super::server::{Ending, Server};
+use super::store::Bases;
+use super::subscription::{Subscription, Trimmed};
+
+const READ_RETRY_AFTER: Duration = Duration::from_millis(100);
+/// Cold reads go to the engine in groups, which its threads work on side by side.
+const COLD_KEYS_IN_A_GROUP: usize = 8;
+/// After applying this much, a server that is catching up lets the node's other work in.
+const BYTES_IN_A_ROW_MAX: usize = 128 << 10;
+
+impl Server {
+    pub async fn follow(self: &Rc<Self>) -> Ending {
+        loop {
+            let record = self
+                .host
+                .wait_for_record(|record| record.generation.is_some().then(|| record.clone()))
+                .await;
+            let from = self.store.borrow().applied().number.next();
+            let Some((logs, last)) = record.logs_holding(from) else { return Ending::Trimmed };
+            let (edition, ranges) = self.followed.get();
+            let subscription = Subscription::open(&self.host, logs, from, last, ranges);
+            let outdated = async {
+                let ranges_changed = self.followed.wait_until(|(current, _)| *current != edition);
+                let logs_changed = |new: &_| (!has_same_logs(&record, new, from)).then_some(());
+                race(ranges_changed, self.host.wait_for_record(|new| logs_changed(new))).await;
+                Ok(())
+            };
+            // `outdated` is asked first, so no entry is applied that was filtered by other ranges.
+            if let Err(Trimmed) = race(outdated, self.consume(subscription)).await {
+                return Ending::Trimmed;
+            }
+        }
+    }
+
+    async fn consume(self: &Rc<Self>, mut subscription: Subscription<'_>) -> Result<(), Trimmed> {
+        let mut bytes_in_a_row = 0;
+        loop {
+            if self.store.borrow().is_full() {
+                probe("storage: the window is full");
+                self.wait_for(|store| (!store.is_full()).then_some(())).await;
+            }
+            let entries = subscription.next(|| self.lag()).await?;
+            if entries.is_empty() {
+                return Ok(());
+            }
+            self.apply(&entries).await;
+            bytes_in_a_row +=
+                entries.iter().map(|entry| entry.mutations.packed().len() + 64).sum::<usize>();
+            if bytes_in_a_row >= BYTES_IN_A_ROW_MAX {
+                bytes_in_a_row = 0;
+                yield_now().await;
+            }
+        }
+    }
+
+    /// Safe to cancel: it applies all of `entries` or none.
+    async fn apply(self: &Rc<Self>, entries: &[Entry]) {
+        let mut bases = Bases::default();
+        while let Err(error) = self.gather(entries, &mut bases).await {
+            self.on_read_error(error);
+            self.host.runtime.sleep(READ_RETRY_AFTER).await;
+        }
+        self.store.borrow_mut().apply(entries, &bases);
+        let mut traffic = self.traffic.borrow_mut();
+        for mutation in entries.iter().flat_map(|entry| entry.mutations.iter()) {
+            traffic.on_write(mutation.key, mutation.key.len() + mutation.operand.len());
+            self.watches.on_mutation(mutation);
+        }
+        drop(traffic);
+        self.unpark_reads();
+        if self.store.borrow().due().is_some() {
+            self.changed.set(());
+        }
+    }
+
+    async fn gather<'a>(
+        &self,
+        entries: &'a [Entry],
+        bases: &mut Bases<'a>,
+    ) -> Result<(), EngineError> {
+        loop {
+            self.check_engine()?;
+            let cold = self.store.borrow().gather(entries, &*self.engine, bases)?;
+            if cold.is_empty() {
+                return Ok(());
+            }
+            let groups = cold
+                .chunks(COLD_KEYS_IN_A_GROUP)
+                .map(|keys| keys.iter().map(|key| key.to_vec()).collect());
+            let values = try_join_all(groups.map(|keys| self.engine.get(keys))).await?;
+            self.check_engine()?;
+            bases.extend(cold.into_iter().zip(values.into_iter().flatten()));
+        }
+    }
+}
+
+fn has_same_logs(old: &Record, new: &Record, number: BatchNumber) -> bool {
+    let logs =
+        |record: &Record| record.logs_holding(number).map(|(logs, last)| (logs.generation, last));
+    logs(old) == logs(new)
+}

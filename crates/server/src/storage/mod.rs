@@ -1,0 +1,262 @@
+//! The storage role: holds some shards, follows the logs, and answers reads at recent versions.
+//!
+//! ```text
+//!  logs ─▶ subscription ─▶ follow ─▶ ┌ store ───────┐ ─▶ reads, watches
+//!                                    │ held ranges  │
+//!  shard map ─▶ assignment ─▶ copy ─▶│ window       │ ─▶ persist ─▶ engine
+//!                                    └──────────────┘
+//! ```
+//!
+//! [`store`] keeps the rule that makes reads right, and is the place to start. The tasks around it
+//! share one [`Server`]. This module gives each server its life: whatever goes wrong, the cure is
+//! to start another, from what the engine holds or, if that is of no use, from nothing.
+
+mod assignment;
+mod copy;
+mod follow;
+mod persist;
+mod range_map;
+mod reads;
+mod request;
+mod server;
+mod size_sample;
+mod store;
+mod subscription;
+mod traffic;
+mod watches;
+mod window;
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use ledgerline_client::{Database, Options};
+use ledgerline_engine::{Direction, Engine, EngineError, Limit};
+use ledgerline_protocol::codec::DecodeError;
+use ledgerline_protocol::messages::Request;
+use ledgerline_protocol::messages::sequencer::GetWatermark;
+use ledgerline_protocol::messages::storage::{
+    Digest, Get, Holdings, Inventory, Measure, ReadError, Scan, Watch,
+};
+use ledgerline_protocol::status::StorageReport;
+use ledgerline_protocol::{KeyRange, Mark};
+use ledgerline_rpc::Incoming;
+use ledgerline_runtime::{Signal, Tasks, probe, race};
+
+use self::assignment::Assignment;
+use self::persist::DISK_RETRY_AFTER;
+use self::request::Read;
+use self::server::{Ending, Server};
+use self::size_sample::SizeSample;
+use self::store::Manifest;
+use crate::host::Host;
+
+const WATERMARK_RETRY_AFTER: Duration = Duration::from_millis(100);
+const WATERMARK_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub struct Storage {
+    host: Rc<Host>,
+    database: Database,
+    engine: Rc<dyn Engine>,
+    assignment: Signal<Option<Assignment>>,
+    state: RefCell<State>,
+}
+
+#[derive(Clone)]
+enum State {
+    /// What the engine holds is not known yet, perhaps because of this error.
+    Opening(Option<EngineError>),
+    Blank,
+    Serving(Rc<Server>),
+}
+
+impl Storage {
+    pub fn start(
+        host: Rc<Host>,
+        tasks: Tasks,
+        database: Database,
+        engine: Rc<dyn Engine>,
+    ) -> Rc<Self> {
+        let database = database.with_options(Options::system());
+        let assignment = Signal::default();
+        tasks.spawn(assignment::track(host.clone(), database.clone(), assignment.clone()));
+        let storage = Rc::new(Self {
+            host,
+            database,
+            engine,
+            assignment,
+            state: RefCell::new(State::Opening(None)),
+        });
+        tasks.spawn(storage.clone().run());
+        storage
+    }
+
+    pub fn handle(&self, incoming: Incoming) {
+        let read = match incoming.tag() {
+            Get::TAG => incoming.call().map(|(get, responder)| Read::Get(get, responder)),
+            Scan::TAG => incoming.call().map(|(scan, responder)| Read::Scan(scan, responder)),
+            Digest::TAG => {
+                incoming.call().map(|(digest, responder)| Read::Digest(digest, responder))
+            }
+            _ => return self.handle_other(incoming),
+        };
+        match (read, self.server()) {
+            (Some(read), Ok(server)) => server.on_read(read),
+            (Some(read), Err(error)) => read.refuse(error),
+            (None, _) => {}
+        }
+    }
+
+    pub fn report(&self) -> StorageReport {
+        self.server().map(|server| server.report()).unwrap_or_default()
+    }
+
+    pub fn disk_error(&self) -> Option<String> {
+        match &*self.state.borrow() {
+            State::Opening(error) => error.as_ref().map(EngineError::to_string),
+            State::Blank => None,
+            State::Serving(server) => {
+                server.disk_error.borrow().as_ref().map(EngineError::to_string)
+            }
+        }
+    }
+
+    fn handle_other(&self, incoming: Incoming) {
+        match incoming.tag() {
+            Watch::TAG => match (incoming.stream(), self.server()) {
+                (Some((watch, feed)), Ok(server)) => server.on_watch(watch, feed),
+                (Some((_, feed)), Err(error)) => feed.finish(&Err(error)),
+                (None, _) => {}
+            },
+            Measure::TAG => {
+                if let (Some((request, responder)), Ok(server)) =
+                    (incoming.call::<Measure>(), self.server())
+                {
+                    responder.send(&server.measure(&request));
+                }
+            }
+            Inventory::TAG => {
+                if let Some((Inventory, responder)) = incoming.call() {
+                    responder.send(&self.holdings());
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn server(&self) -> Result<Rc<Server>, ReadError> {
+        match &*self.state.borrow() {
+            State::Opening(_) => Err(ReadError::Overloaded),
+            State::Blank => Err(ReadError::NotHere),
+            State::Serving(server) => Ok(server.clone()),
+        }
+    }
+
+    fn holdings(&self) -> Holdings {
+        let (assignment, durable) = match &*self.state.borrow() {
+            State::Opening(_) => (None, Manifest::default()),
+            State::Blank => (self.assignment.get(), Manifest::default()),
+            State::Serving(server) => (server.assignment.borrow().clone(), server.safely_held()),
+        };
+        let lacking =
+            assignment.as_ref().map(|assignment| assignment.ranges.without(durable.held.ranges()));
+        Holdings {
+            node: self.host.info.id,
+            stamp: assignment.map(|assignment| assignment.stamp),
+            durable: durable.position,
+            lacking: lacking.unwrap_or_default().ranges().cloned().collect(),
+        }
+    }
+
+    async fn run(self: Rc<Self>) {
+        let mut may_found = true;
+        loop {
+            let (Ok(ending) | Err(ending)) = self.live(may_found).await;
+            let error =
+                if let Ending::Engine(error) = &ending { Some(error.clone()) } else { None };
+            self.state.replace(State::Opening(error));
+            match &ending {
+                Ending::Emptied => probe("storage: gave up its last shard"),
+                Ending::Trimmed => probe("storage: fell behind the trim point"),
+                Ending::RolledBack => probe("storage: lost unsynced writes"),
+                Ending::Engine(EngineError::Corrupt(_)) => probe("storage: found corruption"),
+                Ending::Engine(_) => self.host.runtime.sleep(DISK_RETRY_AFTER).await,
+            }
+            may_found &= !matches!(ending, Ending::Emptied | Ending::Trimmed);
+            if matches!(
+                ending,
+                Ending::Emptied | Ending::Trimmed | Ending::Engine(EngineError::Corrupt(_))
+            ) {
+                tracing::info!(reason = %ending, "storage starts afresh");
+                self.wipe().await;
+            } else {
+                tracing::warn!(reason = %ending, "storage opens its engine again");
+            }
+        }
+    }
+
+    async fn wipe(&self) {
+        while let Err(error) = self.engine.wipe().await {
+            self.state.replace(State::Opening(Some(error)));
+            self.host.runtime.sleep(DISK_RETRY_AFTER).await;
+        }
+    }
+
+    async fn live(&self, may_found: bool) -> Result<Ending, Ending> {
+        let metadata = self.engine.open().await?;
+        let manifest = match metadata.as_deref().map(persist::decode_manifest) {
+            Some(Ok(manifest)) => manifest,
+            // Another release wrote it, and could still read it.
+            Some(Err(error @ DecodeError::Format { .. })) => {
+                Err(EngineError::Io(error.to_string()))?
+            }
+            Some(Err(error)) => Err(EngineError::Corrupt(error.to_string()))?,
+            None => self.first_manifest(may_found).await,
+        };
+        let sizes = self.load_sizes().await?;
+        Ok(Tasks::run(async |tasks| {
+            let server =
+                Server::new(self.host.clone(), tasks.clone(), self.engine.clone(), manifest, sizes);
+            self.state.replace(State::Serving(server.clone()));
+            tasks.spawn(server.clone().obey(self.assignment.clone()));
+            tasks.spawn(server.clone().copy(self.database.clone()));
+            let failure = server.ending.wait_for(Option::clone);
+            race(race(failure, server.follow()), race(server.persist(metadata), server.shed()))
+                .await
+        })
+        .await)
+    }
+
+    /// A founder starts with all the keys, as they were before the first commit: absent. Any other
+    /// server waits until it is given something, and then follows the stream from the present.
+    async fn first_manifest(&self, may_found: bool) -> Manifest {
+        self.host.wait_for_record(|record| record.generation.as_ref().map(drop)).await;
+        if may_found && assignment::is_founder(&self.host) {
+            return Manifest {
+                position: Mark::ORIGIN,
+                held: [KeyRange::ALL].into_iter().collect(),
+            };
+        }
+        self.state.replace(State::Blank);
+        self.assignment
+            .wait_until(|latest| latest.as_ref().is_some_and(|latest| !latest.ranges.is_empty()))
+            .await;
+        loop {
+            let generation = self.host.wait_for_record(|record| record.generation.clone()).await;
+            let request = GetWatermark { generation: generation.id() };
+            let reply = self.host.rpc.call(&generation.sequencer.address, &request);
+            match self.host.runtime.timeout(WATERMARK_TIMEOUT, reply).await {
+                Ok(Ok(position)) => return Manifest { position, ..Manifest::default() },
+                _ => self.host.runtime.sleep(WATERMARK_RETRY_AFTER).await,
+            }
+        }
+    }
+
+    async fn load_sizes(&self) -> Result<SizeSample, EngineError> {
+        let everything = Limit { rows: usize::MAX, bytes: usize::MAX };
+        let rows = self.engine.scan(size_sample::STORED, Direction::Forward, everything).await?;
+        let mut sizes = SizeSample::new();
+        rows.iter().for_each(|(key, value)| sizes.load(key, value));
+        Ok(sizes)
+    }
+}

@@ -1,0 +1,88 @@
+//! Handing segments to the engine, and riding out a disk that is full or failing.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_engine::EngineError;
+use ledgerline_protocol::codec::{self, DecodeError};
+use ledgerline_runtime::{probe, yield_now};
+
+use super::server::{Ending, Server};
+use super::store::{Manifest, Source, Unwritten};
+use super::window::Segment;
+
+const MANIFEST_FORMAT: u8 = 1;
+pub const DISK_RETRY_AFTER: Duration = Duration::from_secs(1);
+/// Freeing this many of a segment's keys takes about a tenth of a millisecond.
+const KEYS_FREED_IN_A_ROW: usize = 4096;
+
+pub fn decode_manifest(metadata: &[u8]) -> Result<Manifest, DecodeError> {
+    codec::decode_checked(MANIFEST_FORMAT, metadata)
+}
+
+impl Server {
+    /// `on_disk` is the metadata that the engine was opened with.
+    pub async fn persist(&self, mut on_disk: Option<Vec<u8>>) -> Ending {
+        let mut written = self.durable.borrow().clone();
+        loop {
+            self.wait_for(|store| store.due().map(drop)).await;
+            let unwritten = self.store.borrow_mut().begin_write().expect("it is due");
+            written = written.after(&unwritten.source);
+            let metadata = codec::encode_checked(MANIFEST_FORMAT, &written);
+            // A sync is dear, so of the chunks of a copy only the last gets one.
+            let must_sync = !matches!(unwritten.source, Source::Copy { is_last: false, .. });
+            while let Err(error) = self.write(&unwritten, metadata.clone(), must_sync).await {
+                match self.reopen(error).await {
+                    Ok(found) if found == on_disk || found.as_ref() == Some(&metadata) => {
+                        self.is_suspect.set(false)
+                    }
+                    Ok(_) => return Ending::RolledBack,
+                    Err(error) => return error.into(),
+                }
+            }
+            on_disk = Some(metadata);
+            self.disk_error.take();
+            if must_sync {
+                self.durable.replace(written.clone());
+            }
+            self.store.borrow_mut().finish_write(&unwritten);
+            self.changed.set(());
+            free(unwritten.segment).await;
+        }
+    }
+
+    async fn write(
+        &self,
+        unwritten: &Unwritten,
+        metadata: Vec<u8>,
+        must_sync: bool,
+    ) -> Result<(), EngineError> {
+        self.engine.write(unwritten.segment.clone(), metadata).await?;
+        if must_sync { self.engine.make_durable().await } else { Ok(()) }
+    }
+
+    /// Opens the engine again after a failed write. Reads go on between the attempts, and the
+    /// window takes the stream for as long as it has room, so that a full disk can still be cleared.
+    async fn reopen(&self, mut error: EngineError) -> Result<Option<Vec<u8>>, EngineError> {
+        while !matches!(error, EngineError::Corrupt(_)) {
+            probe("storage: could not write its disk");
+            if self.disk_error.replace(Some(error.clone())).as_ref() != Some(&error) {
+                tracing::warn!(%error, "storage cannot write, and will keep trying");
+            }
+            self.host.runtime.sleep(DISK_RETRY_AFTER).await;
+            self.is_suspect.set(true);
+            match self.engine.open().await {
+                Ok(metadata) => return Ok(metadata),
+                Err(next) => error = next,
+            }
+        }
+        Err(error)
+    }
+}
+
+async fn free(segment: Arc<Segment>) {
+    let Some(mut keys) = Arc::into_inner(segment).map(Segment::dismantle) else { return };
+    while keys.nth(KEYS_FREED_IN_A_ROW).is_some() {
+        yield_now().await;
+    }
+}

@@ -1,0 +1,138 @@
+use bytes::Bytes;
+use ledgerline_protocol::KeyRange;
+use serde::{Deserialize, Serialize};
+
+/// Disjoint key ranges in order, each with a value. Neighbours with equal values are joined.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RangeMap<V>(Vec<(KeyRange, V)>);
+
+pub type RangeSet = RangeMap<()>;
+
+impl<V: Copy + Eq> RangeMap<V> {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn ranges(&self) -> impl Iterator<Item = &KeyRange> {
+        self.0.iter().map(|(range, _)| range)
+    }
+
+    pub fn get(&self, key: &[u8]) -> Option<V> {
+        let index = self.0.partition_point(|(range, _)| *range.end <= *key);
+        self.0.get(index).filter(|(range, _)| *range.begin <= *key).map(|(_, value)| *value)
+    }
+
+    /// The entries that share a key with `begin..end`, uncut.
+    pub fn overlapping(&self, begin: &[u8], end: &[u8]) -> &[(KeyRange, V)] {
+        &self.0[self.indexes(begin, end)]
+    }
+
+    /// The greatest value in `range`, if all of it is mapped.
+    pub fn max_over(&self, range: &KeyRange) -> Option<V>
+    where
+        V: Ord,
+    {
+        let entries = self.overlapping(&range.begin, &range.end);
+        let is_whole = entries.first()?.0.begin <= range.begin
+            && entries.last()?.0.end >= range.end
+            && entries.array_windows().all(|[a, b]| a.0.end == b.0.begin);
+        entries.iter().map(|(_, value)| *value).max().filter(|_| is_whole)
+    }
+
+    pub fn insert(&mut self, mut range: KeyRange, value: V) {
+        if range.is_empty() {
+            return;
+        }
+        self.remove(&range);
+        let at = self.0.partition_point(|(other, _)| other.begin < range.begin);
+        let mut replaced = at..at;
+        if let Some((before, _)) =
+            self.0[..at].last().filter(|(r, v)| r.end == range.begin && *v == value)
+        {
+            range.begin = before.begin.clone();
+            replaced.start -= 1;
+        }
+        if let Some((after, _)) =
+            self.0.get(at).filter(|(r, v)| r.begin == range.end && *v == value)
+        {
+            range.end = after.end.clone();
+            replaced.end += 1;
+        }
+        // A bound may be a slice of a large message, which it should not keep alive.
+        let range =
+            KeyRange::new(Bytes::copy_from_slice(&range.begin), Bytes::copy_from_slice(&range.end));
+        self.0.splice(replaced, [(range, value)]);
+    }
+
+    pub fn remove(&mut self, range: &KeyRange) {
+        let indexes = self.indexes(&range.begin, &range.end);
+        let entries = &self.0[indexes.clone()];
+        let before =
+            entries.first().map(|(r, v)| (KeyRange::new(r.begin.clone(), range.begin.clone()), *v));
+        let after =
+            entries.last().map(|(r, v)| (KeyRange::new(range.end.clone(), r.end.clone()), *v));
+        self.0
+            .splice(indexes, before.into_iter().chain(after).filter(|(rest, _)| !rest.is_empty()));
+    }
+
+    /// The keys of this map that are in none of `others`.
+    pub fn without<'a>(&self, others: impl IntoIterator<Item = &'a KeyRange>) -> RangeSet {
+        let mut rest: RangeSet = self.ranges().cloned().collect();
+        others.into_iter().for_each(|range| rest.remove(range));
+        rest
+    }
+
+    /// Replaces the values up to `floor` by the default, so that their ranges can join.
+    pub fn forget_up_to(&mut self, floor: V)
+    where
+        V: Ord + Default,
+    {
+        for (range, value) in std::mem::take(&mut self.0) {
+            self.insert(range, if value <= floor { V::default() } else { value });
+        }
+    }
+
+    fn indexes(&self, begin: &[u8], end: &[u8]) -> std::ops::Range<usize> {
+        if begin >= end {
+            return 0..0;
+        }
+        let first = self.0.partition_point(|(range, _)| *range.end <= *begin);
+        first..first + self.0[first..].partition_point(|(range, _)| *range.begin < *end)
+    }
+}
+
+impl<V: Copy + Eq + Default> FromIterator<KeyRange> for RangeMap<V> {
+    fn from_iter<I: IntoIterator<Item = KeyRange>>(ranges: I) -> Self {
+        let mut map = Self::default();
+        ranges.into_iter().for_each(|range| map.insert(range, V::default()));
+        map
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn agrees_with_an_array(steps in prop::collection::vec((0..12u8, 0..12u8, prop::option::of(0..3u8)), 0..30)) {
+            let mut map = RangeMap::default();
+            let mut model = [None; 12];
+            for (begin, end, value) in steps {
+                let range = KeyRange::new(vec![begin], vec![end]);
+                let slots = model.get_mut(begin as usize..end as usize).unwrap_or_default();
+                let whole = slots.iter().all(Option::is_some);
+                prop_assert_eq!(map.max_over(&range), slots.iter().flatten().max().copied().filter(|_| whole));
+                slots.fill(value);
+                match value {
+                    Some(value) => map.insert(range, value),
+                    None => map.remove(&range),
+                }
+                prop_assert!((0..12).all(|key| map.get(&[key]) == model[key as usize]));
+                prop_assert_eq!(map.0.len(), model.chunk_by(|a, b| a == b).filter(|run| run[0].is_some()).count());
+            }
+        }
+    }
+}

@@ -1,0 +1,270 @@
+//! Answering reads.
+//!
+//! Nearly all are answered inline, as they come off the socket, with no task and no allocation of
+//! ours. One whose version is about to arrive is *parked*, and one that needs the disk is *cold*.
+//! Whatever waited is checked again afterwards, because the window has moved meanwhile.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use ledgerline_engine::{Cached, Direction, Limit, Rows};
+use ledgerline_protocol::Version;
+use ledgerline_protocol::limits::VERSIONS_PER_SECOND;
+use ledgerline_protocol::messages::storage::{self, Digest, Get, ReadError};
+use ledgerline_rpc::Responder;
+use ledgerline_runtime::{Instant, probe};
+
+use super::request::{Raw, Read};
+use super::server::Server;
+use super::subscription::Lag;
+use super::window::{Progress, Scan};
+
+/// A read is parked only if its version is this close. It is generous because an idle cluster's
+/// batches are a tenth of a second apart, and a recovery's may be more.
+const PARK_VERSIONS_MAX: u64 = VERSIONS_PER_SECOND / 2;
+/// Parked reads are refused after one to two of these.
+const PARK_TICK: Duration = Duration::from_millis(15);
+const PARKED_MAX: usize = 20_000;
+/// A server that lacks versions which readers asked for this long ago is seriously behind.
+const LAG_SERIOUS: Duration = Duration::from_millis(100);
+
+/// Memory for cold reads, as a share of the node's, and the least that one is taken to need.
+const COLD_MEMORY_SHARE: u64 = 32;
+const COLD_BYTES_MIN: usize = 16 << 10;
+/// Cold gets that arrive together share a trip to the engine's threads, up to this many.
+const COLD_GETS_IN_A_GROUP: usize = 8;
+
+const SCAN_BYTES_MAX: usize = 1 << 20;
+const SCAN_ROWS_MAX: usize = 10_000;
+
+/// The reads that could not be answered at once.
+#[derive(Default)]
+pub struct Waiting {
+    parked: RefCell<Vec<(Instant, Read)>>,
+    is_ticking: Cell<bool>,
+    /// A version that a reader wanted before it was applied, and when.
+    wanted: Cell<(Version, Instant)>,
+    cold_gets: RefCell<Vec<(Get, Responder<Get>)>>,
+    cold_bytes: Cell<usize>,
+    /// Buffers that inline reads reuse.
+    value: RefCell<Vec<u8>>,
+    rows: RefCell<Rows>,
+}
+
+impl Server {
+    pub fn on_read(self: &Rc<Self>, read: Read) {
+        match self.admit(&read) {
+            Ok(()) => self.answer(read),
+            Err(ReadError::Behind(applied)) => self.park(read, applied),
+            Err(error) => read.refuse(error),
+        }
+    }
+
+    /// Answers the parked reads whose versions have arrived.
+    pub fn unpark_reads(self: &Rc<Self>) {
+        let applied = self.store.borrow().applied().version;
+        let ready: Vec<_> = self
+            .waiting
+            .parked
+            .borrow_mut()
+            .extract_if(.., |(_, read)| read.version() <= applied)
+            .collect();
+        ready.into_iter().for_each(|(_, read)| self.on_read(read));
+    }
+
+    pub fn lag(&self) -> Lag {
+        let (wanted, since) = self.waiting.wanted.get();
+        if wanted <= self.store.borrow().applied().version {
+            Lag::Unknown
+        } else if self.host.runtime.now() - since < LAG_SERIOUS {
+            Lag::Slight
+        } else {
+            Lag::Serious
+        }
+    }
+
+    fn admit(&self, read: &Read) -> Result<(), ReadError> {
+        self.check_engine().map_err(|_| ReadError::Overloaded)?;
+        let store = self.store.borrow();
+        match read {
+            Read::Get(get, _) => store.check_key(&get.key, get.version),
+            Read::Scan(storage::Scan { range, version, .. }, _)
+            | Read::Digest(Digest { range, version }, _) => {
+                if range.is_empty() {
+                    Ok(())
+                } else {
+                    store.check_range(range, *version)
+                }
+            }
+        }
+    }
+
+    fn answer(self: &Rc<Self>, read: Read) {
+        match read {
+            Read::Get(get, responder) => self.get(get, responder),
+            Read::Scan(storage::Scan { version, ref range, reverse, rows_max, bytes_max }, _) => {
+                self.traffic.borrow_mut().on_read(&range.begin);
+                let direction = if reverse { Direction::Reverse } else { Direction::Forward };
+                let limit = Limit {
+                    rows: SCAN_ROWS_MAX.min(rows_max as usize),
+                    bytes: SCAN_BYTES_MAX.min(bytes_max as usize),
+                };
+                self.scan(Scan::new(&range.begin..&range.end, direction, version), limit, read);
+            }
+            Read::Digest(Digest { version, ref range }, _) => {
+                let limit = Limit { rows: SCAN_ROWS_MAX, bytes: SCAN_BYTES_MAX };
+                self.scan(
+                    Scan::new(&range.begin..&range.end, Direction::Forward, version),
+                    limit,
+                    read,
+                );
+            }
+        }
+    }
+
+    fn park(self: &Rc<Self>, read: Read, applied: Version) {
+        let (waiting, now) = (&self.waiting, self.host.runtime.now());
+        let (wanted, since) = waiting.wanted.get();
+        // The age limit keeps one reader's absurd version from counting as a lag for ever.
+        if wanted <= applied || now - since > 20 * LAG_SERIOUS {
+            waiting.wanted.set((read.version(), now));
+        }
+        let mut parked = waiting.parked.borrow_mut();
+        if read.version().since(applied) > PARK_VERSIONS_MAX
+            || parked.len() >= PARKED_MAX
+            || self.lag() == Lag::Serious
+        {
+            probe("storage: refused a read for being behind");
+            return read.refuse(ReadError::Behind(applied));
+        }
+        parked.push((now, read));
+        if !waiting.is_ticking.replace(true) {
+            self.tasks.spawn(self.clone().expire_parked());
+        }
+    }
+
+    async fn expire_parked(self: Rc<Self>) {
+        while !self.waiting.parked.borrow().is_empty() {
+            self.host.runtime.sleep(PARK_TICK).await;
+            let (now, applied) = (self.host.runtime.now(), self.store.borrow().applied().version);
+            let mut parked = self.waiting.parked.borrow_mut();
+            let expired = parked.extract_if(.., |(since, _)| now - *since >= PARK_TICK);
+            expired.for_each(|(_, read)| read.refuse(ReadError::Behind(applied)));
+        }
+        self.waiting.is_ticking.set(false);
+    }
+
+    fn get(self: &Rc<Self>, get: Get, responder: Responder<Get>) {
+        self.traffic.borrow_mut().on_read(&get.key);
+        if let Some(value) = self.store.borrow().window.get(&get.key, get.version) {
+            return responder.send_as(&Ok::<_, ReadError>(value.map(Raw)));
+        }
+        let mut value = self.waiting.value.borrow_mut();
+        value.clear();
+        match self.engine.get_cached(&get.key, &mut value) {
+            Ok(Cached::Hit(exists)) => {
+                responder.send_as(&Ok::<_, ReadError>(exists.then_some(Raw(&value))))
+            }
+            Ok(Cached::Cold) if self.reserve_cold(COLD_BYTES_MIN) => {
+                let mut cold_gets = self.waiting.cold_gets.borrow_mut();
+                if cold_gets.len().is_multiple_of(COLD_GETS_IN_A_GROUP) {
+                    self.tasks.spawn(self.clone().get_cold());
+                }
+                cold_gets.push((get, responder));
+            }
+            Ok(Cached::Cold) => responder.send(&Err(ReadError::Overloaded)),
+            Err(error) => responder.send(&Err(self.on_read_error(error))),
+        }
+    }
+
+    async fn get_cold(self: Rc<Self>) {
+        let gets = {
+            let mut cold_gets = self.waiting.cold_gets.borrow_mut();
+            let last_group =
+                cold_gets.len().saturating_sub(1) / COLD_GETS_IN_A_GROUP * COLD_GETS_IN_A_GROUP;
+            cold_gets.split_off(last_group)
+        };
+        let values = self.engine.get(gets.iter().map(|(get, _)| get.key.to_vec()).collect()).await;
+        self.release_cold(gets.len() * COLD_BYTES_MIN);
+        let values = values.and_then(|values| self.check_engine().map(|()| values));
+        for (index, (get, responder)) in gets.into_iter().enumerate() {
+            // The window had no write of the key up to this version, so none has reached the
+            // engine since, and a later one would have made the version too old.
+            let checked = self.store.borrow().check_key(&get.key, get.version);
+            match &values {
+                Ok(values) => {
+                    responder.send_as(&checked.map(|()| values[index].as_deref().map(Raw)))
+                }
+                Err(error) => responder.send(&Err(self.on_read_error(error.clone()))),
+            }
+        }
+    }
+
+    fn scan(self: &Rc<Self>, mut scan: Scan, limit: Limit, read: Read) {
+        let mut rows = self.waiting.rows.borrow_mut();
+        rows.clear();
+        let window = &mut self.store.borrow_mut().window;
+        match scan.run(window, &*self.engine, &mut |key, value| rows.push(key, value, limit)) {
+            Ok(Progress::Cold) if self.reserve_cold(cold_bytes(limit)) => {
+                self.tasks.spawn(self.clone().scan_cold(scan, limit, rows.clone(), read));
+            }
+            Ok(Progress::Cold) => read.refuse(ReadError::Overloaded),
+            Ok(_) => read.finish(&rows),
+            Err(error) => read.refuse(self.on_read_error(error)),
+        }
+    }
+
+    async fn scan_cold(self: Rc<Self>, mut scan: Scan, limit: Limit, mut rows: Rows, read: Read) {
+        let outcome = loop {
+            match self.scan_once(&mut scan, limit, &mut rows, &read).await {
+                Ok(Progress::Cold) => {}
+                outcome => break outcome,
+            }
+        };
+        self.release_cold(cold_bytes(limit));
+        match outcome {
+            Ok(_) => read.finish(&rows),
+            Err(error) => read.refuse(error),
+        }
+    }
+
+    async fn scan_once(
+        &self,
+        scan: &mut Scan,
+        limit: Limit,
+        rows: &mut Rows,
+        read: &Read,
+    ) -> Result<Progress, ReadError> {
+        let retired = self.store.borrow().window.retired();
+        let fetched = self.engine.scan(scan.rest(), scan.direction(), rows.rest_of(limit)).await;
+        let fetched = fetched.map_err(|error| self.on_read_error(error))?;
+        self.admit(read)?;
+        let window = &mut self.store.borrow_mut().window;
+        if window.retired() != retired {
+            probe("storage: a segment retired during a cold scan");
+            return Ok(Progress::Cold);
+        }
+        let progress = scan.resume(window, &*self.engine, &fetched, &mut |key, value| {
+            rows.push(key, value, limit)
+        });
+        progress.map_err(|error| self.on_read_error(error))
+    }
+
+    fn reserve_cold(&self, bytes: usize) -> bool {
+        let used = self.waiting.cold_bytes.get();
+        let has_room =
+            (used as u64) < (self.host.settings.memory_bytes / COLD_MEMORY_SHARE).max(4 << 20);
+        self.waiting.cold_bytes.set(if has_room { used + bytes } else { used });
+        has_room
+    }
+
+    fn release_cold(&self, bytes: usize) {
+        self.waiting.cold_bytes.update(|used| used - bytes);
+    }
+}
+
+/// Most scans find far less than their limit allows.
+fn cold_bytes(limit: Limit) -> usize {
+    COLD_BYTES_MIN.max(limit.bytes / 8)
+}

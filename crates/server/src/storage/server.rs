@@ -1,0 +1,182 @@
+//! One life of a storage server, from opening its engine until that must be reopened or wiped.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use ledgerline_engine::{Engine, EngineError};
+use ledgerline_protocol::messages::storage::{Cut, Measure, Measurement, ReadError};
+use ledgerline_protocol::status::StorageReport;
+use ledgerline_protocol::{Key, KeyRange};
+use ledgerline_runtime::{Signal, Tasks};
+
+use super::assignment::Assignment;
+use super::range_map::RangeSet;
+use super::reads::Waiting;
+use super::size_sample::SizeSample;
+use super::store::{Manifest, Store};
+use super::traffic::Traffic;
+use super::watches::Watches;
+use crate::host::Host;
+
+const CUTS_MAX: u64 = 10_000;
+
+/// Why a server's life ends.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Ending {
+    #[error("{0}")]
+    Engine(#[from] EngineError),
+    #[error("the logs no longer reach back to its data")]
+    Trimmed,
+    #[error("its engine lost writes that were not durable yet")]
+    RolledBack,
+    #[error("it has no shards left")]
+    Emptied,
+}
+
+/// The state that a server's tasks share. Each of the neighbouring modules adds one job to it.
+pub struct Server {
+    pub host: Rc<Host>,
+    pub tasks: Tasks,
+    pub engine: Rc<dyn Engine>,
+    pub store: RefCell<Store>,
+    /// What would survive a power cut.
+    pub durable: RefCell<Manifest>,
+    /// The assignment that the server goes by.
+    pub assignment: RefCell<Option<Assignment>>,
+    /// The ranges that the stream carries: all that are held or assigned. With them is their
+    /// edition, which counts their changes.
+    pub followed: Signal<(u64, Vec<KeyRange>)>,
+    /// Set when something other than plain progress of the stream happens to the store.
+    pub changed: Signal<()>,
+    /// The engine is corrupt, or is being reopened and may hold less than the store believes.
+    pub is_suspect: Cell<bool>,
+    pub disk_error: RefCell<Option<EngineError>>,
+    pub ending: Signal<Option<Ending>>,
+    pub waiting: Waiting,
+    pub watches: Watches,
+    pub traffic: RefCell<Traffic>,
+}
+
+impl Server {
+    pub fn new(
+        host: Rc<Host>,
+        tasks: Tasks,
+        engine: Rc<dyn Engine>,
+        manifest: Manifest,
+        sizes: SizeSample,
+    ) -> Rc<Self> {
+        let budget_bytes = (host.settings.memory_bytes / 4) as usize;
+        Rc::new(Self {
+            store: RefCell::new(Store::new(
+                manifest.clone(),
+                sizes,
+                host.settings.window_versions,
+                budget_bytes,
+            )),
+            followed: Signal::new((0, manifest.held.without([]).ranges().cloned().collect())),
+            durable: RefCell::new(manifest),
+            assignment: RefCell::default(),
+            changed: Signal::default(),
+            is_suspect: Cell::new(false),
+            disk_error: RefCell::default(),
+            ending: Signal::default(),
+            waiting: Waiting::default(),
+            watches: Watches::default(),
+            traffic: RefCell::new(Traffic::new(host.runtime.clone())),
+            host,
+            tasks,
+            engine,
+        })
+    }
+
+    /// Waits until `look` finds something in the store.
+    pub async fn wait_for<T>(&self, mut look: impl FnMut(&Store) -> Option<T>) -> T {
+        self.changed.wait_for(|()| look(&self.store.borrow())).await
+    }
+
+    /// Ask before using anything read from the engine.
+    pub fn check_engine(&self) -> Result<(), EngineError> {
+        if self.is_suspect.get() { Err(EngineError::Closed) } else { Ok(()) }
+    }
+
+    /// Corruption is the end. Any other failed read can be tried again. Returns what to tell a client.
+    pub fn on_read_error(&self, error: EngineError) -> ReadError {
+        if let EngineError::Corrupt(_) = error {
+            self.is_suspect.set(true);
+            self.ending.set(Some(error.into()));
+        }
+        ReadError::Overloaded
+    }
+
+    pub fn assigned(&self) -> Rc<RangeSet> {
+        self.assignment
+            .borrow()
+            .as_ref()
+            .map(|assignment| assignment.ranges.clone())
+            .unwrap_or_default()
+    }
+
+    /// What is durable and will stay so: a dropped range is on disk for a few seconds more.
+    pub fn safely_held(&self) -> Manifest {
+        let mut durable = self.durable.borrow().clone();
+        let dropped = durable.held.without(self.store.borrow().held().ranges());
+        dropped.ranges().for_each(|range| durable.held.remove(range));
+        durable
+    }
+
+    pub fn report(&self) -> StorageReport {
+        let store = self.store.borrow();
+        let (reads_per_second, written_bytes_per_second) = self.traffic.borrow_mut().totals();
+        StorageReport {
+            applied: store.applied(),
+            durable: self.durable.borrow().position,
+            holds_map: store.check_range(&KeyRange::SYSTEM, store.applied().version).is_ok(),
+            holds_shards: self.followed.read(|(_, ranges)| !ranges.is_empty()),
+            bytes: store.sizes.total(),
+            window_fullness: store.fullness(),
+            reads_per_second,
+            written_bytes_per_second,
+        }
+    }
+
+    pub fn measure(&self, request: &Measure) -> Vec<Measurement> {
+        let store = self.store.borrow();
+        let mut traffic = self.traffic.borrow_mut();
+        let traffic = traffic.by_key();
+        let measure = |range: &KeyRange| {
+            let bytes = store.sizes.weights(range).map(|(_, bytes)| bytes).sum();
+            let (reads_per_second, written_bytes_per_second) = traffic.rates(range);
+            let cuts = match request.cut {
+                Some(Cut::EveryBytes(piece)) => {
+                    cuts(store.sizes.weights(range), u64::div_ceil(bytes, piece.max(1)))
+                }
+                Some(Cut::ByTraffic(pieces)) => cuts(traffic.weights(range), pieces.into()),
+                None => Vec::new(),
+            };
+            Measurement { bytes, reads_per_second, written_bytes_per_second, cuts }
+        };
+        request.ranges.iter().map(measure).collect()
+    }
+}
+
+/// Keys that cut `weights`, which are in key order, into at most `pieces` of similar weight.
+/// None is the first key, so all are strictly inside its range.
+fn cuts<'a>(weights: impl Iterator<Item = (&'a [u8], u64)> + Clone, pieces: u64) -> Vec<Key> {
+    let piece =
+        weights.clone().map(|(_, weight)| weight).sum::<u64>().div_ceil(pieces.clamp(1, CUTS_MAX));
+    let mut cuts = Vec::new();
+    let mut previous = None;
+    let mut before = 0;
+    for (key, weight) in weights {
+        let is_due = before + weight / 2 >= piece * (cuts.len() as u64 + 1);
+        if is_due
+            && cuts.len() as u64 + 1 < pieces
+            && previous.is_some_and(|previous| previous < key)
+        {
+            cuts.push(Key::copy_from_slice(key));
+        }
+        previous = Some(key);
+        before += weight;
+    }
+    cuts
+}

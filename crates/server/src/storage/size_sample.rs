@@ -1,0 +1,144 @@
+//! How many bytes a range holds, and where to cut it, from a sample of the rows.
+//!
+//! A row is in the sample with a chance of its size over the *unit*, decided by its key's hash, and
+//! stands for a unit or its own size, whichever is more. The engine's file sizes would not do: they
+//! count every overwritten value that awaits compaction, and nothing that is still in the window.
+//!
+//! The sample is stored as rows above the key space, so it is written atomically with what it
+//! describes. The unit doubles as data grows, which keeps the sample near the data's square root.
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Included};
+use std::ops::Range;
+
+use ledgerline_protocol::{KEYSPACE_END, KeyRange, codec};
+use rustc_hash::FxHashSet;
+
+/// Where the sample is stored. The unit is at the first key.
+pub const STORED: Range<&[u8]> = KEYSPACE_END..b"\xff\xff\x01";
+const ROW_PREFIX: &[u8] = b"\xff\xff\x00";
+
+const UNIT_BYTES_MIN: u64 = 64;
+const ROWS_MIN: u64 = 4096;
+
+/// Is given each change to the stored sample.
+pub type Writer<'a> = &'a mut dyn FnMut(&[u8], Option<&[u8]>);
+
+pub struct SizeSample {
+    unit: u64,
+    sizes: BTreeMap<Vec<u8>, u64>,
+    /// The hashes of the keys in `sizes`, which spare nearly every write a search of it.
+    hashes: FxHashSet<u64>,
+    total: u64,
+}
+
+impl SizeSample {
+    pub fn new() -> Self {
+        Self {
+            unit: UNIT_BYTES_MIN,
+            sizes: BTreeMap::new(),
+            hashes: FxHashSet::default(),
+            total: 0,
+        }
+    }
+
+    /// Takes in the rows of [`STORED`], in order.
+    pub fn load(&mut self, stored_key: &[u8], value: &[u8]) {
+        let Ok(number) = value.try_into().map(u64::from_le_bytes) else { return };
+        match stored_key.strip_prefix(ROW_PREFIX) {
+            Some(key) => self.insert(key, number),
+            None => self.unit = number,
+        }
+    }
+
+    pub fn total(&self) -> u64 {
+        self.total
+    }
+
+    /// The sampled keys of `range`, and the bytes that each stands for.
+    pub fn weights(&self, range: &KeyRange) -> impl Iterator<Item = (&[u8], u64)> + Clone {
+        self.range(&range.begin..&range.end).map(|(key, size)| (&key[..], self.unit.max(*size)))
+    }
+
+    pub fn on_put(&mut self, key: &[u8], value: Option<&[u8]>, write: Writer) {
+        let hash = codec::checksum(key);
+        let size = value.map_or(0, |value| (key.len() + value.len()) as u64);
+        if self.admits(hash, size) {
+            self.insert(key, size);
+            write(&[ROW_PREFIX, key].concat(), Some(&size.to_le_bytes()));
+        } else if self.hashes.contains(&hash) {
+            self.remove(key, write);
+        }
+    }
+
+    pub fn on_clear(&mut self, range: Range<&[u8]>, write: Writer) {
+        let cleared: Vec<_> = self.range(range).map(|(key, _)| key.clone()).collect();
+        cleared.iter().for_each(|key| self.remove(key, write));
+    }
+
+    /// Doubles the unit if the sample has outgrown it.
+    pub fn thin(&mut self, write: Writer) {
+        if self.sizes.len() as u64 <= ROWS_MIN + self.unit / 8 {
+            return;
+        }
+        self.unit *= 2;
+        write(STORED.start, Some(&self.unit.to_le_bytes()));
+        self.total = self.sizes.values().map(|size| self.unit.max(*size)).sum();
+        let rejected =
+            self.sizes.iter().filter(|(key, size)| !self.admits(codec::checksum(key), **size));
+        let rejected: Vec<_> = rejected.map(|(key, _)| key.clone()).collect();
+        rejected.iter().for_each(|key| self.remove(key, write));
+    }
+
+    fn admits(&self, hash: u64, size: u64) -> bool {
+        (u128::from(hash) * u128::from(self.unit)) >> 64 < u128::from(size)
+    }
+
+    fn range(
+        &self,
+        range: Range<&[u8]>,
+    ) -> impl Iterator<Item = (&Vec<u8>, &u64)> + Clone + use<'_> {
+        self.sizes.range::<[u8], _>((Included(range.start), Excluded(range.end.max(range.start))))
+    }
+
+    fn insert(&mut self, key: &[u8], size: u64) {
+        self.total += self.unit.max(size);
+        self.total -= self.sizes.insert(key.to_vec(), size).map_or(0, |old| self.unit.max(old));
+        self.hashes.insert(codec::checksum(key));
+    }
+
+    fn remove(&mut self, key: &[u8], write: Writer) {
+        if let Some(size) = self.sizes.remove(key) {
+            self.total -= self.unit.max(size);
+            self.hashes.remove(&codec::checksum(key));
+            write(&[ROW_PREFIX, key].concat(), None);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn follows_live_bytes_through_overwrites_clears_and_a_restart() {
+        let mut stored = BTreeMap::new();
+        let write: Writer = &mut |key, value| match value {
+            Some(value) => _ = stored.insert(key.to_vec(), value.to_vec()),
+            None => _ = stored.remove(key),
+        };
+        let mut sample = SizeSample::new();
+        for size in [900, 96] {
+            for key in 0..100_000u32 {
+                sample.on_put(&key.to_be_bytes(), Some(&vec![0; size]), write);
+                sample.thin(write);
+            }
+        }
+        sample.on_clear(&[]..&20_000u32.to_be_bytes(), write);
+        assert!(sample.total().abs_diff(8_000_000) < 1_200_000, "{}", sample.total());
+
+        let mut restarted = SizeSample::new();
+        stored.iter().for_each(|(key, value)| restarted.load(key, value));
+        assert_eq!(restarted.total(), sample.total());
+    }
+}

@@ -1,0 +1,114 @@
+//! Applying the commit stream.
+//!
+//! An atomic operation is turned into a plain write at once, so that reading a hot counter costs
+//! no more than any other key. That needs the key's last value, which may be on disk. So entries
+//! are applied in two steps: gather those values, waiting if need be, then apply without a pause.
+
+use std::ops::Range;
+
+use ledgerline_engine::{Cached, Engine, Result};
+use ledgerline_protocol::messages::log::Entry;
+use ledgerline_protocol::{Mutation, MutationKind, Version, atomic};
+use rustc_hash::FxHashMap;
+
+use super::Store;
+use crate::storage::window::LATEST;
+
+/// The values of keys that the window knows nothing of. Only applying an entry can change them.
+pub type Bases<'a> = FxHashMap<&'a [u8], Option<Vec<u8>>>;
+
+impl Store {
+    /// Adds to `bases` what applying `entries` now would need. Returns the keys for which it would
+    /// have had to wait: read those from the engine, and try again.
+    pub fn gather<'a>(
+        &self,
+        entries: &'a [Entry],
+        engine: &dyn Engine,
+        bases: &mut Bases<'a>,
+    ) -> Result<Vec<&'a [u8]>> {
+        let mut cold = Vec::new();
+        for Mutation { kind, key, .. } in entries.iter().flat_map(|entry| entry.mutations.iter()) {
+            if matches!(kind, MutationKind::Set | MutationKind::Clear | MutationKind::ClearRange)
+                || bases.contains_key(key)
+                || self.held.get(key).is_none()
+                || self.window.get(key, LATEST).is_some()
+            {
+                continue;
+            }
+            if let Some((_, copy)) = self.unwritten_copies().find(|(range, _)| range.contains(key))
+            {
+                bases.insert(key, copy.get(key, LATEST).flatten().map(<[u8]>::to_vec));
+                continue;
+            }
+            let mut value = Vec::new();
+            match engine.get_cached(key, &mut value)? {
+                Cached::Hit(exists) => _ = bases.insert(key, exists.then_some(value)),
+                Cached::Cold => cold.push(key),
+            }
+        }
+        cold.sort_unstable();
+        cold.dedup();
+        Ok(cold)
+    }
+
+    /// Applies the next entries, for which [`Self::gather`] has just found all `bases`.
+    pub fn apply(&mut self, entries: &[Entry], bases: &Bases) {
+        for entry in entries {
+            assert_eq!(entry.mark.number, self.applied.number.next(), "gap in the commit stream");
+            assert!(entry.mark.version > self.applied.version, "versions must rise");
+            for mutation in entry.mutations.iter() {
+                self.flights
+                    .iter_mut()
+                    .for_each(|flight| flight.on_mutation(mutation, entry.mark.version));
+                self.apply_mutation(mutation, entry.mark.version, bases);
+            }
+            self.batch_gap_versions =
+                (7 * self.batch_gap_versions + entry.mark.version.since(self.applied.version)) / 8;
+            self.applied = entry.mark;
+        }
+        self.sizes.thin(&mut |key, value| self.window.put(key, value, self.applied.version));
+        self.freeze_if_due();
+    }
+
+    /// A range's snapshot already has the mutations up to its own version. Applying one of those
+    /// again would repeat an atomic add.
+    fn apply_mutation(
+        &mut self,
+        Mutation { kind, key, operand }: Mutation,
+        version: Version,
+        bases: &Bases,
+    ) {
+        match kind {
+            MutationKind::ClearRange if !is_single_key(key, operand) => {
+                for index in 0..self.held.overlapping(key, operand).len() {
+                    let (held, snapshot) = self.held.overlapping(key, operand)[index].clone();
+                    if snapshot < version {
+                        self.clear(key.max(&held.begin)..operand.min(&held.end), version);
+                    }
+                }
+            }
+            _ if self.held.get(key).is_none_or(|snapshot| version <= snapshot) => {}
+            MutationKind::Set => self.put(key, Some(operand), version),
+            MutationKind::Clear | MutationKind::ClearRange => self.put(key, None, version),
+            _ => {
+                let old = self.window.get(key, LATEST).unwrap_or_else(|| bases[key].as_deref());
+                self.put(key, atomic::apply(kind, old, operand).as_deref(), version);
+            }
+        }
+    }
+
+    fn put(&mut self, key: &[u8], value: Option<&[u8]>, version: Version) {
+        self.window.put(key, value, version);
+        self.sizes.on_put(key, value, &mut |key, value| self.window.put(key, value, version));
+    }
+
+    pub(super) fn clear(&mut self, range: Range<&[u8]>, version: Version) {
+        self.window.clear(range.clone(), version);
+        self.sizes.on_clear(range, &mut |key, value| self.window.put(key, value, version));
+    }
+}
+
+/// Range clears are much dearer than deletes, in the window and in the engine.
+fn is_single_key(begin: &[u8], end: &[u8]) -> bool {
+    end.strip_suffix(&[0]) == Some(begin)
+}

@@ -1,0 +1,212 @@
+//! What a storage server knows, as a plain data structure: no tasks, no clock, no waiting.
+//!
+//! It keeps the one rule that makes every read right, whatever the shard map says: **a range is
+//! answered at version V only from a snapshot of it at some V0 ≤ V and all its mutations in
+//! (V0, V].** `held` gives each range's V0, and every entry up to `applied` has been applied to it.
+//!
+//! The engine is always a store of the same kind, a few seconds older: each write carries a
+//! [`Manifest`] of the position and ranges that it reaches. A restart is just a lag.
+
+mod apply;
+mod copies;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_protocol::limits::VERSIONS_PER_SECOND;
+use ledgerline_protocol::messages::storage::ReadError;
+use ledgerline_protocol::{KeyRange, Mark, Version};
+use serde::{Deserialize, Serialize};
+
+pub use self::apply::Bases;
+use self::copies::Flight;
+use super::range_map::RangeMap;
+use super::size_sample::SizeSample;
+use super::window::{Segment, Window};
+
+/// What the engine holds: each range as of the later of its own version and `position`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub position: Mark,
+    pub held: RangeMap<Version>,
+}
+
+/// A frozen segment on its way to the engine.
+#[derive(Clone)]
+pub struct Unwritten {
+    pub segment: Arc<Segment>,
+    pub source: Source,
+}
+
+#[derive(Clone)]
+pub enum Source {
+    /// The commit stream up to `position`, during which some ranges were dropped.
+    Stream { position: Mark, dropped: Vec<KeyRange> },
+    /// A chunk copied from another server.
+    Copy { range: KeyRange, version: Version, is_last: bool },
+}
+
+pub struct Store {
+    pub window: Window,
+    pub sizes: SizeSample,
+    window_versions: u64,
+    budget_bytes: usize,
+    held: RangeMap<Version>,
+    applied: Mark,
+    /// A moving average.
+    batch_gap_versions: u64,
+    /// The engine may have writes up to this version, so nothing older can be read.
+    oldest: Version,
+    /// The position at which the window's top segment began, and the ranges dropped since.
+    top_began: Version,
+    top_dropped: Vec<KeyRange>,
+    /// In the order of their making.
+    unwritten: VecDeque<Unwritten>,
+    flights: Vec<Flight>,
+}
+
+impl Manifest {
+    /// What the engine holds once it has been given a segment from `source`.
+    pub fn after(&self, source: &Source) -> Self {
+        let mut next = self.clone();
+        match source {
+            Source::Stream { position, dropped } => {
+                next.position = *position;
+                dropped.iter().for_each(|range| next.held.remove(range));
+                next.held.forget_up_to(position.version);
+            }
+            Source::Copy { range, version, .. } => next.held.insert(range.clone(), *version),
+        }
+        next
+    }
+}
+
+impl Store {
+    pub fn new(
+        manifest: Manifest,
+        sizes: SizeSample,
+        window_versions: u64,
+        budget_bytes: usize,
+    ) -> Self {
+        Self {
+            window: Window::default(),
+            sizes,
+            window_versions,
+            budget_bytes,
+            held: manifest.held,
+            applied: manifest.position,
+            batch_gap_versions: VERSIONS_PER_SECOND,
+            oldest: manifest.position.version,
+            top_began: manifest.position.version,
+            top_dropped: Vec::new(),
+            unwritten: VecDeque::new(),
+            flights: Vec::new(),
+        }
+    }
+
+    pub fn applied(&self) -> Mark {
+        self.applied
+    }
+
+    /// The time between recent batches, which shrinks as the cluster gets busy.
+    pub fn batch_gap(&self) -> Duration {
+        Duration::from_secs(self.batch_gap_versions) / VERSIONS_PER_SECOND as u32
+    }
+
+    pub fn held(&self) -> &RangeMap<Version> {
+        &self.held
+    }
+
+    pub fn check_key(&self, key: &[u8], version: Version) -> Result<(), ReadError> {
+        let is_landing = self.unwritten_copies().any(|(range, _)| range.contains(key));
+        self.check(self.held.get(key).filter(|_| !is_landing), version)
+    }
+
+    pub fn check_range(&self, range: &KeyRange, version: Version) -> Result<(), ReadError> {
+        let is_landing = self.unwritten_copies().any(|(copied, _)| copied.intersects(range));
+        self.check(self.held.max_over(range).filter(|_| !is_landing), version)
+    }
+
+    fn check(&self, snapshot: Option<Version>, version: Version) -> Result<(), ReadError> {
+        match snapshot {
+            None => Err(ReadError::NotHere),
+            _ if version < self.oldest.max(self.applied.version.minus(self.window_versions)) => {
+                Err(ReadError::TooOld)
+            }
+            Some(snapshot) if version < snapshot => Err(ReadError::NotHere),
+            _ if version > self.applied.version => Err(ReadError::Behind(self.applied.version)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Stops holding `range`. Its rows leave the engine with the segment that is now on top.
+    pub fn drop_range(&mut self, range: &KeyRange) {
+        self.held.remove(range);
+        self.clear(&range.begin..&range.end, self.applied.version);
+        self.top_dropped.push(range.clone());
+    }
+
+    /// Whether the stream must wait for the engine.
+    pub fn is_full(&self) -> bool {
+        self.window.bytes() >= self.budget_bytes
+    }
+
+    /// From 0 while the engine keeps up, to 1 when the stream must wait for it.
+    pub fn fullness(&self) -> f32 {
+        (2.0 * self.window.bytes() as f32 / self.budget_bytes as f32 - 1.0).clamp(0.0, 1.0)
+    }
+
+    /// The next segment to give to the engine, if it is time.
+    ///
+    /// A copy may overtake older segments, which hold nothing in its range. A newer segment may
+    /// hold mutations of that range, so it never overtakes the copy. With half the budget used,
+    /// the window gets shorter rather than let the stream stall.
+    pub fn due(&self) -> Option<&Unwritten> {
+        self.unwritten.iter().enumerate().find_map(|(index, unwritten)| {
+            let is_due = match unwritten.source {
+                Source::Stream { position, .. } => {
+                    let is_old =
+                        self.applied.version.since(position.version) >= self.window_versions;
+                    index == 0 && (is_old || self.window.bytes() >= self.budget_bytes / 2)
+                }
+                Source::Copy { .. } => true,
+            };
+            is_due.then_some(unwritten)
+        })
+    }
+
+    /// Takes [`Self::due`], and refuses from now on the reads that writing it would spoil.
+    pub fn begin_write(&mut self) -> Option<Unwritten> {
+        let unwritten = self.due()?.clone();
+        if let Source::Stream { position, .. } = unwritten.source {
+            self.oldest = position.version;
+            self.held.forget_up_to(self.oldest);
+        }
+        Some(unwritten)
+    }
+
+    pub fn finish_write(&mut self, written: &Unwritten) {
+        self.unwritten.retain(|other| !Arc::ptr_eq(&other.segment, &written.segment));
+        if let Source::Stream { .. } = written.source {
+            self.window.retire_oldest();
+        }
+    }
+
+    /// A segment spans a whole window: a longer one merges more overwrites, and reads have fewer
+    /// to ask.
+    fn freeze_if_due(&mut self) {
+        if self.applied.version.since(self.top_began) >= self.window_versions
+            || self.window.top_bytes() >= self.budget_bytes / 4
+        {
+            self.top_began = self.applied.version;
+            let source = Source::Stream {
+                position: self.applied,
+                dropped: std::mem::take(&mut self.top_dropped),
+            };
+            self.unwritten.push_back(Unwritten { segment: self.window.freeze(), source });
+        }
+    }
+}

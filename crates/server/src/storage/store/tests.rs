@@ -1,0 +1,136 @@
+//! Short stories about one counter, each of which goes wrong if one rule is left out.
+
+use std::rc::Rc;
+
+use futures::executor::block_on;
+use ledgerline_engine::{Engine, Immediate, ModelDisk};
+use ledgerline_protocol::messages::log::Entry;
+use ledgerline_protocol::{BatchNumber, Mutation, MutationKind};
+
+use super::*;
+
+const COUNTER: &[u8] = b"counter";
+const RANGE: KeyRange = KeyRange::of_static(b"c", b"d");
+const WINDOW_VERSIONS: u64 = 10;
+
+struct Story {
+    store: Store,
+    engine: Rc<dyn Engine>,
+    manifest: Manifest,
+}
+
+impl Story {
+    fn new() -> Self {
+        let engine = ModelDisk::new().engine(Rc::new(Immediate));
+        block_on(engine.open()).unwrap();
+        Self { store: Self::store(Manifest::default()), engine, manifest: Manifest::default() }
+    }
+
+    fn store(manifest: Manifest) -> Store {
+        Store::new(manifest, SizeSample::new(), WINDOW_VERSIONS, 1 << 20)
+    }
+
+    /// Batch n has version n and adds one, so the counter should always equal the version.
+    fn follow_to(&mut self, last: u64) {
+        for n in self.store.applied.number.0 + 1..=last {
+            let mutations = [Mutation::new(MutationKind::Add, COUNTER, &[1])].into_iter().collect();
+            let entries =
+                [Entry { mark: Mark { number: BatchNumber(n), version: Version(n) }, mutations }];
+            let mut bases = Bases::default();
+            assert!(self.store.gather(&entries, &*self.engine, &mut bases).unwrap().is_empty());
+            self.store.apply(&entries, &bases);
+        }
+    }
+
+    fn land(&mut self, version: Version) -> bool {
+        self.store.land(RANGE, vec![(COUNTER.into(), vec![version.0 as u8].into())])
+    }
+
+    fn write(&mut self) {
+        while let Some(unwritten) = self.store.begin_write() {
+            self.manifest = self.manifest.after(&unwritten.source);
+            block_on(self.engine.write(unwritten.segment.clone(), Vec::new())).unwrap();
+            self.store.finish_write(&unwritten);
+        }
+    }
+
+    fn restart(&mut self) {
+        self.store = Self::store(self.manifest.clone());
+    }
+
+    fn read(&self, version: u64) -> Result<u64, ReadError> {
+        self.store.check_key(COUNTER, Version(version))?;
+        let stored = block_on(self.engine.get(vec![COUNTER.into()])).unwrap().remove(0);
+        let value = self.store.window.get(COUNTER, Version(version)).unwrap_or(stored.as_deref());
+        Ok(value.map_or(0, |value| value[0].into()))
+    }
+}
+
+#[test]
+fn mutations_that_pass_while_a_chunk_is_in_flight_are_folded_into_it() {
+    let mut story = Story::new();
+    story.follow_to(3);
+    let version = story.store.take_off(&RANGE, Version(5));
+    story.follow_to(8);
+    assert!(story.land(version));
+    story.follow_to(9);
+    assert_eq!(story.read(9), Err(ReadError::NotHere), "the engine does not have the chunk yet");
+    story.write();
+    assert_eq!(
+        [7, 8, 9, 10].map(|version| story.read(version)),
+        [Err(ReadError::NotHere), Ok(8), Ok(9), Err(ReadError::Behind(Version(9)))]
+    );
+}
+
+#[test]
+fn a_chunk_skips_the_mutations_that_it_already_has_even_after_a_restart() {
+    let mut story = Story::new();
+    let version = story.store.take_off(&RANGE, Version(6));
+    assert!(story.land(version));
+    story.write();
+    story.follow_to(8);
+    assert_eq!(story.read(8), Ok(8));
+    story.restart();
+    story.follow_to(8);
+    assert_eq!(story.read(8), Ok(8));
+}
+
+#[test]
+fn versions_that_the_engine_has_passed_are_refused() {
+    let mut story = Story::new();
+    let version = story.store.take_off(&RANGE, Version(0));
+    assert!(story.land(version));
+    story.follow_to(25);
+    story.write();
+    assert_eq!([14, 15].map(|version| story.read(version)), [Err(ReadError::TooOld), Ok(15)]);
+    story.restart();
+    assert_eq!([9, 10].map(|version| story.read(version)), [Err(ReadError::TooOld), Ok(10)]);
+}
+
+#[test]
+fn a_dropped_range_is_copied_again_only_once_it_has_left_the_engine() {
+    let mut story = Story::new();
+    let wanted = [RANGE].into_iter().collect();
+    let version = story.store.take_off(&RANGE, Version(0));
+    assert!(story.land(version));
+    story.follow_to(4);
+    story.store.drop_range(&RANGE);
+    for version in 5..20 {
+        story.follow_to(version);
+        story.write();
+        assert!(story.store.copyable(&wanted).is_empty());
+    }
+    story.follow_to(20);
+    story.write();
+    assert_eq!(story.store.copyable(&wanted), wanted);
+    assert!(story.manifest.held.is_empty());
+    assert_eq!(block_on(story.engine.get(vec![COUNTER.into()])), Ok(vec![None]));
+}
+
+#[test]
+fn a_flight_that_was_given_up_cannot_land() {
+    let mut story = Story::new();
+    let version = story.store.take_off(&RANGE, Version(0));
+    story.store.end_flights(|_| true);
+    assert!(!story.land(version));
+}

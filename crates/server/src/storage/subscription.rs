@@ -1,0 +1,197 @@
+//! The commit stream, merged from one subscription to each team of logs.
+//!
+//! Any member of a team will do, and all send the same entries. So when the next entry is late we
+//! ask another member as well, and keep whichever delivers it first.
+
+use std::collections::VecDeque;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures::future::poll_fn;
+use ledgerline_protocol::limits::COPIES;
+use ledgerline_protocol::messages::Request;
+use ledgerline_protocol::messages::log::{Entry, Subscribe, Unserved};
+use ledgerline_protocol::{BatchNumber, KeyRange, LogSet};
+use ledgerline_rpc::Replies;
+use ledgerline_runtime::probe;
+
+use crate::host::Host;
+
+/// How long to wait for an entry that is known to be committed before asking another member.
+const HEDGE_AFTER: Duration = Duration::from_millis(15);
+/// The same for one that may not exist yet. An idle cluster commits every 100 ms.
+const HEDGE_UNPROMPTED_AFTER: Duration = Duration::from_millis(300);
+/// A member that delivers, but keeps a lagging server waiting this long in all, is replaced.
+const SLOWNESS_MAX: Duration = Duration::from_millis(500);
+/// The pause after every member of a team has failed.
+const RETRY_AFTER: Duration = Duration::from_millis(50);
+/// Entries are handed over in groups of about this size, between which reads get their turn.
+const GROUP_BYTES: usize = 128 << 10;
+const GROUP_ENTRIES_MAX: usize = 1024;
+
+/// The logs no longer reach back to the wanted entry.
+pub struct Trimmed;
+
+/// What the server has learnt from its readers about entries that it lacks.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lag {
+    Unknown,
+    Slight,
+    Serious,
+}
+
+/// The entries that one generation's logs hold for a fixed set of ranges.
+pub struct Subscription<'a> {
+    host: &'a Host,
+    logs: &'a LogSet,
+    /// `from` is the next number to hand over.
+    request: Subscribe,
+    lanes: Vec<Lane>,
+}
+
+#[derive(Default)]
+struct Lane {
+    entries: VecDeque<Entry>,
+    /// By index in the team. More than one only while an entry is late.
+    streams: Vec<(usize, Replies<<Subscribe as Request>::Reply>)>,
+    last_member: usize,
+    /// The members that have failed since the last entry, and whether any said it was trimmed.
+    failed: [bool; COPIES],
+    trimmed: bool,
+    slowness: Duration,
+}
+
+impl<'a> Subscription<'a> {
+    pub fn open(
+        host: &'a Host,
+        logs: &'a LogSet,
+        from: BatchNumber,
+        last: Option<BatchNumber>,
+        ranges: Vec<KeyRange>,
+    ) -> Self {
+        let request = Subscribe { generation: logs.generation, from, last, ranges };
+        let mut subscription = Self { host, logs, request, lanes: Vec::new() };
+        for (team, members) in logs.teams.iter().enumerate() {
+            let local = members.iter().position(|member| member.address == *host.address());
+            let member = local.unwrap_or_else(|| host.runtime.random_below(COPIES));
+            subscription.lanes.push(Lane::default());
+            subscription.ask(team, member);
+        }
+        subscription
+    }
+
+    /// The next entries, in order. There are none only when a retired generation has no more.
+    pub async fn next(&mut self, lag: impl Fn() -> Lag) -> Result<Vec<Entry>, Trimmed> {
+        let mut entries = Vec::new();
+        let mut bytes = 0;
+        while bytes < GROUP_BYTES && entries.len() < GROUP_ENTRIES_MAX {
+            let number = self.request.from;
+            if self.request.last.is_some_and(|last| number > last) {
+                break;
+            }
+            let team = self.logs.team_of(number);
+            match self.lanes[team].entries.pop_front() {
+                Some(entry) => {
+                    bytes += entry.mutations.packed().len();
+                    entries.push(entry);
+                    self.request.from = number.next();
+                }
+                None if entries.is_empty() => self.refill(team, &lag).await?,
+                None => break,
+            }
+        }
+        Ok(entries)
+    }
+
+    async fn refill(&mut self, team: usize, lag: impl Fn() -> Lag) -> Result<(), Trimmed> {
+        let (runtime, number) = (&self.host.runtime, self.request.from);
+        if self.lanes[team].slowness > SLOWNESS_MAX {
+            probe("storage: left a slow log");
+            self.lanes[team] =
+                Lane { last_member: self.lanes[team].last_member, ..Lane::default() };
+            self.ask_another(team);
+        }
+        let began = runtime.now();
+        loop {
+            let lane = &mut self.lanes[team];
+            match runtime.timeout(HEDGE_AFTER, poll_fn(|cx| lane.poll_entries(cx, number))).await {
+                Ok(true) => break,
+                Ok(false) if lane.failed.contains(&false) => self.ask_another(team),
+                // Only when no member can serve us, because the answer costs us all our data.
+                Ok(false) if lane.trimmed => return Err(Trimmed),
+                Ok(false) => {
+                    lane.failed = Default::default();
+                    runtime.sleep(RETRY_AFTER).await;
+                    self.ask_another(team);
+                }
+                Err(_) => {
+                    let is_committed = self.request.last.is_some() || lag() > Lag::Unknown;
+                    if is_committed || runtime.now() - began > HEDGE_UNPROMPTED_AFTER {
+                        self.ask_another(team);
+                    }
+                }
+            }
+        }
+        let lane = &mut self.lanes[team];
+        lane.slowness = if lag() == Lag::Serious {
+            lane.slowness + (runtime.now() - began)
+        } else {
+            Duration::ZERO
+        };
+        Ok(())
+    }
+
+    /// Asks the next member that is not being asked already, if there is one.
+    fn ask_another(&mut self, team: usize) {
+        let lane = &self.lanes[team];
+        let is_idle = |member: &usize| lane.streams.iter().all(|(asked, _)| asked != member);
+        let members = (1..=COPIES).map(|step| (lane.last_member + step) % COPIES);
+        if let Some(member) = members.filter(is_idle).min_by_key(|member| lane.failed[*member]) {
+            self.ask(team, member);
+        }
+    }
+
+    fn ask(&mut self, team: usize, member: usize) {
+        let stream = self.host.rpc.stream(&self.logs.teams[team][member].address, &self.request);
+        self.lanes[team].streams.push((member, stream));
+        self.lanes[team].last_member = member;
+    }
+}
+
+impl Lane {
+    /// Ready with `true` once the lane has entries from `number` on, or `false` when a stream fails.
+    fn poll_entries(&mut self, cx: &mut Context, number: BatchNumber) -> Poll<bool> {
+        let mut index = 0;
+        while let Some((member, stream)) = self.streams.get_mut(index) {
+            match stream.poll_next(cx) {
+                Poll::Pending => index += 1,
+                Poll::Ready(Ok(Ok(entries))) => {
+                    let Some(first) = entries.first() else { continue };
+                    assert_eq!(first.mark.number, number, "a log skipped or repeated an entry");
+                    let (last_member, slowness) = (*member, self.slowness);
+                    let mut streams = std::mem::take(&mut self.streams);
+                    streams.retain(|(member, _)| *member == last_member);
+                    *self = Self {
+                        entries: entries.into(),
+                        streams,
+                        last_member,
+                        slowness,
+                        ..Self::default()
+                    };
+                    return Poll::Ready(true);
+                }
+                Poll::Ready(failure) => {
+                    probe("storage: a log failed its subscriber");
+                    self.failed[*member] = true;
+                    self.trimmed |= matches!(failure, Ok(Err(Unserved::Trimmed)));
+                    self.streams.remove(index);
+                    // With a stream still open, the hedging timer paces the retries.
+                    if self.streams.is_empty() {
+                        return Poll::Ready(false);
+                    }
+                }
+            }
+        }
+        Poll::Pending
+    }
+}

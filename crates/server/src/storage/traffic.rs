@@ -1,0 +1,115 @@
+//! Where the recent reads and writes went, from a random sample of them.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use ledgerline_protocol::KeyRange;
+use ledgerline_runtime::{Instant, Runtime};
+
+use super::window::Key;
+
+const HORIZON: Duration = Duration::from_secs(4);
+
+/// Traffic is weighed in written bytes. One read, and one write apart from its bytes, cost about:
+const READ_WEIGHT: u64 = 1024;
+const WRITE_WEIGHT: u64 = 512;
+
+/// The interval between samples follows the traffic, so as to keep about this many.
+const SAMPLES: usize = 2048;
+
+pub struct Traffic {
+    runtime: Runtime,
+    /// Oldest first.
+    samples: VecDeque<Sample>,
+    /// The weight of all that the samples stand for.
+    weight: u64,
+    /// The mean weight from the last sample to the next, and how much of it is left this time.
+    interval: u64,
+    countdown: u64,
+}
+
+struct Sample {
+    at: Instant,
+    key: Key,
+    /// The traffic that it stands for.
+    weight: u64,
+    reads: u64,
+    written_bytes: u64,
+}
+
+/// The samples in key order.
+pub struct ByKey<'a>(Vec<&'a Sample>);
+
+impl Traffic {
+    pub fn new(runtime: Runtime) -> Self {
+        Self { runtime, samples: VecDeque::new(), weight: 0, interval: 0, countdown: 0 }
+    }
+
+    pub fn on_read(&mut self, key: &[u8]) {
+        self.count(key, READ_WEIGHT, 1, 0);
+    }
+
+    pub fn on_write(&mut self, key: &[u8], bytes: usize) {
+        self.count(key, WRITE_WEIGHT + bytes as u64, 0, bytes as u64);
+    }
+
+    /// Reads and written bytes a second.
+    pub fn totals(&mut self) -> (u64, u64) {
+        self.expire(self.runtime.now());
+        rates(self.samples.iter())
+    }
+
+    pub fn by_key(&mut self) -> ByKey<'_> {
+        self.expire(self.runtime.now());
+        let mut samples: Vec<_> = self.samples.iter().collect();
+        samples.sort_by_key(|&sample| &sample.key);
+        ByKey(samples)
+    }
+
+    fn count(&mut self, key: &[u8], own_weight: u64, reads: u64, bytes: u64) {
+        if let Some(left) = self.countdown.checked_sub(own_weight) {
+            self.countdown = left;
+            return;
+        }
+        let at = self.runtime.now();
+        self.expire(at);
+        // With exponential intervals, this is the inverse of the chance to be picked.
+        let scale = 1.0 / -(-(own_weight as f64) / self.interval as f64).exp_m1();
+        let [weight, reads, written_bytes] =
+            [own_weight, reads, bytes].map(|n| (n as f64 * scale).round() as u64);
+        self.samples.push_back(Sample { at, key: key.into(), weight, reads, written_bytes });
+        self.weight += weight;
+        self.interval = self.weight / SAMPLES as u64;
+        self.countdown =
+            (-(1.0 - self.runtime.random_fraction()).ln() * self.interval as f64) as u64;
+    }
+
+    fn expire(&mut self, now: Instant) {
+        while let Some(sample) = self.samples.pop_front_if(|sample| now - sample.at > HORIZON) {
+            self.weight -= sample.weight;
+        }
+    }
+}
+
+impl ByKey<'_> {
+    /// Reads and written bytes a second.
+    pub fn rates(&self, range: &KeyRange) -> (u64, u64) {
+        rates(self.within(range))
+    }
+
+    pub fn weights(&self, range: &KeyRange) -> impl Iterator<Item = (&[u8], u64)> + Clone {
+        self.within(range).map(|sample| (&sample.key[..], sample.weight))
+    }
+
+    fn within(&self, range: &KeyRange) -> impl Iterator<Item = &Sample> + Clone {
+        let first = self.0.partition_point(|sample| *sample.key < *range.begin);
+        self.0[first..].iter().copied().take_while(|sample| *sample.key < *range.end)
+    }
+}
+
+fn rates<'a>(samples: impl Iterator<Item = &'a Sample>) -> (u64, u64) {
+    let (reads, bytes) = samples.fold((0, 0), |(reads, bytes), sample| {
+        (reads + sample.reads, bytes + sample.written_bytes)
+    });
+    (reads / HORIZON.as_secs(), bytes / HORIZON.as_secs())
+}

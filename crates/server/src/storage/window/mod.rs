@@ -1,0 +1,138 @@
+//! The version window: recent writes in memory, laid over the engine's single version.
+//!
+//! The window is a stack of [`Segment`]s. Writes go to the top one, which is frozen every few
+//! seconds. When nobody may read below a frozen segment's last version any more, the engine's own
+//! thread writes out its net effect, and it is dropped whole. So the event loop touches a mutation
+//! once, and all but the last of the writes to a key in those seconds never reach the disk.
+//!
+//! A read at version V asks the segments from the top down, then the engine. That is right if V is
+//! no older than any segment that the engine has been given. Since a segment stays in the stack
+//! until the engine has it, a read need not know whether a write is under way.
+//!
+//! Queues leave long runs of dead keys, here and in the engine, which every read of the head would
+//! walk. So a scan or clear that wasted its time leaves a **gap**: a range known to have been empty
+//! from some version until now. Gaps are only hints, and can be forgotten at any time.
+
+mod scan;
+mod segment;
+#[cfg(test)]
+mod tests;
+mod voids;
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use ledgerline_engine::Direction;
+use ledgerline_protocol::Version;
+
+pub use self::scan::{Progress, Scan};
+pub use self::segment::Segment;
+use self::voids::Voids;
+
+/// Most keys fit inline, where comparing them follows no pointer.
+pub type Key = smallvec::SmallVec<[u8; 48]>;
+
+/// Reading at this version sees every write.
+pub const LATEST: Version = Version(u64::MAX);
+
+/// Walking over this many dead entries in a row is worth a gap.
+const GAP_WASTE_MIN: usize = if cfg!(test) { 2 } else { 48 };
+const GAPS_MAX: usize = 256;
+
+#[derive(Default)]
+pub struct Window {
+    top: Segment,
+    /// Oldest first.
+    frozen: VecDeque<Arc<Segment>>,
+    gaps: Voids,
+    retired: u64,
+}
+
+impl Window {
+    pub fn top_bytes(&self) -> usize {
+        self.top.bytes()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.segments().map(Segment::bytes).sum()
+    }
+
+    /// How many segments have left the window. What was read from the engine can be combined with
+    /// the window only if this did not change in between.
+    pub fn retired(&self) -> u64 {
+        self.retired
+    }
+
+    /// The key's value or absence at `version`, or `None` if that is for the engine to say.
+    pub fn get(&self, key: &[u8], version: Version) -> Option<Option<&[u8]>> {
+        self.segments().find_map(|segment| segment.get(key, version))
+    }
+
+    pub fn put(&mut self, key: &[u8], value: Option<&[u8]>, version: Version) {
+        if value.is_some() {
+            self.gaps.cut_at(key);
+        }
+        self.top.put(key, value, version);
+    }
+
+    pub fn clear(&mut self, range: Range<&[u8]>, version: Version) {
+        let mut rest = range.clone();
+        let mut wasted = 0;
+        while rest.start < rest.end {
+            let stretch = self.gaps.first_stretch(rest.clone(), Direction::Forward, LATEST);
+            if stretch.voids == 0 {
+                wasted += self.top.clear(rest.start..stretch.until, version);
+            }
+            rest.start = stretch.until;
+        }
+        if wasted >= GAP_WASTE_MIN {
+            self.add_gap(range, version);
+        }
+    }
+
+    /// Closes the top segment and starts another.
+    pub fn freeze(&mut self) -> Arc<Segment> {
+        let segment = Arc::new(std::mem::take(&mut self.top));
+        self.frozen.push_back(segment.clone());
+        segment
+    }
+
+    /// Lets go of the oldest segment, which the engine now has.
+    pub fn retire_oldest(&mut self) {
+        self.frozen.pop_front();
+        self.retired += 1;
+    }
+
+    /// For when rows reach the engine other than through the window.
+    pub fn forget_gaps(&mut self) {
+        self.gaps = Voids::default();
+    }
+
+    /// Newest first.
+    fn segments(&self) -> impl Iterator<Item = &Segment> {
+        std::iter::once(&self.top).chain(self.frozen.iter().rev().map(|segment| &**segment))
+    }
+
+    /// Learns from a range that was empty at `version`, as far as nothing has been set in it since.
+    fn learn_gap(&mut self, range: Range<&[u8]>, version: Version) {
+        let set = self
+            .segments()
+            .filter_map(|segment| segment.keys_set_after(range.clone(), version).next());
+        let end = Key::from(set.min().unwrap_or(range.end));
+        if range.start < &end[..] {
+            self.add_gap(range.start..&end, version);
+        }
+    }
+
+    fn add_gap(&mut self, range: Range<&[u8]>, version: Version) {
+        self.gaps.insert(range, version);
+        // A queue's gaps form a run, from old to young. Joining those of similar age keeps it
+        // short, and still leaves a reader at an older version most of the way to its own head.
+        let age = |since: Version| version.0.saturating_sub(since.0);
+        self.gaps.join(|a, b| age(a.min(b)) <= 2 * age(a.max(b)));
+        if self.gaps.len() > GAPS_MAX {
+            self.gaps.keep_longest_runs(GAPS_MAX / 4);
+        }
+    }
+}

@@ -1,0 +1,202 @@
+//! The writes of a run of consecutive versions, readable as of any of them.
+//!
+//! A range clear is applied at once to the keys that the segment holds, so its only lasting job is
+//! to hide older data. For that, only the first version at which each key was cleared matters.
+
+use std::collections::btree_map::{BTreeMap, Entry};
+use std::ops::Bound::{Excluded, Included};
+use std::ops::Range;
+
+use ledgerline_engine::{Batch, Change};
+use ledgerline_protocol::Version;
+
+use super::Key;
+use super::voids::Voids;
+
+/// What a key costs beyond its own bytes, in a tree whose nodes are two-thirds full.
+const KEY_OVERHEAD_BYTES: usize = 48;
+const VOID_OVERHEAD_BYTES: usize = 96;
+
+/// Values are packed into pages, which double in size from the first bound to the second.
+const PAGE_BYTES: Range<usize> = 1 << 10..1 << 19;
+
+#[derive(Default)]
+pub struct Segment {
+    /// Each key's latest write.
+    keys: BTreeMap<Key, WriteId>,
+    writes: Writes,
+    cleared: Voids,
+    bytes: usize,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct WriteId(u32);
+
+#[derive(Default)]
+struct Writes {
+    all: Vec<Write>,
+    pages: Vec<Vec<u8>>,
+}
+
+struct Write {
+    version: Version,
+    value: Option<Span>,
+    /// The same key's write at an earlier version.
+    previous: Option<WriteId>,
+}
+
+#[derive(Clone, Copy)]
+struct Span {
+    page: u32,
+    start: u32,
+    end: u32,
+}
+
+pub type Keys<'a> = std::collections::btree_map::Range<'a, Key, WriteId>;
+
+impl Segment {
+    /// Roughly the memory that it takes.
+    pub fn bytes(&self) -> usize {
+        self.bytes + self.writes.all.len() * size_of::<Write>()
+    }
+
+    pub fn cleared(&self) -> &Voids {
+        &self.cleared
+    }
+
+    /// Sets or deletes a key. Versions must not go down.
+    pub fn put(&mut self, key: &[u8], value: Option<&[u8]>, version: Version) {
+        self.bytes += value.map_or(0, <[u8]>::len);
+        match self.keys.entry(key.into()) {
+            Entry::Occupied(mut latest) => {
+                *latest.get_mut() = self.writes.push(Some(*latest.get()), value, version)
+            }
+            Entry::Vacant(slot) => {
+                self.bytes += key.len() + KEY_OVERHEAD_BYTES;
+                slot.insert(self.writes.push(None, value, version));
+            }
+        }
+    }
+
+    /// Clears a non-empty range. Returns how much that was already cleared it had to walk over.
+    pub fn clear(&mut self, range: Range<&[u8]>, version: Version) -> usize {
+        self.bytes += range.start.len() + range.end.len() + VOID_OVERHEAD_BYTES;
+        let mut wasted = self.cleared.insert(range.clone(), version);
+        for (_, latest) in
+            self.keys.range_mut::<[u8], _>((Included(range.start), Excluded(range.end)))
+        {
+            match self.writes.get(*latest).value {
+                Some(_) => *latest = self.writes.push(Some(*latest), None, version),
+                None => wasted += 1,
+            }
+        }
+        wasted
+    }
+
+    /// The key's value or absence at `version`, or `None` if that is for older data to say.
+    pub fn get(&self, key: &[u8], version: Version) -> Option<Option<&[u8]>> {
+        let written = self.keys.get(key).and_then(|latest| self.value_at(*latest, version));
+        written.or_else(|| self.cleared.hides(key, version).then_some(None))
+    }
+
+    pub fn keys(&self, range: Range<&[u8]>) -> Keys<'_> {
+        self.keys.range::<[u8], _>((Included(range.start), Excluded(range.end)))
+    }
+
+    /// What the last write at or before `version` left, of those that `latest` leads back to.
+    pub fn value_at(&self, latest: WriteId, version: Version) -> Option<Option<&[u8]>> {
+        self.writes
+            .history(latest)
+            .find(|write| write.version <= version)
+            .map(|write| self.writes.value(write))
+    }
+
+    /// The keys of `range` that were given a value at some version after `version`.
+    pub fn keys_set_after(
+        &self,
+        range: Range<&[u8]>,
+        version: Version,
+    ) -> impl Iterator<Item = &[u8]> {
+        let is_set = move |latest| {
+            self.writes
+                .history(latest)
+                .take_while(|write| write.version > version)
+                .any(|write| write.value.is_some())
+        };
+        self.keys(range).filter(move |(_, latest)| is_set(**latest)).map(|(key, _)| &key[..])
+    }
+
+    /// Takes the segment apart one key at a time, for a caller that cannot pause to drop it whole.
+    pub fn dismantle(self) -> impl Iterator<Item = ()> {
+        self.keys.into_iter().map(drop)
+    }
+}
+
+/// The segment's net effect: of all the writes to a key, only the last reaches the engine.
+impl Batch for Segment {
+    fn clears(&self) -> Box<dyn Iterator<Item = Range<&[u8]>> + '_> {
+        let mut ranges = self.cleared.ranges().peekable();
+        Box::new(std::iter::from_fn(move || {
+            let mut joined = ranges.next()?;
+            while let Some(next) = ranges.next_if(|next| next.start == joined.end) {
+                joined.end = next.end;
+            }
+            Some(joined)
+        }))
+    }
+
+    fn rows(&self) -> Box<dyn Iterator<Item = Change<'_>> + '_> {
+        let mut clears = self.cleared.ranges().peekable();
+        let rows = self
+            .keys
+            .iter()
+            .map(|(key, latest)| (&key[..], self.writes.value(self.writes.get(*latest))));
+        Box::new(rows.filter(move |&(key, value)| {
+            while clears.next_if(|clear| clear.end <= key).is_some() {}
+            value.is_some() || clears.peek().is_none_or(|clear| key < clear.start)
+        }))
+    }
+}
+
+impl Writes {
+    fn get(&self, id: WriteId) -> &Write {
+        &self.all[id.0 as usize]
+    }
+
+    fn history(&self, latest: WriteId) -> impl Iterator<Item = &Write> {
+        std::iter::successors(Some(self.get(latest)), |write| write.previous.map(|id| self.get(id)))
+    }
+
+    fn value(&self, write: &Write) -> Option<&[u8]> {
+        write
+            .value
+            .map(|span| &self.pages[span.page as usize][span.start as usize..span.end as usize])
+    }
+
+    fn push(
+        &mut self,
+        previous: Option<WriteId>,
+        value: Option<&[u8]>,
+        version: Version,
+    ) -> WriteId {
+        let value = value.map(|value| self.store(value));
+        // Nobody can read between two writes of one version, so a hot key's history stays short.
+        if let Some(id) = previous.filter(|id| self.get(*id).version == version) {
+            self.all[id.0 as usize].value = value;
+            return id;
+        }
+        self.all.push(Write { version, value, previous });
+        WriteId(self.all.len() as u32 - 1)
+    }
+
+    fn store(&mut self, value: &[u8]) -> Span {
+        if self.pages.last().is_none_or(|page| page.capacity() - page.len() < value.len()) {
+            let doubled = self.pages.last().map_or(PAGE_BYTES.start, |page| 2 * page.capacity());
+            self.pages.push(Vec::with_capacity(doubled.min(PAGE_BYTES.end).max(value.len())));
+        }
+        let page = self.pages.len() - 1;
+        let start = self.pages[page].len();
+        self.pages[page].extend_from_slice(value);
+        Span { page: page as u32, start: start as u32, end: (start + value.len()) as u32 }
+    }
+}
