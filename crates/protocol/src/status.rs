@@ -50,8 +50,8 @@ pub struct NodeReport {
     pub disk_free_bytes: u64,
     /// Why the disk cannot be written now, if it cannot.
     pub disk_error: Option<String>,
-    /// Set if the node is a coordinator that may vote.
-    pub voting_epoch: Option<u64>,
+    /// If the node is a coordinator that may vote: in which epoch, and what it has promised.
+    pub voting: Option<(u64, crate::Ballot)>,
     /// The highest watermark that the node has seen.
     pub watermark: Mark,
     pub storage: Option<StorageReport>,
@@ -78,6 +78,8 @@ pub struct StorageReport {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ResolverReport {
     pub transactions_per_second: u64,
+    /// An estimate of the conflict ranges checked, which is a resolver's work.
+    pub ranges_per_second: u64,
     pub conflicts_per_second: u64,
     /// A few keys, in order, that cut this resolver's recent work into equal parts.
     pub quantiles: Vec<Key>,

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use ledgerline_protocol::{
-    Address, Machine, Record, View, messages::control::Orders, status::NodeInfo,
+    Address, GenerationId, Machine, Record, View, messages::control::Orders, status::NodeInfo,
 };
 use ledgerline_rpc::Rpc;
 use ledgerline_runtime::{Runtime, Signal};
@@ -38,6 +38,11 @@ impl Host {
         self.view.wait_for(|view| look(&view.as_ref()?.record)).await
     }
 
+    /// Ends once the node knows that a generation after this one is chosen.
+    pub async fn superseded(&self, generation: GenerationId) {
+        self.wait_for_record(|record| (record.ordinal() > generation.ordinal).then_some(())).await;
+    }
+
     /// Takes in a view, unless a newer one is known.
     pub fn learn_view(&self, new: View) {
         if self.view.read(|old| old.as_ref().is_none_or(|old| old.recency() < new.recency())) {
@@ -48,7 +53,7 @@ impl Host {
     /// Takes in a chosen record, keeping the hints that are known.
     pub fn learn(&self, record: Arc<Record>) {
         self.learn_view(match self.view.get() {
-            Some(view) => View { record, ..View::clone(&view) },
+            Some(view) => View { record, edition: Default::default(), ..View::clone(&view) },
             None => View::without_hints(record),
         });
     }

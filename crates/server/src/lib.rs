@@ -3,10 +3,20 @@
 //! Roles never import each other: they talk by messages, even inside one process. All of a node's
 //! roles share one thread and one [`host::Host`].
 
-pub mod distributor;
+mod advice;
+mod complaint;
+mod controller;
+mod coordinator;
+mod distributor;
 mod host;
+mod log;
+mod node;
+mod proxy;
 pub mod resolver;
+mod sequencer;
 mod settings;
-pub mod storage;
+mod storage;
+mod twin_file;
 
+pub use node::{Hardware, NodeError, NodeHandle, NodeOptions, run};
 pub use settings::Settings;

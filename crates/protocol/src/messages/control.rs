@@ -50,8 +50,8 @@ pub enum Configure {
     Include(Vec<Machine>),
 }
 
-/// To any node, from one that has no controller. Answered as soon as it has one itself or knows
-/// a newer record, and otherwise after a while.
+/// To any node, from one that has no controller. Answered as soon as it is the controller itself
+/// or knows a newer record, and otherwise after a while.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindController {
     pub record: Option<Arc<Record>>,
@@ -60,7 +60,7 @@ pub struct FindController {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Sighting {
     pub record: Option<Arc<Record>>,
-    pub controller: Option<Address>,
+    pub is_controller: bool,
 }
 
 /// To the controller, which holds it until the view changes or the next is due. Each side takes
@@ -71,6 +71,8 @@ pub struct Heartbeat {
     pub report: NodeReport,
     /// The edition of the last view that this node got from a controller.
     pub edition: (Ballot, u64),
+    /// The longest that this may be held, from the last orders.
+    pub hold: Duration,
     /// The node is about to stop, and wants its roles moved first.
     pub leaving: bool,
 }
@@ -109,6 +111,8 @@ pub struct Complain {
     pub accused: Address,
     /// What the accused did, as in "did not make a batch durable".
     pub offence: String,
+    /// Commits go on, so a recovery is worth it only if it can do without the accused.
+    pub merely_slow: bool,
 }
 
 /// To the controller, from the distributor, a few times a second.

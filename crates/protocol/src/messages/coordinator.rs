@@ -51,6 +51,6 @@ pub enum Consulted {
     Answer(Answer),
     /// It follows a live controller, so it will not help to elect another.
     Loyal,
-    /// That register is closed: this chosen record names later coordinators.
+    /// The asker is behind: this record is chosen, and newer than the one it knows.
     Superseded(Arc<Record>),
 }

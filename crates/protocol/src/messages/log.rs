@@ -138,4 +138,6 @@ pub struct FoundCommits {
     /// Every batch of the stripe above this version was searched. It is above `after` if the
     /// search ran into a gap or the trim point.
     pub searched_above: Version,
+    /// It was the trim point, so no other log can be expected to do better.
+    pub trimmed: bool,
 }

@@ -98,5 +98,6 @@ pub enum Resolution {
     Committed(Versionstamp),
     NotCommitted,
     /// It has committed or never will, but the logs no longer reach back far enough to tell.
+    /// Also given for a read version that lies in the future, which no fence can stop.
     Forgotten,
 }

@@ -2,7 +2,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Address, BatchNumber, GenerationId};
 
-/// The number and version for a proxy's next batch. Held back while too many are in flight.
+/// The number and version for a proxy's next batch. Held back if batches come too fast.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NextBatch {
     pub generation: GenerationId,

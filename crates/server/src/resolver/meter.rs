@@ -20,6 +20,7 @@ pub struct Meter {
     /// The first key of this resolver's seat.
     seat_begin: Key,
     transactions: u64,
+    ranges: u64,
     conflicts: u64,
     /// A key from every `stride`th transaction. The stride doubles whenever there are too many.
     samples: Vec<Key>,
@@ -33,6 +34,7 @@ impl Meter {
         Self {
             seat_begin,
             transactions: 0,
+            ranges: 0,
             conflicts: 0,
             samples: Vec::new(),
             stride: 1,
@@ -67,6 +69,7 @@ impl Meter {
         hot_ranges.truncate(HOT_RANGES_REPORTED);
         ResolverReport {
             transactions_per_second: rate(period.transactions),
+            ranges_per_second: rate(period.ranges),
             conflicts_per_second: rate(period.conflicts),
             quantiles: (1..=QUANTILES).filter_map(nth).collect(),
             hot_ranges: hot_ranges
@@ -83,7 +86,9 @@ impl Meter {
         let keys = (transaction.reads.iter().chain(transaction.writes.iter()))
             .map(|range| range.begin().max(&self.seat_begin))
             .filter(|&key| key < KEYSPACE_END);
-        let pick = self.samples.len() % keys.clone().count().max(1);
+        let count = keys.clone().count();
+        self.ranges += count as u64 * self.stride;
+        let pick = self.samples.len() % count.max(1);
         self.samples.extend(keys.skip(pick).take(1).map(shorten));
         if self.samples.len() == SAMPLES_MAX {
             self.samples = self.samples.iter().step_by(2).cloned().collect();

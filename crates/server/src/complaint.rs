@@ -1,0 +1,66 @@
+//! How a pipeline role tells the controller that its generation is stuck.
+//!
+//! Heartbeats miss a broken link or a hung disk between nodes that all look healthy. The role that
+//! is kept waiting notices those, and knows whom to name.
+
+use std::{convert::Infallible, rc::Rc, time::Duration};
+
+use ledgerline_protocol::{Address, GenerationId, messages::control::Complain};
+use ledgerline_runtime::race;
+
+use crate::host::Host;
+
+const REPEAT_EVERY: Duration = Duration::from_millis(100);
+
+#[derive(Clone)]
+pub struct Complainer {
+    pub host: Rc<Host>,
+    pub generation: GenerationId,
+}
+
+impl Complainer {
+    /// Waits for `work`, complaining from the moment it has taken `patiences` until it ends.
+    pub async fn watch<T>(
+        &self,
+        accused: &Address,
+        offence: impl std::fmt::Display,
+        patiences: f32,
+        work: impl Future<Output = T>,
+    ) -> T {
+        race(work, async {
+            let limit = self.host.orders.read(|orders| orders.patience).mul_f32(patiences);
+            _ = self.host.runtime.patiently(limit, std::future::pending::<()>()).await;
+            match self.insist(accused, &offence.to_string()).await {}
+        })
+        .await
+    }
+
+    /// Repeats the complaint, to whichever controller there is, until dropped.
+    pub async fn insist(&self, accused: &Address, offence: &str) -> Infallible {
+        let Host { controller, runtime, rpc, .. } = &*self.host;
+        loop {
+            let told = controller.wait_for(Option::clone).await;
+            drop(rpc.call(&told, &self.complaint(accused, offence)));
+            let replaced = controller.wait_until(|now| now.as_ref() != Some(&told));
+            _ = runtime.timeout(REPEAT_EVERY, replaced).await;
+        }
+    }
+
+    /// Says once that `accused` works, but holds the others back.
+    pub fn grumble(&self, accused: &Address, offence: &str) {
+        if let Some(controller) = self.host.controller.get() {
+            let complaint = Complain { merely_slow: true, ..self.complaint(accused, offence) };
+            drop(self.host.rpc.call(&controller, &complaint));
+        }
+    }
+
+    fn complaint(&self, accused: &Address, offence: &str) -> Complain {
+        Complain {
+            generation: self.generation,
+            accuser: self.host.address().clone(),
+            accused: accused.clone(),
+            offence: offence.into(),
+            merely_slow: false,
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! Becoming the controller. Any coordinator may try when it has none. The ballots make that safe,
+//! and the delays here only make it quick.
+
+use std::{sync::Arc, time::Duration};
+
+use ledgerline_protocol::{
+    Ballot, Record,
+    messages::coordinator::{Consult, Consulted, Question},
+};
+
+use super::quorum::{Deposed, Quorum};
+use crate::host::Host;
+
+/// Coordinators stand one after another, so that the first usually wins unopposed.
+const STAGGER: Duration = Duration::from_millis(8);
+const RETRY_DELAY: Duration = Duration::from_millis(40);
+const TIMEOUT_MIN: Duration = Duration::from_millis(600);
+pub const TIMEOUT_MAX: Duration = Duration::from_secs(10);
+
+/// Ends when this node has been elected, with its ballot and the chosen record.
+pub async fn win(host: &Host) -> (Ballot, Arc<Record>) {
+    let mut timeout = TIMEOUT_MIN;
+    let mut highest = Ballot::default();
+    loop {
+        host.controller.wait_until(Option::is_none).await;
+        let place = host.wait_for_record(|record| place_in_line(host, record)).await;
+        let before = own_promise(host).await;
+        if place > 0 {
+            host.runtime.sleep(STAGGER * place).await;
+        }
+        // A promise made meanwhile means that somebody else is standing.
+        if let Some(promised) = own_promise(host).await.filter(|now| Some(*now) == before)
+            && let Some(known) = host.record()
+            && host.controller.read(Option::is_none)
+        {
+            let round = promised.max(highest).round + 1;
+            let ballot = Ballot { round, boot: host.info.process.boot };
+            match (Quorum { host, ballot, timeout }).take_over(&known).await {
+                Ok(record) => {
+                    host.learn(record.clone());
+                    // A record that names new coordinators closes the register that it came from.
+                    if record.coordinators.epoch == known.coordinators.epoch {
+                        return (ballot, record);
+                    }
+                }
+                Err(Deposed::Outbid(higher)) => highest = higher,
+                Err(Deposed::TimedOut) => timeout = TIMEOUT_MAX.min(timeout * 2),
+                Err(Deposed::Rebuffed | Deposed::NoMajority) => {}
+            }
+        }
+        // The delay grows with the timeout, so that on slow disks rivals let each other finish.
+        let delay = RETRY_DELAY.max(timeout - TIMEOUT_MIN);
+        host.runtime.sleep(delay.mul_f64(0.5 + host.runtime.random_fraction())).await;
+    }
+}
+
+/// `None` if this node is no coordinator.
+fn place_in_line(host: &Host, record: &Record) -> Option<u32> {
+    let place = record.coordinators.addresses().position(|address| address == host.address())?;
+    Some(place as u32)
+}
+
+/// `None` unless this node's own coordinator may vote.
+async fn own_promise(host: &Host) -> Option<Ballot> {
+    let inspect = Consult { known: host.record()?, question: Question::Inspect };
+    match host.rpc.call(host.address(), &inspect).await {
+        Ok(Consulted::Answer(answer)) if answer.caught_up => Some(answer.promised),
+        _ => None,
+    }
+}

@@ -1,0 +1,336 @@
+//! The controller: the one coordinator that watches the nodes and changes the record.
+//!
+//! It is not on the path of any transaction, so losing it alone pauses nothing. Two may believe
+//! that they hold the office at once; only the higher ballot can get a record chosen ([`quorum`]),
+//! and nobody acts on a record that is not chosen.
+
+mod admission;
+mod attendance;
+mod election;
+pub mod ending;
+mod placement;
+mod quorum;
+mod recovery;
+mod roster;
+mod status;
+mod upkeep;
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    convert::Infallible,
+    rc::Rc,
+    sync::Arc,
+    time::Duration,
+};
+
+use ledgerline_protocol::{
+    Address, Ballot, BatchNumber, Machine, Process, Record, View,
+    messages::control::{Complain, Configure, Membership, ReportDistribution},
+    status::{Distribution, RecoveryStatus},
+};
+use ledgerline_rpc::Responder;
+use ledgerline_runtime::{Instant, Signal, Tasks, probe, race};
+
+use self::{
+    admission::Throttle,
+    attendance::Beats,
+    placement::{Placement, is_unwelcome},
+    quorum::{Deposed, Quorum},
+    roster::{Health, Member, Roster},
+};
+use crate::host::Host;
+
+/// The controller looks things over this often even when it hears no news.
+const TICK: Duration = Duration::from_millis(100);
+/// After looking, it rests this long for each node, so that a thousand arrivals are one event.
+const REST_FOR_EACH_NODE: Duration = Duration::from_micros(20);
+/// How long a new controller waits for the nodes that matter before it places any role.
+const ROLL_CALL_WAIT: Duration = Duration::from_millis(40);
+/// How long it keeps its predecessor's hints about nodes that it has not heard from.
+const HINTS_INHERITED_FOR: Duration = Duration::from_secs(3);
+const RECOVERIES_REMEMBERED: usize = 16;
+const CHANGES_WAITING_MAX: usize = 16;
+
+pub struct Controller {
+    host: Rc<Host>,
+    tasks: Tasks,
+    ballot: Ballot,
+    elected: Instant,
+    view: Signal<Rc<View>>,
+    roster: Signal<Roster>,
+    beats: RefCell<BTreeMap<Address, Beats>>,
+    /// Counts events that call for a fresh look.
+    news: Signal<u64>,
+    complaint: Cell<Option<Complain>>,
+    changes: RefCell<VecDeque<(Configure, Responder<Configure>)>>,
+    /// Every machine that was declared lost during this term.
+    lost: RefCell<BTreeSet<Machine>>,
+    false_alarms: Cell<u32>,
+    distribution: RefCell<Option<Distribution>>,
+    trim: Cell<BatchNumber>,
+    throttle: RefCell<Throttle>,
+    waiting_for: RefCell<Option<String>>,
+    last_recovery: Cell<Instant>,
+    recoveries: RefCell<VecDeque<RecoveryStatus>>,
+}
+
+/// Stands for election whenever there is no controller. `office` holds the controller while this
+/// node is it. Ends once the node is `leaving` and has handed over what it can.
+pub async fn run(host: Rc<Host>, office: Signal<Option<Rc<Controller>>>, leaving: Signal<bool>) {
+    loop {
+        let left = async {
+            leaving.wait_until(|leaving| *leaving).await;
+            None
+        };
+        let Some((ballot, record)) = race(left, async { Some(election::win(&host).await) }).await
+        else {
+            return;
+        };
+        probe("controller: elected");
+        tracing::info!(round = ballot.round, "elected controller");
+        let why = Tasks::run(async |tasks| {
+            let controller = Controller::start(host.clone(), tasks, ballot, record);
+            office.set(Some(controller.clone()));
+            race(controller.keep_record(), controller.keep_watch()).await
+        });
+        let why = why.await;
+        office.set(None);
+        tracing::info!("no longer the controller: {why}");
+    }
+}
+
+impl Controller {
+    fn start(host: Rc<Host>, tasks: Tasks, ballot: Ballot, record: Arc<Record>) -> Rc<Self> {
+        let inherited = host.view.get().expect("the record was learned");
+        let (edition, controller) = ((ballot, 0), Some(host.address().clone()));
+        let view = View { record: record.clone(), edition, controller, ..View::clone(&inherited) };
+        let (now, orders) = (host.runtime.now(), host.orders.get());
+        let this = Rc::new(Self {
+            tasks,
+            ballot,
+            elected: now,
+            view: Signal::new(Rc::new(view)),
+            roster: Signal::default(),
+            beats: RefCell::default(),
+            news: Signal::default(),
+            complaint: Cell::default(),
+            changes: RefCell::default(),
+            lost: RefCell::default(),
+            false_alarms: Cell::default(),
+            distribution: RefCell::default(),
+            trim: Cell::new(orders.trim),
+            throttle: RefCell::default(),
+            waiting_for: RefCell::new(Some("a new controller to hear from the nodes".into())),
+            last_recovery: Cell::new(now),
+            recoveries: RefCell::default(),
+            host,
+        });
+        let predecessor = inherited.controller.clone().filter(|old| old != this.host.address());
+        for process in this.key_processes(&record) {
+            this.tasks.spawn(this.clone().call_roll(process, predecessor.clone()));
+        }
+        this.inherit_patience(orders.patience);
+        this
+    }
+
+    pub fn on_complaint(&self, complaint: Complain) {
+        // The first is the likeliest to name the cause, and the rest its effects.
+        let current = self.record().generation.as_ref().map(|generation| generation.id());
+        if Some(complaint.generation) == current {
+            let first =
+                self.complaint.take().filter(|c| Some(c.generation) == current && !c.merely_slow);
+            self.complaint.set(first.or(Some(complaint)));
+            self.stir();
+        }
+    }
+
+    pub fn on_configure(&self, change: Configure, responder: Responder<Configure>) {
+        if self.changes.borrow().len() < CHANGES_WAITING_MAX {
+            self.changes.borrow_mut().push_back((change, responder));
+            self.stir();
+        }
+    }
+
+    pub fn on_distribution(
+        &self,
+        ReportDistribution(distribution): ReportDistribution,
+    ) -> Membership {
+        let trim = distribution.as_ref().map(|distribution| distribution.trim);
+        self.trim.set(self.trim.get().max(trim.unwrap_or_default()));
+        self.distribution.replace(distribution);
+        Membership { nodes: self.nodes(), listening_for: self.host.runtime.now() - self.elected }
+    }
+
+    fn record(&self) -> Arc<Record> {
+        self.view.read(|view| view.record.clone())
+    }
+
+    fn placement(&self, record: &Record) -> Option<Placement> {
+        let now = self.host.runtime.now();
+        self.roster.read(|roster| Placement::choose(roster, record, self.host.address(), now))
+    }
+
+    fn key_processes(&self, record: &Record) -> BTreeSet<Process> {
+        let pipeline = record.generation.iter().flat_map(|generation| generation.processes());
+        pipeline.chain(&record.coordinators.members).cloned().collect()
+    }
+
+    fn stir(&self) {
+        self.news.update(|news| *news += 1);
+    }
+
+    /// Waits for news after `seen`, or for a tick.
+    async fn rest(&self, seen: &mut u64) {
+        let nodes = self.roster.read(|roster| roster.members().len()) as u32;
+        if REST_FOR_EACH_NODE * nodes > Duration::from_millis(1) {
+            self.host.runtime.sleep(REST_FOR_EACH_NODE * nodes).await;
+        }
+        _ = self.host.runtime.timeout(TICK, self.news.wait_until(|news| news != seen)).await;
+        *seen = self.news.get();
+    }
+
+    /// The only task that changes the record. Ends with the reason to leave office.
+    async fn keep_record(self: &Rc<Self>) -> String {
+        let named = self.key_processes(&self.record());
+        let all_heard = self.roster.wait_until(|roster| {
+            named.iter().all(|process| roster.health(process) != Health::Unheard)
+        });
+        _ = self.host.runtime.timeout(ROLL_CALL_WAIT, all_heard).await;
+        self.waiting_for.replace(None);
+        let Err(why) = self.change_as_needed().await;
+        why
+    }
+
+    async fn change_as_needed(self: &Rc<Self>) -> Result<Infallible, String> {
+        let deposed = |why: Deposed| format!("the coordinators did not accept a change ({why:?})");
+        let mut seen = 0;
+        loop {
+            let record = self.record();
+            let change = || self.changes.borrow_mut().pop_front();
+            if let Some(cause) = self.cause_to_recover(&record) {
+                cause.accused.into_iter().for_each(|accused| self.review(accused));
+                self.recover(cause.reason).await.map_err(deposed)?;
+            } else if self
+                .roster
+                .read(|r| r.get(self.host.address()).is_some_and(|own| own.leaving))
+            {
+                return Err("this node is leaving".into());
+            } else if let Some((change, responder)) = change() {
+                responder.send(&self.configure(&record, change).await.map_err(deposed)?);
+            } else if let Some(next) = self.without_trimmed(&record) {
+                probe("controller: forgot a retired generation");
+                self.change_record(next).await.map_err(deposed)?;
+            } else if let Some(next) = self.with_better_coordinators(&record) {
+                probe("controller: changing the coordinators");
+                self.change_record(next).await.map_err(deposed)?;
+                return Err("there are new coordinators".into());
+            } else {
+                self.rest(&mut seen).await;
+            }
+        }
+    }
+
+    async fn configure(
+        &self,
+        record: &Record,
+        change: Configure,
+    ) -> Result<Result<(), String>, Deposed> {
+        match self.roster.read(|roster| upkeep::configured(roster, &record.configuration, change)) {
+            Ok(configuration) => {
+                self.change_record(Record { configuration, ..record.clone() }).await.map(Ok)
+            }
+            Err(reason) => Ok(Err(reason)),
+        }
+    }
+
+    async fn change_record(&self, next: Record) -> Result<(), Deposed> {
+        let known = self.record();
+        let quorum =
+            Quorum { host: &self.host, ballot: self.ballot, timeout: election::TIMEOUT_MAX };
+        let record = quorum.choose(&known, Record { revision: known.revision + 1, ..next }).await?;
+        self.publish(View { record, ..View::clone(&self.view.get()) });
+        Ok(())
+    }
+
+    fn publish(&self, mut view: View) {
+        view.edition.1 += 1;
+        self.view.set(Rc::new(view.clone()));
+        self.host.learn_view(view);
+    }
+
+    fn note_recovery(&self, recovery: RecoveryStatus) {
+        self.last_recovery.set(self.host.runtime.now());
+        let mut recoveries = self.recoveries.borrow_mut();
+        if recoveries.len() == RECOVERIES_REMEMBERED {
+            recoveries.pop_front();
+        }
+        recoveries.push_back(recovery);
+    }
+
+    /// Keeps the hints and the admission current. Ends with the reason to leave office.
+    async fn keep_watch(&self) -> String {
+        let mut seen = 0;
+        loop {
+            self.rest(&mut seen).await;
+            let view = self.view.get();
+            if let Some(why) =
+                self.roster.read(|roster| self.reason_to_resign(roster, &view.record))
+            {
+                return why.into();
+            }
+            self.lost.borrow_mut().extend(self.host.lost.get());
+            let (hinted, throttle) = self.roster.read(|roster| {
+                let throttle = admission::assess(roster, &view.record, &self.host.settings);
+                (self.with_fresh_hints(roster, &view), throttle)
+            });
+            self.throttle.replace(throttle);
+            if hinted.distributor != view.distributor {
+                self.distribution.replace(None);
+            }
+            if hinted != *view {
+                self.publish(hinted);
+            }
+        }
+    }
+
+    fn reason_to_resign(&self, roster: &Roster, record: &Record) -> Option<&'static str> {
+        let coordinators = &record.coordinators;
+        let members =
+            || coordinators.addresses().filter_map(|a| roster.get(a)).filter(|m| m.is_up());
+        let outbid =
+            |member: &Member| member.report.voting > Some((coordinators.epoch, self.ballot));
+        let unheard = coordinators.members.iter().filter(|m| roster.health(m) == Health::Unheard);
+        if self.host.record().is_some_and(|known| known.revision > record.revision) {
+            Some("another controller has changed the record")
+        } else if members().any(outbid) {
+            Some("a coordinator has promised a higher ballot")
+        } else if members().count() + unheard.count() < coordinators.majority() {
+            Some("it has lost touch with most coordinators")
+        } else {
+            None
+        }
+    }
+
+    fn with_fresh_hints(&self, roster: &Roster, view: &View) -> View {
+        let new_in_office = self.host.runtime.now() - self.elected < HINTS_INHERITED_FOR;
+        let inherited =
+            view.map_holders.iter().filter(|a| new_in_office && roster.get(a).is_none());
+        let holders = roster.up().filter(|m| m.holds_map()).map(|member| &member.process().address);
+        let map_holders: BTreeSet<_> = holders.chain(inherited).cloned().collect();
+
+        let welcome = |member: &&Member| !is_unwelcome(member, &view.record.configuration);
+        let keeps = |process: &&Process| match roster.health(process) {
+            Health::Up => roster.get(&process.address).filter(welcome).is_some(),
+            Health::Unheard => new_in_office,
+            Health::Gone => false,
+        };
+        let distributor = view.distributor.as_ref().filter(keeps).or_else(|| {
+            let busy = self.key_processes(&view.record);
+            let candidates = roster.up().filter(welcome).map(Member::process);
+            view.record.generation.as_ref().and(candidates.min_by_key(|p| busy.contains(p)))
+        });
+        let (distributor, map_holders) = (distributor.cloned(), map_holders.into_iter().collect());
+        View { distributor, map_holders, ..view.clone() }
+    }
+}

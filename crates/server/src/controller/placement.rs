@@ -1,0 +1,211 @@
+//! Which nodes get which roles. Pure functions of the roster.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ledgerline_protocol::{
+    Address, Configuration, Generation, Key, LogTeam, Machine, Process, Record, ResolverSeat,
+    limits::COPIES, shard_map::Replica, status::NodeClass,
+};
+use ledgerline_runtime::Instant;
+
+use super::roster::{Member, Roster};
+
+#[derive(Clone, Debug)]
+pub struct Placement {
+    pub sequencer: Process,
+    pub proxies: Vec<Process>,
+    pub resolvers: Vec<ResolverSeat>,
+    pub teams: Vec<LogTeam>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Shape {
+    proxies: usize,
+    resolvers: usize,
+    teams: usize,
+}
+
+/// How far a placement is from ideal, worst flaws first. Only lasting facts count, so that a change
+/// which lowers it is not undone a moment later.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Flaws {
+    pub unwelcome: usize,
+    misshapen: usize,
+    misclassed: usize,
+    crowded: usize,
+}
+
+impl Shape {
+    /// Each pipeline role can keep a certain number of storage servers busy. The caps bound the
+    /// messages that one batch costs.
+    fn wanted(nodes: usize, configuration: &Configuration) -> Self {
+        let count = |configured: Option<u32>, nodes_for_each: usize, cap: usize| {
+            configured.map_or((nodes / nodes_for_each).min(cap), |n| n as usize).min(nodes).max(1)
+        };
+        Self {
+            proxies: count(configuration.proxies, 10, 24),
+            resolvers: count(configuration.resolvers, 32, 8),
+            teams: count(configuration.log_teams, 14, 16),
+        }
+    }
+}
+
+impl Placement {
+    pub fn of(generation: &Generation) -> Self {
+        let Generation { sequencer, proxies, resolvers, logs } = generation.clone();
+        Self { sequencer, proxies, resolvers, teams: logs.teams }
+    }
+
+    /// `None` without three machines that can be logs.
+    pub fn choose(
+        roster: &Roster,
+        record: &Record,
+        controller: &Address,
+        now: Instant,
+    ) -> Option<Self> {
+        let configuration = &record.configuration;
+        let incumbents = record.generation.iter().flat_map(Generation::processes);
+        let incumbents: BTreeSet<_> = incumbents.collect();
+        let mut casting = Casting { candidates: roster.up().map(|member| (member, 0)).collect() };
+        // Stable sorts later on keep this order among equals.
+        casting.candidates.sort_by_key(|(member, _)| {
+            let process = member.process();
+            (process.address == *controller, !incumbents.contains(process))
+        });
+        let rank = |member: &Member, roles: usize| {
+            let unwelcome = is_unwelcome(member, configuration);
+            let blame = roster.blame_of(&member.process().address, now);
+            let class = member.info.class;
+            (unwelcome, blame, class == NodeClass::Storage, roles, class == NodeClass::Any)
+        };
+
+        let shape = Shape::wanted(welcome_nodes(roster, configuration), configuration);
+        let mut teams: Vec<LogTeam> = Vec::new();
+        while teams.len() < shape.teams {
+            let mut machines = BTreeSet::new();
+            let team = casting.cast(COPIES, rank, |member| {
+                member.report.disk_error.is_none()
+                    && !teams.iter().flatten().any(|log| log == member.process())
+                    && (teams.is_empty() || !is_unwelcome(member, configuration))
+                    && machines.insert(member.process().machine.clone())
+            });
+            match team.and_then(|team| team.try_into().ok()) {
+                Some(team) => teams.push(team),
+                None if teams.is_empty() => return None,
+                None => break,
+            }
+        }
+
+        let proxies = casting.cast(shape.proxies, rank, |_| true)?;
+        // With one proxy, its sequencer and resolver are best on the same node: no hop at all.
+        let together = shape.proxies == 1;
+        let resolvers = match together && shape.resolvers == 1 {
+            true => proxies.clone(),
+            false => casting.cast(shape.resolvers, rank, |_| true)?,
+        };
+        let sequencer = if together { &proxies[0] } else { &resolvers[0] }.clone();
+        let begins = resolver_begins(roster, record, resolvers.len());
+        let resolvers = begins.into_iter().zip(resolvers);
+        let resolvers = resolvers.map(|(begin, process)| ResolverSeat { begin, process }).collect();
+        Some(Self { sequencer, proxies, resolvers, teams })
+    }
+
+    pub fn flaws(&self, roster: &Roster, configuration: &Configuration) -> Flaws {
+        let shape = Shape::wanted(welcome_nodes(roster, configuration), configuration);
+        let resolvers = self.resolvers.iter().map(|seat| &seat.process);
+        let front: BTreeSet<_> = self.proxies.iter().chain(resolvers).collect();
+        let mut roles = BTreeMap::<&Address, usize>::new();
+        for process in self.teams.iter().flatten().chain(front) {
+            *roles.entry(&process.address).or_default() += 1;
+        }
+        let members = || roles.keys().filter_map(|address| roster.get(address));
+        Flaws {
+            unwelcome: members().filter(|member| is_unwelcome(member, configuration)).count(),
+            misshapen: shape.proxies.abs_diff(self.proxies.len())
+                + shape.resolvers.abs_diff(self.resolvers.len())
+                + shape.teams.abs_diff(self.teams.len()),
+            misclassed: members().filter(|member| member.info.class == NodeClass::Storage).count(),
+            crowded: roles.values().map(|count| count - 1).sum(),
+        }
+    }
+
+    pub fn has_log_at(&self, address: &Address) -> bool {
+        self.teams.iter().flatten().any(|log| log.address == *address)
+    }
+}
+
+/// The nodes that are up, each with the number of roles that it has been given so far.
+struct Casting<'a> {
+    candidates: Vec<(&'a Member, usize)>,
+}
+
+impl Casting<'_> {
+    /// Gives one more role to the best `count` nodes that `suits` accepts, asking it in rank order.
+    fn cast<K: Ord>(
+        &mut self,
+        count: usize,
+        rank: impl Fn(&Member, usize) -> K,
+        mut suits: impl FnMut(&Member) -> bool,
+    ) -> Option<Vec<Process>> {
+        self.candidates.sort_by_cached_key(|(member, roles)| rank(member, *roles));
+        let suited = self.candidates.iter_mut().filter(|(member, _)| suits(member));
+        let chosen: Vec<_> = suited.take(count).collect();
+        let give = |(member, roles): &mut (&Member, usize)| {
+            *roles += 1;
+            member.process().clone()
+        };
+        (chosen.len() == count).then(|| chosen.into_iter().map(give).collect())
+    }
+}
+
+pub fn is_unwelcome(member: &Member, configuration: &Configuration) -> bool {
+    member.leaving || configuration.excluded.contains(&member.process().machine)
+}
+
+fn welcome_nodes(roster: &Roster, configuration: &Configuration) -> usize {
+    roster.up().filter(|member| !is_unwelcome(member, configuration)).count()
+}
+
+/// Cuts the key space so that each resolver gets an equal part of the recent work.
+fn resolver_begins(roster: &Roster, record: &Record, resolvers: usize) -> Vec<Key> {
+    let seats = record.generation.iter().flat_map(|generation| &generation.resolvers);
+    let reports =
+        seats.clone().filter_map(|s| roster.get(&s.process.address)?.report.resolver.as_ref());
+    let mut samples = Vec::new();
+    for report in reports {
+        let weight = report.ranges_per_second as f64 / (report.quantiles.len() + 1) as f64;
+        samples.extend(report.quantiles.iter().map(|key| (key, weight)));
+    }
+    samples.sort_by_key(|&(key, _)| key);
+    let total: f64 = samples.iter().map(|(_, weight)| weight).sum();
+
+    let mut begins = vec![Key::new()];
+    let mut passed = 0.0;
+    for (key, weight) in samples {
+        passed += weight;
+        let due = passed >= total * begins.len() as f64 / resolvers as f64;
+        if due && begins.len() < resolvers && Some(key) > begins.last() {
+            begins.push(key.clone());
+        }
+    }
+    if begins.len() == resolvers {
+        return begins;
+    }
+    if seats.clone().count() == resolvers {
+        return seats.map(|seat| seat.begin.clone()).collect();
+    }
+    // With nothing to go by, cut evenly by the first two bytes.
+    let cut = |seat: usize| Key::from(((seat * 0xff00 / resolvers) as u16).to_be_bytes().to_vec());
+    [Key::new()].into_iter().chain((1..resolvers).map(cut)).collect()
+}
+
+/// Three storage servers on different machines.
+pub fn founders(roster: &Roster) -> Option<Vec<Replica>> {
+    let mut by_machine = BTreeMap::<&Machine, Replica>::new();
+    for member in roster.up().filter(|member| member.info.class != NodeClass::Pipeline) {
+        let Process { address, machine, .. } = member.process();
+        let (node, address) = (member.info.id, address.clone());
+        by_machine.entry(machine).or_insert(Replica { node, address, machine: machine.clone() });
+    }
+    (by_machine.len() >= COPIES).then(|| by_machine.into_values().take(COPIES).collect())
+}

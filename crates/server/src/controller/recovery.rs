@@ -1,0 +1,278 @@
+//! Replacing one generation by the next: seal, find the end, copy the tail, swap the record.
+//!
+//! Until the swap is chosen, nothing here can be seen by a client or by storage. So an attempt can
+//! be abandoned at any point, and another, by this controller or a rival, may pick a different end.
+
+use std::{num::NonZeroU64, time::Duration};
+
+use futures::{
+    StreamExt, TryStreamExt,
+    future::{try_join, try_join_all},
+    stream::{self, FuturesUnordered},
+};
+use ledgerline_protocol::{
+    Address, BatchNumber, Generation, GenerationId, LogSet, Mark, Process, Record,
+    messages::{
+        Call,
+        log::{Append, Batch, FetchBatch, LogError, Memory, Open, Seal, Stripe, Testimony},
+    },
+    status::RecoveryStatus,
+};
+use ledgerline_runtime::{probe, race};
+
+use super::{
+    Controller,
+    ending::{self, Ending, Testimonies},
+    placement::{self, Placement},
+    quorum::Deposed,
+};
+
+const RESEAL_DELAY: Duration = Duration::from_millis(50);
+const TAIL_COPIES_AT_ONCE: usize = 8;
+/// A node that is named in an attempt gets this many times the usual patience, at most, as the
+/// attempts go on: if every disk is slow, one must succeed in the end.
+const ATTEMPT_PATIENCES_MAX: u32 = 32;
+/// Keeps a fault that fails every attempt at once from taking a whole core.
+const ATTEMPT_DELAY: Duration = Duration::from_millis(5);
+
+enum Setback {
+    /// This node failed the attempt.
+    Fault(Address, String),
+    /// Nothing can be done until the cluster changes.
+    Waiting(String),
+}
+
+impl Controller {
+    pub(super) async fn recover(&self, reason: String) -> Result<(), Deposed> {
+        let record = self.record();
+        tracing::warn!(generation = record.ordinal(), reason, "recovery begins");
+        self.waiting_for.replace(Some(format!("a recovery, because {reason}")));
+        let start = self.host.runtime.now();
+        let mut patiences = 1;
+        let (next, seal) = loop {
+            match self.attempt(&record, self.patience() * patiences).await {
+                Ok(prepared) => break prepared,
+                Err(Setback::Fault(node, fault)) => {
+                    probe("controller: an attempt to recover failed");
+                    tracing::warn!(%node, fault, "an attempt to recover has failed");
+                    self.waiting_for.replace(Some(format!("a recovery, but {node} {fault}")));
+                    self.roster.update(|roster| roster.blame(&node, 2, self.host.runtime.now()));
+                    self.host.runtime.sleep(ATTEMPT_DELAY * patiences).await;
+                    patiences = ATTEMPT_PATIENCES_MAX.min(patiences * 2);
+                }
+                Err(Setback::Waiting(what)) => {
+                    if self.waiting_for.replace(Some(what.clone())).as_ref() != Some(&what) {
+                        tracing::error!("recovery is waiting for {what}");
+                    }
+                    self.host.runtime.sleep(RESEAL_DELAY).await;
+                }
+            }
+        };
+        let copied = self.host.runtime.now();
+        let generation = next.ordinal();
+        probe("controller: about to swap the record");
+        self.change_record(next).await?;
+
+        let (copy_tail, swap) = (copied - start - seal, self.host.runtime.now() - copied);
+        tracing::info!(generation, ?seal, ?copy_tail, ?swap, reason, "recovery is complete");
+        probe("controller: recovered");
+        self.note_recovery(RecoveryStatus { generation, reason, seal, copy_tail, swap });
+        self.waiting_for.replace(None);
+        Ok(())
+    }
+
+    /// Prepares the next record. Also says how long the sealing took.
+    async fn attempt(
+        &self,
+        record: &Record,
+        limit: Duration,
+    ) -> Result<(Record, Duration), Setback> {
+        // Sealing stops the old generation for good, so first make sure that there can be a new one.
+        self.place(record)?;
+        let start = self.host.runtime.now();
+        let old = record.generation.as_ref().map(|generation| &generation.logs);
+        let ending = match old {
+            Some(old) => self.seal(old).await?,
+            None => Ending { watermark: Mark::ORIGIN, tail: Vec::new() },
+        };
+        let seal = self.host.runtime.now() - start;
+        self.check_nothing_lost(ending.end())?;
+
+        let Placement { sequencer, proxies, resolvers, teams } = self.place(record)?;
+        let id =
+            GenerationId { ordinal: record.ordinal() + 1, attempt: self.host.runtime.random() };
+        let logs = LogSet {
+            generation: id,
+            predecessor: old.map(|old| old.generation),
+            first: ending.watermark.number.next(),
+            opening: ending.end(),
+            teams,
+        };
+        let mut next = record.clone();
+        next.retired.extend(old.cloned());
+        if old.is_none() {
+            let founders = self.roster.read(placement::founders);
+            next.founders =
+                founders.ok_or(Setback::Waiting("three machines for storage".into()))?;
+        }
+        probe("controller: about to copy the tail");
+        try_join(self.open(&logs, limit), self.copy_tail(old, &ending, &logs, limit)).await?;
+        next.generation = Some(Generation { sequencer, proxies, resolvers, logs });
+        Ok((next, seal))
+    }
+
+    fn place(&self, record: &Record) -> Result<Placement, Setback> {
+        self.placement(record).ok_or_else(|| {
+            let trouble = self.roster.read(|roster| roster.describe_unusable());
+            Setback::Waiting(format!(
+                "three machines that are up and can write their disks{trouble}"
+            ))
+        })
+    }
+
+    /// Seals every log that can be reached, until each team has a witness.
+    async fn seal(&self, logs: &LogSet) -> Result<Ending, Setback> {
+        let seats = logs.teams.iter().enumerate().flat_map(|(team, members)| {
+            members.iter().enumerate().map(move |(member, log)| (team, member, log))
+        });
+        let mut answers: FuturesUnordered<_> = seats
+            .map(|(team, member, log)| async move {
+                (team, member, self.testimony(log, logs.generation).await)
+            })
+            .collect();
+        let mut teams = vec![Testimonies::default(); logs.teams.len()];
+        while let Some((team, member, testimony)) = answers.next().await {
+            teams[team][member] = Some(testimony);
+            if let Some(ending) = ending::decide(logs, &teams) {
+                let unbroken = |t: &Testimony| t.memory == Memory::Unbroken;
+                if teams.iter().any(|team| !team.iter().flatten().any(unbroken)) {
+                    probe("controller: three restarted logs were a witness");
+                }
+                return Ok(ending);
+            }
+            self.waiting_for.replace(Some(describe_silent(logs, &teams)));
+        }
+        Err(Setback::Waiting(
+            "a log's disk: all three logs of a team have come back without their data, which is \
+             more than the cluster can survive. Put one of those disks back"
+                .into(),
+        ))
+    }
+
+    async fn testimony(&self, log: &Process, generation: GenerationId) -> Testimony {
+        let answered = async {
+            loop {
+                match self.host.rpc.call(&log.address, &Seal { generation }).await {
+                    Ok(testimony) => return testimony,
+                    Err(_) => self.host.runtime.sleep(RESEAL_DELAY).await,
+                }
+            }
+        };
+        let declared_lost = async {
+            self.host.lost.wait_until(|lost| lost.contains(&log.machine)).await;
+            // If the operator was wrong and it answers, its word is better than none.
+            self.host.runtime.sleep(self.patience()).await;
+            probe("controller: did without a lost log");
+            Testimony { memory: Memory::Blank, watermark: Mark::ORIGIN, tail: Vec::new() }
+        };
+        race(answered, declared_lost).await
+    }
+
+    /// Failures beyond what the cluster is built for must stop it, not shorten its history.
+    fn check_nothing_lost(&self, end: Mark) -> Result<(), Setback> {
+        let seen = self.roster.read(|roster| roster.highest_watermark());
+        if seen.number <= end.number {
+            return Ok(());
+        }
+        Err(Setback::Waiting(format!(
+            "a log's disk: the logs end at batch {}, but batch {} was committed, so more disks were \
+             lost or put back in time than the cluster can survive. Restore the newest of them",
+            end.number, seen.number
+        )))
+    }
+
+    async fn open(&self, logs: &LogSet, limit: Duration) -> Result<(), Setback> {
+        let stride = NonZeroU64::new(logs.teams.len() as u64).expect("at least one team");
+        let opened = (0..stride.get()).map(|offset| logs.first.plus(offset)).flat_map(|first| {
+            let stripe = Stripe { generation: logs.generation, first, stride };
+            let team = &logs.teams[logs.team_of(first)];
+            team.iter().map(move |log| self.tell(log, &Open { boot: log.boot, stripe }, limit))
+        });
+        try_join_all(opened).await.map(drop)
+    }
+
+    /// Requests to one node arrive in order, so this need not wait for [`Self::open`] to finish.
+    async fn copy_tail(
+        &self,
+        old: Option<&LogSet>,
+        ending: &Ending,
+        new: &LogSet,
+        limit: Duration,
+    ) -> Result<(), Setback> {
+        let Some(old) = old else { return Ok(()) };
+        let copy = |(mark, holders): &(Mark, Vec<usize>)| {
+            let (number, holders) = (mark.number, holders.clone());
+            async move {
+                probe("controller: copied a batch of the tail");
+                let batch = self.fetch(old, number, &holders, limit).await?;
+                let append =
+                    Append { generation: new.generation, watermark: ending.watermark, batch };
+                let team = &new.teams[new.team_of(number)];
+                try_join_all(team.iter().map(|log| self.tell(log, &append, limit))).await.map(drop)
+            }
+        };
+        stream::iter(&ending.tail)
+            .map(copy)
+            .buffer_unordered(TAIL_COPIES_AT_ONCE)
+            .try_collect()
+            .await
+    }
+
+    async fn fetch(
+        &self,
+        logs: &LogSet,
+        number: BatchNumber,
+        holders: &[usize],
+        limit: Duration,
+    ) -> Result<Batch, Setback> {
+        let team = &logs.teams[logs.team_of(number)];
+        let request = FetchBatch { generation: logs.generation, number };
+        for &holder in holders {
+            let reply = self.host.rpc.call(&team[holder].address, &request);
+            if let Ok(Ok(Some(batch))) = self.host.runtime.patiently(limit, reply).await {
+                return Ok(batch);
+            }
+        }
+        let fault = format!("did not hand over batch {number}");
+        Err(Setback::Fault(team[holders[0]].address.clone(), fault))
+    }
+
+    /// Sends at once, and waits for the log to have made it durable.
+    fn tell<'a, R: Call<Reply = Result<(), LogError>>>(
+        &'a self,
+        log: &'a Process,
+        request: &R,
+        limit: Duration,
+    ) -> impl Future<Output = Result<(), Setback>> + use<'a, R> {
+        let reply = self.host.rpc.call(&log.address, request);
+        async move {
+            let fault = match self.host.runtime.patiently(limit, reply).await {
+                Ok(Ok(Ok(()))) => return Ok(()),
+                Ok(Ok(Err(error))) => error.to_string(),
+                Ok(Err(error)) => error.to_string(),
+                Err(_) => format!("did not answer within {limit:?}"),
+            };
+            Err(Setback::Fault(log.address.clone(), fault))
+        }
+    }
+}
+
+fn describe_silent(logs: &LogSet, teams: &[Testimonies]) -> String {
+    let lacking = logs.teams.iter().zip(teams).filter(|(_, team)| !ending::has_witness(team));
+    let silent = lacking.flat_map(|(members, team)| members.iter().zip(team));
+    let silent: Vec<_> = silent.filter(|(_, said)| said.is_none()).map(|(log, _)| log).collect();
+    format!(
+        "the logs that may hold the last commits. {}",
+        crate::advice::start_or_declare_lost(&silent)
+    )
+}

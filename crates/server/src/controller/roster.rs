@@ -1,0 +1,126 @@
+//! What one controller has heard of the nodes.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use ledgerline_protocol::{
+    Address, Mark, Process,
+    messages::control::Heartbeat,
+    status::{NodeInfo, NodeReport},
+};
+use ledgerline_runtime::Instant;
+
+/// How long a fault counts against a node when roles are placed.
+const BLAME_LASTS: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub struct Roster {
+    members: BTreeMap<Address, Member>,
+    /// Not heard from, and found dead when asked.
+    absent: BTreeSet<Address>,
+    blame: BTreeMap<Address, (u32, Instant)>,
+    /// When a node last came or went.
+    pub last_change: Instant,
+}
+
+pub struct Member {
+    pub info: NodeInfo,
+    pub report: NodeReport,
+    pub leaving: bool,
+    pub down_since: Option<Instant>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Health {
+    Up,
+    /// Silent, disconnected, or replaced by another boot.
+    Gone,
+    /// This controller is new, and cannot say yet.
+    Unheard,
+}
+
+impl Member {
+    pub fn is_up(&self) -> bool {
+        self.down_since.is_none()
+    }
+
+    pub fn process(&self) -> &Process {
+        &self.info.process
+    }
+
+    pub fn holds_map(&self) -> bool {
+        self.report.storage.as_ref().is_some_and(|storage| storage.holds_map)
+    }
+}
+
+impl Roster {
+    /// Takes in a heartbeat, and says whether it brought news that somebody should act on.
+    pub fn hear(&mut self, heartbeat: Heartbeat, now: Instant) -> bool {
+        let Heartbeat { info, report, leaving, .. } = heartbeat;
+        let new = Member { info, report, leaving, down_since: None };
+        let address = new.process().address.clone();
+        let old = self.members.get(&address).filter(|old| old.is_up() && old.info == new.info);
+        if old.is_none() {
+            self.last_change = now;
+        }
+        let essence =
+            |m: &Member| (m.leaving, m.holds_map(), m.report.voting, m.report.disk_error.is_some());
+        let news = old.map(essence) != Some(essence(&new));
+        self.members.insert(address, new);
+        news
+    }
+
+    pub fn mark_down(&mut self, address: &Address, now: Instant) {
+        match self.members.get_mut(address) {
+            Some(member) => _ = member.down_since.get_or_insert(now),
+            None => _ = self.absent.insert(address.clone()),
+        }
+        self.last_change = now;
+    }
+
+    pub fn get(&self, address: &Address) -> Option<&Member> {
+        self.members.get(address)
+    }
+
+    pub fn members(&self) -> impl ExactSizeIterator<Item = &Member> {
+        self.members.values()
+    }
+
+    pub fn up(&self) -> impl Iterator<Item = &Member> {
+        self.members().filter(|member| member.is_up())
+    }
+
+    pub fn health(&self, process: &Process) -> Health {
+        match self.members.get(&process.address) {
+            Some(member) if member.is_up() && member.process() == process => Health::Up,
+            None if !self.absent.contains(&process.address) => Health::Unheard,
+            _ => Health::Gone,
+        }
+    }
+
+    pub fn blame(&mut self, address: &Address, weight: u32, now: Instant) {
+        let total = self.blame_of(address, now) + weight;
+        self.blame.insert(address.clone(), (total, now));
+    }
+
+    pub fn blame_of(&self, address: &Address, now: Instant) -> u32 {
+        let recent = self.blame.get(address).filter(|(_, when)| now - *when < BLAME_LASTS);
+        recent.map_or(0, |(weight, _)| *weight)
+    }
+
+    pub fn highest_watermark(&self) -> Mark {
+        self.members().map(|member| member.report.watermark).max().unwrap_or_default()
+    }
+
+    /// A clause for each node that cannot be a log.
+    pub fn describe_unusable(&self) -> String {
+        let describe = |member: &Member| match &member.report.disk_error {
+            _ if !member.is_up() => Some(format!("; {} is down", member.process().address)),
+            Some(error) => Some(format!("; {} says: {error}", member.process().address)),
+            None => None,
+        };
+        self.members().filter_map(describe).collect()
+    }
+}

@@ -1,0 +1,154 @@
+//! The controller's account of the cluster.
+
+use std::collections::BTreeSet;
+
+use ledgerline_protocol::{
+    Address, Machine, Process, Record, View,
+    limits::COPIES,
+    shard_map::Replica,
+    status::{Distribution, NodeClass, NodeStatus, Role, Status},
+};
+
+use super::{
+    Controller,
+    roster::{Health, Member, Roster},
+};
+
+impl Controller {
+    pub fn status(&self) -> Status {
+        let (view, distribution) = (self.view.get(), self.distribution.borrow().clone());
+        let record = &view.record;
+        let nodes = self.nodes();
+        self.roster.read(|roster| {
+            let waiting_for = self.waiting_for.borrow().clone();
+            let waiting_for =
+                waiting_for.or_else(|| missing_storage(roster, distribution.as_ref()));
+            let survivable = distribution.as_ref().filter(|_| waiting_for.is_none());
+            let named = named_processes(record).map(|process| &process.address);
+            let servers = distribution.iter().flat_map(|d| &d.servers_in_use);
+            let unheard: BTreeSet<_> = named.chain(servers.map(|server| &server.address)).collect();
+            let removable = |machine: &&Machine| {
+                distribution.as_ref().is_some_and(|d| is_unused(&view, d, machine))
+            };
+            Status {
+                available: waiting_for.is_none(),
+                failures_survivable: survivable
+                    .map_or(0, |d| failures_survivable(roster, record, d)),
+                waiting_for,
+                limited_by: self.throttle.borrow().reason.clone(),
+                generation: record.ordinal(),
+                version: roster.highest_watermark().version,
+                configuration: record.configuration.clone(),
+                safe_to_remove: record
+                    .configuration
+                    .excluded
+                    .iter()
+                    .filter(removable)
+                    .cloned()
+                    .collect(),
+                unheard: unheard.into_iter().filter(|a| roster.get(a).is_none()).cloned().collect(),
+                distribution: distribution.clone(),
+                nodes,
+                recoveries: self.recoveries.borrow().iter().cloned().collect(),
+            }
+        })
+    }
+
+    pub(super) fn nodes(&self) -> Vec<NodeStatus> {
+        let (view, now) = (self.view.get(), self.host.runtime.now());
+        let describe = |member: &Member| NodeStatus {
+            info: member.info.clone(),
+            down_for: member.down_since.map(|since| now - since),
+            roles: if member.is_up() { roles(&view, member) } else { Vec::new() },
+            report: member.report.clone(),
+        };
+        self.roster.read(|roster| roster.members().map(describe).collect())
+    }
+}
+
+fn roles(view: &View, member: &Member) -> Vec<Role> {
+    let process = member.process();
+    let generation = view.record.generation.as_ref();
+    let is = |address: &Address| *address == process.address;
+    let held = [
+        (Role::Coordinator, view.record.coordinators.addresses().any(is)),
+        (Role::Controller, view.controller.iter().any(is)),
+        (Role::Sequencer, generation.is_some_and(|g| g.sequencer == *process)),
+        (Role::Proxy, generation.is_some_and(|g| g.proxies.contains(process))),
+        (
+            Role::Resolver,
+            generation.is_some_and(|g| g.resolvers.iter().any(|r| r.process == *process)),
+        ),
+        (Role::Log, generation.is_some_and(|g| g.logs.teams.iter().any(|t| t.contains(process)))),
+        (Role::Storage, member.report.storage.as_ref().is_some_and(|s| s.holds_shards)),
+        (Role::Distributor, view.distributor.as_ref() == Some(process)),
+    ];
+    held.into_iter().filter_map(|(role, held)| held.then_some(role)).collect()
+}
+
+fn named_processes(record: &Record) -> impl Iterator<Item = &Process> {
+    record.coordinators.members.iter().chain(record.generation.iter().flat_map(|g| g.processes()))
+}
+
+fn missing_storage(roster: &Roster, distribution: Option<&Distribution>) -> Option<String> {
+    if !roster.up().any(Member::holds_map) {
+        return Some("one of the storage servers that hold the shard map".into());
+    }
+    let distribution = distribution.filter(|distribution| distribution.copies_min == 0)?;
+    let down = distribution.servers_in_use.iter().filter(|server| !is_serving(roster, server));
+    let down: Vec<_> = down.map(|server| server.address.as_str()).collect();
+    Some(format!("a copy of some shards, which have none that is up. Down: {}", down.join(", ")))
+}
+
+fn is_serving(roster: &Roster, server: &Replica) -> bool {
+    roster
+        .get(&server.address)
+        .is_some_and(|member| member.is_up() && member.info.id == server.node)
+}
+
+fn failures_survivable(roster: &Roster, record: &Record, distribution: &Distribution) -> u32 {
+    let coordinators = &record.coordinators;
+    let votes = |member: &&Member| {
+        member.is_up() && member.report.voting.is_some_and(|(epoch, _)| epoch == coordinators.epoch)
+    };
+    let voters = coordinators.addresses().filter_map(|a| roster.get(a)).filter(votes).count();
+
+    let machines = |fit: fn(&Member) -> bool| {
+        roster.up().filter(|m| fit(m)).map(|m| &m.process().machine).collect::<BTreeSet<_>>().len()
+    };
+    let log_machines = machines(|member| member.report.disk_error.is_none());
+    let stores = machines(|member| member.info.class != NodeClass::Pipeline);
+
+    // The distributor may not have heard of the latest failures yet.
+    let down = distribution.servers_in_use.iter().filter(|server| !is_serving(roster, server));
+    let down = down.map(|server| &server.machine).collect::<BTreeSet<_>>().len();
+    let copies = (distribution.copies_min as usize).min(COPIES.saturating_sub(down)).min(stores);
+
+    // Until storage has a batch on disk, its logs hold the only copies. A restarted one may not.
+    let oldest_needed = distribution.durable.next();
+    let needed = record.log_sets().rev().scan(true, |needed, logs| {
+        std::mem::replace(needed, logs.first > oldest_needed).then_some(logs)
+    });
+    let intact = |team: &[Process; COPIES]| {
+        team.iter().filter(|log| roster.health(log) == Health::Up).count()
+    };
+    let log_copies = needed.flat_map(|logs| &logs.teams).map(intact).min().unwrap_or(0);
+
+    let margins = [
+        voters.saturating_sub(coordinators.majority()),
+        log_machines.saturating_sub(COPIES),
+        copies.saturating_sub(1),
+        log_copies.saturating_sub(1),
+    ];
+    margins.into_iter().min().unwrap_or(0) as u32
+}
+
+fn is_unused(view: &View, distribution: &Distribution, machine: &Machine) -> bool {
+    let record = &view.record;
+    let undelivered = record.retired.iter().zip(record.log_sets().skip(1));
+    let undelivered = undelivered.filter(|(_, next)| next.first.previous() > distribution.durable);
+    let old_logs = undelivered.flat_map(|(logs, _)| logs.teams.iter().flatten());
+    let mut processes = named_processes(record).chain(old_logs).chain(&view.distributor);
+    processes.all(|process| process.machine != *machine)
+        && distribution.servers_in_use.iter().all(|server| server.machine != *machine)
+}

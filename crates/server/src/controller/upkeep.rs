@@ -1,0 +1,194 @@
+//! What, if anything, should change in the record now.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use ledgerline_protocol::{
+    Configuration, Coordinators, Generation, Process, Record, limits::COPIES,
+    messages::control::Configure, status::NodeClass,
+};
+
+use super::{
+    Controller,
+    placement::{Placement, is_unwelcome},
+    roster::{Health, Member, Roster},
+};
+
+/// A cluster that is starting or growing is left to settle before its roles are tidied.
+const SETTLE: Duration = Duration::from_secs(1);
+const ROLES_MAX: u32 = 256;
+/// Resolvers' ranges are cut anew when the busiest has this much work, and nearly all there is
+/// or three times its share.
+const RESOLVER_BUSY_RANGES_PER_SECOND: u64 = 300_000;
+const RECUT_INTERVAL: Duration = Duration::from_secs(10);
+
+pub struct Cause {
+    pub reason: String,
+    /// Set if this rests on a timeout, and so may be a false alarm.
+    pub accused: Option<Process>,
+}
+
+impl Controller {
+    pub(super) fn cause_to_recover(&self, record: &Record) -> Option<Cause> {
+        let Some(generation) = &record.generation else {
+            return Some(Cause { reason: "the cluster is new".into(), accused: None });
+        };
+        let failure = self.roster.read(|roster| failure(roster, generation));
+        let complaint = self.complaint(record, generation, failure.is_none());
+        failure.or(complaint).or_else(|| {
+            let reason = self.improvement(record, generation)?.into();
+            Some(Cause { reason, accused: None })
+        })
+    }
+
+    fn complaint(&self, record: &Record, generation: &Generation, heed: bool) -> Option<Cause> {
+        let complaint =
+            self.complaint.take().filter(|c| heed && c.generation == generation.id())?;
+        let now = self.host.runtime.now();
+        // A broken link is avoided by doing without either end.
+        self.roster.update(|roster| {
+            roster.blame(&complaint.accused, 2, now);
+            if !complaint.merely_slow {
+                roster.blame(&complaint.accuser, 1, now);
+            }
+        });
+        if complaint.merely_slow && self.placement(record)?.has_log_at(&complaint.accused) {
+            return None;
+        }
+        let accused = generation.processes().find(|process| process.address == complaint.accused);
+        Some(Cause {
+            reason: format!("{} {}", complaint.accused, complaint.offence),
+            accused: accused.filter(|_| !complaint.merely_slow).cloned(),
+        })
+    }
+
+    fn improvement(&self, record: &Record, generation: &Generation) -> Option<&'static str> {
+        let (better, now) = (self.placement(record)?, self.host.runtime.now());
+        self.roster.read(|roster| {
+            if generation.processes().any(|process| roster.health(process) != Health::Up) {
+                return None;
+            }
+            let old = Placement::of(generation).flaws(roster, &record.configuration);
+            let new = better.flaws(roster, &record.configuration);
+            if new.unwelcome < old.unwelcome {
+                Some("a node with a role is leaving or excluded")
+            } else if now - roster.last_change < SETTLE {
+                None
+            } else if new < old {
+                Some("the roles can be placed better")
+            } else {
+                let rested = now - self.last_recovery.get() > RECUT_INTERVAL;
+                let mut seats = better.resolvers.iter().zip(&generation.resolvers);
+                let recut = seats.any(|(new, old)| new.begin != old.begin);
+                (rested && recut && new == old && resolvers_are_lopsided(roster, generation))
+                    .then_some("one resolver has most of the work")
+            }
+        })
+    }
+
+    /// Forgets the retired logs whose batches are all trimmed.
+    pub(super) fn without_trimmed(&self, record: &Record) -> Option<Record> {
+        let successors = record.log_sets().skip(1);
+        let spent = successors.take_while(|next| next.first.previous() <= self.trim.get()).count();
+        (spent > 0).then(|| Record { retired: record.retired[spent..].to_vec(), ..record.clone() })
+    }
+
+    /// Replaces coordinators that are lost or excluded, and adds more while there are too few.
+    pub(super) fn with_better_coordinators(&self, record: &Record) -> Option<Record> {
+        let (old, now) = (&record.coordinators, self.host.runtime.now());
+        let replace_after = self.host.settings.replace_after;
+        let members = self.roster.read(|roster| {
+            let mut members: Vec<Process> = Vec::new();
+            let mut consider = |member: &Member| {
+                let machine = &member.process().machine;
+                if !record.configuration.excluded.contains(machine)
+                    && members.iter().all(|other| other.machine != *machine)
+                    && members.len() < Coordinators::WANTED
+                {
+                    members.push(member.process().clone());
+                }
+            };
+            for Process { address, machine, .. } in &old.members {
+                match roster
+                    .get(address)
+                    .map_or(Err(self.elected), |m| m.down_since.map_or(Ok(m), Err))
+                {
+                    Ok(member) => consider(member),
+                    Err(_) if self.lost.borrow().contains(machine) => {}
+                    Err(since) if now - since >= replace_after => {}
+                    // It may be back in a moment, and a new set must start with every member up.
+                    Err(_) => return None,
+                }
+            }
+            let fit = |m: &&Member| !m.leaving && m.report.disk_error.is_none();
+            roster.up().filter(fit).for_each(consider);
+            (now - roster.last_change >= SETTLE).then_some(members)
+        })?;
+        let same = members.iter().map(|member| &member.address).eq(old.addresses());
+        (!same && members.len() >= COPIES).then(|| {
+            let coordinators = Coordinators { epoch: old.epoch + 1, members };
+            Record { coordinators, ..record.clone() }
+        })
+    }
+}
+
+fn failure(roster: &Roster, generation: &Generation) -> Option<Cause> {
+    if let Some(gone) = generation.processes().find(|p| roster.health(p) == Health::Gone) {
+        let reason = format!("{} is down or has restarted", gone.address);
+        return Some(Cause { reason, accused: Some(gone.clone()) });
+    }
+    generation.logs.teams.iter().flatten().find_map(|log| {
+        let error = roster.get(&log.address)?.report.disk_error.as_ref()?;
+        Some(Cause {
+            reason: format!("{} cannot use its disk: {error}", log.address),
+            accused: None,
+        })
+    })
+}
+
+fn resolvers_are_lopsided(roster: &Roster, generation: &Generation) -> bool {
+    let report = |process: &Process| roster.get(&process.address)?.report.resolver.as_ref();
+    let reports = generation.resolvers.iter().filter_map(|seat| report(&seat.process));
+    let work: Vec<_> = reports.map(|report| report.ranges_per_second).collect();
+    let (busiest, total) = (work.iter().max().copied().unwrap_or(0), work.iter().sum::<u64>());
+    let share_max = (3.0 / work.len() as f64).min(0.85);
+    work.len() > 1
+        && busiest > RESOLVER_BUSY_RANGES_PER_SECOND
+        && busiest as f64 > total as f64 * share_max
+}
+
+/// The configuration after an operator's change, or the reason to refuse it.
+pub fn configured(
+    roster: &Roster,
+    old: &Configuration,
+    change: Configure,
+) -> Result<Configuration, String> {
+    let mut new = old.clone();
+    let count = |count: Option<u32>| match count {
+        Some(0) => Err("there must be at least one".to_string()),
+        Some(count) if count > ROLES_MAX => Err(format!("there can be at most {ROLES_MAX}")),
+        _ => Ok(count),
+    };
+    match change {
+        Configure::Proxies(proxies) => new.proxies = count(proxies)?,
+        Configure::Resolvers(resolvers) => new.resolvers = count(resolvers)?,
+        Configure::LogTeams(teams) => new.log_teams = count(teams)?,
+        Configure::Include(machines) => new.excluded.retain(|machine| !machines.contains(machine)),
+        Configure::Exclude(machines) => {
+            new.excluded.extend(machines);
+            new.excluded.sort();
+            new.excluded.dedup();
+            let stores =
+                |m: &&Member| m.info.class != NodeClass::Pipeline && !is_unwelcome(m, &new);
+            let left: BTreeSet<_> =
+                roster.up().filter(stores).map(|m| &m.process().machine).collect();
+            if left.len() < COPIES {
+                return Err(format!(
+                    "that would leave {} machines up to hold data, and three copies need three: \
+                     add machines first",
+                    left.len()
+                ));
+            }
+        }
+    }
+    Ok(new)
+}

@@ -1,0 +1,92 @@
+//! One coordinator's part in choosing records: a Paxos acceptor whose disk may have gone back in
+//! time.
+//!
+//! Paxos needs acceptors never to forget. A node cannot tell that its disk is old, so no restarted
+//! acceptor trusts its own. It votes again only after it has *caught up*, by hearing from
+//!
+//! - a majority made of caught-up others, which meets every majority that it was ever part of, or
+//! - every other member. A chosen record was on three of five disks, and at most two go bad.
+//!
+//! That still lets a vote be counted after its voter has forgotten it, if the others had not voted
+//! yet when it caught up. The controller closes that hole by asking twice; see its `quorum`.
+//!
+//! Each epoch has its own register. The last record chosen in it names the next epoch's members by
+//! boot id. Those boots cannot have forgotten anything of that epoch, so they start caught up.
+
+use std::sync::Arc;
+
+use ledgerline_protocol::{
+    Ballot, BootId, Coordinators, Record,
+    messages::coordinator::{Answer, Proposal, Question},
+};
+use serde::{Deserialize, Serialize};
+
+/// What must be durable before it shows in an answer.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Register {
+    /// A chosen record that names this epoch's members.
+    pub appointment: Arc<Record>,
+    pub promised: Ballot,
+    pub accepted: Proposal,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Acceptor {
+    pub boot: BootId,
+    pub caught_up: bool,
+    pub register: Register,
+}
+
+impl Acceptor {
+    /// For a member that has no register for the epoch of the chosen `record`.
+    pub fn appointed(record: Arc<Record>, boot: BootId) -> Self {
+        let caught_up = record.coordinators.members.iter().any(|member| member.boot == boot);
+        let accepted = Proposal { ballot: Ballot::default(), record: record.clone() };
+        let register = Register { appointment: record, promised: Ballot::default(), accepted };
+        Self { boot, caught_up, register }
+    }
+
+    pub fn restarted(register: Register, boot: BootId) -> Self {
+        Self { boot, caught_up: false, register }
+    }
+
+    pub fn coordinators(&self) -> &Coordinators {
+        &self.register.appointment.coordinators
+    }
+
+    pub fn answer(&mut self, question: &Question) -> Answer {
+        let Register { promised, accepted, .. } = &mut self.register;
+        match question {
+            _ if !self.caught_up => {}
+            Question::Prepare(ballot) => *promised = (*ballot).max(*promised),
+            Question::Accept(proposal) if proposal.ballot >= *promised => {
+                *promised = proposal.ballot;
+                if proposal.rank() > accepted.rank() {
+                    *accepted = proposal.clone();
+                }
+            }
+            Question::Accept(_) | Question::Inspect => {}
+        }
+        let (promised, accepted) = (*promised, accepted.clone());
+        Answer { boot: self.boot, caught_up: self.caught_up, promised, accepted }
+    }
+
+    /// Catches up if `answers` suffice. They come from different other members, all asked since
+    /// this boot. `lost` counts the silent ones that an operator has declared lost.
+    pub fn catch_up(&mut self, answers: &[Answer], lost: usize) {
+        let coordinators = self.coordinators();
+        let voters = answers.iter().filter(|answer| answer.caught_up).count();
+        let all_answered = answers.len() + lost + 1 == coordinators.members.len();
+        if voters < coordinators.majority() && !all_answered {
+            return;
+        }
+        let Register { promised, accepted, .. } = &mut self.register;
+        for answer in answers {
+            *promised = answer.promised.max(*promised);
+            if answer.accepted.rank() > accepted.rank() {
+                *accepted = answer.accepted.clone();
+            }
+        }
+        self.caught_up = true;
+    }
+}

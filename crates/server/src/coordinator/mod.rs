@@ -1,0 +1,168 @@
+//! The coordinator: keeps one copy of the register in which the cluster's record is chosen.
+//! The rules are in [`acceptor`]; this gives them a disk and a network.
+
+pub mod acceptor;
+
+use std::{
+    cell::{Cell, RefCell},
+    io,
+    rc::Rc,
+    sync::Arc,
+    time::Duration,
+};
+
+use acceptor::{Acceptor, Register};
+use futures::{StreamExt, lock::Mutex, stream::FuturesUnordered};
+use ledgerline_protocol::{
+    Ballot, Record,
+    messages::coordinator::{Consult, Consulted, Question},
+};
+use ledgerline_rpc::Responder;
+use ledgerline_runtime::{Disk, Tasks, probe};
+
+use crate::{host::Host, twin_file::TwinFile};
+
+/// How long a candidate's question waits for this node to notice that the controller is gone.
+const LOYALTY_WAIT: Duration = Duration::from_millis(150);
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
+const SAVE_RETRY: Duration = Duration::from_secs(2);
+const CATCH_UP_RETRY: Duration = Duration::from_millis(50);
+
+/// Runs on every node, and does nothing until a record names the node.
+pub struct Coordinator {
+    host: Rc<Host>,
+    tasks: Tasks,
+    acceptor: RefCell<Option<Acceptor>>,
+    /// The file, and the register that it holds.
+    saved: Mutex<(TwinFile<Register>, Option<Register>)>,
+    failing_to_save: Cell<bool>,
+}
+
+impl Coordinator {
+    pub async fn start(host: Rc<Host>, tasks: Tasks, disk: &dyn Disk) -> io::Result<Rc<Self>> {
+        let (file, register) = TwinFile::<Register>::open(disk, "register").await?;
+        let acceptor = register.clone().map(|register| {
+            host.learn(register.appointment.clone());
+            Acceptor::restarted(register, host.info.process.boot)
+        });
+        let this = Rc::new(Self {
+            host,
+            tasks: tasks.clone(),
+            acceptor: RefCell::new(acceptor),
+            saved: Mutex::new((file, register)),
+            failing_to_save: Cell::new(false),
+        });
+        tasks.spawn(this.clone().stay_caught_up());
+        Ok(this)
+    }
+
+    /// The epoch in which this node may vote, and its promise there.
+    pub fn voting(&self) -> Option<(u64, Ballot)> {
+        let acceptor = self.acceptor.borrow();
+        let acceptor = acceptor.as_ref().filter(|a| a.caught_up && !self.failing_to_save.get())?;
+        Some((acceptor.coordinators().epoch, acceptor.register.promised))
+    }
+
+    pub fn on_consult(self: &Rc<Self>, consult: Consult, responder: Responder<Consult>) {
+        let this = self.clone();
+        self.tasks.spawn(async move {
+            if let Some(reply) = this.consult(consult).await {
+                responder.send(&reply);
+            }
+        });
+    }
+
+    async fn consult(&self, Consult { known, question }: Consult) -> Option<Consulted> {
+        self.host.learn(known.clone());
+        if let Question::Prepare(_) = question {
+            let leaderless = self.host.controller.wait_until(Option::is_none);
+            if self.host.runtime.timeout(LOYALTY_WAIT, leaderless).await.is_err() {
+                return Some(Consulted::Loyal);
+            }
+        }
+        let record = self.host.record()?;
+        if record.revision > known.revision {
+            return Some(Consulted::Superseded(record));
+        }
+        let answer = self.with_acceptor(&record, |acceptor| acceptor.answer(&question))?;
+        self.save().await.then_some(Consulted::Answer(answer))
+    }
+
+    /// Uses the acceptor for the epoch of the chosen `record`, if this node is a member of it.
+    fn with_acceptor<T>(
+        &self,
+        record: &Arc<Record>,
+        action: impl FnOnce(&mut Acceptor) -> T,
+    ) -> Option<T> {
+        let epoch = record.coordinators.epoch;
+        record.coordinators.addresses().find(|address| *address == self.host.address())?;
+        let mut acceptor = self.acceptor.borrow_mut();
+        if acceptor.as_ref().is_none_or(|old| old.coordinators().epoch < epoch) {
+            *acceptor = Some(Acceptor::appointed(record.clone(), self.host.info.process.boot));
+        }
+        acceptor.as_mut().filter(|acceptor| acceptor.coordinators().epoch == epoch).map(action)
+    }
+
+    /// Makes the register durable as it is now, and says whether that worked.
+    async fn save(&self) -> bool {
+        let (file, saved) = &mut *self.saved.lock().await;
+        let register = self.acceptor.borrow().as_ref().map(|acceptor| acceptor.register.clone());
+        let Some(register) = register.filter(|register| saved.as_ref() != Some(register)) else {
+            return true;
+        };
+        let result = file.save(&register).await;
+        match &result {
+            Ok(()) => *saved = Some(register),
+            Err(error) => tracing::error!(%error, "cannot write the coordinator's register"),
+        }
+        self.failing_to_save.set(result.is_err());
+        result.is_ok()
+    }
+
+    async fn stay_caught_up(self: Rc<Self>) {
+        loop {
+            let record = self.host.wait_for_record(|record| Some(record.clone())).await;
+            let behind = self.with_acceptor(&record, |acceptor| !acceptor.caught_up) == Some(true);
+            if behind {
+                _ = self.host.runtime.timeout(CATCH_UP_TIMEOUT, self.catch_up(&record)).await;
+            }
+            // Also retries a save that failed while answering.
+            self.save().await;
+            let newer = self.host.wait_for_record(|r| (r.revision > record.revision).then_some(()));
+            let rest = if behind { CATCH_UP_RETRY } else { SAVE_RETRY };
+            _ = self.host.runtime.timeout(rest, newer).await;
+        }
+    }
+
+    /// Asks the other members once.
+    async fn catch_up(&self, record: &Arc<Record>) {
+        let inspect = Consult { known: record.clone(), question: Question::Inspect };
+        let lost = self.host.lost.get();
+        let others = record.coordinators.members.iter();
+        let mut silent: Vec<_> = others.filter(|m| m.address != *self.host.address()).collect();
+        let mut replies: FuturesUnordered<_> = (silent.iter().copied())
+            .map(|member| {
+                let reply = self.host.rpc.call(&member.address, &inspect);
+                async move { (member, reply.await) }
+            })
+            .collect();
+        let mut answers = Vec::new();
+        while let Some((member, reply)) = replies.next().await {
+            match reply {
+                Ok(Consulted::Answer(answer)) => answers.push(answer),
+                Ok(Consulted::Superseded(newer)) => return self.host.learn(newer),
+                Ok(Consulted::Loyal) | Err(_) => continue,
+            }
+            silent.retain(|other| *other != member);
+            let lost = silent.iter().filter(|member| lost.contains(&member.machine)).count();
+            let caught_up = self.with_acceptor(record, |acceptor| {
+                acceptor.catch_up(&answers, lost);
+                acceptor.caught_up
+            });
+            if caught_up == Some(true) {
+                probe("coordinator: caught up after a restart");
+                return tracing::info!("coordinator has caught up, and votes again");
+            }
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! What a log holds of one generation.
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeMap,
+    rc::Rc,
+};
+
+use ledgerline_protocol::{
+    BatchNumber, Mark, Version,
+    messages::log::{Batch, Memory, Stripe, Testimony},
+};
+use ledgerline_runtime::{Signal, probe};
+
+use super::segment::Location;
+
+pub struct Holding {
+    pub stripe: Stripe,
+    pub memory: Memory,
+    pub sealed: Cell<bool>,
+    /// The highest heard of.
+    pub watermark: Signal<Mark>,
+    batches: RefCell<BTreeMap<BatchNumber, Held>>,
+}
+
+/// In memory, on disk, or both.
+struct Held {
+    version: Version,
+    cached: Option<Rc<Batch>>,
+    location: Option<Location>,
+}
+
+impl Holding {
+    pub fn new(stripe: Stripe, memory: Memory) -> Rc<Self> {
+        Rc::new(Self {
+            stripe,
+            memory,
+            sealed: Cell::new(memory != Memory::Unbroken),
+            watermark: Signal::default(),
+            batches: RefCell::default(),
+        })
+    }
+
+    pub fn raise_watermark(&self, watermark: Mark) {
+        if watermark > self.watermark.get() {
+            self.watermark.set(watermark);
+        }
+    }
+
+    pub fn insert_cached(&self, batch: Rc<Batch>) {
+        let Mark { number, version } = batch.mark;
+        let held = Held { version, cached: Some(batch), location: None };
+        self.batches.borrow_mut().insert(number, held);
+    }
+
+    pub fn insert_location(&self, Mark { number, version }: Mark, location: Location) {
+        let mut batches = self.batches.borrow_mut();
+        let held = batches.entry(number).or_insert(Held { version, cached: None, location: None });
+        held.location = Some(location);
+    }
+
+    /// Leaves a batch to the disk, unless a recovery might still need it from this log alone.
+    pub fn uncache(&self, number: BatchNumber) -> bool {
+        let mut batches = self.batches.borrow_mut();
+        let Some(held) = batches.get_mut(&number) else { return true };
+        if number > self.watermark.get().number || held.location.is_none() {
+            return false;
+        }
+        held.cached = None;
+        true
+    }
+
+    pub fn forget_through(&self, number: BatchNumber) {
+        let mut batches = self.batches.borrow_mut();
+        *batches = batches.split_off(&number.next());
+    }
+
+    pub fn version_of(&self, number: BatchNumber) -> Option<Version> {
+        self.batches.borrow().get(&number).map(|held| held.version)
+    }
+
+    pub async fn batch(&self, number: BatchNumber) -> Option<Rc<Batch>> {
+        let location = match self.batches.borrow().get(&number)? {
+            Held { cached: Some(batch), .. } => return Some(batch.clone()),
+            Held { location, .. } => location.clone()?,
+        };
+        probe("log: read a batch from disk");
+        let frame = location.read().await.ok()?;
+        if frame.is_none() && self.batches.borrow_mut().remove(&number).is_some() {
+            probe("log: found a damaged batch");
+            tracing::error!(%number, "a batch in the log is damaged; its teammates have copies");
+        }
+        frame?.batch
+    }
+
+    /// Covers batches whose write is still under way, so it holds all that will ever be acknowledged.
+    pub fn seal(&self) -> Testimony {
+        self.sealed.set(true);
+        let watermark = self.watermark.get();
+        let batches = self.batches.borrow();
+        let tail = batches.range(watermark.number.next()..);
+        let tail = tail.map(|(&number, held)| Mark { number, version: held.version }).collect();
+        Testimony { memory: self.memory, watermark, tail }
+    }
+}

@@ -1,0 +1,343 @@
+//! The log: makes batches durable, and delivers them to subscribers once they are committed.
+//!
+//! Every node has one, which holds a stripe of each generation that recruited it. Invariants:
+//!
+//! - A batch is acknowledged only once it is durable. Batches may arrive in any order.
+//! - Nothing is delivered above the watermark, or above the chosen end of a retired generation.
+//! - A sealed stripe takes no batch and confirms no read version, and stays sealed. A restart seals
+//!   every stripe, so sealing needs no write.
+//! - A batch above the watermark stays in memory, so an unbroken log can hand over its whole tail
+//!   even if its disk has failed.
+//! - A disk that cannot be read is never taken for an empty one.
+
+mod holding;
+pub mod segment;
+mod serve;
+mod store;
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::{BTreeMap, VecDeque},
+    rc::Rc,
+    sync::Arc,
+    time::Duration,
+};
+
+use ledgerline_protocol::{
+    BatchNumber, GenerationId, Mark, Record,
+    messages::{
+        Request,
+        log::{
+            Append, ConfirmUnsealed, FetchBatch, FindCommits, LogError, Memory, Open, Seal,
+            Subscribe, Testimony,
+        },
+        sequencer::FollowWatermark,
+    },
+};
+use ledgerline_rpc::{Incoming, Responder};
+use ledgerline_runtime::{Disk, Signal, Tasks, probe, race};
+
+use self::{
+    holding::Holding,
+    segment::Frame,
+    store::{Store, Wanted},
+};
+use crate::host::Host;
+
+/// The share of the node's memory that recent batches may take.
+const CACHE_MEMORY_DIVISOR: u64 = 10;
+/// What a cached batch costs beyond its mutations and ids.
+const CACHE_OVERHEAD_BYTES: usize = 256;
+/// How often the log trims, and tries again a disk that has failed.
+const UPKEEP_INTERVAL: Duration = Duration::from_millis(500);
+const REFOLLOW_DELAY: Duration = Duration::from_millis(50);
+
+pub struct Log {
+    host: Rc<Host>,
+    tasks: Tasks,
+    disk: Arc<dyn Disk>,
+    /// Whether the disk has been read. Until then the log cannot say what it lacks.
+    loaded: Signal<bool>,
+    holdings: RefCell<BTreeMap<GenerationId, Rc<Holding>>>,
+    /// Bounded by the batches that proxies keep in flight.
+    unwritten: Signal<Vec<(Frame, Waiter)>>,
+    cache: RefCell<Cache>,
+    trim: Cell<BatchNumber>,
+    disk_error: RefCell<Option<String>>,
+}
+
+enum Waiter {
+    Open(Responder<Open>),
+    Append(Responder<Append>),
+}
+
+/// The batches in memory, oldest first, with their sizes.
+#[derive(Default)]
+struct Cache {
+    batches: VecDeque<(GenerationId, BatchNumber, usize)>,
+    bytes: usize,
+}
+
+impl Log {
+    pub fn start(host: Rc<Host>, tasks: Tasks, disk: Arc<dyn Disk>) -> Rc<Self> {
+        let this = Rc::new(Self {
+            host,
+            tasks: tasks.clone(),
+            disk,
+            loaded: Signal::new(false),
+            holdings: RefCell::default(),
+            unwritten: Signal::default(),
+            cache: RefCell::default(),
+            trim: Cell::default(),
+            disk_error: RefCell::default(),
+        });
+        tasks.spawn(this.clone().write());
+        tasks.spawn(this.clone().follow_watermarks());
+        this
+    }
+
+    /// Why this node should not be made a log now.
+    pub fn disk_error(&self) -> Option<String> {
+        self.disk_error.borrow().clone()
+    }
+
+    pub fn watermark(&self) -> Mark {
+        let holdings = self.holdings.borrow();
+        holdings.values().map(|holding| holding.watermark.get()).max().unwrap_or_default()
+    }
+
+    pub fn handle(self: &Rc<Self>, incoming: Incoming) {
+        if self.loaded.get() {
+            self.dispatch(incoming);
+            return;
+        }
+        let this = self.clone();
+        self.tasks.spawn(async move {
+            this.loaded.wait_until(|loaded| *loaded).await;
+            this.dispatch(incoming);
+        });
+    }
+
+    fn dispatch(self: &Rc<Self>, incoming: Incoming) -> Option<()> {
+        let this = self.clone();
+        match incoming.tag() {
+            Open::TAG => incoming.call().map(|(open, reply)| self.on_open(open, reply)),
+            Append::TAG => incoming.call().map(|(append, reply)| self.on_append(append, reply)),
+            ConfirmUnsealed::TAG => {
+                incoming.call().map(|(ConfirmUnsealed { generation }, reply)| {
+                    reply.send(&self.unsealed(generation).map(drop))
+                })
+            }
+            Seal::TAG => incoming
+                .call()
+                .map(|(Seal { generation }, reply)| reply.send(&self.seal(generation))),
+            FetchBatch::TAG => incoming.call().map(|(FetchBatch { generation, number }, reply)| {
+                self.tasks.spawn(async move {
+                    if let Some(holding) = this.holding(generation) {
+                        reply.send_as(&holding.batch(number).await);
+                    }
+                })
+            }),
+            Subscribe::TAG => incoming.stream().map(|(request, feed)| {
+                self.tasks.spawn(async move { _ = this.feed_subscriber(request, feed).await })
+            }),
+            FindCommits::TAG => incoming.call().map(|(request, reply)| {
+                self.tasks.spawn(async move { reply.send(&this.find_commits(request).await) })
+            }),
+            _ => None,
+        }
+    }
+
+    fn holding(&self, generation: GenerationId) -> Option<Rc<Holding>> {
+        self.holdings.borrow().get(&generation).cloned()
+    }
+
+    fn unsealed(&self, generation: GenerationId) -> Result<Rc<Holding>, LogError> {
+        self.holding(generation).filter(|holding| !holding.sealed.get()).ok_or(LogError::Sealed)
+    }
+
+    fn on_open(&self, Open { boot, stripe }: Open, reply: Responder<Open>) {
+        // An earlier boot may have taken batches for this generation, and been sealed.
+        if boot != self.host.info.process.boot {
+            return reply.send(&Err(LogError::Sealed));
+        }
+        let mut holdings = self.holdings.borrow_mut();
+        holdings.entry(stripe.generation).or_insert_with(|| Holding::new(stripe, Memory::Unbroken));
+        let frame = Frame { stripe, watermark: Mark::ORIGIN, batch: None };
+        self.unwritten.update(|unwritten| unwritten.push((frame, Waiter::Open(reply))));
+    }
+
+    fn on_append(&self, Append { generation, watermark, batch }: Append, reply: Responder<Append>) {
+        let holding = match self.unsealed(generation) {
+            Ok(holding) => holding,
+            Err(error) => return reply.send(&Err(error)),
+        };
+        let bytes =
+            batch.mutations.packed().len() + size_of_val(&batch.commits[..]) + CACHE_OVERHEAD_BYTES;
+        let mut cache = self.cache.borrow_mut();
+        cache.batches.push_back((generation, batch.mark.number, bytes));
+        cache.bytes += bytes;
+
+        let batch = Rc::new(batch);
+        holding.insert_cached(batch.clone());
+        holding.raise_watermark(watermark);
+        let watermark = holding.watermark.get();
+        let frame = Frame { stripe: holding.stripe, watermark, batch: Some(batch) };
+        self.unwritten.update(|unwritten| unwritten.push((frame, Waiter::Append(reply))));
+    }
+
+    fn seal(&self, generation: GenerationId) -> Testimony {
+        match self.holding(generation) {
+            Some(holding) => holding.seal(),
+            None => Testimony { memory: Memory::Blank, watermark: Mark::ORIGIN, tail: Vec::new() },
+        }
+    }
+
+    /// The only task that touches the store. Whatever arrives during one sync shares the next.
+    async fn write(self: Rc<Self>) {
+        let mut store = self.load().await;
+        let runtime = &self.host.runtime;
+        let mut last_upkeep = runtime.now();
+        loop {
+            let wanted = self.unwritten.wait_until(|unwritten| !unwritten.is_empty());
+            _ = runtime.timeout(UPKEEP_INTERVAL, wanted).await;
+            let unwritten = self.unwritten.update(std::mem::take);
+            if !unwritten.is_empty() || self.disk_error().is_some() {
+                self.flush(&mut store, unwritten).await;
+            }
+            if runtime.now() - last_upkeep >= UPKEEP_INTERVAL {
+                last_upkeep = runtime.now();
+                self.trim(&mut store);
+            }
+            self.shrink_cache();
+        }
+    }
+
+    async fn load(&self) -> Store {
+        let Host { runtime, settings, .. } = &*self.host;
+        loop {
+            let mut holdings = BTreeMap::new();
+            let visit = |Frame { stripe, watermark, batch }, location| {
+                let holding = holdings.entry(stripe.generation);
+                let holding = holding.or_insert_with(|| Holding::new(stripe, Memory::FromDisk));
+                holding.raise_watermark(watermark);
+                batch.inspect(|batch| holding.insert_location(batch.mark, location));
+            };
+            let disk = self.disk.clone();
+            let opened =
+                Store::open(runtime.clone(), disk, settings.log_segment_bytes, visit).await;
+            self.set_disk_error(opened.as_ref().err());
+            if let Ok(store) = opened {
+                self.holdings.replace(holdings);
+                self.loaded.set(true);
+                return store;
+            }
+            runtime.sleep(UPKEEP_INTERVAL).await;
+        }
+    }
+
+    async fn flush(&self, store: &mut Store, unwritten: Vec<(Frame, Waiter)>) {
+        let (frames, waiters): (Vec<_>, Vec<_>) = unwritten.into_iter().unzip();
+        let written = store.append(&frames).await;
+        self.set_disk_error(written.as_ref().err());
+        let reply = written.as_ref().map(drop).map_err(|error| LogError::Disk(error.to_string()));
+        for (frame, location) in frames.iter().zip(written.unwrap_or_default()) {
+            if let (Some(holding), Some(batch)) =
+                (self.holding(frame.stripe.generation), &frame.batch)
+            {
+                holding.insert_location(batch.mark, location);
+            }
+        }
+        for waiter in waiters {
+            match waiter {
+                Waiter::Open(responder) => responder.send(&reply),
+                Waiter::Append(responder) => responder.send(&reply),
+            }
+        }
+    }
+
+    fn set_disk_error(&self, error: Option<&std::io::Error>) {
+        match (self.disk_error.replace(error.map(ToString::to_string)), error) {
+            (None, Some(error)) => tracing::error!(%error, "the log cannot use its disk"),
+            (Some(_), None) => {
+                probe("log: its disk healed");
+                tracing::info!("the log's disk works again");
+            }
+            _ => {}
+        }
+    }
+
+    fn shrink_cache(&self) {
+        let bytes_max = (self.host.settings.memory_bytes / CACHE_MEMORY_DIVISOR) as usize;
+        let mut cache = self.cache.borrow_mut();
+        for _ in 0..cache.batches.len() {
+            let oldest @ (generation, number, bytes) = cache.batches[0];
+            if cache.bytes <= bytes_max && number > self.trim.get() {
+                return;
+            }
+            cache.batches.pop_front();
+            match self.holding(generation).is_none_or(|holding| holding.uncache(number)) {
+                true => cache.bytes -= bytes,
+                false => cache.batches.push_back(oldest),
+            }
+        }
+    }
+
+    fn trim(&self, store: &mut Store) {
+        let Some(record) = self.host.record() else { return };
+        let trim = self.trim.get().max(self.host.orders.read(|orders| orders.trim));
+        self.trim.set(trim);
+        self.holdings.borrow_mut().retain(|&generation, holding| {
+            match wanted(&record, generation, trim) {
+                Wanted::None => return false,
+                Wanted::Above(trim) => holding.forget_through(trim),
+                Wanted::AboveAndTestimony(trim) => {
+                    holding.forget_through(trim.min(holding.watermark.get().number))
+                }
+            }
+            true
+        });
+        for name in store.trim(|generation| wanted(&record, generation, trim)) {
+            probe("log: removed a segment");
+            let removed = self.disk.remove(&name);
+            // A file that stays behind is found and trimmed again after a restart.
+            self.tasks.spawn(async move { _ = removed.await });
+        }
+    }
+
+    /// Appends carry the watermark too, but a subscriber must not have to wait for the next one.
+    async fn follow_watermarks(self: Rc<Self>) {
+        let mut ordinal = 0;
+        loop {
+            let newer = |r: &Arc<Record>| r.generation.clone().filter(|_| r.ordinal() > ordinal);
+            let generation = self.host.wait_for_record(newer).await;
+            ordinal = generation.id().ordinal;
+            let Ok(holding) = self.unsealed(generation.id()) else { continue };
+            holding.raise_watermark(generation.logs.opening);
+            let follow = async {
+                let request = FollowWatermark { generation: generation.id() };
+                while !holding.sealed.get() {
+                    let mut marks = self.host.rpc.stream(&generation.sequencer.address, &request);
+                    while let Ok(watermark) = marks.next().await {
+                        holding.raise_watermark(watermark);
+                    }
+                    self.host.runtime.sleep(REFOLLOW_DELAY).await;
+                }
+            };
+            race(self.host.superseded(generation.id()), follow).await;
+            holding.sealed.set(true);
+        }
+    }
+}
+
+fn wanted(record: &Record, generation: GenerationId, trim: BatchNumber) -> Wanted {
+    if record.retired.iter().any(|logs| logs.generation == generation) {
+        Wanted::Above(trim)
+    } else if generation.ordinal > record.ordinal()
+        || record.generation.as_ref().is_some_and(|current| current.id() == generation)
+    {
+        Wanted::AboveAndTestimony(trim)
+    } else {
+        Wanted::None
+    }
+}

@@ -1,0 +1,104 @@
+//! Reading committed batches back out: for subscribers, and for clients that lost an answer.
+
+use ledgerline_protocol::{
+    BatchNumber, KeyRange, Mark, Mutation, MutationKind, Version, Versionstamp,
+    messages::log::{Batch, Entry, FindCommits, FoundCommits, Subscribe, Unserved},
+};
+use ledgerline_rpc::{Feed, StreamClosed};
+use ledgerline_runtime::yield_now;
+
+use super::{Log, holding::Holding};
+
+/// A subscriber that is catching up gives way to commits after scanning this much.
+const SCAN_BYTES_MAX: usize = 256 << 10;
+/// What a batch counts for against that, beyond its mutations.
+const SCAN_OVERHEAD_BYTES: usize = 128;
+
+impl Log {
+    pub(super) async fn feed_subscriber(
+        &self,
+        request: Subscribe,
+        feed: Feed<Subscribe>,
+    ) -> Result<(), StreamClosed> {
+        let Some(holding) = self.holding(request.generation) else {
+            return feed.send(&Err(self.why_unserved(request.from))).await;
+        };
+        let mut next = holding.stripe.number_from(request.from);
+        loop {
+            let committed = match request.last {
+                Some(last) if next > last => return Ok(()),
+                Some(last) => last,
+                None => {
+                    let reached = |mark: &_| Some(*mark).filter(|mark: &Mark| mark.number >= next);
+                    feed.while_open(holding.watermark.wait_for(reached)).await?.number
+                }
+            };
+            let entries = entries(&holding, &mut next, committed, &request.ranges).await;
+            if entries.is_empty() {
+                return feed.send(&Err(self.why_unserved(next))).await;
+            }
+            feed.send(&Ok(entries)).await?;
+            if next <= committed {
+                yield_now().await;
+            }
+        }
+    }
+
+    fn why_unserved(&self, number: BatchNumber) -> Unserved {
+        if number <= self.trim.get() { Unserved::Trimmed } else { Unserved::Missing }
+    }
+
+    pub(super) async fn find_commits(&self, request: FindCommits) -> Option<FoundCommits> {
+        let holding = self.holding(request.generation)?;
+        let mut search =
+            FoundCommits { found: Vec::new(), searched_above: Version(u64::MAX), trimmed: false };
+        let mut number = holding.stripe.number_from(request.last.next());
+        while number > holding.stripe.first {
+            number = BatchNumber(number.0.saturating_sub(holding.stripe.stride.get()));
+            if holding.version_of(number).is_some_and(|version| version <= request.after) {
+                break;
+            }
+            let Some(batch) = holding.batch(number).await else {
+                search.trimmed = number <= self.trim.get();
+                return Some(search);
+            };
+            let version = batch.mark.version;
+            let wanted =
+                batch.commits.iter().filter(|(id, _)| request.ids.binary_search(id).is_ok());
+            search.found.extend(wanted.map(|&(id, index)| (id, Versionstamp { version, index })));
+            search.searched_above = version.minus(1);
+        }
+        search.searched_above = request.after;
+        Some(search)
+    }
+}
+
+/// The entries from `next` on, up to `committed`, a gap, or a fair share of the event loop.
+async fn entries(
+    holding: &Holding,
+    next: &mut BatchNumber,
+    committed: BatchNumber,
+    ranges: &[KeyRange],
+) -> Vec<Entry> {
+    let (mut entries, mut scanned) = (Vec::new(), 0);
+    while *next <= committed
+        && scanned < SCAN_BYTES_MAX
+        && let Some(batch) = holding.batch(*next).await
+    {
+        scanned += batch.mutations.packed().len() + SCAN_OVERHEAD_BYTES;
+        entries.push(entry(&batch, ranges));
+        *next = next.plus(holding.stripe.stride.get());
+    }
+    entries
+}
+
+fn entry(batch: &Batch, ranges: &[KeyRange]) -> Entry {
+    let touches = |mutation: &Mutation<'_>| {
+        let first = ranges.get(ranges.partition_point(|range| *range.end <= *mutation.key));
+        first.is_some_and(|range| match mutation.kind {
+            MutationKind::ClearRange => *range.begin < *mutation.operand,
+            _ => *range.begin <= *mutation.key,
+        })
+    };
+    Entry { mark: batch.mark, mutations: batch.mutations.iter().filter(touches).collect() }
+}

@@ -1,0 +1,76 @@
+//! Status from a node that is not the controller, and above all when there is none.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use ledgerline_protocol::{
+    Process, Record,
+    messages::{
+        control::GetStatus,
+        coordinator::{Consult, Consulted, Question},
+    },
+    status::{NodeStatus, Role, Status},
+};
+
+use super::Node;
+use crate::advice::start_or_declare_lost;
+
+const TIMEOUT: Duration = Duration::from_millis(700);
+
+impl Node {
+    pub(super) async fn status(&self, GetStatus { forwarded }: GetStatus) -> Status {
+        if let Some(controller) = self.controller.get() {
+            return controller.status();
+        }
+        if let Some(controller) = self.host.controller.get().filter(|_| !forwarded) {
+            let reply = self.host.rpc.call(&controller, &GetStatus { forwarded: true });
+            if let Ok(Ok(status)) = self.host.runtime.timeout(TIMEOUT, reply).await {
+                return status;
+            }
+        }
+        let (info, report) = (self.host.info.clone(), self.report());
+        let own = NodeStatus { info, down_for: None, roles: Vec::new(), report };
+        let mut status = Status { nodes: vec![own], ..Status::default() };
+        match self.host.record() {
+            Some(record) => self.diagnose(record, &mut status).await,
+            None => {
+                let advice = "a seed that knows the cluster. If it is new, run `ledgerline init`";
+                status.waiting_for = Some(advice.into());
+            }
+        }
+        status
+    }
+
+    /// Asks the coordinators why there is no controller.
+    async fn diagnose(&self, record: std::sync::Arc<Record>, status: &mut Status) {
+        let inspect = Consult { known: record.clone(), question: Question::Inspect };
+        let members = &record.coordinators.members;
+        let replies = members.iter().map(|member| {
+            self.host.runtime.timeout(TIMEOUT, self.host.rpc.call(&member.address, &inspect))
+        });
+        let (mut voters, mut silent) = (0, Vec::<&Process>::new());
+        for (member, reply) in members.iter().zip(join_all(replies).await) {
+            match reply {
+                Ok(Ok(Consulted::Answer(answer))) => voters += usize::from(answer.caught_up),
+                Ok(Ok(_)) => voters += 1,
+                _ => silent.push(member),
+            }
+        }
+        let (count, majority) = (members.len(), record.coordinators.majority());
+        status.waiting_for = Some(if voters >= majority || silent.is_empty() {
+            "the coordinators to elect a controller".into()
+        } else {
+            format!(
+                "coordinators: {voters} of {count} can vote, and {majority} must. One that has \
+                 restarted votes again only after hearing from {majority} that can, or from all. {}",
+                start_or_declare_lost(&silent)
+            )
+        });
+        status.generation = record.ordinal();
+        status.configuration = record.configuration.clone();
+        status.unheard = silent.iter().map(|member| member.address.clone()).collect();
+        if record.coordinators.addresses().any(|address| address == self.host.address()) {
+            status.nodes[0].roles.push(Role::Coordinator);
+        }
+    }
+}

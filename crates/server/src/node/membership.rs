@@ -1,0 +1,173 @@
+//! Finding the controller and staying in touch with it.
+//!
+//! A node believes only a controller's own word that it is one, so a dead controller is never
+//! passed around. Chosen records are facts, and travel with every question and answer.
+
+use std::{collections::BTreeSet, rc::Rc, sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use ledgerline_protocol::{
+    Address, Record,
+    messages::control::{FindController, Heartbeat, HeartbeatReply, Sighting},
+    status::NodeReport,
+};
+use ledgerline_rpc::RpcError;
+use ledgerline_runtime::race;
+
+use super::Node;
+
+/// How long a node that is not the controller keeps a seeker waiting, in case it becomes it.
+const SIGHTING_HOLD: Duration = Duration::from_secs(1);
+const REDIAL_DELAY: Duration = Duration::from_millis(100);
+/// If the coordinators that a node knows stay silent this long, they may all have been replaced.
+const WIDER_SEARCH_AFTER: Duration = Duration::from_secs(1);
+const SEEDS_ASKED_MAX: usize = 8;
+const LOAD_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Node {
+    pub(super) async fn stay_member(self: Rc<Self>) {
+        loop {
+            let controller = self.find_controller().await;
+            self.follow(&controller).await;
+            if self.host.controller.update(Option::take).is_some() {
+                tracing::info!(%controller, "lost touch with the controller");
+            }
+        }
+    }
+
+    async fn find_controller(&self) -> Address {
+        loop {
+            let record = self.host.record();
+            let epoch = record.as_ref().map(|record| record.coordinators.epoch);
+            let coordinators = record.iter().flat_map(|record| record.coordinators.addresses());
+            let coordinators: BTreeSet<_> = coordinators.cloned().collect();
+            let delay = if record.is_some() { WIDER_SEARCH_AFTER } else { Duration::ZERO };
+
+            let near = coordinators.iter().map(|address| self.ask_until_found(address));
+            let mut near: FuturesUnordered<_> = near.collect();
+            let near = async {
+                match near.next().await {
+                    Some(found) => found,
+                    None => std::future::pending().await,
+                }
+            };
+            let far = async {
+                self.host.runtime.sleep(delay).await;
+                self.search_widely(record.as_deref()).await
+            };
+            let moved =
+                self.host.wait_for_record(|r| (Some(r.coordinators.epoch) > epoch).then_some(None));
+            if let Some(controller) = race(moved, async { Some(race(near, far).await) }).await {
+                return controller;
+            }
+        }
+    }
+
+    /// Asks a few seeds and old role holders at a time. Any that is alive knows a newer record.
+    async fn search_widely(&self, record: Option<&Record>) -> Address {
+        let generation = record.and_then(|record| record.generation.as_ref());
+        let holders = generation.into_iter().flat_map(|g| g.processes()).map(|p| &p.address);
+        let contacts: BTreeSet<_> = self.cluster.seeds.iter().chain(holders).collect();
+        let mut turns = contacts.iter().cycle();
+        loop {
+            let some = turns.by_ref().take(contacts.len().min(SEEDS_ASKED_MAX));
+            let mut asked: FuturesUnordered<_> = some.map(|to| self.ask_until_found(to)).collect();
+            if let Ok(Some(found)) = self.host.runtime.timeout(SIGHTING_HOLD, asked.next()).await {
+                return found;
+            }
+        }
+    }
+
+    async fn ask_until_found(&self, address: &Address) -> Address {
+        let mut warned = false;
+        loop {
+            match self.host.rpc.call(address, &FindController { record: self.host.record() }).await
+            {
+                Ok(Sighting { record, is_controller }) => {
+                    record.into_iter().for_each(|record| self.host.learn(record));
+                    if is_controller {
+                        return address.clone();
+                    }
+                }
+                Err(error @ RpcError::Refused(_)) => {
+                    if !std::mem::replace(&mut warned, true) {
+                        tracing::error!("{address} {error}");
+                    }
+                    self.host.runtime.sleep(SIGHTING_HOLD).await;
+                }
+                Err(_) => self.host.runtime.sleep(REDIAL_DELAY).await,
+            }
+        }
+    }
+
+    pub(super) async fn on_find_controller(
+        &self,
+        FindController { record }: FindController,
+    ) -> Sighting {
+        let theirs = record.as_ref().map(|record| record.revision);
+        record.into_iter().for_each(|record| self.host.learn(record));
+        let newer = |record: &Arc<Record>| (Some(record.revision) > theirs).then_some(());
+        let news =
+            race(self.controller.wait_until(Option::is_some), self.host.wait_for_record(newer));
+        _ = self.host.runtime.timeout(SIGHTING_HOLD, news).await;
+        Sighting {
+            record: self.host.record(),
+            is_controller: self.controller.read(Option::is_some),
+        }
+    }
+
+    /// Ends when the controller fails or falls silent.
+    async fn follow(&self, controller: &Address) {
+        let (host, peer) = (&self.host, self.host.rpc.peer(controller));
+        let mut edition = Default::default();
+        loop {
+            let leaving = self.leaving.get();
+            let (info, report) = (host.info.clone(), self.report());
+            let (hold, patience) = host.orders.read(|orders| (orders.hold, orders.patience));
+            let reply = peer.call(&Heartbeat { info, report, edition, hold, leaving });
+            let limit = hold + patience;
+            let Ok(Ok(HeartbeatReply { view, orders })) =
+                host.runtime.patiently(limit, reply).await
+            else {
+                return;
+            };
+            if host.orders.read(|old| *old != orders) {
+                host.orders.set(orders);
+            }
+            if let Some(view) = view {
+                edition = view.edition;
+                host.learn_view(view);
+            }
+            if host.controller.read(Option::is_none) {
+                host.controller.set(Some(controller.clone()));
+            }
+        }
+    }
+
+    pub(super) fn report(&self) -> NodeReport {
+        let pipeline = self.pipeline.get();
+        let storage = self.storage.as_ref().map(|storage| storage.report());
+        let sequenced = pipeline.sequencer.as_ref().map(|sequencer| sequencer.watermark());
+        let applied = storage.as_ref().map(|storage| storage.applied);
+        NodeReport {
+            cpu: self.host.runtime.usage().cpu,
+            busy: self.busy(),
+            disk_free_bytes: self.disk.free_bytes(),
+            disk_error: self.log.disk_error().or_else(|| self.storage.as_ref()?.disk_error()),
+            voting: self.coordinator.voting(),
+            watermark: self.log.watermark().max(sequenced.max(applied).unwrap_or_default()),
+            storage,
+            resolver: pipeline.resolver.as_ref().map(|resolver| resolver.report()),
+        }
+    }
+
+    fn busy(&self) -> f32 {
+        let (now, (then, before, _)) = (self.host.runtime.now(), self.load.get());
+        if now - then >= LOAD_INTERVAL {
+            let usage = self.host.runtime.usage();
+            let busy = usage.busy.saturating_sub(before.busy).div_duration_f32(now - then);
+            self.load.set((now, usage, busy.min(1.0)));
+        }
+        self.load.get().2
+    }
+}

@@ -1,0 +1,260 @@
+//! A node: one process that hosts whatever roles the record gives it.
+
+mod diagnosis;
+mod membership;
+mod pipeline;
+mod router;
+
+use std::{cell::Cell, io, rc::Rc, sync::Arc, time::Duration};
+
+use futures::StreamExt;
+use ledgerline_client::Database;
+use ledgerline_engine::Engine;
+use ledgerline_protocol::{
+    Address, BatchNumber, BootId, ClusterFile, ClusterId, Machine, NodeId, Process, Record, Trust,
+    messages::control::{Admission, Orders},
+    status::{NodeClass, NodeInfo},
+};
+use ledgerline_rpc::Rpc;
+use ledgerline_runtime::{Accepted, Disk, Instant, Listener, Runtime, Signal, Tasks, Usage, race};
+use serde::{Deserialize, Serialize};
+
+use self::pipeline::Pipeline;
+use crate::{
+    Settings,
+    controller::{self, Controller},
+    coordinator::Coordinator,
+    distributor,
+    host::Host,
+    log::Log,
+    storage::Storage,
+    twin_file::TwinFile,
+};
+
+/// A node that cannot hand over its roles in this time stops anyway.
+const LEAVE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Lets the last answers, and the view that replaces this node, reach its clients.
+const LEAVE_LINGER: Duration = Duration::from_millis(100);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+pub struct NodeOptions {
+    pub cluster: ClusterFile,
+    /// Where others reach this node.
+    pub address: Address,
+    pub machine: Machine,
+    pub class: NodeClass,
+    pub settings: Settings,
+}
+
+/// All that a node touches of the world.
+pub struct Hardware {
+    pub runtime: Runtime,
+    pub listener: Box<dyn Listener>,
+    pub disk: Arc<dyn Disk>,
+    pub engine: Rc<dyn Engine>,
+}
+
+/// Reaches a running node from outside, from any thread.
+#[derive(Clone, Default)]
+pub struct NodeHandle {
+    leaving: Signal<bool>,
+}
+
+impl NodeHandle {
+    /// Has the node hand over its roles and stop.
+    pub fn leave(&self) {
+        self.leaving.set(true);
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    #[error("cannot use the data folder: {0}")]
+    Disk(#[from] io::Error),
+    #[error(
+        "the data folder belongs to cluster {found}, but the cluster file names {expected}: \
+         use that cluster's file, or another folder"
+    )]
+    WrongCluster { found: ClusterId, expected: ClusterId },
+}
+
+/// What a node remembers of itself.
+#[derive(Serialize, Deserialize)]
+struct Identity {
+    cluster: ClusterId,
+    node: NodeId,
+    /// Chosen, but perhaps long ago. It helps to find the cluster when the seeds have left it.
+    record: Option<Arc<Record>>,
+}
+
+struct Node {
+    host: Rc<Host>,
+    tasks: Tasks,
+    cluster: ClusterFile,
+    disk: Arc<dyn Disk>,
+    leaving: Signal<bool>,
+    coordinator: Rc<Coordinator>,
+    controller: Signal<Option<Rc<Controller>>>,
+    pipeline: Signal<Rc<Pipeline>>,
+    log: Rc<Log>,
+    storage: Option<Rc<Storage>>,
+    /// The usage at the start of this second, and how busy the second before was.
+    load: Cell<(Instant, Usage, f32)>,
+}
+
+/// Runs a node until it has left, or fails to start.
+pub async fn run(
+    options: NodeOptions,
+    hardware: Hardware,
+    handle: NodeHandle,
+) -> Result<(), NodeError> {
+    let NodeOptions { cluster, address, machine, class, settings } = options;
+    let Hardware { runtime, listener, disk, engine } = hardware;
+    let (file, identity) = load_identity(&runtime, &*disk, cluster.id).await?;
+    let (rpc, mut loopback) = Rpc::with_loopback(runtime.clone(), cluster.id, address.clone());
+    let process = Process { address, machine, boot: BootId(runtime.random()) };
+    let info = NodeInfo { id: identity.node, process, class };
+    tracing::info!(node = %info.id, boot = %info.process.boot, "starting");
+    let host = Rc::new(new_host(rpc, info, settings));
+    identity.record.iter().for_each(|record| host.learn(record.clone()));
+
+    Tasks::run(async |tasks| {
+        let database = Database::attach(host.rpc.clone(), host.view.clone());
+        let storage = (class != NodeClass::Pipeline)
+            .then(|| Storage::start(host.clone(), tasks.clone(), database.clone(), engine));
+        let node = Rc::new(Node {
+            coordinator: Coordinator::start(host.clone(), tasks.clone(), &*disk).await?,
+            controller: Signal::default(),
+            pipeline: Signal::default(),
+            log: Log::start(host.clone(), tasks.clone(), disk.clone()),
+            load: Cell::new((runtime.now(), runtime.usage(), 0.0)),
+            leaving: handle.leaving,
+            tasks: tasks.clone(),
+            host,
+            cluster,
+            disk,
+            storage,
+        });
+        tasks.spawn(node.clone().accept(listener));
+        tasks.spawn(node.clone().stay_member());
+        tasks.spawn(node.clone().follow_generations());
+        tasks.spawn(node.clone().distribute_when_named(database));
+        tasks.spawn(node.clone().remember_records(file, identity));
+        let own = node.clone();
+        tasks.spawn(async move {
+            while let Some(socket) = loopback.next().await {
+                own.serve(Accepted { socket, trust: Trust::Node });
+            }
+        });
+        node.run_until_left().await;
+        Ok(())
+    })
+    .await
+}
+
+async fn load_identity(
+    runtime: &Runtime,
+    disk: &dyn Disk,
+    expected: ClusterId,
+) -> Result<(TwinFile<Identity>, Identity), NodeError> {
+    match TwinFile::<Identity>::open(disk, "identity").await? {
+        (_, Some(Identity { cluster: found, .. })) if found != expected => {
+            Err(NodeError::WrongCluster { found, expected })
+        }
+        (file, Some(identity)) => Ok((file, identity)),
+        (mut file, None) => {
+            let identity =
+                Identity { cluster: expected, node: NodeId(runtime.random()), record: None };
+            file.save(&identity).await?;
+            Ok((file, identity))
+        }
+    }
+}
+
+fn new_host(rpc: Rpc, info: NodeInfo, settings: Settings) -> Host {
+    let orders = Orders {
+        hold: Duration::ZERO,
+        patience: settings.patience,
+        trim: BatchNumber(0),
+        admission: Admission::default(),
+    };
+    Host {
+        runtime: rpc.runtime().clone(),
+        rpc,
+        info,
+        settings,
+        view: Signal::default(),
+        orders: Signal::new(orders),
+        controller: Signal::default(),
+        lost: Signal::default(),
+    }
+}
+
+impl Node {
+    async fn run_until_left(&self) {
+        let Host { runtime, view, info, .. } = &*self.host;
+        let handed_over = async {
+            controller::run(self.host.clone(), self.controller.clone(), self.leaving.clone()).await;
+            let has_role = |record: &Record| {
+                record.generation.iter().flat_map(|g| g.processes()).any(|p| *p == info.process)
+            };
+            view.wait_until(|view| view.as_ref().is_none_or(|view| !has_role(&view.record))).await;
+            runtime.sleep(LEAVE_LINGER).await;
+        };
+        let out_of_time = async {
+            self.leaving.wait_until(|leaving| *leaving).await;
+            runtime.sleep(LEAVE_TIMEOUT).await;
+            tracing::warn!("stopping, although no other node has taken over this one's roles");
+        };
+        race(handed_over, out_of_time).await;
+    }
+
+    async fn accept(self: Rc<Self>, mut listener: Box<dyn Listener>) {
+        loop {
+            match listener.accept().await {
+                Ok(accepted) => self.serve(accepted),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    self.host.runtime.sleep(RETRY_DELAY).await;
+                }
+            }
+        }
+    }
+
+    fn serve(self: &Rc<Self>, accepted: Accepted) {
+        let this = self.clone();
+        self.tasks.spawn(async move {
+            let route = |incoming| _ = this.route(incoming);
+            ledgerline_rpc::serve(&this.host.runtime, this.cluster.id, accepted, route).await;
+        });
+    }
+
+    async fn distribute_when_named(self: Rc<Self>, database: Database) {
+        let Host { view, info, .. } = &*self.host;
+        let named = |view: &Option<Arc<ledgerline_protocol::View>>| {
+            view.as_ref().is_some_and(|view| view.distributor.as_ref() == Some(&info.process))
+        };
+        loop {
+            view.wait_until(named).await;
+            let distribute = distributor::run(self.host.clone(), database.clone());
+            race(view.wait_until(|view| !named(view)), distribute).await;
+        }
+    }
+
+    async fn remember_records(
+        self: Rc<Self>,
+        mut file: TwinFile<Identity>,
+        mut identity: Identity,
+    ) {
+        loop {
+            let saved = identity.record.as_ref().map(|record| record.revision);
+            let newer =
+                |record: &Arc<Record>| (Some(record.revision) > saved).then(|| record.clone());
+            identity.record = Some(self.host.wait_for_record(newer).await);
+            if file.save(&identity).await.is_err() {
+                identity.record = None;
+                self.host.runtime.sleep(10 * RETRY_DELAY).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! The roles that live and die with one generation. Logs are not among them: a log outlives its
+//! generation, to serve what it holds.
+
+use std::{rc::Rc, time::Duration};
+
+use ledgerline_protocol::{Generation, GenerationId};
+use ledgerline_runtime::Scope;
+
+use super::Node;
+use crate::{proxy::Proxy, resolver::Resolver, sequencer::Sequencer};
+
+/// How long a request waits for this node to hear of the generation that it names.
+const NEWS_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Pipeline {
+    generation: Option<GenerationId>,
+    pub sequencer: Option<Rc<Sequencer>>,
+    pub proxy: Option<Rc<Proxy>>,
+    pub resolver: Option<Rc<Resolver>>,
+    _tasks: Option<Scope>,
+}
+
+impl Pipeline {
+    fn ordinal(&self) -> u64 {
+        self.generation.map_or(0, |generation| generation.ordinal)
+    }
+}
+
+impl Node {
+    /// Roles start only from a chosen record, and only in the boot that it names: a restarted node
+    /// has forgotten what its sequencer gave out and what its resolver saw.
+    pub(super) async fn follow_generations(self: Rc<Self>) {
+        loop {
+            let ordinal = self.pipeline.read(|pipeline| pipeline.ordinal());
+            let generation = self.host.wait_for_record(|record| {
+                record.generation.as_ref().filter(|_| record.ordinal() > ordinal).cloned()
+            });
+            let pipeline = Rc::new(self.start_roles(&generation.await));
+            self.pipeline.set(pipeline);
+            self.host.lost.set(Vec::new());
+        }
+    }
+
+    fn start_roles(&self, generation: &Generation) -> Pipeline {
+        let (host, own) = (&self.host, &self.host.info.process);
+        let scope = self.tasks.scope();
+        let seat = generation.resolvers.iter().position(|seat| seat.process == *own);
+        Pipeline {
+            generation: Some(generation.id()),
+            sequencer: (generation.sequencer == *own)
+                .then(|| Sequencer::start(host.clone(), scope.clone(), generation)),
+            proxy: (generation.proxies.contains(own))
+                .then(|| Proxy::start(host.clone(), self.tasks.clone(), generation)),
+            resolver: seat
+                .map(|seat| Resolver::start(host.clone(), scope.clone(), generation, seat)),
+            _tasks: Some(scope),
+        }
+    }
+
+    /// Hands `action` the roles of generation `ordinal` or a later one. The news of a generation
+    /// reaches nodes in no order, so this may wait a moment; after that it makes do.
+    pub(super) fn with_pipeline(&self, ordinal: u64, action: impl FnOnce(&Pipeline) + 'static) {
+        let current = self.pipeline.get();
+        if current.ordinal() >= ordinal {
+            return action(&current);
+        }
+        let (pipeline, runtime) = (self.pipeline.clone(), self.host.runtime.clone());
+        self.tasks.spawn(async move {
+            _ = runtime
+                .timeout(NEWS_TIMEOUT, pipeline.wait_until(|p| p.ordinal() >= ordinal))
+                .await;
+            action(&pipeline.get());
+        });
+    }
+
+    /// Hands `action` one role of exactly this generation, or drops it if the node has none.
+    pub(super) fn with_role<R: 'static>(
+        &self,
+        generation: GenerationId,
+        role: fn(&Pipeline) -> &Option<Rc<R>>,
+        action: impl FnOnce(&Rc<R>) + 'static,
+    ) {
+        self.with_pipeline(generation.ordinal, move |pipeline| {
+            if let Some(role) =
+                role(pipeline).as_ref().filter(|_| pipeline.generation == Some(generation))
+            {
+                action(role);
+            }
+        });
+    }
+}

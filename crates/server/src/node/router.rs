@@ -1,0 +1,157 @@
+//! Takes each request to the role that answers it. If the node has no such role, the request is
+//! dropped, which its caller sees at once.
+
+use std::{rc::Rc, sync::Arc};
+
+use ledgerline_protocol::{
+    View,
+    messages::{
+        Request,
+        control::{
+            Complain, Configure, DeclareLost, FindController, FollowView, GetStatus, Heartbeat,
+            Identify, Identity, Learn, ReportDistribution,
+        },
+        coordinator::Consult,
+        proxy::{Abort, Commit, CommitOutcome, GetReadVersion, Refusal, ResolveCommits},
+        resolver::CheckBatch,
+        sequencer::{FollowWatermark, GetWatermark, NextBatch, ReportDurable},
+    },
+};
+use ledgerline_rpc::{Feed, Incoming};
+
+use super::{Node, pipeline::Pipeline};
+
+impl Node {
+    pub(super) fn route(self: &Rc<Self>, incoming: Incoming) -> Option<()> {
+        match incoming.tag() {
+            70.. => self.storage.as_ref().map(|storage| storage.handle(incoming)),
+            60..70 => {
+                self.log.handle(incoming);
+                Some(())
+            }
+            CheckBatch::TAG => incoming.call().map(|(batch, reply): (CheckBatch, _)| {
+                self.with_role(batch.generation, |p| &p.resolver, |r| r.on_check(batch, reply))
+            }),
+            40..50 => self.route_to_sequencer(incoming),
+            30..40 => self.route_to_proxy(incoming),
+            Consult::TAG => {
+                incoming.call().map(|(ask, reply)| self.coordinator.on_consult(ask, reply))
+            }
+            Heartbeat::TAG | Complain::TAG | Configure::TAG | ReportDistribution::TAG => {
+                self.route_to_controller(incoming)
+            }
+            _ => self.answer(incoming),
+        }
+    }
+
+    fn route_to_sequencer(&self, incoming: Incoming) -> Option<()> {
+        let role: fn(&Pipeline) -> &_ = |pipeline| &pipeline.sequencer;
+        match incoming.tag() {
+            NextBatch::TAG => incoming.call().map(|(ask, reply): (NextBatch, _)| {
+                self.with_role(ask.generation, role, |s| s.on_next_batch(ask, reply))
+            }),
+            ReportDurable::TAG => incoming.call().map(|(report, reply): (ReportDurable, _)| {
+                self.with_role(report.generation, role, |s| s.on_durable(report, reply))
+            }),
+            GetWatermark::TAG => incoming.call().map(|(GetWatermark { generation }, reply)| {
+                self.with_role(generation, role, |s| s.on_get_watermark(reply))
+            }),
+            FollowWatermark::TAG => {
+                incoming.stream().map(|(FollowWatermark { generation }, feed)| {
+                    self.with_role(generation, role, |s| s.on_follow(feed))
+                })
+            }
+            _ => None,
+        }
+    }
+
+    /// A client is always told when nothing was done, which spares it having to find out.
+    fn route_to_proxy(&self, incoming: Incoming) -> Option<()> {
+        const NO_PROXY: Refusal = Refusal::Unavailable;
+        match incoming.tag() {
+            GetReadVersion::TAG => incoming.call().map(|(ask, reply): (GetReadVersion, _)| {
+                self.with_pipeline(ask.ordinal, |pipeline| match &pipeline.proxy {
+                    Some(proxy) => proxy.on_get_read_version(ask, reply),
+                    None => reply.send(&Err(NO_PROXY)),
+                })
+            }),
+            Commit::TAG => incoming.call().map(|(commit, reply): (Commit, _)| {
+                self.with_pipeline(commit.ordinal, |pipeline| match &pipeline.proxy {
+                    Some(proxy) => proxy.on_commit(commit, reply),
+                    None => reply.send(&CommitOutcome::NotCommitted(Abort::Refused(NO_PROXY))),
+                })
+            }),
+            ResolveCommits::TAG => incoming.call().map(|(ask, reply): (ResolveCommits, _)| {
+                self.with_pipeline(ask.ordinal, |pipeline| match &pipeline.proxy {
+                    Some(proxy) => proxy.on_resolve(ask, reply),
+                    None => reply.send(&Err(NO_PROXY)),
+                })
+            }),
+            _ => None,
+        }
+    }
+
+    fn route_to_controller(&self, incoming: Incoming) -> Option<()> {
+        let controller = self.controller.get()?;
+        match incoming.tag() {
+            Heartbeat::TAG => {
+                incoming.call().map(|(beat, reply)| controller.on_heartbeat(beat, reply))
+            }
+            Configure::TAG => {
+                incoming.call().map(|(ask, reply)| controller.on_configure(ask, reply))
+            }
+            Complain::TAG => incoming.call().map(|(complaint, reply)| {
+                controller.on_complaint(complaint);
+                reply.send(&());
+            }),
+            ReportDistribution::TAG => incoming
+                .call()
+                .map(|(report, reply)| reply.send(&controller.on_distribution(report))),
+            _ => None,
+        }
+    }
+
+    /// The requests that any node answers itself.
+    fn answer(self: &Rc<Self>, incoming: Incoming) -> Option<()> {
+        let (this, host) = (self.clone(), &self.host);
+        match incoming.tag() {
+            FollowView::TAG => {
+                incoming.stream().map(|(FollowView, feed)| self.tasks.spawn(this.feed_views(feed)))
+            }
+            GetStatus::TAG => incoming.call().map(|(ask, reply)| {
+                self.tasks.spawn(async move { reply.send(&this.status(ask).await) })
+            }),
+            FindController::TAG => incoming.call().map(|(ask, reply)| {
+                self.tasks.spawn(async move { reply.send(&this.on_find_controller(ask).await) })
+            }),
+            Identify::TAG => incoming.call().map(|(Identify, reply)| {
+                reply.send(&Identity { info: host.info.clone(), record: host.record() })
+            }),
+            Learn::TAG => incoming.call().map(|(Learn(record), reply)| {
+                host.learn(record);
+                reply.send(&());
+            }),
+            DeclareLost::TAG => incoming.call().map(|(DeclareLost(machine), reply)| {
+                if !host.lost.read(|lost| lost.contains(&machine)) {
+                    tracing::warn!(%machine, "an operator has declared a machine lost");
+                    host.lost.update(|lost| lost.push(machine));
+                }
+                reply.send(&());
+            }),
+            _ => None,
+        }
+    }
+
+    async fn feed_views(self: Rc<Self>, feed: Feed<FollowView>) {
+        let mut sent = None;
+        loop {
+            let newer =
+                |view: &Option<Arc<View>>| view.clone().filter(|v| Some(v.recency()) > sent);
+            let Ok(view) = feed.while_open(self.host.view.wait_for(newer)).await else { return };
+            sent = Some(view.recency());
+            if feed.send(&view).await.is_err() {
+                return;
+            }
+        }
+    }
+}

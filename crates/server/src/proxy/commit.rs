@@ -1,0 +1,235 @@
+//! A batch's way: number, resolvers, logs, watermark, answers.
+//!
+//! A transaction that a resolver refuses never reaches a log, so no recovery can revive it. One
+//! that has been sent to a log is answered only from the watermark or from the chosen end of this
+//! proxy's own generation.
+
+use std::{convert::Infallible, rc::Rc, time::Duration};
+
+use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
+use ledgerline_protocol::{
+    ConflictRange, ConflictRanges, Mark, MutationsBuilder, Versionstamp,
+    messages::{
+        log::{Append, Batch, LogError},
+        proxy::{Abort, CommitOutcome, Refusal},
+        resolver::{CheckBatch, Footprint, Verdict},
+        sequencer::{NextBatch, ReportDurable},
+    },
+};
+use ledgerline_rpc::{PendingReply, RpcError};
+use ledgerline_runtime::{probe, race};
+
+use super::{Failed, Proxy, Queue, refused, transaction::Transaction};
+
+/// An idle cluster still commits, to keep versions moving and to notice faults.
+const IDLE_BATCH_INTERVAL: Duration = Duration::from_millis(100);
+/// Bounds the tail that a recovery must copy.
+const BATCHES_IN_FLIGHT_MAX: usize = 4;
+/// A versionstamp's index has 16 bits.
+const BATCH_TRANSACTIONS_MAX: usize = 1 << 15;
+/// After a batch this large the proxy is busy, and waits a moment to fill the next: a batch costs
+/// the cluster as much as a few transactions, however few it holds.
+const BUSY_TRANSACTIONS: usize = 4;
+const BUSY_LINGER: Duration = Duration::from_millis(1);
+/// How long a failed proxy waits to learn its generation's end before it answers "unknown".
+const END_TIMEOUT: Duration = Duration::from_secs(5);
+/// A resolver may be waiting for another proxy's batch, so it gets longer than the others.
+const RESOLVER_PATIENCES: f32 = 1.5;
+/// When no log of a team answers, the cause is most likely shared, and a recovery no cure.
+const WHOLE_TEAM_PATIENCES: f32 = 3.0;
+
+impl Proxy {
+    pub(super) async fn form_batches(self: &Rc<Self>) -> Result<Infallible, Failed> {
+        let keeps_time = self.generation.proxies[0] == self.host.info.process;
+        let request = NextBatch { generation: self.id(), proxy: self.host.address().clone() };
+        loop {
+            let wanted = self.queue.wait_until(|queue| !queue.transactions.is_empty());
+            match keeps_time {
+                true => _ = self.host.runtime.timeout(IDLE_BATCH_INTERVAL, wanted).await,
+                false => wanted.await,
+            }
+            self.queue.wait_until(|queue| queue.batches_in_flight < BATCHES_IN_FLIGHT_MAX).await;
+
+            // Commits that arrive during this call may join: nothing above the mark can have been
+            // acknowledged or read before this batch is durable.
+            let mark = self.sequencer.call(&request);
+            let mark = self.expect(&self.sequencer, "sequencer", 1.0, mark).await?;
+            let batch = self.queue.update(|queue| queue.take_batch(self.host.settings.batch_bytes));
+            let busy = batch.len() >= BUSY_TRANSACTIONS;
+            self.tasks.spawn(self.clone().commit_batch(mark, batch));
+
+            if busy {
+                let full = self.queue.wait_until(|q| q.bytes >= self.host.settings.batch_bytes);
+                _ = self.host.runtime.timeout(BUSY_LINGER, full).await;
+            }
+        }
+    }
+
+    async fn commit_batch(self: Rc<Self>, mark: Mark, transactions: Vec<Transaction>) {
+        match self.unless_over(self.check(mark, &transactions)).await {
+            Ok(aborts) => {
+                let batch = winners(mark, &transactions, &aborts);
+                let committed = match self.unless_over(self.make_durable(batch)).await {
+                    Ok(()) => Some(true),
+                    Err(Failed) => self.survived(mark).await,
+                };
+                // Losers too are answered only now, so that their retry sees what beat them.
+                for ((stamp, transaction), abort) in stamps(mark).zip(transactions).zip(aborts) {
+                    transaction.answer(match (abort, committed) {
+                        (Some(abort), _) => CommitOutcome::NotCommitted(abort),
+                        (None, Some(true)) => CommitOutcome::Committed(stamp),
+                        (None, Some(false)) => refused(Refusal::Unavailable),
+                        (None, None) => CommitOutcome::Unknown,
+                    });
+                }
+            }
+            Err(Failed) => {
+                transactions.into_iter().for_each(|t| t.answer(refused(Refusal::Unavailable)))
+            }
+        }
+        self.queue.update(|queue| queue.batches_in_flight -= 1);
+    }
+
+    async fn unless_over<T>(
+        &self,
+        work: impl Future<Output = Result<T, Failed>>,
+    ) -> Result<T, Failed> {
+        race(work, async {
+            self.failed.wait_until(|failed| *failed).await;
+            Err(Failed)
+        })
+        .await
+    }
+
+    /// For each transaction, why it must abort, if it must.
+    async fn check(
+        &self,
+        mark: Mark,
+        transactions: &[Transaction],
+    ) -> Result<Vec<Option<Abort>>, Failed> {
+        let is_from_future =
+            |t: &Transaction| t.attempt.is_some_and(|(_, read)| read >= mark.version);
+        let footprints = stamps(mark).zip(transactions).map(|(stamp, t)| t.footprint(stamp));
+        let footprints: Vec<_> = footprints.collect();
+        let replies = self.resolvers.iter().enumerate().map(|(seat, resolver)| {
+            let transactions = footprints.iter().map(|whole| self.share(whole, seat)).collect();
+            let reply = resolver.call(&CheckBatch { generation: self.id(), mark, transactions });
+            self.expect(resolver, "resolver", RESOLVER_PATIENCES, reply)
+        });
+
+        let mut aborts: Vec<_> = transactions
+            .iter()
+            .map(|t| is_from_future(t).then_some(Abort::FutureVersion))
+            .collect();
+        for verdicts in try_join_all(replies).await? {
+            assert_eq!(verdicts.len(), aborts.len(), "a verdict for each transaction");
+            for (abort, verdict) in aborts.iter_mut().zip(verdicts) {
+                match verdict {
+                    Verdict::Conflict(conflict) if abort.is_none() => {
+                        *abort = Some(Abort::Conflict(conflict))
+                    }
+                    Verdict::TooOld => *abort = Some(Abort::TooOld),
+                    Verdict::Pass | Verdict::Conflict(_) => {}
+                }
+            }
+        }
+        Ok(aborts)
+    }
+
+    /// The part of a footprint that one resolver checks.
+    fn share(&self, whole: &Footprint, seat: usize) -> Footprint {
+        let seats = &self.generation.resolvers;
+        if seats.len() == 1 {
+            return whole.clone();
+        }
+        let touches = |range: &ConflictRange<'_>| {
+            range.reaches(&seats[seat].begin)
+                && seats.get(seat + 1).is_none_or(|next| *range.begin() < *next.begin)
+        };
+        let part = |ranges: &ConflictRanges| ranges.iter().filter(touches).collect();
+        let (reads, writes) = (part(&whole.reads), part(&whole.writes));
+        Footprint { read_version: whole.read_version, reads, writes }
+    }
+
+    /// Ends once the watermark has reached the batch.
+    async fn make_durable(&self, batch: Batch) -> Result<(), Failed> {
+        let (generation, mark) = (self.id(), batch.mark);
+        self.append(Append { generation, watermark: self.watermark.get(), batch }).await?;
+        // This waits for other proxies' batches too, so its delays are for the sequencer to blame.
+        let reached = self.sequencer.call(&ReportDurable { generation, number: mark.number }).await;
+        reached.map_err(|error| self.fail(&self.sequencer, format!("{error}, as sequencer")))?;
+        self.watermark.set(self.watermark.get().max(mark));
+        Ok(())
+    }
+
+    async fn append(&self, append: Append) -> Result<(), Failed> {
+        let team = &self.log_teams[self.generation.logs.team_of(append.batch.mark.number)];
+        let start = self.host.runtime.now();
+        let mut silent: Vec<_> = team.iter().map(|log| log.address()).collect();
+        let mut replies: FuturesUnordered<_> = (team.iter().map(|log| (log, log.call(&append))))
+            .map(|(log, reply)| async move { (log, log_result(reply).await) })
+            .collect();
+        let mut times = Vec::with_capacity(team.len());
+        while let Some(&suspect) = silent.first() {
+            let patiences = if times.is_empty() { WHOLE_TEAM_PATIENCES } else { 1.0 };
+            let next =
+                self.complainer.watch(suspect, "is stuck, as log", patiences, replies.next());
+            let (log, reply) = next.await.expect("a reply for each silent log");
+            reply.map_err(|error| self.fail(log, format!("{error}, as log")))?;
+            silent.retain(|other| *other != log.address());
+            times.push((log.address(), self.host.runtime.now() - start));
+        }
+        if let Some(log) = self.laggards.borrow_mut().observe(&times, self.host.runtime.now()) {
+            self.complainer.grumble(log, "is far slower than its team, as log");
+        }
+        Ok(())
+    }
+
+    /// Whether a batch that was in flight when the generation failed is committed.
+    async fn survived(&self, mark: Mark) -> Option<bool> {
+        self.host.runtime.timeout(END_TIMEOUT, self.host.superseded(self.id())).await.ok()?;
+        let survived = mark.number <= self.host.record()?.end_of(self.id())?.number;
+        probe(match survived {
+            true => "proxy: a batch survived its generation",
+            false => "proxy: a batch died with its generation",
+        });
+        Some(survived)
+    }
+}
+
+impl Queue {
+    fn take_batch(&mut self, bytes_max: usize) -> Vec<Transaction> {
+        let (mut batch, mut bytes) = (Vec::new(), 0);
+        while bytes < bytes_max
+            && batch.len() < BATCH_TRANSACTIONS_MAX
+            && let Some(transaction) = self.transactions.pop_front()
+        {
+            bytes += transaction.bytes();
+            batch.push(transaction);
+        }
+        self.bytes -= bytes;
+        self.batches_in_flight += 1;
+        batch
+    }
+}
+
+fn stamps(mark: Mark) -> impl Iterator<Item = Versionstamp> {
+    (0..).map(move |index| Versionstamp { version: mark.version, index })
+}
+
+fn winners(mark: Mark, transactions: &[Transaction], aborts: &[Option<Abort>]) -> Batch {
+    let mut commits = Vec::with_capacity(transactions.len());
+    let mut mutations =
+        MutationsBuilder::with_capacity(transactions.iter().map(Transaction::bytes).sum());
+    for ((stamp, transaction), abort) in stamps(mark).zip(transactions).zip(aborts) {
+        if abort.is_none() {
+            commits.extend(transaction.attempt.map(|(id, _)| (id, stamp.index)));
+            transaction.append_mutations(stamp, &mut mutations);
+        }
+    }
+    Batch { mark, commits, mutations: mutations.finish() }
+}
+
+pub(super) async fn log_result(reply: PendingReply<Result<(), LogError>>) -> Result<(), String> {
+    reply.await.map_err(|error: RpcError| error.to_string())?.map_err(|error| error.to_string())
+}

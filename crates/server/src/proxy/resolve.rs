@@ -1,0 +1,117 @@
+//! What became of a commit whose answer was lost.
+//!
+//! Looking is not enough, because the attempt may still be on its way. So the proxy first commits
+//! a *fence*: a write to the key that the attempt is taken to have read. From then on the attempt
+//! conflicts, or once the resolvers have forgotten the fence, is too old. If it committed at all, it
+//! did so between its read version and the fence, and the logs list the ids in those batches.
+
+use std::{collections::BTreeMap, rc::Rc};
+
+use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
+use ledgerline_protocol::{
+    BatchNumber, CommitId, LogTeam, Record, Version,
+    messages::{
+        log::{FindCommits, FoundCommits},
+        proxy::{CommitOutcome, Priority, Refusal, Resolution, ResolveCommits},
+    },
+};
+use ledgerline_rpc::Responder;
+use ledgerline_runtime::probe;
+
+use super::{Proxy, transaction::Transaction};
+
+impl Proxy {
+    pub fn on_resolve(self: &Rc<Self>, request: ResolveCommits, reply: Responder<ResolveCommits>) {
+        if request.attempts.len() <= ResolveCommits::ATTEMPTS_MAX {
+            let this = self.clone();
+            self.tasks.spawn(async move { reply.send(&this.resolve(&request.attempts).await) });
+        }
+    }
+
+    async fn resolve(&self, attempts: &[(CommitId, Version)]) -> Result<Vec<Resolution>, Refusal> {
+        let mut ids: Vec<_> = attempts.iter().map(|&(id, _)| id).collect();
+        ids.sort();
+        let (fence, outcome) = Transaction::fence(&ids);
+        self.enqueue(fence, Priority::System);
+        let Ok(CommitOutcome::Committed(fence)) = outcome.await else {
+            return Err(Refusal::Unavailable);
+        };
+        // A fence that committed only through a recovery is not covered by the watermark.
+        let watermark = self.watermark.get();
+        let record = self.host.record().filter(|_| watermark.version >= fence.version);
+        let record = record.ok_or(Refusal::Unavailable)?;
+
+        let after = attempts.iter().map(|&(_, read)| read).min().unwrap_or(fence.version);
+        let searches = self.search(&record, after, watermark.number, &ids).await?;
+        let searched_above = searches.iter().map(|search| search.searched_above).max();
+        let searched_above = searched_above.unwrap_or_default().max(forgotten_through(&record));
+        let found: BTreeMap<_, _> = searches.into_iter().flat_map(|search| search.found).collect();
+        let resolution = |(id, read_version): &(CommitId, Version)| {
+            if let Some(&stamp) = found.get(id) {
+                probe("proxy: resolved an attempt as committed");
+                Resolution::Committed(stamp)
+            } else if (searched_above..fence.version).contains(read_version) {
+                probe("proxy: resolved an attempt as not committed");
+                Resolution::NotCommitted
+            } else {
+                probe("proxy: an attempt was too old to resolve");
+                Resolution::Forgotten
+            }
+        };
+        Ok(attempts.iter().map(resolution).collect())
+    }
+
+    /// Asks every team that may hold a batch above `after` and up to `last`.
+    async fn search(
+        &self,
+        record: &Record,
+        after: Version,
+        mut last: BatchNumber,
+        ids: &[CommitId],
+    ) -> Result<Vec<FoundCommits>, Refusal> {
+        let mut searches = Vec::new();
+        for logs in record.log_sets().rev() {
+            if logs.first <= last {
+                let request =
+                    FindCommits { generation: logs.generation, after, last, ids: ids.into() };
+                searches
+                    .extend(logs.teams.iter().map(|team| self.search_team(team, request.clone())));
+            }
+            if logs.opening.version <= after {
+                break;
+            }
+            last = last.min(logs.first.previous());
+        }
+        try_join_all(searches).await
+    }
+
+    /// The first answer that no teammate could improve on.
+    async fn search_team(
+        &self,
+        team: &LogTeam,
+        request: FindCommits,
+    ) -> Result<FoundCommits, Refusal> {
+        let mut replies: FuturesUnordered<_> =
+            team.iter().map(|log| self.host.rpc.call(&log.address, &request)).collect();
+        // Members with gaps in different places may each find some, but cannot prove any absent.
+        let mut partial = Vec::new();
+        while let Some(reply) = replies.next().await {
+            match reply {
+                Ok(Some(search)) if search.searched_above <= request.after || search.trimmed => {
+                    return Ok(search);
+                }
+                Ok(search) => partial.push(search),
+                Err(_) => {}
+            }
+        }
+        let all_answered = partial.len() == team.len();
+        let best = partial.into_iter().flatten().min_by_key(|search| search.searched_above);
+        best.filter(|_| all_answered).ok_or(Refusal::Unavailable)
+    }
+}
+
+/// A version at or above every batch that went with a generation that the record no longer lists.
+fn forgotten_through(record: &Record) -> Version {
+    let oldest = record.log_sets().next().filter(|logs| logs.first > BatchNumber(1));
+    oldest.map_or(Version(0), |logs| logs.opening.version)
+}

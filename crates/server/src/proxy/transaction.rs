@@ -1,0 +1,154 @@
+//! One transaction on its way through a proxy.
+
+use futures::channel::oneshot;
+use ledgerline_protocol::{
+    CommitId, ConflictRange, ConflictRanges, ConflictRangesBuilder, KEYSPACE_END,
+    METADATA_VERSION_KEY, Mutation, MutationKind, Mutations, MutationsBuilder, SYSTEM_BEGIN, Trust,
+    Version, Versionstamp,
+    limits::{self, TRANSACTION_BYTES_MAX, VALUE_BYTES_MAX},
+    messages::{
+        proxy::{Commit, CommitOutcome},
+        resolver::Footprint,
+    },
+};
+use ledgerline_rpc::Responder;
+
+/// What a transaction costs a queue or a batch beyond its own bytes.
+const OVERHEAD_BYTES: usize = 256;
+
+pub(super) struct Transaction {
+    /// The attempt and its read version. A fence has neither.
+    pub attempt: Option<(CommitId, Version)>,
+    reads: ConflictRanges,
+    writes: ConflictRanges,
+    mutations: Mutations,
+    asker: Asker,
+}
+
+enum Asker {
+    Client(Responder<Commit>),
+    Proxy(oneshot::Sender<CommitOutcome>),
+}
+
+impl Transaction {
+    pub fn of_client(commit: Commit, responder: Responder<Commit>) -> Self {
+        let Commit { id, read_version, reads, writes, mutations, .. } = commit;
+        let asker = Asker::Client(responder);
+        Self { attempt: Some((id, read_version)), reads, writes, mutations, asker }
+    }
+
+    /// A transaction after whose commit none of `ids` can commit.
+    pub fn fence(ids: &[CommitId]) -> (Self, oneshot::Receiver<CommitOutcome>) {
+        let keys: Vec<_> = ids.iter().map(|id| id.fence_key()).collect();
+        let (sender, outcome) = oneshot::channel();
+        let fence = Self {
+            attempt: None,
+            reads: ConflictRanges::default(),
+            writes: keys.iter().map(|key| ConflictRange::Key(key)).collect(),
+            mutations: Mutations::default(),
+            asker: Asker::Proxy(sender),
+        };
+        (fence, outcome)
+    }
+
+    pub fn bytes(&self) -> usize {
+        let packed = [self.reads.packed(), self.writes.packed(), self.mutations.packed()];
+        OVERHEAD_BYTES + packed.iter().map(|bytes| bytes.len()).sum::<usize>()
+    }
+
+    pub fn answer(self, outcome: CommitOutcome) {
+        match self.asker {
+            Asker::Client(responder) => responder.send(&outcome),
+            Asker::Proxy(sender) => _ = sender.send(outcome),
+        }
+    }
+
+    /// All that the resolvers must check, if the transaction is to commit at `stamp`.
+    pub fn footprint(&self, stamp: Versionstamp) -> Footprint {
+        let extended = |ranges: &ConflictRanges| {
+            let mut builder = ConflictRangesBuilder::with_capacity(ranges.packed().len() + 128);
+            builder.extend(ranges);
+            builder
+        };
+        let (mut reads, mut writes) = (extended(&self.reads), extended(&self.writes));
+        if let Some((id, _)) = self.attempt {
+            reads.push(ConflictRange::Key(&id.fence_key()));
+        }
+        for mutation in self.mutations.iter() {
+            if mutation.kind == MutationKind::SetVersionstampedKey {
+                writes.push(ConflictRange::Key(&stamped(mutation.key, stamp)));
+            }
+        }
+        let read_version = self.attempt.map(|(_, read_version)| read_version);
+        Footprint { read_version, reads: reads.finish(), writes: writes.finish() }
+    }
+
+    pub fn append_mutations(&self, stamp: Versionstamp, out: &mut MutationsBuilder) {
+        use MutationKind::{Set, SetVersionstampedKey, SetVersionstampedValue};
+        for mutation @ Mutation { kind, key, operand } in self.mutations.iter() {
+            match kind {
+                SetVersionstampedKey => out.push(Mutation::new(Set, &stamped(key, stamp), operand)),
+                SetVersionstampedValue => {
+                    out.push(Mutation::new(Set, key, &stamped(operand, stamp)))
+                }
+                _ => out.push(mutation),
+            }
+        }
+    }
+}
+
+fn stamped(template: &[u8], stamp: Versionstamp) -> Vec<u8> {
+    Mutation::stamped(template, stamp).expect("validated on arrival")
+}
+
+/// Our own client checks all this first, with better errors. Nothing behind a proxy checks again.
+pub(super) fn validate(commit: &Commit, trust: Trust) -> Result<(), String> {
+    let mut bytes = 0;
+    for mutation in commit.mutations.iter() {
+        validate_mutation(mutation, trust)?;
+        bytes += mutation.key.len() + mutation.operand.len();
+    }
+    // Allows for the framing of very many tiny keys, and no more.
+    let packed = [commit.reads.packed(), commit.writes.packed(), commit.mutations.packed()];
+    let packed: usize = packed.iter().map(|bytes| bytes.len()).sum();
+    if bytes > TRANSACTION_BYTES_MAX || packed > 4 * TRANSACTION_BYTES_MAX {
+        return Err(format!("a transaction may hold at most {TRANSACTION_BYTES_MAX} bytes"));
+    }
+    Ok(())
+}
+
+fn validate_mutation(mutation: Mutation<'_>, trust: Trust) -> Result<(), String> {
+    let Mutation { kind, key, operand } = mutation;
+    let writable_end = if trust == Trust::Client { SYSTEM_BEGIN } else { KEYSPACE_END };
+    let fill = |template| {
+        let stamp = Versionstamp { version: Version(0), index: 0 };
+        Mutation::stamped(template, stamp).ok_or("a versionstamp's offset is out of bounds")
+    };
+    let check = |key: &[u8], value: &[u8]| {
+        if key.len() > limits::key_bytes_max(key) {
+            Err(format!("a key of {} bytes is too long", key.len()))
+        } else if value.len() > VALUE_BYTES_MAX {
+            Err(format!("a value of {} bytes is too long", value.len()))
+        } else if key >= writable_end {
+            Err(format!("this connection may not write the key \"{}\"", key.escape_ascii()))
+        } else {
+            Ok(())
+        }
+    };
+    match kind {
+        MutationKind::SetVersionstampedKey => check(&fill(key)?, operand),
+        MutationKind::SetVersionstampedValue if key == METADATA_VERSION_KEY => {
+            check(b"", &fill(operand)?)
+        }
+        MutationKind::SetVersionstampedValue => check(key, &fill(operand)?),
+        MutationKind::ClearRange if key >= operand => Err("a cleared range is empty".into()),
+        MutationKind::ClearRange if operand > writable_end => {
+            Err("this connection may not clear system keys".into())
+        }
+        MutationKind::ClearRange if operand.len() > u16::MAX.into() => {
+            Err("a cleared range's end is too long".into())
+        }
+        MutationKind::ClearRange => Ok(()),
+        _ => check(key, operand),
+    }
+}
