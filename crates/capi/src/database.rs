@@ -1,0 +1,142 @@
+//! A connection to a cluster, and the defaults that its transactions start from.
+
+use std::{
+    ffi::c_int,
+    io::ErrorKind,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use ledgerline_client::{ClusterFile, Database};
+use ledgerline_runtime::{Instant, real};
+use parking_lot::Mutex;
+
+use crate::{
+    error::{Code, Result},
+    network::{self, Network},
+    options::{self, DatabaseOption},
+    settings::{Settings, integer},
+};
+
+const CLUSTER_FILE_VARIABLE: &str = "FDB_CLUSTER_FILE";
+const DEFAULT_CLUSTER_FILES: [&str; 3] =
+    ["ledgerline.cluster", "fdb.cluster", "/etc/foundationdb/fdb.cluster"];
+const WATCHES_MAX_DEFAULT: usize = 10_000;
+const WATCHES_MAX_LIMIT: i64 = 1_000_000;
+
+/// Its transactions keep it alive.
+pub struct FDBDatabase {
+    pub client: Database,
+    pub cluster: ClusterFile,
+    /// `None` if opened from a connection string.
+    pub cluster_path: Option<PathBuf>,
+    defaults: Mutex<Settings>,
+    watches: AtomicUsize,
+    watches_max: AtomicUsize,
+    busyness: Mutex<Busyness>,
+}
+
+/// Counts against the limit on watches for as long as it lives.
+pub struct WatchPermit(Arc<FDBDatabase>);
+
+#[derive(Default)]
+struct Busyness {
+    measured_at: Instant,
+    busy_total: Duration,
+    share: f64,
+}
+
+impl FDBDatabase {
+    /// An empty `path` means the default cluster file.
+    pub fn open(path: &Path) -> Result<Self> {
+        let path = if path.as_os_str().is_empty() { default_cluster_file()? } else { path.into() };
+        let text = std::fs::read(&path).map_err(|error| match error.kind() {
+            ErrorKind::NotFound => Code::NO_CLUSTER_FILE,
+            _ => Code::FILE_NOT_READABLE,
+        })?;
+        Self::connect(&text, Some(path))
+    }
+
+    pub fn connect(cluster: &[u8], cluster_path: Option<PathBuf>) -> Result<Self> {
+        let _inside = Network::get()?.tokio.enter();
+        let cluster =
+            String::from_utf8_lossy(cluster).parse().map_err(|_| Code::INVALID_CLUSTER_FILE)?;
+        let tls =
+            real::Tls::find(cluster_path.as_deref().unwrap_or(Path::new(""))).map_err(|error| {
+                eprintln!("libfdb_c: {error}"); // A number cannot say which file, or why.
+                Code::TLS
+            })?;
+        let mut defaults = Settings::default();
+        defaults.ports_in_addresses = network::api_version()? >= 630;
+        Ok(Self {
+            client: Database::connect(real::runtime(tls), &cluster),
+            cluster,
+            cluster_path,
+            defaults: Mutex::new(defaults),
+            watches: AtomicUsize::new(0),
+            watches_max: AtomicUsize::new(WATCHES_MAX_DEFAULT),
+            busyness: Mutex::default(),
+        })
+    }
+
+    pub fn set_option(&self, number: c_int, value: &[u8]) -> Result<()> {
+        match options::DATABASE.find(number)? {
+            Some(DatabaseOption::Every(option)) => self.defaults.lock().apply(option, value)?,
+            Some(DatabaseOption::MaxWatches) => {
+                self.watches_max.store(integer(value, 0..=WATCHES_MAX_LIMIT)? as usize, Relaxed);
+            }
+            None => {}
+        }
+        Ok(())
+    }
+
+    pub fn defaults(&self) -> Settings {
+        *self.defaults.lock()
+    }
+
+    pub fn permit_watch(self: &Arc<Self>) -> Result<WatchPermit> {
+        let others = self.watches.fetch_add(1, Relaxed);
+        let permit = WatchPermit(self.clone());
+        if others < self.watches_max.load(Relaxed) {
+            Ok(permit)
+        } else {
+            Err(Code::TOO_MANY_WATCHES)
+        }
+    }
+
+    /// The share of recent time, a second at least, for which the network thread had work.
+    pub fn busyness(&self) -> f64 {
+        let (runtime, mut last) = (self.client.runtime(), self.busyness.lock());
+        let elapsed = runtime.now() - last.measured_at;
+        if elapsed >= Duration::from_secs(1) {
+            let busy_total = runtime.usage().busy;
+            let share =
+                busy_total.saturating_sub(last.busy_total).div_duration_f64(elapsed).min(1.0);
+            *last = Busyness { measured_at: last.measured_at + elapsed, busy_total, share };
+        }
+        last.share
+    }
+
+    /// JSON. Healthy means that this client has heard from the cluster.
+    pub fn client_status(&self) -> String {
+        let healthy = self.client.view().get().is_some();
+        serde_json::json!({ "Healthy": healthy, "ConnectionRecord": self.cluster.to_string() })
+            .to_string()
+    }
+}
+
+impl Drop for WatchPermit {
+    fn drop(&mut self) {
+        self.0.watches.fetch_sub(1, Relaxed);
+    }
+}
+
+fn default_cluster_file() -> Result<PathBuf> {
+    let named = std::env::var_os(CLUSTER_FILE_VARIABLE).filter(|name| !name.is_empty());
+    let found = || DEFAULT_CLUSTER_FILES.iter().map(PathBuf::from).find(|path| path.exists());
+    named.map(PathBuf::from).or_else(found).ok_or(Code::NO_CLUSTER_FILE)
+}

@@ -1,0 +1,95 @@
+use std::{
+    ffi::{OsStr, c_char, c_int},
+    os::unix::ffi::OsStrExt,
+};
+
+use super::{
+    FDBDatabaseOption,
+    boundary::{bytes, destroy, future, guarded, handle, put_handle, share, status, string},
+    fdb_error_t,
+};
+use crate::{
+    answer::Answer,
+    database::FDBDatabase,
+    future::{FDBFuture, OnCancel},
+    transaction::FDBTransaction,
+};
+
+/// Spells "Ledgerline", nearly, and is far from any of FoundationDB's.
+const SERVER_PROTOCOL: u64 = 0x1_ed6e_711e;
+
+/// Without a path, tries $FDB_CLUSTER_FILE, ./ledgerline.cluster, ./fdb.cluster and
+/// /etc/foundationdb/fdb.cluster. It does not wait for the cluster.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn fdb_create_database(
+    cluster_file_path: *const c_char,
+    out_database: *mut *mut FDBDatabase,
+) -> fdb_error_t {
+    status(|| unsafe {
+        let path = OsStr::from_bytes(string(cluster_file_path));
+        put_handle(out_database, FDBDatabase::open(path.as_ref())?)
+    })
+}
+
+/// `connection_string` is what a cluster file holds.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn fdb_create_database_from_connection_string(
+    connection_string: *const c_char,
+    out_database: *mut *mut FDBDatabase,
+) -> fdb_error_t {
+    status(|| unsafe {
+        put_handle(out_database, FDBDatabase::connect(string(connection_string), None)?)
+    })
+}
+
+/// Its transactions keep working.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn fdb_database_destroy(database: *mut FDBDatabase) {
+    unsafe { destroy(database) }
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn fdb_database_set_option(
+    database: *mut FDBDatabase,
+    option: FDBDatabaseOption,
+    value: *const u8,
+    value_length: c_int,
+) -> fdb_error_t {
+    status(|| unsafe { handle(database)?.set_option(option, bytes(value, value_length)?) })
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn fdb_database_create_transaction(
+    database: *mut FDBDatabase,
+    out_transaction: *mut *mut FDBTransaction,
+) -> fdb_error_t {
+    status(|| unsafe { put_handle(out_transaction, FDBTransaction::new(share(database)?)) })
+}
+
+/// From 0, idle, to 1, saturated.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn fdb_database_get_main_thread_busyness(database: *mut FDBDatabase) -> f64 {
+    guarded(|| Ok(unsafe { handle(database) }?.busyness())).unwrap_or(0.0)
+}
+
+/// JSON, to be read with `fdb_future_get_key`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn fdb_database_get_client_status(
+    database: *mut FDBDatabase,
+) -> *mut FDBFuture {
+    future(|| {
+        Ok(FDBFuture::ready(Ok(Answer::Key(unsafe { handle(database) }?.client_status().into()))))
+    })
+}
+
+/// Ready once the protocol differs from `expected`. Ledgerline reports a constant.
+#[unsafe(no_mangle)]
+pub extern "C" fn fdb_database_get_server_protocol(
+    _database: *mut FDBDatabase,
+    expected: u64,
+) -> *mut FDBFuture {
+    future(|| match expected {
+        SERVER_PROTOCOL => FDBFuture::spawn(OnCancel::Abandon, std::future::pending()),
+        _ => Ok(FDBFuture::ready(Ok(Answer::Integer(SERVER_PROTOCOL as i64)))),
+    })
+}

@@ -1,0 +1,185 @@
+//! The C API's futures: a result that any thread may wait for, cancel or abandon.
+//!
+//! A future has two owners: the program, until it calls `fdb_future_destroy`, and the task that
+//! computes it, until that has run the callbacks. So a callback may use its future even if another
+//! thread is destroying it. Invariants:
+//!
+//! - The first outcome wins, be it the task's or a cancellation.
+//! - Every callback runs exactly once, with no lock held: at once if the future is ready, else on
+//!   the network thread. Never inside `cancel`, because bindings call that with locks held.
+
+use std::{
+    ffi::c_void,
+    panic::AssertUnwindSafe,
+    pin::pin,
+    sync::Arc,
+    task::{Poll, Waker},
+};
+
+use futures::{
+    FutureExt,
+    future::{Either, poll_fn, select},
+};
+use parking_lot::{Condvar, Mutex};
+use smallvec::SmallVec;
+
+use crate::{
+    answer::Answer,
+    error::{Code, Result},
+    network::{self, Network},
+};
+
+#[derive(Default)]
+pub struct FDBFuture {
+    state: Mutex<State>,
+    ready: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    outcome: Option<Result<Answer>>,
+    callbacks: SmallVec<[Callback; 1]>,
+    task: Option<Waker>,
+    /// Reads of the answer that have not been matched by a `release_memory`.
+    readers: u32,
+}
+
+/// What becomes of the work behind a future that is cancelled.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum OnCancel {
+    Abandon,
+    /// For work whose side effects the transaction counts on.
+    Finish,
+}
+
+pub struct Callback {
+    pub function: unsafe extern "C" fn(*mut FDBFuture, *mut c_void),
+    pub parameter: *mut c_void,
+}
+
+// SAFETY: the API lets a callback run on the network thread.
+unsafe impl Send for Callback {}
+
+impl FDBFuture {
+    pub fn ready(outcome: Result<Answer>) -> Arc<Self> {
+        let state = State { outcome: Some(outcome), ..State::default() };
+        Arc::new(Self { state: Mutex::new(state), ready: Condvar::new() })
+    }
+
+    /// Runs `work` on the network thread.
+    pub fn spawn(
+        on_cancel: OnCancel,
+        work: impl Future<Output = Result<Answer>> + Send + 'static,
+    ) -> Result<Arc<Self>> {
+        let future = Arc::new(Self::default());
+        let promise = Promise(future.clone());
+        Network::get()?.tokio.spawn(async move {
+            let mut work = pin!(AssertUnwindSafe(work).catch_unwind());
+            let cancelled = poll_fn(|cx| promise.poll_cancelled(cx.waker()));
+            match select(&mut work, cancelled).await {
+                Either::Left((outcome, _)) => promise.keep(outcome.unwrap_or(Err(Code::INTERNAL))),
+                Either::Right(_) if on_cancel == OnCancel::Finish => {
+                    drop(promise);
+                    _ = work.await;
+                }
+                Either::Right(_) => {}
+            }
+        });
+        Ok(future)
+    }
+
+    pub fn cancel(&self) {
+        let mut state = self.state.lock();
+        if state.outcome.is_none() {
+            state.outcome = Some(Err(Code::CANCELLED));
+            let task = state.task.take();
+            drop(state);
+            self.ready.notify_all();
+            task.into_iter().for_each(Waker::wake);
+        }
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.state.lock().outcome.is_some()
+    }
+
+    pub fn block_until_ready(&self) -> Result<()> {
+        let mut state = self.state.lock();
+        if state.outcome.is_none() && network::is_current_thread() {
+            return Err(Code::BLOCKED_NETWORK_THREAD);
+        }
+        self.ready.wait_while(&mut state, |state| state.outcome.is_none());
+        Ok(())
+    }
+
+    /// Gives `callback` back if the future is ready, for the caller to run.
+    pub fn add_callback(&self, callback: Callback) -> Option<Callback> {
+        let mut state = self.state.lock();
+        if state.outcome.is_some() {
+            return Some(callback);
+        }
+        state.callbacks.push(callback);
+        None
+    }
+
+    pub fn error(&self) -> Result<()> {
+        self.state.lock().answer().map(|_| ())
+    }
+
+    /// Pointers that `pick` takes from the answer hold until the memory is released.
+    /// It returns `None` if the answer is of another type than it expects.
+    pub fn read<T>(&self, pick: impl FnOnce(&Answer) -> Option<T>) -> Result<T> {
+        let mut state = self.state.lock();
+        let picked = pick(state.answer()?).ok_or(Code::INVALID_CALL)?;
+        state.readers = state.readers.saturating_add(1);
+        Ok(picked)
+    }
+
+    /// Frees the answer once every reader has let go, so that threads can share a future.
+    pub fn release_memory(&self) {
+        let mut state = self.state.lock();
+        state.readers = state.readers.saturating_sub(1);
+        if state.readers == 0 && state.answer().is_ok() {
+            state.outcome = Some(Err(Code::RELEASED));
+        }
+    }
+}
+
+impl State {
+    fn answer(&self) -> Result<&Answer> {
+        self.outcome.as_ref().ok_or(Code::NOT_READY)?.as_ref().map_err(|code| *code)
+    }
+}
+
+/// The task's half of a future. Dropping it unkept, as a stopped network does, cancels the future.
+struct Promise(Arc<FDBFuture>);
+
+impl Promise {
+    fn poll_cancelled(&self, task: &Waker) -> Poll<()> {
+        let mut state = self.0.state.lock();
+        if state.outcome.is_some() {
+            return Poll::Ready(());
+        }
+        state.task.get_or_insert_with(|| task.clone());
+        Poll::Pending
+    }
+
+    fn keep(&self, outcome: Result<Answer>) {
+        self.0.state.lock().outcome.get_or_insert(outcome);
+    }
+}
+
+impl Drop for Promise {
+    fn drop(&mut self) {
+        let (callbacks, _task) = {
+            let mut state = self.0.state.lock();
+            state.outcome.get_or_insert(Err(Code::CANCELLED));
+            (std::mem::take(&mut state.callbacks), state.task.take())
+        };
+        self.0.ready.notify_all();
+        for Callback { function, parameter } in callbacks {
+            // SAFETY: the program vouched for the pair, and we keep the future alive.
+            unsafe { function(Arc::as_ptr(&self.0).cast_mut(), parameter) };
+        }
+    }
+}

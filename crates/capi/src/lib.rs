@@ -1,0 +1,24 @@
+//! `libfdb_c.so`: FoundationDB's C API, as a skin over [`ledgerline_client`].
+//!
+//! `exports` holds the C functions, which only check and convert arguments. The other modules add
+//! what that API promises and the Rust client has no use for: futures with callbacks, cancellation,
+//! numbered options, special keys. Reads, writes, conflicts and retries are all the client's.
+//!
+//! A call does its work on the caller's thread, so writes wake nobody. Only what must wait for the
+//! cluster becomes a task on the network thread, which the program lends us in `fdb_run_network`.
+#![allow(unsafe_code, reason = "this is the C boundary")]
+
+mod answer;
+mod attempt;
+mod database;
+mod error;
+mod exports;
+mod future;
+#[cfg(test)]
+mod header;
+mod network;
+mod options;
+mod range;
+mod settings;
+mod special_keys;
+mod transaction;

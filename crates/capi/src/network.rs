@@ -1,0 +1,118 @@
+//! The state of the whole process: its API version, and the network thread that runs every task.
+
+use std::{
+    cell::Cell,
+    ffi::{c_int, c_void},
+    ops::RangeInclusive,
+    sync::OnceLock,
+};
+
+use parking_lot::Mutex;
+use tokio::{
+    runtime::{Builder, Handle, Runtime},
+    sync::SetOnce,
+};
+
+use crate::error::{Code, Result};
+
+pub const API_VERSIONS: RangeInclusive<c_int> = 610..=730;
+
+static API_VERSION: OnceLock<c_int> = OnceLock::new();
+static NETWORK: OnceLock<Network> = OnceLock::new();
+
+thread_local! {
+    static IS_NETWORK_THREAD: Cell<bool> = const { Cell::new(false) };
+}
+
+pub fn select_api_version(version: c_int, header_version: c_int) -> Result<()> {
+    if version > header_version {
+        return Err(Code::API_VERSION_INVALID);
+    }
+    if !API_VERSIONS.contains(&version) || !API_VERSIONS.contains(&header_version) {
+        return Err(Code::API_VERSION_UNSUPPORTED);
+    }
+    API_VERSION.set(version).map_err(|_| Code::API_VERSION_ALREADY_SET)
+}
+
+pub fn api_version() -> Result<c_int> {
+    API_VERSION.get().copied().ok_or(Code::API_VERSION_UNSET)
+}
+
+pub fn is_current_thread() -> bool {
+    IS_NETWORK_THREAD.get()
+}
+
+pub struct Network {
+    pub tokio: Handle,
+    /// Waits here for the thread that will run it.
+    event_loop: Mutex<Option<Runtime>>,
+    stopped: SetOnce<()>,
+    hooks: Mutex<Vec<Hook>>,
+}
+
+/// Runs on the network thread as that ends.
+pub struct Hook {
+    pub function: unsafe extern "C" fn(*mut c_void),
+    pub parameter: *mut c_void,
+}
+
+// SAFETY: running on another thread is what a hook is for.
+unsafe impl Send for Hook {}
+
+impl Network {
+    pub fn set_up() -> Result<()> {
+        api_version()?;
+        let runtime =
+            Builder::new_current_thread().enable_all().build().map_err(|_| Code::PLATFORM)?;
+        let network = Self {
+            tokio: runtime.handle().clone(),
+            event_loop: Mutex::new(Some(runtime)),
+            stopped: SetOnce::new(),
+            hooks: Mutex::default(),
+        };
+        NETWORK.set(network).map_err(|_| Code::NETWORK_ALREADY_SET_UP)
+    }
+
+    pub fn get() -> Result<&'static Self> {
+        NETWORK.get().ok_or(Code::NETWORK_NOT_SET_UP)
+    }
+
+    pub fn run(&self) -> Result<()> {
+        let event_loop = self.event_loop.lock().take().ok_or(Code::NETWORK_ALREADY_RUN)?;
+        block_sigpipe();
+        IS_NETWORK_THREAD.set(true);
+        event_loop.block_on(self.stopped.wait());
+        // Drops every task, which cancels its future: nobody is left waiting.
+        event_loop.shutdown_background();
+        IS_NETWORK_THREAD.set(false);
+        let hooks = std::mem::take(&mut *self.hooks.lock());
+        for Hook { function, parameter } in hooks {
+            // SAFETY: the program vouched for the pair.
+            unsafe { function(parameter) };
+        }
+        Ok(())
+    }
+
+    pub fn stop(&self) {
+        _ = self.stopped.set(());
+    }
+
+    pub fn check_running(&self) -> Result<()> {
+        if self.stopped.initialized() { Err(Code::CANCELLED) } else { Ok(()) }
+    }
+
+    pub fn add_hook(&self, hook: Hook) {
+        self.hooks.lock().push(hook);
+    }
+}
+
+/// Rust programs ignore SIGPIPE, but a C program would die of writing to a node that has crashed.
+fn block_sigpipe() {
+    // SAFETY: `signals` is initialised before it is used, and only this thread's mask changes.
+    unsafe {
+        let mut signals = std::mem::zeroed();
+        libc::sigemptyset(&mut signals);
+        libc::sigaddset(&mut signals, libc::SIGPIPE);
+        libc::pthread_sigmask(libc::SIG_BLOCK, &signals, std::ptr::null_mut());
+    }
+}

@@ -1,0 +1,107 @@
+//! Keys that FoundationDB's bindings and layers read but that we do not store: those from
+//! `\xff\xff` up, and the shard boundaries under `\xff/keyServers/`.
+
+use std::{os::unix::ffi::OsStrExt, sync::Arc};
+
+use futures::FutureExt;
+use ledgerline_client::{Key, KeyRange, Pending, SystemKeys, Transaction, Value, admin};
+use ledgerline_protocol::KEYSPACE_END;
+use serde_json::json;
+
+use crate::{
+    answer::Answer,
+    database::FDBDatabase,
+    error::{Code, Result},
+    range::RangeRead,
+    settings::Settings,
+};
+
+const SPECIAL_END: &[u8] = b"\xff\xff\xff";
+const BOUNDARIES: &[u8] = b"\xff/keyServers/";
+const CONFLICTING_KEYS: &[u8] = b"\xff\xff/transaction/conflicting_keys/";
+const READ_CONFLICTS: &[u8] = b"\xff\xff/transaction/read_conflict_range/";
+const WRITE_CONFLICTS: &[u8] = b"\xff\xff/transaction/write_conflict_range/";
+const TENANTS: KeyRange =
+    KeyRange::of_static(b"\xff\xff/management/tenant/map/", b"\xff\xff/management/tenant/map0");
+
+pub fn is_special(key: &[u8]) -> bool {
+    KEYSPACE_END <= key && key < SPECIAL_END
+}
+
+pub async fn get(database: Arc<FDBDatabase>, key: Key) -> Result<Answer> {
+    let value = match &key[..] {
+        b"\xff\xff/status/json" => Some(status(&database).await.into()),
+        b"\xff\xff/connection_string" => Some(database.cluster.to_string().into()),
+        b"\xff\xff/cluster_file_path" => {
+            database.cluster_path.as_ref().map(|path| path.as_os_str().as_bytes().to_vec().into())
+        }
+        key if TENANTS.contains(key) => None,
+        _ => return Err(Code::NO_SUCH_SPECIAL_KEY),
+    };
+    Ok(Answer::Value(value))
+}
+
+/// `client` has the fields that health checks look at. `cluster` is our own status.
+async fn status(database: &FDBDatabase) -> String {
+    let cluster = admin::status(database.client.rpc(), &database.cluster).await.ok();
+    let available = cluster.as_ref().is_some_and(|status| status.available);
+    let healthy = cluster.as_ref().is_some_and(|status| status.failures_survivable >= 2);
+    let client =
+        json!({ "database_status": { "available": available, "healthy": available && healthy } });
+    json!({ "client": client, "cluster": cluster }).to_string()
+}
+
+pub fn get_range(
+    transaction: &Transaction,
+    settings: &Settings,
+    read: &RangeRead,
+) -> Result<Answer> {
+    let under = |prefix| read.begin.key.starts_with(prefix);
+    let rows = if under(CONFLICTING_KEYS) {
+        let conflict = transaction.conflicting_range().filter(|_| settings.report_conflicting_keys);
+        edges(CONFLICTING_KEYS, conflict)
+    } else if under(READ_CONFLICTS) {
+        edges(READ_CONFLICTS, transaction.read_conflict_ranges())
+    } else if under(WRITE_CONFLICTS) {
+        edges(WRITE_CONFLICTS, transaction.write_conflict_ranges())
+    } else if under(&TENANTS.begin) {
+        Vec::new()
+    } else {
+        return Err(Code::NO_SUCH_SPECIAL_KEY);
+    };
+    Ok(read.answer_from(rows))
+}
+
+/// Ranges as rows: "1" where one begins, and "0" where it ends.
+fn edges(prefix: &[u8], ranges: impl IntoIterator<Item = KeyRange>) -> Vec<(Key, Value)> {
+    let row = |key: &[u8], value: &'static str| ([prefix, key].concat().into(), value.into());
+    ranges.into_iter().flat_map(|range| [row(&range.begin, "1"), row(&range.end, "0")]).collect()
+}
+
+/// There are no tenants, so deleting them all succeeds. Every other write fails.
+pub fn write(settings: &Settings, cleared: Option<(&[u8], &[u8])>) -> Result<()> {
+    match cleared {
+        _ if !settings.special_key_writes => Err(Code::SPECIAL_KEY_WRITES_DISABLED),
+        Some((begin, end)) if *TENANTS.begin <= *begin && *end <= *TENANTS.end => Ok(()),
+        _ => Err(Code::UNSUPPORTED),
+    }
+}
+
+pub fn reads_boundaries(settings: &Settings, read: &RangeRead) -> bool {
+    read.begin.key.starts_with(BOUNDARIES) && settings.client.system_keys != SystemKeys::Hidden
+}
+
+/// One row, with an empty value, for the first key of each shard.
+pub fn boundaries(transaction: &Transaction, read: RangeRead) -> Pending<Answer> {
+    let bound = |key: &Key| match key.strip_prefix(BOUNDARIES) {
+        Some(bound) => key.slice_ref(bound).min(KeyRange::ALL.end),
+        None => KeyRange::ALL.end,
+    };
+    let (begin, end) = (bound(&read.begin.key), bound(&read.end.key));
+    let locations = transaction.locations(KeyRange::new(begin.clone(), end.max(begin)));
+    async move {
+        let row = |begin: &[u8]| ([BOUNDARIES, begin].concat().into(), Value::new());
+        Ok(read.answer_from(locations.await?.iter().map(|shard| row(&shard.range.begin)).collect()))
+    }
+    .boxed()
+}
