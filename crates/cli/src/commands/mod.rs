@@ -2,6 +2,7 @@
 
 mod admin;
 mod dev;
+mod node;
 mod prepare;
 mod shell;
 mod status;
@@ -34,6 +35,8 @@ pub enum Command {
     ClusterFile(prepare::NewClusterFile),
     /// Make a cluster's authority, and its node, operator and client certificates
     Certificates(prepare::Certificates),
+    /// Run one node
+    Node(node::Node),
     /// Found a new cluster, once the nodes in its cluster file are running
     Init(admin::Init),
     /// Move all roles and data off machines, and wait until they are safe to remove
@@ -55,6 +58,7 @@ impl Command {
             Self::Shell(command) => block_on(command.run()),
             Self::ClusterFile(command) => command.run(),
             Self::Certificates(command) => command.run(),
+            Self::Node(command) => block_on(command.run()),
             Self::Init(command) => block_on(command.run()),
             Self::Exclude(command) => block_on(command.run()),
             Self::Include(command) => block_on(command.run()),

@@ -1,0 +1,185 @@
+//! `ledgerline node`: gives the server a real port, folder and engine, and runs it on this thread.
+
+mod logging;
+mod resources;
+
+use std::{net::SocketAddr, path::PathBuf, rc::Rc, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use clap::{Args, ValueEnum};
+use ledgerline_engine::RocksEngine;
+use ledgerline_protocol::{Address, Machine, Trust, status::NodeClass};
+use ledgerline_runtime::real;
+use ledgerline_server::{Hardware, NodeHandle, NodeOptions, Settings};
+use tokio::signal::unix::{SignalKind, signal};
+
+use self::logging::LogFormat;
+use super::{ClusterArgs, parse_address};
+
+/// A hand-over takes moments, unless the cluster cannot spare the node or is down itself.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(10);
+const MEMORY_BYTES_MIN: u64 = 32 << 20;
+
+#[derive(Args)]
+#[command(args_override_self = true)]
+pub struct Node {
+    #[command(flatten)]
+    cluster: ClusterArgs,
+    /// The folder for this node's data. It is made if it is missing
+    #[arg(long, env = "LEDGERLINE_DATA_DIR", value_name = "DIR")]
+    data_dir: PathBuf,
+    /// Where other nodes and clients reach this node
+    #[arg(long, env = "LEDGERLINE_ADDRESS", value_name = "HOST:PORT", value_parser = parse_address)]
+    address: Address,
+    /// Where to listen, if not at --address
+    #[arg(long, env = "LEDGERLINE_LISTEN", value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// Nodes with the same name may fail together, and never hold the same data [default: the host's name]
+    #[arg(long, env = "LEDGERLINE_MACHINE", value_name = "NAME")]
+    machine: Option<String>,
+    /// What this node's hardware is good for
+    #[arg(long, env = "LEDGERLINE_CLASS", value_enum, default_value_t = Class::Any)]
+    class: Class,
+    /// The node's memory budget
+    #[arg(long, env = "LEDGERLINE_MEMORY", value_name = "SIZE", default_value = "2GiB")]
+    memory: ByteSize,
+    /// Listen beyond loopback without TLS. Whoever reaches the port can then do anything
+    #[arg(long)]
+    insecure: bool,
+    /// Serve /metrics, /health and /ready over plain HTTP here
+    #[arg(long, env = "LEDGERLINE_METRICS", value_name = "IP:PORT")]
+    metrics: Option<SocketAddr>,
+    /// The form of the log on standard error. LEDGERLINE_LOG sets its level
+    #[arg(long, env = "LEDGERLINE_LOG_FORMAT", value_enum, default_value_t = LogFormat::Text)]
+    log_format: LogFormat,
+    #[command(flatten)]
+    tuning: Tuning,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Class {
+    /// Any role
+    Any,
+    /// Holds data, and takes pipeline roles only when no other node can
+    Storage,
+    /// Is first in line for logs, proxies and resolvers, and holds no shards
+    Pipeline,
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "Tuning (rarely needed; give every node the same)")]
+struct Tuning {
+    /// The least silence that counts as a failure, such as 400ms
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    patience: Option<Duration>,
+    /// How long a node may be down before its data is copied elsewhere, such as 20s
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    replace_after: Option<Duration>,
+    /// Shards larger than this are split
+    #[arg(long, value_name = "SIZE")]
+    shard_size: Option<ByteSize>,
+    /// With less disk than this free, applications' commits are refused
+    #[arg(long, value_name = "SIZE")]
+    disk_reserve: Option<ByteSize>,
+}
+
+impl Node {
+    pub async fn run(self) -> Result<()> {
+        logging::start(self.log_format);
+
+        let (cluster, tls) = self.cluster.load()?;
+        ensure!(
+            tls.as_ref().is_none_or(|tls| tls.kind() == Trust::Node),
+            "the certificate is not a node's: use node.pem from `ledgerline certificates`"
+        );
+        let settings = self.settings()?;
+        let listen = self.listen_address(tls.is_some()).await?;
+        let disk = resources::lock_folder(&self.data_dir).await?;
+        let listener = resources::listen(listen, tls.clone()).await?;
+        let engine_bytes = (settings.memory_bytes / 100 * 45) as usize;
+        let engine = RocksEngine::new(self.data_dir.join("storage"), engine_bytes)?;
+        let hardware = Hardware {
+            runtime: real::runtime(tls),
+            listener: Box::new(listener),
+            disk: Arc::new(disk),
+            engine: Rc::new(engine),
+        };
+        let options = NodeOptions {
+            cluster,
+            address: self.address.clone(),
+            machine: Machine::new(self.machine.clone().unwrap_or_else(resources::host_name)),
+            class: self.class.into(),
+            settings,
+        };
+        let handle = NodeHandle::default();
+        tokio::spawn(leave_when_told(handle.clone())?);
+        let running = ledgerline_server::run(options, hardware, handle);
+        running.await.with_context(|| self.data_dir.display().to_string())?;
+        exit()
+    }
+
+    fn settings(&self) -> Result<Settings> {
+        let memory_bytes = self.memory.as_u64();
+        let least = ByteSize(MEMORY_BYTES_MIN);
+        ensure!(
+            self.memory >= least,
+            "{} is too little: give --memory {least} or more",
+            self.memory
+        );
+        let (tuning, usual) = (&self.tuning, Settings::default());
+        Ok(Settings {
+            memory_bytes,
+            patience: tuning.patience.unwrap_or(usual.patience),
+            replace_after: tuning.replace_after.unwrap_or(usual.replace_after),
+            shard_bytes_max: tuning.shard_size.map_or(usual.shard_bytes_max, |size| size.as_u64()),
+            disk_reserve_bytes: tuning
+                .disk_reserve
+                .map_or(usual.disk_reserve_bytes, |s| s.as_u64()),
+            ..usual
+        })
+    }
+
+    async fn listen_address(&self, has_tls: bool) -> Result<SocketAddr> {
+        let may_be_public = has_tls || self.insecure;
+        let listen = match self.listen {
+            Some(listen) => listen,
+            None => resources::resolve(&self.address, may_be_public).await?,
+        };
+        ensure!(
+            may_be_public || listen.ip().is_loopback(),
+            "{listen} is beyond loopback and there is no certificate: make one with \
+             `ledgerline certificates` and pass --certificate, or pass --insecure"
+        );
+        Ok(listen)
+    }
+}
+
+impl From<Class> for NodeClass {
+    fn from(class: Class) -> Self {
+        match class {
+            Class::Any => Self::Any,
+            Class::Storage => Self::Storage,
+            Class::Pipeline => Self::Pipeline,
+        }
+    }
+}
+
+/// SIGTERM starts a hand-over. Any other way of ending is a crash, which is just as safe.
+fn leave_when_told(handle: NodeHandle) -> Result<impl Future<Output = ()>> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    Ok(async move {
+        terminate.recv().await;
+        tracing::info!("told to stop: handing roles over");
+        handle.leave();
+        tokio::time::sleep(HANDOVER_TIMEOUT).await;
+        tracing::warn!("the roles were not taken over in time");
+        exit()
+    })
+}
+
+/// Without waiting for the engine's background work, none of which is needed.
+fn exit() -> ! {
+    tracing::info!("stopped");
+    std::process::exit(0)
+}

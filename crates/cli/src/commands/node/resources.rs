@@ -1,0 +1,76 @@
+//! Taking what a node needs from the machine, or saying in one line what to do about it.
+
+use std::{
+    io::{self, ErrorKind},
+    net::{Ipv4Addr, SocketAddr},
+    path::Path,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, anyhow};
+use ledgerline_protocol::Address;
+use ledgerline_runtime::real::{Folder, TcpListener, Tls};
+
+/// A predecessor that has just been killed keeps its folder and port until the kernel is done with it.
+const PREDECESSOR_TRIES: u32 = 200;
+const PREDECESSOR_POLL: Duration = Duration::from_millis(10);
+
+pub async fn lock_folder(path: &Path) -> Result<Folder> {
+    let name = path.display();
+    outwait(ErrorKind::ResourceBusy, || Folder::open(path)).await.map_err(|error| {
+        match error.kind() {
+            ErrorKind::ResourceBusy => {
+                anyhow!("another node is using {name}: stop it, or choose another --data-dir")
+            }
+            _ => anyhow!(
+                "cannot write to {name}: {error}; make it writable, or choose another --data-dir"
+            ),
+        }
+    })
+}
+
+pub async fn listen(address: SocketAddr, tls: Option<Tls>) -> Result<TcpListener> {
+    let bound = outwait(ErrorKind::AddrInUse, || TcpListener::bind(address, tls.clone())).await;
+    bound.map_err(|error| explain_bind(address, error))
+}
+
+pub fn explain_bind(address: SocketAddr, error: io::Error) -> anyhow::Error {
+    match error.kind() {
+        ErrorKind::AddrInUse => {
+            anyhow!(
+                "{address} is taken: stop the program that listens there, or choose another port"
+            )
+        }
+        ErrorKind::AddrNotAvailable => {
+            anyhow!("{address} is not an address of this machine: correct it, or pass --listen")
+        }
+        _ => anyhow!("cannot listen on {address}: {error}; choose another address"),
+    }
+}
+
+async fn outwait<T>(held: ErrorKind, take: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    for _ in 0..PREDECESSOR_TRIES {
+        match take() {
+            Err(error) if error.kind() == held => tokio::time::sleep(PREDECESSOR_POLL).await,
+            outcome => return outcome,
+        }
+    }
+    take()
+}
+
+/// Where to listen so as to be reached at `address`.
+pub async fn resolve(address: &Address, may_be_public: bool) -> Result<SocketAddr> {
+    if let Ok(literal) = address.as_str().parse() {
+        return Ok(literal);
+    }
+    let found = tokio::net::lookup_host(address.as_str()).await.ok();
+    let found = found.and_then(|all| all.min_by_key(SocketAddr::is_ipv6));
+    let found = found.with_context(|| format!("cannot resolve {address}: correct --address"))?;
+    // Debian maps a machine's own name to a loopback address, which is not what others will dial.
+    let own_name = found.ip().is_loopback() && !address.as_str().starts_with("localhost:");
+    Ok(if own_name && may_be_public { (Ipv4Addr::UNSPECIFIED, found.port()).into() } else { found })
+}
+
+pub fn host_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into_owned()
+}
