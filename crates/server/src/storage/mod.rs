@@ -260,3 +260,11 @@ impl Storage {
         Ok(sizes)
     }
 }
+
+/// The parts that need no cluster, for the benchmark.
+#[doc(hidden)]
+pub mod parts {
+    pub use super::size_sample::SizeSample;
+    pub use super::store::{Bases, Manifest, Store, Unwritten};
+    pub use super::window::{Progress, Scan};
+}

@@ -1,0 +1,147 @@
+//! What one storage server sees of Quillbox: the same keys, sizes and skew, without the checks.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use ledgerline_engine::Direction;
+use ledgerline_protocol::{Mutation, MutationKind, MutationsBuilder, Version};
+use rand::{Rng, RngCore, SeedableRng, rngs::SmallRng};
+
+pub const FOLDER_BYTES: usize = 60_000;
+const NOTES: usize = 32;
+const PART_BYTES: usize = 10_000;
+
+const HEADER: u8 = 0;
+const RECORDS: u8 = 1;
+const BY_TIME: u8 = 2;
+const BY_TITLE: u8 = 3;
+const CHANGES: u8 = 4;
+const COUNTERS: u8 = 5;
+
+pub enum Read {
+    Get(Vec<u8>),
+    Scan(Range<Vec<u8>>, Direction, usize),
+}
+
+#[derive(Clone, Copy, Default)]
+struct Note {
+    saved: u64,
+    parts: u64,
+}
+
+pub struct Job {
+    random: SmallRng,
+    noise: Vec<u8>,
+    folders: Vec<[Note; NOTES]>,
+    editors: VecDeque<(usize, usize)>,
+    last_saved: (usize, usize),
+}
+
+impl Job {
+    pub fn new(folders: usize) -> Self {
+        let mut random = SmallRng::seed_from_u64(1);
+        let mut noise = vec![0; 8 << 20];
+        random.fill_bytes(&mut noise);
+        let notes = vec![[Note::default(); NOTES]; folders];
+        let mut job =
+            Self { random, noise, folders: notes, editors: VecDeque::new(), last_saved: (0, 0) };
+        job.editors = (0..folders.div_ceil(4)).map(|_| job.pick()).collect();
+        job
+    }
+
+    pub fn fill(&mut self, folder: usize, version: Version, out: &mut MutationsBuilder) {
+        out.push(Mutation::new(MutationKind::Set, &key(folder, HEADER, &[]), &[1; 20]));
+        (0..NOTES).for_each(|note| self.write(folder, note, version, out));
+    }
+
+    pub fn save(&mut self, version: Version, out: &mut MutationsBuilder) {
+        let (folder, note) = self.editors.pop_front().expect("there is an editor");
+        let next = if self.random.random_bool(0.1) { self.pick() } else { (folder, note) };
+        self.editors.push_back(next);
+        self.write(folder, note, version, out);
+        if self.random.random_bool(0.07) {
+            (1..9).for_each(|step| self.write(folder, (note + step) % NOTES, version, out));
+        }
+        for counter in 1..3 {
+            out.push(Mutation::new(MutationKind::Add, &key(folder, COUNTERS, &[counter]), &[1; 8]));
+        }
+        self.last_saved = (folder, note);
+    }
+
+    /// The reads of one transaction. There are three transactions for each save, and each goes to
+    /// one of three replicas, so a server sees one for each save that it applies.
+    pub fn reads(&mut self) -> Vec<Read> {
+        let draw: f64 = self.random.random();
+        let (folder, note) = match draw {
+            ..0.33 => self.editors[0],
+            ..0.63 => self.last_saved,
+            _ => self.pick(),
+        };
+        let get = |note: usize| Read::Get(key(folder, RECORDS, &[note as u64, 0]));
+        let changes = |from| {
+            Read::Scan(
+                key(folder, CHANGES, &[from])..key(folder, COUNTERS, &[]),
+                Direction::Forward,
+                100,
+            )
+        };
+        let saved = |note: usize| self.folders[folder][note].saved;
+        let mut reads = match draw {
+            ..0.33 => vec![get(note)],
+            ..0.63 => vec![changes(saved(note)), get(note), get((note + 1) % NOTES)],
+            ..0.93 => vec![changes((0..NOTES).map(saved).max().unwrap_or(0) + 1)],
+            _ => vec![
+                Read::Scan(
+                    key(folder, BY_TIME, &[])..key(folder, BY_TITLE, &[]),
+                    Direction::Reverse,
+                    20,
+                ),
+                get(note),
+            ],
+        };
+        reads.push(Read::Get(key(folder, HEADER, &[])));
+        reads
+    }
+
+    fn write(&mut self, folder: usize, note: usize, version: Version, out: &mut MutationsBuilder) {
+        let normal: f64 = (0..12).map(|_| self.random.random::<f64>()).sum::<f64>() - 6.0;
+        let bytes = ((700.0 * (1.29 * normal).exp()) as usize).clamp(1, 200_000);
+        let body = &self.noise[self.random.random_range(0..self.noise.len() - bytes)..][..bytes];
+        let new = Note { saved: version.0, parts: bytes.div_ceil(PART_BYTES) as u64 };
+        let old = std::mem::replace(&mut self.folders[folder][note], new);
+        let id = note as u64;
+        let mut push = |kind, key: Vec<u8>, value| out.push(Mutation::new(kind, &key, value));
+        for (part, value) in (0..).zip(body.chunks(PART_BYTES)) {
+            push(MutationKind::Set, key(folder, RECORDS, &[id, part]), value);
+        }
+        for part in new.parts..old.parts {
+            push(MutationKind::Clear, key(folder, RECORDS, &[id, part]), &[]);
+        }
+        let title = |saved: u64| saved.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        for (index, from, to) in [
+            (BY_TIME, old.saved, new.saved),
+            (BY_TITLE, title(old.saved), title(new.saved)),
+            (CHANGES, old.saved, new.saved),
+        ] {
+            if old.parts > 0 {
+                push(MutationKind::Clear, key(folder, index, &[from, id]), &[]);
+            }
+            push(MutationKind::Set, key(folder, index, &[to, id]), &[]);
+        }
+    }
+
+    /// Squaring a uniform draw gives Zipf 0.5.
+    fn pick(&mut self) -> (usize, usize) {
+        let rank = (self.random.random::<f64>().powi(2) * self.folders.len() as f64) as usize;
+        (rank * 7919 % self.folders.len(), self.random.random_range(0..NOTES))
+    }
+}
+
+fn key(folder: usize, kind: u8, numbers: &[u64]) -> Vec<u8> {
+    let mut key = Vec::with_capacity(48);
+    key.extend(b"\x02quillbox\0\x1c12345678");
+    key.extend((folder as u32).to_be_bytes());
+    key.push(kind);
+    numbers.iter().for_each(|number| key.extend(number.to_be_bytes()));
+    key
+}

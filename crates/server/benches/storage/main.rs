@@ -1,0 +1,200 @@
+//! The processor time that one storage server spends on a save, without the network.
+//!
+//!     cargo bench -p ledgerline-server --features rocksdb --bench storage -- [DATA_MB [MEMORY_MB [SECONDS]]]
+//!
+//! Versions advance as if 6,000 saves arrived each second, however fast they are in fact applied.
+//! That is one of ten servers' share of 20,000. Linux only: it asks /proc about its threads.
+
+#![allow(clippy::disallowed_methods, reason = "it measures real time")]
+
+mod job;
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use futures::FutureExt;
+use futures::executor::block_on;
+use job::{Job, Read};
+use ledgerline_engine::{Cached, Engine, Limit, Pending, RocksEngine, Rows};
+use ledgerline_protocol::limits::{VERSIONS_PER_SECOND, WINDOW_VERSIONS};
+use ledgerline_protocol::messages::log::Entry;
+use ledgerline_protocol::{KeyRange, Mark, MutationsBuilder, Version};
+use ledgerline_server::storage::parts::{
+    Bases, Manifest, Progress, Scan, SizeSample, Store, Unwritten,
+};
+
+/// As in the `ledgerline` binary.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const BATCHES_PER_SECOND: u64 = 1_000;
+const SAVES_PER_BATCH: u64 = 6;
+const WARM_UP_SECONDS: u64 = 20;
+
+struct Server {
+    store: Store,
+    engine: std::rc::Rc<RocksEngine>,
+    writing: Option<(Unwritten, Pending<()>)>,
+    cold_reads: u64,
+    /// The event loop's time, by activity.
+    spent: BTreeMap<&'static str, Duration>,
+}
+
+fn main() {
+    let mut numbers = std::env::args().filter_map(|argument| argument.parse::<usize>().ok());
+    let [data_mb, memory_mb, seconds] =
+        [100, 2048, 100].map(|default| numbers.next().unwrap_or(default));
+    let folder = tempfile::tempdir().expect("a temporary folder");
+    let engine =
+        RocksEngine::new(folder.path(), (memory_mb << 20) / 100 * 45).expect("threads start");
+    block_on(engine.open()).expect("the engine opens");
+    let manifest = Manifest { position: Mark::ORIGIN, held: [KeyRange::ALL].into_iter().collect() };
+    let store = Store::new(manifest, SizeSample::new(), WINDOW_VERSIONS, (memory_mb << 20) / 4);
+    let mut server = Server {
+        store,
+        engine: engine.into(),
+        writing: None,
+        cold_reads: 0,
+        spent: BTreeMap::new(),
+    };
+
+    let folders = (data_mb << 20) / job::FOLDER_BYTES;
+    let mut job = Job::new(folders);
+    (0..folders).for_each(|folder| server.commit(|version, out| job.fill(folder, version, out)));
+    server.run(&mut job, WARM_UP_SECONDS);
+    (server.cold_reads, server.spent) = Default::default();
+    let before = thread_times();
+    server.run(&mut job, seconds as u64);
+
+    let saves = (seconds as u64 * BATCHES_PER_SECOND * SAVES_PER_BATCH) as f64;
+    let threads = thread_times()
+        .into_iter()
+        .map(|(name, time)| (time - before.get(&name).copied().unwrap_or_default(), name));
+    let mut total = 0.0;
+    print!("µs a save:");
+    for (time, name) in
+        server.spent.iter().map(|(name, time)| (*time, name.to_string())).chain(threads)
+    {
+        let micros = time.as_secs_f64() * 1e6 / saves;
+        total += if name == "waiting" { 0.0 } else { micros };
+        print!(" {name} {micros:.1},");
+    }
+    println!(" total {total:.1}; cold reads a save: {:.3}", server.cold_reads as f64 / saves);
+}
+
+/// The processor time of each kind of thread but the main one.
+fn thread_times() -> BTreeMap<String, Duration> {
+    let mut times = BTreeMap::new();
+    for task in std::fs::read_dir("/proc/self/task").expect("Linux").flatten().skip(1) {
+        let read = |name| std::fs::read_to_string(task.path().join(name)).unwrap_or_default();
+        let stat = read("stat");
+        let ticks: u64 =
+            stat.split(' ').skip(13).take(2).filter_map(|field| field.parse::<u64>().ok()).sum();
+        *times.entry(read("comm").trim().to_string()).or_default() +=
+            Duration::from_millis(10 * ticks);
+    }
+    times
+}
+
+impl Server {
+    fn run(&mut self, job: &mut Job, seconds: u64) {
+        for _ in 0..seconds * BATCHES_PER_SECOND {
+            self.commit(|version, out| (0..SAVES_PER_BATCH).for_each(|_| job.save(version, out)));
+            for read in (0..SAVES_PER_BATCH).flat_map(|_| job.reads()) {
+                let name = if matches!(read, Read::Get(_)) { "get" } else { "scan" };
+                self.timed(name, |server| server.read(read));
+            }
+        }
+    }
+
+    fn timed(&mut self, name: &'static str, work: impl FnOnce(&mut Self)) {
+        let waiting = |server: &Self| server.spent.get("waiting").copied().unwrap_or_default();
+        let (began, waited) = (Instant::now(), waiting(self));
+        work(self);
+        let time = began.elapsed() - (waiting(self) - waited);
+        *self.spent.entry(name).or_default() += time;
+    }
+
+    fn wait<T>(&mut self, pending: Pending<T>) -> T {
+        let began = Instant::now();
+        let result = block_on(pending).expect("the engine works");
+        *self.spent.entry("waiting").or_default() += began.elapsed();
+        result
+    }
+
+    fn commit(&mut self, build: impl FnOnce(Version, &mut MutationsBuilder)) {
+        let Mark { number, version } = self.store.applied();
+        let mark = Mark {
+            number: number.next(),
+            version: version.plus(VERSIONS_PER_SECOND / BATCHES_PER_SECOND),
+        };
+        let mut mutations = MutationsBuilder::default();
+        build(mark.version, &mut mutations);
+        let entries = [Entry { mark, mutations: mutations.finish() }];
+        self.timed("apply", |server| {
+            let mut bases = Bases::default();
+            loop {
+                let cold = server
+                    .store
+                    .gather(&entries, &*server.engine, &mut bases)
+                    .expect("the engine works");
+                if cold.is_empty() {
+                    break server.store.apply(&entries, &bases);
+                }
+                server.cold_reads += cold.len() as u64;
+                let values =
+                    server.wait(server.engine.get(cold.iter().map(|key| key.to_vec()).collect()));
+                bases.extend(cold.into_iter().zip(values));
+            }
+        });
+        self.timed("apply", Self::persist);
+    }
+
+    /// A real server would have seconds for each write, so this one waits after one of its own.
+    fn persist(&mut self) {
+        let is_late = self.store.is_full()
+            || self.store.applied().number.0.is_multiple_of(BATCHES_PER_SECOND);
+        if let Some((unwritten, mut write)) = self.writing.take() {
+            match (&mut write).now_or_never() {
+                Some(result) => result.expect("the engine works"),
+                None if is_late => self.wait(write),
+                None => return self.writing = Some((unwritten, write)),
+            }
+            self.store.finish_write(&unwritten);
+        }
+        if let Some(unwritten) = self.store.begin_write() {
+            let (engine, write) =
+                (self.engine.clone(), self.engine.write(unwritten.segment.clone(), Vec::new()));
+            self.writing = Some((
+                unwritten,
+                Box::pin(async move { write.await.and(engine.make_durable().await) }),
+            ));
+        }
+    }
+
+    fn read(&mut self, read: Read) {
+        let version = self.store.applied().version;
+        match read {
+            Read::Get(key) => {
+                if self.store.window.get(&key, version).is_none()
+                    && self.engine.get_cached(&key, &mut Vec::new()) == Ok(Cached::Cold)
+                {
+                    self.cold_reads += 1;
+                    self.wait(self.engine.get(vec![key]));
+                }
+            }
+            Read::Scan(range, direction, rows) => {
+                let (limit, mut rows) = (Limit { rows, bytes: 1 << 20 }, Rows::default());
+                let mut visit = |key: &[u8], value: &[u8]| rows.push(key, value, limit);
+                let mut scan = Scan::new(&range.start..&range.end, direction, version);
+                let mut progress = scan.run(&mut self.store.window, &*self.engine, &mut visit);
+                while progress == Ok(Progress::Cold) {
+                    self.cold_reads += 1;
+                    let found = self.wait(self.engine.scan(scan.rest(), direction, limit));
+                    progress =
+                        scan.resume(&mut self.store.window, &*self.engine, &found, &mut visit);
+                }
+            }
+        }
+    }
+}
