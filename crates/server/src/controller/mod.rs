@@ -13,6 +13,8 @@ mod quorum;
 mod recovery;
 mod roster;
 mod status;
+#[cfg(test)]
+mod tests;
 mod upkeep;
 
 use std::{

@@ -1,0 +1,114 @@
+//! The controller's pure parts.
+
+use ledgerline_protocol::{
+    Address, BatchNumber, BootId, Configuration, Coordinators, GenerationId, LogSet, Machine, Mark,
+    NodeId, Process, Record, Version,
+    messages::{
+        control::{Configure, Heartbeat},
+        log::{Memory, Memory::*, Testimony},
+    },
+    status::{NodeClass, NodeInfo},
+};
+use ledgerline_runtime::Instant;
+
+use super::{ending, placement::Placement, roster::Roster, upkeep::configured};
+
+fn process(node: u64, machine: u64) -> Process {
+    let (address, machine) = (format!("n{node:02}:1"), format!("m{machine}"));
+    Process { address: Address::new(address), machine: Machine::new(machine), boot: BootId(node) }
+}
+
+fn mark(number: u64) -> Mark {
+    Mark { number: BatchNumber(number), version: Version(number * 10) }
+}
+
+fn said(memory: Memory, watermark: u64, tail: &[u64]) -> Option<Testimony> {
+    Some(Testimony {
+        memory,
+        watermark: mark(watermark),
+        tail: tail.iter().copied().map(mark).collect(),
+    })
+}
+
+/// The watermark and the end that these answers give, in a generation that opened at 2.
+fn ends(teams: &[ending::Testimonies]) -> Option<(u64, u64)> {
+    let logs = LogSet {
+        generation: GenerationId { ordinal: 2, attempt: 0 },
+        predecessor: None,
+        first: BatchNumber(1),
+        opening: mark(2),
+        teams: vec![[0, 1, 2].map(|n| process(n, n)); teams.len()],
+    };
+    ending::decide(&logs, teams).map(|ending| (ending.watermark.number.0, ending.end().number.0))
+}
+
+#[test]
+fn one_unbroken_log_is_a_witness() {
+    assert_eq!(ends(&[[None, said(Unbroken, 4, &[5, 6, 8]), None]]), Some((4, 6)));
+    assert_eq!(ends(&[[said(Unbroken, 0, &[1, 2]), None, None]]), Some((2, 2)));
+}
+
+#[test]
+fn restarted_logs_are_believed_only_all_together() {
+    let old = || said(FromDisk, 3, &[4]);
+    assert_eq!(ends(&[[old(), old(), None]]), None);
+    assert_eq!(ends(&[[old(), said(Blank, 0, &[]), said(FromDisk, 7, &[8])]]), Some((7, 8)));
+    assert_eq!(ends(&[[(); 3].map(|()| said(Blank, 0, &[]))]), None);
+}
+
+#[test]
+fn the_end_is_the_first_gap_in_any_team() {
+    let even = [said(Unbroken, 4, &[6, 8]), None, None];
+    assert_eq!(ends(&[even.clone(), [None, None, None]]), None);
+    assert_eq!(ends(&[even, [None, said(Unbroken, 2, &[3, 5, 9]), None]]), Some((4, 6)));
+}
+
+fn roster(nodes: u64, machines: u64) -> Roster {
+    let mut roster = Roster::default();
+    for node in 0..nodes {
+        let process = process(node, node % machines);
+        let info = NodeInfo { id: NodeId(node), process, class: NodeClass::Any };
+        let (report, edition, hold) = Default::default();
+        roster.hear(Heartbeat { info, report, edition, hold, leaving: false }, Instant::default());
+    }
+    roster
+}
+
+fn place(roster: &Roster, configuration: Configuration) -> Option<Placement> {
+    let coordinators = Coordinators { epoch: 0, members: Vec::new() };
+    let (founders, retired) = Default::default();
+    let record =
+        Record { revision: 0, coordinators, configuration, founders, retired, generation: None };
+    Placement::choose(roster, &record, &process(0, 0).address, Instant::default())
+}
+
+#[test]
+fn every_team_spans_three_machines_and_no_log_is_in_two() {
+    assert!(place(&roster(8, 2), Configuration::default()).is_none());
+    let teams = place(&roster(12, 4), Configuration { log_teams: Some(9), ..Default::default() });
+    let teams = teams.unwrap().teams;
+    assert!(teams.len() >= 3);
+    for [a, b, c] in &teams {
+        assert!(a.machine != b.machine && b.machine != c.machine && a.machine != c.machine);
+    }
+    let logs: std::collections::BTreeSet<_> = teams.iter().flatten().collect();
+    assert_eq!(logs.len(), teams.len() * 3);
+}
+
+#[test]
+fn a_blamed_node_is_avoided() {
+    let mut roster = roster(5, 5);
+    let log = place(&roster, Configuration::default()).unwrap().teams[0][0].address.clone();
+    roster.blame(&log, 2, Instant::default());
+    assert!(!place(&roster, Configuration::default()).unwrap().has_log_at(&log));
+}
+
+#[test]
+fn an_exclusion_must_leave_three_machines() {
+    let exclude = |count| {
+        let machines = (0..count).map(|n| process(n, n).machine).collect();
+        configured(&roster(5, 5), &Configuration::default(), Configure::Exclude(machines))
+    };
+    assert!(exclude(2).is_ok());
+    assert!(exclude(3).unwrap_err().contains("three copies"));
+}
