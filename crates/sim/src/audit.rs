@@ -1,0 +1,91 @@
+//! The last look at a cluster that has come to rest.
+
+use ledgerline_client::{Database, Options, Scan};
+use ledgerline_protocol::{
+    Address, KeyRange, key_after,
+    limits::COPIES,
+    messages::storage,
+    shard_map::{SHARDS, Shard},
+};
+
+use crate::{
+    cluster::Cluster,
+    model::{Row, difference},
+};
+
+/// Few enough to be read within even a short window.
+const PAGE_ROWS: usize = 200;
+const PAGE_BYTES: usize = 100_000;
+
+/// Reads in many transactions, so it gives a snapshot only if nobody writes.
+pub async fn read_all(database: &Database, mut range: KeyRange) -> Result<Vec<Row>, String> {
+    let mut rows = Vec::new();
+    loop {
+        let scan = || Scan::from(&range).limit(PAGE_ROWS).bytes_target(PAGE_BYTES);
+        let page = database.run(|transaction| transaction.get_range(scan())).await;
+        let page = page.map_err(|error| format!("the audit could not read {range}: {error}"))?;
+        let Some((last, _)) = page.rows.last() else { return Ok(rows) };
+        range.begin = key_after(last);
+        rows.extend(page.rows);
+    }
+}
+
+/// Asks each owner of each shard for all of it. Fails on a wrong answer, and otherwise says what
+/// the cluster has still to put right, if anything.
+pub async fn check_replicas(
+    cluster: &Cluster,
+    database: &Database,
+    contents: &[Row],
+) -> Result<Option<String>, String> {
+    let mut covered = KeyRange::USER.begin;
+    for (_, value) in read_all(&database.with_options(Options::system()), SHARDS).await? {
+        let Shard { range, owners, .. } = Shard::decode(&value).map_err(|e| e.to_string())?;
+        if range.begin != std::mem::replace(&mut covered, range.end.clone()) {
+            return Ok(Some(format!("the shard map has a gap or an overlap before {range}")));
+        }
+        let machines = owners.iter().filter_map(|owner| cluster.machine_at(&owner.address));
+        let machines: std::collections::BTreeSet<_> = machines.map(|machine| machine.id).collect();
+        if machines.len() < COPIES {
+            return Ok(Some(format!("{range} is not on three live machines: {owners:?}")));
+        }
+        let Some(range) = range.intersection(&KeyRange::USER) else { continue };
+        let expected: Vec<Row> =
+            contents.iter().filter(|(key, _)| range.contains(key)).cloned().collect();
+        for owner in owners {
+            let rows = match read_replica(database, &owner.address, range.clone()).await {
+                Ok(rows) => rows,
+                Err(why) => {
+                    return Ok(Some(format!("{} does not serve {range}: {why}", owner.address)));
+                }
+            };
+            if let Some(difference) = difference(&rows, &expected) {
+                return Err(format!("P6: in {}'s copy of {range}, {difference}", owner.address));
+            }
+        }
+    }
+    Ok((covered < KeyRange::USER.end).then(|| "the shard map is incomplete".into()))
+}
+
+async fn read_replica(
+    database: &Database,
+    replica: &Address,
+    mut range: KeyRange,
+) -> Result<Vec<Row>, String> {
+    let mut rows = Vec::new();
+    while !range.is_empty() {
+        let version = database.run(|transaction| transaction.read_version()).await;
+        let scan = storage::Scan {
+            version: version.map_err(|error| error.to_string())?,
+            range: range.clone(),
+            reverse: false,
+            rows_max: u32::MAX,
+            bytes_max: PAGE_BYTES as u32,
+        };
+        let page = database.rpc().call(replica, &scan).await.map_err(|error| error.to_string())?;
+        let page = page.map_err(|error| format!("{error:?}"))?;
+        let last = page.rows.last().filter(|_| page.more);
+        range.begin = last.map_or(range.end.clone(), |(last, _)| key_after(last));
+        rows.extend(page.rows);
+    }
+    Ok(rows)
+}

@@ -1,0 +1,84 @@
+//! The application's processes, each on a machine of its own.
+
+use std::{cell::RefCell, rc::Rc};
+
+use ledgerline_protocol::Trust;
+use ledgerline_runtime::Signal;
+
+use crate::{
+    cluster::Cluster,
+    model::History,
+    workloads::{Worker, Workload},
+    world::{MachineId, Process},
+};
+
+pub struct Client {
+    pub machine: MachineId,
+    name: String,
+    workloads: Vec<Workload>,
+    cluster: Rc<Cluster>,
+    history: History,
+    closing: Signal<bool>,
+    /// The process, and which of its workers are still at work.
+    running: RefCell<Option<(Process, Signal<Vec<bool>>)>>,
+}
+
+impl Client {
+    pub fn start_all(cluster: &Rc<Cluster>, history: &History) -> Vec<Rc<Self>> {
+        let start = |(index, workloads): (usize, &Vec<Workload>)| {
+            let client = Self {
+                machine: cluster.network.add_machine(),
+                name: format!("client{index}"),
+                workloads: workloads.clone(),
+                cluster: cluster.clone(),
+                history: history.clone(),
+                closing: Signal::new(false),
+                running: RefCell::new(None),
+            };
+            client.restart();
+            Rc::new(client)
+        };
+        cluster.scenario.clients.iter().enumerate().map(start).collect()
+    }
+
+    pub fn process(&self) -> Option<Process> {
+        self.running.borrow().as_ref().map(|(process, _)| process.clone())
+    }
+
+    /// Kills the process, whatever it is in the middle of, and starts another.
+    pub fn restart(&self) {
+        let Cluster { executor, scenario, dice, .. } = &*self.cluster;
+        self.process().inspect(|process| executor.kill(process));
+        let process = executor.start_process(&self.name, scenario.hardware.temperament);
+        let database = self.cluster.connect(&process, self.machine, Trust::Client);
+        let working = Signal::new(vec![true; self.workloads.len()]);
+        for (index, workload) in self.workloads.iter().cloned().enumerate() {
+            let worker = Worker {
+                database: database.clone(),
+                history: self.history.clone(),
+                timeline: executor.timeline().clone(),
+                dice: dice.fork(),
+                pace: scenario.pace,
+                closing: self.closing.clone(),
+            };
+            let working = working.clone();
+            executor.spawn(&process, async move {
+                workload.run(worker).await;
+                working.update(|working| working[index] = false);
+            });
+        }
+        self.running.replace(Some((process, working)));
+    }
+
+    /// Tells the workers to finish what they are doing.
+    pub fn close(&self) {
+        self.closing.set(true);
+    }
+
+    /// Names a worker that has not finished, if there is one.
+    pub fn still_working(&self) -> Option<String> {
+        let running = self.running.borrow();
+        let index = running.as_ref()?.1.read(|working| working.iter().position(|&at| at))?;
+        Some(format!("{} is stuck in {:?}", self.name, self.workloads[index]))
+    }
+}

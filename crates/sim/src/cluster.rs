@@ -1,0 +1,252 @@
+//! The machines of a run, and the shipped nodes on them.
+
+use std::{
+    cell::{Cell, RefCell},
+    fmt,
+    rc::Rc,
+    time::Duration,
+};
+
+use ledgerline_client::Database;
+use ledgerline_protocol::{
+    self as protocol, Address, ClusterFile, ClusterId, Trust, status::NodeClass,
+};
+use ledgerline_runtime::probe;
+use ledgerline_server::{Hardware, NodeHandle, NodeOptions};
+
+use crate::{
+    scenario::Scenario,
+    world::{Dice, Drive, Executor, MachineId, Network, Process, Temperament, Timeline},
+};
+
+const FIRST_PORT: usize = 4500;
+/// How long a service manager waits before it starts a node that has exited.
+const RESTART_DELAY: Duration = Duration::from_millis(300);
+
+pub struct Cluster {
+    pub scenario: Scenario,
+    pub executor: Executor,
+    pub network: Network,
+    pub dice: Dice,
+    /// Runs what nothing can stop: disks, faults and the operator.
+    pub director: Process,
+    /// What a process is given when it starts.
+    file: RefCell<ClusterFile>,
+    machines: RefCell<Vec<Rc<Machine>>>,
+}
+
+pub struct Machine {
+    pub name: protocol::Machine,
+    pub id: MachineId,
+    pub nodes: Vec<Rc<Node>>,
+    power_cuts: Cell<u32>,
+    destroyed: Cell<bool>,
+}
+
+pub struct Node {
+    pub address: Address,
+    pub class: NodeClass,
+    pub drive: RefCell<Drive>,
+    machine: (protocol::Machine, MachineId),
+    running: RefCell<Option<(Process, NodeHandle)>>,
+    /// How many faults keep it down. It starts again when the last is over.
+    holds: Cell<u32>,
+}
+
+impl Cluster {
+    pub fn new(scenario: Scenario, executor: Executor, dice: Dice) -> Rc<Self> {
+        let (timeline, hardware) = (executor.timeline().clone(), &scenario.hardware);
+        let cluster = Rc::new(Self {
+            network: Network::new(
+                timeline,
+                dice.fork(),
+                hardware.network,
+                hardware.socket_buffer_bytes,
+            ),
+            director: executor.start_process("director", Temperament::PERFECT),
+            file: RefCell::new(ClusterFile { id: ClusterId(dice.u64()), seeds: Vec::new() }),
+            machines: RefCell::default(),
+            scenario,
+            executor,
+            dice,
+        });
+        let machines: Vec<_> =
+            cluster.scenario.machines.iter().map(|m| cluster.install(m)).collect();
+        let seeds = cluster.dice.sample(&machines, cluster.scenario.seeds);
+        cluster.file.borrow_mut().seeds =
+            seeds.iter().map(|m| m.nodes[0].address.clone()).collect();
+        machines.iter().flat_map(|machine| &machine.nodes).for_each(|node| cluster.start(node));
+        cluster
+    }
+
+    pub fn timeline(&self) -> &Timeline {
+        self.executor.timeline()
+    }
+
+    pub fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + use<> {
+        self.timeline().sleep(duration)
+    }
+
+    pub fn file(&self) -> ClusterFile {
+        self.file.borrow().clone()
+    }
+
+    /// Those that have not been destroyed.
+    pub fn machines(&self) -> Vec<Rc<Machine>> {
+        self.machines.borrow().iter().filter(|m| !m.is_destroyed()).cloned().collect()
+    }
+
+    pub fn destroyed_machines(&self) -> Vec<Rc<Machine>> {
+        self.machines.borrow().iter().filter(|m| m.is_destroyed()).cloned().collect()
+    }
+
+    pub fn nodes(&self) -> Vec<Rc<Node>> {
+        self.machines().iter().flat_map(|machine| machine.nodes.clone()).collect()
+    }
+
+    pub fn machine_at(&self, address: &Address) -> Option<Rc<Machine>> {
+        self.machines().into_iter().find(|m| m.nodes.iter().any(|node| node.address == *address))
+    }
+
+    pub fn connect(&self, process: &Process, machine: MachineId, trust: Trust) -> Database {
+        Database::connect(process.runtime(&self.network, machine, trust), &self.file())
+    }
+
+    pub fn add_machine(self: &Rc<Self>, classes: &[NodeClass]) -> Rc<Machine> {
+        let machine = self.install(classes);
+        machine.nodes.iter().for_each(|node| self.start(node));
+        machine
+    }
+
+    fn install(&self, classes: &[NodeClass]) -> Rc<Machine> {
+        let (id, hardware) = (self.network.add_machine(), &self.scenario.hardware);
+        let name = protocol::Machine::new(format!("m{:03}", id.0));
+        let node = |(index, &class)| {
+            let (director, timeline) = (self.director.clone(), self.timeline().clone());
+            Rc::new(Node {
+                address: Address::new(format!("{name}:{}", FIRST_PORT + index)),
+                class,
+                drive: Drive::new(director, timeline, hardware.disk, hardware.cold_chance).into(),
+                machine: (name.clone(), id),
+                running: RefCell::new(None),
+                holds: Cell::new(0),
+            })
+        };
+        let nodes = classes.iter().enumerate().map(node).collect();
+        let machine = Machine { name, id, nodes, power_cuts: 0.into(), destroyed: false.into() };
+        let machine = Rc::new(machine);
+        self.machines.borrow_mut().push(machine.clone());
+        machine
+    }
+
+    fn start(self: &Rc<Self>, node: &Rc<Node>) {
+        let (machine, id) = node.machine.clone();
+        let temperament = self.scenario.hardware.temperament;
+        let process = self.executor.start_process(node.address.as_str(), temperament);
+        let (disk, engine) = node.drive.borrow().mount(&process);
+        let hardware = Hardware {
+            runtime: process.runtime(&self.network, id, Trust::Node),
+            listener: self.network.listen(id, node.address.clone()),
+            disk,
+            engine,
+        };
+        let options = NodeOptions {
+            cluster: self.file(),
+            address: node.address.clone(),
+            machine,
+            class: node.class,
+            settings: self.scenario.settings.clone(),
+        };
+        let handle = NodeHandle::default();
+        node.running.replace(Some((process.clone(), handle.clone())));
+        let (cluster, node) = (self.clone(), node.clone());
+        self.executor.spawn(&process, async move {
+            if let Err(error) = ledgerline_server::run(options, hardware, handle).await {
+                probe("cluster: a node refused to start");
+                tracing::info!(%error, "the node exited");
+            }
+            cluster.take_down(&node);
+            cluster.clone().executor.spawn(&cluster.director.clone(), async move {
+                cluster.sleep(RESTART_DELAY).await;
+                cluster.bring_up(&node);
+            });
+        });
+    }
+
+    /// Kills the node, and keeps it down until the matching [`Self::bring_up`].
+    pub fn take_down(&self, node: &Node) {
+        node.holds.set(node.holds.get() + 1);
+        if let Some((process, _)) = node.running.take() {
+            self.executor.kill(&process);
+            node.drive.borrow().crash();
+        }
+    }
+
+    pub fn bring_up(self: &Rc<Self>, node: &Rc<Node>) {
+        node.holds.set(node.holds.get() - 1);
+        if node.holds.get() == 0 {
+            self.start(node);
+        }
+    }
+
+    pub fn cut_power(&self, machine: &Machine) {
+        machine.power_cuts.set(machine.power_cuts.get() + 1);
+        self.network.power_off(machine.id);
+        machine.nodes.iter().for_each(|node| self.take_down(node));
+    }
+
+    pub fn restore_power(self: &Rc<Self>, machine: &Machine) {
+        machine.power_cuts.set(machine.power_cuts.get() - 1);
+        if machine.power_cuts.get() == 0 {
+            self.network.power_on(machine.id);
+        }
+        machine.nodes.iter().for_each(|node| self.bring_up(node));
+    }
+
+    /// It never comes back. The cluster file is kept up to date, for processes that start later.
+    pub fn destroy(&self, machine: &Machine) {
+        self.cut_power(machine);
+        machine.destroyed.set(true);
+        let seeds = &mut self.file.borrow_mut().seeds;
+        if !seeds.iter().any(|seed| self.machine_at(seed).is_some()) {
+            seeds.extend(self.nodes().first().map(|node| node.address.clone()));
+        }
+    }
+}
+
+impl Machine {
+    pub fn is_destroyed(&self) -> bool {
+        self.destroyed.get()
+    }
+
+    pub fn can_hold_data(&self) -> bool {
+        self.nodes.iter().any(|node| node.class != NodeClass::Pipeline)
+    }
+
+    pub fn processes(&self) -> Vec<Process> {
+        self.nodes.iter().filter_map(|node| node.process()).collect()
+    }
+}
+
+impl Node {
+    pub fn process(&self) -> Option<Process> {
+        self.running.borrow().as_ref().map(|(process, _)| process.clone())
+    }
+
+    /// Asks it to hand over its roles and exit. It is then started again.
+    pub fn leave(&self) {
+        self.running.borrow().as_ref().inspect(|(_, handle)| handle.leave());
+    }
+}
+
+impl fmt::Debug for Machine {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.name.fmt(f)
+    }
+}
+
+impl fmt::Debug for Node {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.address.fmt(f)
+    }
+}

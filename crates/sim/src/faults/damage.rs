@@ -1,0 +1,158 @@
+//! Faults that lose data, taken to the edge of P1 and no further: at most two machines are damaged
+//! at a time. A machine counts as damaged until the status says that the cluster is whole, so a
+//! status that boasts is found out. Corruption that nobody has noticed yet counts too.
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeMap,
+    rc::Rc,
+    time::Duration,
+};
+
+use futures::future::join_all;
+use ledgerline_engine::Fault;
+use ledgerline_protocol::{Address, limits::COPIES};
+use ledgerline_runtime::probe;
+
+use super::{Storm, aim::Victims};
+use crate::{
+    cluster::{Machine, Node},
+    world::DiskImage,
+};
+
+/// A status is made of reports that may each be about this old.
+const STATUS_LAG: Duration = Duration::from_millis(1500);
+const IMAGES_KEPT: usize = 3;
+
+#[derive(Default)]
+pub(super) struct Damage {
+    machines: RefCell<Vec<Rc<Machine>>>,
+    /// The last moment at which the cluster was known not to be whole.
+    last_unwhole: Cell<Duration>,
+    images: RefCell<BTreeMap<Address, Vec<DiskImage>>>,
+}
+
+impl Storm {
+    /// As many of the victims as may be damaged, or if none may, those that are already.
+    fn spend_on(&self, mut victims: Victims) -> Victims {
+        let mut damaged = self.damage.machines.borrow_mut();
+        victims.retain(|victim| {
+            let counted = damaged.iter().any(|machine| machine.id == victim.id);
+            let room = damaged.len() < COPIES - 1;
+            if room && !counted {
+                damaged.push(victim.clone());
+            }
+            room || counted
+        });
+        if victims.is_empty() {
+            victims.extend(damaged.iter().filter(|machine| !machine.is_destroyed()).cloned());
+        }
+        self.damage.last_unwhole.set(self.cluster.timeline().now());
+        tracing::info!(?victims, ?damaged, "damaging");
+        victims
+    }
+
+    pub(super) async fn forgive_healed_damage(&self) {
+        let Damage { machines, last_unwhole, .. } = &self.damage;
+        loop {
+            let asked = self.cluster.timeline().now();
+            self.operator.look_again().await;
+            let unsound =
+                |node: &Rc<Node>| node.process().is_none() || node.drive.borrow().is_corrupt();
+            let mut machines = machines.borrow_mut();
+            let mut nodes = machines.iter().filter(|m| !m.is_destroyed()).flat_map(|m| &m.nodes);
+            if nodes.any(unsound) || self.operator.complaint().is_some() {
+                last_unwhole.set(self.cluster.timeline().now());
+            } else if !machines.is_empty() && asked > last_unwhole.get() + STATUS_LAG {
+                probe("faults: the cluster healed, and may be damaged again");
+                tracing::info!(?machines, "healed");
+                machines.clear();
+            }
+        }
+    }
+
+    pub(super) async fn take_disk_images(&self) {
+        let weather = &self.cluster.scenario.weather;
+        while weather.mix.iter().any(|(fault, _)| *fault == super::Fault::OldDisk) {
+            self.cluster.sleep(self.dice.millis(100.0, 4000.0)).await;
+            self.cluster.nodes().iter().for_each(|node| self.take_image(node));
+        }
+        std::future::pending().await
+    }
+
+    fn take_image(&self, node: &Node) {
+        let mut images = self.damage.images.borrow_mut();
+        let images = images.entry(node.address.clone()).or_default();
+        if images.len() == IMAGES_KEPT {
+            images.remove(self.dice.below(IMAGES_KEPT));
+        }
+        images.push(node.drive.borrow().image());
+    }
+
+    pub(super) async fn bring_back_old_disks(&self, victims: Victims) {
+        // A disk that is only a moment old is the hardest to tell from a sound one.
+        let recent = self.dice.chance(0.5);
+        if recent {
+            victims.iter().flat_map(|m| &m.nodes).for_each(|node| self.take_image(node));
+            self.cluster.sleep(self.dice.millis(1.0, 500.0)).await;
+        }
+        let restore = |node: &Node| {
+            let images = self.damage.images.borrow();
+            let images = images.get(&node.address).map_or(&[][..], Vec::as_slice);
+            let image = if recent { images.last() } else { self.dice.pick_any(images) };
+            node.drive.borrow_mut().restore(image.unwrap_or(&DiskImage::default()));
+        };
+        self.tamper(victims, restore).await;
+    }
+
+    pub(super) async fn wipe_disks(&self, victims: Victims) {
+        self.tamper(victims, |node| node.drive.borrow_mut().restore(&DiskImage::default())).await;
+    }
+
+    pub(super) async fn corrupt_disks(&self, victims: Victims) {
+        let corrupt = |node: &Node| {
+            let drive = node.drive.borrow();
+            let range = self.dice.pick(&["ledger/".."ledger0", "model/key/03".."model/key/06"]);
+            match self.dice.below(5) {
+                0 => drive.corrupt_engine(Fault::CorruptMetadata),
+                1 => {
+                    drive.corrupt_engine(Fault::CorruptRange(range.start.into()..range.end.into()))
+                }
+                _ => tracing::info!(?node, file = drive.flip_bit(), "flipped a bit"),
+            }
+        };
+        if self.dice.chance(0.6) {
+            self.tamper(victims, corrupt).await;
+        } else {
+            self.nodes_of(&self.spend_on(victims)).iter().for_each(|node| corrupt(node));
+        }
+    }
+
+    /// Changes the victims' disks while they are down, at times along with everybody else.
+    async fn tamper(&self, victims: Victims, change: impl Fn(&Node)) {
+        let victims = self.spend_on(victims);
+        let bystanders = self.bystanders();
+        let tamperings = self.nodes_of(&victims).into_iter().map(async |node| {
+            self.cluster.take_down(&node);
+            change(&node);
+            self.spell().await;
+            self.cluster.bring_up(&node);
+        });
+        futures::join!(self.cut_power(&bystanders), join_all(tamperings));
+    }
+
+    /// The machines that lose power in the same instant as others lose data.
+    fn bystanders(&self) -> Victims {
+        let count = self.dice.pick_weighted(&[(0, 3), (2, 1), (usize::MAX, 2)]);
+        self.dice.sample(self.cluster.machines(), count)
+    }
+
+    pub(super) async fn destroy(&self, victims: Victims) {
+        for machine in self.spend_on(victims) {
+            self.cluster.destroy(&machine);
+        }
+        self.cut_power(&self.bystanders()).await;
+        self.spell().await;
+        self.replenish();
+    }
+}

@@ -1,0 +1,206 @@
+//! What goes wrong, and when.
+//!
+//! Harmless faults, which lose nothing that was synced, strike any number of machines at once.
+//! Those that lose or damage data stay inside P1 (see [`damage`]). Each fault is a task that does
+//! its harm, waits, and undoes what can be undone, so faults overlap freely.
+
+mod aim;
+mod damage;
+mod outages;
+mod upkeep;
+
+use std::{cell::Cell, rc::Rc, time::Duration};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use ledgerline_runtime::race;
+
+use self::{aim::Victims, damage::Damage};
+use crate::{clients::Client, cluster::Cluster, operator::Operator, probes, world::Dice};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fault {
+    Crash,
+    PowerCut,
+    Blackout,
+    Pause,
+    Isolation,
+    Split,
+    BrokenLinks,
+    SlowLinks,
+    Resets,
+    ClockLeap,
+    ClockRate,
+    SlowDisk,
+    FullDisk,
+    FailingDisk,
+    ClientTrouble,
+    OldDisk,
+    EmptyDisk,
+    FlippedBit,
+    Destruction,
+    Join,
+    Leave,
+    Exclusion,
+    Reconfiguration,
+}
+
+/// Each with its usual weight.
+const FAULTS: [(Fault, usize); 23] = [
+    (Fault::Crash, 8),
+    (Fault::PowerCut, 4),
+    (Fault::Blackout, 2),
+    (Fault::Pause, 4),
+    (Fault::Isolation, 4),
+    (Fault::Split, 3),
+    (Fault::BrokenLinks, 3),
+    (Fault::SlowLinks, 3),
+    (Fault::Resets, 3),
+    (Fault::ClockLeap, 2),
+    (Fault::ClockRate, 1),
+    (Fault::SlowDisk, 2),
+    (Fault::FullDisk, 2),
+    (Fault::FailingDisk, 2),
+    (Fault::ClientTrouble, 2),
+    (Fault::OldDisk, 6),
+    (Fault::EmptyDisk, 4),
+    (Fault::FlippedBit, 3),
+    (Fault::Destruction, 2),
+    (Fault::Join, 1),
+    (Fault::Leave, 2),
+    (Fault::Exclusion, 2),
+    (Fault::Reconfiguration, 3),
+];
+
+/// A seed's mix of faults. Each seed leaves many kinds out, so that the others get to go deep.
+#[derive(Clone, Debug, Default)]
+pub struct Weather {
+    /// How long faults keep coming.
+    pub duration: Duration,
+    mean_gap: Duration,
+    /// The longest that one fault lasts, in milliseconds.
+    spell_max: f64,
+    /// The chance that a fault comes on the heels of the last, in the middle of its recovery.
+    follow_up_chance: f64,
+    /// The chance that a fault waits for a probe, and so strikes in the middle of something rare.
+    ambush_chance: f64,
+    mix: Vec<(Fault, usize)>,
+}
+
+impl Weather {
+    pub fn draw(dice: &Dice) -> Self {
+        let kinds = dice.pick_weighted(&[(0, 1), (1, 3), (3, 12), (6, 12), (FAULTS.len(), 12)]);
+        let duration = dice.millis(3000.0, dice.pick_weighted(&[(15_000.0, 19), (90_000.0, 1)]));
+        Self {
+            duration,
+            mean_gap: duration.div_f64(dice.magnitude(3.0, 30.0)),
+            spell_max: dice.pick(&[300.0, 2000.0, 8000.0]),
+            follow_up_chance: dice.pick(&[0.0, 0.3, 0.6]),
+            ambush_chance: dice.pick(&[0.0, 0.3, 0.8]),
+            mix: dice.sample(FAULTS, kinds),
+        }
+    }
+}
+
+pub struct Storm {
+    cluster: Rc<Cluster>,
+    operator: Rc<Operator>,
+    clients: Vec<Rc<Client>>,
+    dice: Dice,
+    damage: Damage,
+    /// One machine is drained at a time.
+    excluding: Cell<bool>,
+}
+
+impl Storm {
+    pub fn new(cluster: &Rc<Cluster>, operator: &Rc<Operator>, clients: &[Rc<Client>]) -> Self {
+        Self {
+            cluster: cluster.clone(),
+            operator: operator.clone(),
+            clients: clients.to_vec(),
+            dice: cluster.dice.fork(),
+            damage: Damage::default(),
+            excluding: Cell::new(false),
+        }
+    }
+
+    /// Ends when the last fault has been undone.
+    pub async fn rage(&self) {
+        let weather = &self.cluster.scenario.weather;
+        self.choose_role_counts().await;
+        let mut raging = FuturesUnordered::new();
+        let strikes = async {
+            while !weather.mix.is_empty() {
+                let mut moment = std::pin::pin!(self.next_moment(weather));
+                let victims = race(&mut moment, async {
+                    while raging.next().await.is_some() {}
+                    std::future::pending().await
+                });
+                let victims = victims.await;
+                raging.push(self.strike(self.dice.pick_weighted(&weather.mix), victims));
+            }
+            std::future::pending().await
+        };
+        let bookkeeping = race(self.forgive_healed_damage(), self.take_disk_images());
+        race(self.cluster.sleep(weather.duration), race(strikes, bookkeeping)).await;
+        while raging.next().await.is_some() {}
+    }
+
+    async fn next_moment(&self, weather: &Weather) -> Victims {
+        let gap = match self.dice.chance(weather.follow_up_chance) {
+            true => self.dice.millis(0.2, 700.0),
+            false => weather.mean_gap.mul_f64(2.0 * self.dice.fraction()),
+        };
+        if self.dice.chance(weather.ambush_chance) {
+            let ambush = async { Some(probes::next_rare(&self.dice).await) };
+            let give_up = async {
+                self.cluster.sleep(gap).await;
+                None
+            };
+            if let Some(process) = race(ambush, give_up).await {
+                let soon = self.dice.pick(&[Duration::ZERO, self.dice.millis(0.01, 20.0)]);
+                self.cluster.sleep(soon).await;
+                return self.choose_victims(Some(&process));
+            }
+        } else {
+            self.cluster.sleep(gap).await;
+        }
+        self.choose_victims(None)
+    }
+
+    async fn strike(&self, fault: Fault, victims: Victims) {
+        tracing::info!(?fault, ?victims, "FAULT");
+        match fault {
+            Fault::Crash => self.crash(&victims).await,
+            Fault::PowerCut => self.cut_power(&victims).await,
+            Fault::Blackout => self.cut_power(&self.cluster.machines()).await,
+            Fault::Pause => self.pause(&victims).await,
+            Fault::Isolation => self.isolate(&victims).await,
+            Fault::Split => self.split(&victims).await,
+            Fault::BrokenLinks => self.break_links(&victims).await,
+            Fault::SlowLinks => self.slow_links(&victims).await,
+            Fault::Resets => self.reset_connections(&victims),
+            Fault::ClockLeap => self.leap_clocks(&victims),
+            Fault::ClockRate => self.bend_clocks(&victims).await,
+            Fault::SlowDisk => self.slow_disks(&victims).await,
+            Fault::FullDisk => self.fill_disks(&victims).await,
+            Fault::FailingDisk => self.fail_disks(&victims).await,
+            Fault::ClientTrouble => self.trouble_client().await,
+            Fault::OldDisk => self.bring_back_old_disks(victims).await,
+            Fault::EmptyDisk => self.wipe_disks(victims).await,
+            Fault::FlippedBit => self.corrupt_disks(victims).await,
+            Fault::Destruction => self.destroy(victims).await,
+            Fault::Join => self.join(),
+            Fault::Leave => self.leave(&victims),
+            Fault::Exclusion => self.exclude(&victims[0]).await,
+            Fault::Reconfiguration => self.reconfigure().await,
+        }
+        tracing::info!(?fault, "FAULT over");
+    }
+
+    /// Waits for as long as a fault lasts.
+    async fn spell(&self) {
+        let longest = self.cluster.scenario.weather.spell_max;
+        let shortest = self.dice.pick(&[1.0, longest / 10.0]);
+        self.cluster.sleep(self.dice.millis(shortest, longest)).await;
+    }
+}

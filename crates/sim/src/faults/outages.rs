@@ -1,0 +1,153 @@
+//! Faults that cost time, but no data.
+
+use std::rc::Rc;
+
+use futures::future::join_all;
+
+use super::Storm;
+use crate::{
+    cluster::Machine,
+    world::{DiskTrouble, Link, MachineId, Process},
+};
+
+impl Storm {
+    pub(super) async fn crash(&self, victims: &[Rc<Machine>]) {
+        let crashes = self.nodes_of(victims).into_iter().map(async |node| {
+            self.cluster.take_down(&node);
+            self.spell().await;
+            self.cluster.bring_up(&node);
+        });
+        join_all(crashes).await;
+    }
+
+    pub(super) async fn cut_power(&self, victims: &[Rc<Machine>]) {
+        let cuts = victims.iter().map(async |machine| {
+            self.cluster.cut_power(machine);
+            self.spell().await;
+            self.cluster.restore_power(machine);
+        });
+        join_all(cuts).await;
+    }
+
+    pub(super) async fn pause(&self, victims: &[Rc<Machine>]) {
+        let processes = self.nodes_of(victims).into_iter().filter_map(|node| node.process());
+        join_all(processes.map(|process| self.pause_process(process))).await;
+    }
+
+    async fn pause_process(&self, process: Process) {
+        process.pause();
+        self.spell().await;
+        process.resume();
+    }
+
+    pub(super) async fn trouble_client(&self) {
+        let client = self.dice.pick(&self.clients);
+        match (self.dice.below(5), client.process()) {
+            (0, Some(process)) => self.pause_process(process).await,
+            (1, Some(process)) => process.leap_clock(self.dice.millis(1.0, 1e5)),
+            (2, _) => self.cut(self.links_around(&[client.machine])).await,
+            (3, _) => self.cluster.network.reset_connections(client.machine, 1.0),
+            _ => client.restart(),
+        }
+    }
+
+    pub(super) async fn isolate(&self, victims: &[Rc<Machine>]) {
+        let isolations = victims.iter().map(|machine| self.cut(self.links_around(&[machine.id])));
+        join_all(isolations).await;
+    }
+
+    /// The victims and some bystanders, clients too, can reach each other but nobody else.
+    pub(super) async fn split(&self, victims: &[Rc<Machine>]) {
+        let share = self.dice.pick(&[0.0, 0.3]);
+        let mut side = ids(victims);
+        side.extend(
+            self.cluster.machines().iter().map(|m| m.id).filter(|_| self.dice.chance(share)),
+        );
+        side.extend(self.clients.iter().map(|c| c.machine).filter(|_| self.dice.chance(0.5)));
+        self.cut(self.links_around(&side)).await;
+    }
+
+    pub(super) async fn break_links(&self, victims: &[Rc<Machine>]) {
+        self.cut(self.some_links_of(victims)).await;
+    }
+
+    pub(super) async fn slow_links(&self, victims: &[Rc<Machine>]) {
+        let (links, delay) = (self.some_links_of(victims), self.dice.millis(2.0, 1000.0));
+        tracing::info!(?links, ?delay, "slowing");
+        self.cluster.network.slow_down(&links, delay);
+        self.spell().await;
+        self.cluster.network.speed_up(&links, delay);
+    }
+
+    pub(super) fn reset_connections(&self, victims: &[Rc<Machine>]) {
+        let share = self.dice.pick(&[0.1, 0.4, 1.0]);
+        victims.iter().for_each(|m| self.cluster.network.reset_connections(m.id, share));
+    }
+
+    async fn cut(&self, links: Vec<Link>) {
+        tracing::info!(?links, "cutting");
+        self.cluster.network.cut(&links);
+        self.spell().await;
+        self.cluster.network.mend(&links);
+    }
+
+    /// The links out of `side`, or into it, or both.
+    fn links_around(&self, side: &[MachineId]) -> Vec<Link> {
+        let mut others = self.cluster.network.machines();
+        others.retain(|other| !side.contains(other) && *other != self.operator.machine);
+        let out = side.iter().flat_map(|&from| others.iter().map(move |&to| Link { from, to }));
+        match self.dice.below(4) {
+            0 => out.collect(),
+            1 => out.map(Link::reversed).collect(),
+            _ => out.flat_map(|link| [link, link.reversed()]).collect(),
+        }
+    }
+
+    fn some_links_of(&self, victims: &[Rc<Machine>]) -> Vec<Link> {
+        let links: Vec<_> = victims.iter().flat_map(|m| self.links_around(&[m.id])).collect();
+        let count = self.dice.magnitude(1.0, links.len() as f64 + 1.0) as usize;
+        self.dice.sample(links, count)
+    }
+
+    pub(super) fn leap_clocks(&self, victims: &[Rc<Machine>]) {
+        for process in victims.iter().flat_map(|machine| machine.processes()) {
+            process.leap_clock(self.dice.millis(1.0, 1e7));
+        }
+    }
+
+    pub(super) async fn bend_clocks(&self, victims: &[Rc<Machine>]) {
+        let processes: Vec<_> = victims.iter().flat_map(|machine| machine.processes()).collect();
+        processes
+            .iter()
+            .for_each(|process| process.set_clock_rate(self.dice.magnitude(0.05, 10.0)));
+        self.spell().await;
+        processes.iter().for_each(|process| process.set_clock_rate(1.0));
+    }
+
+    pub(super) async fn slow_disks(&self, victims: &[Rc<Machine>]) {
+        self.trouble_disks(victims, DiskTrouble::Slow(self.dice.millis(5.0, 1500.0))).await;
+    }
+
+    pub(super) async fn fill_disks(&self, victims: &[Rc<Machine>]) {
+        let everywhere = self.cluster.machines();
+        let victims = if self.dice.chance(0.2) { &everywhere } else { victims };
+        self.trouble_disks(victims, DiskTrouble::Full(self.dice.pick(&[0, 0, 20_000]))).await;
+    }
+
+    pub(super) async fn fail_disks(&self, victims: &[Rc<Machine>]) {
+        self.trouble_disks(victims, DiskTrouble::Failing(self.dice.pick(&[0.1, 1.0]))).await;
+    }
+
+    async fn trouble_disks(&self, victims: &[Rc<Machine>], trouble: DiskTrouble) {
+        let mut nodes = self.nodes_of(victims);
+        nodes.retain(|node| node.drive.borrow().trouble().is_none());
+        tracing::info!(?nodes, ?trouble, "troubling disks");
+        nodes.iter().for_each(|node| node.drive.borrow().set_trouble(Some(trouble)));
+        self.spell().await;
+        nodes.iter().for_each(|node| node.drive.borrow().set_trouble(None));
+    }
+}
+
+fn ids(machines: &[Rc<Machine>]) -> Vec<MachineId> {
+    machines.iter().map(|machine| machine.id).collect()
+}

@@ -1,0 +1,79 @@
+//! Changes that an operator makes on purpose, in the middle of everything else.
+
+use std::rc::Rc;
+
+use ledgerline_protocol::{limits::COPIES, messages::control::Configure, status::NodeClass};
+use ledgerline_runtime::probe;
+
+use super::Storm;
+use crate::cluster::Machine;
+
+const NODES_MAX: usize = 20;
+
+impl Storm {
+    pub(super) fn join(&self) {
+        if self.cluster.nodes().len() < NODES_MAX {
+            let classes = self.dice.pick(&self.cluster.scenario.machines);
+            tracing::info!(machine = ?self.cluster.add_machine(&classes), "joining");
+        }
+    }
+
+    /// Adds machines until there are enough for three copies, with one to spare for an exclusion.
+    pub(super) fn replenish(&self) {
+        let wanted = COPIES + usize::from(self.excluding.get());
+        while self.cluster.machines().iter().filter(|m| m.can_hold_data()).count() < wanted {
+            tracing::info!(machine = ?self.cluster.add_machine(&[NodeClass::Any]), "joining");
+        }
+        if self.dice.chance(0.5) {
+            self.join();
+        }
+    }
+
+    pub(super) fn leave(&self, victims: &[Rc<Machine>]) {
+        self.nodes_of(victims).iter().for_each(|node| node.leave());
+    }
+
+    /// A machine that is said to be safe to remove is destroyed, and does not count as damage.
+    pub(super) async fn exclude(&self, machine: &Machine) {
+        if self.excluding.replace(true) {
+            return;
+        }
+        let names = vec![machine.name.clone()];
+        let remove = self.dice.chance(0.6);
+        if remove {
+            self.replenish();
+            self.spell().await;
+        }
+        if self.operator.configure(Configure::Exclude(names.clone())).await && remove {
+            self.operator.look_again().await;
+            let safe = || self.operator.with_status(|s| s.safe_to_remove.contains(&machine.name));
+            while !machine.is_destroyed() && safe() != Some(true) {
+                self.operator.look_again().await;
+            }
+            probe("faults: removed a drained machine");
+            self.cluster.destroy(machine);
+        } else {
+            self.spell().await;
+            while !self.operator.configure(Configure::Include(names.clone())).await {
+                self.operator.look_again().await;
+            }
+        }
+        self.excluding.set(false);
+    }
+
+    pub(super) async fn choose_role_counts(&self) {
+        for _ in 0..self.dice.pick(&[0, 0, 2, 5]) {
+            self.reconfigure().await;
+        }
+    }
+
+    pub(super) async fn reconfigure(&self) {
+        let count = |most: usize| self.dice.chance(0.9).then(|| self.dice.within(1..=most) as u32);
+        let change = match self.dice.below(3) {
+            0 => Configure::Proxies(count(4)),
+            1 => Configure::Resolvers(count(4)),
+            _ => Configure::LogTeams(count((self.cluster.nodes().len() / COPIES).max(1))),
+        };
+        self.operator.configure(change).await;
+    }
+}

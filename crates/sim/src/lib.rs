@@ -1,0 +1,33 @@
+//! The deterministic simulator. It runs the shipped node and client on simulated hardware, breaks
+//! things, and holds every answer against a plain model. A seed and a commit are a whole bug report.
+//!
+//! From the bottom up:
+//!
+//! - `world`: time, processes, network and disks.
+//! - `scenario`: the topology, settings, workloads and mix of faults that a seed picks.
+//! - `cluster`, `clients`, `operator`: who lives in that world.
+//! - `workloads` and `faults`: what is done to the cluster. Neither knows of the other.
+//! - `model` and `audit`: what must hold all the same.
+//! - `story`: the order in which it all happens. `run` and `sweep` run it for one seed and for many.
+//! - `scale`: another story, for clusters of up to a thousand nodes.
+
+mod audit;
+mod clients;
+mod cluster;
+mod faults;
+mod model;
+mod operator;
+mod probes;
+mod run;
+mod scale;
+mod scenario;
+mod story;
+mod sweep;
+mod trace;
+mod workloads;
+mod world;
+
+pub use run::{Report, run_seed, scenario_of};
+pub use scale::run_at_scale;
+pub use sweep::{Summary, sweep};
+pub use trace::print_traces;

@@ -1,0 +1,88 @@
+use std::{num::NonZero, ops::Range, process::ExitCode};
+
+use clap::{ArgGroup, Parser};
+use ledgerline_sim::{Report, Summary, print_traces, run_at_scale, run_seed, scenario_of, sweep};
+use tracing_subscriber::filter::Targets;
+
+/// Runs Ledgerline on simulated hardware, under faults, and checks every answer.
+#[derive(Parser)]
+#[command(version, group(ArgGroup::new("what").required(true)))]
+struct Arguments {
+    /// Runs one seed. The last line printed is a hash of the whole run.
+    #[arg(long, group = "what", value_name = "N")]
+    seed: Option<u64>,
+    /// Runs the seeds from A up to, but not including, B.
+    #[arg(long, group = "what", value_name = "A..B", value_parser = parse_seeds)]
+    seeds: Option<Range<u64>>,
+    /// Prints what happens: a level, or a list such as `info,ledgerline_server::log=trace`.
+    #[arg(long, conflicts_with = "seeds", value_name = "FILTER")]
+    #[arg(num_args = 0..=1, default_missing_value = "info")]
+    trace: Option<Targets>,
+    /// Runs a staged story on this many nodes in place of the seed's own, and prints its figures.
+    #[arg(long, conflicts_with = "seeds", value_parser = clap::value_parser!(u16).range(5..))]
+    nodes: Option<u16>,
+    /// How many seeds run at once [default: one for each core].
+    #[arg(long, short)]
+    jobs: Option<NonZero<usize>>,
+    /// Starts no more seeds once this many have failed.
+    #[arg(long, default_value_t = 20, value_name = "N")]
+    failures: usize,
+}
+
+fn parse_seeds(text: &str) -> Result<Range<u64>, &'static str> {
+    let parse = |(start, end): (&str, &str)| Some(start.parse().ok()?..end.parse().ok()?);
+    let seeds = text.split_once("..").and_then(parse).filter(|seeds| !seeds.is_empty());
+    seeds.ok_or("expected two numbers, the smaller first, as in 0..1000")
+}
+
+fn main() -> ExitCode {
+    let Arguments { seed, seeds, trace, nodes, jobs, failures } = Arguments::parse();
+    let passed = match (seed, seeds) {
+        (Some(seed), _) => run_one(seed, nodes, trace),
+        (None, seeds) => {
+            let jobs = jobs.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
+            let summary = sweep(seeds.unwrap_or_default(), jobs, failures, print_violation);
+            print_summary(&summary);
+            summary.failed.is_empty()
+        }
+    };
+    if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn run_one(seed: u64, nodes: Option<u16>, trace: Option<Targets>) -> bool {
+    if let Some(filter) = trace {
+        if nodes.is_none() {
+            println!("{:?}", scenario_of(seed));
+        }
+        print_traces(filter);
+    }
+    let report = nodes.map_or_else(|| run_seed(seed), |nodes| run_at_scale(seed, nodes.into()));
+    let Report { simulated, polls, tally, hash, .. } = &report;
+    println!("seed {seed}: {simulated:.1?} simulated in {polls} polls; {tally}");
+    print_violation(&report);
+    println!("{hash:016x}");
+    report.violation.is_none()
+}
+
+fn print_violation(Report { seed, violation, simulated, .. }: &Report) {
+    if let Some(violation) = violation {
+        println!("seed {seed} FAILED at {simulated:.3?}: {violation}");
+    }
+}
+
+fn print_summary(summary: &Summary) {
+    println!("{:>12} {:>8}  probe", "times", "seeds");
+    for (name, (times, seeds)) in &summary.probes {
+        println!("{times:12} {seeds:8}  {name}");
+    }
+    summary.silent_probes().for_each(|name| println!("{:>21}  {name}", "NEVER FIRED"));
+    let Summary { seeds, failed, simulated, reads, commits, .. } = summary;
+    let hours = simulated.as_secs_f64() / 3600.0;
+    println!(
+        "{hours:.1} simulated hours; {reads} reads and {commits} commits held against the model"
+    );
+    if let Some(first) = failed.first() {
+        println!("failed: {failed:?}; to look closer: ledgerline-sim --seed {first} --trace");
+    }
+    println!("{} passed, {} failed", seeds - failed.len() as u64, failed.len());
+}

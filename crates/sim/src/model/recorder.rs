@@ -1,0 +1,189 @@
+use std::cell::RefCell;
+
+use futures::TryStreamExt;
+use ledgerline_client::{Database, ErrorKind, Result, Scan, Transaction};
+use ledgerline_protocol::{Key, KeyRange, MutationKind, Value, Versionstamp};
+
+use super::{
+    History, LEDGER, Query, Row, Write,
+    history::{Attempt, Outcome, Step},
+};
+use crate::world::Timeline;
+
+/// One attempt at a transaction, which writes down all that it does.
+#[derive(Clone)]
+pub struct Recorder {
+    transaction: Transaction,
+    history: History,
+    number: usize,
+}
+
+impl History {
+    /// Runs `body` in the client's retry loop.
+    ///
+    /// # Panics
+    /// If an answer contradicts real time.
+    pub async fn run<T>(
+        &self,
+        database: &Database,
+        timeline: &Timeline,
+        body: impl AsyncFn(Recorder) -> Result<T>,
+    ) -> Result<T> {
+        let (latest, body) = (RefCell::new(None::<Recorder>), &body);
+        let attempt = |transaction| {
+            let recorder = self.begin(transaction, timeline);
+            // The loop may go round only if the last attempt took no effect.
+            latest.replace(Some(recorder.clone())).inspect(Recorder::on_refused);
+            async move {
+                let result = body(recorder.clone()).await?;
+                recorder.sign_ledger();
+                Ok(result)
+            }
+        };
+        let result = database.run(attempt).await;
+        match (latest.into_inner(), &result) {
+            (Some(last), Ok(_)) => last.on_committed(),
+            (Some(last), Err(error)) if error.kind() != ErrorKind::Unknown => last.on_refused(),
+            _ => {}
+        }
+        result
+    }
+
+    fn begin(&self, transaction: Transaction, timeline: &Timeline) -> Recorder {
+        let attempts = &mut self.0.borrow_mut().attempts;
+        let number = attempts.len();
+        attempts.push(Attempt { number, began: timeline.now(), ..Attempt::default() });
+        Recorder { transaction, history: self.clone(), number }
+    }
+}
+
+impl Recorder {
+    /// For what the model does not follow, such as watches.
+    pub fn transaction(&self) -> &Transaction {
+        &self.transaction
+    }
+
+    /// Must come before the attempt's first read.
+    pub async fn take_read_version(&self) -> Result<()> {
+        let seen = self.history.0.borrow().version_seen;
+        let version = self.transaction.read_version().await?;
+        let entries = &mut *self.history.0.borrow_mut();
+        let attempt = &mut entries.attempts[self.number];
+        attempt.read_version = Some(version);
+        assert!(version >= seen, "P2: {attempt} began after a client had seen version {seen}");
+        entries.version_seen = entries.version_seen.max(version);
+        Ok(())
+    }
+
+    /// Like the client's, it sees the writes made before the call, whenever it is awaited.
+    pub fn get(&self, key: Key, snapshot: bool) -> impl Future<Output = Result<Option<Value>>> {
+        let value = self.reader(snapshot).get(&key);
+        let query = Query { snapshot, ..Query::all_of(KeyRange::single(&key)) };
+        let rows = async { Ok(value.await?.map(|value| (key, value)).into_iter().collect()) };
+        let rows = self.record_read(query, rows);
+        async { Ok(rows.await?.pop().map(|(_, value)| value)) }
+    }
+
+    pub fn get_range(&self, query: Query) -> impl Future<Output = Result<Vec<Row>>> {
+        let page = self.reader(query.snapshot).get_range(scan_of(&query));
+        self.record_read(query, async { Ok(page.await?.rows) })
+    }
+
+    /// Reads page by page, so the attempt must not write until it is done.
+    pub fn stream(&self, query: Query) -> impl Future<Output = Result<Vec<Row>>> {
+        let rows = self.reader(query.snapshot).scan(scan_of(&query));
+        self.record_read(query, rows.try_collect())
+    }
+
+    pub fn depend_on(&self, range: KeyRange) {
+        self.transaction.add_read_conflict_range(&range.begin, &range.end);
+        self.with_attempt(|attempt| attempt.steps.push(Step::DependOn(range)));
+    }
+
+    /// A key that is given a [`Write::Stamp`] cannot be read again by this attempt.
+    pub fn write(&self, write: Write) {
+        let transaction = &self.transaction;
+        match &write {
+            Write::Set(key, value) => transaction.set(key, value),
+            Write::Clear(key) => transaction.clear(key),
+            Write::ClearRange(range) => transaction.clear_range(&range.begin, &range.end),
+            Write::Add(key, delta) => transaction.add(key, *delta),
+            Write::Append(key, more) => transaction.atomic(MutationKind::AppendIfFits, key, more),
+            Write::ByteMax(key, value) => transaction.atomic(MutationKind::ByteMax, key, value),
+            Write::CompareAndClear(key, value) => {
+                transaction.atomic(MutationKind::CompareAndClear, key, value);
+            }
+            Write::Stamp(key) => transaction.set_versionstamped_value(key, stamp_after(b"")),
+        }
+        self.with_attempt(|attempt| attempt.steps.push(Step::Write(write)));
+    }
+
+    fn reader(&self, snapshot: bool) -> Transaction {
+        if snapshot { self.transaction.snapshot() } else { self.transaction.clone() }
+    }
+
+    fn record_read(
+        &self,
+        query: Query,
+        answer: impl Future<Output = Result<Vec<Row>>>,
+    ) -> impl Future<Output = Result<Vec<Row>>> {
+        let step = self.with_attempt(|attempt| {
+            assert!(attempt.read_version.is_some(), "a workload read without a read version");
+            attempt.steps.push(Step::Read { query: query.clone(), rows: None });
+            attempt.steps.len() - 1
+        });
+        async move {
+            let rows = answer.await?;
+            // Copied, since a slice of a network buffer would keep all of that alive.
+            let copy = |(key, value): &Row| (key.to_vec().into(), value.to_vec().into());
+            let answered = Step::Read { query, rows: Some(rows.iter().map(copy).collect()) };
+            self.with_attempt(|attempt| attempt.steps[step] = answered);
+            Ok(rows)
+        }
+    }
+
+    fn sign_ledger(&self) {
+        let seen = self.history.0.borrow().version_seen;
+        self.with_attempt(|attempt| {
+            if attempt.steps.iter().any(|step| matches!(step, Step::Write(_))) {
+                let key = stamp_after(&LEDGER.begin);
+                self.transaction.set_versionstamped_key(key, self.number.to_string());
+                attempt.outcome = Outcome::InDoubt(seen);
+            }
+        });
+    }
+
+    fn on_refused(&self) {
+        self.with_attempt(|attempt| {
+            if let Outcome::InDoubt(_) = attempt.outcome {
+                attempt.outcome = Outcome::Refused;
+            }
+        });
+    }
+
+    fn on_committed(&self) {
+        let entries = &mut *self.history.0.borrow_mut();
+        let attempt = &mut entries.attempts[self.number];
+        let Outcome::InDoubt(seen) = attempt.outcome else { return };
+        let stamp = self.transaction.committed().expect("a commit that wrote has a versionstamp");
+        let version = stamp.version;
+        assert!(version > seen, "P2: {attempt} committed at {version}, but {seen} was seen before");
+        attempt.outcome = Outcome::Committed(stamp);
+        entries.version_seen = entries.version_seen.max(version);
+    }
+
+    fn with_attempt<T>(&self, act: impl FnOnce(&mut Attempt) -> T) -> T {
+        act(&mut self.history.0.borrow_mut().attempts[self.number])
+    }
+}
+
+fn scan_of(query: &Query) -> Scan {
+    let scan = Scan::from(&query.range);
+    let scan = if query.limit == usize::MAX { scan } else { scan.limit(query.limit) };
+    if query.reverse { scan.reverse() } else { scan }
+}
+
+/// The template for `prefix` followed by a versionstamp.
+fn stamp_after(prefix: &[u8]) -> Vec<u8> {
+    [prefix, &[0; Versionstamp::BYTES], &(prefix.len() as u32).to_le_bytes()].concat()
+}

@@ -1,0 +1,128 @@
+//! The person who runs the cluster, with nothing but the shipped tools, on a machine that no fault
+//! reaches.
+
+use std::{cell::RefCell, rc::Rc, time::Duration};
+
+use ledgerline_client::{Database, admin};
+use ledgerline_protocol::{
+    Trust,
+    limits::COPIES,
+    messages::control::Configure,
+    status::{NodeStatus, Role, Status},
+};
+use ledgerline_runtime::probe;
+
+use crate::{
+    cluster::{Cluster, Machine},
+    world::MachineId,
+};
+
+const LOOK_EVERY: Duration = Duration::from_millis(400);
+
+pub struct Operator {
+    pub machine: MachineId,
+    pub database: Database,
+    cluster: Rc<Cluster>,
+    /// The last answer to a request for status, and when that request was made.
+    latest: RefCell<(Duration, Result<Status, String>)>,
+}
+
+impl Operator {
+    pub fn new(cluster: &Rc<Cluster>) -> Rc<Self> {
+        let machine = cluster.network.add_machine();
+        Rc::new(Self {
+            machine,
+            database: cluster.connect(&cluster.director, machine, Trust::Operator),
+            cluster: cluster.clone(),
+            latest: RefCell::new((Duration::ZERO, Err("status was never asked for".into()))),
+        })
+    }
+
+    pub async fn found(&self) -> Result<(), String> {
+        let founded = admin::found(self.database.rpc(), &self.cluster.file()).await;
+        founded.map_err(|error| format!("the cluster could not be founded: {error}"))
+    }
+
+    /// False if the change was refused, or if it is not known whether it was made.
+    pub async fn configure(&self, change: Configure) -> bool {
+        let result =
+            admin::configure(self.database.rpc(), &self.cluster.file(), change.clone()).await;
+        tracing::info!(?change, ?result, "configured");
+        result.is_ok()
+    }
+
+    /// Follows the status, and declares a destroyed machine lost when the status asks for that.
+    pub async fn keep_watch(self: Rc<Self>) {
+        loop {
+            let (asked, file) = (self.cluster.timeline().now(), self.cluster.file());
+            let status = admin::status(self.database.rpc(), &file).await;
+            let waiting_for = status.as_ref().ok().and_then(|status| status.waiting_for.clone());
+            _ = self.latest.replace((asked, status.map_err(|error| format!("no status: {error}"))));
+            tracing::debug!(complaint = self.complaint(), "status");
+            for machine in self.cluster.destroyed_machines() {
+                if waiting_for.as_ref().is_some_and(|text| text.contains(machine.name.as_str())) {
+                    probe("operator: declared a machine lost");
+                    tracing::info!(?machine, waiting_for, "declaring lost");
+                    _ = admin::declare_lost(self.database.rpc(), &file, machine.name.clone()).await;
+                }
+            }
+            self.cluster.sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// Waits for a status that was asked for after this call.
+    pub async fn look_again(&self) {
+        let now = self.cluster.timeline().now();
+        while self.latest.borrow().0 < now {
+            self.cluster.sleep(LOOK_EVERY / 4).await;
+        }
+    }
+
+    pub fn with_status<T>(&self, look: impl FnOnce(&Status) -> T) -> Option<T> {
+        self.latest.borrow().1.as_ref().ok().map(look)
+    }
+
+    /// By the latest status, why the cluster is not as safe as its machines allow. `None` if it is.
+    pub fn complaint(&self) -> Option<String> {
+        let latest = self.latest.borrow();
+        let status = match &latest.1 {
+            Ok(status) => status,
+            Err(error) => return Some(error.clone()),
+        };
+        if !status.available {
+            return Some(format!("it is unavailable, and waiting for {:?}", status.waiting_for));
+        }
+        let copies = status.distribution.as_ref().map_or(0, |shards| shards.copies_min as usize);
+        if copies < COPIES {
+            return Some(format!("some shard has {copies} copies"));
+        }
+        let machines = self.cluster.machines();
+        let usable =
+            |machine: &&Rc<Machine>| !status.configuration.excluded.contains(&machine.name);
+        let best = machines.iter().filter(usable).count().saturating_sub(COPIES).min(COPIES - 1);
+        if (status.failures_survivable as usize) < best {
+            return Some(format!(
+                "it survives {} failures, not {best}",
+                status.failures_survivable
+            ));
+        }
+        let listed = |address| status.nodes.iter().any(|n| n.info.process.address == address);
+        let unlisted = self.cluster.nodes().into_iter().find(|node| !listed(node.address.clone()));
+        let unlisted = unlisted.map(|node| format!("{node:?} has not joined"));
+        unlisted.or_else(|| status.nodes.iter().find_map(|node| self.complaint_about(node)))
+    }
+
+    fn complaint_about(&self, node: &NodeStatus) -> Option<String> {
+        let (address, roles) = (&node.info.process.address, &node.roles);
+        if self.cluster.machine_at(address).is_none() {
+            let missed = roles.iter().any(|&role| role != Role::Storage) || node.down_for.is_none();
+            missed.then(|| format!("{address} is gone, but is taken to be {roles:?}"))
+        } else if node.down_for.is_some() {
+            Some(format!("{address} is taken to be down"))
+        } else if roles.contains(&Role::Coordinator) && node.report.voting.is_none() {
+            Some(format!("the coordinator {address} does not vote"))
+        } else {
+            node.report.disk_error.as_ref().map(|error| format!("{address} reports: {error}"))
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! One seed, from start to verdict.
+
+use std::{
+    cell::{Cell, RefCell},
+    panic::{self, AssertUnwindSafe},
+    rc::Rc,
+    sync::Once,
+    time::Duration,
+};
+
+use crate::{
+    cluster::Cluster,
+    model::{History, Tally},
+    probes::{self, Counts},
+    scenario::Scenario,
+    story,
+    world::{Dice, Executor, current_process},
+};
+
+/// Many times what the busiest sound run needs, so a run that gets here has a loop that spins.
+const POLLS_PER_MACHINE_MAX: u64 = 3_000_000;
+
+pub struct Report {
+    pub seed: u64,
+    /// What went wrong, if anything did.
+    pub violation: Option<String>,
+    /// Of every poll of a task and every byte sent, with their times.
+    pub hash: u64,
+    pub simulated: Duration,
+    pub polls: u64,
+    pub tally: Tally,
+    pub probes: Counts,
+}
+
+/// What `seed` decides before its run starts.
+pub fn scenario_of(seed: u64) -> Scenario {
+    Scenario::draw(&Dice::new(seed).fork())
+}
+
+pub fn run_seed(seed: u64) -> Report {
+    run(seed, scenario_of(seed), story::tell)
+}
+
+pub(crate) fn run(
+    seed: u64,
+    scenario: Scenario,
+    story: impl AsyncFnOnce(Rc<Cluster>, History) -> Result<(), String> + 'static,
+) -> Report {
+    let dice = Dice::new(!seed);
+    let (executor, history) = (Executor::new(dice.fork()), History::default());
+    probes::start();
+    let verdict = catch_panic(|| {
+        let cluster = Cluster::new(scenario, executor.clone(), dice);
+        let verdict = drive(&cluster, story(cluster.clone(), history.clone()));
+        executor.shut_down();
+        verdict
+    });
+    Report {
+        seed,
+        violation: verdict.err(),
+        hash: executor.timeline().fingerprint(),
+        simulated: executor.timeline().now(),
+        polls: executor.polls(),
+        tally: history.tally(),
+        probes: probes::finish(),
+    }
+}
+
+fn drive(
+    cluster: &Cluster,
+    story: impl Future<Output = Result<(), String>> + 'static,
+) -> Result<(), String> {
+    let verdict = Rc::new(RefCell::new(None));
+    let told = verdict.clone();
+    cluster.executor.spawn(&cluster.director, async move { _ = told.replace(Some(story.await)) });
+    while verdict.borrow().is_none() {
+        assert!(cluster.executor.step(), "the story always has a deadline");
+        if cluster.executor.polls() > POLLS_PER_MACHINE_MAX * cluster.scenario.machines.len() as u64
+        {
+            let processes = cluster.nodes().into_iter().filter_map(|node| node.process());
+            let polls: Vec<_> = processes.map(|p| (p.name().to_owned(), p.polls())).collect();
+            return Err(format!("something spins. Polls of each node: {polls:?}"));
+        }
+    }
+    verdict.take().expect("the loop has ended")
+}
+
+thread_local! {
+    static SIMULATING: Cell<bool> = const { Cell::new(false) };
+    static PANIC: Cell<Option<String>> = const { Cell::new(None) };
+}
+
+/// A broken assertion, in a node or in the model, is a violation like any other.
+fn catch_panic(run: impl FnOnce() -> Result<(), String>) -> Result<(), String> {
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let usual = panic::take_hook();
+        panic::set_hook(Box::new(move |info| {
+            let process = current_process().map_or("nobody".into(), |p| p.name().to_owned());
+            let first = PANIC.take();
+            if !SIMULATING.get() || first.is_some() || std::env::var_os("RUST_BACKTRACE").is_some()
+            {
+                usual(info);
+            }
+            PANIC.set(first.or(Some(format!("{process} {info}").replace('\n', " "))));
+        }));
+    });
+    SIMULATING.set(true);
+    PANIC.take();
+    let verdict = panic::catch_unwind(AssertUnwindSafe(run));
+    SIMULATING.set(false);
+    verdict.unwrap_or_else(|_| Err(PANIC.take().unwrap_or_default()))
+}

@@ -1,0 +1,111 @@
+//! All that a seed decides before its run starts.
+
+use std::time::Duration;
+
+use ledgerline_protocol::{limits::COPIES, status::NodeClass};
+use ledgerline_server::Settings;
+
+use crate::{
+    faults::Weather,
+    workloads::Workload,
+    world::{Dice, Latency, Temperament},
+};
+
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    /// The classes of each machine's nodes. The first three machines can hold data.
+    pub machines: Vec<Vec<NodeClass>>,
+    /// How many machines the cluster file names.
+    pub seeds: usize,
+    pub settings: Settings,
+    pub hardware: Hardware,
+    /// For each client process, the workload of each of its workers.
+    pub clients: Vec<Vec<Workload>>,
+    /// A worker's mean rest between transactions.
+    pub pace: Duration,
+    pub weather: Weather,
+}
+
+#[derive(Clone, Debug)]
+pub struct Hardware {
+    pub network: Latency,
+    pub socket_buffer_bytes: usize,
+    pub disk: Latency,
+    /// The chance that a read of the storage engine has to wait for the disk.
+    pub cold_chance: f64,
+    pub temperament: Temperament,
+}
+
+impl Scenario {
+    pub fn draw(dice: &Dice) -> Self {
+        let machines = draw_machines(dice);
+        let workloads: Vec<_> = (0..dice.within(1..=4)).map(|_| Workload::draw(dice)).collect();
+        let client = |_| (0..dice.within(1..=5)).map(|_| dice.pick(&workloads)).collect();
+        let clients: Vec<Vec<_>> = (0..dice.within(1..=3)).map(client).collect();
+        let weather = Weather::draw(dice);
+        // Short runs get to be busy, and long ones still end soon.
+        let transactions = dice.magnitude(200.0, 2500.0);
+        let workers = clients.iter().map(Vec::len).sum::<usize>() as f64;
+        Self {
+            seeds: dice.within(COPIES..=machines.len()),
+            machines,
+            settings: draw_settings(dice),
+            hardware: Hardware::draw(dice),
+            clients,
+            pace: weather.duration.mul_f64(workers / transactions),
+            weather,
+        }
+    }
+}
+
+fn draw_machines(dice: &Dice) -> Vec<Vec<NodeClass>> {
+    use NodeClass::*;
+    let count = dice.pick_weighted(&[(3, 3), (4, 2), (5, 8), (6, 4), (7, 2), (9, 1), (12, 1)]);
+    let nodes_max = dice.pick(&[1, 1, 1, 2, 3]).min(16 / count);
+    let classed = dice.chance(0.3);
+    let class = |machine: usize, node: usize| match classed {
+        false => Any,
+        true if machine < COPIES && node == 0 => dice.pick(&[Any, Storage]),
+        true => dice.pick(&[Any, Storage, Pipeline, Pipeline]),
+    };
+    let machine = |machine| (0..dice.within(1..=nodes_max)).map(|n| class(machine, n)).collect();
+    (0..count).map(machine).collect()
+}
+
+fn draw_settings(dice: &Dice) -> Settings {
+    let shipped = Settings::default();
+    let window_versions = dice.pick(&[300_000, 1_000_000, 1_000_000, shipped.window_versions]);
+    Settings {
+        memory_bytes: dice.pick(&[1 << 20, 8 << 20, shipped.memory_bytes]),
+        window_versions,
+        log_retention_versions: window_versions * dice.pick(&[1, 2, 6]),
+        log_segment_bytes: dice.pick(&[4 << 10, 32 << 10, 256 << 10]),
+        batch_bytes: dice.pick(&[200, 10 << 10, shipped.batch_bytes]),
+        disk_reserve_bytes: 1 << 20,
+        patience: dice.pick(&[Duration::from_millis(100), shipped.patience]),
+        shard_bytes_max: dice.pick(&[4 << 10, 16 << 10, 64 << 10, shipped.shard_bytes_max]),
+        replace_after: dice.millis(500.0, 8000.0),
+    }
+}
+
+impl Hardware {
+    fn draw(dice: &Dice) -> Self {
+        let latency = |typical| Latency {
+            typical,
+            spike_chance: dice.pick(&[0.0, 0.002, 0.05]),
+            spike_max: dice.millis(1.0, 40.0),
+        };
+        Self {
+            network: latency(dice.millis(0.03, 2.0)),
+            socket_buffer_bytes: dice.pick(&[8 << 10, 128 << 10, 4 << 20]),
+            disk: latency(dice.millis(0.1, 5.0)),
+            cold_chance: dice.pick(&[0.0, 0.05, 0.5]),
+            temperament: Temperament {
+                drift: dice.pick(&[0.0, 0.001, 0.1]),
+                timer_tick: dice.pick(&[Duration::from_micros(1), Duration::from_millis(1)]),
+                stall_chance: dice.pick(&[0.0, 0.01, 0.1]),
+                stall_max: dice.millis(0.1, 10.0),
+            },
+        }
+    }
+}

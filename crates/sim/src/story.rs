@@ -1,0 +1,117 @@
+//! The course of a run: found a cluster, work it through a storm, let it heal, and audit it.
+
+use std::{cell::RefCell, rc::Rc, time::Duration};
+
+use ledgerline_protocol::KeyRange;
+use ledgerline_runtime::race;
+
+use crate::{
+    audit,
+    clients::Client,
+    cluster::Cluster,
+    faults::Storm,
+    model::{self, History},
+    operator::Operator,
+};
+
+/// How long the cluster gets for each thing that it owes us once nothing is wrong.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+pub async fn tell(cluster: Rc<Cluster>, history: History) -> Result<(), String> {
+    let story = Story::found(cluster.clone(), history).await?;
+    let clients = story.start_clients();
+    let storm = Storm::new(&cluster, &story.operator, &clients);
+    let allowed = cluster.scenario.weather.duration + PATIENCE;
+    story.within(allowed, "let the operator finish", storm.rage()).await?;
+    tracing::info!("the faults are over");
+    story.conclude(&clients).await
+}
+
+pub struct Story {
+    pub operator: Rc<Operator>,
+    cluster: Rc<Cluster>,
+    history: History,
+}
+
+impl Story {
+    pub async fn found(cluster: Rc<Cluster>, history: History) -> Result<Self, String> {
+        let operator = Operator::new(&cluster);
+        operator.found().await?;
+        cluster.executor.spawn(&cluster.director, operator.clone().keep_watch());
+        Ok(Self { operator, cluster, history })
+    }
+
+    pub fn start_clients(&self) -> Vec<Rc<Client>> {
+        Client::start_all(&self.cluster, &self.history)
+    }
+
+    pub async fn commit(&self) {
+        let commit = async |transaction: ledgerline_client::Transaction| {
+            transaction.set("progress", "");
+            Ok(())
+        };
+        while self.operator.database.run(commit).await.is_err() {
+            self.operator.look_again().await;
+        }
+    }
+
+    pub async fn heal(&self) -> Result<(), String> {
+        let unrest = async || {
+            self.operator.look_again().await;
+            let moving =
+                self.operator.with_status(|s| Some(s.distribution.as_ref()?.shards_moving));
+            let moving = moving.flatten().filter(|&shards| shards > 0);
+            Ok(self.operator.complaint().or(moving.map(|n| format!("{n} shards are moving"))))
+        };
+        self.eventually("heal", unrest).await
+    }
+
+    /// Demands progress and healing, and then checks all that has happened.
+    pub async fn conclude(&self, clients: &[Rc<Client>]) -> Result<(), String> {
+        self.within(PATIENCE, "commit", self.commit()).await?;
+        clients.iter().for_each(|client| client.close());
+        let working = || clients.iter().find_map(|client| client.still_working());
+        self.eventually("answer its clients", async || Ok(working())).await?;
+        self.heal().await?;
+        tracing::info!("the cluster has healed");
+
+        let database = &self.operator.database;
+        let contents = audit::read_all(database, KeyRange::USER);
+        let contents = self.within(PATIENCE, "serve the audit", contents).await??;
+        model::check(&self.history, &contents)?;
+        let replicas = async || audit::check_replicas(&self.cluster, database, &contents).await;
+        self.eventually("keep three copies", replicas).await
+    }
+
+    pub async fn within<T>(
+        &self,
+        limit: Duration,
+        duty: &str,
+        work: impl Future<Output = T>,
+    ) -> Result<T, String> {
+        let give_up = async {
+            self.cluster.sleep(limit).await;
+            let complaint = self.operator.complaint().unwrap_or("status finds no fault".into());
+            Err(format!("progress: the cluster did not {duty} within {limit:.0?} ({complaint})"))
+        };
+        race(async { Ok(work.await) }, give_up).await
+    }
+
+    /// Waits until `obstacle` finds none. An error from it is a violation at once.
+    async fn eventually(
+        &self,
+        duty: &str,
+        obstacle: impl AsyncFn() -> Result<Option<String>, String>,
+    ) -> Result<(), String> {
+        let last = RefCell::new(String::new());
+        let cleared = async {
+            while let Some(found) = obstacle().await? {
+                last.replace(found);
+                self.cluster.sleep(Duration::from_millis(200)).await;
+            }
+            Ok(())
+        };
+        let cleared = self.within(PATIENCE, duty, cleared).await;
+        cleared.map_err(|late| format!("{late}: {}", last.borrow()))?
+    }
+}

@@ -1,0 +1,91 @@
+//! What clients do while things break around them. A workload knows nothing of faults.
+
+mod increments;
+mod operations;
+mod watches;
+
+use std::time::Duration;
+
+use ledgerline_client::{Database, Error, ErrorKind, Options, Result};
+use ledgerline_runtime::Signal;
+
+pub use self::operations::Mix;
+use crate::{
+    model::{History, Recorder},
+    world::{Dice, Timeline},
+};
+
+#[derive(Clone, Debug)]
+pub enum Workload {
+    /// Random transactions over a small key space.
+    Operations(Mix),
+    /// Read-modify-writes of a few counters, or of one hot one.
+    Increments {
+        counters: usize,
+    },
+    Watches,
+    Quillbox {
+        users: usize,
+    },
+}
+
+/// One thread of an application.
+#[derive(Clone)]
+pub struct Worker {
+    pub database: Database,
+    pub history: History,
+    pub timeline: Timeline,
+    pub dice: Dice,
+    /// The mean rest between transactions.
+    pub pace: Duration,
+    /// Once this is set, the worker finishes what it is doing.
+    pub closing: Signal<bool>,
+}
+
+impl Workload {
+    pub fn draw(dice: &Dice) -> Self {
+        let operations = Self::Operations(Mix::draw(dice));
+        let increments = Self::Increments { counters: dice.pick(&[1, 1, 4, 30]) };
+        let quillbox = Self::Quillbox { users: dice.within(1..=3) };
+        dice.pick_weighted(&[(operations, 12), (increments, 4), (Self::Watches, 2), (quillbox, 1)])
+    }
+
+    pub async fn run(self, worker: Worker) {
+        while worker.rest().await {
+            match &self {
+                Self::Operations(mix) => operations::transact(&worker, mix).await,
+                Self::Increments { counters } => increments::increment(&worker, *counters).await,
+                Self::Watches => watches::watch_and_change(&worker).await,
+                Self::Quillbox { users } => {
+                    _ = users;
+                }
+            }
+        }
+    }
+}
+
+impl Worker {
+    /// False when it is time to stop. Rests are uneven, so that transactions come in bursts.
+    async fn rest(&self) -> bool {
+        if self.dice.chance(0.5) {
+            self.timeline.sleep(self.pace.mul_f64(4.0 * self.dice.fraction())).await;
+        }
+        !self.closing.get()
+    }
+
+    /// Runs a recorded transaction. `None` if it failed in a way that faults and `options` excuse.
+    async fn transact<T>(
+        &self,
+        options: Options,
+        body: impl AsyncFn(Recorder) -> Result<T>,
+    ) -> Option<T> {
+        let database = self.database.with_options(options);
+        let excused = |error: &Error| match error {
+            Error::TimedOut | Error::CommitTimedOut => options.timeout.is_some(),
+            Error::CommitForgotten => true,
+            _ => error.kind() == ErrorKind::NotCommitted && options.retry_limit.is_some(),
+        };
+        let result = self.history.run(&database, &self.timeline, body).await;
+        result.inspect_err(|error| assert!(excused(error), "a client was told: {error}")).ok()
+    }
+}

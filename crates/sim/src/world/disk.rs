@@ -1,0 +1,358 @@
+//! One node's disk: its folder of files, and its storage engine's.
+//!
+//! An operation on a file takes effect when it ends, even if its caller has lost interest, and
+//! those that overlap end in any order. A crash leaves each one that is under way done, undone or,
+//! if it is a write, torn: any of its sectors may be old, new or rubbish.
+
+use std::{collections::BTreeMap, io, rc::Rc, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::{
+    FutureExt,
+    channel::oneshot,
+    future::{BoxFuture, LocalBoxFuture},
+};
+use ledgerline_engine::{Engine, Fault, ModelDisk, Operation, Timing};
+use ledgerline_runtime::{Disk, File, probe};
+use parking_lot::Mutex;
+
+use super::{Dice, Latency, Process, Timeline};
+
+const SECTOR_BYTES: usize = 512;
+const CAPACITY_BYTES: u64 = 1 << 40;
+
+/// Faults that end without leaving damage.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum DiskTrouble {
+    /// Each operation takes about this much longer.
+    Slow(Duration),
+    /// Only this many bytes are free.
+    Full(u64),
+    /// This share of operations fail.
+    Failing(f64),
+}
+
+/// What a drive held at some moment. The default is a blank one.
+#[derive(Default)]
+pub struct DiskImage {
+    files: BTreeMap<String, Vec<u8>>,
+    engine: ModelDisk,
+}
+
+pub struct Drive {
+    folder: Folder,
+    engine: ModelDisk,
+    cold_chance: f64,
+}
+
+#[derive(Clone)]
+struct Folder(Arc<Mutex<State>>);
+
+struct State {
+    /// Runs operations to their end, whatever becomes of the process that began them.
+    hardware: Process,
+    timeline: Timeline,
+    dice: Dice,
+    latency: Latency,
+    trouble: Option<DiskTrouble>,
+    files: BTreeMap<String, Contents>,
+    /// Each is told whether it is being cut short.
+    under_way: BTreeMap<u64, Effect>,
+    operations: u64,
+    /// The files in which a bit has been flipped, the byte's offset and its wrong value.
+    flips: Vec<(Contents, usize, u8)>,
+}
+
+type Contents = Arc<Mutex<Vec<u8>>>;
+type Effect = Box<dyn FnOnce(&mut State, Ending) + Send>;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Ending {
+    Whole,
+    Interrupted,
+}
+
+impl Drive {
+    pub fn new(hardware: Process, timeline: Timeline, latency: Latency, cold_chance: f64) -> Self {
+        let dice = hardware.dice().fork();
+        let (trouble, files, under_way, operations, flips) = Default::default();
+        let state = State {
+            hardware,
+            timeline,
+            dice,
+            latency,
+            trouble,
+            files,
+            under_way,
+            operations,
+            flips,
+        };
+        Self { folder: Folder(Arc::new(Mutex::new(state))), engine: ModelDisk::new(), cold_chance }
+    }
+
+    /// The folder and the engine, as `process` is given them.
+    pub fn mount(&self, process: &Process) -> (Arc<dyn Disk>, Rc<dyn Engine>) {
+        let timing = EngineTiming { folder: self.folder.clone(), cold_chance: self.cold_chance };
+        let mount = Mount { folder: self.folder.clone(), process: process.clone() };
+        (Arc::new(mount), self.engine.engine(Rc::new(timing)))
+    }
+
+    pub fn crash(&self) {
+        let state = &mut *self.folder.0.lock();
+        self.engine.crash(state.dice.u64());
+        for effect in std::mem::take(&mut state.under_way).into_values() {
+            effect(state, Ending::Interrupted);
+        }
+    }
+
+    pub fn trouble(&self) -> Option<DiskTrouble> {
+        self.folder.0.lock().trouble
+    }
+
+    pub fn set_trouble(&self, trouble: Option<DiskTrouble>) {
+        self.folder.0.lock().trouble = trouble;
+        self.engine.heal();
+        match trouble {
+            Some(DiskTrouble::Full(0)) => self.engine.inject(Fault::Full),
+            Some(DiskTrouble::Failing(1.0)) => self.engine.inject(Fault::Io),
+            _ => {}
+        }
+    }
+
+    pub fn image(&self) -> DiskImage {
+        let files = &self.folder.0.lock().files;
+        let files = files.iter().map(|(name, file)| (name.clone(), file.lock().clone())).collect();
+        DiskImage { files, engine: self.engine.snapshot() }
+    }
+
+    /// Only while no process has the drive mounted.
+    pub fn restore(&mut self, image: &DiskImage) {
+        let copy =
+            |(name, file): (&String, &Vec<u8>)| (name.clone(), Arc::new(file.clone().into()));
+        self.folder.0.lock().files = image.files.iter().map(copy).collect();
+        self.engine = image.engine.snapshot();
+        self.set_trouble(self.trouble());
+    }
+
+    /// Returns the name of the file that was hit, if there was one to hit.
+    pub fn flip_bit(&self) -> Option<String> {
+        let State { dice, files, flips, .. } = &mut *self.folder.0.lock();
+        let (name, file) = dice.pick_any(files.iter().filter(|(_, f)| !f.lock().is_empty()))?;
+        let mut bytes = file.lock();
+        // Files may be padded, and a flip in the padding would teach us little.
+        let used = bytes.iter().rposition(|&byte| byte != 0).map_or(bytes.len(), |last| last + 1);
+        let offset = used - dice.magnitude(1.0, used as f64) as usize;
+        let offset = dice.pick(&[offset, dice.below(used)]);
+        bytes[offset] ^= 1 << dice.below(8);
+        flips.push((file.clone(), offset, bytes[offset]));
+        Some(name.clone())
+    }
+
+    pub fn corrupt_engine(&self, fault: Fault) {
+        self.engine.inject(fault);
+    }
+
+    /// Whether corruption is still on the drive, noticed or not.
+    pub fn is_corrupt(&self) -> bool {
+        let State { files, flips, .. } = &mut *self.folder.0.lock();
+        flips.retain(|(file, offset, wrong)| {
+            files.values().any(|kept| Arc::ptr_eq(kept, file)) && file.lock()[*offset] == *wrong
+        });
+        !flips.is_empty() || self.engine.is_corrupt()
+    }
+}
+
+impl State {
+    fn draw_delay(&self) -> Duration {
+        let usual = self.latency.draw(&self.dice);
+        match self.trouble {
+            Some(DiskTrouble::Slow(by)) => usual + Latency::steady(by).draw(&self.dice),
+            _ => usual,
+        }
+    }
+
+    fn check_device(&self) -> io::Result<()> {
+        match self.trouble {
+            Some(DiskTrouble::Failing(share)) if self.dice.chance(share) => {
+                Err(io::Error::other("input/output error"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn take_space(&mut self, bytes: usize) -> io::Result<()> {
+        if let Some(DiskTrouble::Full(free)) = &mut self.trouble {
+            *free = free.checked_sub(bytes as u64).ok_or(io::ErrorKind::StorageFull)?;
+        }
+        Ok(())
+    }
+
+    fn write(&mut self, file: &Contents, at: usize, new: &[u8], how: Ending) -> io::Result<()> {
+        let mut bytes = file.lock();
+        let (old_len, end) = (bytes.len(), at + new.len());
+        let result = self.check_device().and(self.take_space(end.saturating_sub(old_len)));
+        bytes.resize(old_len.max(end), 0);
+        if how == Ending::Whole && result.is_ok() || self.dice.chance(0.2) {
+            bytes[at..end].copy_from_slice(new);
+            return result;
+        }
+        probe("disk: a write was torn");
+        let (landed, rubbish) = (self.dice.fraction(), self.dice.pick(&[0.0, 0.3]));
+        let mut from = at;
+        while from < end {
+            let to = (from + 1).next_multiple_of(SECTOR_BYTES).min(end);
+            if self.dice.chance(landed) {
+                bytes[from..to].copy_from_slice(&new[from - at..to - at]);
+            } else if self.dice.chance(rubbish) {
+                bytes[from..to].copy_from_slice(&self.dice.bytes(to - from));
+            }
+            from = to;
+        }
+        let len = self.dice.pick(&[old_len, bytes.len(), self.dice.within(old_len..=bytes.len())]);
+        bytes.truncate(len);
+        result
+    }
+
+    /// Changes the folder itself, which happens wholly or not at all.
+    fn change<T>(
+        &mut self,
+        how: Ending,
+        change: impl FnOnce(&mut BTreeMap<String, Contents>) -> Option<T>,
+    ) -> io::Result<T> {
+        let device = self.check_device();
+        if (how == Ending::Interrupted || device.is_err()) && self.dice.chance(0.5) {
+            return device.and(Err(io::ErrorKind::Interrupted.into()));
+        }
+        device.and(change(&mut self.files).ok_or(io::ErrorKind::NotFound.into()))
+    }
+}
+
+#[derive(Clone)]
+struct Mount {
+    folder: Folder,
+    process: Process,
+}
+
+impl Mount {
+    fn begin<T: Send + 'static>(
+        &self,
+        effect: impl FnOnce(&mut State, Ending) -> io::Result<T> + Send + 'static,
+    ) -> BoxFuture<'static, io::Result<T>> {
+        let (sender, result) = oneshot::channel();
+        if !self.process.is_dead() {
+            let mut state = self.folder.0.lock();
+            state.operations += 1;
+            let (id, folder) = (state.operations, self.folder.clone());
+            state.under_way.insert(id, Box::new(|state, how| _ = sender.send(effect(state, how))));
+            let delay = state.timeline.sleep(state.draw_delay());
+            state.hardware.spawn(Box::pin(async move {
+                delay.await;
+                let state = &mut *folder.0.lock();
+                if let Some(effect) = state.under_way.remove(&id) {
+                    effect(state, Ending::Whole);
+                }
+            }));
+        }
+        result.map(|result| result.expect("only the dead are not answered")).boxed()
+    }
+
+    fn opened(
+        &self,
+        contents: BoxFuture<'static, io::Result<Contents>>,
+    ) -> BoxFuture<'static, io::Result<Arc<dyn File>>> {
+        let mount = self.clone();
+        Box::pin(async { Ok(Arc::new(OpenFile { contents: contents.await?, mount }) as _) })
+    }
+}
+
+impl Disk for Mount {
+    fn list(&self) -> BoxFuture<'static, io::Result<Vec<String>>> {
+        self.begin(|state, _| {
+            state.check_device()?;
+            Ok(state.dice.sample(state.files.keys().cloned(), usize::MAX))
+        })
+    }
+
+    fn create(&self, name: &str) -> BoxFuture<'static, io::Result<Arc<dyn File>>> {
+        let name = name.to_owned();
+        self.opened(self.begin(|state, how| {
+            state.take_space(1)?;
+            state.change(how, |files| {
+                Some(
+                    files
+                        .entry(name)
+                        .and_modify(|old| *old = Contents::default())
+                        .or_default()
+                        .clone(),
+                )
+            })
+        }))
+    }
+
+    fn open(&self, name: &str) -> BoxFuture<'static, io::Result<Arc<dyn File>>> {
+        let name = name.to_owned();
+        self.opened(self.begin(move |state, how| state.change(how, |f| f.get(&name).cloned())))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> BoxFuture<'static, io::Result<()>> {
+        let (from, to) = (from.to_owned(), to.to_owned());
+        self.begin(move |state, how| {
+            state.change(how, |files| files.remove(&from).map(|file| _ = files.insert(to, file)))
+        })
+    }
+
+    fn remove(&self, name: &str) -> BoxFuture<'static, io::Result<()>> {
+        let name = name.to_owned();
+        self.begin(move |state, how| state.change(how, |files| files.remove(&name).map(drop)))
+    }
+
+    fn free_bytes(&self) -> u64 {
+        match self.folder.0.lock().trouble {
+            Some(DiskTrouble::Full(free)) => free,
+            _ => CAPACITY_BYTES,
+        }
+    }
+}
+
+struct OpenFile {
+    contents: Contents,
+    mount: Mount,
+}
+
+impl File for OpenFile {
+    fn read(&self, offset: u64, len: usize) -> BoxFuture<'static, io::Result<Bytes>> {
+        let contents = self.contents.clone();
+        self.mount.begin(move |state, _| {
+            state.check_device()?;
+            let bytes = contents.lock();
+            let rest = bytes.get(offset as usize..).unwrap_or_default();
+            Ok(Bytes::copy_from_slice(&rest[..len.min(rest.len())]))
+        })
+    }
+
+    fn write(&self, offset: u64, bytes: Bytes) -> BoxFuture<'static, io::Result<()>> {
+        let contents = self.contents.clone();
+        self.mount.begin(move |state, how| state.write(&contents, offset as usize, &bytes, how))
+    }
+}
+
+struct EngineTiming {
+    folder: Folder,
+    cold_chance: f64,
+}
+
+impl Timing for EngineTiming {
+    fn delay(&self, operation: Operation) -> LocalBoxFuture<'static, ()> {
+        let state = self.folder.0.lock();
+        let weight = match operation {
+            Operation::Read => 0.2,
+            Operation::Write => 0.5,
+            Operation::Open | Operation::Sync => 3.0,
+        };
+        Box::pin(state.timeline.sleep(state.draw_delay().mul_f64(weight)))
+    }
+
+    fn is_cold(&self) -> bool {
+        self.folder.0.lock().dice.chance(self.cold_chance)
+    }
+}

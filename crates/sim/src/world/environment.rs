@@ -1,0 +1,51 @@
+use std::{io, time::Duration};
+
+use futures::future::BoxFuture;
+use ledgerline_protocol::{Address, Trust};
+use ledgerline_runtime::{Environment, Instant, Runtime, Socket, Usage};
+
+use super::{MachineId, Network, Process};
+
+/// What a poll is taken to cost, for those who ask how busy they are.
+const POLL_COST: Duration = Duration::from_micros(5);
+
+struct Simulated {
+    process: Process,
+    network: Network,
+    machine: MachineId,
+    trust: Trust,
+}
+
+impl Process {
+    /// The world as this process sees it from `machine`. Its peers will give it `trust`.
+    pub fn runtime(&self, network: &Network, machine: MachineId, trust: Trust) -> Runtime {
+        Runtime::new(Simulated { process: self.clone(), network: network.clone(), machine, trust })
+    }
+}
+
+impl Environment for Simulated {
+    fn now(&self) -> Instant {
+        Instant(self.process.read_clock())
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.process.sleep(duration)
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.process.spawn(task);
+    }
+
+    fn random(&self) -> u64 {
+        self.process.dice().u64()
+    }
+
+    fn connect(&self, address: &Address) -> BoxFuture<'static, io::Result<Box<dyn Socket>>> {
+        Box::pin(self.network.clone().connect(self.machine, address.clone(), self.trust))
+    }
+
+    fn usage(&self) -> Usage {
+        let busy = POLL_COST.mul_f64(self.process.polls() as f64);
+        Usage { cpu: busy, busy }
+    }
+}

@@ -1,0 +1,23 @@
+//! The simulated hardware: time, processes, network and disks. It knows nothing of Ledgerline's
+//! roles, and offers only what `ledgerline_runtime` asks for, with levers to make it misbehave.
+//!
+//! A run has one thread. The runtime's traits are `Send + Sync` all the same, so shared state sits
+//! behind locks that are never contended.
+
+mod dice;
+mod disk;
+mod environment;
+mod executor;
+mod network;
+mod process;
+mod socket;
+#[cfg(test)]
+mod tests;
+mod timeline;
+
+pub use dice::{Dice, Latency};
+pub use disk::{DiskImage, DiskTrouble, Drive};
+pub use executor::{Executor, current_process};
+pub use network::{Link, MachineId, Network};
+pub use process::{Process, Temperament};
+pub use timeline::Timeline;

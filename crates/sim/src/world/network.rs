@@ -1,0 +1,256 @@
+//! Machines, and the links between them, as TCP makes them look.
+//!
+//! Lost packets show only as delay, so a cut link holds bytes back until it is mended. A process
+//! that dies closes its connections. A machine that loses power says nothing, and once it is back
+//! it resets any old connection that it hears from.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    fmt, io,
+    sync::Arc,
+    task::{Poll, Waker},
+    time::Duration,
+};
+
+use futures::future::{BoxFuture, poll_fn};
+use ledgerline_protocol::{Address, Trust};
+use ledgerline_runtime::{Accepted, Listener, Socket};
+use parking_lot::Mutex;
+use slab::Slab;
+
+use super::{
+    Dice, Latency, Timeline,
+    socket::{self, Connection},
+};
+
+const SAME_MACHINE: Latency = Latency::steady(Duration::from_micros(15));
+/// How often a connect that hears nothing tries again.
+const CONNECT_RETRY: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct MachineId(pub usize);
+
+/// One direction between two machines.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Link {
+    pub from: MachineId,
+    pub to: MachineId,
+}
+
+impl Link {
+    pub fn reversed(self) -> Self {
+        Self { from: self.to, to: self.from }
+    }
+}
+
+impl fmt::Debug for Link {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}>{}", self.from.0, self.to.0)
+    }
+}
+
+/// Clones are the same network.
+#[derive(Clone)]
+pub struct Network(pub(super) Arc<Mutex<State>>);
+
+pub(super) struct State {
+    pub timeline: Timeline,
+    pub links: Links,
+    pub connections: Slab<Connection>,
+    pub bytes_sent: u64,
+    ports: BTreeMap<Address, Port>,
+}
+
+pub(super) struct Links {
+    pub dice: Dice,
+    /// What a connection holds, in each direction, before its writer has to wait.
+    pub buffer_bytes: usize,
+    latency: Latency,
+    powered: Vec<bool>,
+    troubles: BTreeMap<Link, Trouble>,
+}
+
+/// Faults on one link add up, so that each can be undone by itself.
+#[derive(Default)]
+struct Trouble {
+    cuts: u32,
+    delay: Duration,
+}
+
+struct Port {
+    machine: MachineId,
+    /// `None` while nobody listens.
+    backlog: Option<VecDeque<Accepted>>,
+    acceptor: Option<Waker>,
+}
+
+impl Links {
+    pub fn is_cut(&self, link: Link) -> bool {
+        self.troubles.get(&link).is_some_and(|trouble| trouble.cuts > 0)
+    }
+
+    pub fn is_powered(&self, machine: MachineId) -> bool {
+        self.powered[machine.0]
+    }
+
+    pub fn draw_delay(&self, link: Link) -> Duration {
+        let latency = if link.from == link.to { SAME_MACHINE } else { self.latency };
+        let usual = latency.draw(&self.dice);
+        match self.troubles.get(&link) {
+            Some(trouble) => usual + Latency::steady(trouble.delay).draw(&self.dice),
+            None => usual,
+        }
+    }
+}
+
+impl Network {
+    pub fn new(timeline: Timeline, dice: Dice, latency: Latency, buffer_bytes: usize) -> Self {
+        let (powered, troubles, connections, ports) = Default::default();
+        let links = Links { dice, buffer_bytes, latency, powered, troubles };
+        Self(Arc::new(Mutex::new(State { timeline, links, connections, bytes_sent: 0, ports })))
+    }
+
+    pub fn add_machine(&self) -> MachineId {
+        let powered = &mut self.0.lock().links.powered;
+        powered.push(true);
+        MachineId(powered.len() - 1)
+    }
+
+    pub fn machines(&self) -> Vec<MachineId> {
+        (0..self.0.lock().links.powered.len()).map(MachineId).collect()
+    }
+
+    pub fn bytes_sent(&self) -> u64 {
+        self.0.lock().bytes_sent
+    }
+
+    /// Sockets that are dropped while their machine is off close without a word.
+    pub fn power_off(&self, machine: MachineId) {
+        self.0.lock().links.powered[machine.0] = false;
+    }
+
+    pub fn power_on(&self, machine: MachineId) {
+        self.0.lock().links.powered[machine.0] = true;
+    }
+
+    pub fn cut(&self, links: &[Link]) {
+        self.change(links, |trouble| trouble.cuts += 1);
+    }
+
+    pub fn mend(&self, links: &[Link]) {
+        self.change(links, |trouble| trouble.cuts -= 1);
+        let State { timeline, links, connections, .. } = &mut *self.0.lock();
+        connections.iter_mut().for_each(|(_, connection)| connection.retransmit(timeline, links));
+    }
+
+    pub fn slow_down(&self, links: &[Link], by: Duration) {
+        self.change(links, |trouble| trouble.delay += by);
+    }
+
+    pub fn speed_up(&self, links: &[Link], by: Duration) {
+        self.change(links, |trouble| trouble.delay -= by);
+    }
+
+    fn change(&self, links: &[Link], change: impl Fn(&mut Trouble)) {
+        let troubles = &mut self.0.lock().links.troubles;
+        for link in links.iter().filter(|link| link.from != link.to) {
+            change(troubles.entry(*link).or_default());
+        }
+        troubles.retain(|_, trouble| trouble.cuts > 0 || !trouble.delay.is_zero());
+    }
+
+    /// Resets about this share of the connections to and from `machine`.
+    pub fn reset_connections(&self, machine: MachineId, share: f64) {
+        let State { timeline, links, connections, .. } = &mut *self.0.lock();
+        for (_, connection) in connections {
+            if connection.touches(machine) && links.dice.chance(share) {
+                connection.reset(timeline, links);
+            }
+        }
+    }
+
+    pub fn listen(&self, machine: MachineId, address: Address) -> Box<dyn Listener> {
+        let port = Port { machine, backlog: Some(VecDeque::new()), acceptor: None };
+        let old = self.0.lock().ports.insert(address.clone(), port);
+        assert!(old.is_none_or(|old| old.backlog.is_none()), "{address} is in use");
+        Box::new(Listening { network: self.clone(), address })
+    }
+
+    pub(super) async fn connect(
+        self,
+        from: MachineId,
+        address: Address,
+        trust: Trust,
+    ) -> io::Result<Box<dyn Socket>> {
+        let to = self.0.lock().ports.get(&address).map(|port| port.machine);
+        let link = Link { from, to: to.ok_or(io::ErrorKind::HostUnreachable)? };
+        self.cross(link).await;
+        let socket = self.0.lock().knock(&self, link, &address, trust);
+        self.cross(link.reversed()).await;
+        socket.ok_or(io::ErrorKind::ConnectionRefused.into())
+    }
+
+    /// Waits until a packet has got through.
+    async fn cross(&self, link: Link) {
+        let timeline = self.0.lock().timeline.clone();
+        loop {
+            let delay = self.0.lock().links.draw_delay(link);
+            timeline.sleep(delay).await;
+            let state = || self.0.lock();
+            let powered = state().links.is_powered(link.to);
+            if powered && !state().links.is_cut(link) {
+                return;
+            }
+            timeline.sleep(CONNECT_RETRY).await;
+        }
+    }
+}
+
+impl State {
+    fn knock(
+        &mut self,
+        network: &Network,
+        link: Link,
+        address: &Address,
+        trust: Trust,
+    ) -> Option<Box<dyn Socket>> {
+        let port = self.ports.get_mut(address)?;
+        let backlog = port.backlog.as_mut()?;
+        let [caller, callee] =
+            socket::pair(network, self.connections.insert(Connection::new(link)));
+        backlog.push_back(Accepted { socket: callee, trust });
+        port.acceptor.take().into_iter().for_each(Waker::wake);
+        Some(caller)
+    }
+}
+
+struct Listening {
+    network: Network,
+    address: Address,
+}
+
+impl Listening {
+    fn with_port<T>(&self, act: impl FnOnce(&mut Port) -> T) -> T {
+        act(self.network.0.lock().ports.get_mut(&self.address).expect("ports are never removed"))
+    }
+}
+
+impl Listener for Listening {
+    fn accept(&mut self) -> BoxFuture<'_, io::Result<Accepted>> {
+        Box::pin(poll_fn(|cx| {
+            self.with_port(|port| {
+                port.acceptor = Some(cx.waker().clone());
+                let accepted = port.backlog.as_mut().and_then(VecDeque::pop_front);
+                accepted.map_or(Poll::Pending, |accepted| Poll::Ready(Ok(accepted)))
+            })
+        }))
+    }
+}
+
+impl Drop for Listening {
+    fn drop(&mut self) {
+        // Dropped out here, because a socket's destructor takes the lock too.
+        let unaccepted = self.with_port(|port| (port.backlog.take(), port.acceptor.take()));
+        drop(unaccepted);
+    }
+}

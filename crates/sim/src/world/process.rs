@@ -1,0 +1,232 @@
+use std::{
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll, Waker},
+    time::Duration,
+};
+
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+
+use super::{Dice, Timeline, executor::Inbox, timeline::Timer};
+
+/// A process that is polled this often in one instant is made to wait, so that even a loop that
+/// never sleeps lets time pass.
+const POLLS_IN_AN_INSTANT_MAX: u32 = 200;
+const BREATHER: Duration = Duration::from_micros(200);
+
+/// How a process's clock and scheduler behave while nothing is being done to them.
+#[derive(Clone, Copy, Debug)]
+pub struct Temperament {
+    /// The most by which its clock's rate may differ from 1.
+    pub drift: f64,
+    /// Its timers fire on multiples of this, as a timer wheel's do.
+    pub timer_tick: Duration,
+    /// The chance that it has to wait for a core when it wakes.
+    pub stall_chance: f64,
+    pub stall_max: Duration,
+}
+
+impl Temperament {
+    pub const PERFECT: Self = Self {
+        drift: 0.0,
+        timer_tick: Duration::from_nanos(1),
+        stall_chance: 0.0,
+        stall_max: Duration::ZERO,
+    };
+}
+
+/// One run of one program, with a clock of its own. Clones are the same process.
+#[derive(Clone)]
+pub struct Process(Arc<Shared>);
+
+struct Shared {
+    id: u64,
+    name: String,
+    timeline: Timeline,
+    inbox: Arc<Inbox>,
+    dice: Dice,
+    temperament: Temperament,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    clock: Clock,
+    dead: bool,
+    pauses: u32,
+    /// The tasks that woke during a pause.
+    parked: Vec<Waker>,
+    stalled_until: Duration,
+    last_poll: Duration,
+    polls_in_this_instant: u32,
+    polls: u64,
+}
+
+/// Read `reading` at true time `at`, and has run at `rate` since.
+#[derive(Clone, Copy, Default)]
+struct Clock {
+    at: Duration,
+    reading: Duration,
+    rate: f64,
+}
+
+impl Clock {
+    fn read(&self, now: Duration) -> Duration {
+        self.reading + Duration::from_nanos((nanos(now - self.at) * self.rate) as u64)
+    }
+
+    fn reaches(&self, reading: Duration) -> Duration {
+        let wait = nanos(reading.saturating_sub(self.reading)) / self.rate;
+        self.at + Duration::from_nanos((wait as u64).saturating_add(2))
+    }
+}
+
+fn nanos(duration: Duration) -> f64 {
+    duration.as_secs() as f64 * 1e9 + f64::from(duration.subsec_nanos())
+}
+
+impl Process {
+    pub(super) fn new(
+        name: String,
+        timeline: Timeline,
+        inbox: Arc<Inbox>,
+        dice: Dice,
+        temperament: Temperament,
+    ) -> Self {
+        let rate = 1.0 + temperament.drift * (2.0 * dice.fraction() - 1.0);
+        let clock = Clock { at: timeline.now(), reading: dice.millis(1e-3, 1e9), rate };
+        let state = Mutex::new(State { clock, ..State::default() });
+        Self(Arc::new(Shared { id: dice.u64(), name, timeline, inbox, dice, temperament, state }))
+    }
+
+    pub fn name(&self) -> &str {
+        &self.0.name
+    }
+
+    /// Not what its own clock says.
+    pub fn true_time(&self) -> Duration {
+        self.0.timeline.now()
+    }
+
+    pub fn is(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+
+    pub fn is_dead(&self) -> bool {
+        self.0.state.lock().dead
+    }
+
+    /// A measure of the work that it has done.
+    pub fn polls(&self) -> u64 {
+        self.0.state.lock().polls
+    }
+
+    /// Pauses nest.
+    pub fn pause(&self) {
+        self.0.state.lock().pauses += 1;
+    }
+
+    pub fn resume(&self) {
+        let mut state = self.0.state.lock();
+        state.pauses -= 1;
+        let parked = std::mem::take(&mut state.parked);
+        drop(state);
+        // After a long pause, a real process finds its timers and sockets ready in no set order.
+        self.0.dice.sample(parked, usize::MAX).into_iter().for_each(Waker::wake);
+    }
+
+    pub fn leap_clock(&self, by: Duration) {
+        self.adjust_clock(|clock| clock.reading += by);
+    }
+
+    pub fn set_clock_rate(&self, rate: f64) {
+        self.adjust_clock(|clock| clock.rate = rate);
+    }
+
+    fn adjust_clock(&self, adjust: impl FnOnce(&mut Clock)) {
+        let now = self.0.timeline.now();
+        let mut state = self.0.state.lock();
+        state.clock = Clock { at: now, reading: state.clock.read(now), ..state.clock };
+        adjust(&mut state.clock);
+        drop(state);
+        self.0.timeline.ring_early(self.0.id);
+    }
+
+    pub(super) fn dice(&self) -> &Dice {
+        &self.0.dice
+    }
+
+    pub(super) fn read_clock(&self) -> Duration {
+        self.0.state.lock().clock.read(self.0.timeline.now())
+    }
+
+    pub(super) fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        let tick = self.0.temperament.timer_tick.as_nanos() as u64;
+        let deadline = self.read_clock().saturating_add(duration).as_nanos();
+        let deadline = deadline.min(u128::from(u64::MAX / 4)) as u64;
+        Box::pin(Sleep {
+            deadline: Duration::from_nanos(deadline.next_multiple_of(tick)),
+            timer: Timer::new(self.0.timeline.clone(), Some(self.0.id)),
+            process: self.clone(),
+        })
+    }
+
+    pub(super) fn spawn(&self, task: BoxFuture<'static, ()>) {
+        if !self.is_dead() {
+            self.0.inbox.spawn(self.clone(), task);
+        }
+    }
+
+    pub(super) fn mark_dead(&self) {
+        let mut state = self.0.state.lock();
+        state.dead = true;
+        state.parked.clear();
+    }
+
+    /// Whether a task that has woken may run now. If not, `waker` is woken when it may.
+    pub(super) fn admit(&self, waker: &Waker) -> bool {
+        let Shared { timeline, dice, temperament, state, .. } = &*self.0;
+        let (mut state, now) = (state.lock(), timeline.now());
+        if state.pauses > 0 {
+            state.parked.push(waker.clone());
+            return false;
+        }
+        if now > state.last_poll {
+            (state.last_poll, state.polls_in_this_instant) = (now, 0);
+            if now > state.stalled_until && dice.chance(temperament.stall_chance) {
+                state.stalled_until = now + temperament.stall_max.mul_f64(dice.fraction().powi(3));
+            }
+        }
+        if state.polls_in_this_instant == POLLS_IN_AN_INSTANT_MAX {
+            state.stalled_until = now + BREATHER;
+        }
+        if now < state.stalled_until {
+            timeline.wake_at(state.stalled_until, waker.clone());
+            return false;
+        }
+        state.polls_in_this_instant += 1;
+        state.polls += 1;
+        true
+    }
+}
+
+struct Sleep {
+    /// By the process's clock.
+    deadline: Duration,
+    timer: Timer,
+    process: Process,
+}
+
+impl Future for Sleep {
+    type Output = ();
+
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<()> {
+        let (clock, deadline) = (self.process.0.state.lock().clock, self.deadline);
+        if clock.read(self.process.0.timeline.now()) >= deadline {
+            return Poll::Ready(());
+        }
+        self.timer.arm(cx.waker(), || clock.reaches(deadline));
+        Poll::Pending
+    }
+}

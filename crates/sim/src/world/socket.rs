@@ -1,0 +1,248 @@
+//! One connection: two byte streams, each in order, with delay and back-pressure.
+
+use std::{
+    collections::VecDeque,
+    io,
+    pin::Pin,
+    task::{Context, Poll, Waker},
+    time::Duration,
+};
+
+use ledgerline_runtime::Socket;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+use super::{
+    Link, MachineId, Network, Timeline,
+    network::{Links, State},
+};
+
+/// The chance that a write takes only some of what it is offered, so that frames arrive in pieces.
+const SHORT_WRITE_CHANCE: f64 = 0.02;
+
+/// `pipes[side]` carries what that side writes.
+pub(super) struct Connection {
+    pipes: [Pipe; 2],
+    sockets: u8,
+}
+
+struct Pipe {
+    link: Link,
+    segments: VecDeque<Segment>,
+    bytes: usize,
+    /// An end has been sent, so no more can be.
+    ended: bool,
+    /// The reader went with its machine's power.
+    forgotten: bool,
+    /// Set if the reader waits and no alarm will wake it.
+    reader: Option<Waker>,
+    writer: Option<Waker>,
+}
+
+struct Segment {
+    arrival: Duration,
+    content: Content,
+}
+
+enum Content {
+    Data { bytes: Vec<u8>, read: usize },
+    Close,
+    Reset,
+}
+
+impl Connection {
+    pub fn new(link: Link) -> Self {
+        Self { pipes: [Pipe::new(link), Pipe::new(link.reversed())], sockets: 2 }
+    }
+
+    pub fn touches(&self, machine: MachineId) -> bool {
+        self.pipes.iter().any(|pipe| pipe.link.from == machine)
+    }
+
+    pub fn reset(&mut self, timeline: &Timeline, links: &Links) {
+        for pipe in &mut self.pipes {
+            pipe.lose_some(timeline, links);
+            pipe.end(Content::Reset, timeline, links);
+        }
+    }
+
+    /// Lets readers that a cut held up look again, each after its own back-off.
+    pub fn retransmit(&mut self, timeline: &Timeline, links: &Links) {
+        for pipe in self.pipes.iter_mut().filter(|pipe| !links.is_cut(pipe.link)) {
+            if let Some(first) = pipe.segments.front_mut()
+                && let Some(reader) = pipe.reader.take()
+            {
+                first.arrival = timeline.now() + links.dice.millis(0.1, 200.0);
+                timeline.wake_at(first.arrival, reader);
+            }
+        }
+    }
+}
+
+impl Pipe {
+    fn new(link: Link) -> Self {
+        let (segments, bytes, ended, forgotten, reader, writer) = Default::default();
+        Self { link, segments, bytes, ended, forgotten, reader, writer }
+    }
+
+    fn send(&mut self, content: Content, timeline: &Timeline, links: &Links) {
+        let arrival = timeline.now() + links.draw_delay(self.link);
+        self.segments.push_back(Segment { arrival, content });
+        if let Some(reader) = self.reader.take() {
+            timeline.wake_at(arrival, reader);
+        }
+    }
+
+    fn end(&mut self, how: Content, timeline: &Timeline, links: &Links) {
+        if !std::mem::replace(&mut self.ended, true) {
+            self.send(how, timeline, links);
+            self.writer.take().into_iter().for_each(Waker::wake);
+        }
+    }
+
+    /// Loses some of the newest bytes that are still on their way.
+    fn lose_some(&mut self, timeline: &Timeline, links: &Links) {
+        while !self.ended
+            && let Some(Segment { arrival, content: Content::Data { bytes, read } }) =
+                self.segments.back()
+            && (*arrival > timeline.now() || links.is_cut(self.link))
+            && links.dice.chance(0.7)
+        {
+            self.bytes -= bytes.len() - read;
+            self.segments.pop_back();
+        }
+    }
+
+    fn poll_read(
+        &mut self,
+        cx: &Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+        timeline: &Timeline,
+        links: &Links,
+    ) -> Poll<io::Result<()>> {
+        let (now, cut, before) = (timeline.now(), links.is_cut(self.link), self.bytes);
+        while let Some(segment) = self.segments.front_mut().filter(|s| s.arrival <= now && !cut) {
+            match &mut segment.content {
+                Content::Data { bytes, read } => {
+                    let len = buffer.remaining().min(bytes.len() - *read);
+                    buffer.put_slice(&bytes[*read..][..len]);
+                    (*read, self.bytes) = (*read + len, self.bytes - len);
+                    if *read < bytes.len() {
+                        break;
+                    }
+                    self.segments.pop_front();
+                }
+                _ if self.bytes < before => break,
+                Content::Close => return Poll::Ready(Ok(())),
+                Content::Reset => return Poll::Ready(Err(io::ErrorKind::ConnectionReset.into())),
+            }
+        }
+        if self.bytes < before {
+            if let Some(writer) = self.writer.take() {
+                timeline.wake_at(now + links.draw_delay(self.link.reversed()), writer);
+            }
+            return Poll::Ready(Ok(()));
+        }
+        match self.segments.front() {
+            Some(next) if !cut => timeline.wake_at(next.arrival, cx.waker().clone()),
+            _ => self.reader = Some(cx.waker().clone()),
+        }
+        Poll::Pending
+    }
+}
+
+struct End {
+    network: Network,
+    connection: usize,
+    side: usize,
+}
+
+/// The caller's socket and the callee's.
+pub(super) fn pair(network: &Network, connection: usize) -> [Box<dyn Socket>; 2] {
+    [0, 1].map(|side| Box::new(End { network: network.clone(), connection, side }) as _)
+}
+
+impl End {
+    /// Calls `act` with the pipe that this end writes, and the one that it reads.
+    fn with_pipes<T>(&self, act: impl FnOnce(&mut Pipe, &mut Pipe, &Timeline, &Links) -> T) -> T {
+        let State { timeline, links, connections, .. } = &mut *self.network.0.lock();
+        let [first, second] = &mut connections[self.connection].pipes;
+        match self.side {
+            0 => act(first, second, timeline, links),
+            _ => act(second, first, timeline, links),
+        }
+    }
+}
+
+impl AsyncRead for End {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        self.with_pipes(|_, back, timeline, links| back.poll_read(cx, buffer, timeline, links))
+    }
+}
+
+impl AsyncWrite for End {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        offered: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        let written = self.with_pipes(|out, back, timeline, links| {
+            if out.ended {
+                return Poll::Ready(Err(io::ErrorKind::BrokenPipe.into()));
+            }
+            if out.forgotten && links.is_powered(out.link.to) && !links.is_cut(out.link) {
+                back.end(Content::Reset, timeline, links);
+            }
+            let mut len = offered.len().min(links.buffer_bytes - out.bytes);
+            if len == 0 {
+                out.writer = Some(cx.waker().clone());
+                return Poll::Pending;
+            }
+            if links.dice.chance(SHORT_WRITE_CHANCE) {
+                len = links.dice.within(1..=len);
+            }
+            timeline.witness(xxhash_rust::xxh3::xxh3_64(&offered[..len]));
+            out.bytes += len;
+            out.send(Content::Data { bytes: offered[..len].to_vec(), read: 0 }, timeline, links);
+            Poll::Ready(Ok(len))
+        });
+        if let Poll::Ready(Ok(len)) = written {
+            self.network.0.lock().bytes_sent += len as u64;
+        }
+        written
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.with_pipes(|out, _, timeline, links| out.end(Content::Close, timeline, links));
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl Drop for End {
+    fn drop(&mut self) {
+        self.with_pipes(|out, back, timeline, links| {
+            back.reader = None;
+            if !links.is_powered(out.link.from) {
+                out.lose_some(timeline, links);
+                back.forgotten = true;
+            } else if back.bytes > 0 {
+                out.lose_some(timeline, links);
+                out.end(Content::Reset, timeline, links);
+            } else {
+                out.end(Content::Close, timeline, links);
+            }
+        });
+        let connections = &mut self.network.0.lock().connections;
+        connections[self.connection].sockets -= 1;
+        if connections[self.connection].sockets == 0 {
+            connections.remove(self.connection);
+        }
+    }
+}

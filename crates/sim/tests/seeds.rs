@@ -1,0 +1,37 @@
+use std::{
+    num::NonZero,
+    time::{SystemTime, UNIX_EPOCH},
+};
+
+use ledgerline_sim::{run_seed, sweep};
+
+const SEEDS_PER_CORE: u64 = 100;
+
+/// Each test run tries seeds that have never been tried.
+#[allow(clippy::disallowed_methods, reason = "it only picks the seeds")]
+fn fresh_seed() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_micros() as u64
+}
+
+#[test]
+fn a_seed_runs_the_same_way_twice() {
+    let first = fresh_seed();
+    for seed in first..first + 10 {
+        let elsewhere = std::thread::scope(|scope| scope.spawn(|| run_seed(seed).hash).join());
+        assert_eq!(run_seed(seed).hash, elsewhere.unwrap(), "seed {seed}");
+    }
+    assert_ne!(run_seed(1).hash, run_seed(2).hash);
+}
+
+#[test]
+fn a_fresh_slice_of_seeds_passes() {
+    let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+    let first = fresh_seed();
+    let seeds = first..first + SEEDS_PER_CORE * cores as u64;
+    // Written directly, so that the test harness shows it even when all is well.
+    _ = std::io::Write::write(&mut std::io::stderr(), format!("seeds {seeds:?}\n").as_bytes());
+    let summary = sweep(seeds, cores, 5, |report| {
+        report.violation.iter().for_each(|why| println!("seed {} FAILED: {why}", report.seed));
+    });
+    assert_eq!(summary.failed, [], "replay one with `ledgerline-sim --seed N --trace`");
+}
