@@ -297,5 +297,8 @@ impl Cluster {
 
 fn decode((_, value): &(Key, Value)) -> Result<Location> {
     let Shard { range, owners, .. } = Shard::decode(value).map_err(|_| Error::CorruptShardMap)?;
+    if range.is_empty() || owners.is_empty() {
+        return Err(Error::CorruptShardMap);
+    }
     Ok(Location { range, addresses: owners.into_iter().map(|owner| owner.address).collect() })
 }

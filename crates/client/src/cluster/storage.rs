@@ -116,12 +116,10 @@ impl Cluster {
         loop {
             let team = self.locate(spot).await?;
             let outcome = self.ask(&team.servers, &request(&team), patience, judge).await;
-            let may_have_moved =
-                outcome.excuses.iter().any(|e| matches!(e, None | Some(ReadError::NotHere)));
+            if !outcome.excuses.is_empty() {
+                self.recheck(spot, &team);
+            }
             if let Some((answer, _)) = outcome.answer {
-                if may_have_moved {
-                    self.recheck(spot, &team);
-                }
                 return Ok((answer?, team));
             }
             probe("client: no replica could serve a read");
@@ -134,6 +132,8 @@ impl Cluster {
             }
             patience.last_hope = (patience.last_hope * 2).min(EXCUSES_MAX * 4);
             let pause = backoff.wait(self.runtime());
+            let may_have_moved =
+                outcome.excuses.iter().any(|e| matches!(e, None | Some(ReadError::NotHere)));
             if may_have_moved { race(self.relocate(spot, &team), pause).await } else { pause.await }
         }
     }
