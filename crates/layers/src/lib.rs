@@ -4,6 +4,7 @@
 //! A layer only reads and writes through the transaction that it is given, so any number of
 //! layers, and the application's own keys, can change together atomically.
 
+mod client;
 pub mod memory;
 pub mod queue;
 pub mod records;

@@ -24,7 +24,7 @@ pub enum Mishap {
     AcknowledgedButLost,
     RefusedButCommitted,
     ConflictsIgnored,
-    /// Acknowledged, but the next transaction is given an older read version.
+    /// Acknowledged, but the next transaction to begin is given an older read version.
     SeenLate,
 }
 
@@ -74,7 +74,9 @@ impl Store for MemoryStore {
     type Transaction = MemoryTransaction;
 
     fn begin(&self) -> MemoryTransaction {
-        MemoryTransaction { store: self.clone(), attempt: Mutex::default() }
+        let attempt =
+            Attempt { read_version: self.0.lock().stale_version.take(), ..Attempt::default() };
+        MemoryTransaction { store: self.clone(), attempt: attempt.into() }
     }
 }
 
@@ -146,10 +148,7 @@ impl MemoryTransaction {
 impl Transaction for MemoryTransaction {
     async fn read_version(&self) -> Result<Version> {
         yield_now().await;
-        Ok(*self.attempt.lock().read_version.get_or_insert_with(|| {
-            let mut history = self.store.0.lock();
-            history.stale_version.take().unwrap_or(history.version)
-        }))
+        Ok(*self.attempt.lock().read_version.get_or_insert_with(|| self.store.0.lock().version))
     }
 
     async fn get(&self, key: Vec<u8>) -> Result<Option<Bytes>> {

@@ -3,6 +3,7 @@
 //! stores and tested in memory.
 
 use bytes::Bytes;
+use ledgerline_client::ErrorKind;
 use ledgerline_protocol::{KeyRange, Version};
 
 use crate::tuple::{PackError, Subspace};
@@ -11,6 +12,8 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
+    #[error(transparent)]
+    Client(#[from] ledgerline_client::Error),
     /// From a store other than the Rust client, with FoundationDB's code for it.
     #[error("{message} ({code})")]
     Foreign { code: i32, message: String, not_committed: bool },
@@ -23,6 +26,7 @@ impl Error {
     /// Whether a commit that failed with this error may take effect all the same.
     pub fn may_have_committed(&self) -> bool {
         match self {
+            Self::Client(error) => error.kind() == ErrorKind::Unknown,
             Self::Foreign { not_committed, .. } => !not_committed,
             Self::Inconsistent(_) => false,
         }

@@ -1,0 +1,79 @@
+//! The Rust client as a [`Store`]. Its transactions can be handed to any layer as they are.
+
+use bytes::Bytes;
+use ledgerline_client::{self as client, Database, KeyRange, Version};
+
+use crate::{Error, Result, Row, Scan, Store, Transaction};
+
+impl Store for Database {
+    type Transaction = client::Transaction;
+
+    fn begin(&self) -> client::Transaction {
+        self.begin()
+    }
+}
+
+/// Lets layers be used inside [`Database::try_run`].
+impl client::BodyError for Error {
+    fn store_error(&self) -> Option<&client::Error> {
+        match self {
+            Self::Client(error) => Some(error),
+            _ => None,
+        }
+    }
+}
+
+impl Transaction for client::Transaction {
+    async fn read_version(&self) -> Result<Version> {
+        Ok(self.read_version().await?)
+    }
+
+    async fn get(&self, key: Vec<u8>) -> Result<Option<Bytes>> {
+        Ok(self.get(key).await?)
+    }
+
+    async fn scan(&self, Scan { range, limit, reverse, snapshot }: Scan) -> Result<Vec<Row>> {
+        let scan = client::Scan::from(range);
+        let scan = limit.into_iter().fold(scan, client::Scan::limit);
+        let scan = if reverse { scan.reverse() } else { scan };
+        let page = if snapshot { self.snapshot().get_range(scan) } else { self.get_range(scan) };
+        Ok(page.await?.rows)
+    }
+
+    fn set(&self, key: Vec<u8>, value: Vec<u8>) {
+        self.set(key, value);
+    }
+
+    fn clear(&self, key: Vec<u8>) {
+        self.clear(key);
+    }
+
+    fn clear_range(&self, range: KeyRange) {
+        self.clear_range(range.begin, range.end);
+    }
+
+    fn add(&self, key: Vec<u8>, amount: i64) {
+        self.add(key, amount);
+    }
+
+    fn set_stamped_key(&self, key: Vec<u8>, value: Vec<u8>) {
+        self.set_versionstamped_key(key, value);
+    }
+
+    fn set_stamped_value(&self, key: Vec<u8>, value: Vec<u8>) {
+        self.set_versionstamped_value(key, value);
+    }
+
+    fn depend_on(&self, key: &[u8]) {
+        self.add_read_conflict_key(key);
+    }
+
+    async fn commit(&self) -> Result<Version> {
+        Ok(self.commit().await?.map_or(Version::default(), |stamp| stamp.version))
+    }
+
+    async fn on_error(&self, error: Error) -> Result<()> {
+        let Error::Client(error) = error else { return Err(error) };
+        Ok(self.on_error(error).await?)
+    }
+}
