@@ -7,6 +7,9 @@
 //! by all. A run is: every worker loads, every worker drives, every worker audits. A wrong answer
 //! is an [`Error::Inconsistent`].
 
+pub mod churn;
+pub mod hot;
+pub mod mix;
 pub mod quillbox;
 mod worker;
 mod workload;

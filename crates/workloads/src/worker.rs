@@ -15,7 +15,7 @@ use std::{
 };
 
 use futures::{StreamExt, TryStreamExt, stream, stream::FuturesUnordered};
-use ledgerline_layers::{Error, Result, Store};
+use ledgerline_layers::{Error, Result, Store, Transaction, range_of};
 use ledgerline_runtime::{Instant, Runtime, race};
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -137,10 +137,6 @@ impl<W: Workload, S: Store> Worker<W, S> {
         &self.progress
     }
 
-    pub fn store(&self) -> &S {
-        &self.store
-    }
-
     /// Writes this worker's share of the data. All must have finished before any drives.
     pub async fn load(&self) -> Result<()> {
         self.for_own_parts(async |part| self.workload.load(&self.store, part).await).await
@@ -149,6 +145,17 @@ impl<W: Workload, S: Store> Worker<W, S> {
     /// Checks this worker's share of the data, once no worker is driving.
     pub async fn audit(&self) -> Result<()> {
         self.for_own_parts(async |part| self.workload.audit(&self.store, part).await).await
+    }
+
+    /// Removes the job's data. The first worker does it for all.
+    pub async fn erase(&self) -> Result<()> {
+        let erase = async |transaction: &S::Transaction| {
+            if self.index == 0 {
+                transaction.clear_range(range_of(self.workload.space()));
+            }
+            Ok(())
+        };
+        self.store.transact(erase).await
     }
 
     /// Runs this worker's share of `plan`. Fails only on a wrong answer.

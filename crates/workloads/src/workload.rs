@@ -9,6 +9,9 @@ use ledgerline_protocol::Version;
 use ledgerline_runtime::Runtime;
 use rand::rngs::SmallRng;
 
+/// How long a model remembers what has been replaced: twice as long as a transaction can live.
+pub(crate) const MEMORY_VERSIONS: u64 = 10_000_000;
+
 /// One sort of transaction, reported by itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Kind {

@@ -11,6 +11,9 @@ use ledgerline_layers::{
 use ledgerline_runtime::{race, real, yield_now};
 use ledgerline_workloads::{
     Error, Pace, Plan, Result, Worker, Workload,
+    churn::Churn,
+    hot::{self, Hot},
+    mix::{self, Mix},
     quillbox::{Quillbox, Shape},
 };
 
@@ -23,13 +26,11 @@ struct Run<W: Workload> {
 }
 
 impl<W: Workload> Run<W> {
-    async fn load(workload: W) -> Self {
+    async fn load(workload: W, loading: &[Mishap]) -> Self {
         let (store, workload) = (MemoryStore::default(), Arc::new(workload));
         let worker = |n| Worker::new(workload.clone(), store.clone(), real::runtime(None), n, 2);
         let workers: Vec<_> = (0..2).map(worker).collect();
-        // Loading must bear unknown outcomes too.
-        store.inflict(Mishap::UnknownAndCommitted);
-        store.inflict(Mishap::UnknownAndNotCommitted);
+        loading.iter().for_each(|mishap| store.inflict(*mishap));
         try_join_all(workers.iter().map(Worker::load)).await.unwrap();
         Self { store, workload, workers }
     }
@@ -58,7 +59,7 @@ impl<W: Workload> Run<W> {
 
 /// Runs a workload with every one of its commits suffering `mishaps` in turn.
 async fn verdict(workload: impl Workload, mishaps: &[Mishap]) -> Result<()> {
-    let run = Run::load(workload).await;
+    let run = Run::load(workload, &[]).await;
     mishaps.iter().cycle().take(500).for_each(|mishap| run.store.inflict(*mishap));
     run.drive(CLOSED, 1000).await?;
     run.audit().await
@@ -66,9 +67,9 @@ async fn verdict(workload: impl Workload, mishaps: &[Mishap]) -> Result<()> {
 
 async fn check<W: Workload>(workload: impl Fn() -> W, bugs: &[Mishap]) {
     verdict(workload(), &[]).await.unwrap();
-    verdict(workload(), &[Mishap::UnknownAndCommitted, Mishap::UnknownAndNotCommitted])
-        .await
-        .unwrap();
+    let unknowns = [Mishap::UnknownAndCommitted, Mishap::UnknownAndNotCommitted];
+    verdict(workload(), &unknowns).await.unwrap();
+    Run::load(workload(), &unknowns).await.audit().await.unwrap();
     for &bug in bugs {
         let verdict = verdict(workload(), &[bug]).await;
         assert!(matches!(verdict, Err(Error::Inconsistent(_))), "{bug:?} went unnoticed");
@@ -88,9 +89,30 @@ async fn quillbox_tells_a_good_store_from_a_bad_one() {
 }
 
 #[tokio::test]
+async fn hot_tells_a_good_store_from_a_bad_one() {
+    for style in [hot::Style::Counter, hot::Style::Page, hot::Style::Add] {
+        check(|| Hot::new(1, style, 0.5, 5), &ALL_BUGS).await;
+    }
+}
+
+#[tokio::test]
+async fn churn_tells_a_good_store_from_a_bad_one() {
+    check(|| Churn::new(1, 2, 10), &ALL_BUGS).await;
+}
+
+/// Its writes do not depend on its reads, so it cannot see conflicts being ignored.
+#[tokio::test]
+async fn mix_tells_a_good_store_from_a_bad_one() {
+    let bugs = [Mishap::AcknowledgedButLost, Mishap::RefusedButCommitted, Mishap::SeenLate];
+    for style in [mix::Style::NinetyTen, mix::Style::Saves, mix::Style::Steps] {
+        check(|| Mix::new(1, style, 300), &bugs).await;
+    }
+}
+
+#[tokio::test]
 async fn quillbox_notices_one_bad_commit_among_many() {
     for bug in [Mishap::AcknowledgedButLost, Mishap::RefusedButCommitted] {
-        let run = Run::load(Quillbox::new(2, Shape::small(20))).await;
+        let run = Run::load(Quillbox::new(2, Shape::small(20)), &[]).await;
         run.store.inflict(bug);
         let verdict = run.drive(CLOSED, 300).await.and(run.audit().await);
         assert!(matches!(verdict, Err(Error::Inconsistent(_))), "{bug:?} went unnoticed");
@@ -99,7 +121,7 @@ async fn quillbox_notices_one_bad_commit_among_many() {
 
 #[tokio::test]
 async fn quillbox_audit_notices_a_flipped_bit_or_a_lost_row_anywhere() {
-    let run = Run::load(Quillbox::new(3, Shape::small(2))).await;
+    let run = Run::load(Quillbox::new(3, Shape::small(2)), &[]).await;
     run.drive(Pace::Open { rate: 5000.0, in_flight_max: 50, burst: None }, 100).await.unwrap();
     let everything = Scan::of(range_of(run.workload.space()));
     for (key, value) in run.store.begin().scan(everything).await.unwrap() {
@@ -122,7 +144,7 @@ async fn quillbox_audit_notices_a_flipped_bit_or_a_lost_row_anywhere() {
 #[tokio::test]
 async fn quillbox_has_the_shape_of_the_job() {
     let bytes = 20_000_000;
-    let run = Run::load(Quillbox::new(u64::MAX, Shape::with_bytes(bytes))).await;
+    let run = Run::load(Quillbox::new(u64::MAX, Shape::with_bytes(bytes)), &[]).await;
     let loaded = run.store.written();
     assert!((0.9..1.1).contains(&(loaded.bytes as f64 / bytes as f64)), "{loaded:?}");
 

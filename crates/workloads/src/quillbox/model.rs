@@ -14,13 +14,12 @@
 use std::collections::VecDeque;
 
 use ledgerline_layers::{
-    Result, ensure,
+    Error, Result, ensure,
     records::{Change, RecordId},
 };
 use ledgerline_protocol::Version;
 
-/// How long a replaced revision is remembered: twice as long as a transaction can live.
-const MEMORY_VERSIONS: u64 = 10_000_000;
+use crate::workload::MEMORY_VERSIONS;
 
 /// One revision of one note.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -109,7 +108,7 @@ impl Folder {
                 && time.is_none_or(|time| time == write.time)
         };
         self.check_seen(at, seen.at.id, Some(committed), is_seen)
-            .map_err(|expected| crate::Error::Inconsistent(format!("saw {seen:?}, {expected}")))
+            .map_err(|expected| Error::Inconsistent(format!("saw {seen:?}, {expected}")))
     }
 
     pub fn check_vacant(&self, at: Version, id: RecordId) -> Result<()> {
@@ -145,7 +144,7 @@ impl Folder {
         for &(time, id) in page {
             let is_seen = |write: &Write| write.time == time && !write.deleted;
             self.check_seen(at, id, None, is_seen).map_err(|expected| {
-                crate::Error::Inconsistent(format!("note {id} is listed at {time}, {expected}"))
+                Error::Inconsistent(format!("note {id} is listed at {time}, {expected}"))
             })?;
         }
         let reach = page.last().filter(|_| full).copied().unwrap_or_default();
