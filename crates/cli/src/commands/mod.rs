@@ -1,6 +1,7 @@
 //! One module for each command, or family of them.
 
 mod admin;
+mod bench;
 mod dev;
 mod node;
 mod prepare;
@@ -31,6 +32,8 @@ pub enum Command {
     Status(status::ShowStatus),
     /// Read and write keys at a prompt
     Shell(shell::Shell),
+    /// Run a workload, check every answer, and report how fast it went
+    Bench(bench::Bench),
     /// Write the file by which nodes and clients will find a new cluster
     ClusterFile(prepare::NewClusterFile),
     /// Make a cluster's authority, and its node, operator and client certificates
@@ -56,6 +59,7 @@ impl Command {
             Self::Dev(command) => block_on(command.run()),
             Self::Status(command) => block_on(command.run()),
             Self::Shell(command) => block_on(command.run()),
+            Self::Bench(command) => block_on(command.run()),
             Self::ClusterFile(command) => command.run(),
             Self::Certificates(command) => command.run(),
             Self::Node(command) => block_on(command.run()),

@@ -1,0 +1,128 @@
+//! The threads that generate load. Each has its own event loop, client and worker, and they
+//! share only the workload's model.
+
+use std::{sync::Arc, thread};
+
+use anyhow::{Context, Result};
+use futures::future::try_join_all;
+use ledgerline_layers::Store;
+use ledgerline_runtime::{race, real};
+use ledgerline_workloads::{Ending, Plan, Progress, Worker, Workload};
+use tokio::{
+    runtime::{Builder, LocalOptions},
+    sync::{mpsc, oneshot},
+};
+
+use super::alarm::Alarm;
+
+#[derive(Clone, Copy)]
+pub enum Order {
+    Load,
+    Drive(Plan),
+    Audit,
+    Erase,
+}
+
+type Reply = oneshot::Sender<ledgerline_workloads::Result<Ending>>;
+
+#[derive(Default)]
+pub struct Crew {
+    pub progress: Vec<Arc<Progress>>,
+    orders: Vec<mpsc::Sender<(Order, Reply)>>,
+    threads: Vec<thread::JoinHandle<()>>,
+}
+
+impl Crew {
+    /// `connect` is called on each thread, inside its event loop, with its number.
+    pub async fn start<W: Workload + 'static, S: Store + 'static>(
+        workload: &Arc<W>,
+        threads: usize,
+        connect: impl Fn(usize) -> Result<S> + Send + Sync + 'static,
+    ) -> Result<Self> {
+        let connect = Arc::new(connect);
+        let mut crew = Self::default();
+        for index in 0..threads {
+            let (workload, connect) = (workload.clone(), connect.clone());
+            let (orders, inbox) = mpsc::channel(1);
+            let (ready, is_ready) = oneshot::channel();
+            let prepare = move || -> Result<_> {
+                let store = connect(index)?;
+                let worker = Worker::new(workload, store, real::runtime(None), index, threads);
+                Ok((worker, Alarm::new()?))
+            };
+            let main = move || {
+                run_on_new_event_loop(async move {
+                    match prepare() {
+                        Err(error) => _ = ready.send(Err(error)),
+                        Ok((worker, alarm)) => {
+                            _ = ready.send(Ok(worker.progress().clone()));
+                            obey(worker, alarm, inbox).await;
+                        }
+                    }
+                })
+            };
+            crew.orders.push(orders);
+            crew.threads.push(thread::Builder::new().name(format!("bench-{index}")).spawn(main)?);
+            crew.progress.push(is_ready.await.context("a thread failed to start")??);
+        }
+        Ok(crew)
+    }
+
+    /// Has every thread carry out `order`. If one fails, or this is dropped, the others give up.
+    pub async fn order(&self, order: Order) -> Result<Ending> {
+        let endings = try_join_all(self.orders.iter().map(async |orders| {
+            let (reply, answer) = oneshot::channel();
+            _ = orders.send((order, reply)).await;
+            anyhow::Ok(answer.await.context("a thread has panicked")??)
+        }));
+        let endings = endings.await?;
+        Ok(Ending {
+            unstarted: endings.iter().map(|ending| ending.unstarted).sum(),
+            abandoned: endings.iter().map(|ending| ending.abandoned).sum(),
+        })
+    }
+}
+
+impl Drop for Crew {
+    fn drop(&mut self) {
+        self.orders.clear();
+        self.threads.drain(..).for_each(|thread| _ = thread.join());
+    }
+}
+
+/// Runs `main` as a task, since waking the future given to `block_on` costs a system call. It
+/// holds thousands of transactions, so tokio's budget for one task does not suit it.
+fn run_on_new_event_loop(main: impl Future<Output = ()> + 'static) {
+    let tokio = Builder::new_current_thread().enable_all().build_local(LocalOptions::default());
+    let tokio = tokio.expect("cannot start an event loop");
+    _ = tokio.block_on(tokio.spawn_local(tokio::task::unconstrained(main)));
+}
+
+async fn obey<W: Workload, S: Store>(
+    worker: Worker<W, S>,
+    alarm: Alarm,
+    mut inbox: mpsc::Receiver<(Order, Reply)>,
+) {
+    while let Some((order, mut reply)) = inbox.recv().await {
+        let given_up = async {
+            reply.closed().await;
+            Ok(Ending::default())
+        };
+        let outcome = race(carry_out(&worker, &alarm, order), given_up).await;
+        _ = reply.send(outcome);
+    }
+}
+
+async fn carry_out<W: Workload, S: Store>(
+    worker: &Worker<W, S>,
+    alarm: &Alarm,
+    order: Order,
+) -> ledgerline_workloads::Result<Ending> {
+    match order {
+        Order::Drive(plan) => return worker.drive_with(plan, async |t| alarm.sleep(t).await).await,
+        Order::Load => worker.load().await?,
+        Order::Audit => worker.audit().await?,
+        Order::Erase => worker.erase().await?,
+    }
+    Ok(Ending::default())
+}

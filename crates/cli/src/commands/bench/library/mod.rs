@@ -1,0 +1,240 @@
+//! A [`Store`] behind any shared library with FoundationDB's C API, so that one job can be run on
+//! Ledgerline and on FoundationDB through the very same calls.
+//!
+//! Such a library does all its work on one network thread. To have more, we load copies of the
+//! file, which share nothing; FoundationDB's own multi-threaded client does the same.
+//!
+//! Every `unsafe` block here is a call that follows that API's documentation: handles outlive
+//! their uses, arguments are copied during the call, and results are copied before their future
+//! is destroyed.
+#![allow(unsafe_code, reason = "this is a C boundary")]
+
+mod api;
+
+use std::{
+    ffi::{CString, c_int},
+    fs,
+    os::unix::ffi::OsStrExt,
+    path::Path,
+    ptr,
+    sync::Arc,
+    thread,
+};
+
+use anyhow::Context;
+use api::{Api, Handle, KeyValue, Pending};
+use bytes::Bytes;
+use ledgerline_layers::{Error, Result, Row, Scan, Store, Transaction};
+use ledgerline_protocol::{KeyRange, Version, key_after};
+
+/// One loaded copy, whose network thread runs until this is dropped.
+pub struct Library {
+    api: &'static Api,
+    network: Option<thread::JoinHandle<c_int>>,
+}
+
+impl Library {
+    pub fn load_copies(path: &Path, copies: usize) -> anyhow::Result<Vec<Arc<Self>>> {
+        let load = |copy| {
+            if copy == 0 {
+                return Self::load(&path.canonicalize()?);
+            }
+            let file = tempfile::Builder::new().prefix("libfdb_c-").suffix(".so").tempfile()?;
+            fs::copy(path, &file)?;
+            Self::load(file.path())
+        };
+        let libraries: anyhow::Result<_> = (0..copies).map(load).collect();
+        libraries.with_context(|| format!("cannot load the client library {}", path.display()))
+    }
+
+    fn load(path: &Path) -> anyhow::Result<Arc<Self>> {
+        let library = Box::leak(Box::new(unsafe { libloading::Library::new(path) }?));
+        let api = &*Box::leak(Box::new(unsafe { Api::find(library) }?));
+        api.check(unsafe { (api.select_api_version_impl)(api::API_VERSION, api::API_VERSION) })?;
+        api.check(unsafe { (api.setup_network)() })?;
+        let run = move || unsafe { (api.run_network)() };
+        let network = thread::Builder::new().name("network".into()).spawn(run)?;
+        Ok(Arc::new(Self { api, network: Some(network) }))
+    }
+
+    pub fn open(self: &Arc<Self>, cluster: &Path) -> anyhow::Result<ForeignStore> {
+        let (path, mut handle) = (CString::new(cluster.as_os_str().as_bytes())?, ptr::null_mut());
+        let opened =
+            self.api.check(unsafe { (self.api.create_database)(path.as_ptr(), &mut handle) });
+        opened.with_context(|| format!("the client library cannot use {}", cluster.display()))?;
+        Ok(ForeignStore { library: self.clone(), handle })
+    }
+}
+
+impl Drop for Library {
+    fn drop(&mut self) {
+        if unsafe { (self.api.stop_network)() } == 0 {
+            self.network.take().map(thread::JoinHandle::join);
+        }
+    }
+}
+
+pub struct ForeignStore {
+    library: Arc<Library>,
+    handle: Handle,
+}
+
+impl Store for ForeignStore {
+    type Transaction = ForeignTransaction;
+
+    fn begin(&self) -> ForeignTransaction {
+        let (api, mut handle) = (self.library.api, ptr::null_mut());
+        let created =
+            api.check(unsafe { (api.database_create_transaction)(self.handle, &mut handle) });
+        created.expect("making a transaction needs nothing but memory");
+        ForeignTransaction { api, handle }
+    }
+}
+
+impl Drop for ForeignStore {
+    fn drop(&mut self) {
+        unsafe { (self.library.api.database_destroy)(self.handle) }
+    }
+}
+
+pub struct ForeignTransaction {
+    api: &'static Api,
+    handle: Handle,
+}
+
+/// Calls a function of the transaction, passing each `bytes` as a pointer and a length.
+macro_rules! call {
+    ($this:ident.$function:ident($(bytes $bytes:expr),* $(; $($other:expr),*)?)) => {
+        unsafe {
+            ($this.api.$function)(
+                $this.handle $(, $bytes.as_ptr(), $bytes.len() as c_int)* $($(, $other)*)?
+            )
+        }
+    };
+}
+
+impl ForeignTransaction {
+    fn pending(&self, future: Handle) -> Pending {
+        unsafe { Pending::new(self.api, future) }
+    }
+
+    /// Appends some more of the scan to `rows`, and returns whether there may be yet more.
+    async fn page(&self, scan: &Scan, rows: &mut Vec<Row>) -> Result<bool> {
+        let (api, KeyRange { begin, end }) = (self.api, &scan.range);
+        let limit = scan.limit.map_or(0, |limit| (limit - rows.len()) as c_int);
+        #[rustfmt::skip]
+        let pending = self.pending(unsafe {
+            (api.transaction_get_range)(
+                self.handle,
+                begin.as_ptr(), begin.len() as c_int, 0, 1,
+                end.as_ptr(), end.len() as c_int, 0, 1,
+                limit, 0, api::STREAMING_WANT_ALL, 0, scan.snapshot.into(), scan.reverse.into(),
+            )
+        });
+        pending.ready().await?;
+        let (mut array, mut count, mut more) = (ptr::null(), 0, 0);
+        api.check(unsafe {
+            (api.future_get_keyvalue_array)(pending.handle, &mut array, &mut count, &mut more)
+        })?;
+        rows.extend((0..count as usize).map(|index| unsafe {
+            let KeyValue { key, key_length, value, value_length } = array.add(index).read();
+            (copy(key, key_length), copy(value, value_length))
+        }));
+        Ok(more != 0)
+    }
+}
+
+/// # Safety
+///
+/// There must be `length` bytes at `data`.
+unsafe fn copy(data: *const u8, length: c_int) -> Bytes {
+    match length {
+        0 => Bytes::new(),
+        _ => Bytes::copy_from_slice(unsafe { std::slice::from_raw_parts(data, length as usize) }),
+    }
+}
+
+impl Transaction for ForeignTransaction {
+    /// Asks at once, so that a caller who awaits it after a read finds it ready.
+    fn read_version(&self) -> impl Future<Output = Result<Version>> {
+        let pending = self.pending(call!(self.transaction_get_read_version()));
+        async move {
+            pending.ready().await?;
+            let mut version = 0;
+            self.api.check(unsafe { (self.api.future_get_int64)(pending.handle, &mut version) })?;
+            Ok(Version(version as u64))
+        }
+    }
+
+    async fn get(&self, key: Vec<u8>) -> Result<Option<Bytes>> {
+        let pending = self.pending(call!(self.transaction_get(bytes key; 0)));
+        pending.ready().await?;
+        let (mut present, mut value, mut length) = (0, ptr::null(), 0);
+        self.api.check(unsafe {
+            (self.api.future_get_value)(pending.handle, &mut present, &mut value, &mut length)
+        })?;
+        Ok((present != 0).then(|| unsafe { copy(value, length) }))
+    }
+
+    async fn scan(&self, mut scan: Scan) -> Result<Vec<Row>> {
+        let mut rows = Vec::new();
+        while scan.limit != Some(rows.len()) && self.page(&scan, &mut rows).await? {
+            match rows.last() {
+                Some((key, _)) if scan.reverse => scan.range.end = key.clone(),
+                Some((key, _)) => scan.range.begin = key_after(key),
+                None => {}
+            }
+        }
+        Ok(rows)
+    }
+
+    fn set(&self, key: Vec<u8>, value: Vec<u8>) {
+        call!(self.transaction_set(bytes key, bytes value));
+    }
+
+    fn clear(&self, key: Vec<u8>) {
+        call!(self.transaction_clear(bytes key));
+    }
+
+    fn clear_range(&self, range: KeyRange) {
+        call!(self.transaction_clear_range(bytes range.begin, bytes range.end));
+    }
+
+    fn add(&self, key: Vec<u8>, amount: i64) {
+        let amount = amount.to_le_bytes();
+        call!(self.transaction_atomic_op(bytes key, bytes amount; api::MUTATION_ADD));
+    }
+
+    fn set_stamped_key(&self, key: Vec<u8>, value: Vec<u8>) {
+        call!(self.transaction_atomic_op(bytes key, bytes value; api::MUTATION_STAMPED_KEY));
+    }
+
+    fn set_stamped_value(&self, key: Vec<u8>, value: Vec<u8>) {
+        call!(self.transaction_atomic_op(bytes key, bytes value; api::MUTATION_STAMPED_VALUE));
+    }
+
+    fn depend_on(&self, key: &[u8]) {
+        let end = key_after(key);
+        let code =
+            call!(self.transaction_add_conflict_range(bytes key, bytes end; api::CONFLICT_READ));
+        self.api.check(code).expect("a key that was read can be depended on");
+    }
+
+    async fn commit(&self) -> Result<Version> {
+        self.pending(call!(self.transaction_commit())).done().await?;
+        let mut version = 0;
+        self.api.check(call!(self.transaction_get_committed_version(; &mut version)))?;
+        Ok(Version(version.max(0) as u64))
+    }
+
+    async fn on_error(&self, error: Error) -> Result<()> {
+        let Error::Foreign { code, .. } = error else { return Err(error) };
+        self.pending(call!(self.transaction_on_error(; code))).done().await
+    }
+}
+
+impl Drop for ForeignTransaction {
+    fn drop(&mut self) {
+        call!(self.transaction_destroy());
+    }
+}

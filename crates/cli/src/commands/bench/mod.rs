@@ -1,0 +1,250 @@
+//! `ledgerline bench`: runs a workload that checks its answers, and reports how fast it went.
+//!
+//! The `crew` of threads does the work, through the Rust client or a C `library`. This thread
+//! takes it through the `session`'s phases, keeps the `tally`, meters `cpu` and writes the `report`.
+
+mod alarm;
+mod cpu;
+mod crew;
+mod library;
+mod report;
+mod session;
+mod tally;
+
+use std::{num::NonZeroUsize, path::PathBuf, sync::Arc, time::Duration};
+
+use anyhow::{Result, bail};
+use bytesize::ByteSize;
+use clap::{Args, Subcommand, ValueEnum};
+use crew::Crew;
+use ledgerline_client::Database;
+use ledgerline_runtime::real;
+use ledgerline_workloads::{
+    Workload,
+    churn::Churn,
+    hot::{self, Hot},
+    mix::{self, Mix},
+    quillbox::{self, Quillbox},
+};
+use library::Library;
+use session::Session;
+
+use super::ClusterArgs;
+
+#[derive(Args)]
+pub struct Bench {
+    #[command(subcommand)]
+    job: Job,
+}
+
+#[derive(Subcommand)]
+enum Job {
+    /// The main job: saving, syncing and listing notes. Rates count saves
+    Quillbox {
+        /// How much data to load, before copies
+        #[arg(long, default_value = "325MB")]
+        size: ByteSize,
+        #[command(flatten)]
+        options: Options,
+    },
+    /// Increments of scattered counters, a few of which all want the same range. Rates count the others
+    Hot {
+        /// What the hot transactions do
+        #[arg(long, value_enum, default_value = "counter")]
+        style: HotStyle,
+        /// The hot transactions' share of all; 0 for a run without the trouble
+        #[arg(long, default_value_t = 0.03, value_parser = share)]
+        share: f64,
+        #[command(flatten)]
+        options: Options,
+    },
+    /// Queues under churn, half with a backlog and half nearly empty
+    Queue {
+        #[arg(long, default_value = "16")]
+        queues: NonZeroUsize,
+        #[command(flatten)]
+        options: Options,
+    },
+    /// Plain reads and writes of small values
+    Mix {
+        #[arg(long, value_enum, default_value = "90-10")]
+        style: MixStyle,
+        #[arg(long, default_value = "1000000")]
+        keys: NonZeroUsize,
+        #[command(flatten)]
+        options: Options,
+    },
+    /// A read version, a get and a commit, each timed alone [default rate: 500]
+    Latency {
+        #[command(flatten)]
+        options: Options,
+    },
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum HotStyle {
+    /// Read one counter, and write it back
+    Counter,
+    /// Scan one index page, and insert into it
+    Page,
+    /// Add to one counter atomically
+    Add,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum MixStyle {
+    /// 80% read 10 keys, and 20% read 5 and write 5
+    #[value(name = "90-10")]
+    NinetyTen,
+    /// Read 10 keys
+    Reads,
+    /// Scan 100 rows
+    Scans,
+    /// Write 45 keys, 7 KB in all
+    Saves,
+}
+
+#[derive(Args)]
+struct Options {
+    #[command(flatten)]
+    cluster: ClusterArgs,
+    /// Open loop: offer so many a second. Several rates run in turn on the same data
+    #[arg(long, value_delimiter = ',', value_parser = positive)]
+    rate: Vec<f64>,
+    /// Closed loop, which is used when no rate is given. Several counts run in turn
+    #[arg(long, value_delimiter = ',', default_value = "200", conflicts_with = "rate")]
+    clients: Vec<NonZeroUsize>,
+    /// Step up from --rate [default: 1000] to find the top rate within --p99-ms
+    #[arg(long, conflicts_with_all = ["clients", "burst_rate"])]
+    find_top: bool,
+    /// The latency within which a rate counts as sustained
+    #[arg(long, default_value_t = 25.0, value_parser = positive)]
+    p99_ms: f64,
+    /// How long to measure each step
+    #[arg(long, default_value = "20", value_parser = positive_seconds)]
+    seconds: Duration,
+    /// Seconds to run each step before measuring
+    #[arg(long, default_value = "2", value_parser = seconds)]
+    warm_up: Duration,
+    /// Offer this rate instead during the middle half of the measured time
+    #[arg(long, requires = "rate", value_parser = positive)]
+    burst_rate: Option<f64>,
+    /// Open loop: further arrivals wait, while their latency runs
+    #[arg(long, default_value = "10000")]
+    in_flight_max: NonZeroUsize,
+    /// Threads, each with its own event loop and client [default: a quarter of the cores, at most 8]
+    #[arg(long)]
+    threads: Option<NonZeroUsize>,
+    /// Run through this implementation of FoundationDB's C API, in place of the Rust client
+    #[arg(long, value_name = "PATH")]
+    client_lib: Option<PathBuf>,
+    /// Copies of that library to load, each with its own network thread [default: one a thread]
+    #[arg(long, requires = "client_lib")]
+    network_threads: Option<NonZeroUsize>,
+    /// Meter these local processes as the servers [default: ask the cluster]
+    #[arg(long, value_delimiter = ',', value_name = "PIDS")]
+    server_pids: Vec<u32>,
+    /// Seconds in each entry of the timeline
+    #[arg(long, default_value = "1", value_parser = positive_seconds)]
+    interval: Duration,
+    /// After loading, wait until this Unix time, so that several processes measure together
+    #[arg(long, value_parser = seconds, value_name = "TIME")]
+    start_at: Option<Duration>,
+    /// Leave the data in the cluster. It is always left after a wrong answer
+    #[arg(long)]
+    keep: bool,
+    /// Print the report as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+impl Bench {
+    pub async fn run(self) -> Result<()> {
+        let seed = rand::random();
+        match self.job {
+            Job::Quillbox { size, options } => {
+                let shape = quillbox::Shape::with_bytes(size.as_u64());
+                options.run("quillbox", seed, Quillbox::new(seed, shape)).await
+            }
+            Job::Hot { style, share, options } => {
+                let style = match style {
+                    HotStyle::Counter => hot::Style::Counter,
+                    HotStyle::Page => hot::Style::Page,
+                    HotStyle::Add => hot::Style::Add,
+                };
+                options.run("hot", seed, Hot::new(seed, style, share, 100_000)).await
+            }
+            Job::Queue { queues, options } => {
+                options.run("queue", seed, Churn::new(seed, queues.get(), 1000)).await
+            }
+            Job::Mix { style, keys, options } => {
+                let style = match style {
+                    MixStyle::NinetyTen => mix::Style::NinetyTen,
+                    MixStyle::Reads => mix::Style::Reads,
+                    MixStyle::Scans => mix::Style::Scans,
+                    MixStyle::Saves => mix::Style::Saves,
+                };
+                options.run("mix", seed, Mix::new(seed, style, keys.get())).await
+            }
+            Job::Latency { mut options } => {
+                options.threads.get_or_insert(NonZeroUsize::MIN);
+                if options.rate.is_empty() {
+                    options.rate.push(500.0);
+                }
+                options.run("latency", seed, Mix::new(seed, mix::Style::Steps, 10_000)).await
+            }
+        }
+    }
+}
+
+impl Options {
+    async fn run(&self, name: &str, seed: u64, workload: impl Workload + 'static) -> Result<()> {
+        let workload = Arc::new(workload);
+        let crew = self.start_crew(&workload).await?;
+        let mut report = Session::new(self, &*workload, &crew)?.run(name, seed).await;
+        report.facts = workload.facts().into_iter().collect();
+        match self.json {
+            true => println!("{}", serde_json::to_string(&report)?),
+            false => print!("{report}"),
+        }
+        match report.failure {
+            Some(failure) => bail!(failure),
+            None => Ok(()),
+        }
+    }
+
+    async fn start_crew(&self, workload: &Arc<impl Workload + 'static>) -> Result<Crew> {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let threads = self.threads.map_or((cores / 4).clamp(1, 8), usize::from);
+        let Some(path) = &self.client_lib else {
+            let (file, tls) = self.cluster.load()?;
+            let connect = move |_| Ok(Database::connect(real::runtime(tls.clone()), &file));
+            return Crew::start(workload, threads, connect).await;
+        };
+        let copies = self.network_threads.map_or(threads, usize::from).min(threads);
+        let libraries = Library::load_copies(path, copies)?;
+        let cluster = self.cluster.cluster.clone();
+        Crew::start(workload, threads, move |thread| libraries[thread % copies].open(&cluster))
+            .await
+    }
+}
+
+fn positive(text: &str) -> Result<f64, &'static str> {
+    let number = text.parse().ok().filter(|number: &f64| number.is_finite() && *number > 0.0);
+    number.ok_or("expected a number above zero")
+}
+
+fn share(text: &str) -> Result<f64, &'static str> {
+    let share = text.parse().ok().filter(|share| (0.0..1.0).contains(share));
+    share.ok_or("expected a number from 0 up to, but not including, 1")
+}
+
+fn seconds(text: &str) -> Result<Duration, &'static str> {
+    let seconds = text.parse().ok().filter(|seconds| (0.0..1e10).contains(seconds));
+    seconds.map(Duration::from_secs_f64).ok_or("expected a number of seconds")
+}
+
+fn positive_seconds(text: &str) -> Result<Duration, &'static str> {
+    let is_long_enough = |duration: &Duration| *duration >= Duration::from_millis(10);
+    seconds(text).ok().filter(is_long_enough).ok_or("expected 0.01 seconds or more")
+}
