@@ -23,6 +23,7 @@ use tokio::io::AsyncRead;
 
 use crate::{
     frame::{self, FRAME_BYTES_MAX, FrameReader, Header, Hello, Kind},
+    intake::Intake,
     outbox::Outbox,
 };
 
@@ -34,6 +35,8 @@ const QUEUED_BYTES_MAX: usize = 8 << 20;
 const OPEN_REQUESTS_MAX: usize = 100_000;
 /// After this many requests from one caller, the others get a turn.
 const REQUESTS_IN_A_ROW_MAX: usize = 128;
+/// Frames up to this size take too little memory to trouble the [`Intake`] with.
+const UNCOUNTED_FRAME_BYTES_MAX: usize = 32 << 10;
 const HELLO_BYTES_MAX: usize = 256;
 const SILENCE_TICK: Duration = Duration::from_secs(10);
 const SILENT_TICKS_MAX: u32 = 6;
@@ -49,6 +52,7 @@ pub(crate) fn stream_cost(body_bytes: usize) -> usize {
 pub async fn serve(
     runtime: &Runtime,
     cluster: ClusterId,
+    intake: &Intake,
     accepted: Accepted,
     handle: impl FnMut(Incoming),
 ) {
@@ -62,7 +66,7 @@ pub async fn serve(
         closed: Signal::new(false),
     }));
     let session = &session.0;
-    let read = async { session.read(runtime, cluster, reader, handle).await.unwrap_err() };
+    let read = async { session.read(runtime, cluster, intake, reader, handle).await.unwrap_err() };
     let io = race(read, session.outbox.drain_into(writer));
     let error = race(io, session.silence(runtime)).await;
     tracing::trace!(%error, "caller gone");
@@ -100,6 +104,7 @@ impl Session {
         self: &Arc<Self>,
         runtime: &Runtime,
         cluster: ClusterId,
+        intake: &Intake,
         socket: impl AsyncRead + Unpin,
         mut handle: impl FnMut(Incoming),
     ) -> io::Result<Infallible> {
@@ -114,16 +119,46 @@ impl Session {
             self.outbox.below(QUEUED_BYTES_MAX).await;
             match reader.next(FRAME_BYTES_MAX)? {
                 Some((header, body)) => self.on_frame(header, body, &mut handle)?,
-                None => {
-                    reader.fill().await?;
-                    self.silent_ticks.store(0, Relaxed);
+                None if reader.unfinished().1 > UNCOUNTED_FRAME_BYTES_MAX => {
+                    self.fill_large_frame(runtime, intake, &mut reader).await?
                 }
+                None => self.fill(&mut reader).await?,
             }
             in_a_row += 1;
             if in_a_row % REQUESTS_IN_A_ROW_MAX == 0 {
                 yield_now().await;
             }
         }
+    }
+
+    async fn fill(&self, reader: &mut FrameReader<impl AsyncRead + Unpin>) -> io::Result<()> {
+        reader.fill().await?;
+        self.silent_ticks.store(0, Relaxed);
+        Ok(())
+    }
+
+    async fn fill_large_frame(
+        &self,
+        runtime: &Runtime,
+        intake: &Intake,
+        reader: &mut FrameReader<impl AsyncRead + Unpin>,
+    ) -> io::Result<()> {
+        let ((_, frame_bytes), hang_up) = (reader.unfinished(), Signal::new(false));
+        let claim = intake.claim(frame_bytes, runtime.now(), hang_up.clone());
+        let evicted = async {
+            hang_up.wait_until(|hang_up| *hang_up).await;
+            Err(io::ErrorKind::OutOfMemory.into())
+        };
+        let fill = async {
+            while let (arrived_bytes, _) = reader.unfinished()
+                && arrived_bytes < frame_bytes
+            {
+                claim.grow_to(arrived_bytes, runtime.now());
+                self.fill(reader).await?;
+            }
+            Ok(())
+        };
+        race(evicted, fill).await
     }
 
     /// Returns the reason to refuse this caller, if there is one.

@@ -128,6 +128,12 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         decode(&mut self.buffer, bytes_max)
     }
 
+    /// How much of the next frame has arrived, and its size, once [`Self::next`] has found none.
+    pub fn unfinished(&self) -> (usize, usize) {
+        let announced = self.buffer.get(..PREFIX_BYTES).map_or(0, |mut prefix| prefix.get_u32_le());
+        (self.buffer.len(), PREFIX_BYTES + announced as usize)
+    }
+
     /// Waits for more bytes. The buffer grows only as they arrive, whatever a frame claims.
     pub async fn fill(&mut self) -> io::Result<()> {
         if self.buffer.is_empty() && self.buffer.try_reclaim(4 * READ_BYTES_MAX) {

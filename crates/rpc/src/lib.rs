@@ -8,18 +8,21 @@
 //! has been silent for seconds, nothing here times out.
 //!
 //! Memory is bounded on both sides: a caller refuses to queue more than a fixed amount, a callee
-//! stops reading from a caller that does not read its replies, and a stream sends only what its
+//! stops reading from a caller that does not read its replies, [`Intake`] bounds what callers have half
+//! sent, and a stream sends only what its
 //! receiver has room for.
 
 mod callee;
 mod caller;
 mod frame;
+mod intake;
 mod outbox;
 mod replies;
 
 pub use callee::{Feed, Incoming, Responder, StreamClosed, serve};
 pub use caller::{Peer, Rpc};
 pub use frame::count_frames;
+pub use intake::Intake;
 pub use replies::{PendingReply, Replies};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -6,7 +6,7 @@ use ledgerline_protocol::{
 use ledgerline_rpc::Rpc;
 use ledgerline_runtime::{Runtime, Signal};
 
-use crate::Settings;
+use crate::{Histogram, Metrics, Settings};
 
 /// What a node gives to each of its roles.
 pub struct Host {
@@ -14,6 +14,7 @@ pub struct Host {
     pub rpc: Rpc,
     pub info: NodeInfo,
     pub settings: Settings,
+    pub metrics: Metrics,
     /// Only ever replaced by a newer one. `None` until the node has heard of any record.
     pub view: Signal<Option<Arc<View>>>,
     pub orders: Signal<Orders>,
@@ -41,6 +42,14 @@ impl Host {
     /// Ends once the node knows that a generation after this one is chosen.
     pub async fn superseded(&self, generation: GenerationId) {
         self.wait_for_record(|record| (record.ordinal() > generation.ordinal).then_some(())).await;
+    }
+
+    /// Runs `work`, and records how long it took in one of the node's `metrics.stages`.
+    pub async fn timed<T>(&self, stage: &Histogram, work: impl Future<Output = T>) -> T {
+        let start = self.runtime.now();
+        let output = work.await;
+        stage.record(self.runtime.now() - start);
+        output
     }
 
     /// Takes in a view, unless a newer one is known.

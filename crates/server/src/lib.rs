@@ -10,6 +10,7 @@ mod coordinator;
 mod distributor;
 mod host;
 mod log;
+mod metrics;
 mod node;
 mod proxy;
 pub mod resolver;
@@ -18,5 +19,6 @@ mod settings;
 mod storage;
 mod twin_file;
 
-pub use node::{Hardware, NodeError, NodeHandle, NodeOptions, run};
+pub use metrics::{Histogram, Metrics};
+pub use node::{Hardware, NodeError, NodeHandle, NodeOptions, Observation, run};
 pub use settings::Settings;

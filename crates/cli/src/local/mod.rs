@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::{
     authority::{Authority, DAY},
-    files,
+    files, resources,
 };
 
 /// The two files for outsiders, whose presence says that the cluster is ready.
@@ -46,6 +46,12 @@ impl LocalCluster {
     pub async fn start(mut plan: Plan) -> Result<Self> {
         plan.dir = std::path::absolute(&plan.dir)?;
         let lock = lock(&plan)?;
+        plan.check()?;
+        // Were a port another cluster's, its node would be mistaken for ours.
+        for index in 0..plan.nodes {
+            let address = plan.address(index).as_str().parse()?;
+            resources::bind(address, || std::net::TcpListener::bind(address)).await?;
+        }
         let (file, tls) = prepare(&plan)?;
         let founded = plan.dir.join(FOUNDED_FILE);
         let has_data = founded.exists() && (0..plan.nodes).any(|i| plan.data_dir(i).exists());
@@ -187,7 +193,6 @@ fn lock(plan: &Plan) -> Result<fs::File> {
 
 /// Makes the files that nodes need, unless an earlier start has.
 fn prepare(plan: &Plan) -> Result<(ClusterFile, Option<Tls>)> {
-    plan.check()?;
     plan.remember()?;
     for stale in [CLUSTER_FILE, NODES_FILE] {
         _ = fs::remove_file(plan.dir.join(stale));

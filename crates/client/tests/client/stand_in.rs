@@ -351,7 +351,9 @@ impl Environment for StandIn {
             let accepted = Accepted { socket: Box::new(theirs), trust: Trust::Client };
             let handle = |incoming| _ = tokio::spawn(this.clone().handle(node, incoming));
             this.world.update(|world| world.connections += 1);
-            race(this.world.wait_until(is_dead), serve(&runtime, CLUSTER, accepted, handle)).await;
+            let intake = ledgerline_rpc::Intake::new(usize::MAX);
+            let serving = serve(&runtime, CLUSTER, &intake, accepted, handle);
+            race(this.world.wait_until(is_dead), serving).await;
             this.world.update(|world| world.connections -= 1);
         });
         Box::pin(ready(Ok(Box::new(ours) as _)))

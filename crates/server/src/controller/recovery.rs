@@ -75,6 +75,8 @@ impl Controller {
 
         let (copy_tail, swap) = (copied - start - seal, self.host.runtime.now() - copied);
         tracing::info!(generation, ?seal, ?copy_tail, ?swap, reason, "recovery is complete");
+        self.host.metrics.recoveries.add(1);
+        self.host.metrics.stages.recovery.record(seal + copy_tail + swap);
         probe("controller: recovered");
         self.note_recovery(RecoveryStatus { generation, reason, seal, copy_tail, swap });
         self.waiting_for.replace(None);

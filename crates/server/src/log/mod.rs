@@ -101,6 +101,11 @@ impl Log {
         self.disk_error.borrow().clone()
     }
 
+    pub fn queues(&self) -> [(&'static str, usize); 2] {
+        let cached = self.cache.borrow().bytes;
+        [("log_unwritten_batches", self.unwritten.read(Vec::len)), ("log_cached_bytes", cached)]
+    }
+
     pub fn watermark(&self) -> Mark {
         let holdings = self.holdings.borrow();
         holdings.values().map(|holding| holding.watermark.get()).max().unwrap_or_default()
@@ -238,7 +243,8 @@ impl Log {
 
     async fn flush(&self, store: &mut Store, unwritten: Vec<(Frame, Waiter)>) {
         let (frames, waiters): (Vec<_>, Vec<_>) = unwritten.into_iter().unzip();
-        let written = store.append(&frames).await;
+        let written =
+            self.host.timed(&self.host.metrics.stages.log_sync, store.append(&frames)).await;
         self.set_disk_error(written.as_ref().err());
         let reply = written.as_ref().map(drop).map_err(|error| LogError::Disk(error.to_string()));
         for (frame, location) in frames.iter().zip(written.unwrap_or_default()) {

@@ -2,6 +2,7 @@
 
 mod diagnosis;
 mod membership;
+mod observation;
 mod pipeline;
 mod router;
 
@@ -15,11 +16,12 @@ use ledgerline_protocol::{
     messages::control::{Admission, Orders},
     status::{NodeClass, NodeInfo},
 };
-use ledgerline_rpc::Rpc;
+use ledgerline_rpc::{Intake, Rpc};
 use ledgerline_runtime::{Accepted, Disk, Instant, Listener, Runtime, Signal, Tasks, Usage, race};
 use serde::{Deserialize, Serialize};
 
-use self::pipeline::Pipeline;
+pub use self::observation::Observation;
+use self::{observation::Observers, pipeline::Pipeline};
 use crate::{
     Settings,
     controller::{self, Controller},
@@ -36,6 +38,9 @@ const LEAVE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Lets the last answers, and the view that replaces this node, reach its clients.
 const LEAVE_LINGER: Duration = Duration::from_millis(100);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The share of the node's memory that half-received requests may take, and the least.
+const INTAKE_MEMORY_DIVISOR: u64 = 8;
+const INTAKE_BYTES_MIN: u64 = 32 << 20;
 
 pub struct NodeOptions {
     pub cluster: ClusterFile,
@@ -57,6 +62,7 @@ pub struct Hardware {
 /// Reaches a running node from outside, from any thread.
 #[derive(Clone, Default)]
 pub struct NodeHandle {
+    observers: Observers,
     leaving: Signal<bool>,
 }
 
@@ -92,6 +98,7 @@ struct Node {
     tasks: Tasks,
     cluster: ClusterFile,
     disk: Arc<dyn Disk>,
+    intake: Intake,
     leaving: Signal<bool>,
     coordinator: Rc<Coordinator>,
     controller: Signal<Option<Rc<Controller>>>,
@@ -128,6 +135,9 @@ pub async fn run(
             pipeline: Signal::default(),
             log: Log::start(host.clone(), tasks.clone(), disk.clone()),
             load: Cell::new((runtime.now(), runtime.usage(), 0.0)),
+            intake: Intake::new(
+                (host.settings.memory_bytes / INTAKE_MEMORY_DIVISOR).max(INTAKE_BYTES_MIN) as usize,
+            ),
             leaving: handle.leaving,
             tasks: tasks.clone(),
             host,
@@ -140,6 +150,7 @@ pub async fn run(
         tasks.spawn(node.clone().follow_generations());
         tasks.spawn(node.clone().distribute_when_named(database));
         tasks.spawn(node.clone().remember_records(file, identity));
+        tasks.spawn(node.clone().answer_observers(handle.observers));
         let own = node.clone();
         tasks.spawn(async move {
             while let Some(socket) = loopback.next().await {
@@ -183,6 +194,7 @@ fn new_host(rpc: Rpc, info: NodeInfo, settings: Settings) -> Host {
         rpc,
         info,
         settings,
+        metrics: Default::default(),
         view: Signal::default(),
         orders: Signal::new(orders),
         controller: Signal::default(),
@@ -225,7 +237,14 @@ impl Node {
         let this = self.clone();
         self.tasks.spawn(async move {
             let route = |incoming| _ = this.route(incoming);
-            ledgerline_rpc::serve(&this.host.runtime, this.cluster.id, accepted, route).await;
+            ledgerline_rpc::serve(
+                &this.host.runtime,
+                this.cluster.id,
+                &this.intake,
+                accepted,
+                route,
+            )
+            .await;
         });
     }
 

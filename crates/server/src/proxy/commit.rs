@@ -53,7 +53,8 @@ impl Proxy {
             // Commits that arrive during this call may join: nothing above the mark can have been
             // acknowledged or read before this batch is durable.
             let mark = self.sequencer.call(&request);
-            let mark = self.expect(&self.sequencer, "sequencer", 1.0, mark).await?;
+            let mark = self.expect(&self.sequencer, "sequencer", 1.0, mark);
+            let mark = self.host.timed(&self.host.metrics.stages.sequence, mark).await?;
             let batch = self.queue.update(|queue| queue.take_batch(self.host.settings.batch_bytes));
             let busy = batch.len() >= BUSY_TRANSACTIONS;
             self.tasks.spawn(self.clone().commit_batch(mark, batch));
@@ -66,7 +67,9 @@ impl Proxy {
     }
 
     async fn commit_batch(self: Rc<Self>, mark: Mark, transactions: Vec<Transaction>) {
-        match self.unless_over(self.check(mark, &transactions)).await {
+        let checked =
+            self.host.timed(&self.host.metrics.stages.resolve, self.check(mark, &transactions));
+        match self.unless_over(checked).await {
             Ok(aborts) => {
                 let batch = winners(mark, &transactions, &aborts);
                 let committed = match self.unless_over(self.make_durable(batch)).await {
@@ -75,17 +78,20 @@ impl Proxy {
                 };
                 // Losers too are answered only now, so that their retry sees what beat them.
                 for ((stamp, transaction), abort) in stamps(mark).zip(transactions).zip(aborts) {
-                    transaction.answer(match (abort, committed) {
-                        (Some(abort), _) => CommitOutcome::NotCommitted(abort),
-                        (None, Some(true)) => CommitOutcome::Committed(stamp),
-                        (None, Some(false)) => refused(Refusal::Unavailable),
-                        (None, None) => CommitOutcome::Unknown,
-                    });
+                    transaction.answer(
+                        &self.host,
+                        match (abort, committed) {
+                            (Some(abort), _) => CommitOutcome::NotCommitted(abort),
+                            (None, Some(true)) => CommitOutcome::Committed(stamp),
+                            (None, Some(false)) => refused(Refusal::Unavailable),
+                            (None, None) => CommitOutcome::Unknown,
+                        },
+                    );
                 }
             }
-            Err(Failed) => {
-                transactions.into_iter().for_each(|t| t.answer(refused(Refusal::Unavailable)))
-            }
+            Err(Failed) => transactions
+                .into_iter()
+                .for_each(|t| t.answer(&self.host, refused(Refusal::Unavailable))),
         }
         self.queue.update(|queue| queue.batches_in_flight -= 1);
     }
@@ -154,10 +160,14 @@ impl Proxy {
     /// Ends once the watermark has reached the batch.
     async fn make_durable(&self, batch: Batch) -> Result<(), Failed> {
         let (generation, mark) = (self.id(), batch.mark);
-        self.append(Append { generation, watermark: self.watermark.get(), batch }).await?;
+        let (metrics, bytes) = (&self.host.metrics, batch.mutations.packed().len());
+        let append = self.append(Append { generation, watermark: self.watermark.get(), batch });
+        self.host.timed(&metrics.stages.append, append).await?;
         // This waits for other proxies' batches too, so its delays are for the sequencer to blame.
-        let reached = self.sequencer.call(&ReportDurable { generation, number: mark.number }).await;
+        let reached = self.sequencer.call(&ReportDurable { generation, number: mark.number });
+        let reached = self.host.timed(&metrics.stages.watermark, reached).await;
         reached.map_err(|error| self.fail(&self.sequencer, format!("{error}, as sequencer")))?;
+        metrics.committed_bytes.add(bytes);
         self.watermark.set(self.watermark.get().max(mark));
         Ok(())
     }

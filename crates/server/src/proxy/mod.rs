@@ -94,7 +94,7 @@ impl Proxy {
             reader.send(&Err(Refusal::Unavailable));
         }
         for transaction in self.queue.update(|queue| std::mem::take(&mut queue.transactions)) {
-            transaction.answer(refused(Refusal::Unavailable));
+            transaction.answer(&self.host, refused(Refusal::Unavailable));
         }
     }
 
@@ -120,7 +120,7 @@ impl Proxy {
             return reply.send(&CommitOutcome::NotCommitted(Abort::Invalid(reason)));
         }
         let priority = permitted(commit.priority, reply.trust());
-        self.enqueue(Transaction::of_client(commit, reply), priority);
+        self.enqueue(Transaction::of_client(commit, reply, self.host.runtime.now()), priority);
     }
 
     fn enqueue(&self, transaction: Transaction, priority: Priority) {
@@ -133,9 +133,9 @@ impl Proxy {
             Priority::Batch => queued < bytes_max / 4 && !stopped,
         };
         if self.failed.get() {
-            return transaction.answer(refused(Refusal::Unavailable));
+            return transaction.answer(&self.host, refused(Refusal::Unavailable));
         } else if !admitted {
-            return transaction.answer(refused(OVERLOADED));
+            return transaction.answer(&self.host, refused(OVERLOADED));
         }
         self.queue.update(|queue| {
             queue.bytes += transaction.bytes();
@@ -144,6 +144,12 @@ impl Proxy {
                 _ => queue.transactions.push_back(transaction),
             }
         });
+    }
+
+    pub fn queues(&self) -> [(&'static str, usize); 3] {
+        let (commits, batches) = self.queue.read(|q| (q.transactions.len(), q.batches_in_flight));
+        let readers = self.readers.read(Vec::len);
+        [("proxy_commits", commits), ("proxy_batches", batches), ("proxy_read_versions", readers)]
     }
 
     fn id(&self) -> GenerationId {

@@ -22,7 +22,10 @@ impl Proxy {
             self.readers.wait_until(|readers| !readers.is_empty()).await;
             // They stay in the list meanwhile, so that a proxy that fails can tell them.
             let asked = self.readers.read(Vec::len);
-            let watermark = self.confirmed_watermark().await?;
+            let metrics = &self.host.metrics;
+            let watermark =
+                self.host.timed(&metrics.stages.read_version, self.confirmed_watermark()).await?;
+            metrics.read_versions.add(asked);
             let served: Vec<_> = self.readers.update(|readers| readers.drain(..asked).collect());
             served.into_iter().for_each(|reader| reader.send(&Ok(watermark.version)));
         }

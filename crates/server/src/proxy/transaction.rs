@@ -12,6 +12,9 @@ use ledgerline_protocol::{
     },
 };
 use ledgerline_rpc::Responder;
+use ledgerline_runtime::Instant;
+
+use crate::host::Host;
 
 /// What a transaction costs a queue or a batch beyond its own bytes.
 const OVERHEAD_BYTES: usize = 256;
@@ -26,14 +29,15 @@ pub(super) struct Transaction {
 }
 
 enum Asker {
-    Client(Responder<Commit>),
+    /// With the time of arrival.
+    Client(Responder<Commit>, Instant),
     Proxy(oneshot::Sender<CommitOutcome>),
 }
 
 impl Transaction {
-    pub fn of_client(commit: Commit, responder: Responder<Commit>) -> Self {
+    pub fn of_client(commit: Commit, responder: Responder<Commit>, now: Instant) -> Self {
         let Commit { id, read_version, reads, writes, mutations, .. } = commit;
-        let asker = Asker::Client(responder);
+        let asker = Asker::Client(responder, now);
         Self { attempt: Some((id, read_version)), reads, writes, mutations, asker }
     }
 
@@ -56,9 +60,13 @@ impl Transaction {
         OVERHEAD_BYTES + packed.iter().map(|bytes| bytes.len()).sum::<usize>()
     }
 
-    pub fn answer(self, outcome: CommitOutcome) {
+    pub fn answer(self, host: &Host, outcome: CommitOutcome) {
         match self.asker {
-            Asker::Client(responder) => responder.send(&outcome),
+            Asker::Client(responder, arrival) => {
+                host.metrics.commits.count(&outcome);
+                host.metrics.stages.commit.record(host.runtime.now() - arrival);
+                responder.send(&outcome);
+            }
             Asker::Proxy(sender) => _ = sender.send(outcome),
         }
     }

@@ -100,6 +100,7 @@ impl Storage {
             }
             _ => return self.handle_other(incoming),
         };
+        self.host.metrics.reads.add(1);
         match (read, self.server()) {
             (Some(read), Ok(server)) => server.on_read(read),
             (Some(read), Err(error)) => read.refuse(error),
@@ -109,6 +110,18 @@ impl Storage {
 
     pub fn report(&self) -> StorageReport {
         self.server().map(|server| server.report()).unwrap_or_default()
+    }
+
+    pub fn queues(&self) -> Option<[(&'static str, usize); 2]> {
+        self.server().ok().map(|server| server.waiting.queues())
+    }
+
+    /// Whether it is still opening, or refuses readers for lack of their versions.
+    pub fn is_behind(&self) -> bool {
+        match self.server() {
+            Ok(server) => server.lag() == subscription::Lag::Serious,
+            Err(error) => error != ReadError::NotHere,
+        }
     }
 
     pub fn disk_error(&self) -> Option<String> {

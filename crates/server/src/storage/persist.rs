@@ -57,8 +57,11 @@ impl Server {
         metadata: Vec<u8>,
         must_sync: bool,
     ) -> Result<(), EngineError> {
-        self.engine.write(unwritten.segment.clone(), metadata).await?;
-        if must_sync { self.engine.make_durable().await } else { Ok(()) }
+        let write = async {
+            self.engine.write(unwritten.segment.clone(), metadata).await?;
+            if must_sync { self.engine.make_durable().await } else { Ok(()) }
+        };
+        self.host.timed(&self.host.metrics.stages.engine_write, write).await
     }
 
     /// Opens the engine again after a failed write. Reads go on between the attempts, and the

@@ -52,6 +52,13 @@ pub struct Waiting {
     rows: RefCell<Rows>,
 }
 
+impl Waiting {
+    pub fn queues(&self) -> [(&'static str, usize); 2] {
+        let parked = self.parked.borrow().len();
+        [("storage_parked_reads", parked), ("storage_cold_read_bytes", self.cold_bytes.get())]
+    }
+}
+
 impl Server {
     pub fn on_read(self: &Rc<Self>, read: Read) {
         match self.admit(&read) {
@@ -70,7 +77,11 @@ impl Server {
             .borrow_mut()
             .extract_if(.., |(_, read)| read.version() <= applied)
             .collect();
-        ready.into_iter().for_each(|(_, read)| self.on_read(read));
+        let now = self.host.runtime.now();
+        for (since, read) in ready {
+            self.host.metrics.stages.read_parked.record(now - since);
+            self.on_read(read);
+        }
     }
 
     pub fn lag(&self) -> Lag {
@@ -185,7 +196,8 @@ impl Server {
                 cold_gets.len().saturating_sub(1) / COLD_GETS_IN_A_GROUP * COLD_GETS_IN_A_GROUP;
             cold_gets.split_off(last_group)
         };
-        let values = self.engine.get(gets.iter().map(|(get, _)| get.key.to_vec()).collect()).await;
+        let values = self.engine.get(gets.iter().map(|(get, _)| get.key.to_vec()).collect());
+        let values = self.host.timed(&self.host.metrics.stages.read_cold, values).await;
         self.release_cold(gets.len() * COLD_BYTES_MIN);
         let values = values.and_then(|values| self.check_engine().map(|()| values));
         for (index, (get, responder)) in gets.into_iter().enumerate() {
@@ -237,7 +249,8 @@ impl Server {
         read: &Read,
     ) -> Result<Progress, ReadError> {
         let retired = self.store.borrow().window.retired();
-        let fetched = self.engine.scan(scan.rest(), scan.direction(), rows.rest_of(limit)).await;
+        let fetched = self.engine.scan(scan.rest(), scan.direction(), rows.rest_of(limit));
+        let fetched = self.host.timed(&self.host.metrics.stages.read_cold, fetched).await;
         let fetched = fetched.map_err(|error| self.on_read_error(error))?;
         self.admit(read)?;
         let window = &mut self.store.borrow_mut().window;

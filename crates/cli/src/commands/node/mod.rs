@@ -1,7 +1,7 @@
 //! `ledgerline node`: gives the server a real port, folder and engine, and runs it on this thread.
 
 mod logging;
-mod resources;
+mod monitor;
 
 use std::{net::SocketAddr, path::PathBuf, rc::Rc, sync::Arc, time::Duration};
 
@@ -10,14 +10,15 @@ use bytesize::ByteSize;
 use clap::{Args, ValueEnum};
 use ledgerline_engine::RocksEngine;
 use ledgerline_protocol::{Address, Machine, Trust, status::NodeClass};
-use ledgerline_runtime::real;
+use ledgerline_runtime::real::{self, TcpListener};
 use ledgerline_server::{Hardware, NodeHandle, NodeOptions, Settings};
 use tokio::signal::unix::{SignalKind, signal};
 
 use self::logging::LogFormat;
 use super::{ClusterArgs, parse_address};
+use crate::resources;
 
-/// A hand-over takes moments, unless the cluster cannot spare the node or is down itself.
+/// A node that runs gives up on its hand-over sooner. This is for one that is stuck starting.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(10);
 const MEMORY_BYTES_MIN: u64 = 32 << 20;
 
@@ -96,7 +97,7 @@ impl Node {
         let settings = self.settings()?;
         let listen = self.listen_address(tls.is_some()).await?;
         let disk = resources::lock_folder(&self.data_dir).await?;
-        let listener = resources::listen(listen, tls.clone()).await?;
+        let listener = resources::bind(listen, || TcpListener::bind(listen, tls.clone())).await?;
         let engine_bytes = (settings.memory_bytes / 100 * 45) as usize;
         let engine = RocksEngine::new(self.data_dir.join("storage"), engine_bytes)?;
         let hardware = Hardware {
@@ -113,6 +114,9 @@ impl Node {
             settings,
         };
         let handle = NodeHandle::default();
+        if let Some(address) = self.metrics {
+            monitor::start(address, handle.clone()).await?;
+        }
         tokio::spawn(leave_when_told(handle.clone())?);
         let running = ledgerline_server::run(options, hardware, handle);
         running.await.with_context(|| self.data_dir.display().to_string())?;

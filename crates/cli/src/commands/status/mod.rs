@@ -3,6 +3,8 @@
 mod json;
 mod text;
 
+use std::{collections::BTreeSet, time::Duration};
+
 use anyhow::Result;
 use clap::Args;
 use ledgerline_protocol::status::{NodeStatus, Status};
@@ -43,8 +45,7 @@ impl ShowStatus {
 /// Whether there is nothing for an operator to do, or to wait for, before stopping a machine.
 fn is_healthy(status: &Status) -> bool {
     let machines = status.nodes.iter().filter(|node| !is_excluded(status, node));
-    let machines: std::collections::BTreeSet<_> =
-        machines.map(|n| &n.info.process.machine).collect();
+    let machines: BTreeSet<_> = machines.map(|n| &n.info.process.machine).collect();
     let achievable = machines.len().saturating_sub(3).min(2);
     let in_trouble =
         |node: &NodeStatus| node.down_for.is_some() || node.report.disk_error.is_some();
@@ -54,14 +55,15 @@ fn is_healthy(status: &Status) -> bool {
         && !status.nodes.iter().any(|node| in_trouble(node) && !is_excluded(status, node))
 }
 
-fn is_excluded(status: &Status, node: &NodeStatus) -> bool {
+pub fn is_excluded(status: &Status, node: &NodeStatus) -> bool {
     status.configuration.excluded.contains(&node.info.process.machine)
 }
 
-/// How far a storage server that holds shards is behind the newest commit.
-fn lag(status: &Status, node: &NodeStatus) -> Option<std::time::Duration> {
+/// The least by which a storage server that holds shards is behind the newest commit.
+pub fn lag(status: &Status, node: &NodeStatus) -> Option<Duration> {
+    /// Reports are up to a heartbeat old, which is no lag.
+    const REPORT_AGE_VERSIONS: u64 = 1_100_000;
     let storage = node.report.storage.as_ref().filter(|storage| storage.holds_shards)?;
-    let newest =
-        if node.down_for.is_some() { status.version } else { node.report.watermark.version };
-    Some(std::time::Duration::from_micros(newest.since(storage.applied.version)))
+    let newest = node.report.watermark.version.max(status.version.minus(REPORT_AGE_VERSIONS));
+    Some(Duration::from_micros(newest.since(storage.applied.version)))
 }

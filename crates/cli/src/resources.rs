@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow};
 use ledgerline_protocol::Address;
-use ledgerline_runtime::real::{Folder, TcpListener, Tls};
+use ledgerline_runtime::real::Folder;
 
 /// A predecessor that has just been killed keeps its folder and port until the kernel is done with it.
 const PREDECESSOR_TRIES: u32 = 200;
@@ -29,23 +29,17 @@ pub async fn lock_folder(path: &Path) -> Result<Folder> {
     })
 }
 
-pub async fn listen(address: SocketAddr, tls: Option<Tls>) -> Result<TcpListener> {
-    let bound = outwait(ErrorKind::AddrInUse, || TcpListener::bind(address, tls.clone())).await;
-    bound.map_err(|error| explain_bind(address, error))
-}
-
-pub fn explain_bind(address: SocketAddr, error: io::Error) -> anyhow::Error {
-    match error.kind() {
+/// Runs `bind`, which must listen on `address`.
+pub async fn bind<T>(address: SocketAddr, bind: impl Fn() -> io::Result<T>) -> Result<T> {
+    outwait(ErrorKind::AddrInUse, bind).await.map_err(|error| match error.kind() {
         ErrorKind::AddrInUse => {
-            anyhow!(
-                "{address} is taken: stop the program that listens there, or choose another port"
-            )
+            anyhow!("{address} is taken: stop what listens there, or choose another port")
         }
         ErrorKind::AddrNotAvailable => {
             anyhow!("{address} is not an address of this machine: correct it, or pass --listen")
         }
         _ => anyhow!("cannot listen on {address}: {error}; choose another address"),
-    }
+    })
 }
 
 async fn outwait<T>(held: ErrorKind, take: impl Fn() -> io::Result<T>) -> io::Result<T> {
@@ -73,4 +67,10 @@ pub async fn resolve(address: &Address, may_be_public: bool) -> Result<SocketAdd
 
 pub fn host_name() -> String {
     rustix::system::uname().nodename().to_string_lossy().into_owned()
+}
+
+pub fn resident_bytes() -> Option<u64> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?;
+    Some(line.trim_end_matches("kB").trim().parse::<u64>().ok()? << 10)
 }

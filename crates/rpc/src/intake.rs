@@ -1,0 +1,117 @@
+//! A bound on the memory that all of a node's callers together can tie up in frames that they have
+//! begun to send but not finished.
+//!
+//! At the bound we hang up on one caller rather than make all wait, since whoever holds the memory
+//! may never let go. First to go are frames that have dawdled, then the largest, and of equal ones
+//! the newest: so the pipeline's ordinary batches pass, and of many large commits some finish.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use ledgerline_runtime::{Instant, Signal, probe};
+use parking_lot::Mutex;
+
+const DAWDLING: Duration = Duration::from_secs(2);
+
+/// Shared by all of a node's connections. Cheap to clone.
+#[derive(Clone)]
+pub struct Intake(Arc<Mutex<State>>);
+
+struct State {
+    bytes: usize,
+    bytes_max: usize,
+    frames: BTreeMap<u64, Unfinished>,
+    tickets: u64,
+}
+
+struct Unfinished {
+    arrived_bytes: usize,
+    announced_bytes: usize,
+    began: Instant,
+    hang_up: Signal<bool>,
+}
+
+impl Intake {
+    /// One frame alone may exceed `bytes_max`.
+    pub fn new(bytes_max: usize) -> Self {
+        let state = State { bytes: 0, bytes_max, frames: BTreeMap::new(), tickets: 0 };
+        Self(Arc::new(Mutex::new(state)))
+    }
+
+    /// Starts to count a frame. If it must give way, `hang_up` turns true.
+    pub(crate) fn claim(
+        &self,
+        announced_bytes: usize,
+        now: Instant,
+        hang_up: Signal<bool>,
+    ) -> Claim {
+        let mut state = self.0.lock();
+        state.tickets += 1;
+        let ticket = state.tickets;
+        let frame = Unfinished { arrived_bytes: 0, announced_bytes, began: now, hang_up };
+        state.frames.insert(ticket, frame);
+        Claim { intake: self.clone(), ticket }
+    }
+}
+
+impl State {
+    fn release(&mut self, ticket: u64) -> Option<Unfinished> {
+        self.frames.remove(&ticket).inspect(|frame| self.bytes -= frame.arrived_bytes)
+    }
+
+    fn evict_one(&mut self, now: Instant) -> Option<Unfinished> {
+        if self.bytes <= self.bytes_max || self.frames.len() <= 1 {
+            return None;
+        }
+        let rank = |frame: &Unfinished| (now - frame.began > DAWDLING, frame.announced_bytes);
+        let (&ticket, _) = self.frames.iter().max_by_key(|(_, frame)| rank(frame))?;
+        self.release(ticket)
+    }
+}
+
+/// One frame's share, until it is dropped.
+pub(crate) struct Claim {
+    intake: Intake,
+    ticket: u64,
+}
+
+impl Claim {
+    pub fn grow_to(&self, arrived_bytes: usize, now: Instant) {
+        let mut state = self.intake.0.lock();
+        let Some(frame) = state.frames.get_mut(&self.ticket) else { return };
+        let before = std::mem::replace(&mut frame.arrived_bytes, arrived_bytes);
+        state.bytes = state.bytes - before + arrived_bytes;
+        while let Some(frame) = state.evict_one(now) {
+            probe("rpc: hung up on an unfinished frame");
+            frame.hang_up.set(true);
+        }
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        self.intake.0.lock().release(self.ticket);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn dawdlers_go_first_then_the_largest_then_the_newest() {
+        let intake = Intake::new(100);
+        let receive = |arrived, announced, second| {
+            let (now, hang_up) = (Instant(Duration::from_secs(second)), Signal::new(false));
+            let claim = intake.claim(announced, now, hang_up.clone());
+            claim.grow_to(arrived, now);
+            (claim, hang_up)
+        };
+        assert!(!receive(500, 600, 0).1.get(), "a frame that is alone may be any size");
+
+        let (dawdler, first) = (receive(40, 50, 0), receive(40, 90, 5));
+        let second = receive(40, 90, 5);
+        assert_eq!([&dawdler, &first, &second].map(|frame| frame.1.get()), [true, false, false]);
+        let small = receive(30, 35, 5);
+        assert_eq!([&first, &second, &small].map(|frame| frame.1.get()), [false, true, false]);
+    }
+}

@@ -1,0 +1,137 @@
+//! What a node counts and times. Its roles share one thread, so recording is a plain addition.
+//! Whatever can simply be looked at, such as a queue's depth, is not kept here: see
+//! [`crate::Observation`].
+
+use std::{cell::Cell, time::Duration};
+
+use ledgerline_protocol::messages::proxy::{Abort, CommitOutcome};
+
+/// Totals since the process started.
+#[derive(Clone, Default)]
+pub struct Metrics {
+    pub commits: Commits,
+    pub committed_bytes: Counter,
+    pub read_versions: Counter,
+    pub reads: Counter,
+    pub recoveries: Counter,
+    pub stages: Stages,
+}
+
+/// Clients' commits, by the answer that this node's proxy gave.
+#[derive(Clone, Default)]
+pub struct Commits {
+    pub committed: Counter,
+    pub conflict: Counter,
+    pub too_old: Counter,
+    pub refused: Counter,
+    pub unknown: Counter,
+}
+
+#[derive(Clone, Default)]
+pub struct Stages {
+    /// A proxy's round of read versions.
+    pub read_version: Histogram,
+    /// One commit, from its arrival at a proxy to its answer. The next four are its batch's steps.
+    pub commit: Histogram,
+    pub sequence: Histogram,
+    pub resolve: Histogram,
+    pub append: Histogram,
+    pub watermark: Histogram,
+    pub log_sync: Histogram,
+    /// A read's wait for its version to reach storage.
+    pub read_parked: Histogram,
+    /// A trip to the engine's threads, for reads that its cache could not answer.
+    pub read_cold: Histogram,
+    pub engine_write: Histogram,
+    pub recovery: Histogram,
+}
+
+impl Commits {
+    pub(crate) fn count(&self, outcome: &CommitOutcome) {
+        let counter = match outcome {
+            CommitOutcome::Committed(_) => &self.committed,
+            CommitOutcome::NotCommitted(Abort::Conflict(_)) => &self.conflict,
+            CommitOutcome::NotCommitted(Abort::TooOld) => &self.too_old,
+            CommitOutcome::NotCommitted(_) => &self.refused,
+            CommitOutcome::Unknown => &self.unknown,
+        };
+        counter.add(1);
+    }
+
+    pub fn by_name(&self) -> [(&'static str, &Counter); 5] {
+        [
+            ("committed", &self.committed),
+            ("conflict", &self.conflict),
+            ("too_old", &self.too_old),
+            ("refused", &self.refused),
+            ("unknown", &self.unknown),
+        ]
+    }
+}
+
+impl Stages {
+    pub fn by_name(&self) -> [(&'static str, &Histogram); 11] {
+        [
+            ("read_version", &self.read_version),
+            ("commit", &self.commit),
+            ("sequence", &self.sequence),
+            ("resolve", &self.resolve),
+            ("append", &self.append),
+            ("watermark", &self.watermark),
+            ("log_sync", &self.log_sync),
+            ("read_parked", &self.read_parked),
+            ("read_cold", &self.read_cold),
+            ("engine_write", &self.engine_write),
+            ("recovery", &self.recovery),
+        ]
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct Counter(Cell<u64>);
+
+impl Counter {
+    pub(crate) fn add(&self, amount: usize) {
+        self.0.update(|total| total.wrapping_add(amount as u64));
+    }
+
+    pub fn get(&self) -> u64 {
+        self.0.get()
+    }
+}
+
+const BOUNDS_MICROS: [u64; 17] = [
+    50, 100, 250, 500, 1_000, 2_500, 5_000, 10_000, 25_000, 50_000, 100_000, 250_000, 500_000,
+    1_000_000, 2_500_000, 5_000_000, 10_000_000,
+];
+
+#[derive(Clone, Default)]
+pub struct Histogram {
+    /// One for each bound, and one for all that is longer.
+    buckets: [Counter; BOUNDS_MICROS.len() + 1],
+    sum: Cell<Duration>,
+}
+
+impl Histogram {
+    pub(crate) fn record(&self, time: Duration) {
+        let bucket = BOUNDS_MICROS.partition_point(|&bound| Duration::from_micros(bound) < time);
+        self.buckets[bucket].add(1);
+        self.sum.update(|sum| sum.saturating_add(time));
+    }
+
+    /// Each bound, with how many times were no longer than it.
+    pub fn cumulative(&self) -> impl Iterator<Item = (Duration, u64)> {
+        BOUNDS_MICROS.iter().zip(&self.buckets).scan(0, |total, (&bound, bucket)| {
+            *total += bucket.get();
+            Some((Duration::from_micros(bound), *total))
+        })
+    }
+
+    pub fn count(&self) -> u64 {
+        self.buckets.iter().map(Counter::get).sum()
+    }
+
+    pub fn sum(&self) -> Duration {
+        self.sum.get()
+    }
+}
