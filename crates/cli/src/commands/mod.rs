@@ -2,6 +2,7 @@
 
 mod admin;
 mod bench;
+mod check;
 mod dev;
 mod node;
 mod prepare;
@@ -46,6 +47,8 @@ pub enum Command {
     Exclude(admin::Exclude),
     /// Let excluded machines take roles and data again
     Include(admin::Include),
+    /// Compare the replicas of every shard
+    Check(check::Check),
     /// Show or override the numbers of proxies, resolvers and log teams
     Configure(admin::ConfigureCounts),
     /// Let a cluster stop waiting for a machine whose disks are gone for good
@@ -66,6 +69,7 @@ impl Command {
             Self::Init(command) => block_on(command.run()),
             Self::Exclude(command) => block_on(command.run()),
             Self::Include(command) => block_on(command.run()),
+            Self::Check(command) => block_on(command.run()),
             Self::Configure(command) => block_on(command.run()),
             Self::DeclareLost(command) => block_on(command.run()),
         }

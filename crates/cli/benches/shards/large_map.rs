@@ -1,0 +1,174 @@
+//! Forty terabytes do not fit on one machine, but their map does. This writes one of empty shards,
+//! dealt out so that each server follows about 4,000 separate ranges, as each of 120 would.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use futures::future::try_join_all;
+use ledgerline_cli::local::Plan;
+use ledgerline_client::{Database, Options, Transaction};
+use ledgerline_protocol::{
+    Key, KeyRange,
+    limits::COPIES,
+    shard_map::{self, Move, Replica, Shard, TENURE_KEY, Tenure},
+    status::{NodeClass, Role},
+};
+use ledgerline_runtime::race;
+use rand::seq::IndexedRandom;
+
+use crate::rig::Rig;
+
+const SHARDS: usize = 160_000;
+/// Neighbours with the same team. Six servers are each in half of the teams, so a quarter of the
+/// runs begin a new range for any one of them.
+const SHARDS_PER_RUN: usize = 10;
+const RUNS_PER_TRANSACTION: usize = 200;
+const RECOVERIES: usize = 9;
+
+pub async fn run() -> Result<()> {
+    // Otherwise the empty shards would soon be merged again.
+    let node_arguments = vec!["--replace-after".into(), "1h".into()];
+    let shape = |plan| Plan { nodes: 11, pipeline_nodes: 5, node_arguments, ..plan };
+    let mut rig = Rig::start(shape).await?;
+    rig.settle().await;
+    let small = median_pause(&mut rig).await?;
+
+    let began = Instant::now();
+    write_map(&rig).await?;
+    println!("wrote the map in {:.1?}", began.elapsed());
+    let large = median_pause(&mut rig).await?;
+    println!(
+        "the pause is {:.2} times a small cluster's (target 2)",
+        large.div_duration_f64(small)
+    );
+    Ok(())
+}
+
+/// Kills the sequencer's node, a log's and the distributor's in turn.
+async fn median_pause(rig: &mut Rig) -> Result<Duration> {
+    let mut pauses = Vec::new();
+    for role in [Role::Sequencer, Role::Log, Role::Distributor].iter().cycle().take(RECOVERIES) {
+        rig.wait_for_full_strength().await;
+        let nodes = rig.status().await.nodes;
+        let Some(victim) = nodes.iter().find(|node| node.roles.contains(role)) else { continue };
+        let (victim, database) = (rig.index_of(victim), rig.database().clone());
+        let mut longest = Duration::ZERO;
+        let fail = async {
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            rig.node(victim).signal(ledgerline_cli::local::Signal::KILL);
+            tokio::time::sleep(Duration::from_secs(3)).await;
+            Ok(())
+        };
+        race(fail, keep_committing(&database, &mut longest)).await?;
+        pauses.push(longest);
+        rig.restart(victim).await?;
+    }
+    let shards = rig.status().await.distribution.map_or(0, |distribution| distribution.shards);
+    println!("{shards} shards: pauses of {pauses:.0?}");
+    pauses.sort();
+    Ok(pauses[pauses.len() / 2])
+}
+
+/// Each transaction reads what the last one wrote, so storage has to be following the new logs.
+async fn keep_committing(database: &Database, longest: &mut Duration) -> Result<()> {
+    loop {
+        let began = Instant::now();
+        let increment = async |tx: Transaction| {
+            tx.get("counter").await?;
+            tx.add("counter", 1);
+            Ok(())
+        };
+        let timing = async {
+            loop {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+                *longest = began.elapsed().max(*longest);
+            }
+        };
+        race(database.run(increment), timing).await?;
+        *longest = began.elapsed().max(*longest);
+    }
+}
+
+/// First one shard for each run, which real moves take to its team, and then those are split.
+async fn write_map(rig: &Rig) -> Result<()> {
+    let database = rig.database().with_options(Options::system());
+    let nodes = rig.status().await.nodes;
+    let servers = nodes.iter().map(|node| &node.info).filter(|of| of.class != NodeClass::Pipeline);
+    let servers: Vec<Replica> = servers
+        .map(|info| Replica {
+            node: info.id,
+            address: info.process.address.clone(),
+            machine: info.process.machine.clone(),
+        })
+        .collect();
+    let runs: Vec<usize> = (0..SHARDS).step_by(SHARDS_PER_RUN).collect();
+    for runs in runs.chunks(RUNS_PER_TRANSACTION) {
+        let deal = |rest: Shard, id| {
+            let mut shards = cut(&rest, runs.iter().map(|run| key(run + SHARDS_PER_RUN)));
+            for shard in shards.iter_mut().take(runs.len()) {
+                let mut team: Vec<_> =
+                    servers.choose_multiple(&mut rand::rng(), COPIES).cloned().collect();
+                team.sort();
+                shard.moving = (team != shard.owners).then_some(Move { id, team });
+            }
+            shards
+        };
+        replace(&database, &runs[..1], deal).await?;
+    }
+    wait_for_shards(rig, runs.len()).await;
+    for runs in runs.chunks(RUNS_PER_TRANSACTION) {
+        let split = |run: Shard, _| {
+            let first = runs.iter().find(|&&first| key(first) == run.range.begin).unwrap();
+            cut(&run, (first + 1..first + SHARDS_PER_RUN).map(key))
+        };
+        replace(&database, runs, split).await?;
+    }
+    wait_for_shards(rig, SHARDS).await;
+    Ok(())
+}
+
+async fn wait_for_shards(rig: &Rig, shards: usize) {
+    rig.wait_for(|status| status.distribution.as_ref().is_some_and(|of| of.shards > shards as u64))
+        .await;
+    rig.settle().await;
+}
+
+/// Replaces each of some shards by its pieces, deposing the distributor as a successor would.
+async fn replace(
+    database: &Database,
+    shards: &[usize],
+    pieces: impl Fn(Shard, u64) -> Vec<Shard>,
+) -> Result<()> {
+    let change = async |tx: Transaction| {
+        let revision = Tenure::decode(&tx.get(TENURE_KEY).await?.unwrap_or_default())?.revision + 1;
+        tx.set(TENURE_KEY, Tenure { holder: 0, revision }.encode());
+        let reads = shards.iter().map(|&index| tx.get(shard_map::shard_key(&key(index))));
+        for value in try_join_all(reads).await? {
+            for shard in pieces(Shard::decode(&value.unwrap_or_default())?, revision) {
+                let KeyRange { begin, end } = &shard.range;
+                tx.set(shard_map::shard_key(begin), shard.encode());
+                for assignee in shard.assignees() {
+                    tx.set(shard_map::assignment_key(assignee.node, begin), end);
+                }
+                for destination in shard.destinations() {
+                    let stamp = shard_map::encode_number(revision);
+                    tx.set(shard_map::stamp_key(destination.node), stamp);
+                }
+            }
+        }
+        anyhow::Ok(())
+    };
+    database.try_run(change).await
+}
+
+fn cut(shard: &Shard, cuts: impl Iterator<Item = Key>) -> Vec<Shard> {
+    let KeyRange { begin, end } = shard.range.clone();
+    let bounds: Vec<Key> = [begin].into_iter().chain(cuts).chain([end]).collect();
+    let ranges = bounds.windows(2).map(|pair| KeyRange::new(pair[0].clone(), pair[1].clone()));
+    ranges.map(|range| Shard { range, ..shard.clone() }).collect()
+}
+
+/// Where a shard begins, as long as a key of Quillbox's.
+fn key(shard: usize) -> Key {
+    if shard == 0 { Key::new() } else { format!("a large map/{shard:020}").into() }
+}

@@ -1,0 +1,60 @@
+//! Scenarios that show shards splitting, moving and healing on real processes.
+//!
+//!     cargo bench -p ledgerline-cli --bench shards -- growth | moves | memory | large-map
+//!
+//! Each prints its figures beside their targets. A wrong answer, or replicas that differ, end it
+//! with an error. Data goes in a temporary folder, which `TMPDIR` chooses.
+#![allow(clippy::disallowed_methods, reason = "this runs on the real clock")]
+
+mod growth;
+mod job;
+mod large_map;
+mod memory;
+mod moves;
+mod rig;
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use clap::{Parser, ValueEnum};
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Scenario {
+    /// Grow from 5 to 16 nodes under load, wipe two, and then wipe two others
+    Growth,
+    /// How fast a new node is filled, and what clients feel of it
+    Moves,
+    /// Resident memory with five times as much on disk, while a server is down and after
+    Memory,
+    /// The pause of a recovery with 160,000 shards, against that with two
+    LargeMap,
+}
+
+#[derive(Parser)]
+struct Arguments {
+    #[arg(default_value = "growth")]
+    scenario: Scenario,
+    /// How much data to load, before copies
+    #[arg(long)]
+    data: Option<ByteSize>,
+    /// Saves a second
+    #[arg(long, default_value_t = 1500.0)]
+    rate: f64,
+    /// How long the memory scenario keeps its server down
+    #[arg(long, default_value = "5min")]
+    outage: humantime::Duration,
+    /// Cargo passes this
+    #[arg(long, hide = true)]
+    bench: bool,
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> Result<()> {
+    let Arguments { scenario, data, rate, outage, .. } = Arguments::parse();
+    let bytes = |megabytes| data.unwrap_or(ByteSize::mb(megabytes)).as_u64();
+    match scenario {
+        Scenario::Growth => growth::run(bytes(325), rate).await,
+        Scenario::Moves => moves::run(bytes(1500), rate).await,
+        Scenario::Memory => memory::run(bytes(6800), rate, outage.into()).await,
+        Scenario::LargeMap => large_map::run().await,
+    }
+}

@@ -1,0 +1,53 @@
+//! `ledgerline check`: compares the replicas of every shard.
+
+use anyhow::{Result, ensure};
+use bytesize::ByteSize;
+use clap::Args;
+use ledgerline_client::check::{Findings, Mismatch, check};
+
+use super::ClusterArgs;
+use crate::progress::Progress;
+
+#[derive(Args)]
+pub struct Check {
+    #[command(flatten)]
+    cluster: ClusterArgs,
+}
+
+impl Check {
+    pub async fn run(self) -> Result<()> {
+        let cluster = self.cluster.connect()?;
+        let status = cluster.status().await?;
+        let reason = status.waiting_for.unwrap_or_default();
+        ensure!(status.available, "the cluster is unavailable: {reason}");
+
+        let mut progress = Progress::default();
+        let on_progress = |so_far: &Findings| progress.show(format!("Compared {}", extent(so_far)));
+        let findings = check(&cluster.database, on_progress).await?;
+        drop(progress);
+
+        println!("Compared {}.", extent(&findings));
+        findings.mismatches.iter().for_each(print_mismatch);
+        for (owner, reason) in &findings.unverified {
+            println!("{owner} was left out: it {reason}");
+        }
+        ensure!(
+            findings.mismatches.is_empty(),
+            "replicas differ: stop the node that is the odd one out and empty its data folder"
+        );
+        ensure!(findings.is_clean(), "the others agree, but some replicas could not be compared");
+        println!("All replicas agree.");
+        Ok(())
+    }
+}
+
+fn extent(Findings { shards, rows, bytes, .. }: &Findings) -> String {
+    format!("{shards} shards, {rows} rows, {}", ByteSize(*bytes))
+}
+
+fn print_mismatch(Mismatch { range, version, digests }: &Mismatch) {
+    println!("Replicas differ in {range} at version {version}:");
+    for (owner, digest) in digests {
+        println!("  {owner}  {} rows, checksum {:016x}", digest.rows, digest.checksum);
+    }
+}
