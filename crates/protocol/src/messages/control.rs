@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Ballot, BatchNumber, GenerationId, Machine, Record, View,
+    Address, Ballot, BatchNumber, BootId, GenerationId, Machine, Record, View,
     status::{Distribution, NodeInfo, NodeReport, NodeStatus},
 };
 
@@ -117,7 +117,12 @@ pub struct Complain {
 
 /// To the controller, from the distributor, a few times a second.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReportDistribution(pub Option<Distribution>);
+pub struct ReportDistribution {
+    /// One that has been replaced may go by an old map, so the controller does not believe it.
+    pub from: BootId,
+    /// `None` while it is taking over.
+    pub distribution: Option<Distribution>,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Membership {

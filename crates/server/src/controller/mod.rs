@@ -156,11 +156,13 @@ impl Controller {
 
     pub fn on_distribution(
         &self,
-        ReportDistribution(distribution): ReportDistribution,
+        ReportDistribution { from, distribution }: ReportDistribution,
     ) -> Membership {
         let trim = distribution.as_ref().map(|distribution| distribution.trim);
         self.trim.set(self.trim.get().max(trim.unwrap_or_default()));
-        self.distribution.replace(distribution);
+        if self.view.read(|view| view.distributor.as_ref().is_some_and(|it| it.boot == from)) {
+            self.distribution.replace(distribution);
+        }
         Membership { nodes: self.nodes(), listening_for: self.host.runtime.now() - self.elected }
     }
 

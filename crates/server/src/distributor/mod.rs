@@ -33,7 +33,7 @@ use ledgerline_protocol::{
     },
     shard_map::Replica,
 };
-use ledgerline_runtime::{Tasks, probe};
+use ledgerline_runtime::{Tasks, probe, race};
 
 use self::{
     plan::{Cutting, Planner},
@@ -55,13 +55,39 @@ const RESTART_DELAY: Duration = Duration::from_secs(1);
 
 /// Runs until it is dropped.
 pub async fn run(host: Rc<Host>, database: Database) {
+    let in_office = RefCell::default();
+    let hold_office = async {
+        loop {
+            // One that is cut off from the controller may have been replaced without knowing.
+            host.controller.wait_until(Option::is_some).await;
+            let serving =
+                Tasks::run(async |tasks| serve(&host, &database, &tasks, &in_office).await);
+            let Err(error) = serving.await;
+            in_office.take();
+            probe("distributor: had to take over again");
+            tracing::warn!(%error, "the distributor is starting again");
+            host.runtime.sleep(RESTART_DELAY).await;
+        }
+    };
+    race(hold_office, report(&host, &in_office)).await;
+}
+
+/// Trades a summary of the map for news of the nodes.
+async fn report(host: &Host, in_office: &RefCell<Option<Rc<Distributor>>>) {
+    let Host { runtime, rpc, .. } = host;
+    let summary = || in_office.borrow().as_ref()?.planner.borrow_mut().summary(runtime.now());
     loop {
-        // One that is cut off from the controller may have been replaced without knowing.
-        host.controller.wait_until(Option::is_some).await;
-        let Err(error) = Tasks::run(async |tasks| serve(&host, &database, &tasks).await).await;
-        probe("distributor: had to take over again");
-        tracing::warn!(%error, "the distributor is starting again");
-        host.runtime.sleep(RESTART_DELAY).await;
+        let controller = host.controller.wait_for(Clone::clone).await;
+        let interval = runtime.sleep(REPORT_INTERVAL);
+        let report = ReportDistribution { from: host.info.process.boot, distribution: summary() };
+        let answer = runtime.timeout(ANSWER_TIMEOUT, rpc.call(&controller, &report)).await;
+        if let (Ok(Ok(membership)), Some(record)) = (answer, host.record())
+            && let Some(distributor) = &*in_office.borrow()
+        {
+            let excluded = &record.configuration.excluded;
+            distributor.planner.borrow_mut().on_membership(&membership, excluded, runtime.now());
+        }
+        interval.await;
     }
 }
 
@@ -69,12 +95,12 @@ async fn serve(
     host: &Rc<Host>,
     database: &Database,
     tasks: &Tasks,
+    in_office: &RefCell<Option<Rc<Distributor>>>,
 ) -> Result<Infallible, StoreError> {
     let (mut store, planner) = take_over(host, database).await?;
-    let planner = RefCell::new(planner);
-    let distributor =
-        Rc::new(Distributor { host: host.clone(), planner, asked: RefCell::default() });
-    tasks.spawn(distributor.clone().report());
+    let (planner, asked) = (RefCell::new(planner), RefCell::default());
+    let distributor = Rc::new(Distributor { host: host.clone(), planner, asked });
+    in_office.replace(Some(distributor.clone()));
     tasks.spawn(distributor.clone().take_inventories(tasks.clone()));
     tasks.spawn(distributor.clone().survey());
     loop {
@@ -112,22 +138,6 @@ struct Distributor {
 }
 
 impl Distributor {
-    /// Trades a summary of the map for news of the nodes.
-    async fn report(self: Rc<Self>) {
-        let Host { runtime, rpc, controller, .. } = &*self.host;
-        loop {
-            let controller = controller.wait_for(Clone::clone).await;
-            let interval = runtime.sleep(REPORT_INTERVAL);
-            let report = ReportDistribution(self.planner.borrow_mut().summary(runtime.now()));
-            let answer = runtime.timeout(ANSWER_TIMEOUT, rpc.call(&controller, &report)).await;
-            if let (Ok(Ok(membership)), Some(record)) = (answer, self.host.record()) {
-                let excluded = &record.configuration.excluded;
-                self.planner.borrow_mut().on_membership(&membership, excluded, runtime.now());
-            }
-            interval.await;
-        }
-    }
-
     async fn take_inventories(self: Rc<Self>, tasks: Tasks) {
         for turn in 0.. {
             let due: Vec<Replica> = {
