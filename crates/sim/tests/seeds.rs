@@ -1,5 +1,6 @@
 use std::{
     num::NonZero,
+    process::Command,
     time::{SystemTime, UNIX_EPOCH},
 };
 
@@ -34,4 +35,18 @@ fn a_fresh_slice_of_seeds_passes() {
         report.violation.iter().for_each(|why| println!("seed {} FAILED: {why}", report.seed));
     });
     assert_eq!(summary.failed, [], "replay one with `ledgerline-sim --seed N --trace`");
+}
+
+/// Otherwise a failure could vanish just when somebody looks at it.
+#[test]
+fn tracing_does_not_change_a_run() {
+    let last_line = |arguments: &[&str]| {
+        let output = Command::new(env!("CARGO_BIN_EXE_ledgerline-sim")).args(arguments).output();
+        String::from_utf8_lossy(&output.unwrap().stdout).lines().last().unwrap().to_owned()
+    };
+    let first = fresh_seed();
+    for seed in (first..first + 10).map(|seed| seed.to_string()) {
+        let traced = last_line(&["--seed", &seed, "--trace", "trace"]);
+        assert_eq!(last_line(&["--seed", &seed]), traced, "seed {seed}");
+    }
 }

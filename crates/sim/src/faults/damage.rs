@@ -118,7 +118,7 @@ impl Storm {
                 1 => {
                     drive.corrupt_engine(Fault::CorruptRange(range.start.into()..range.end.into()))
                 }
-                _ => tracing::info!(?node, file = drive.flip_bit(), "flipped a bit"),
+                _ => drive.flip_bit(),
             }
         };
         if self.dice.chance(0.6) {

@@ -14,7 +14,7 @@ impl Storm {
     pub(super) fn join(&self) {
         if self.cluster.nodes().len() < NODES_MAX {
             let classes = self.dice.pick(&self.cluster.scenario.machines);
-            tracing::info!(machine = ?self.cluster.add_machine(&classes), "joining");
+            self.cluster.add_machine(&classes);
         }
     }
 
@@ -22,7 +22,7 @@ impl Storm {
     pub(super) fn replenish(&self) {
         let wanted = COPIES + usize::from(self.excluding.get());
         while self.cluster.machines().iter().filter(|m| m.can_hold_data()).count() < wanted {
-            tracing::info!(machine = ?self.cluster.add_machine(&[NodeClass::Any]), "joining");
+            self.cluster.add_machine(&[NodeClass::Any]);
         }
         if self.dice.chance(0.5) {
             self.join();

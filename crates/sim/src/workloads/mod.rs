@@ -1,6 +1,7 @@
 //! What clients do while things break around them. A workload knows nothing of faults.
 
 mod increments;
+mod jobs;
 mod operations;
 mod watches;
 
@@ -8,6 +9,7 @@ use std::time::Duration;
 
 use ledgerline_client::{Database, Error, ErrorKind, Options, Result};
 use ledgerline_runtime::Signal;
+use ledgerline_workloads::quillbox::{Quillbox, Shape};
 
 pub use self::operations::Mix;
 use crate::{
@@ -57,7 +59,8 @@ impl Workload {
                 Self::Increments { counters } => increments::increment(&worker, *counters).await,
                 Self::Watches => watches::watch_and_change(&worker).await,
                 Self::Quillbox { users } => {
-                    _ = users;
+                    jobs::run(&worker, Quillbox::new(worker.dice.u64(), Shape::small(*users)))
+                        .await;
                 }
             }
         }

@@ -134,10 +134,10 @@ impl Drive {
         self.set_trouble(self.trouble());
     }
 
-    /// Returns the name of the file that was hit, if there was one to hit.
-    pub fn flip_bit(&self) -> Option<String> {
+    pub fn flip_bit(&self) {
         let State { dice, files, flips, .. } = &mut *self.folder.0.lock();
-        let (name, file) = dice.pick_any(files.iter().filter(|(_, f)| !f.lock().is_empty()))?;
+        let written = files.iter().filter(|(_, file)| !file.lock().is_empty());
+        let Some((name, file)) = dice.pick_any(written) else { return };
         let mut bytes = file.lock();
         // Files may be padded, and a flip in the padding would teach us little.
         let used = bytes.iter().rposition(|&byte| byte != 0).map_or(bytes.len(), |last| last + 1);
@@ -145,7 +145,7 @@ impl Drive {
         let offset = dice.pick(&[offset, dice.below(used)]);
         bytes[offset] ^= 1 << dice.below(8);
         flips.push((file.clone(), offset, bytes[offset]));
-        Some(name.clone())
+        tracing::info!(name, offset, used, "flipped a bit");
     }
 
     pub fn corrupt_engine(&self, fault: Fault) {
