@@ -17,10 +17,10 @@ const RETRY_DELAY: Duration = Duration::from_millis(40);
 const TIMEOUT_MIN: Duration = Duration::from_millis(600);
 pub const TIMEOUT_MAX: Duration = Duration::from_secs(10);
 
-/// Ends when this node has been elected, with its ballot and the chosen record.
-pub async fn win(host: &Host) -> (Ballot, Arc<Record>) {
+/// Ends when this node has been elected, with its ballot and the chosen record. The ballot is above
+/// `highest`, that of its last term: two proposals must never share a ballot and a revision.
+pub async fn win(host: &Host, mut highest: Ballot) -> (Ballot, Arc<Record>) {
     let mut timeout = TIMEOUT_MIN;
-    let mut highest = Ballot::default();
     loop {
         host.controller.wait_until(Option::is_none).await;
         let place = host.wait_for_record(|record| place_in_line(host, record)).await;
@@ -35,6 +35,7 @@ pub async fn win(host: &Host) -> (Ballot, Arc<Record>) {
         {
             let round = promised.max(highest).round + 1;
             let ballot = Ballot { round, boot: host.info.process.boot };
+            highest = ballot;
             match (Quorum { host, ballot, timeout }).take_over(&known).await {
                 Ok(record) => {
                     host.learn(record.clone());

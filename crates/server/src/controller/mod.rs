@@ -13,6 +13,7 @@ mod quorum;
 mod recovery;
 mod roster;
 mod status;
+pub mod tally;
 #[cfg(test)]
 mod tests;
 mod upkeep;
@@ -80,15 +81,18 @@ pub struct Controller {
 /// Stands for election whenever there is no controller. `office` holds the controller while this
 /// node is it. Ends once the node is `leaving` and has handed over what it can.
 pub async fn run(host: Rc<Host>, office: Signal<Option<Rc<Controller>>>, leaving: Signal<bool>) {
+    let mut last_ballot = Ballot::default();
     loop {
         let left = async {
             leaving.wait_until(|leaving| *leaving).await;
             None
         };
-        let Some((ballot, record)) = race(left, async { Some(election::win(&host).await) }).await
+        let Some((ballot, record)) =
+            race(left, async { Some(election::win(&host, last_ballot).await) }).await
         else {
             return;
         };
+        last_ballot = ballot;
         probe("controller: elected");
         tracing::info!(round = ballot.round, "elected controller");
         let why = Tasks::run(async |tasks| {

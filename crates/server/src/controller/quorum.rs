@@ -1,19 +1,16 @@
-//! The proposer's side of the coordinators' register.
-//!
-//! This is Paxos with one addition. A coordinator can vote, restart with an old disk, and catch up
-//! from others that have not voted yet; its vote is then forgotten everywhere but here. So once a
-//! majority has voted, each is asked again, and only those that are still the same boot count. Any
-//! that restarts after that will catch up from a set that includes one of the others.
+//! The proposer's side of the coordinators' register. The rules are in [`tally`]; this gives them
+//! a network.
 
 use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::LocalBoxFuture, stream::FuturesUnordered};
 use ledgerline_protocol::{
-    Address, Ballot, Record,
+    Ballot, Record,
     messages::coordinator::{Answer, Consult, Consulted, Proposal, Question},
 };
 use ledgerline_runtime::probe;
 
+use super::tally::{self, Progress, Tally};
 use crate::host::Host;
 
 /// Why a ballot is of no further use.
@@ -33,26 +30,14 @@ pub struct Quorum<'a> {
     pub timeout: Duration,
 }
 
-enum Round {
-    Vote,
-    /// The second asking. A new one starts with each late vote, in case an early voter has died.
-    Confirmation(usize),
-}
-
 impl Quorum<'_> {
     /// Takes over the register that `known` names, and returns a record that is certainly chosen
     /// and that no lower ballot can replace.
     pub async fn take_over(&self, known: &Arc<Record>) -> Result<Arc<Record>, Deposed> {
-        let promises = self.ask_twice(known, Question::Prepare(self.ballot)).await?;
-        let latest = promises.into_iter().map(|answer| answer.accepted).max_by_key(Proposal::rank);
-        let latest = latest.expect("a majority is not empty").record;
-        if latest == *known {
-            return Ok(latest);
-        }
-        // It may be on a minority only, and so might still be undone: choose it before using it.
+        let latest = self.ask_twice(known, Question::Prepare(self.ballot)).await?;
+        let Some(record) = tally::unfinished(known, latest) else { return Ok(known.clone()) };
         probe("controller: completed another's proposal");
-        let latest = if latest.revision < known.revision { known } else { &latest };
-        self.choose(known, Record { revision: latest.revision + 1, ..Record::clone(latest) }).await
+        self.choose(known, Arc::unwrap_or_clone(record)).await
     }
 
     /// Has `record` chosen in the register that `known` names. After an error it may or may not be.
@@ -68,42 +53,36 @@ impl Quorum<'_> {
         Ok(record)
     }
 
+    /// Returns the latest proposal that the confirmed voters held.
     async fn ask_twice(
         &self,
         known: &Arc<Record>,
         question: Question,
-    ) -> Result<Vec<Answer>, Deposed> {
-        let majority = known.coordinators.majority();
-        let ask = |address: &Address, question: &Question, round| -> LocalBoxFuture<'_, _> {
+    ) -> Result<Proposal, Deposed> {
+        let members = &known.coordinators.members;
+        let ask = |member: usize, question: &Question, round| -> LocalBoxFuture<'_, _> {
             let consult = Consult { known: known.clone(), question: question.clone() };
-            let (reply, address) = (self.host.rpc.call(address, &consult), address.clone());
-            reply.map(move |reply| (address, round, reply)).boxed_local()
+            let reply = self.host.rpc.call(&members[member].address, &consult);
+            reply.map(move |reply| (member, round, reply)).boxed_local()
         };
         let mut replies: FuturesUnordered<_> =
-            known.coordinators.addresses().map(|to| ask(to, &question, Round::Vote)).collect();
-        let mut votes: Vec<(Address, Answer)> = Vec::new();
-        let mut confirmations: Vec<Vec<Answer>> = Vec::new();
+            (0..members.len()).map(|member| ask(member, &question, None)).collect();
+        let mut tally = Tally::new(self.ballot, &known.coordinators);
 
         let gather = async {
-            while let Some((from, round, reply)) = replies.next().await {
+            while let Some((member, round, reply)) = replies.next().await {
                 let Ok(reply) = reply else { continue };
-                let Some(answer) = self.vote_in(reply)? else { continue };
-                let Round::Confirmation(round) = round else {
-                    votes.push((from, answer));
-                    if votes.len() >= majority {
-                        let again = |(to, _): &(Address, Answer)| {
-                            ask(to, &Question::Inspect, Round::Confirmation(confirmations.len()))
-                        };
-                        replies.extend(votes.iter().map(again));
-                        confirmations.push(Vec::new());
-                    }
-                    continue;
+                let answer = self.answer_in(reply)?;
+                let progress = match round {
+                    None => tally.on_vote(member, answer),
+                    Some(round) => tally.on_confirmation(round, member, &answer),
                 };
-                let same_boot =
-                    votes.iter().find(|(voter, v)| *voter == from && v.boot == answer.boot);
-                confirmations[round].extend(same_boot.map(|(_, vote)| vote.clone()));
-                if confirmations[round].len() >= majority {
-                    return Ok(confirmations.swap_remove(round));
+                match progress {
+                    Progress::Undecided => {}
+                    Progress::AskAgain { round, members } => replies
+                        .extend(members.iter().map(|&m| ask(m, &Question::Inspect, Some(round)))),
+                    Progress::Carried(latest) => return Ok(latest),
+                    Progress::Outbid(higher) => return Err(Deposed::Outbid(higher)),
                 }
             }
             Err(Deposed::NoMajority)
@@ -111,12 +90,9 @@ impl Quorum<'_> {
         self.host.runtime.patiently(self.timeout, gather).await.unwrap_or(Err(Deposed::TimedOut))
     }
 
-    fn vote_in(&self, reply: Consulted) -> Result<Option<Answer>, Deposed> {
+    fn answer_in(&self, reply: Consulted) -> Result<Answer, Deposed> {
         match reply {
-            Consulted::Answer(answer) if answer.promised > self.ballot => {
-                Err(Deposed::Outbid(answer.promised))
-            }
-            Consulted::Answer(answer) => Ok(answer.caught_up.then_some(answer)),
+            Consulted::Answer(answer) => Ok(answer),
             Consulted::Loyal => Err(Deposed::Rebuffed),
             Consulted::Superseded(record) => {
                 self.host.learn(record);
