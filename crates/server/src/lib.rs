@@ -16,7 +16,7 @@ mod proxy;
 pub mod resolver;
 mod sequencer;
 mod settings;
-mod storage;
+pub mod storage;
 mod twin_file;
 
 pub use metrics::{Histogram, Metrics};
