@@ -1,0 +1,166 @@
+//! Who gets in, and what each kind of certificate may do.
+
+use std::{fs, io::ErrorKind, sync::Arc};
+
+use ledgerline_cli::authority::{Authority, DAY};
+use ledgerline_client::{Database, Options};
+use ledgerline_protocol::{
+    Address, ClusterFile, Trust,
+    messages::control::{Configure, FindController},
+};
+use ledgerline_rpc::RpcError;
+use ledgerline_runtime::{
+    Listener,
+    real::{self, TcpListener, Tls},
+};
+use time::OffsetDateTime;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::{Fixture, eventually, increment, run};
+
+fn valid(authority: &Authority, kind: Trust) -> String {
+    authority.issue(kind, OffsetDateTime::now_utc() + DAY).unwrap()
+}
+
+fn expired(authority: &Authority, kind: Trust) -> String {
+    authority.issue(kind, OffsetDateTime::now_utc() - DAY).unwrap()
+}
+
+fn tls(pem: &str) -> Tls {
+    Tls::from_pem(pem.as_bytes()).unwrap()
+}
+
+fn listen(certificate: Option<&str>) -> (TcpListener, Address) {
+    let listener = TcpListener::bind(([127, 0, 0, 1], 0).into(), certificate.map(tls)).unwrap();
+    let address = Address::new(listener.local_address().unwrap().to_string());
+    (listener, address)
+}
+
+async fn assert_refused(node: Option<&str>, caller: Option<&str>, reason: &str) {
+    let (mut listener, address) = listen(node);
+    let caller = caller.map(tls);
+    let error = tokio::select! {
+        biased;
+        _ = listener.accept() => panic!("accepted, instead of: {reason}"),
+        outcome = eventually(real::connect(&address, caller.as_ref())) => outcome.err().unwrap(),
+    };
+    assert_eq!(error.kind(), ErrorKind::PermissionDenied, "{error}");
+    assert!(error.to_string().contains(reason), "{error}, instead of: {reason}");
+}
+
+#[tokio::test]
+async fn a_certificate_earns_the_trust_of_its_kind() {
+    let authority = Authority::generate().unwrap();
+    let (mut listener, address) = listen(Some(&valid(&authority, Trust::Node)));
+    for kind in [Trust::Client, Trust::Operator, Trust::Node] {
+        let caller = tls(&valid(&authority, kind));
+        let both =
+            async { tokio::join!(listener.accept(), real::connect(&address, Some(&caller))) };
+        let (accepted, connected) = eventually(both).await;
+        assert_eq!(accepted.unwrap().trust, kind);
+        connected.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn missing_foreign_expired_and_wrong_certificates_are_refused() {
+    let [ours, theirs] = [(); 2].map(|()| Authority::generate().unwrap());
+    let (node, client) = (valid(&ours, Trust::Node), valid(&ours, Trust::Client));
+    let foreign = valid(&theirs, Trust::Node);
+    // An intruder trusts our authority as well as its own, so only the node can refuse.
+    let intruder = foreign.clone() + &node[node.rfind("-----BEGIN").unwrap()..];
+
+    assert_refused(Some(&node), None, "requires TLS").await;
+    assert_refused(None, Some(&client), "it has no certificate").await;
+    assert_refused(Some(&node), Some(&foreign), "its certificate is from another authority").await;
+    assert_refused(Some(&node), Some(&intruder), "this process's certificate is from another")
+        .await;
+    let old_client = expired(&ours, Trust::Client);
+    assert_refused(Some(&node), Some(&old_client), "this process's certificate has expired").await;
+    let old_node = expired(&ours, Trust::Node);
+    assert_refused(Some(&old_node), Some(&client), "its certificate has expired").await;
+    for kind in [Trust::Client, Trust::Operator] {
+        assert_refused(Some(&valid(&ours, kind)), Some(&client), "not a node's").await;
+    }
+}
+
+#[tokio::test]
+#[allow(deprecated, reason = "the default provider will do here")]
+async fn a_caller_that_speaks_tls_but_shows_no_certificate_is_refused() {
+    use rustls::pki_types::{CertificateDer, pem::PemObject};
+
+    let node = valid(&Authority::generate().unwrap(), Trust::Node);
+    let (mut listener, address) = listen(Some(&node));
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(CertificateDer::pem_slice_iter(node.as_bytes()).last().unwrap().unwrap()).unwrap();
+    let config =
+        rustls::ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
+    let call = async {
+        let mut stream = tokio::net::TcpStream::connect(address.as_str()).await?;
+        stream.write_all(b"ledger:t").await?;
+        stream.read_u64().await?;
+        let name = real::certificate_name(Trust::Node).try_into().unwrap();
+        let connector = tokio_rustls::TlsConnector::from(Arc::new(config));
+        connector.connect(name, stream).await?.read_u8().await
+    };
+    let error = tokio::select! {
+        biased;
+        _ = listener.accept() => panic!("accepted"),
+        outcome = eventually(call) => outcome.unwrap_err(),
+    };
+    assert!(error.to_string().contains("CertificateRequired"), "{error}");
+}
+
+#[tokio::test]
+async fn a_renewed_certificate_works_with_those_before_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let make = ["certificates", "--dir", dir.path().to_str().unwrap()];
+    run(&make).await.output();
+    let old_node = fs::read_to_string(dir.path().join("node.pem")).unwrap();
+    run(&make).await.output();
+    let new_client = Tls::load(&dir.path().join("client.pem")).unwrap();
+
+    let (mut listener, address) = listen(Some(&old_node));
+    let both =
+        async { tokio::try_join!(listener.accept(), real::connect(&address, Some(&new_client))) };
+    eventually(both).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_client_certificate_is_good_for_transactions_and_nothing_else() {
+    let fixture = Fixture::start(|plan| plan.tls = true).await;
+    let plan = fixture.cluster.plan();
+    let file: ClusterFile =
+        fs::read_to_string(fixture.cluster.cluster_file()).unwrap().parse().unwrap();
+    let connect = |kind| {
+        Database::connect(real::runtime(Some(Tls::load(&plan.certificate(kind)).unwrap())), &file)
+    };
+    let (client, operator) = (connect(Trust::Client), connect(Trust::Operator));
+    assert_eq!(increment(&client).await, 1);
+
+    let write_system_key = async |database: &Database| {
+        let database = database.with_options(Options::system());
+        let write = database.run(|transaction| async move {
+            transaction.set(b"\xff/test", "x");
+            Ok(())
+        });
+        eventually(write).await
+    };
+    write_system_key(&client).await.unwrap_err();
+    write_system_key(&operator).await.unwrap();
+
+    let node = plan.address(0);
+    let configure = client.rpc().call(&node, &Configure::Proxies(Some(1))).await;
+    assert!(matches!(configure, Err(RpcError::Refused(_))), "{configure:?}");
+    for database in [&client, &operator] {
+        let as_node = database.rpc().call(&node, &FindController { record: None }).await;
+        assert!(matches!(as_node, Err(RpcError::Refused(_))), "{as_node:?}");
+    }
+
+    let certificate = plan.certificate(Trust::Client);
+    let as_client = ["--certificate", certificate.to_str().unwrap()];
+    let exclude = fixture.run(&[&["exclude", "node-0"], &as_client[..]].concat()).await;
+    exclude.fails_with(&["certificate of kind operator"]);
+    let node = [&plan.argv(3)[1..], &as_client.map(String::from)].concat();
+    run(&node).await.fails_with(&["not a node's"]);
+}

@@ -1,0 +1,134 @@
+//! Garbage, huge frames and idle connections on every node's port, while commits must go on.
+
+use std::fs;
+
+use ledgerline_cli::local::LocalCluster;
+use ledgerline_protocol::{Address, ClusterFile, codec};
+use ledgerline_runtime::{Socket, real};
+use rand::RngCore;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
+
+use crate::{Fixture, eventually, increment};
+
+const MEMORY_BYTES: u64 = 256 << 20;
+const IDLE_CONNECTIONS: usize = 3000;
+const HUGE_FRAME_BYTES: u32 = 60 << 20;
+
+fn frame(kind: u8, tag: u8, body: &[u8]) -> Vec<u8> {
+    let content = [&[kind, tag][..], &1u64.to_le_bytes(), body].concat();
+    let checksum = codec::checksum(&content) as u32;
+    [&(content.len() as u32).to_le_bytes()[..], &checksum.to_le_bytes(), &content].concat()
+}
+
+fn noise(len: usize) -> Vec<u8> {
+    let mut bytes = vec![0; len];
+    rand::rng().fill_bytes(&mut bytes);
+    bytes
+}
+
+/// A connection that has got as far as an honest caller's would before its first request.
+async fn greeted(cluster: &LocalCluster, address: &Address, protocol: u32) -> Box<dyn Socket> {
+    let file: ClusterFile = fs::read_to_string(cluster.cluster_file()).unwrap().parse().unwrap();
+    let mut socket = real::connect(address, None).await.unwrap();
+    socket.write_all(&frame(0, 0, &codec::encode(&(protocol, file.id)))).await.unwrap();
+    socket
+}
+
+fn allow_many_connections() {
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
+}
+
+fn assert_alive_and_within_budget(cluster: &mut LocalCluster) {
+    for index in 0..cluster.nodes().len() {
+        let node = cluster.node(index);
+        node.check_running().unwrap();
+        let status = fs::read_to_string(format!("/proc/{}/status", node.pid)).unwrap();
+        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+        let peak_bytes = peak.trim_end_matches("kB").trim().parse::<u64>().unwrap() << 10;
+        assert!(peak_bytes < MEMORY_BYTES, "{} took {} MiB", node.machine, peak_bytes >> 20);
+    }
+}
+
+#[tokio::test]
+async fn strangers_cannot_stop_commits() {
+    allow_many_connections();
+    let mut fixture = Fixture::start(|plan| plan.tls = true).await;
+    let (database, address) = (fixture.cluster.database(), fixture.cluster.plan().address(0));
+    let mut held = Vec::new();
+    for round in 1..=30 {
+        for opening in
+            [&b""[..], b"GET / HTTP/1.1\r\n\r\n", b"ledger:t", b"ledger:t\x16\x03\x01\x40\x00"]
+        {
+            let mut stream = TcpStream::connect(address.as_str()).await.unwrap();
+            _ = eventually(stream.write_all(&[opening, &noise(1 << 20)].concat())).await;
+        }
+        for index in 0..IDLE_CONNECTIONS / 20 {
+            let mut stream = TcpStream::connect(address.as_str()).await.unwrap();
+            _ = stream.write_all(&b"ledger:t\x16\x03"[..index % 11]).await;
+            held.push(stream);
+        }
+        assert_eq!(increment(database).await, round);
+    }
+    fixture.shell("set newcomer welcome").await.output();
+    assert_alive_and_within_budget(&mut fixture.cluster);
+}
+
+#[tokio::test]
+async fn callers_that_got_in_cannot_stop_commits_with_garbage_or_idleness() {
+    allow_many_connections();
+    let mut fixture = Fixture::start(|_| {}).await;
+    let cluster = &fixture.cluster;
+    let mut held = Vec::new();
+    for round in 1..=30 {
+        for node in cluster.nodes() {
+            let claims = [0, u32::MAX, HUGE_FRAME_BYTES].map(|len| len.to_le_bytes().to_vec());
+            for claim in claims.into_iter().chain([vec![], frame(200, 0, b"")]) {
+                let mut socket = greeted(cluster, &node.address, codec::PROTOCOL_VERSION).await;
+                _ = eventually(socket.write_all(&[claim, noise(10_000)].concat())).await;
+                held.push(socket);
+            }
+        }
+        for _ in 0..IDLE_CONNECTIONS / 30 {
+            held.push(greeted(cluster, &cluster.nodes()[0].address, codec::PROTOCOL_VERSION).await);
+        }
+        assert_eq!(increment(cluster.database()).await, round);
+    }
+    fixture.shell("set newcomer welcome").await.output();
+    assert_alive_and_within_budget(&mut fixture.cluster);
+}
+
+#[tokio::test]
+async fn many_huge_frames_that_never_end_take_bounded_memory() {
+    let mut fixture = Fixture::start(|_| {}).await;
+    let cluster = &fixture.cluster;
+    let unfinished = [&HUGE_FRAME_BYTES.to_le_bytes()[..], &noise(30 << 20)].concat();
+    let mut held = Vec::new();
+    for round in 1..=30 {
+        let mut socket =
+            greeted(cluster, &cluster.nodes()[0].address, codec::PROTOCOL_VERSION).await;
+        _ = eventually(socket.write_all(&unfinished)).await;
+        held.push(socket);
+        assert_eq!(increment(cluster.database()).await, round);
+    }
+    let largest = cluster.database().run(|transaction| async move {
+        (0..95).for_each(|key| transaction.set([key], noise(100_000)));
+        Ok(())
+    });
+    eventually(largest).await.unwrap();
+    assert_alive_and_within_budget(&mut fixture.cluster);
+}
+
+#[tokio::test]
+async fn another_protocol_version_is_told_so() {
+    let Fixture { cluster, _dir } = &Fixture::start(|_| {}).await;
+    let mut socket =
+        greeted(cluster, &cluster.nodes()[0].address, codec::PROTOCOL_VERSION + 1).await;
+    let mut answer = Vec::new();
+    eventually(socket.read_to_end(&mut answer)).await.unwrap();
+    assert!(String::from_utf8_lossy(&answer).contains("protocol version"));
+}

@@ -1,0 +1,98 @@
+//! The real binary, as an operator meets it.
+#![allow(clippy::disallowed_methods, reason = "these tests run on the real clock")]
+
+mod certificates;
+mod commands;
+mod hostile_port;
+mod startup;
+
+use std::{process::Stdio, time::Duration};
+
+use ledgerline_cli::local::{LocalCluster, Plan};
+use ledgerline_client::Database;
+use tempfile::TempDir;
+use tokio::process::Command;
+
+const LEDGERLINE: &str = env!("CARGO_BIN_EXE_ledgerline");
+/// Only there so that a broken build fails instead of hanging.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+async fn eventually<T>(work: impl Future<Output = T>) -> T {
+    tokio::time::timeout(PATIENCE, work).await.expect("waited too long")
+}
+
+/// A running cluster, and after it, so as to be dropped later, its folder.
+struct Fixture {
+    cluster: LocalCluster,
+    _dir: TempDir,
+}
+
+impl Fixture {
+    async fn start(adjust: impl FnOnce(&mut Plan)) -> Self {
+        let dir = TempDir::new().unwrap();
+        let mut plan = Plan { nodes: 3, ..Plan::for_test(LEDGERLINE, dir.path()) };
+        adjust(&mut plan);
+        Self { cluster: eventually(LocalCluster::start(plan)).await.unwrap(), _dir: dir }
+    }
+
+    /// Runs a command against the cluster.
+    async fn run(&self, arguments: &[&str]) -> Outcome {
+        let file = self.cluster.cluster_file();
+        run(&[arguments, &["--cluster", file.to_str().unwrap()]].concat()).await
+    }
+
+    async fn shell(&self, statements: &str) -> Outcome {
+        self.run(&["shell", "--timeout", "60s", "--exec", statements]).await
+    }
+}
+
+#[derive(Debug)]
+struct Outcome {
+    success: bool,
+    stdout: String,
+    stderr: String,
+}
+
+impl Outcome {
+    #[track_caller]
+    fn output(self) -> String {
+        assert!(self.success, "{self:#?}");
+        self.stdout
+    }
+
+    /// Checks for a failure with one line that has all these words.
+    #[track_caller]
+    fn fails_with(self, words: &[&str]) {
+        assert!(!self.success, "{self:#?}");
+        assert_eq!(self.stderr.lines().count(), 1, "{self:#?}");
+        assert!(words.iter().all(|word| self.stderr.contains(word)), "{words:?}: {self:#?}");
+    }
+}
+
+fn command(arguments: &[impl AsRef<str>]) -> Command {
+    let mut command = Command::new(LEDGERLINE);
+    command.args(arguments.iter().map(AsRef::as_ref));
+    command.env_clear().stdin(Stdio::null()).kill_on_drop(true);
+    command
+}
+
+async fn finish(mut command: Command) -> Outcome {
+    let output = eventually(command.output()).await.unwrap();
+    let [stdout, stderr] = [output.stdout, output.stderr].map(|o| String::from_utf8(o).unwrap());
+    Outcome { success: output.status.success(), stdout, stderr }
+}
+
+async fn run(arguments: &[impl AsRef<str>]) -> Outcome {
+    finish(command(arguments)).await
+}
+
+/// Adds one to a counter by reading and writing it, and returns the new count.
+async fn increment(database: &Database) -> u64 {
+    let increment = database.run(|transaction| async move {
+        let old = transaction.get("count").await?;
+        let new = old.map_or(0, |old| u64::from_le_bytes(old[..].try_into().unwrap())) + 1;
+        transaction.set("count", new.to_le_bytes());
+        Ok(new)
+    });
+    eventually(increment).await.unwrap()
+}

@@ -1,0 +1,85 @@
+//! A node that cannot start says why, and what to do, in one line.
+
+use std::{fs, os::unix::fs::PermissionsExt};
+
+use ledgerline_cli::local::Plan;
+use tempfile::TempDir;
+
+use crate::{Fixture, LEDGERLINE, Outcome, command, finish, increment, run};
+
+/// The arguments of a fourth node, with some flags overridden.
+fn fourth_node(plan: &Plan, overrides: &[&str]) -> Vec<String> {
+    let overrides = overrides.iter().map(|flag| flag.to_string());
+    plan.argv(3).into_iter().skip(1).chain(overrides).collect()
+}
+
+async fn start_alone(overrides: &[&str]) -> Outcome {
+    let dir = TempDir::new().unwrap();
+    let plan = Plan::for_test(LEDGERLINE, dir.path());
+    fs::write(plan.nodes_cluster_file(), format!("ledgerline:1@{}", plan.address(0))).unwrap();
+    run(&fourth_node(&plan, overrides)).await
+}
+
+#[tokio::test]
+async fn a_folder_or_port_in_use_is_refused_and_its_user_is_unharmed() {
+    let Fixture { cluster, _dir } = &Fixture::start(|_| {}).await;
+    let (plan, first) = (cluster.plan(), &cluster.nodes()[0]);
+
+    let same_folder = fourth_node(plan, &["--data-dir", first.data_dir.to_str().unwrap()]);
+    run(&same_folder).await.fails_with(&["another node is using", "--data-dir"]);
+    let same_port = fourth_node(plan, &["--address", first.address.as_str()]);
+    run(&same_port).await.fails_with(&[first.address.as_str(), "is taken"]);
+    assert_eq!(increment(cluster.database()).await, 1);
+}
+
+#[tokio::test]
+async fn the_file_of_another_cluster_is_refused() {
+    let mut fixture = Fixture::start(|_| {}).await;
+    let plan = fixture.cluster.plan().clone();
+    let other = plan.dir.join("other.cluster");
+    fs::write(&other, format!("ledgerline:2a@{},{}", plan.address(0), plan.address(1))).unwrap();
+    let other = other.to_str().unwrap();
+
+    run(&["status", "--cluster", other]).await.fails_with(&["check the cluster file"]);
+    run(&["shell", "--cluster", other, "-e", "get a"]).await.fails_with(&["cluster file"]);
+    fixture.cluster.node(2).kill();
+    let data = plan.data_dir(2);
+    let old_data = fourth_node(&plan, &["--cluster", other, "--data-dir", data.to_str().unwrap()]);
+    run(&old_data).await.fails_with(&["cluster file"]);
+}
+
+#[tokio::test]
+async fn a_missing_or_malformed_cluster_file_is_refused() {
+    start_alone(&["--cluster", "/no/such/file"]).await.fails_with(&["/no/such/file", "--cluster"]);
+    let manifest = concat!(env!("CARGO_MANIFEST_DIR"), "/Cargo.toml");
+    start_alone(&["--cluster", manifest]).await.fails_with(&["not a Ledgerline cluster file"]);
+}
+
+#[tokio::test]
+async fn an_unwritable_folder_is_refused() {
+    let words = ["cannot write to", "--data-dir"];
+    start_alone(&["--data-dir", "/dev/null/data"]).await.fails_with(&words);
+
+    let dir = TempDir::new().unwrap();
+    let plan = Plan::for_test(LEDGERLINE, dir.path());
+    fs::write(plan.nodes_cluster_file(), format!("ledgerline:1@{}", plan.address(0))).unwrap();
+    fs::create_dir(plan.data_dir(3)).unwrap();
+    fs::set_permissions(plan.data_dir(3), fs::Permissions::from_mode(0o555)).unwrap();
+    let mut node = command(&fourth_node(&plan, &[]));
+    if rustix::process::geteuid().is_root() {
+        // Root can write anywhere, and nobody else may be able to reach the binary where it is.
+        let copy = dir.path().join("ledgerline");
+        assert!(
+            std::process::Command::new("cp").arg(LEDGERLINE).arg(&copy).status().unwrap().success()
+        );
+        fs::set_permissions(dir.path(), fs::Permissions::from_mode(0o755)).unwrap();
+        node = tokio::process::Command::new(copy);
+        node.args(fourth_node(&plan, &[])).uid(65534).kill_on_drop(true);
+    }
+    finish(node).await.fails_with(&words);
+}
+
+#[tokio::test]
+async fn listening_beyond_loopback_needs_a_certificate_or_consent() {
+    start_alone(&["--listen", "0.0.0.0:24499"]).await.fails_with(&["--certificate", "--insecure"]);
+}
