@@ -1,11 +1,12 @@
-//! Scenarios that show shards splitting, moving and healing on real processes.
+//! Scenarios that put a cluster of real processes through trouble, and measure what clients feel.
 //!
-//!     cargo bench -p ledgerline-cli --bench shards -- growth | moves | memory | large-map
+//!     cargo bench -p ledgerline-cli --bench scenarios -- --help
 //!
 //! Each prints its figures beside their targets. A wrong answer, or replicas that differ, end it
 //! with an error. Data goes in a temporary folder, which `TMPDIR` chooses.
 #![allow(clippy::disallowed_methods, reason = "this runs on the real clock")]
 
+mod failover;
 mod growth;
 mod job;
 mod large_map;
@@ -19,6 +20,8 @@ use clap::{Parser, ValueEnum};
 
 #[derive(Clone, Copy, ValueEnum)]
 enum Scenario {
+    /// The pause when each role, and each two nodes, are killed or frozen under load
+    Failover,
     /// Grow from 5 to 16 nodes under load, wipe two, and then wipe two others
     Growth,
     /// How fast a new node is filled, and what clients feel of it
@@ -39,6 +42,9 @@ struct Arguments {
     /// Saves a second
     #[arg(long, default_value_t = 1500.0)]
     rate: f64,
+    /// The size of the failover scenario's cluster
+    #[arg(long, default_value_t = 16)]
+    nodes: usize,
     /// How long the memory scenario keeps its server down
     #[arg(long, default_value = "5min")]
     outage: humantime::Duration,
@@ -49,9 +55,10 @@ struct Arguments {
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
-    let Arguments { scenario, data, rate, outage, .. } = Arguments::parse();
+    let Arguments { scenario, data, rate, nodes, outage, .. } = Arguments::parse();
     let bytes = |megabytes| data.unwrap_or(ByteSize::mb(megabytes)).as_u64();
     match scenario {
+        Scenario::Failover => failover::run(nodes, bytes(325), rate).await,
         Scenario::Growth => growth::run(bytes(325), rate).await,
         Scenario::Moves => moves::run(bytes(1500), rate).await,
         Scenario::Memory => memory::run(bytes(6800), rate, outage.into()).await,

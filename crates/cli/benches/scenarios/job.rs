@@ -18,7 +18,7 @@ use tokio::{runtime::Builder, task};
 
 use crate::rig::Rig;
 
-const WORKERS: usize = 3;
+const WORKERS: usize = 6;
 
 pub struct Job {
     quillbox: Arc<Quillbox>,
@@ -30,8 +30,10 @@ pub struct Job {
 pub struct Saves {
     per_second: f64,
     pub p99: Duration,
-    slowest: Duration,
-    failed: usize,
+    pub slowest: Duration,
+    /// The longest time in which none finished.
+    pub gap: Duration,
+    pub failed: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -80,12 +82,16 @@ impl Job {
         let (save, _) = self.quillbox.counted().expect("Quillbox counts its saves");
         let mut samples = take();
         samples.retain(|sample| sample.kind == save);
+        samples.sort_by_key(|sample| sample.finished);
+        let gap = samples.windows(2).map(|pair| pair[1].finished - pair[0].finished).max();
         samples.sort_by_key(|sample| sample.latency);
-        let latency = |rank: usize| samples.get(rank).map_or(Duration::ZERO, |sample| sample.latency);
+        let latency =
+            |rank: usize| samples.get(rank).map_or(Duration::ZERO, |sample| sample.latency);
         let saves = Saves {
             per_second: samples.len() as f64 / began.elapsed().as_secs_f64(),
             p99: latency(samples.len() * 99 / 100),
             slowest: latency(samples.len().saturating_sub(1)),
+            gap: gap.unwrap_or(began.elapsed()),
             failed: samples.iter().filter(|sample| sample.failed).count(),
         };
         (saves, outcome)
@@ -130,7 +136,7 @@ impl Drop for Job {
 
 impl fmt::Display for Saves {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { per_second, p99, slowest, failed } = self;
+        let Self { per_second, p99, slowest, failed, .. } = self;
         write!(f, "{per_second:.0} saves/s, p99 {p99:.1?}, slowest {slowest:.0?}, {failed} failed")
     }
 }
