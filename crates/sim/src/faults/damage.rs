@@ -11,7 +11,7 @@ use std::{
 
 use futures::future::join_all;
 use ledgerline_engine::Fault;
-use ledgerline_protocol::{Address, limits::COPIES};
+use ledgerline_protocol::{Address, BatchNumber, limits::COPIES, status::Status};
 use ledgerline_runtime::probe;
 
 use super::{Storm, aim::Victims};
@@ -54,6 +54,7 @@ impl Storm {
 
     pub(super) async fn forgive_healed_damage(&self) {
         let Damage { machines, last_unwhole, .. } = &self.damage;
+        let mut whole_from = None;
         loop {
             let asked = self.cluster.timeline().now();
             self.operator.look_again().await;
@@ -63,12 +64,28 @@ impl Storm {
             let mut nodes = machines.iter().filter(|m| !m.is_destroyed()).flat_map(|m| &m.nodes);
             if nodes.any(unsound) || self.operator.complaint().is_some() {
                 last_unwhole.set(self.cluster.timeline().now());
-            } else if !machines.is_empty() && asked > last_unwhole.get() + STATUS_LAG {
+            }
+            if asked <= last_unwhole.get() + STATUS_LAG {
+                whole_from = None;
+            } else if !machines.is_empty() && self.needs_no_older_logs(&mut whole_from) {
                 probe("faults: the cluster healed, and may be damaged again");
                 tracing::info!(?machines, "healed");
                 machines.clear();
             }
         }
+    }
+
+    /// With fewer than five machines, `failures_survivable` is below two even at its best, and so
+    /// cannot tell that some batches are short of copies in the logs. Then we wait until storage has
+    /// made durable every batch up to `whole_from`, which is set on the first call.
+    fn needs_no_older_logs(&self, whole_from: &mut Option<BatchNumber>) -> bool {
+        let look = |status: &Status| {
+            let newest = status.nodes.iter().map(|node| node.report.watermark.number).max();
+            let needed = *whole_from.get_or_insert(newest.unwrap_or_default());
+            status.failures_survivable as usize == COPIES - 1
+                || status.distribution.as_ref().is_some_and(|shards| shards.durable >= needed)
+        };
+        self.operator.with_status(look) == Some(true)
     }
 
     pub(super) async fn take_disk_images(&self) {
