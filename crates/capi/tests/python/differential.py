@@ -6,8 +6,13 @@
 The answers depend only on the seed, so two correct libraries print the same. differential.expected holds
 what FoundationDB 7.3.79 printed. This script wipes the database, and must be its only user.
 
-Conflict ranges are observed by their effect: a rival writes one key before the commit, and a bystander that
-read another key commits after it.
+Conflict ranges are observed by their effect: a rival changes one key before the commit, and a bystander that
+read another key commits after it. Whatever the library, if the rival changed an answer, the commit must fail.
+
+Each round has one of three mixes, to stay clear of two places where the libraries rightly differ
+(see journal/c-api-conformance.md):
+- FoundationDB's selectors count a key that compare_and_clear has left absent.
+- Where a range's selectors have offsets, libraries may look at, and so conflict on, different keys.
 """
 
 import hashlib
@@ -28,6 +33,11 @@ PROBES = KEYS + [b"a\x01", b"bb", b"cc", b"dd", b"z"]
 ATOMICS = "add bit_and bit_or bit_xor max min byte_max byte_min append_if_fits compare_and_clear".split()
 TRANSIENT = {1007, 1009, 1021, 1037}
 ROUNDS = 10
+LEFT_OUT_OF_MIX = {
+    "writes": {"get_key"},
+    "keys": {"compare_and_clear"},
+    "offsets": {"compare_and_clear", "set_versionstamped_key", "set_versionstamped_value"},
+}
 
 
 def value(rng):
@@ -40,16 +50,16 @@ def span(rng):
     return sorted(rng.choices(BOUNDS, k=2))
 
 
-def selector(rng, key):
-    return (key, False, 1) if rng.random() < 0.4 else (key, rng.random() < 0.5, rng.randint(-3, 4))
+def selector(rng, key, offsets):
+    return (key, rng.random() < 0.5, rng.randint(-3, 4) if offsets and rng.random() < 0.7 else 1)
 
 
-def random_call(rng):
+def random_call(rng, mix):
     key, snapshot = rng.choice(KEYS), rng.random() < 0.25
-    selectors = [selector(rng, bound) for bound in span(rng)]
+    selectors = [selector(rng, bound, mix == "offsets") for bound in span(rng)]
     calls = [
         (12, ("get", snapshot, key)),
-        (12, ("get_key", snapshot, selectors[0])),
+        (12, ("get_key", snapshot, selector(rng, rng.choice(BOUNDS), True))),
         (25, ("get_range", snapshot, *selectors, rng.choice([0, 0, 1, 2, 5]), rng.random() < 0.5, rng.random() < 0.5)),
         (12, ("set", key, value(rng))),
         (6, ("clear", key)),
@@ -63,7 +73,7 @@ def random_call(rng):
         (1, ("set_snapshot_ryw_disable",)),
         (1, ("set_snapshot_ryw_enable",)),
     ]
-    weights, choices = zip(*calls)
+    weights, choices = zip(*(call for call in calls if call[1][0] not in LEFT_OUT_OF_MIX[mix]))
     return rng.choices(choices, weights)[0]
 
 
@@ -100,10 +110,10 @@ def load(tr, rows):
         tr.set(*row)
 
 
-def run_calls(tr, rng):
-    late = []
+def run_calls(tr, seed, mix):
+    rng, late = random.Random(seed), []
     for _ in range(rng.randint(1, 10)):
-        call = random_call(rng)
+        call = random_call(rng, mix)
         wait = start(tr, *call)
         # Some reads stay in flight while later writes are made. Not one that may take several batches,
         # since the later batches see those writes and libraries may cut batches where they like.
@@ -118,22 +128,33 @@ def run_calls(tr, rng):
 
 
 def run_round(rng):
-    density = rng.random()
+    density, calls_seed, mix = rng.random(), rng.random(), rng.choice(list(LEFT_OUT_OF_MIX))
     rows = [(key, value(rng)) for key in KEYS if rng.random() < density]
     load(db, rows)
-    yield "load", rows
+    yield ("load", mix), rows
 
     tr, bystander = db.create_transaction(), db.create_transaction()
     tr.get_read_version().wait()
     bystander.get_read_version().wait()
-    yield from run_calls(tr, rng)
+    answers = list(run_calls(tr, calls_seed, mix))
+    yield from answers
 
-    written, read = rng.choices(PROBES, k=2)
-    fdb.transactional(lambda tr: tr.add_write_conflict_key(written))(db)
+    changed, read = rng.choices(PROBES, k=2)
+    if changed in dict(rows) and rng.random() < 0.7:
+        del db[changed]
+    else:
+        db[changed] = b"rival"
+    answers_now = run_calls(db.create_transaction(), calls_seed, mix)
+    stale = [call for (call, then), (_, now) in zip(answers, answers_now) if then != now and not call[1]]
+
     tr.add_write_conflict_key(b"\xfe\xff\xff")  # A read-only transaction would not be checked.
     stamp = tr.get_versionstamp()
     failure = outcome(tr.commit().wait)
-    yield ("commit after a rival wrote", written), failure
+    if stale and not failure:
+        yield ("committed although a rival changed", changed), stale
+    if mix == "offsets":
+        return
+    yield ("commit after a rival changed", changed), failure
     if failure is None:
         bystander.add_read_conflict_key(read)
         bystander.add_write_conflict_key(b"\xfe\xff\xff")

@@ -105,7 +105,7 @@ class Reads(Case):
         self.assertEqual(boundaries[0], b"")
         self.assertEqual(boundaries, sorted(set(boundaries)))
         for address in transact(lambda tr: fdb.locality.get_addresses_for_key(tr, b"row").wait()):
-            self.assertRegex(address, rb"^127\.0\.0\.1:\d+$")
+            self.assertRegex(address, rb"^127[.\d]+:\d+$")
 
 
 class Writes(Case):

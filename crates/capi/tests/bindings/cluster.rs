@@ -1,0 +1,74 @@
+//! A fresh local cluster for each test, and programs that use it.
+
+use std::{
+    ffi::OsStr,
+    path::{Path, PathBuf},
+    process::Command,
+    sync::LazyLock,
+    time::Duration,
+};
+
+use ledgerline_cli::local::{LocalCluster, Plan};
+use parking_lot::{Mutex, MutexGuard};
+use tempfile::TempDir;
+
+/// Only there to turn a hang into a failure.
+const PATIENCE_SECONDS: u64 = 600;
+
+/// One cluster at a time, so that a small machine can cope.
+static TURN: Mutex<()> = Mutex::new(());
+
+/// Where `libfdb_c.so` and `ledgerline` are. `cargo test` builds neither for us.
+pub fn library_folder() -> &'static Path {
+    static FOLDER: LazyLock<PathBuf> = LazyLock::new(|| {
+        let mut cargo = Command::new(env!("CARGO"));
+        cargo.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../..")).arg("build");
+        cargo.args((!cfg!(debug_assertions)).then_some("--release"));
+        assert!(cargo.status().unwrap().success(), "the workspace does not build");
+        std::env::current_exe().unwrap().ancestors().nth(2).unwrap().into()
+    });
+    &FOLDER
+}
+
+pub struct Cluster {
+    nodes: LocalCluster,
+    _folder: TempDir,
+    _turn: MutexGuard<'static, ()>,
+}
+
+impl Cluster {
+    pub fn start() -> Self {
+        let (_turn, _folder) = (TURN.lock(), TempDir::new().unwrap());
+        let plan = Plan::for_test(library_folder().join("ledgerline"), _folder.path());
+        let patience = Duration::from_secs(PATIENCE_SECONDS);
+        let tokio = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let nodes = tokio
+            .block_on(async { tokio::time::timeout(patience, LocalCluster::start(plan)).await });
+        Self { nodes: nodes.expect("the cluster starts").unwrap(), _folder, _turn }
+    }
+
+    pub fn file(&self) -> PathBuf {
+        self.nodes.cluster_file()
+    }
+
+    /// A program that will find our library and this cluster.
+    pub fn client(&self, program: impl AsRef<OsStr>) -> Command {
+        let mut command = Command::new("timeout");
+        command.arg(PATIENCE_SECONDS.to_string()).arg(program);
+        command.env("LD_LIBRARY_PATH", library_folder()).env("FDB_CLUSTER_FILE", self.file());
+        command
+    }
+}
+
+/// Returns what `command` printed, or fails the test with it.
+pub fn run(command: &mut Command) -> String {
+    const NOT_FOUND: i32 = 127;
+    let output = command.output().ok().filter(|output| output.status.code() != Some(NOT_FOUND));
+    let output =
+        output.unwrap_or_else(|| panic!("a tool is missing; install it to run {command:?}"));
+    let [stdout, stderr] =
+        [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+    assert!(output.status.success(), "{command:?}: {}\n{stdout}\n{stderr}", output.status);
+    assert!(!stderr.contains("panicked at"), "{command:?}: the library panicked\n{stderr}");
+    stdout.into()
+}

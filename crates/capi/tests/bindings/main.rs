@@ -1,0 +1,127 @@
+//! FoundationDB's published bindings, unmodified, on our library and a real local cluster.
+//!
+//! These need `cc`, `valgrind`, `python3` with pip, `java` 11 or later, `mvn` and `go`. They fetch
+//! the bindings from the usual registries the first time.
+#![allow(clippy::disallowed_methods, reason = "these tests run real processes")]
+
+mod cluster;
+
+use std::{path::PathBuf, process::Command};
+
+use cluster::{Cluster, library_folder, run};
+
+const TESTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests");
+const INCLUDE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/include");
+const EXAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples");
+const EXAMPLE_OUTPUT: &str = "ada has 70, bob has 30\n";
+
+#[test]
+fn python() {
+    let cluster = Cluster::start();
+    assert_eq!(run(&mut python_script(&cluster, EXAMPLES, "transfer.py")), EXAMPLE_OUTPUT);
+    run(&mut python_script(&cluster, TESTS, "test_binding.py"));
+}
+
+#[test]
+fn random_transactions_get_the_answers_that_foundationdb_gave() {
+    let cluster = Cluster::start();
+    let expected = include_str!("../python/differential.expected");
+    let seeds = expected.lines().count().to_string();
+    let digests = run(python_script(&cluster, TESTS, "differential.py").args(["0", &seeds]));
+    assert_eq!(digests.lines().count(), expected.lines().count());
+    for (ours, theirs) in digests.lines().zip(expected.lines()) {
+        assert_eq!(ours, theirs, "run differential.py on this seed with --verbose");
+    }
+}
+
+#[test]
+fn java() {
+    let cluster = Cluster::start();
+    let java = || java_with(&cluster, EXAMPLES, "java");
+    assert_eq!(run(java().arg(format!("{EXAMPLES}/java/Transfer.java"))), EXAMPLE_OUTPUT);
+    run(java().arg(format!("{TESTS}/java/BindingTest.java")));
+}
+
+#[test]
+fn record_layer() {
+    let cluster = Cluster::start();
+    let mut java = java_with(&cluster, TESTS, "record-layer");
+    run(java.arg(format!("{TESTS}/record-layer/RecordLayerTest.java")));
+}
+
+#[test]
+fn go() {
+    let cluster = Cluster::start();
+    let go = |parent: &str| {
+        let mut go = cluster.client("go");
+        go.current_dir(format!("{parent}/go")).env("CGO_ENABLED", "1");
+        go.env("CGO_CFLAGS", format!("-I{INCLUDE}"));
+        go.env("CGO_LDFLAGS", format!("-L{}", library_folder().display()));
+        go
+    };
+    assert_eq!(run(go(EXAMPLES).args(["run", "."])), EXAMPLE_OUTPUT);
+    run(go(TESTS).args(["test", "-count=1"]));
+}
+
+#[test]
+fn cancelling_and_destroying_from_many_threads_is_clean_under_valgrind() {
+    let cluster = Cluster::start();
+    let program = scratch("threads");
+    run(Command::new("cc")
+        .args([
+            "-g",
+            "-Wall",
+            "-Werror",
+            "-pthread",
+            "-I",
+            INCLUDE,
+            &format!("{TESTS}/c/threads.c"),
+        ])
+        .arg("-L")
+        .arg(library_folder())
+        .args(["-lfdb_c", "-o"])
+        .arg(&program));
+    // Valgrind runs one thread at a time, so the first run is the one that meets real races.
+    run(cluster.client(&program).arg(cluster.file()).arg("1000"));
+    run(cluster
+        .client("valgrind")
+        .args(["-q", "--error-exitcode=1", "--fair-sched=yes", "--leak-check=full"])
+        .args(["--errors-for-leak-kinds=definite", "--show-leak-kinds=definite"])
+        .args([program, cluster.file()])
+        .arg("100"));
+}
+
+fn scratch(name: &str) -> PathBuf {
+    PathBuf::from(env!("CARGO_TARGET_TMPDIR")).join(name)
+}
+
+/// Runs `installer` unless an earlier run has installed the same `manifest` into `folder`.
+fn install(folder: &std::path::Path, manifest: &str, installer: &mut Command) {
+    let (wanted, receipt) = (std::fs::read(manifest).unwrap(), folder.join("installed"));
+    if !std::fs::read(&receipt).is_ok_and(|installed| installed == wanted) {
+        _ = std::fs::remove_dir_all(folder);
+        run(installer);
+        std::fs::write(receipt, wanted).unwrap();
+    }
+}
+
+fn python_script(cluster: &Cluster, parent: &str, script: &str) -> Command {
+    let (packages, manifest) = (scratch("python"), format!("{EXAMPLES}/python/requirements.txt"));
+    let mut pip = Command::new("python3");
+    pip.args(["-m", "pip", "install", "-r", &manifest, "--target"]).arg(&packages);
+    install(&packages, &manifest, &mut pip);
+    let mut python = cluster.client("python3");
+    python.env("PYTHONPATH", packages).arg(format!("{parent}/python/{script}"));
+    python
+}
+
+/// `java`, with the dependencies of a Maven project on its class path.
+fn java_with(cluster: &Cluster, parent: &str, project: &str) -> Command {
+    let (jars, manifest) = (scratch(project), format!("{parent}/{project}/pom.xml"));
+    let mut maven = Command::new("mvn");
+    maven.args(["-B", "-q", "-f", &manifest, "dependency:copy-dependencies"]);
+    install(&jars, &manifest, maven.arg(format!("-DoutputDirectory={}", jars.display())));
+    let mut java = cluster.client("java");
+    java.arg("-cp").arg(jars.join("*"));
+    java
+}
