@@ -8,6 +8,8 @@ mod complaint;
 mod controller;
 mod coordinator;
 mod distributor;
+#[doc(hidden)]
+pub mod fuzzing;
 mod host;
 mod log;
 mod metrics;

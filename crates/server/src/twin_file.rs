@@ -35,11 +35,7 @@ impl<T: Serialize + DeserializeOwned> TwinFile<T> {
     async fn read(file: &dyn File) -> io::Result<Option<(u64, T)>> {
         let Some(&len) = file.read(0, 4).await?.first_chunk() else { return Ok(None) };
         let bytes = file.read(4, BYTES_MAX.min(u32::from_le_bytes(len) as usize)).await?;
-        match codec::decode_checked(FORMAT, &bytes) {
-            Ok(copy) => Ok(Some(copy)),
-            Err(error @ DecodeError::Format { .. }) => Err(io::Error::other(error)),
-            Err(_) => Ok(None),
-        }
+        decode(&bytes)
     }
 
     pub async fn save(&mut self, value: &T) -> io::Result<()> {
@@ -49,5 +45,14 @@ impl<T: Serialize + DeserializeOwned> TwinFile<T> {
         self.files[sequence as usize % 2].write(0, bytes.into()).await?;
         self.sequence = sequence;
         Ok(())
+    }
+}
+
+/// A sequence number and a value, or `None` if they are damaged.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<Option<(u64, T)>> {
+    match codec::decode_checked(FORMAT, bytes) {
+        Ok(copy) => Ok(Some(copy)),
+        Err(error @ DecodeError::Format { .. }) => Err(io::Error::other(error)),
+        Err(_) => Ok(None),
     }
 }

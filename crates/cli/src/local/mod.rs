@@ -80,6 +80,10 @@ impl LocalCluster {
         &self.plan
     }
 
+    pub fn id(&self) -> ClusterId {
+        self.file.id
+    }
+
     pub fn cluster_file(&self) -> PathBuf {
         self.plan.dir.join(CLUSTER_FILE)
     }

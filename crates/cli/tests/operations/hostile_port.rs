@@ -3,7 +3,7 @@
 use std::fs;
 
 use ledgerline_cli::local::LocalCluster;
-use ledgerline_protocol::{Address, ClusterFile, codec};
+use ledgerline_protocol::{Address, codec};
 use ledgerline_runtime::{Socket, real};
 use rand::RngCore;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -32,9 +32,8 @@ fn noise(len: usize) -> Vec<u8> {
 
 /// A connection that has got as far as an honest caller's would before its first request.
 async fn greeted(cluster: &LocalCluster, address: &Address, protocol: u32) -> Box<dyn Socket> {
-    let file: ClusterFile = fs::read_to_string(cluster.cluster_file()).unwrap().parse().unwrap();
     let mut socket = real::connect(address, None).await.unwrap();
-    socket.write_all(&frame(0, 0, &codec::encode(&(protocol, file.id)))).await.unwrap();
+    socket.write_all(&frame(0, 0, &codec::encode(&(protocol, cluster.id())))).await.unwrap();
     socket
 }
 

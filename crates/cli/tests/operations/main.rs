@@ -4,6 +4,8 @@
 mod certificates;
 mod commands;
 mod hostile_port;
+mod monitoring;
+mod odd_requests;
 mod startup;
 
 use std::{process::Stdio, time::Duration};

@@ -96,12 +96,8 @@ impl Segment {
         let salt = self.name.salt ^ offset;
         out.extend([0; HEADER_BYTES]);
         codec::encode_into(frame, out);
-        let (header, body) = out[at..].split_at_mut(HEADER_BYTES);
-        let len = (body.len() as u32).to_le_bytes();
-        header[..4].copy_from_slice(MAGIC);
-        header[4..8].copy_from_slice(&len);
-        header[8..12].copy_from_slice(&(codec::salted_checksum(salt, &len) as u32).to_le_bytes());
-        header[12..].copy_from_slice(&codec::salted_checksum(salt, body).to_le_bytes());
+        let (space, body) = out[at..].split_at_mut(HEADER_BYTES);
+        space.copy_from_slice(&header(body, salt));
         Location { segment: self.clone(), offset, len: out.len() - at }
     }
 
@@ -137,6 +133,16 @@ pub fn frames(content: &[u8], salt: u64) -> impl Iterator<Item = (Frame, u64, us
             }
         }
     })
+}
+
+pub fn header(body: &[u8], salt: u64) -> [u8; HEADER_BYTES] {
+    let mut header = [0; HEADER_BYTES];
+    let len = (body.len() as u32).to_le_bytes();
+    header[..4].copy_from_slice(MAGIC);
+    header[4..8].copy_from_slice(&len);
+    header[8..12].copy_from_slice(&(codec::salted_checksum(salt, &len) as u32).to_le_bytes());
+    header[12..].copy_from_slice(&codec::salted_checksum(salt, body).to_le_bytes());
+    header
 }
 
 fn decode(bytes: &[u8], salt: u64) -> Option<(Frame, usize)> {

@@ -86,7 +86,7 @@ pub enum NodeError {
 
 /// What a node remembers of itself.
 #[derive(Serialize, Deserialize)]
-struct Identity {
+pub(crate) struct Identity {
     cluster: ClusterId,
     node: NodeId,
     /// Chosen, but perhaps long ago. It helps to find the cluster when the seeds have left it.

@@ -23,6 +23,7 @@ use ledgerline_protocol::{
 use ledgerline_rpc::{Peer, Responder};
 use ledgerline_runtime::{Signal, Tasks, race};
 
+pub use self::transaction::validate;
 use self::{laggard::Laggards, transaction::Transaction};
 use crate::{complaint::Complainer, host::Host};
 
@@ -116,7 +117,7 @@ impl Proxy {
     }
 
     pub fn on_commit(&self, commit: Commit, reply: Responder<Commit>) {
-        if let Err(reason) = transaction::validate(&commit, reply.trust()) {
+        if let Err(reason) = validate(&commit, reply.trust()) {
             return reply.send(&CommitOutcome::NotCommitted(Abort::Invalid(reason)));
         }
         let priority = permitted(commit.priority, reply.trust());

@@ -110,7 +110,7 @@ fn stamped(template: &[u8], stamp: Versionstamp) -> Vec<u8> {
 }
 
 /// Our own client checks all this first, with better errors. Nothing behind a proxy checks again.
-pub(super) fn validate(commit: &Commit, trust: Trust) -> Result<(), String> {
+pub fn validate(commit: &Commit, trust: Trust) -> Result<(), String> {
     let mut bytes = 0;
     for mutation in commit.mutations.iter() {
         validate_mutation(mutation, trust)?;

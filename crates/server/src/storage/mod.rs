@@ -274,9 +274,10 @@ impl Storage {
     }
 }
 
-/// The parts that need no cluster, for the benchmark.
+/// The parts that need no cluster, for the benchmark and the fuzzer.
 #[doc(hidden)]
 pub mod parts {
+    pub use super::persist::decode_manifest;
     pub use super::size_sample::SizeSample;
     pub use super::store::{Bases, Manifest, Store, Unwritten};
     pub use super::window::{Progress, Scan};
