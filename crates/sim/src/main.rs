@@ -4,6 +4,9 @@ use clap::{ArgGroup, Parser};
 use ledgerline_sim::{Report, Summary, print_traces, run_at_scale, run_seed, scenario_of, sweep};
 use tracing_subscriber::filter::Targets;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Runs Ledgerline on simulated hardware, under faults, and checks every answer.
 #[derive(Parser)]
 #[command(version, group(ArgGroup::new("what").required(true)))]

@@ -32,6 +32,7 @@ pub struct Identity {
 }
 
 /// To any node: this record is chosen. A cluster is founded by telling its seeds the first.
+/// Answered once the node would remember it after a power cut.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Learn(pub Arc<Record>);
 

@@ -100,6 +100,8 @@ struct Node {
     disk: Arc<dyn Disk>,
     intake: Intake,
     leaving: Signal<bool>,
+    /// The revision of the record that is on disk.
+    remembered: Signal<Option<u64>>,
     coordinator: Rc<Coordinator>,
     controller: Signal<Option<Rc<Controller>>>,
     pipeline: Signal<Rc<Pipeline>>,
@@ -139,6 +141,7 @@ pub async fn run(
                 (host.settings.memory_bytes / INTAKE_MEMORY_DIVISOR).max(INTAKE_BYTES_MIN) as usize,
             ),
             leaving: handle.leaving,
+            remembered: Signal::default(),
             tasks: tasks.clone(),
             host,
             cluster,
@@ -267,6 +270,7 @@ impl Node {
     ) {
         loop {
             let saved = identity.record.as_ref().map(|record| record.revision);
+            self.remembered.set(saved);
             let newer =
                 |record: &Arc<Record>| (Some(record.revision) > saved).then(|| record.clone());
             identity.record = Some(self.host.wait_for_record(newer).await);

@@ -128,8 +128,12 @@ impl Node {
                 reply.send(&Identity { info: host.info.clone(), record: host.record() })
             }),
             Learn::TAG => incoming.call().map(|(Learn(record), reply)| {
+                let (revision, remembered) = (record.revision, self.remembered.clone());
                 host.learn(record);
-                reply.send(&());
+                self.tasks.spawn(async move {
+                    remembered.wait_until(|saved| *saved >= Some(revision)).await;
+                    reply.send(&());
+                });
             }),
             DeclareLost::TAG => incoming.call().map(|(DeclareLost(machine), reply)| {
                 if !host.lost.read(|lost| lost.contains(&machine)) {

@@ -9,7 +9,10 @@ use std::time::Duration;
 
 use ledgerline_client::{Database, Error, ErrorKind, Options, Result};
 use ledgerline_runtime::Signal;
-use ledgerline_workloads::quillbox::{Quillbox, Shape};
+use ledgerline_workloads::{
+    churn::Churn,
+    quillbox::{Quillbox, Shape},
+};
 
 pub use self::operations::Mix;
 use crate::{
@@ -28,6 +31,10 @@ pub enum Workload {
     Watches,
     Quillbox {
         users: usize,
+    },
+    /// The queue layer, with competing consumers.
+    Queues {
+        queues: usize,
     },
 }
 
@@ -49,7 +56,14 @@ impl Workload {
         let operations = Self::Operations(Mix::draw(dice));
         let increments = Self::Increments { counters: dice.pick(&[1, 1, 4, 30]) };
         let quillbox = Self::Quillbox { users: dice.within(1..=3) };
-        dice.pick_weighted(&[(operations, 12), (increments, 4), (Self::Watches, 2), (quillbox, 1)])
+        let queues = Self::Queues { queues: dice.within(1..=3) };
+        dice.pick_weighted(&[
+            (operations, 12),
+            (increments, 4),
+            (Self::Watches, 2),
+            (quillbox, 1),
+            (queues, 1),
+        ])
     }
 
     pub async fn run(self, worker: Worker) {
@@ -58,6 +72,9 @@ impl Workload {
                 Self::Operations(mix) => operations::transact(&worker, mix).await,
                 Self::Increments { counters } => increments::increment(&worker, *counters).await,
                 Self::Watches => watches::watch_and_change(&worker).await,
+                Self::Queues { queues } => {
+                    jobs::run(&worker, Churn::new(worker.dice.u64(), *queues, 20)).await
+                }
                 Self::Quillbox { users } => {
                     jobs::run(&worker, Quillbox::new(worker.dice.u64(), Shape::small(*users)))
                         .await;
