@@ -2,6 +2,7 @@
 #![allow(clippy::disallowed_methods, reason = "these tests run on the real clock")]
 
 mod certificates;
+mod client;
 mod commands;
 mod hostile_port;
 mod monitoring;
