@@ -106,11 +106,7 @@ impl Cluster {
         request: impl Fn(&Team) -> R,
         unwrap: impl Fn(R::Reply) -> Result<T, ReadError>,
     ) -> Result<(T, Arc<Team>)> {
-        let judge = |reply| match unwrap(reply) {
-            Ok(answer) => Reply::Answer(Ok(answer)),
-            Err(ReadError::TooOld) => Reply::Answer(Err(Error::TooOld)),
-            Err(excuse) => Reply::Excuse(excuse),
-        };
+        let judge = |reply| unwrap(reply).map_or_else(Reply::Excuse, Reply::Answer);
         let mut patience = Patience { hedge: HEDGE, last_hope: LAST_HOPE_FIRST };
         let (mut backoff, mut failing_since) = (RETRY, None);
         loop {
@@ -120,7 +116,11 @@ impl Cluster {
                 self.recheck(spot, &team);
             }
             if let Some((answer, _)) = outcome.answer {
-                return Ok((answer?, team));
+                return Ok((answer, team));
+            }
+            // Not on the first replica's word: one that is short of memory keeps a shorter window.
+            if outcome.excuses.contains(&Some(ReadError::TooOld)) {
+                return Err(Error::TooOld);
             }
             probe("client: no replica could serve a read");
             self.check_welcome()?;
