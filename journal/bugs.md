@@ -6,3 +6,11 @@ Each entry gives the symptom, the cause and the fix. A seed replays a bug only a
 
 Seed 2616 at bd3afb2. Two seeds were destroyed and the third lost power 24 ms after founding; it came
 back knowing no cluster. A node answered `Learn` before it had written the record. It now answers after.
+
+## After a change of coordinators, the new controller's views were ignored
+
+Seeds 987 and 4742 at bd3afb2 and 6aac3dc. Views of one revision are ordered by their controller's
+ballot, but ballots start again with each set of coordinators. The outgoing controller (round 4)
+published the last view, so those of its successor (round 1) lost to it until the record next changed:
+no distributor was named, and `configure` kept calling the old controller. The outgoing view now
+carries the lowest edition.

@@ -257,7 +257,12 @@ impl Controller {
         let quorum =
             Quorum { host: &self.host, ballot: self.ballot, timeout: election::TIMEOUT_MAX };
         let record = quorum.choose(&known, Record { revision: known.revision + 1, ..next }).await?;
-        self.publish(View { record, ..View::clone(&self.view.get()) });
+        let mut view = View { record, ..View::clone(&self.view.get()) };
+        if view.record.coordinators.epoch > known.coordinators.epoch {
+            // Ballots start again in the new register, and its first controller must outrank us.
+            view.edition = Default::default();
+        }
+        self.publish(view);
         Ok(())
     }
 

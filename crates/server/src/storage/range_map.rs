@@ -77,9 +77,26 @@ impl<V: Copy + Eq> RangeMap<V> {
 
     /// The keys of this map that are in none of `others`.
     pub fn without<'a>(&self, others: impl IntoIterator<Item = &'a KeyRange>) -> RangeSet {
-        let mut rest: RangeSet = self.ranges().cloned().collect();
-        others.into_iter().for_each(|range| rest.remove(range));
-        rest
+        let mut others: Vec<_> = others.into_iter().filter(|other| !other.is_empty()).collect();
+        others.sort_by(|a, b| a.begin.cmp(&b.begin));
+        let mut others = others.into_iter().peekable();
+        let mut rest: Vec<(KeyRange, ())> = Vec::new();
+        let mut keep = |begin: &Bytes, end: &Bytes| match rest.last_mut() {
+            _ if begin >= end => {}
+            Some((last, ())) if last.end == begin => last.end = end.clone(),
+            _ => rest.push((KeyRange::new(begin.clone(), end.clone()), ())),
+        };
+        // Everything below this has been kept or left out.
+        let mut done = &Bytes::new();
+        for range in self.ranges() {
+            done = done.max(&range.begin);
+            while let Some(other) = others.next_if(|other| other.begin < range.end) {
+                keep(done, &other.begin);
+                done = done.max(&other.end);
+            }
+            keep(done, &range.end);
+        }
+        RangeMap(rest)
     }
 
     /// Replaces the values up to `floor` by the default, so that their ranges can join.
@@ -115,7 +132,20 @@ mod tests {
 
     use super::*;
 
+    fn ranges() -> impl Strategy<Value = Vec<KeyRange>> {
+        let range = |(begin, len): (u8, u8)| KeyRange::new(vec![begin], vec![begin + len]);
+        prop::collection::vec((0..20u8, 0..6u8).prop_map(range), 0..8)
+    }
+
     proptest! {
+        #[test]
+        fn without_is_like_removing_each(own in ranges(), others in ranges()) {
+            let (mut map, mut expected) = (RangeMap::default(), RangeSet::from_iter(own.clone()));
+            own.into_iter().zip(0..).for_each(|(range, value)| map.insert(range, value));
+            others.iter().for_each(|other| expected.remove(other));
+            prop_assert_eq!(map.without(&others), expected);
+        }
+
         #[test]
         fn agrees_with_an_array(steps in prop::collection::vec((0..12u8, 0..12u8, prop::option::of(0..3u8)), 0..30)) {
             let mut map = RangeMap::default();
