@@ -74,6 +74,7 @@ async fn send_one_of_each(peer: &Peer, now: Version) {
         reverse: random(),
         rows_max,
         bytes_max,
+        is_copy: false,
     });
     _ = eventually(peer.call(&Measure { ranges: vec![range(), KeyRange::ALL], cut })).await;
 }

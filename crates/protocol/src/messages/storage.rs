@@ -1,3 +1,5 @@
+use std::num::NonZeroU64;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Key, KeyRange, Mark, NodeId, Value, Version, shard_map::Revision};
@@ -28,6 +30,8 @@ pub struct Scan {
     pub rows_max: u32,
     /// The row that crosses this is the last one. The server may use a lower limit.
     pub bytes_max: u32,
+    /// For a move. It does not count as traffic, or moving a shard would make it look hot.
+    pub is_copy: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,7 +94,10 @@ pub struct Digested {
 
 /// From the distributor: how far has the server got with what is assigned to it?
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Inventory;
+pub struct Inventory {
+    /// How fast the server may copy from now on. `None` is as fast as it can.
+    pub copy_bytes_per_second: Option<NonZeroU64>,
+}
 
 /// One moment's truth: every range assigned as of `stamp`, except `lacking`, is complete on the
 /// server's disk through `durable`.

@@ -147,17 +147,20 @@ impl Distributor {
                 let due = servers.filter(|((_, awaited), slot)| *awaited || slot % period == 0);
                 due.map(|((server, _), _)| server.clone()).collect()
             };
+            let copy_bytes_per_second = self.planner.borrow().copy_bytes_per_second();
             for server in due {
                 if self.asked.borrow_mut().insert(server.node) {
-                    tasks.spawn(self.clone().take_inventory(server));
+                    tasks.spawn(
+                        self.clone().take_inventory(server, Inventory { copy_bytes_per_second }),
+                    );
                 }
             }
             self.host.runtime.sleep(TURN).await;
         }
     }
 
-    async fn take_inventory(self: Rc<Self>, server: Replica) {
-        let answer = self.host.rpc.call(&server.address, &Inventory);
+    async fn take_inventory(self: Rc<Self>, server: Replica, request: Inventory) {
+        let answer = self.host.rpc.call(&server.address, &request);
         let answer = self.host.runtime.patiently(ANSWER_TIMEOUT, answer).await;
         self.planner.borrow_mut().on_holdings(server.node, answer.ok().and_then(Result::ok));
         self.asked.borrow_mut().remove(&server.node);

@@ -1,6 +1,7 @@
 //! Fetching the ranges that are assigned but not held, from the servers that have them.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
+use std::num::NonZeroU64;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use ledgerline_client::{Database, Scan as MapScan, Transaction};
 use ledgerline_protocol::messages::storage::{Rows, Scan};
 use ledgerline_protocol::shard_map::{self, Shard};
 use ledgerline_protocol::{Address, Key, KeyRange, SYSTEM_BEGIN, Version, key_after};
-use ledgerline_runtime::probe;
+use ledgerline_runtime::{Instant, probe};
 
 use super::server::Server;
 
@@ -19,12 +20,34 @@ const CHUNK_BYTES_MAX: u64 = 1 << 20;
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 
-/// A cluster that commits batches closer together than this has clients who would feel a copy. So
-/// chunks shrink, which keeps each turn of the source's event loop short, and pauses follow them.
-const BUSY_BATCH_GAP: Duration = Duration::from_millis(10);
-const BUSY_CHUNK_DIVISOR: u64 = 4;
-const BUSY_PAUSE_FACTOR: u32 = 2;
-const BUSY_PAUSE_MAX: Duration = Duration::from_millis(20);
+/// A paced copy comes in smaller chunks, which keeps each turn of an event loop short.
+const PACED_CHUNK_BYTES_MAX: u64 = 128 << 10;
+
+/// The speed that the distributor allows, which all copiers share.
+#[derive(Default)]
+pub struct Pace {
+    bytes_per_second: Cell<Option<NonZeroU64>>,
+    /// When all that has been copied so far is paid for.
+    paid_until: Cell<Instant>,
+}
+
+impl Pace {
+    pub fn set(&self, bytes_per_second: Option<NonZeroU64>) {
+        self.bytes_per_second.set(bytes_per_second);
+    }
+
+    fn chunk_bytes_max(&self) -> u64 {
+        self.bytes_per_second.get().map_or(CHUNK_BYTES_MAX, |_| PACED_CHUNK_BYTES_MAX)
+    }
+
+    /// How long to wait after a chunk that was asked for at `began`.
+    fn charge(&self, bytes: u64, began: Instant, now: Instant) -> Duration {
+        let Some(rate) = self.bytes_per_second.get() else { return Duration::ZERO };
+        let cost = Duration::from_micros(bytes * 1_000_000 / rate);
+        self.paid_until.set(self.paid_until.get().max(began) + cost);
+        self.paid_until.get() - now
+    }
+}
 
 /// Which copier works on what.
 #[derive(Default)]
@@ -43,12 +66,12 @@ struct Job {
 }
 
 impl Server {
-    pub async fn copy(self: Rc<Self>, database: Database) {
+    pub async fn copy(self: Rc<Self>, database: Database, pace: Rc<Pace>) {
         let claims = RefCell::default();
-        join_all((0..COPIERS).map(|_| self.run_copier(&database, &claims))).await;
+        join_all((0..COPIERS).map(|_| self.run_copier(&database, &claims, &pace))).await;
     }
 
-    async fn run_copier(&self, database: &Database, claims: &RefCell<Claims>) {
+    async fn run_copier(&self, database: &Database, claims: &RefCell<Claims>, pace: &Pace) {
         loop {
             let mut claim = self.claim(claims).await;
             let job = database.run(|tx| plan(tx, claim.clone())).await.ok().flatten();
@@ -57,7 +80,7 @@ impl Server {
                 self.change_claim(claims, &claim, Some(&job.range));
                 claim = job.range.clone();
                 self.complete_sources(&mut job);
-                is_done = self.copy_range(job).await;
+                is_done = self.copy_range(job, pace).await;
             }
             if !is_done {
                 probe("storage: a copy must start again");
@@ -106,7 +129,7 @@ impl Server {
     }
 
     /// Returns whether it got to the end. What it has copied stays either way.
-    async fn copy_range(&self, mut job: Job) -> bool {
+    async fn copy_range(&self, mut job: Job, pace: &Pace) -> bool {
         let runtime = &self.host.runtime;
         while let Some(source) = job.sources.last() {
             self.wait_for(|store| store.has_room_for_copy().then_some(())).await;
@@ -114,31 +137,31 @@ impl Server {
             if self.assigned().max_over(&job.range).is_none() {
                 return false;
             }
-            let (began, is_busy) =
-                (runtime.now(), self.store.borrow().batch_gap() < BUSY_BATCH_GAP);
-            let Some(end) = self.copy_chunk(&job, source, self.chunk_bytes(is_busy)).await else {
+            let began = runtime.now();
+            let Some((end, bytes)) = self.copy_chunk(&job, source, self.chunk_bytes(pace)).await
+            else {
                 job.sources.pop();
                 continue;
             };
             self.changed.set(());
+            let pause = pace.charge(bytes, began, runtime.now());
+            if !pause.is_zero() {
+                runtime.sleep(pause).await;
+            }
             job.range.begin = end;
             if job.range.is_empty() {
                 return true;
-            }
-            if is_busy {
-                runtime
-                    .sleep(BUSY_PAUSE_MAX.min((runtime.now() - began) * BUSY_PAUSE_FACTOR))
-                    .await;
             }
         }
         false
     }
 
-    /// Copies the first rows of the job's range, and returns where they end.
-    async fn copy_chunk(&self, job: &Job, source: &Address, bytes_max: u32) -> Option<Key> {
+    /// Copies the first rows of the job's range, and returns where they end, and their size.
+    async fn copy_chunk(&self, job: &Job, source: &Address, bytes_max: u32) -> Option<(Key, u64)> {
         let range = job.range.clone();
         let version = self.store.borrow_mut().take_off(&range, job.version);
-        let request = Scan { version, range, reverse: false, rows_max: u32::MAX, bytes_max };
+        let request =
+            Scan { version, range, reverse: false, rows_max: u32::MAX, bytes_max, is_copy: true };
         let reply =
             self.host.runtime.timeout(CHUNK_TIMEOUT, self.host.rpc.call(source, &request)).await;
         let mut store = self.store.borrow_mut();
@@ -148,14 +171,16 @@ impl Server {
         };
         let end =
             rows.last().filter(|_| more).map_or(job.range.end.clone(), |(key, _)| key_after(key));
-        store.land(KeyRange::new(job.range.begin.clone(), end.clone()), rows).then_some(end)
+        let bytes = rows.iter().map(|(key, value)| (key.len() + value.len()) as u64).sum();
+        store
+            .land(KeyRange::new(job.range.begin.clone(), end.clone()), rows)
+            .then_some((end, bytes))
     }
 
-    fn chunk_bytes(&self, is_busy: bool) -> u32 {
+    fn chunk_bytes(&self, pace: &Pace) -> u32 {
         let settings = &self.host.settings;
-        let bytes =
-            CHUNK_BYTES_MAX.min(settings.memory_bytes / 128).min(settings.shard_bytes_max / 4);
-        (if is_busy { bytes / BUSY_CHUNK_DIVISOR } else { bytes }) as u32
+        pace.chunk_bytes_max().min(settings.memory_bytes / 128).min(settings.shard_bytes_max / 4)
+            as u32
     }
 }
 

@@ -44,6 +44,7 @@ use ledgerline_rpc::Incoming;
 use ledgerline_runtime::{Signal, Tasks, probe, race};
 
 use self::assignment::Assignment;
+use self::copy::Pace;
 use self::persist::DISK_RETRY_AFTER;
 use self::request::Read;
 use self::server::{Ending, Server};
@@ -59,6 +60,7 @@ pub struct Storage {
     database: Database,
     engine: Rc<dyn Engine>,
     assignment: Signal<Option<Assignment>>,
+    pace: Rc<Pace>,
     state: RefCell<State>,
 }
 
@@ -85,6 +87,7 @@ impl Storage {
             database,
             engine,
             assignment,
+            pace: Rc::default(),
             state: RefCell::new(State::Opening(None)),
         });
         tasks.spawn(storage.clone().run());
@@ -149,7 +152,8 @@ impl Storage {
                 }
             }
             Inventory::TAG => {
-                if let Some((Inventory, responder)) = incoming.call() {
+                if let Some((request, responder)) = incoming.call::<Inventory>() {
+                    self.pace.set(request.copy_bytes_per_second);
                     responder.send(&self.holdings());
                 }
             }
@@ -232,7 +236,7 @@ impl Storage {
                 Server::new(self.host.clone(), tasks.clone(), self.engine.clone(), manifest, sizes);
             self.state.replace(State::Serving(server.clone()));
             tasks.spawn(server.clone().obey(self.assignment.clone()));
-            tasks.spawn(server.clone().copy(self.database.clone()));
+            tasks.spawn(server.clone().copy(self.database.clone(), self.pace.clone()));
             let failure = server.ending.wait_for(Option::clone);
             race(race(failure, server.follow()), race(server.persist(metadata), server.shed()))
                 .await

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ledgerline_engine::EngineError;
 use ledgerline_protocol::codec::{self, DecodeError};
-use ledgerline_runtime::{probe, yield_now};
+use ledgerline_runtime::{Instant, probe, yield_now};
 
 use super::server::{Ending, Server};
 use super::store::{Manifest, Source, Unwritten};
@@ -13,6 +13,7 @@ use super::window::Segment;
 
 const MANIFEST_FORMAT: u8 = 1;
 pub const DISK_RETRY_AFTER: Duration = Duration::from_secs(1);
+const COPY_SYNC_INTERVAL: Duration = Duration::from_millis(500);
 /// Freeing this many of a segment's keys takes about a tenth of a millisecond.
 const KEYS_FREED_IN_A_ROW: usize = 4096;
 
@@ -24,13 +25,13 @@ impl Server {
     /// `on_disk` is the metadata that the engine was opened with.
     pub async fn persist(&self, mut on_disk: Option<Vec<u8>>) -> Ending {
         let mut written = self.durable.borrow().clone();
+        let mut synced_at = self.host.runtime.now();
         loop {
             self.wait_for(|store| store.due().map(drop)).await;
             let unwritten = self.store.borrow_mut().begin_write().expect("it is due");
             written = written.after(&unwritten.source);
             let metadata = codec::encode_checked(MANIFEST_FORMAT, &written);
-            // A sync is dear, so of the chunks of a copy only the last gets one.
-            let must_sync = !matches!(unwritten.source, Source::Copy { is_last: false, .. });
+            let must_sync = self.is_worth_a_sync(&unwritten.source, synced_at);
             while let Err(error) = self.write(&unwritten, metadata.clone(), must_sync).await {
                 match self.reopen(error).await {
                     Ok(found) if found == on_disk || found.as_ref() == Some(&metadata) => {
@@ -44,11 +45,22 @@ impl Server {
             self.disk_error.take();
             if must_sync {
                 self.durable.replace(written.clone());
+                synced_at = self.host.runtime.now();
             }
             self.store.borrow_mut().finish_write(&unwritten);
             self.changed.set(());
             free(unwritten.segment).await;
         }
+    }
+
+    /// A sync is dear, and a log on the same disk feels it. So copies get one only when they finish
+    /// a shard, and while more are on the way, share it with the next few.
+    fn is_worth_a_sync(&self, source: &Source, synced_at: Instant) -> bool {
+        let Source::Copy { is_last, .. } = *source else { return true };
+        let store = self.store.borrow();
+        let is_alone =
+            || store.unwritten_copies().count() == 1 && store.copyable(&self.assigned()).is_empty();
+        is_last && (self.host.runtime.now() - synced_at >= COPY_SYNC_INTERVAL || is_alone())
     }
 
     async fn write(

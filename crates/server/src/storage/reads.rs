@@ -114,8 +114,12 @@ impl Server {
     fn answer(self: &Rc<Self>, read: Read) {
         match read {
             Read::Get(get, responder) => self.get(get, responder),
-            Read::Scan(storage::Scan { version, ref range, reverse, rows_max, bytes_max }, _) => {
-                self.traffic.borrow_mut().on_read(&range.begin);
+            Read::Scan(ref request, _) => {
+                let storage::Scan { version, ref range, reverse, rows_max, bytes_max, .. } =
+                    *request;
+                if !request.is_copy {
+                    self.traffic.borrow_mut().on_read(&range.begin);
+                }
                 let direction = if reverse { Direction::Reverse } else { Direction::Forward };
                 let limit = Limit {
                     rows: SCAN_ROWS_MAX.min(rows_max as usize),

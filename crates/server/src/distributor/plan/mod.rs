@@ -9,6 +9,7 @@
 mod balance;
 mod map;
 mod moves;
+mod pace;
 mod repair;
 mod resize;
 mod roster;
@@ -43,6 +44,7 @@ pub struct Planner {
     is_acquainted: bool,
     map: Map,
     roster: Roster,
+    demand: pace::Demand,
     retention: trim::Retention,
     surveyor: survey::Surveyor,
     resizer: resize::Resizer,
@@ -67,6 +69,7 @@ impl Planner {
             is_acquainted: false,
             map: Map::new(revision, trim),
             roster: Roster::new(settings),
+            demand: pace::Demand::default(),
             retention: trim::Retention::new(settings.log_retention_versions),
             surveyor: survey::Surveyor::default(),
             resizer: resize::Resizer::default(),
@@ -99,6 +102,7 @@ impl Planner {
 
     pub fn on_membership(&mut self, membership: &Membership, excluded: &[Machine], now: Instant) {
         self.roster.on_membership(membership, excluded, now);
+        self.demand = pace::Demand::of(membership);
         if let Some(watermark) = membership.nodes.iter().map(|node| node.report.watermark).max() {
             self.retention.on_watermark(watermark);
         }

@@ -20,8 +20,8 @@ use super::{
 /// leaves a lost server about twenty partners to be copied from.
 const TEAMS_PER_SERVER: usize = 12;
 
-/// Moves that one server may be copying at once. Storage paces the copying itself. This only has
-/// to keep it supplied, while finished copies wait to become durable.
+/// Moves that one server may be copying at once. It is the pace that spares clients. This only has
+/// to keep a destination supplied, while finished copies wait to become durable.
 const INBOUND_MOVES_MAX: u64 = 16;
 /// The same limit in bytes, as a multiple of the largest shard.
 const INBOUND_SHARDS_MAX: u64 = 4;

@@ -111,14 +111,17 @@ impl Planner {
     }
 }
 
+pub fn traffic(reads: u64, written_bytes: u64) -> u64 {
+    reads + written_bytes / WRITTEN_BYTES_PER_READ
+}
+
 /// Clients choose among the owners, so reads are averaged. Traffic comes in bursts, so it is
 /// smoothed over a few surveys.
 fn updated_load(entry: &Entry, measurements: &[Measurement]) -> Load {
     let mean = |of: fn(&Measurement) -> u64| {
         measurements.iter().map(of).sum::<u64>() / measurements.len() as u64
     };
-    let written = mean(|of| of.written_bytes_per_second);
-    let traffic = mean(|of| of.reads_per_second) + written / WRITTEN_BYTES_PER_READ;
+    let traffic = traffic(mean(|of| of.reads_per_second), mean(|of| of.written_bytes_per_second));
     let traffic = if entry.measured { (3 * entry.load.traffic + traffic) / 4 } else { traffic };
     Load { bytes: mean(|of| of.bytes), traffic }
 }

@@ -62,8 +62,6 @@ impl Store {
                     .for_each(|flight| flight.on_mutation(mutation, entry.mark.version));
                 self.apply_mutation(mutation, entry.mark.version, bases);
             }
-            self.batch_gap_versions =
-                (7 * self.batch_gap_versions + entry.mark.version.since(self.applied.version)) / 8;
             self.applied = entry.mark;
         }
         self.sizes.thin(&mut |key, value| self.window.put(key, value, self.applied.version));

@@ -14,9 +14,7 @@ mod tests;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
-use ledgerline_protocol::limits::VERSIONS_PER_SECOND;
 use ledgerline_protocol::messages::storage::ReadError;
 use ledgerline_protocol::{KeyRange, Mark, Version};
 use serde::{Deserialize, Serialize};
@@ -56,8 +54,6 @@ pub struct Store {
     budget_bytes: usize,
     held: RangeMap<Version>,
     applied: Mark,
-    /// A moving average.
-    batch_gap_versions: u64,
     /// The engine may have writes up to this version, so nothing older can be read.
     oldest: Version,
     /// The position at which the window's top segment began, and the ranges dropped since.
@@ -98,7 +94,6 @@ impl Store {
             budget_bytes,
             held: manifest.held,
             applied: manifest.position,
-            batch_gap_versions: VERSIONS_PER_SECOND,
             oldest: manifest.position.version,
             top_began: manifest.position.version,
             top_dropped: Vec::new(),
@@ -109,11 +104,6 @@ impl Store {
 
     pub fn applied(&self) -> Mark {
         self.applied
-    }
-
-    /// The time between recent batches, which shrinks as the cluster gets busy.
-    pub fn batch_gap(&self) -> Duration {
-        Duration::from_secs(self.batch_gap_versions) / VERSIONS_PER_SECOND as u32
     }
 
     pub fn held(&self) -> &RangeMap<Version> {
