@@ -221,6 +221,7 @@ impl Storage {
 
     async fn live(&self, may_found: bool) -> Result<Ending, Ending> {
         let metadata = self.engine.open().await?;
+        self.state.replace(State::Opening(None));
         let manifest = match metadata.as_deref().map(persist::decode_manifest) {
             Some(Ok(manifest)) => manifest,
             // Another release wrote it, and could still read it.

@@ -203,6 +203,12 @@ impl Map {
 
     /// Changes who has a shard, and stamps the servers that need to know.
     pub fn place(&mut self, shard: Shard, now: Instant) {
+        tracing::debug!(
+            range = %shard.range,
+            owners = ?Vec::from_iter(shard.owners.iter().map(|owner| &owner.address)),
+            destinations = ?Vec::from_iter(shard.destinations().map(|to| &to.address)),
+            "placing a shard"
+        );
         let old = self.take(&shard.range.begin);
         assert_eq!(old.shard.range, shard.range);
         let nodes = |shard: &Shard| shard.assignees().map(|replica| replica.node).collect();
