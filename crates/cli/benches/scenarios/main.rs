@@ -13,6 +13,7 @@ mod large_map;
 mod memory;
 mod moves;
 mod rig;
+mod rolling;
 
 use anyhow::Result;
 use bytesize::ByteSize;
@@ -22,6 +23,8 @@ use clap::{Parser, ValueEnum};
 enum Scenario {
     /// The pause when each role, and each two nodes, are killed or frozen under load
     Failover,
+    /// The pause when each node in turn is stopped cleanly and started again, with TLS
+    Rolling,
     /// Grow from 5 to 16 nodes under load, wipe two, and then wipe two others
     Growth,
     /// How fast a new node is filled, and what clients feel of it
@@ -42,7 +45,7 @@ struct Arguments {
     /// Saves a second
     #[arg(long, default_value_t = 1500.0)]
     rate: f64,
-    /// The size of the failover scenario's cluster
+    /// The size of the cluster, for failover and rolling
     #[arg(long, default_value_t = 16)]
     nodes: usize,
     /// How long the memory scenario keeps its server down
@@ -59,6 +62,7 @@ async fn main() -> Result<()> {
     let bytes = |megabytes| data.unwrap_or(ByteSize::mb(megabytes)).as_u64();
     match scenario {
         Scenario::Failover => failover::run(nodes, bytes(325), rate).await,
+        Scenario::Rolling => rolling::run(nodes, bytes(325), rate).await,
         Scenario::Growth => growth::run(bytes(325), rate).await,
         Scenario::Moves => moves::run(bytes(1500), rate).await,
         Scenario::Memory => memory::run(bytes(6800), rate, outage.into()).await,

@@ -7,10 +7,19 @@ use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::Result;
 use clap::Args;
+use ledgerline_client::admin::AdminError;
 use ledgerline_protocol::status::{NodeStatus, Status};
+use ledgerline_rpc::RpcError;
 pub use text::Report;
 
-use super::ClusterArgs;
+use super::{Cluster, ClusterArgs};
+use crate::progress::Progress;
+
+const POLL: Duration = Duration::from_millis(250);
+/// The controller's news can be a second old, so one good answer proves little.
+const HEALTHY_POLLS: u32 = 6;
+/// A storage server that is further behind than this serves no reads.
+const LAG_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Args)]
 pub struct ShowStatus {
@@ -19,12 +28,18 @@ pub struct ShowStatus {
     /// Print JSON
     #[arg(long)]
     json: bool,
+    /// First wait until the cluster is healthy, and has been for a moment
+    #[arg(long)]
+    wait: bool,
 }
 
 impl ShowStatus {
     /// Succeeds if any node answers, however bad its news.
     pub async fn run(self) -> Result<()> {
         let cluster = self.cluster.connect()?;
+        if self.wait {
+            wait_until_healthy(&cluster).await?;
+        }
         let answer = cluster.status().await;
         match &answer {
             Ok(status) if self.json => println!("{:#}", json::status(status)),
@@ -42,17 +57,44 @@ impl ShowStatus {
     }
 }
 
+async fn wait_until_healthy(cluster: &Cluster) -> Result<()> {
+    let (mut progress, mut in_a_row) = (Progress::default(), 0);
+    while in_a_row < HEALTHY_POLLS {
+        let trouble = match cluster.status().await {
+            Ok(status) => (!is_healthy(&status)).then(|| Report(&status).verdict()),
+            Err(error) if is_refusal(&error) => return Err(error),
+            Err(error) => Some(error.to_string()),
+        };
+        in_a_row = if trouble.is_some() { 0 } else { in_a_row + 1 };
+        trouble.into_iter().for_each(|trouble| progress.show(format!("Waiting. {trouble}")));
+        tokio::time::sleep(POLL).await;
+    }
+    Ok(())
+}
+
+fn is_refusal(error: &anyhow::Error) -> bool {
+    matches!(
+        error.downcast_ref(),
+        Some(AdminError::Unreachable { reason: RpcError::Refused(_), .. })
+    )
+}
+
 /// Whether there is nothing for an operator to do, or to wait for, before stopping a machine.
 fn is_healthy(status: &Status) -> bool {
     let machines = status.nodes.iter().filter(|node| !is_excluded(status, node));
     let machines: BTreeSet<_> = machines.map(|n| &n.info.process.machine).collect();
     let achievable = machines.len().saturating_sub(3).min(2);
-    let in_trouble =
-        |node: &NodeStatus| node.down_for.is_some() || node.report.disk_error.is_some();
+    let in_trouble = |node: &NodeStatus| {
+        node.down_for.is_some() || node.report.disk_error.is_some() || is_lagging(status, node)
+    };
     status.available
         && status.failures_survivable as usize >= achievable
         && status.distribution.as_ref().is_some_and(|map| map.copies_min >= 3)
         && !status.nodes.iter().any(|node| in_trouble(node) && !is_excluded(status, node))
+}
+
+fn is_lagging(status: &Status, node: &NodeStatus) -> bool {
+    lag(status, node).is_some_and(|lag| lag > LAG_MAX)
 }
 
 pub fn is_excluded(status: &Status, node: &NodeStatus) -> bool {

@@ -13,7 +13,7 @@ use ledgerline_protocol::{
     status::{NodeStatus, Status},
 };
 
-use super::{is_excluded, is_healthy, lag};
+use super::{is_excluded, is_healthy, is_lagging, lag};
 use crate::escape::Escaped;
 
 /// Of more nodes than this, the table shows only the troubled and the busiest.
@@ -46,7 +46,7 @@ impl fmt::Display for Report<'_> {
 }
 
 impl Report<'_> {
-    fn verdict(&self) -> String {
+    pub(super) fn verdict(&self) -> String {
         if !self.0.available {
             let reason = self.0.waiting_for.as_deref().unwrap_or("a recovery is under way");
             return format!("UNAVAILABLE: {reason}");
@@ -188,6 +188,11 @@ impl Report<'_> {
         if machines.map(|node| &node.info.process.machine).collect::<BTreeSet<_>>().len() < 5 {
             steps.push("Add machines: it takes five to keep committing after losing two.".into());
         }
+        if steps.is_empty() && !is_healthy(self.0) {
+            steps.push(
+                "Stop no machine yet: `ledgerline status --wait` returns when it is safe.".into(),
+            );
+        }
         if !self.hot_ranges().is_empty() {
             steps.push("Use atomic operations on the hot keys, or spread them over more.".into());
         }
@@ -207,6 +212,8 @@ impl Report<'_> {
                 Some(format!("Start {address}, or give it up with `ledgerline exclude {machine}`."))
             } else if let Some(error) = &node.report.disk_error {
                 Some(format!("Free or repair the disk of {address}: {error}"))
+            } else if is_lagging(self.0, node) {
+                Some(format!("{address} is behind. If it stays so, check its disk and processor."))
             } else {
                 let low = node.report.disk_free_bytes < DISK_LOW_BYTES;
                 low.then(|| {
