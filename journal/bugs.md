@@ -14,3 +14,16 @@ ballot, but ballots start again with each set of coordinators. The outgoing cont
 published the last view, so those of its successor (round 1) lost to it until the record next changed:
 no distributor was named, and `configure` kept calling the old controller. The outgoing view now
 carries the lowest edition.
+
+## Repair waited for the dead once for every shard
+
+Seed 5080 at 851973e: after two machines were destroyed, some shards still had one copy a minute later.
+A destination picked its source at random among a shard's owners, and each time it picked a machine
+that had lost power it waited out a connect timeout, so it copied about one shard a second however
+small they were. It now asks last the sources that have lately been silent.
+
+## A cured storage error kept a new cluster from forming
+
+Seed 5259 at 851973e. Storage found its engine corrupt, wiped it and waited for the first generation,
+but still reported the error, so the controller would not make the node a log. The error is now
+forgotten as soon as the engine opens.

@@ -1,6 +1,7 @@
 //! Fetching the ranges that are assigned but not held, from the servers that have them.
 
 use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
 use std::num::NonZeroU64;
 use std::rc::Rc;
 use std::time::Duration;
@@ -46,6 +47,28 @@ impl Pace {
         let cost = Duration::from_micros(bytes * 1_000_000 / rate);
         self.paid_until.set(self.paid_until.get().max(began) + cost);
         self.paid_until.get() - now
+    }
+}
+
+/// The sources that have lately failed to answer, newest last. They are asked last, or every shard
+/// of a dead server would begin by waiting for it.
+#[derive(Default)]
+pub struct Silent(RefCell<VecDeque<Address>>);
+
+impl Silent {
+    const REMEMBERED: usize = 16;
+
+    fn note(&self, source: &Address, has_answered: bool) {
+        let mut silent = self.0.borrow_mut();
+        silent.retain(|other| other != source);
+        silent.extend((!has_answered).then(|| source.clone()));
+        if silent.len() > Self::REMEMBERED {
+            silent.pop_front();
+        }
+    }
+
+    fn contains(&self, source: &Address) -> bool {
+        self.0.borrow().contains(source)
     }
 }
 
@@ -126,6 +149,7 @@ impl Server {
         job.sources.dedup();
         let first = self.host.runtime.random_below(job.sources.len());
         job.sources.rotate_left(first);
+        job.sources.sort_by_key(|source| !self.silent.contains(source));
     }
 
     /// Returns whether it got to the end. What it has copied stays either way.
@@ -164,6 +188,7 @@ impl Server {
             Scan { version, range, reverse: false, rows_max: u32::MAX, bytes_max, is_copy: true };
         let reply =
             self.host.runtime.timeout(CHUNK_TIMEOUT, self.host.rpc.call(source, &request)).await;
+        self.silent.note(source, matches!(reply, Ok(Ok(_))));
         let mut store = self.store.borrow_mut();
         let Ok(Ok(Ok(Rows { rows, more }))) = reply else {
             store.end_flights(|range| *range == job.range);

@@ -10,6 +10,7 @@ use ledgerline_protocol::{Key, KeyRange};
 use ledgerline_runtime::{Signal, Tasks};
 
 use super::assignment::Assignment;
+use super::copy::Silent;
 use super::range_map::RangeSet;
 use super::reads::Waiting;
 use super::size_sample::SizeSample;
@@ -54,6 +55,7 @@ pub struct Server {
     pub ending: Signal<Option<Ending>>,
     pub waiting: Waiting,
     pub watches: Watches,
+    pub silent: Silent,
     pub traffic: RefCell<Traffic>,
 }
 
@@ -82,6 +84,7 @@ impl Server {
             ending: Signal::default(),
             waiting: Waiting::default(),
             watches: Watches::default(),
+            silent: Silent::default(),
             traffic: RefCell::new(Traffic::new(host.runtime.clone())),
             host,
             tasks,
