@@ -7,7 +7,7 @@ use std::{
 
 use futures::{FutureExt, TryFutureExt};
 use ledgerline_client::{
-    Error, Key, KeyRange, KeySelector, MutationKind, Pending, Transaction, Version,
+    Error, ErrorKind, Key, KeyRange, KeySelector, MutationKind, Pending, Transaction, Version,
 };
 use ledgerline_runtime::{Instant, race};
 use parking_lot::{Mutex, MutexGuard};
@@ -148,7 +148,10 @@ impl Session {
     pub fn deferring(&mut self, call: impl FnOnce(&mut Self) -> Result<()>) {
         if self.deferred.is_ok() {
             self.deferred = Err(Code::INTERNAL); // Stays if `call` panics: half a write must not commit.
-            self.deferred = call(self);
+            self.deferred = call(self).and_then(|()| match self.client.failure() {
+                Some(error) if error.kind() == ErrorKind::Fatal => Err(error.into()),
+                _ => Ok(()),
+            });
         }
     }
 
@@ -286,7 +289,7 @@ impl Session {
     }
 }
 
-/// Writes. The client remembers by itself those that are too large or out of bounds.
+/// Writes. Call them through [`Session::deferring`].
 impl Session {
     pub fn mutate(&mut self, kind: MutationKind, key: &[u8], operand: &[u8]) -> Result<()> {
         self.refuse_after_commit()?;

@@ -176,6 +176,11 @@ impl Transaction {
         self.add_write_conflict_range(&key, key_after(key.as_ref()));
     }
 
+    /// The first bad write or failed read of this attempt, which its commit would fail with.
+    pub fn failure(&self) -> Option<Error> {
+        self.state().attempt.spoiled_by.clone()
+    }
+
     /// The bytes of mutations and conflict ranges so far, which is what the size limit counts.
     pub fn approximate_size(&self) -> usize {
         self.state().attempt.bytes()
