@@ -13,6 +13,8 @@ pub mod fuzzing;
 mod host;
 mod log;
 mod metrics;
+#[cfg(test)]
+mod model_check;
 mod node;
 mod proxy;
 pub mod resolver;

@@ -1,0 +1,67 @@
+//! Exhaustive checks of the protocols on which the promises rest.
+//!
+//! The simulator runs the shipped code through a sample of long histories. These models go through
+//! every history of a small cluster, and call the shipped code for each decision that is a plain
+//! function. What is written here a second time is only the order of messages, and the faults.
+//!
+//! Each model can also be run with one rule removed, and must then find a counterexample. That shows
+//! both that the rule is needed and that the model is able to fail. To read the counterexamples:
+//!
+//! ```text
+//! cargo test --release -p ledgerline-server model_check -- --nocapture
+//! ```
+
+mod fence;
+mod generation;
+mod register;
+mod subscription;
+
+use std::{fmt::Debug, hash::Hash};
+
+use ledgerline_protocol::{Address, BootId, Configuration, Coordinators, Machine, Process, Record};
+use stateright::{Checker, HasDiscoveries, Model};
+
+/// All that the checker asks of a model.
+trait Checkable:
+    Model<State: Clone + Debug + Hash + PartialEq + Send + Sync, Action: Clone + Debug + PartialEq>
+    + Send
+    + Sync
+    + 'static
+{
+    /// Every promise holds in every reachable state, and every `sometimes` property in some.
+    #[track_caller]
+    fn assert_safe(self) {
+        let checker = self.checker().threads(threads()).finish_when(HasDiscoveries::AnyFailures);
+        let checker = checker.spawn_dfs().join();
+        println!("{} states", checker.unique_state_count());
+        checker.assert_properties();
+    }
+
+    #[track_caller]
+    fn assert_breaks(self, promise: &'static str) {
+        let goal = HasDiscoveries::AnyOf([promise].into());
+        let checker = self.checker().threads(threads()).finish_when(goal).spawn_bfs().join();
+        let steps = checker.assert_any_discovery(promise).into_actions();
+        println!("{} steps break \"{promise}\": {steps:?}", steps.len());
+    }
+}
+
+fn threads() -> usize {
+    std::thread::available_parallelism().map_or(1, |cores| cores.get().min(2))
+}
+
+fn process(node: usize, boot: BootId) -> Process {
+    let name = node.to_string();
+    Process { address: Address::new(&name), machine: Machine::new(&name), boot }
+}
+
+fn first_record(members: Vec<Process>) -> Record {
+    Record {
+        revision: 0,
+        coordinators: Coordinators { epoch: 0, members },
+        configuration: Configuration::default(),
+        founders: Vec::new(),
+        retired: Vec::new(),
+        generation: None,
+    }
+}

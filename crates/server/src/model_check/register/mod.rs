@@ -1,0 +1,435 @@
+//! The coordinators' register: the shipped [`Acceptor`] and [`Tally`], under racing controllers,
+//! restarts, old and empty disks, a power cut, and a change of coordinators.
+//!
+//! Each controller serves one term: it takes over the register, and then tries to make one change.
+//! A question may be lost or late. An answer that arrives does so at once, because a late one looks
+//! to everybody like a slow controller. Refusals (loyal, superseded) count as lost questions.
+//!
+//! Larger clusters can be explored only without [`Register::stragglers`] and
+//! [`Register::slow_catch_up`], which add the interleavings least likely to matter.
+
+mod state;
+mod tests;
+
+use std::sync::Arc;
+
+use ledgerline_protocol::{
+    Ballot, BootId, Coordinators, Record,
+    messages::coordinator::{Answer, Proposal, Question},
+};
+use stateright::{Model, Property};
+
+use self::state::{Node, State, Term, boot_id, changes, member_node, member_place};
+use super::{Checkable, first_record, process};
+use crate::{
+    controller::tally::{self, Progress, Tally},
+    coordinator::acceptor::Acceptor,
+};
+
+const ONE_HISTORY: &str = "each chosen record extends those of lower revision";
+
+#[derive(Clone, Copy, Default)]
+struct Register {
+    members: usize,
+    terms: usize,
+    /// The first controller has taken over before anything else happens.
+    incumbent: bool,
+    /// The first controller's change replaces node 0 by a new node.
+    replacement: bool,
+    /// Any question ever sent may arrive, again and again, with its answer lost; votes count even
+    /// after the majority's; and the second asking takes time. Otherwise it happens at once, which
+    /// is when it is likeliest to confirm a vote that is about to be forgotten.
+    stragglers: bool,
+    /// A restarted coordinator hears from the others one by one, and not all in one step.
+    slow_catch_up: bool,
+    restarts: u8,
+    /// How many of the restarts come with an old or empty disk.
+    bad_disks: u8,
+    /// Every node may restart at once. This does not count against `restarts`.
+    power_cut: bool,
+    flaw: Option<Flaw>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Flaw {
+    /// A restarted coordinator trusts its disk.
+    NoCatchUp,
+    /// Any majority will do to catch up from, even of others that have restarted too.
+    CatchUpFromAnyone,
+    PromisesAskedOnce,
+    AcceptsAskedOnce,
+    /// A new controller uses the latest proposal that it finds, without having it chosen.
+    ActsOnUnchosen,
+    /// A new controller gives that proposal the next revision.
+    RenumbersUnfinished,
+    /// A member with no register takes itself for newly appointed, whatever its boot.
+    AnyBootIsAppointed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Action {
+    /// A controller that knows the `known`th chosen record stands for election.
+    Stand {
+        term: usize,
+        known: usize,
+    },
+    /// A term's `question`th question reaches a node, whose answer is lost.
+    Deliver {
+        term: usize,
+        question: usize,
+        node: usize,
+    },
+    /// Its latest question reaches a node, whose answer is counted.
+    Vote {
+        term: usize,
+        node: usize,
+    },
+    Confirm {
+        term: usize,
+        round: usize,
+        node: usize,
+    },
+    /// `from` has a bit for each node that answers.
+    CatchUp {
+        node: usize,
+        from: u8,
+    },
+    Restart {
+        node: usize,
+    },
+    /// With nothing on its disk, and hearing first of the `known`th chosen record.
+    RestartEmpty {
+        node: usize,
+        known: usize,
+    },
+    /// With its disk as it might have been just after that question.
+    RestartOld {
+        node: usize,
+        term: usize,
+        question: usize,
+    },
+    PowerCut,
+}
+
+impl Checkable for Register {}
+
+impl Model for Register {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        let members = (0..self.members).map(|node| process(node, boot_id(node, 0))).collect();
+        let record = Arc::new(first_record(members));
+        let node = |node| Node {
+            restarts: 0,
+            acceptor: (node < self.members)
+                .then(|| Acceptor::appointed(record.clone(), boot_id(node, 0))),
+            heard: Vec::new(),
+        };
+        let mut state = State {
+            nodes: (0..self.members + usize::from(self.replacement)).map(node).collect(),
+            terms: vec![Term::default(); self.terms],
+            chosen: vec![record],
+            restarts_left: self.restarts,
+            bad_disks_left: self.bad_disks,
+            power_cut_left: self.power_cut,
+            symmetric: !self.replacement,
+        };
+        if self.incumbent {
+            let majority = 0..self.members / 2 + 1;
+            let votes = majority.map(|node| Action::Vote { term: 0, node });
+            let rest = (0..self.members).map(|node| Action::Deliver { term: 0, question: 0, node });
+            let stand = [Action::Stand { term: 0, known: 0 }];
+            for action in stand.into_iter().chain(votes).chain(rest) {
+                Self { stragglers: false, ..*self }.apply(&mut state, action);
+            }
+        }
+        vec![state]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        let chosen = 0..state.chosen.len();
+        for (term, _) in state.terms.iter().enumerate().filter(|(_, term)| term.asked.is_empty()) {
+            actions.extend(chosen.clone().map(|known| Action::Stand { term, known }));
+        }
+        for node in 0..state.nodes.len() {
+            self.questions(state, node, actions);
+            self.restarts(state, node, actions);
+            let Node { acceptor, heard, .. } = &state.nodes[node];
+            if acceptor.as_ref().is_some_and(|acceptor| !acceptor.caught_up) {
+                let done = heard.iter().fold(1 << node, |done, (from, _)| done | 1 << from);
+                let size = |from: &u8| match self.slow_catch_up {
+                    true => from.count_ones() == 1,
+                    false => from.count_ones() as usize >= self.members / 2,
+                };
+                let sets = (1..1 << state.nodes.len()).filter(|from| from & done == 0).filter(size);
+                actions.extend(sets.map(|from| Action::CatchUp { node, from }));
+            }
+        }
+        actions.extend(state.power_cut_left.then_some(Action::PowerCut));
+    }
+
+    fn next_state(&self, state: &State, action: Action) -> Option<State> {
+        let mut state = state.clone();
+        self.apply(&mut state, action).map(|()| state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(ONE_HISTORY, |_, state: &State| {
+                let extends = |new: &Record, old: &Record| {
+                    new.revision > old.revision && changes(new) & changes(old) == changes(old)
+                };
+                let mut pairs = state.chosen.iter().zip(&state.chosen[1..]);
+                pairs.all(|(old, new)| extends(new, old))
+            }),
+            Property::sometimes(
+                "every change is chosen, after every fault",
+                |model: &Self, state: &State| {
+                    let last = state.chosen.last().expect("the first record");
+                    let all_vote =
+                        state.nodes.iter().flat_map(|n| &n.acceptor).all(|a| a.caught_up);
+                    (changes(last).count_ones() as usize == model.terms && all_vote)
+                        && (state.restarts_left, state.bad_disks_left) == (0, 0)
+                        && !state.power_cut_left
+                },
+            ),
+        ]
+    }
+}
+
+impl Register {
+    fn questions(&self, state: &State, node: usize, actions: &mut Vec<Action>) {
+        for (term, Term { asked, tally }) in state.terms.iter().enumerate() {
+            let questions = (0..asked.len()).filter(|_| self.stragglers);
+            actions.extend(questions.map(|question| Action::Deliver { term, question, node }));
+            let (Some(tally), Some((known, _))) = (tally, asked.last()) else { continue };
+            let Some(place) = member_place(known, node) else { continue };
+            if tally.votes[place].is_some() {
+                let open = |&round: &usize| tally.rounds[round][place] == Some(false);
+                let open = (0..tally.rounds.len()).filter(|_| self.stragglers).filter(open);
+                actions.extend(open.map(|round| Action::Confirm { term, round, node }));
+            } else if self.stragglers || tally.rounds.is_empty() {
+                actions.push(Action::Vote { term, node });
+            }
+        }
+    }
+
+    fn restarts(&self, state: &State, node: usize, actions: &mut Vec<Action>) {
+        let Some(acceptor) = &state.nodes[node].acceptor else { return };
+        if state.restarts_left > state.bad_disks_left {
+            actions.push(Action::Restart { node });
+        }
+        if state.bad_disks_left == 0 {
+            return;
+        }
+        actions.extend((0..state.chosen.len()).map(|known| Action::RestartEmpty { node, known }));
+        let now = (acceptor.coordinators().epoch, acceptor.register.accepted.rank());
+        for (term, Term { asked, .. }) in state.terms.iter().enumerate() {
+            for (question, (known, asked)) in asked.iter().enumerate() {
+                if let Question::Accept(old) = asked
+                    && (known.coordinators.epoch, old.rank()) < now
+                {
+                    actions.push(Action::RestartOld { node, term, question });
+                }
+            }
+        }
+    }
+
+    /// `None` if the action leads nowhere new.
+    fn apply(&self, state: &mut State, action: Action) -> Option<()> {
+        match action {
+            Action::Stand { term, known } => {
+                let known = state.chosen[known].clone();
+                ask(state, term, known, Question::Prepare(ballot(term)));
+            }
+            Action::Deliver { term, question, node } => {
+                let (known, question) = state.terms[term].asked[question].clone();
+                self.consult(state, node, &known, &question)?;
+            }
+            Action::Vote { term, node } => {
+                let (known, question) = state.terms[term].asked.last()?.clone();
+                let answer = self.consult(state, node, &known, &question)?;
+                let tally = state.terms[term].tally.as_mut()?;
+                let mut progress = tally.on_vote(member_place(&known, node)?, answer);
+                if self.flaw == Some(asked_once(&question)) {
+                    progress = confirm_without_asking(tally, progress);
+                }
+                if let (Progress::AskAgain { round, members }, false) = (&progress, self.stragglers)
+                {
+                    for node in members.iter().map(|&place| member_node(&known, place)) {
+                        self.apply(state, Action::Confirm { term, round: *round, node });
+                    }
+                    // A round that fails leaves the controller as good as silent.
+                    let carried =
+                        state.terms[term].tally.as_ref().is_none_or(|t| t.rounds.is_empty());
+                    return carried.then_some(());
+                }
+                self.advance(state, term, progress)?;
+            }
+            Action::Confirm { term, round, node } => {
+                let known = state.terms[term].asked.last()?.0.clone();
+                let answer = self.consult(state, node, &known, &Question::Inspect)?;
+                let tally = state.terms[term].tally.as_mut()?;
+                let progress = tally.on_confirmation(round, member_place(&known, node)?, &answer);
+                self.advance(state, term, progress)?;
+            }
+            Action::CatchUp { node, from } => {
+                for from in (0..state.nodes.len()).filter(|other| from & 1 << other != 0) {
+                    self.catch_up(state, node, from)?;
+                }
+                (self.slow_catch_up || state.nodes[node].heard.is_empty()).then_some(())?;
+            }
+            Action::Restart { node } => {
+                state.restarts_left -= 1;
+                self.restart(state, node);
+            }
+            Action::RestartEmpty { node, known } => {
+                let known = state.chosen[known].clone();
+                self.lose_disk(state, node);
+                self.consult(state, node, &known, &Question::Inspect)?;
+            }
+            Action::RestartOld { node, term, question } => {
+                let (known, question) = state.terms[term].asked[question].clone();
+                member_place(&known, node)?;
+                self.lose_disk(state, node);
+                let boot = boot_id(node, state.nodes[node].restarts);
+                let mut old = Acceptor { caught_up: true, ..Acceptor::appointed(known, boot) };
+                old.answer(&question);
+                old.caught_up = self.flaw == Some(Flaw::NoCatchUp);
+                state.nodes[node].acceptor = Some(old);
+            }
+            Action::PowerCut => {
+                state.power_cut_left = false;
+                (0..state.nodes.len()).for_each(|node| self.restart(state, node));
+            }
+        }
+        Some(())
+    }
+
+    /// What the coordinator does around its acceptor.
+    fn consult(
+        &self,
+        state: &mut State,
+        node: usize,
+        known: &Arc<Record>,
+        question: &Question,
+    ) -> Option<Answer> {
+        member_place(known, node)?;
+        let (epoch, this) = (known.coordinators.epoch, &mut state.nodes[node]);
+        if this.acceptor.as_ref().is_none_or(|old| old.coordinators().epoch < epoch) {
+            let mut new = Acceptor::appointed(known.clone(), boot_id(node, this.restarts));
+            new.caught_up |= matches!(self.flaw, Some(Flaw::NoCatchUp | Flaw::AnyBootIsAppointed));
+            (this.acceptor, this.heard) = (Some(new), Vec::new());
+        }
+        let acceptor = this.acceptor.as_mut().filter(|a| a.coordinators().epoch == epoch)?;
+        Some(acceptor.answer(question))
+    }
+
+    fn catch_up(&self, state: &mut State, node: usize, from: usize) -> Option<()> {
+        let behind = state.nodes[node].acceptor.as_ref().filter(|own| !own.caught_up)?;
+        let known = behind.register.appointment.clone();
+        let mut answer = self.consult(state, from, &known, &Question::Inspect)?;
+        answer.caught_up |= self.flaw == Some(Flaw::CatchUpFromAnyone);
+        let Node { acceptor, heard, .. } = &mut state.nodes[node];
+        heard.push((from, answer));
+        let answers: Vec<_> = heard.iter().map(|(_, answer)| answer.clone()).collect();
+        let acceptor = acceptor.as_mut()?;
+        acceptor.catch_up(&answers, 0);
+        if acceptor.caught_up {
+            heard.clear();
+        }
+        Some(())
+    }
+
+    fn restart(&self, state: &mut State, node: usize) {
+        let Node { restarts, acceptor, heard } = &mut state.nodes[node];
+        *restarts += 1;
+        heard.clear();
+        *acceptor = acceptor.take().map(|old| {
+            let mut new = Acceptor::restarted(old.register, boot_id(node, *restarts));
+            new.caught_up |= self.flaw == Some(Flaw::NoCatchUp);
+            new
+        });
+    }
+
+    fn lose_disk(&self, state: &mut State, node: usize) {
+        state.restarts_left -= 1;
+        state.bad_disks_left -= 1;
+        state.nodes[node].acceptor = None;
+        self.restart(state, node);
+    }
+
+    /// What `Quorum::take_over` and then the controller do when a question is carried.
+    fn advance(&self, state: &mut State, term: usize, progress: Progress) -> Option<()> {
+        let latest = match progress {
+            Progress::Undecided | Progress::AskAgain { .. } => return Some(()),
+            // A controller that gives up is one that stays silent.
+            Progress::Outbid(_) => return None,
+            Progress::Carried(latest) => latest,
+        };
+        let (known, question) = state.terms[term].asked.last()?.clone();
+        let chosen = match (question, self.flaw) {
+            (Question::Accept(proposal), _) => proposal.record,
+            (_, Some(Flaw::ActsOnUnchosen)) => latest.record,
+            _ => match tally::unfinished(&known, latest) {
+                None => known.clone(),
+                Some(mut record) => {
+                    if self.flaw == Some(Flaw::RenumbersUnfinished) {
+                        Arc::make_mut(&mut record).revision += 1;
+                    }
+                    propose(state, term, known, record);
+                    return Some(());
+                }
+            },
+        };
+        state.announce(chosen.clone());
+        state.terms[term].tally = None;
+        let closed = chosen.coordinators.epoch > known.coordinators.epoch;
+        if !closed && changes(&chosen) & 1 << term == 0 {
+            let change = self.change(state, term, &chosen);
+            propose(state, term, chosen, Arc::new(change));
+        }
+        Some(())
+    }
+
+    fn change(&self, state: &State, term: usize, old: &Record) -> Record {
+        let mut new = Record { revision: old.revision + 1, ..old.clone() };
+        new.configuration.proxies = Some(changes(old) | 1 << term);
+        if self.replacement && term == 0 {
+            let current = |node: usize| process(node, boot_id(node, state.nodes[node].restarts));
+            let members = (1..=self.members).map(current).collect();
+            new.coordinators = Coordinators { epoch: 1, members };
+        }
+        new
+    }
+}
+
+fn ballot(term: usize) -> Ballot {
+    Ballot { round: term as u64 + 1, boot: BootId(0) }
+}
+
+fn propose(state: &mut State, term: usize, known: Arc<Record>, record: Arc<Record>) {
+    ask(state, term, known, Question::Accept(Proposal { ballot: ballot(term), record }));
+}
+
+fn ask(state: &mut State, term: usize, known: Arc<Record>, question: Question) {
+    state.terms[term].tally = Some(Tally::new(ballot(term), &known.coordinators));
+    state.terms[term].asked.push((known, question));
+}
+
+fn asked_once(question: &Question) -> Flaw {
+    match question {
+        Question::Prepare(_) => Flaw::PromisesAskedOnce,
+        _ => Flaw::AcceptsAskedOnce,
+    }
+}
+
+fn confirm_without_asking(tally: &mut Tally, progress: Progress) -> Progress {
+    let Progress::AskAgain { round, members } = progress else { return progress };
+    let confirm = |member: usize| {
+        let vote = tally.votes[member].clone().expect("only voters are asked again");
+        tally.on_confirmation(round, member, &vote)
+    };
+    members.into_iter().map(confirm).fold(Progress::Undecided, |_, last| last)
+}

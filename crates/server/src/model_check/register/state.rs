@@ -1,0 +1,147 @@
+//! The model's state, and which states it takes for the same.
+
+use std::{
+    hash::{Hash, Hasher},
+    sync::Arc,
+};
+
+use ledgerline_protocol::{
+    BootId, Record,
+    messages::coordinator::{Answer, Proposal, Question},
+};
+
+use crate::{controller::tally::Tally, coordinator::acceptor::Acceptor};
+
+const BOOTS_MAX: u64 = 8;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct State {
+    pub nodes: Vec<Node>,
+    /// In the order of their ballots.
+    pub terms: Vec<Term>,
+    /// The records that some controller has announced as chosen, by revision.
+    pub chosen: Vec<Arc<Record>>,
+    pub restarts_left: u8,
+    pub bad_disks_left: u8,
+    pub power_cut_left: bool,
+    /// Whether the nodes are interchangeable.
+    pub symmetric: bool,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Node {
+    pub restarts: u8,
+    pub acceptor: Option<Acceptor>,
+    /// The answers so far to its catching up.
+    pub heard: Vec<(usize, Answer)>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Term {
+    /// Each with the chosen record that names its register.
+    pub asked: Vec<(Arc<Record>, Question)>,
+    /// Of the last question, until that is carried.
+    pub tally: Option<Tally>,
+}
+
+pub fn boot_id(node: usize, restarts: u8) -> BootId {
+    BootId(node as u64 * BOOTS_MAX + u64::from(restarts))
+}
+
+pub fn member_place(record: &Record, node: usize) -> Option<usize> {
+    record.coordinators.members.iter().position(|member| member.boot.0 / BOOTS_MAX == node as u64)
+}
+
+pub fn member_node(record: &Record, place: usize) -> usize {
+    (record.coordinators.members[place].boot.0 / BOOTS_MAX) as usize
+}
+
+/// A bit for each term whose change the record includes.
+pub fn changes(record: &Record) -> u32 {
+    record.configuration.proxies.unwrap_or(0)
+}
+
+impl State {
+    pub fn announce(&mut self, record: Arc<Record>) {
+        if !self.chosen.contains(&record) {
+            self.chosen.push(record);
+            self.chosen.sort_by_key(|record| (record.revision, changes(record)));
+        }
+    }
+
+    /// All that bears on the future and concerns this node alone.
+    fn digest(&self, node: usize) -> u64 {
+        let Node { restarts, acceptor, heard } = &self.nodes[node];
+        let register = acceptor.as_ref().map(|Acceptor { caught_up, register, .. }| {
+            let appointment = record_digest(&register.appointment);
+            (caught_up, appointment, register.promised.round, proposal_digest(&register.accepted))
+        });
+        // Catching up takes the greatest of the answers, whoever gave it.
+        let answers = || heard.iter().map(|(_, answer)| answer);
+        let promised = answers().map(|answer| answer.promised.round).max();
+        let accepted = answers().map(|answer| &answer.accepted).max_by_key(|a| a.rank());
+        let voters = answers().filter(|answer| answer.caught_up).count();
+        let mut hasher = hasher();
+        // A boot matters only if it may be named in a record, and otherwise by being a vote's or not.
+        let named = (!self.symmetric).then_some(restarts);
+        (named, register, promised, accepted.map(proposal_digest), voters).hash(&mut hasher);
+
+        for Term { asked, tally } in &self.terms {
+            let (Some(tally), Some((known, question))) = (tally, asked.last()) else { continue };
+            let Some(place) = member_place(known, node) else { continue };
+            // What a voter had accepted matters only in a promise.
+            let is_promise = matches!(question, Question::Prepare(_));
+            let vote = tally.votes[place].as_ref().map(|vote| {
+                (
+                    vote.boot == boot_id(node, *restarts),
+                    is_promise.then(|| proposal_digest(&vote.accepted)),
+                )
+            });
+            vote.hash(&mut hasher);
+            tally.rounds.iter().for_each(|round| round[place].hash(&mut hasher));
+        }
+        hasher.finish()
+    }
+}
+
+/// The checker tells states apart by this alone. Taking the nodes in the order of their digests
+/// makes most states that differ only in the nodes' names the same.
+impl Hash for State {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        let mut nodes: Vec<_> = (0..self.nodes.len()).map(|n| (self.digest(n), n)).collect();
+        if self.symmetric {
+            nodes.sort_unstable();
+        }
+        for &(digest, node) in &nodes {
+            let has_heard = |other| self.nodes[node].heard.iter().any(|(from, _)| *from == other);
+            let heard = nodes.iter().fold(0u8, |bits, (_, n)| bits << 1 | u8::from(has_heard(*n)));
+            (digest, heard).hash(hasher);
+        }
+        for Term { asked, tally } in &self.terms {
+            (asked.len(), tally.as_ref().map(|tally| tally.rounds.len())).hash(hasher);
+            for (known, question) in asked {
+                record_digest(known).hash(hasher);
+                if let Question::Accept(proposal) = question {
+                    proposal_digest(proposal).hash(hasher);
+                }
+            }
+        }
+        self.chosen.iter().for_each(|record| record_digest(record).hash(hasher));
+        (self.restarts_left, self.bad_disks_left, self.power_cut_left).hash(hasher);
+    }
+}
+
+fn hasher() -> impl Hasher {
+    std::hash::DefaultHasher::new()
+}
+
+/// Packs all that differs between the model's records.
+fn record_digest(record: &Record) -> u32 {
+    let restarts = record.coordinators.members.iter().map(|member| member.boot.0 % BOOTS_MAX);
+    let digits = [record.revision, record.coordinators.epoch, changes(record).into()];
+    digits.into_iter().chain(restarts).fold(0, |packed, digit| packed * 8 + digit as u32)
+}
+
+fn proposal_digest(proposal: &Proposal) -> u32 {
+    record_digest(&proposal.record) * 8 + proposal.ballot.round as u32
+}

@@ -1,0 +1,96 @@
+use super::{Flaw, ONE_HISTORY, Register};
+use crate::model_check::Checkable;
+
+/// Three coordinators survive one bad disk.
+fn three() -> Register {
+    Register { members: 3, terms: 2, restarts: 1, bad_disks: 1, ..Register::default() }
+}
+
+/// Five survive two.
+fn five() -> Register {
+    Register { members: 5, incumbent: true, restarts: 2, bad_disks: 2, ..three() }
+}
+
+fn replacement() -> Register {
+    Register { terms: 3, incumbent: true, replacement: true, ..three() }
+}
+
+#[test]
+fn three_coordinators_with_stragglers_and_a_bad_disk() {
+    Register { stragglers: true, slow_catch_up: true, incumbent: true, ..three() }.assert_safe();
+}
+
+#[test]
+fn three_coordinators_with_three_restarts_and_a_bad_disk() {
+    Register { restarts: 3, slow_catch_up: true, ..three() }.assert_safe();
+}
+
+#[test]
+fn three_controllers_race() {
+    Register { terms: 3, ..three() }.assert_safe();
+}
+
+#[test]
+fn three_coordinators_with_a_power_cut_and_a_bad_disk() {
+    Register { power_cut: true, slow_catch_up: true, ..three() }.assert_safe();
+}
+
+#[test]
+fn five_coordinators_with_a_power_cut_and_two_bad_disks() {
+    Register { power_cut: true, ..five() }.assert_safe();
+}
+
+#[test]
+fn the_coordinators_change() {
+    replacement().assert_safe();
+}
+
+fn assert_needed(flaw: Flaw, model: Register) {
+    Register { flaw: Some(flaw), ..model }.assert_breaks(ONE_HISTORY);
+}
+
+#[test]
+fn a_restarted_coordinator_must_catch_up() {
+    assert_needed(Flaw::NoCatchUp, three());
+}
+
+#[test]
+fn all_must_answer_when_too_few_are_caught_up() {
+    assert_needed(Flaw::CatchUpFromAnyone, five());
+}
+
+#[test]
+fn promises_must_be_asked_for_twice() {
+    assert_needed(Flaw::PromisesAskedOnce, three());
+}
+
+#[test]
+fn accepts_must_be_asked_for_twice() {
+    assert_needed(Flaw::AcceptsAskedOnce, three());
+}
+
+#[test]
+fn a_proposal_must_be_chosen_before_it_is_used() {
+    assert_needed(
+        Flaw::ActsOnUnchosen,
+        Register { terms: 3, restarts: 0, bad_disks: 0, ..three() },
+    );
+}
+
+#[test]
+fn an_unfinished_change_of_coordinators_must_keep_its_revision() {
+    assert_needed(
+        Flaw::RenumbersUnfinished,
+        Register { restarts: 0, bad_disks: 0, ..replacement() },
+    );
+}
+
+#[test]
+fn only_the_appointed_boot_may_vote_at_once() {
+    assert_needed(Flaw::AnyBootIsAppointed, three());
+}
+
+#[test]
+fn three_coordinators_do_not_survive_two_bad_disks() {
+    Register { restarts: 2, bad_disks: 2, ..three() }.assert_breaks(ONE_HISTORY);
+}
