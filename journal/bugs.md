@@ -27,3 +27,15 @@ small they were. It now asks last the sources that have lately been silent.
 Seed 5259 at 851973e. Storage found its engine corrupt, wiped it and waited for the first generation,
 but still reported the error, so the controller would not make the node a log. The error is now
 forgotten as soon as the engine opens.
+## Two sets of coordinators could both choose the next record
+
+Found while writing the model check, which reproduces it in 12 steps (`RenumbersUnfinished`). A new
+controller finished its predecessor's proposal under the next revision. If that proposal named new
+coordinators and had in fact been chosen, the old register and the new one each chose a record of that
+revision, and the old one's could undo a recovery. It is now proposed again unchanged (bd3afb2).
+
+## Three or four coordinators never recovered from losing two machines
+
+Seeds 0, 28 and 36 at 90eb2d0. The data had survived, but no majority was left, and declaring the
+machines lost did not help. All the survivors now count as a quorum for one purpose, to appoint new
+coordinators. For that to be safe, a record that two of three have accepted waits for the third.

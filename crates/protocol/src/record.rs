@@ -79,6 +79,26 @@ impl Coordinators {
         self.members.len() / 2 + 1
     }
 
+    /// The places of the members whose votes count, and how many votes it takes.
+    ///
+    /// A set of three or four that loses two machines for good has no majority left. Once an
+    /// operator has declared those `lost`, it takes all the survivors instead. They are enough,
+    /// because a record that starts a generation is on three disks.
+    pub fn quorum(&self, lost: &[Machine]) -> (Vec<usize>, usize) {
+        let places = 0..self.members.len();
+        let survives = |&place: &usize| !lost.contains(&self.members[place].machine);
+        let survivors: Vec<_> = places.clone().filter(survives).collect();
+        match survivors.len() {
+            count if count < self.majority() && places.len() - count < COPIES => (survivors, count),
+            _ => (places.collect(), self.majority()),
+        }
+    }
+
+    /// Whether the survivors must do without a majority, and so should be replaced at once.
+    pub fn are_depleted(&self, lost: &[Machine]) -> bool {
+        self.quorum(lost).1 < self.majority()
+    }
+
     pub fn addresses(&self) -> impl Iterator<Item = &Address> {
         self.members.iter().map(|member| &member.address)
     }

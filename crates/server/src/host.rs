@@ -1,7 +1,12 @@
 use std::sync::Arc;
 
 use ledgerline_protocol::{
-    Address, GenerationId, Machine, Record, View, messages::control::Orders, status::NodeInfo,
+    Address, GenerationId, Machine, Record, View,
+    messages::{
+        control::Orders,
+        coordinator::{Consult, Question},
+    },
+    status::NodeInfo,
 };
 use ledgerline_rpc::Rpc;
 use ledgerline_runtime::{Runtime, Signal};
@@ -50,6 +55,10 @@ impl Host {
         let output = work.await;
         stage.record(self.runtime.now() - start);
         output
+    }
+
+    pub fn consult(&self, known: Arc<Record>, question: Question) -> Consult {
+        Consult { known, question, asker: self.info.process.machine.clone() }
     }
 
     /// Takes in a view, unless a newer one is known.

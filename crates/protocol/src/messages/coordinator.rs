@@ -2,7 +2,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Ballot, BootId, Record};
+use crate::{Ballot, BootId, Machine, Record};
 
 /// Any question to a coordinator.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -11,6 +11,7 @@ pub struct Consult {
     /// tells a coordinator that lost its disk that it is one.
     pub known: Arc<Record>,
     pub question: Question,
+    pub asker: Machine,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

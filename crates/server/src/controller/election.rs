@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use ledgerline_protocol::{
     Ballot, Record,
-    messages::coordinator::{Consult, Consulted, Question},
+    messages::coordinator::{Consulted, Question},
 };
 
 use super::quorum::{Deposed, Quorum};
@@ -63,7 +63,7 @@ fn place_in_line(host: &Host, record: &Record) -> Option<u32> {
 
 /// `None` unless this node's own coordinator may vote.
 async fn own_promise(host: &Host) -> Option<Ballot> {
-    let inspect = Consult { known: host.record()?, question: Question::Inspect };
+    let inspect = host.consult(host.record()?, Question::Inspect);
     match host.rpc.call(host.address(), &inspect).await {
         Ok(Consulted::Answer(answer)) if answer.caught_up => Some(answer.promised),
         _ => None,

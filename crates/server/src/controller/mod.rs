@@ -216,7 +216,12 @@ impl Controller {
         loop {
             let record = self.record();
             let change = || self.changes.borrow_mut().pop_front();
-            if let Some(cause) = self.cause_to_recover(&record) {
+            // Survivors start no generation: its record would be on too few disks.
+            let depleted = self.host.lost.read(|lost| record.coordinators.are_depleted(lost));
+            if depleted && self.with_better_coordinators(&record).is_none() {
+                self.waiting_for.replace(Some("three machines to be coordinators".into()));
+                self.rest(&mut seen).await;
+            } else if !depleted && let Some(cause) = self.cause_to_recover(&record) {
                 cause.accused.into_iter().for_each(|accused| self.review(accused));
                 self.recover(cause.reason).await.map_err(deposed)?;
             } else if self
@@ -318,7 +323,9 @@ impl Controller {
             Some("another controller has changed the record")
         } else if members().any(outbid) {
             Some("a coordinator has promised a higher ballot")
-        } else if members().count() + unheard.count() < coordinators.majority() {
+        } else if members().count() + unheard.count()
+            < self.host.lost.read(|lost| coordinators.quorum(lost).1)
+        {
             Some("it has lost touch with most coordinators")
         } else {
             None

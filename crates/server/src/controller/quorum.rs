@@ -6,7 +6,8 @@ use std::{sync::Arc, time::Duration};
 use futures::{FutureExt, StreamExt, future::LocalBoxFuture, stream::FuturesUnordered};
 use ledgerline_protocol::{
     Ballot, Record,
-    messages::coordinator::{Answer, Consult, Consulted, Proposal, Question},
+    limits::COPIES,
+    messages::coordinator::{Answer, Consulted, Proposal, Question},
 };
 use ledgerline_runtime::probe;
 
@@ -61,13 +62,14 @@ impl Quorum<'_> {
     ) -> Result<Proposal, Deposed> {
         let members = &known.coordinators.members;
         let ask = |member: usize, question: &Question, round| -> LocalBoxFuture<'_, _> {
-            let consult = Consult { known: known.clone(), question: question.clone() };
+            let consult = self.host.consult(known.clone(), question.clone());
             let reply = self.host.rpc.call(&members[member].address, &consult);
             reply.map(move |reply| (member, round, reply)).boxed_local()
         };
+        let (voters, needed) = known.coordinators.quorum(&self.host.lost.get());
         let mut replies: FuturesUnordered<_> =
-            (0..members.len()).map(|member| ask(member, &question, None)).collect();
-        let mut tally = Tally::new(self.ballot, &known.coordinators);
+            voters.into_iter().map(|member| ask(member, &question, None)).collect();
+        let mut tally = Tally::new(self.ballot, &known.coordinators, needed);
 
         let gather = async {
             while let Some((member, round, reply)) = replies.next().await {
@@ -87,7 +89,15 @@ impl Quorum<'_> {
             }
             Err(Deposed::NoMajority)
         };
-        self.host.runtime.patiently(self.timeout, gather).await.unwrap_or(Err(Deposed::TimedOut))
+        let latest = self.host.runtime.patiently(self.timeout, gather).await;
+        let latest = latest.unwrap_or(Err(Deposed::TimedOut))?;
+        // Two of three is one disk too few to lose two machines. If the third does not answer, it
+        // is the first to have failed, and the other two would make three.
+        if needed < COPIES && matches!(question, Question::Accept(_)) {
+            let patience = self.host.orders.read(|orders| orders.patience);
+            _ = self.host.runtime.patiently(patience, replies.count()).await;
+        }
+        Ok(latest)
     }
 
     fn answer_in(&self, reply: Consulted) -> Result<Answer, Deposed> {

@@ -16,7 +16,7 @@ use ledgerline_protocol::{
 #[derive(Clone, Debug, PartialEq)]
 pub struct Tally {
     ballot: Ballot,
-    majority: usize,
+    pub needed: usize,
     pub votes: Vec<Option<Answer>>,
     /// For each round of asking again, whether each that was asked has confirmed. A new round
     /// starts with each late vote, in case an early voter has died.
@@ -38,9 +38,10 @@ pub enum Progress {
 }
 
 impl Tally {
-    pub fn new(ballot: Ballot, coordinators: &Coordinators) -> Self {
+    /// `needed` is from [`Coordinators::quorum`].
+    pub fn new(ballot: Ballot, coordinators: &Coordinators, needed: usize) -> Self {
         let votes = vec![None; coordinators.members.len()];
-        Self { ballot, majority: coordinators.majority(), votes, rounds: Vec::new() }
+        Self { ballot, needed, votes, rounds: Vec::new() }
     }
 
     pub fn on_vote(&mut self, member: usize, answer: Answer) -> Progress {
@@ -51,7 +52,7 @@ impl Tally {
         }
         self.votes[member] = Some(answer);
         let members: Vec<_> = (0..self.votes.len()).filter(|&m| self.votes[m].is_some()).collect();
-        if members.len() < self.majority {
+        if members.len() < self.needed {
             return Progress::Undecided;
         }
         self.rounds.push(self.votes.iter().map(|vote| vote.as_ref().map(|_| false)).collect());
@@ -65,7 +66,7 @@ impl Tally {
         let confirmed = &mut self.rounds[round];
         confirmed[member] = self.votes[member].as_ref().map(|vote| vote.boot == answer.boot);
         let votes = self.votes.iter().zip(&*confirmed).filter(|(_, said)| **said == Some(true));
-        if votes.clone().count() < self.majority {
+        if votes.clone().count() < self.needed {
             return Progress::Undecided;
         }
         let held = votes.flat_map(|(vote, _)| vote).map(|vote| &vote.accepted);

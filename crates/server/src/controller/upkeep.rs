@@ -124,7 +124,8 @@ impl Controller {
             (now - roster.last_change >= SETTLE).then_some(members)
         })?;
         let same = members.iter().map(|member| &member.address).eq(old.addresses());
-        (!same && members.len() >= COPIES).then(|| {
+        let depleted = self.host.lost.read(|lost| old.are_depleted(lost));
+        ((depleted || !same) && members.len() >= COPIES).then(|| {
             let coordinators = Coordinators { epoch: old.epoch + 1, members };
             Record { coordinators, ..record.clone() }
         })

@@ -72,7 +72,7 @@ impl Coordinator {
         });
     }
 
-    async fn consult(&self, Consult { known, question }: Consult) -> Option<Consulted> {
+    async fn consult(&self, Consult { known, question, asker }: Consult) -> Option<Consulted> {
         self.host.learn(known.clone());
         if let Question::Prepare(_) = question {
             let leaderless = self.host.controller.wait_until(Option::is_none);
@@ -83,6 +83,14 @@ impl Coordinator {
         let record = self.host.record()?;
         if record.revision > known.revision {
             return Some(Consulted::Superseded(record));
+        }
+        // Were the lost to come back and catch up, they would be a majority beside the survivors.
+        if self
+            .host
+            .lost
+            .read(|lost| lost.contains(&asker) && record.coordinators.are_depleted(lost))
+        {
+            return None;
         }
         let answer = self.with_acceptor(&record, |acceptor| acceptor.answer(&question))?;
         self.save().await.then_some(Consulted::Answer(answer))
@@ -136,7 +144,7 @@ impl Coordinator {
 
     /// Asks the other members once.
     async fn catch_up(&self, record: &Arc<Record>) {
-        let inspect = Consult { known: record.clone(), question: Question::Inspect };
+        let inspect = self.host.consult(record.clone(), Question::Inspect);
         let lost = self.host.lost.get();
         let others = record.coordinators.members.iter();
         let mut silent: Vec<_> = others.filter(|m| m.address != *self.host.address()).collect();
@@ -147,13 +155,7 @@ impl Coordinator {
             })
             .collect();
         let mut answers = Vec::new();
-        while let Some((member, reply)) = replies.next().await {
-            match reply {
-                Ok(Consulted::Answer(answer)) => answers.push(answer),
-                Ok(Consulted::Superseded(newer)) => return self.host.learn(newer),
-                Ok(Consulted::Loyal) | Err(_) => continue,
-            }
-            silent.retain(|other| *other != member);
+        loop {
             let lost = silent.iter().filter(|member| lost.contains(&member.machine)).count();
             let caught_up = self.with_acceptor(record, |acceptor| {
                 acceptor.catch_up(&answers, lost);
@@ -162,6 +164,15 @@ impl Coordinator {
             if caught_up == Some(true) {
                 probe("coordinator: caught up after a restart");
                 return tracing::info!("coordinator has caught up, and votes again");
+            }
+            match replies.next().await {
+                Some((member, Ok(Consulted::Answer(answer)))) => {
+                    answers.push(answer);
+                    silent.retain(|other| *other != member);
+                }
+                Some((_, Ok(Consulted::Superseded(newer)))) => return self.host.learn(newer),
+                Some((_, Ok(Consulted::Loyal) | Err(_))) => {}
+                None => return,
             }
         }
     }

@@ -7,7 +7,7 @@ use ledgerline_protocol::{
     Process, Record,
     messages::{
         control::GetStatus,
-        coordinator::{Consult, Consulted, Question},
+        coordinator::{Consulted, Question},
     },
     status::{NodeStatus, Role, Status},
 };
@@ -43,7 +43,7 @@ impl Node {
 
     /// Asks the coordinators why there is no controller.
     async fn diagnose(&self, record: std::sync::Arc<Record>, status: &mut Status) {
-        let inspect = Consult { known: record.clone(), question: Question::Inspect };
+        let inspect = self.host.consult(record.clone(), Question::Inspect);
         let members = &record.coordinators.members;
         let replies = members.iter().map(|member| {
             self.host.runtime.timeout(TIMEOUT, self.host.rpc.call(&member.address, &inspect))

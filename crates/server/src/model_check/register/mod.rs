@@ -47,6 +47,8 @@ struct Register {
     bad_disks: u8,
     /// Every node may restart at once. This does not count against `restarts`.
     power_cut: bool,
+    /// The last two nodes may be destroyed, and then declared lost.
+    two_lost: bool,
     flaw: Option<Flaw>,
 }
 
@@ -109,6 +111,7 @@ enum Action {
         question: usize,
     },
     PowerCut,
+    LoseTwo,
 }
 
 impl Checkable for Register {}
@@ -133,7 +136,8 @@ impl Model for Register {
             restarts_left: self.restarts,
             bad_disks_left: self.bad_disks,
             power_cut_left: self.power_cut,
-            symmetric: !self.replacement,
+            lost: Vec::new(),
+            symmetric: !self.replacement && !self.two_lost,
         };
         if self.incumbent {
             let majority = 0..self.members / 2 + 1;
@@ -152,7 +156,7 @@ impl Model for Register {
         for (term, _) in state.terms.iter().enumerate().filter(|(_, term)| term.asked.is_empty()) {
             actions.extend(chosen.clone().map(|known| Action::Stand { term, known }));
         }
-        for node in 0..state.nodes.len() {
+        for node in 0..state.nodes.len() - state.lost.len() {
             self.questions(state, node, actions);
             self.restarts(state, node, actions);
             let Node { acceptor, heard, .. } = &state.nodes[node];
@@ -160,13 +164,15 @@ impl Model for Register {
                 let done = heard.iter().fold(1 << node, |done, (from, _)| done | 1 << from);
                 let size = |from: &u8| match self.slow_catch_up {
                     true => from.count_ones() == 1,
-                    false => from.count_ones() as usize >= self.members / 2,
+                    false => from.count_ones() as usize + state.lost.len() >= self.members / 2,
                 };
-                let sets = (1..1 << state.nodes.len()).filter(|from| from & done == 0).filter(size);
+                let alive = state.nodes.len() - state.lost.len();
+                let sets = (1..1 << alive).filter(|from| from & done == 0).filter(size);
                 actions.extend(sets.map(|from| Action::CatchUp { node, from }));
             }
         }
         actions.extend(state.power_cut_left.then_some(Action::PowerCut));
+        actions.extend((self.two_lost && state.lost.is_empty()).then_some(Action::LoseTwo));
     }
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
@@ -192,6 +198,7 @@ impl Model for Register {
                     (changes(last).count_ones() as usize == model.terms && all_vote)
                         && (state.restarts_left, state.bad_disks_left) == (0, 0)
                         && !state.power_cut_left
+                        && state.lost.is_empty() != model.two_lost
                 },
             ),
         ]
@@ -299,6 +306,12 @@ impl Register {
                 old.caught_up = self.flaw == Some(Flaw::NoCatchUp);
                 state.nodes[node].acceptor = Some(old);
             }
+            Action::LoseTwo => {
+                for node in self.members - 2..self.members {
+                    state.nodes[node].acceptor = None;
+                    state.lost.push(process(node, BootId(0)).machine);
+                }
+            }
             Action::PowerCut => {
                 state.power_cut_left = false;
                 (0..state.nodes.len()).for_each(|node| self.restart(state, node));
@@ -335,7 +348,8 @@ impl Register {
         heard.push((from, answer));
         let answers: Vec<_> = heard.iter().map(|(_, answer)| answer.clone()).collect();
         let acceptor = acceptor.as_mut()?;
-        acceptor.catch_up(&answers, 0);
+        let silent = |lost: usize| heard.iter().all(|(from, _)| *from != self.members - 1 - lost);
+        acceptor.catch_up(&answers, (0..state.lost.len()).filter(|&lost| silent(lost)).count());
         if acceptor.caught_up {
             heard.clear();
         }
@@ -414,7 +428,8 @@ fn propose(state: &mut State, term: usize, known: Arc<Record>, record: Arc<Recor
 }
 
 fn ask(state: &mut State, term: usize, known: Arc<Record>, question: Question) {
-    state.terms[term].tally = Some(Tally::new(ballot(term), &known.coordinators));
+    let (_, needed) = known.coordinators.quorum(&state.lost);
+    state.terms[term].tally = Some(Tally::new(ballot(term), &known.coordinators, needed));
     state.terms[term].asked.push((known, question));
 }
 

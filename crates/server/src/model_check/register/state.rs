@@ -6,7 +6,7 @@ use std::{
 };
 
 use ledgerline_protocol::{
-    BootId, Record,
+    BootId, Machine, Record,
     messages::coordinator::{Answer, Proposal, Question},
 };
 
@@ -24,6 +24,8 @@ pub struct State {
     pub restarts_left: u8,
     pub bad_disks_left: u8,
     pub power_cut_left: bool,
+    /// Destroyed, and declared so. They are the last nodes.
+    pub lost: Vec<Machine>,
     /// Whether the nodes are interchangeable.
     pub symmetric: bool,
 }
@@ -118,7 +120,8 @@ impl Hash for State {
             (digest, heard).hash(hasher);
         }
         for Term { asked, tally } in &self.terms {
-            (asked.len(), tally.as_ref().map(|tally| tally.rounds.len())).hash(hasher);
+            (asked.len(), tally.as_ref().map(|tally| (tally.needed, tally.rounds.len())))
+                .hash(hasher);
             for (known, question) in asked {
                 record_digest(known).hash(hasher);
                 if let Question::Accept(proposal) = question {
@@ -127,7 +130,8 @@ impl Hash for State {
             }
         }
         self.chosen.iter().for_each(|record| record_digest(record).hash(hasher));
-        (self.restarts_left, self.bad_disks_left, self.power_cut_left).hash(hasher);
+        (self.restarts_left, self.bad_disks_left, self.power_cut_left, self.lost.len())
+            .hash(hasher);
     }
 }
 

@@ -45,6 +45,12 @@ fn the_coordinators_change() {
     replacement().assert_safe();
 }
 
+#[test]
+fn the_survivors_of_four_go_on_once_two_are_declared_lost() {
+    Register { members: 4, two_lost: true, bad_disks: 0, slow_catch_up: true, ..three() }
+        .assert_safe();
+}
+
 fn assert_needed(flaw: Flaw, model: Register) {
     Register { flaw: Some(flaw), ..model }.assert_breaks(ONE_HISTORY);
 }
