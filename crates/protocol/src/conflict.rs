@@ -51,6 +51,7 @@ impl<'a> ConflictRange<'a> {
         }
     }
 
+    #[inline]
     fn unpack(bytes: &'a [u8]) -> Option<(Self, &'a [u8])> {
         let (&[b0, b1, e0, e1], rest) = bytes.split_first_chunk()?;
         let (begin, rest) = rest.split_at_checked(u16::from_le_bytes([b0, b1]).into())?;

@@ -37,6 +37,7 @@ pub enum MutationKind {
 }
 
 impl MutationKind {
+    #[inline]
     pub fn from_byte(byte: u8) -> Option<Self> {
         Some(match byte {
             0 => Self::Set,
@@ -89,6 +90,7 @@ impl<'a> Mutation<'a> {
         Some(stamped)
     }
 
+    #[inline]
     fn unpack(bytes: &'a [u8]) -> Option<(Self, &'a [u8])> {
         let (&[kind, k0, k1, ref operand_len @ ..], rest) =
             bytes.split_first_chunk::<HEADER_BYTES>()?;
@@ -113,6 +115,23 @@ pub struct Mutations(Bytes);
 impl Mutations {
     pub fn iter(&self) -> impl Iterator<Item = Mutation<'_>> + Clone {
         unpack_all(&self.0)
+    }
+
+    /// Those that `keep` accepts, copied once and in runs.
+    pub fn filtered(&self, mut keep: impl FnMut(&Mutation<'_>) -> bool) -> Self {
+        let (mut runs, mut at) = (Vec::<std::ops::Range<usize>>::new(), 0);
+        for mutation in self.iter() {
+            let end = at + HEADER_BYTES + mutation.key.len() + mutation.operand.len();
+            match (keep(&mutation), runs.last_mut()) {
+                (true, Some(run)) if run.end == at => run.end = end,
+                (true, _) => runs.push(at..end),
+                (false, _) => {}
+            }
+            at = end;
+        }
+        let mut packed = Vec::with_capacity(runs.iter().map(|run| run.len()).sum());
+        runs.into_iter().for_each(|run| packed.extend_from_slice(&self.0[run]));
+        Self(packed.into())
     }
 
     /// The buffer that [`Self::iter`] borrows from, for `slice_ref`.
@@ -168,6 +187,7 @@ impl MutationsBuilder {
     }
 
     /// The caller has checked the key and operand against the limits.
+    #[inline]
     pub fn push(&mut self, mutation: Mutation<'_>) {
         let key_len = u16::try_from(mutation.key.len()).expect("key within limits");
         let operand_len = u32::try_from(mutation.operand.len()).expect("operand within limits");

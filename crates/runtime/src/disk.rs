@@ -3,6 +3,9 @@ use std::{io, sync::Arc};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 
+/// A write of whole blocks is the cheapest, and takes no room in the system's cache.
+pub const BLOCK_BYTES: usize = 4096;
+
 /// One flat folder. Whatever an operation has done is durable when it succeeds. One that is
 /// cut short, by a crash or by being dropped, may still take effect, and a write in any part.
 pub trait Disk: Send + Sync {

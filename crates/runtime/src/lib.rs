@@ -13,7 +13,7 @@ mod time;
 
 use std::{sync::Arc, time::Duration};
 
-pub use disk::{Disk, File};
+pub use disk::{BLOCK_BYTES, Disk, File};
 use futures::future::BoxFuture;
 use ledgerline_protocol::Address;
 pub use network::{Accepted, Listener, Socket};

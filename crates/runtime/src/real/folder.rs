@@ -4,7 +4,7 @@
 use std::{
     fs::{self, OpenOptions, TryLockError},
     io,
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -12,9 +12,13 @@ use std::{
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use rustix::{buffer::spare_capacity, fs::Access, io::Errno};
+use rustix::{
+    buffer::spare_capacity,
+    fs::{Access, OFlags},
+    io::Errno,
+};
 
-use crate::{Disk, File};
+use crate::{BLOCK_BYTES, Disk, File};
 
 /// A folder that no other process has open in this way.
 pub struct Folder(Arc<Locked>);
@@ -116,6 +120,8 @@ struct OpenFile {
     /// The kernel reports a failed write-back to only one sync, so another that overlapped with
     /// it could succeed falsely.
     writing: Arc<Mutex<()>>,
+    /// The same file, around the page cache. Not every file system allows that.
+    direct: Option<Arc<fs::File>>,
 }
 
 impl OpenFile {
@@ -124,7 +130,10 @@ impl OpenFile {
     fn open(path: &Path, options: &mut OpenOptions) -> io::Result<Arc<dyn File>> {
         let file = options.read(true).write(true).open(path)?;
         file.sync_data()?;
-        Ok(Arc::new(Self { file: Arc::new(file), writing: Arc::default() }))
+        let direct =
+            OpenOptions::new().write(true).custom_flags(OFlags::DIRECT.bits() as i32).open(path);
+        let direct = direct.ok().map(Arc::new);
+        Ok(Arc::new(Self { file: Arc::new(file), writing: Arc::default(), direct }))
     }
 }
 
@@ -149,12 +158,30 @@ impl File for OpenFile {
 
     fn write(&self, offset: u64, bytes: Bytes) -> BoxFuture<'static, io::Result<()>> {
         let (file, writing) = (self.file.clone(), self.writing.clone());
+        let in_blocks = (offset as usize | bytes.len()).is_multiple_of(BLOCK_BYTES);
+        let direct = self.direct.clone().filter(|_| in_blocks);
         blocking(move || {
             let _alone = writing.lock();
-            file.write_all_at(&bytes, offset)?;
+            match direct.map(|direct| write_aligned(&direct, &bytes, offset)) {
+                Some(Err(error)) if error.kind() != io::ErrorKind::InvalidInput => {
+                    return Err(error);
+                }
+                Some(Ok(())) => {}
+                // The device may want larger blocks than ours.
+                _ => file.write_all_at(&bytes, offset)?,
+            }
             file.sync_data()
         })
     }
+}
+
+/// A direct write must come from memory that begins on a block.
+fn write_aligned(file: &fs::File, bytes: &[u8], offset: u64) -> io::Result<()> {
+    let mut buffer: Vec<u8> = Vec::with_capacity(bytes.len() + BLOCK_BYTES);
+    let start = buffer.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
+    buffer.resize(start, 0);
+    buffer.extend_from_slice(bytes);
+    file.write_all_at(&buffer[start..], offset)
 }
 
 fn blocking<T: Send + 'static>(

@@ -46,6 +46,8 @@ use crate::host::Host;
 
 /// The share of the node's memory that recent batches may take.
 const CACHE_MEMORY_DIVISOR: u64 = 10;
+/// Only a subscriber that has fallen behind wants older ones, and it can have them from disk.
+const CACHE_BYTES_MAX: usize = 128 << 20;
 /// What a cached batch costs beyond its mutations and ids.
 const CACHE_OVERHEAD_BYTES: usize = 256;
 /// How often the log trims, and tries again a disk that has failed.
@@ -274,7 +276,8 @@ impl Log {
     }
 
     fn shrink_cache(&self) {
-        let bytes_max = (self.host.settings.memory_bytes / CACHE_MEMORY_DIVISOR) as usize;
+        let share = self.host.settings.memory_bytes / CACHE_MEMORY_DIVISOR;
+        let bytes_max = CACHE_BYTES_MAX.min(share as usize);
         let mut cache = self.cache.borrow_mut();
         for _ in 0..cache.batches.len() {
             let oldest @ (generation, number, bytes) = cache.batches[0];

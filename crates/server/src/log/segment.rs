@@ -1,6 +1,7 @@
 //! The log's files.
 //!
-//! A segment is named `log-v1-SEQUENCE-SALT`, and holds frames back to back:
+//! A segment is named `log-v1-SEQUENCE-SALT`, and holds frames. Each write is padded to whole
+//! blocks, so that a torn one cannot harm an earlier one. A frame is:
 //!
 //! | bytes | field |
 //! |---|---|
@@ -15,7 +16,7 @@
 //!
 //! A reader skips whatever does not check out, and carries on at the next frame that does. It need
 //! not tell a torn write from later damage: a log that restarts is never believed alone, and never
-//! writes to an old segment. The disk is assumed not to harm bytes next to those being written.
+//! writes to an old segment.
 
 use std::{io, rc::Rc, sync::Arc};
 

@@ -93,12 +93,18 @@ async fn entries(
 }
 
 fn entry(batch: &Batch, ranges: &[KeyRange]) -> Entry {
+    // The first range that ends after the key. A transaction's keys tend to lie together, so the
+    // last answer is tried before a search.
+    let mut at = 0;
     let touches = |mutation: &Mutation<'_>| {
-        let first = ranges.get(ranges.partition_point(|range| *range.end <= *mutation.key));
-        first.is_some_and(|range| match mutation.kind {
+        let is_passed = |range: &KeyRange| *range.end <= *mutation.key;
+        if ranges.get(at).is_some_and(is_passed) || !ranges[..at].last().is_none_or(is_passed) {
+            at = ranges.partition_point(is_passed);
+        }
+        ranges.get(at).is_some_and(|range| match mutation.kind {
             MutationKind::ClearRange => *range.begin < *mutation.operand,
             _ => *range.begin <= *mutation.key,
         })
     };
-    Entry { mark: batch.mark, mutations: batch.mutations.iter().filter(touches).collect() }
+    Entry { mark: batch.mark, mutations: batch.mutations.filtered(touches) }
 }

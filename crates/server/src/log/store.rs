@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, io, rc::Rc, sync::Arc};
 
 use ledgerline_protocol::{BatchNumber, GenerationId};
-use ledgerline_runtime::{Disk, Runtime};
+use ledgerline_runtime::{BLOCK_BYTES, Disk, Runtime};
 
 use super::segment::{Frame, Location, Segment, SegmentName};
 
@@ -91,8 +91,9 @@ impl Store {
         };
         let payloads = frames.iter().flat_map(|frame| &frame.batch);
         let estimate = payloads.map(|b| b.mutations.packed().len() + 20 * b.commits.len() + 128);
-        let mut bytes = Vec::with_capacity(estimate.sum());
+        let mut bytes = Vec::with_capacity(estimate.sum::<usize>() + BLOCK_BYTES);
         let locations = frames.iter().map(|f| used.segment.encode(f, start, &mut bytes)).collect();
+        bytes.resize(bytes.len().next_multiple_of(BLOCK_BYTES), 0);
         let end = start + bytes.len() as u64;
         if frames.is_empty() {
             bytes.resize(TRIAL_BYTES, 0);
