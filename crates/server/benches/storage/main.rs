@@ -5,12 +5,10 @@
 //! Versions advance as if 6,000 saves arrived each second, however fast they are in fact applied.
 //! That is one of ten servers' share of 20,000. Linux only: it asks /proc about its threads.
 
-#![allow(clippy::disallowed_methods, reason = "it measures real time")]
-
 mod job;
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::executor::block_on;
@@ -36,8 +34,6 @@ struct Server {
     engine: std::rc::Rc<RocksEngine>,
     writing: Option<(Unwritten, Pending<()>)>,
     cold_reads: u64,
-    /// The event loop's time, by activity.
-    spent: BTreeMap<&'static str, Duration>,
 }
 
 fn main() {
@@ -50,42 +46,32 @@ fn main() {
     block_on(engine.open()).expect("the engine opens");
     let manifest = Manifest { position: Mark::ORIGIN, held: [KeyRange::ALL].into_iter().collect() };
     let store = Store::new(manifest, SizeSample::new(), WINDOW_VERSIONS, (memory_mb << 20) / 4);
-    let mut server = Server {
-        store,
-        engine: engine.into(),
-        writing: None,
-        cold_reads: 0,
-        spent: BTreeMap::new(),
-    };
+    let mut server = Server { store, engine: engine.into(), writing: None, cold_reads: 0 };
 
     let folders = (data_mb << 20) / job::FOLDER_BYTES;
     let mut job = Job::new(folders);
     (0..folders).for_each(|folder| server.commit(|version, out| job.fill(folder, version, out)));
     server.run(&mut job, WARM_UP_SECONDS);
-    (server.cold_reads, server.spent) = Default::default();
+    server.cold_reads = 0;
     let before = thread_times();
     server.run(&mut job, seconds as u64);
 
     let saves = (seconds as u64 * BATCHES_PER_SECOND * SAVES_PER_BATCH) as f64;
-    let threads = thread_times()
-        .into_iter()
-        .map(|(name, time)| (time - before.get(&name).copied().unwrap_or_default(), name));
     let mut total = 0.0;
     print!("µs a save:");
-    for (time, name) in
-        server.spent.iter().map(|(name, time)| (*time, name.to_string())).chain(threads)
-    {
-        let micros = time.as_secs_f64() * 1e6 / saves;
-        total += if name == "waiting" { 0.0 } else { micros };
+    for (name, time) in thread_times() {
+        let micros =
+            (time - before.get(&name).copied().unwrap_or_default()).as_secs_f64() * 1e6 / saves;
+        total += micros;
         print!(" {name} {micros:.1},");
     }
     println!(" total {total:.1}; cold reads a save: {:.3}", server.cold_reads as f64 / saves);
 }
 
-/// The processor time of each kind of thread but the main one.
+/// The processor time of each kind of thread. The main one's includes making up the job.
 fn thread_times() -> BTreeMap<String, Duration> {
     let mut times = BTreeMap::new();
-    for task in std::fs::read_dir("/proc/self/task").expect("Linux").flatten().skip(1) {
+    for task in std::fs::read_dir("/proc/self/task").expect("Linux").flatten() {
         let read = |name| std::fs::read_to_string(task.path().join(name)).unwrap_or_default();
         let stat = read("stat");
         let ticks: u64 =
@@ -96,30 +82,18 @@ fn thread_times() -> BTreeMap<String, Duration> {
     times
 }
 
+fn wait<T>(pending: Pending<T>) -> T {
+    block_on(pending).expect("the engine works")
+}
+
 impl Server {
     fn run(&mut self, job: &mut Job, seconds: u64) {
         for _ in 0..seconds * BATCHES_PER_SECOND {
             self.commit(|version, out| (0..SAVES_PER_BATCH).for_each(|_| job.save(version, out)));
             for read in (0..SAVES_PER_BATCH).flat_map(|_| job.reads()) {
-                let name = if matches!(read, Read::Get(_)) { "get" } else { "scan" };
-                self.timed(name, |server| server.read(read));
+                self.read(read);
             }
         }
-    }
-
-    fn timed(&mut self, name: &'static str, work: impl FnOnce(&mut Self)) {
-        let waiting = |server: &Self| server.spent.get("waiting").copied().unwrap_or_default();
-        let (began, waited) = (Instant::now(), waiting(self));
-        work(self);
-        let time = began.elapsed() - (waiting(self) - waited);
-        *self.spent.entry(name).or_default() += time;
-    }
-
-    fn wait<T>(&mut self, pending: Pending<T>) -> T {
-        let began = Instant::now();
-        let result = block_on(pending).expect("the engine works");
-        *self.spent.entry("waiting").or_default() += began.elapsed();
-        result
     }
 
     fn commit(&mut self, build: impl FnOnce(Version, &mut MutationsBuilder)) {
@@ -131,23 +105,19 @@ impl Server {
         let mut mutations = MutationsBuilder::default();
         build(mark.version, &mut mutations);
         let entries = [Entry { mark, mutations: mutations.finish() }];
-        self.timed("apply", |server| {
-            let mut bases = Bases::default();
-            loop {
-                let cold = server
-                    .store
-                    .gather(&entries, &*server.engine, &mut bases)
-                    .expect("the engine works");
-                if cold.is_empty() {
-                    break server.store.apply(&entries, &bases);
-                }
-                server.cold_reads += cold.len() as u64;
-                let values =
-                    server.wait(server.engine.get(cold.iter().map(|key| key.to_vec()).collect()));
-                bases.extend(cold.into_iter().zip(values));
+        let mut bases = Bases::default();
+        loop {
+            let cold =
+                self.store.gather(&entries, &*self.engine, &mut bases).expect("the engine works");
+            if cold.is_empty() {
+                break;
             }
-        });
-        self.timed("apply", Self::persist);
+            self.cold_reads += cold.len() as u64;
+            let values = wait(self.engine.get(cold.iter().map(|key| key.to_vec()).collect()));
+            bases.extend(cold.into_iter().zip(values));
+        }
+        self.store.apply(&entries, &bases);
+        self.persist();
     }
 
     /// A real server would have seconds for each write, so this one waits after one of its own.
@@ -157,7 +127,7 @@ impl Server {
         if let Some((unwritten, mut write)) = self.writing.take() {
             match (&mut write).now_or_never() {
                 Some(result) => result.expect("the engine works"),
-                None if is_late => self.wait(write),
+                None if is_late => wait(write),
                 None => return self.writing = Some((unwritten, write)),
             }
             self.store.finish_write(&unwritten);
@@ -180,7 +150,7 @@ impl Server {
                     && self.engine.get_cached(&key, &mut Vec::new()) == Ok(Cached::Cold)
                 {
                     self.cold_reads += 1;
-                    self.wait(self.engine.get(vec![key]));
+                    wait(self.engine.get(vec![key]));
                 }
             }
             Read::Scan(range, direction, rows) => {
@@ -190,7 +160,7 @@ impl Server {
                 let mut progress = scan.run(&mut self.store.window, &*self.engine, &mut visit);
                 while progress == Ok(Progress::Cold) {
                     self.cold_reads += 1;
-                    let found = self.wait(self.engine.scan(scan.rest(), direction, limit));
+                    let found = wait(self.engine.scan(scan.rest(), direction, limit));
                     progress =
                         scan.resume(&mut self.store.window, &*self.engine, &found, &mut visit);
                 }
