@@ -72,13 +72,8 @@ pub struct Limit {
 /// Is shown each key and value of a scan, and says whether to go on.
 pub type Visitor<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> ControlFlow<()>;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Change<'a> {
-    Set(&'a [u8]),
-    Delete,
-    /// A delete of a key that the engine has probably never been given.
-    DeleteUnlikely,
-}
+/// A key and its new value, or `None` to delete it.
+pub type Change<'a> = (&'a [u8], Option<&'a [u8]>);
 
 /// Changes to apply atomically: first the clears, then the rows. It is a trait so that the owner
 /// can share its own structure with the writing thread, and copy nothing on the event loop.
@@ -86,7 +81,7 @@ pub trait Batch: Send + Sync {
     /// Non-empty, disjoint ranges, in key order.
     fn clears(&self) -> Box<dyn Iterator<Item = Range<&[u8]>> + '_>;
     /// Distinct keys, in key order.
-    fn rows(&self) -> Box<dyn Iterator<Item = (&[u8], Change<'_>)> + '_>;
+    fn rows(&self) -> Box<dyn Iterator<Item = Change<'_>> + '_>;
 }
 
 /// The owner has at most one `open`, `wipe`, `write` or `make_durable` under way at a time. Reads

@@ -9,9 +9,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 
-use crate::{
-    Batch, Cached, Change, Direction, Engine, EngineError, Limit, Pending, Result, Rows, Visitor,
-};
+use crate::{Batch, Cached, Direction, Engine, EngineError, Limit, Pending, Result, Rows, Visitor};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Operation {
@@ -199,9 +197,8 @@ impl Disk {
                 self.rows.extract_if(clear.start.to_vec()..clear.end.to_vec(), |_, _| true);
             undo.rows.extend(cleared.map(|(key, value)| (key, Some(value))));
         }
-        for (key, change) in batch.rows() {
-            let value = if let Change::Set(value) = change { Some(value.to_vec()) } else { None };
-            undo.rows.push((key.to_vec(), self.put(key.to_vec(), value)));
+        for (key, value) in batch.rows() {
+            undo.rows.push((key.to_vec(), self.put(key.to_vec(), value.map(<[u8]>::to_vec))));
         }
         self.unsynced.push(undo);
         Ok(())

@@ -66,9 +66,7 @@ impl Batch for SimpleBatch {
         Box::new(self.clears.iter().map(|range| &range.start[..]..&range.end[..]))
     }
 
-    fn rows(&self) -> Box<dyn Iterator<Item = (&[u8], Change<'_>)> + '_> {
-        Box::new(self.rows.iter().map(|(key, value)| {
-            (&key[..], value.as_deref().map_or(Change::DeleteUnlikely, Change::Set))
-        }))
+    fn rows(&self) -> Box<dyn Iterator<Item = Change<'_>> + '_> {
+        Box::new(self.rows.iter().map(|(key, value)| (&key[..], value.as_deref())))
     }
 }

@@ -15,8 +15,7 @@ use rust_rocksdb::{DB, ErrorKind, ReadOptions, ReadTier, WriteBatch, WriteOption
 
 use self::pool::Pool;
 use crate::{
-    Batch, Cached, Change, Direction, Engine, EngineError, KEY_END, Limit, Pending, Result, Rows,
-    Visitor,
+    Batch, Cached, Direction, Engine, EngineError, KEY_END, Limit, Pending, Result, Rows, Visitor,
 };
 
 const METADATA_KEY: &[u8] = KEY_END;
@@ -198,34 +197,12 @@ fn scan(
     cursor.status()
 }
 
-/// The rows of `batch` that change anything. A tombstone is rewritten by every compaction and walked
-/// by every scan on its way to the last level, so it pays to ask whether an unlikely one is needed.
-fn needed_rows<'a>(
-    db: &'a DB,
-    batch: &'a dyn Batch,
-) -> impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)> {
-    let skip = options::knob("SKIP", 1) > 0;
-    let cache_only = read_options(ReadTier::BlockCache);
-    batch.rows().filter_map(move |(key, change)| match change {
-        Change::Set(value) => Some((key, Some(value))),
-        Change::DeleteUnlikely
-            if skip && matches!(db.get_pinned_opt(key, &cache_only), Ok(None)) =>
-        {
-            None
-        }
-        Change::Delete | Change::DeleteUnlikely => Some((key, None)),
-    })
-}
-
 fn write(db: &DB, batch: &dyn Batch, metadata: &[u8]) -> Result<()> {
-    if options::knob("INGEST", 0) > 0 {
-        return ingest(db, batch, metadata);
-    }
     let mut changes = WriteBatch::default();
     for clear in batch.clears() {
         changes.delete_range(clear.start, clear.end);
     }
-    for (key, value) in needed_rows(db, batch) {
+    for (key, value) in batch.rows() {
         match value {
             Some(value) => changes.put(key, value),
             None => changes.delete(key),
@@ -234,43 +211,7 @@ fn write(db: &DB, batch: &dyn Batch, metadata: &[u8]) -> Result<()> {
     changes.put(METADATA_KEY, metadata);
     let mut options = WriteOptions::default();
     options.disable_wal(true);
-    options.set_memtable_insert_hint_per_batch(true);
     Ok(db.write_opt(&changes, &options)?)
-}
-
-fn ingest(db: &DB, batch: &dyn Batch, metadata: &[u8]) -> Result<()> {
-    let path = db.path().with_file_name("incoming.sst");
-    let mut options = options::options(0);
-    options.set_bottommost_compression_type(rust_rocksdb::DBCompressionType::None);
-    let mut file = rust_rocksdb::SstFileWriter::create(&options);
-    file.open(&path)?;
-    for clear in batch.clears() {
-        file.delete_range(clear.start, clear.end)?;
-    }
-    for (key, value) in needed_rows(db, batch) {
-        match value {
-            Some(value) => file.put(key, value)?,
-            None => file.delete(key)?,
-        }
-    }
-    file.put(METADATA_KEY, metadata)?;
-    file.finish()?;
-    let mut how = rust_rocksdb::IngestExternalFileOptions::default();
-    how.set_move_files(true);
-    db.ingest_external_file_opts(&how, vec![path])?;
-    if options::knob("INGEST", 0) > 1 {
-        let mut bytes = 0;
-        for (key, change) in batch.rows() {
-            if let Change::Set(value) = change {
-                bytes += key.len() + value.len();
-                if bytes > 2048 {
-                    bytes = 0;
-                    db.get_pinned(key)?;
-                }
-            }
-        }
-    }
-    Ok(())
 }
 
 impl From<rust_rocksdb::Error> for EngineError {

@@ -145,20 +145,15 @@ impl Batch for Segment {
         }))
     }
 
-    fn rows(&self) -> Box<dyn Iterator<Item = (&[u8], Change<'_>)> + '_> {
+    fn rows(&self) -> Box<dyn Iterator<Item = Change<'_>> + '_> {
         let mut clears = self.cleared.ranges().peekable();
-        Box::new(self.keys.iter().filter_map(move |(key, latest)| {
-            let key = &key[..];
+        let rows = self
+            .keys
+            .iter()
+            .map(|(key, latest)| (&key[..], self.writes.value(self.writes.get(*latest))));
+        Box::new(rows.filter(move |&(key, value)| {
             while clears.next_if(|clear| clear.end <= key).is_some() {}
-            let write = self.writes.get(*latest);
-            let change = match self.writes.value(write) {
-                Some(value) => Change::Set(value),
-                None if clears.peek().is_some_and(|clear| clear.start <= key) => return None,
-                // Most keys that come and go within seconds, such as index entries, were new.
-                None if write.previous.is_some() => Change::DeleteUnlikely,
-                None => Change::Delete,
-            };
-            Some((key, change))
+            value.is_some() || clears.peek().is_none_or(|clear| key < clear.start)
         }))
     }
 }
