@@ -93,7 +93,8 @@ impl Window {
 
     /// Closes the top segment and starts another.
     pub fn freeze(&mut self) -> Arc<Segment> {
-        let segment = Arc::new(std::mem::take(&mut self.top));
+        let next = self.top.successor();
+        let segment = Arc::new(std::mem::replace(&mut self.top, next));
         self.frozen.push_back(segment.clone());
         segment
     }

@@ -40,7 +40,7 @@ type Base<'a> = &'a mut dyn FnMut(Range<&[u8]>, Visitor) -> Result<Cached<()>>;
 impl Scan {
     pub fn new(range: Range<&[u8]>, direction: Direction, version: Version) -> Self {
         Self {
-            rest: range.start.into()..range.end.into(),
+            rest: Key::from_slice(range.start)..Key::from_slice(range.end),
             direction,
             version,
             wasted: 0,
