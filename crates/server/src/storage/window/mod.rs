@@ -93,8 +93,7 @@ impl Window {
 
     /// Closes the top segment and starts another.
     pub fn freeze(&mut self) -> Arc<Segment> {
-        let next = self.top.successor();
-        let segment = Arc::new(std::mem::replace(&mut self.top, next));
+        let segment = Arc::new(std::mem::take(&mut self.top));
         self.frozen.push_back(segment.clone());
         segment
     }
