@@ -107,6 +107,19 @@ impl Quillbox {
         }
     }
 
+    async fn save(
+        &self,
+        call: &mut Call<'_, impl Store>,
+        people: &RefCell<People>,
+        folder: usize,
+        notes: &[RecordId],
+        effect: Effect,
+    ) -> Result<()> {
+        call.run(SAVE, async |tx| self.open(tx, folder).save(notes, effect).await).await?;
+        people.borrow_mut().on_saved(folder);
+        Ok(())
+    }
+
     fn open<'a, T>(&'a self, transaction: &'a T, folder: usize) -> Visit<'a, T> {
         Visit {
             job: self,
@@ -154,30 +167,32 @@ impl Workload for Quillbox {
         people: &RefCell<People>,
     ) -> Result<()> {
         let action = people.borrow_mut().next(call.due);
-        let (folder, notes, deleted) = match action {
+        match action {
+            Action::Edit { folder, note } => {
+                let saved = self.save(call, people, folder, &[note], Effect::Save).await;
+                people.borrow_mut().on_edited(folder, note);
+                saved
+            }
+            Action::Batch { folder, notes } => {
+                self.save(call, people, folder, &notes, Effect::Save).await
+            }
+            Action::Delete { folder, near } => {
+                let note = self.models[folder].lock().live_note_from(near);
+                self.save(call, people, folder, &[note], Effect::Delete).await
+            }
             Action::Sync { folder } => {
-                let cursor = self.models[folder].lock().synced;
-                let sync = async |tx: &_| self.open(tx, folder).sync(cursor, SYNC_ROWS).await;
-                return call.run(SYNC, sync).await;
+                let after = self.models[folder].lock().synced;
+                call.run(SYNC, async |tx| self.open(tx, folder).sync(after, SYNC_ROWS).await).await
             }
             Action::Reconnect { folder } => {
-                let cursor = Version::default();
-                let sync = async |tx: &_| self.open(tx, folder).sync(cursor, RECONNECT_ROWS).await;
-                return call.run(SYNC, sync).await;
+                let after = Version::default();
+                call.run(SYNC, async |tx| self.open(tx, folder).sync(after, RECONNECT_ROWS).await)
+                    .await
             }
             Action::List { folder, pick } => {
-                return call.run(LIST, async |tx| self.open(tx, folder).list(pick).await).await;
+                call.run(LIST, async |tx| self.open(tx, folder).list(pick).await).await
             }
-            Action::Save { folder, notes } => (folder, notes, false),
-            Action::Delete { folder, near } => {
-                let model = self.models[folder].lock();
-                let mut ids = (near..self.shape.notes as RecordId).chain(0..near);
-                (folder, vec![ids.find(|&id| !model.is_deleted(id)).unwrap_or(near)], true)
-            }
-        };
-        call.run(SAVE, async |tx| self.open(tx, folder).save(&notes, deleted).await).await?;
-        people.borrow_mut().notify(folder);
-        Ok(())
+        }
     }
 
     async fn audit(&self, store: &impl Store, folder: usize) -> Result<()> {
@@ -188,6 +203,12 @@ impl Workload for Quillbox {
         let empty = self.empty_syncs.load(Relaxed) as f64 / self.syncs.load(Relaxed).max(1) as f64;
         vec![("folders", self.models.len() as f64), ("share_of_syncs_that_found_nothing", empty)]
     }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Effect {
+    Save,
+    Delete,
 }
 
 /// One attempt at a transaction in one folder.
@@ -206,16 +227,16 @@ impl<T: Transaction> Visit<'_, T> {
         let ids: Vec<_> = (0..self.job.shape.notes as RecordId).collect();
         if self.records.header(self.transaction).await?.is_some() {
             // An attempt with an unknown outcome did commit.
-            return self.save(&ids, false).await;
+            return self.save(&ids, Effect::Save).await;
         }
         self.records.create(self.transaction, &self.label());
-        self.commit(ids.into_iter().map(Slot::vacant).collect(), false).await
+        self.commit(ids.into_iter().map(Slot::vacant).collect(), Effect::Save).await
     }
 
-    async fn save(&self, ids: &[RecordId], deleted: bool) -> Result<Version> {
+    async fn save(&self, ids: &[RecordId], effect: Effect) -> Result<Version> {
         let (at, slots) = self.with_header(self.fetch(ids.iter().copied())).await?;
         slots.iter().try_for_each(|slot| self.check(at, slot))?;
-        self.commit(slots, deleted).await
+        self.commit(slots, effect).await
     }
 
     async fn sync(&self, after: Version, limit: usize) -> Result<()> {
@@ -278,7 +299,8 @@ impl<T: Transaction> Visit<'_, T> {
         try_join_all(ids.map(|id| self.records.load(self.transaction, id))).await
     }
 
-    async fn commit(&self, slots: Vec<Slot<Note>>, deleted: bool) -> Result<Version> {
+    async fn commit(&self, slots: Vec<Slot<Note>>, effect: Effect) -> Result<Version> {
+        let deleted = effect == Effect::Delete;
         let time = self.job.clock.fetch_add(1, Relaxed);
         let write =
             |old: &Slot<Note>| Write { id: old.id, revision: old.revision() + 1, time, deleted };

@@ -62,8 +62,10 @@ impl Folder {
         }
     }
 
-    pub fn is_deleted(&self, id: RecordId) -> bool {
-        self.latest[id as usize].write.deleted
+    /// The first note from `id` on that has not been deleted, or `id` if all have.
+    pub fn live_note_from(&self, id: RecordId) -> RecordId {
+        let mut ids = (id..self.latest.len() as RecordId).chain(0..id);
+        ids.find(|&id| !self.latest[id as usize].write.deleted).unwrap_or(id)
     }
 
     pub fn on_sending(&mut self, writes: &[Write]) {

@@ -31,7 +31,8 @@ const NOTIFICATIONS_MAX: usize = 32;
 const STORM_SHARE: f64 = 0.005;
 
 pub enum Action {
-    Save { folder: usize, notes: Vec<RecordId> },
+    Edit { folder: usize, note: RecordId },
+    Batch { folder: usize, notes: Vec<RecordId> },
     Delete { folder: usize, near: RecordId },
     Sync { folder: usize },
     Reconnect { folder: usize },
@@ -44,8 +45,9 @@ pub struct People {
     random: SmallRng,
     users: Zipf<f64>,
     shared: Zipf<f64>,
-    /// The folder and note of each editor, with the next to save at the front.
+    /// The folder and note of each editor who is not saving, with the next to save at the front.
     editors: VecDeque<(usize, RecordId)>,
+    editors_max: usize,
     notifications: VecDeque<usize>,
 }
 
@@ -58,10 +60,10 @@ impl People {
             users: zipf(shape.users, USER_SKEW),
             shared: zipf(shape.shared_folders(), SHARED_SKEW),
             editors: VecDeque::new(),
+            editors_max: shape.users.div_ceil(USERS_PER_EDITOR * workers),
             notifications: VecDeque::new(),
         };
-        let editors = shape.users.div_ceil(USERS_PER_EDITOR * workers);
-        people.editors = (0..editors).map(|_| (people.folder(), people.note())).collect();
+        people.editors = (0..people.editors_max).map(|_| people.new_editor()).collect();
         people
     }
 
@@ -73,7 +75,17 @@ impl People {
         }
     }
 
-    pub fn notify(&mut self, folder: usize) {
+    /// An editor saves again only after this, as a device would. If editors took turns whatever
+    /// happened, a slow store would find them conflicting with themselves, and get slower still.
+    pub fn on_edited(&mut self, folder: usize, note: RecordId) {
+        if self.editors.len() < self.editors_max {
+            let is_done = self.random.random_bool(1.0 / SAVES_IN_A_ROW);
+            let editor = if is_done { self.new_editor() } else { (folder, note) };
+            self.editors.push_back(editor);
+        }
+    }
+
+    pub fn on_saved(&mut self, folder: usize) {
         if !self.notifications.contains(&folder) {
             if self.notifications.len() == NOTIFICATIONS_MAX {
                 self.notifications.pop_front();
@@ -91,13 +103,10 @@ impl People {
             let count = self.random.random_range(2..=BATCH_NOTES_MAX).min(self.shape.notes);
             let notes = index::sample(&mut self.random, self.shape.notes, count);
             let notes = notes.iter().map(|id| id as RecordId).collect();
-            return Action::Save { folder: self.folder(), notes };
+            return Action::Batch { folder: self.folder(), notes };
         }
-        let (folder, note) = self.editors.pop_front().expect("there is an editor");
-        let is_done = self.random.random_bool(1.0 / SAVES_IN_A_ROW);
-        let next = if is_done { (self.folder(), self.note()) } else { (folder, note) };
-        self.editors.push_back(next);
-        Action::Save { folder, notes: vec![note] }
+        let (folder, note) = self.editors.pop_front().unwrap_or_else(|| self.new_editor());
+        Action::Edit { folder, note }
     }
 
     fn sync(&mut self, now: Duration) -> Action {
@@ -108,6 +117,10 @@ impl People {
         let is_notified = self.random.random_bool(NOTIFIED_SHARE);
         let notified = is_notified.then(|| self.notifications.pop_front()).flatten();
         Action::Sync { folder: notified.unwrap_or_else(|| self.folder()) }
+    }
+
+    fn new_editor(&mut self) -> (usize, RecordId) {
+        (self.folder(), self.note())
     }
 
     fn folder(&mut self) -> usize {
