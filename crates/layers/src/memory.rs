@@ -16,9 +16,10 @@ use crate::{Error, Result, Row, Scan, Store, Transaction};
 #[derive(Clone, Default)]
 pub struct MemoryStore(Arc<Mutex<History>>);
 
-/// What a commit can suffer. The first two are within a store's rights, and the rest are bugs.
+/// What a commit can suffer. The first three are within a store's rights, and the rest are bugs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mishap {
+    Nothing,
     UnknownAndCommitted,
     UnknownAndNotCommitted,
     AcknowledgedButLost,

@@ -1,8 +1,8 @@
 //! Plain reads and writes of small values, on keys chosen uniformly.
 //!
 //! A value names the attempt that wrote it, and the rest of it follows from that and its key. A
-//! read must see the last acknowledged write at or below its version, unless a write of that key
-//! is in flight or has an unknown outcome; then any write that was not refused will do.
+//! read must see the last acknowledged write at or below its version, or one that is still open.
+//! Only each key's latest write is remembered, so a read older than that is checked for content.
 
 use std::{
     cell::RefCell,
@@ -61,8 +61,8 @@ pub struct Mix {
     cells: Vec<Mutex<Cell>>,
     frontier: Frontier,
     next_writer: AtomicU64,
-    /// Writers that were told that they had not committed.
-    refused: Mutex<BTreeSet<u64>>,
+    /// Writers in flight, or with an unknown outcome.
+    open: Mutex<BTreeSet<u64>>,
 }
 
 /// The last acknowledged write of one key.
@@ -72,8 +72,6 @@ struct Cell {
     writer: u64,
     /// Whether another write committed at the same version, in an order that we were not told.
     tied: bool,
-    /// Writes in flight, or with an unknown outcome.
-    open: u32,
 }
 
 impl Mix {
@@ -84,7 +82,7 @@ impl Mix {
             cells: (0..keys).map(|_| Mutex::default()).collect(),
             frontier: Frontier::default(),
             next_writer: AtomicU64::new(1),
-            refused: Mutex::default(),
+            open: Mutex::default(),
         }
     }
 
@@ -100,14 +98,14 @@ impl Mix {
     fn check(&self, at: Version, key: usize, value: &[u8]) -> Result<()> {
         let writer = value.first_chunk().copied().map_or(0, u64::from_le_bytes);
         ensure!(*value == self.value(key, writer), "key {key} has a wrong value at {at:?}");
-        let cell = *self.cells[key].lock();
-        let is_refused = writer != cell.writer && self.refused.lock().contains(&writer);
-        ensure!(!is_refused, "key {key} holds a write that was refused, at {at:?}");
-        let is_right = match cell.version <= at {
-            true => writer == cell.writer || cell.tied || cell.open > 0,
+        let cell = || *self.cells[key].lock();
+        let agrees = |cell: Cell| match cell.version <= at {
+            true => writer == cell.writer || cell.tied,
             false => writer != cell.writer,
         };
-        ensure!(is_right, "key {key} was written by {writer} at {at:?}, despite {cell:?}");
+        // A writer that is no longer open may have been acknowledged since the first look.
+        let is_right = agrees(cell()) || self.open.lock().contains(&writer) || agrees(cell());
+        ensure!(is_right, "key {key} was written by {writer} at {at:?}, despite {:?}", cell());
         Ok(())
     }
 
@@ -142,25 +140,21 @@ impl Mix {
         let writer = self.next_writer.fetch_add(1, Relaxed);
         for &key in keys {
             transaction.set(self.space.pack(&key), self.value(key, writer));
-            self.cells[key].lock().open += 1;
         }
+        self.open.lock().insert(writer);
         let outcome = transaction.commit().await;
-        match &outcome {
-            Ok(_) => {}
-            Err(error) if error.may_have_committed() => return outcome.map(drop),
-            Err(_) => _ = self.refused.lock().insert(writer),
-        }
-        for &key in keys {
-            let mut cell = self.cells[key].lock();
-            cell.open -= 1;
-            if let Ok(version) = outcome
-                && version >= cell.version
-            {
-                *cell = Cell { version, writer, tied: version == cell.version, ..*cell };
+        if let Ok(version) = outcome {
+            for mut cell in keys.iter().map(|&key| self.cells[key].lock()) {
+                if version >= cell.version {
+                    *cell = Cell { version, writer, tied: version == cell.version };
+                }
             }
+            self.frontier.advance(version);
         }
-        self.frontier.advance(outcome?);
-        Ok(())
+        if !outcome.as_ref().is_err_and(|error| error.may_have_committed()) {
+            self.open.lock().remove(&writer);
+        }
+        outcome.map(drop)
     }
 
     async fn timed_step(

@@ -57,7 +57,7 @@ impl<W: Workload> Run<W> {
     }
 }
 
-/// Runs a workload with every one of its commits suffering `mishaps` in turn.
+/// Runs a workload with its first commits suffering `mishaps` in turn.
 async fn verdict(workload: impl Workload, mishaps: &[Mishap]) -> Result<()> {
     let run = Run::load(workload, &[]).await;
     mishaps.iter().cycle().take(500).for_each(|mishap| run.store.inflict(*mishap));
@@ -70,8 +70,9 @@ async fn check<W: Workload>(workload: impl Fn() -> W, bugs: &[Mishap]) {
     let unknowns = [Mishap::UnknownAndCommitted, Mishap::UnknownAndNotCommitted];
     verdict(workload(), &unknowns).await.unwrap();
     Run::load(workload(), &unknowns).await.audit().await.unwrap();
+    // If every commit were refused, all clients could end up retrying, with none left to read.
     for &bug in bugs {
-        let verdict = verdict(workload(), &[bug]).await;
+        let verdict = verdict(workload(), &[bug, Mishap::Nothing]).await;
         assert!(matches!(verdict, Err(Error::Inconsistent(_))), "{bug:?} went unnoticed");
     }
 }
@@ -104,8 +105,10 @@ async fn churn_tells_a_good_store_from_a_bad_one() {
 #[tokio::test]
 async fn mix_tells_a_good_store_from_a_bad_one() {
     let bugs = [Mishap::AcknowledgedButLost, Mishap::RefusedButCommitted, Mishap::SeenLate];
-    for style in [mix::Style::NinetyTen, mix::Style::Saves, mix::Style::Steps] {
-        check(|| Mix::new(1, style, 300), &bugs).await;
+    for (style, keys) in
+        [(mix::Style::NinetyTen, 300), (mix::Style::Saves, 100), (mix::Style::Steps, 10)]
+    {
+        check(|| Mix::new(1, style, keys), &bugs).await;
     }
 }
 
@@ -135,7 +138,8 @@ async fn quillbox_audit_notices_a_flipped_bit_or_a_lost_row_anywhere() {
                 None => tx.clear(key.to_vec()),
             }
             tx.commit().await.unwrap();
-            let is_intact = planted.is_some_and(|planted| planted == value);
+            // A counter without a row is zero.
+            let is_intact = planted.unwrap_or(vec![0; 8]) == value;
             assert_eq!(run.audit().await.is_ok(), is_intact, "{key:?}");
         }
     }
