@@ -12,4 +12,8 @@ mod store;
 
 /// FoundationDB's order-preserving encoding of tuples, and subspaces made of it.
 pub use foundationdb_tuple as tuple;
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/layers.md")]
+struct Guide;
+
 pub use store::{Error, Result, Row, Scan, Store, Transaction, range_of};

@@ -79,7 +79,11 @@ fn node(node: &NodeStatus) -> Server {
     Server {
         name: node.info.process.address.to_string(),
         boot: format!("{:?}", node.info.process.boot),
-        roles: if roles.is_empty() { "spare".into() } else { roles.join("+") },
+        roles: match node.down_for {
+            Some(_) => "down".into(),
+            None if roles.is_empty() => "spare".into(),
+            None => roles.join("+"),
+        },
         cpu: node.report.cpu,
     }
 }
