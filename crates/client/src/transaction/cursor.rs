@@ -12,8 +12,13 @@ use crate::{
     key_after,
 };
 
+/// Bounds the memory that a selector with a huge offset takes.
+const SELECTOR_PAGE_BYTES: usize = 1 << 20;
+const OWN_ROWS_PER_FETCH_MAX: usize = 4096;
+
+type Row = (Key, Value);
+
 /// The key space as one read sees it.
-#[derive(Clone)]
 pub(super) struct Lens {
     pub version: ReadVersion,
     /// `None` if the read sees no writes.
@@ -29,11 +34,6 @@ pub(super) struct Cursor {
 }
 
 impl Lens {
-    /// Where a selector starts counting.
-    pub fn pivot(&self, selector: &KeySelector) -> Key {
-        pivot(selector, &self.end)
-    }
-
     /// The key that `selector` picks, and the range on which that depends. Beyond either end of
     /// the key space, that end is the key.
     pub async fn select(
@@ -41,7 +41,7 @@ impl Lens {
         cluster: &Cluster,
         selector: &KeySelector,
     ) -> Result<(Key, KeyRange)> {
-        let (pivot, reverse) = (self.pivot(selector), selector.offset <= 0);
+        let (pivot, reverse) = (pivot(selector, &self.end), selector.offset <= 0);
         let (range, mut to_pass) = match reverse {
             true => (KeyRange::new(Key::new(), pivot), selector.offset.unsigned_abs() as usize + 1),
             false => (KeyRange::new(pivot, self.end.clone()), selector.offset as usize),
@@ -74,7 +74,7 @@ impl Lens {
         // number of requests logarithmic.
         let mut rows_wasted = 0usize;
         while !page.is_full() && !cursor.unread.is_empty() {
-            let reached = match self.next_step(cursor)? {
+            let reached = match self.next_step(cursor, page.rows_left)? {
                 Step::Settled(span, effect) => {
                     page.take(Vec::from_iter(effect.over(None).map(|v| (span.begin.clone(), v))));
                     cursor.far_bound_of(span)
@@ -104,7 +104,7 @@ impl Lens {
         Ok(Page { more: page.is_full() && !page.rows.is_empty(), rows: page.rows })
     }
 
-    fn next_step(&self, cursor: &Cursor) -> Result<Step<'_>> {
+    fn next_step(&self, cursor: &Cursor, rows_left: usize) -> Result<Step<'_>> {
         let Some(overlay) = &self.overlay else { return Ok(Step::Fetch(cursor.unread.clone())) };
         let readable = match cursor.first(overlay.unreadable_in(&cursor.unread)) {
             Some(span) if cursor.is_inside(span) => return Err(Error::Unreadable),
@@ -115,7 +115,15 @@ impl Lens {
             Some((span, effect)) if effect.is_settled() && cursor.is_inside(span) => {
                 Step::Settled(span.intersection(&readable).expect("it touches the range"), effect)
             }
-            _ => Step::Fetch(readable),
+            _ => {
+                // Our own rows may fill the page, and merging those beyond it would be wasted.
+                let mut own =
+                    overlay.effects_in(&readable).filter(|(_, e)| matches!(e, Effect::Set(_)));
+                let skipped = rows_left.min(OWN_ROWS_PER_FETCH_MAX) - 1;
+                let last = if cursor.reverse { own.nth_back(skipped) } else { own.nth(skipped) };
+                let bound = last.map(|(span, _)| cursor.far_bound_of(span.clone()));
+                Step::Fetch(bound.map_or_else(|| readable.clone(), |bound| cursor.up_to(&bound)))
+            }
         })
     }
 
@@ -131,17 +139,13 @@ impl Lens {
     }
 }
 
-/// Bounds the memory that a selector with a huge offset takes.
-const SELECTOR_PAGE_BYTES: usize = 1 << 20;
-
-type Row = (Key, Value);
-
 enum Step<'a> {
     /// The transaction's writes alone decide what lies next.
     Settled(KeyRange, &'a Effect),
     Fetch(KeyRange),
 }
 
+/// Where a selector starts counting, in a key space that ends at `end`.
 pub(super) fn pivot(selector: &KeySelector, end: &Key) -> Key {
     let mut pivot = selector.pivot();
     pivot.truncate(shorten(&pivot).len());

@@ -310,7 +310,7 @@ async fn bound(
 ) -> Result<Key> {
     // No key lies between the pivot and the first key from it on, so there is no need to look.
     if selector.offset == 1 {
-        return Ok(lens.pivot(selector));
+        return Ok(pivot(selector, &lens.end));
     }
     let (key, range) = Box::pin(lens.select(cluster, selector)).await?;
     seen.push(range);
