@@ -47,7 +47,3 @@ pub use transaction::Transaction;
 
 /// An operation's result to come. It borrows nothing, so any number can be in flight.
 pub type Pending<T> = futures::future::BoxFuture<'static, Result<T>>;
-
-/// A trial's switch, from `LEDGERLINE_TRIAL`.
-static TRIAL: std::sync::LazyLock<String> =
-    std::sync::LazyLock::new(|| std::env::var("LEDGERLINE_TRIAL").unwrap_or_default());

@@ -70,17 +70,13 @@ impl Cluster {
                 return Outcome { answer: None, excuses };
             }
             let wait = match queue.last() {
-                Some(_) if *crate::TRIAL == "unhedged" => None,
                 Some((next, _)) => Some(patience.hedge + hedge_delay(next)),
                 None => (!excuses.is_empty()).then_some(patience.last_hope),
             };
             let landed = match wait {
                 Some(wait) => {
                     let alarm = async {
-                        match crate::TRIAL.as_str() {
-                            "timers" => runtime.sleep(wait).await,
-                            _ => self.alarms.until(now + wait).await,
-                        }
+                        self.alarms.until(now + wait).await;
                         None
                     };
                     race(async { Some(flights.next().await) }, alarm).await

@@ -83,19 +83,7 @@ impl Cluster {
             while race(joined.as_mut().map(|()| false), one_ends(&mut in_flight).map(|()| true))
                 .await
             {}
-            if *crate::TRIAL == "eager" {
-            } else if *crate::TRIAL == "paced" {
-                let pause = self.runtime().sleep(Duration::from_micros(500));
-                race(
-                    async {
-                        loop {
-                            one_ends(&mut in_flight).await
-                        }
-                    },
-                    pause,
-                )
-                .await;
-            } else if in_flight.len() >= ROUNDS_IN_FLIGHT_MAX {
+            if in_flight.len() >= ROUNDS_IN_FLIGHT_MAX {
                 one_ends(&mut in_flight).await;
             } else if !in_flight.is_empty() {
                 let gathered = self.alarms.until(self.runtime().now() + GATHERING_MAX);

@@ -55,12 +55,7 @@ impl Server {
         let believed = (health.latency.as_nanos() as u64 + 1) >> halvings.min(63);
         Standing {
             is_suspect: health.overdue > 0 || now < health.shunned_until,
-            cost: match crate::TRIAL.as_str() {
-                "least-loaded" => believed * u64::from(1 + health.in_flight),
-                "fastest" => believed,
-                "round-robin" => health.last_tried.0.as_nanos() as u64,
-                _ => believed * u64::from(IN_FLIGHT_TO_DOUBLE + health.in_flight),
-            },
+            cost: believed * u64::from(IN_FLIGHT_TO_DOUBLE + health.in_flight),
             latency: health.latency,
         }
     }
