@@ -19,6 +19,7 @@ pub struct Client {
     cluster: Rc<Cluster>,
     history: History,
     closing: Signal<bool>,
+    rushes: Signal<u64>,
     /// The process, and which of its workers are still at work.
     running: RefCell<Option<(Process, Signal<Vec<bool>>)>>,
 }
@@ -33,6 +34,7 @@ impl Client {
                 cluster: cluster.clone(),
                 history: history.clone(),
                 closing: Signal::new(false),
+                rushes: Signal::new(0),
                 running: RefCell::new(None),
             };
             client.restart();
@@ -60,6 +62,7 @@ impl Client {
                 dice: dice.fork(),
                 pace: scenario.pace,
                 closing: self.closing.clone(),
+                rushes: self.rushes.clone(),
             };
             let working = working.clone();
             executor.spawn(&process, async move {
@@ -68,6 +71,11 @@ impl Client {
             });
         }
         self.running.replace(Some((process, working)));
+    }
+
+    /// Has the workers start a few transactions now.
+    pub fn rush(&self) {
+        self.rushes.update(|rushes| *rushes += 1);
     }
 
     /// Tells the workers to finish what they are doing.

@@ -112,10 +112,11 @@ impl Cluster {
         Database::connect(process.runtime(&self.network, machine, trust), &self.file())
     }
 
-    pub fn add_machine(self: &Rc<Self>, classes: &[NodeClass]) {
+    pub fn add_machine(self: &Rc<Self>, classes: &[NodeClass]) -> Rc<Machine> {
         let machine = self.install(classes);
         tracing::info!(?machine, ?classes, "a machine joins");
         machine.nodes.iter().for_each(|node| self.start(node));
+        machine
     }
 
     fn install(&self, classes: &[NodeClass]) -> Rc<Machine> {

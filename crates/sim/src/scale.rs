@@ -45,6 +45,7 @@ pub fn run_at_scale(seed: u64, nodes: usize) -> Report {
         clients: vec![workloads; 2],
         pace: Duration::from_millis(10),
         weather: Weather::default(),
+        siege: false,
     };
     run(seed, scenario, tell)
 }

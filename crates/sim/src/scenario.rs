@@ -24,6 +24,8 @@ pub struct Scenario {
     /// A worker's mean rest between transactions.
     pub pace: Duration,
     pub weather: Weather,
+    /// Whether a lasting fault follows the storm, if the cluster is large enough to bear one.
+    pub siege: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -44,7 +46,7 @@ impl Scenario {
         let clients: Vec<Vec<_>> = (0..dice.within(1..=3)).map(client).collect();
         let weather = Weather::draw(dice);
         // Short runs get to be busy, and long ones still end soon.
-        let transactions = dice.magnitude(200.0, 2500.0);
+        let transactions = dice.magnitude(100.0, 1500.0);
         let workers = clients.iter().map(Vec::len).sum::<usize>() as f64;
         Self {
             seeds: dice.within(COPIES..=machines.len()),
@@ -54,6 +56,7 @@ impl Scenario {
             clients,
             pace: weather.duration.mul_f64(workers / transactions),
             weather,
+            siege: dice.chance(0.2),
         }
     }
 }

@@ -16,6 +16,7 @@ use crate::{
 
 /// How long the cluster gets for each thing that it owes us once nothing is wrong.
 const PATIENCE: Duration = Duration::from_secs(60);
+const SETTLED: Duration = Duration::from_secs(2);
 
 pub async fn tell(cluster: Rc<Cluster>, history: History) -> Result<(), String> {
     let story = Story::found(cluster.clone(), history).await?;
@@ -24,6 +25,12 @@ pub async fn tell(cluster: Rc<Cluster>, history: History) -> Result<(), String> 
     let allowed = cluster.scenario.weather.duration + PATIENCE;
     story.within(allowed, "let the operator finish", storm.rage()).await?;
     tracing::info!("the faults are over");
+    if cluster.scenario.siege {
+        story.eventually("heal", async || Ok(story.fresh_complaint().await)).await?;
+        if story.operator.with_status(|status| status.failures_survivable) == Some(2) {
+            storm.besiege(story.hold_out()).await?;
+        }
+    }
     story.conclude(&clients).await
 }
 
@@ -55,13 +62,33 @@ impl Story {
         }
     }
 
+    /// Demands reads and commits, and then a stretch without a recovery.
+    async fn hold_out(&self) -> Result<(), String> {
+        let database = &self.operator.database;
+        let generation = || database.view().get().map(|view| view.record.ordinal());
+        let unsettled = async || {
+            self.commit().await;
+            let before = generation();
+            audit::read_all(database, model::MODELLED).await?;
+            self.cluster.sleep(SETTLED).await;
+            self.commit().await;
+            Ok((generation() != before).then(|| "it keeps recovering".into()))
+        };
+        self.eventually("work around a lasting fault", unsettled).await
+    }
+
+    async fn fresh_complaint(&self) -> Option<String> {
+        self.operator.look_again().await;
+        self.operator.complaint()
+    }
+
     pub async fn heal(&self) -> Result<(), String> {
         let unrest = async || {
-            self.operator.look_again().await;
+            let complaint = self.fresh_complaint().await;
             let moving =
                 self.operator.with_status(|s| Some(s.distribution.as_ref()?.shards_moving));
             let moving = moving.flatten().filter(|&shards| shards > 0);
-            Ok(self.operator.complaint().or(moving.map(|n| format!("{n} shards are moving"))))
+            Ok(complaint.or(moving.map(|n| format!("{n} shards are moving"))))
         };
         self.eventually("heal", unrest).await
     }

@@ -172,4 +172,20 @@ impl Storm {
         self.spell().await;
         self.replenish();
     }
+
+    /// A machine dies for good, but its disks go on in a new one, under other addresses.
+    pub(super) async fn transplant(&self, victims: Victims) {
+        let Some(donor) = self.spend_on(victims).pop() else { return };
+        if donor.nodes.iter().any(|node| node.drive.borrow().is_corrupt()) {
+            return;
+        }
+        self.cluster.destroy(&donor);
+        self.spell().await;
+        let classes: Vec<_> = donor.nodes.iter().map(|node| node.class).collect();
+        for (old, new) in donor.nodes.iter().zip(&self.cluster.add_machine(&classes).nodes) {
+            self.cluster.take_down(new);
+            new.drive.borrow_mut().restore(&old.drive.borrow().image());
+            self.cluster.bring_up(new);
+        }
+    }
 }

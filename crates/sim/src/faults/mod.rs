@@ -7,6 +7,7 @@
 mod aim;
 mod damage;
 mod outages;
+mod siege;
 mod upkeep;
 
 use std::{cell::Cell, rc::Rc, time::Duration};
@@ -38,6 +39,7 @@ enum Fault {
     EmptyDisk,
     FlippedBit,
     Destruction,
+    Transplant,
     Join,
     Leave,
     Exclusion,
@@ -45,7 +47,7 @@ enum Fault {
 }
 
 /// Each with its usual weight.
-const FAULTS: [(Fault, usize); 23] = [
+const FAULTS: [(Fault, usize); 24] = [
     (Fault::Crash, 8),
     (Fault::PowerCut, 4),
     (Fault::Blackout, 2),
@@ -65,6 +67,7 @@ const FAULTS: [(Fault, usize); 23] = [
     (Fault::EmptyDisk, 4),
     (Fault::FlippedBit, 3),
     (Fault::Destruction, 2),
+    (Fault::Transplant, 1),
     (Fault::Join, 1),
     (Fault::Leave, 2),
     (Fault::Exclusion, 2),
@@ -164,6 +167,7 @@ impl Storm {
         } else {
             self.cluster.sleep(gap).await;
         }
+        self.stir_clients().await;
         self.choose_victims(None)
     }
 
@@ -189,6 +193,7 @@ impl Storm {
             Fault::EmptyDisk => self.wipe_disks(victims).await,
             Fault::FlippedBit => self.corrupt_disks(victims).await,
             Fault::Destruction => self.destroy(victims).await,
+            Fault::Transplant => self.transplant(victims).await,
             Fault::Join => self.join(),
             Fault::Leave => self.leave(&victims),
             Fault::Exclusion => self.exclude(&victims[0]).await,
@@ -202,5 +207,14 @@ impl Storm {
         let longest = self.cluster.scenario.weather.spell_max;
         let shortest = self.dice.pick(&[1.0, longest / 10.0]);
         self.cluster.sleep(self.dice.millis(shortest, longest)).await;
+        if self.dice.chance(0.2) {
+            self.stir_clients().await;
+        }
+    }
+
+    /// Load is light, to keep runs cheap. This puts transactions in flight when they matter.
+    async fn stir_clients(&self) {
+        self.clients.iter().for_each(|client| client.rush());
+        self.cluster.sleep(self.dice.millis(0.5, 30.0)).await;
     }
 }

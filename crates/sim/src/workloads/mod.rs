@@ -8,7 +8,7 @@ mod watches;
 use std::time::Duration;
 
 use ledgerline_client::{Database, Error, ErrorKind, Options, Result};
-use ledgerline_runtime::Signal;
+use ledgerline_runtime::{Signal, race};
 use ledgerline_workloads::{
     churn::Churn,
     quillbox::{Quillbox, Shape},
@@ -19,6 +19,8 @@ use crate::{
     model::{History, Recorder},
     world::{Dice, Timeline},
 };
+
+const RUSH_TRANSACTIONS_MAX: usize = 6;
 
 #[derive(Clone, Debug)]
 pub enum Workload {
@@ -49,6 +51,8 @@ pub struct Worker {
     pub pace: Duration,
     /// Once this is set, the worker finishes what it is doing.
     pub closing: Signal<bool>,
+    /// Each change of this brings a few transactions without a rest.
+    pub rushes: Signal<u64>,
 }
 
 impl Workload {
@@ -67,7 +71,8 @@ impl Workload {
     }
 
     pub async fn run(self, worker: Worker) {
-        while worker.rest().await {
+        let mut hurried = 0;
+        while worker.rest(&mut hurried).await {
             match &self {
                 Self::Operations(mix) => operations::transact(&worker, mix).await,
                 Self::Increments { counters } => increments::increment(&worker, *counters).await,
@@ -86,9 +91,17 @@ impl Workload {
 
 impl Worker {
     /// False when it is time to stop. Rests are uneven, so that transactions come in bursts.
-    async fn rest(&self) -> bool {
-        if self.dice.chance(0.5) {
-            self.timeline.sleep(self.pace.mul_f64(4.0 * self.dice.fraction())).await;
+    async fn rest(&self, hurried: &mut usize) -> bool {
+        if *hurried > 0 {
+            *hurried -= 1;
+        } else if self.dice.chance(0.5) {
+            let seen = self.rushes.get();
+            let rush = async {
+                self.rushes.wait_until(|&rushes| rushes > seen).await;
+                *hurried = self.dice.below(RUSH_TRANSACTIONS_MAX);
+                self.timeline.sleep(self.dice.millis(0.01, 10.0)).await;
+            };
+            race(self.timeline.sleep(self.pace.mul_f64(4.0 * self.dice.fraction())), rush).await;
         }
         !self.closing.get()
     }
