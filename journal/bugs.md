@@ -39,3 +39,19 @@ revision, and the old one's could undo a recovery. It is now proposed again unch
 Seeds 0, 28 and 36 at 90eb2d0. The data had survived, but no majority was left, and declaring the
 machines lost did not help. All the survivors now count as a quorum for one purpose, to appoint new
 coordinators. For that to be safe, a record that two of three have accepted waits for the third.
+
+## Three coordinators lost acknowledged commits
+
+Found by the simulator once it kept transactions in flight around faults. Five machines, of which the
+cluster file named three. One of those was cut off, so the first generation was chosen by the other two
+after they had waited for it in vain. Those two then came back with empty disks, all three agreed that
+the cluster was new, and it started again from nothing, though a third log still had every commit.
+A quorum is now never fewer than three, and a set of three grows as soon as it can. The price is that
+a cluster of only three machines needs `declare-lost` before it replaces a dead one.
+
+## A hung disk stopped a cluster that had machines to spare
+
+Found by the simulator's lasting faults. With as many log teams configured as the nodes could fill,
+every attempt to recover had to include the node whose disk hung, and failed. Teams beyond the first now
+leave out nodes that have lately been at fault, and a log reports a write that has hung for 15 s as a
+disk error, so that it is not tried again when the blame wears off.

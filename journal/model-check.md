@@ -73,10 +73,10 @@ that a controller forgot its ballot between terms, and relied on its own coordin
 
 ## What it does not promise
 
-- Three coordinators do not survive two bad disks if the third missed the last record; a test shows
-  this. So the controller waits for the third, up to its patience. After that it goes on, and a loss
-  takes three failed machines. Requiring all three was rejected: if one died during a swap, no later
-  controller could finish that swap or replace the dead one.
+- Three coordinators survive two bad disks only if all three must vote; a test shows both halves. So a
+  set of three changes nothing while a member is down, until it returns or is declared lost. We first
+  let two go on after waiting for the third, and the simulator lost commits that way (see bugs.md).
+  Most three-member models still use two of three, as a miniature of three of five.
 - Declaring a coordinator lost that is alive and cut off, in a set of three or four, can split the
   cluster. A wrong declaration about a log cannot: the model allows it.
 - "Two bad disks" counts over a whole run. By reasoning, a third that goes bad while the first is still

@@ -79,24 +79,30 @@ impl Coordinators {
         self.members.len() / 2 + 1
     }
 
+    /// A majority, and never fewer than three: a record that only two disks hold could be lost with
+    /// them, and with it every commit of the generation that it starts.
+    pub fn votes_needed(&self) -> usize {
+        self.majority().max(COPIES)
+    }
+
     /// The places of the members whose votes count, and how many votes it takes.
     ///
-    /// A set of three or four that loses two machines for good has no majority left. Once an
+    /// A set of three or four that loses machines for good may have too few left. Once an
     /// operator has declared those `lost`, it takes all the survivors instead. They are enough,
-    /// because a record that starts a generation is on three disks.
+    /// because every record that they did not choose alone is on three disks.
     pub fn quorum(&self, lost: &[Machine]) -> (Vec<usize>, usize) {
         let places = 0..self.members.len();
         let survives = |&place: &usize| !lost.contains(&self.members[place].machine);
         let survivors: Vec<_> = places.clone().filter(survives).collect();
         match survivors.len() {
-            count if count < self.majority() && places.len() - count < COPIES => (survivors, count),
-            _ => (places.collect(), self.majority()),
+            count if count < self.votes_needed() && places.len() - count < COPIES => (survivors, count),
+            _ => (places.collect(), self.votes_needed()),
         }
     }
 
-    /// Whether the survivors must do without a majority, and so should be replaced at once.
+    /// Whether the survivors must make do with fewer votes, and so should be replaced at once.
     pub fn are_depleted(&self, lost: &[Machine]) -> bool {
-        self.quorum(lost).1 < self.majority()
+        self.quorum(lost).1 < self.votes_needed()
     }
 
     pub fn addresses(&self) -> impl Iterator<Item = &Address> {

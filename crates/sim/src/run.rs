@@ -98,8 +98,7 @@ fn catch_panic(run: impl FnOnce() -> Result<(), String>) -> Result<(), String> {
         panic::set_hook(Box::new(move |info| {
             let process = current_process().map_or("nobody".into(), |p| p.name().to_owned());
             let first = PANIC.take();
-            if !SIMULATING.get() || first.is_some() || std::env::var_os("RUST_BACKTRACE").is_some()
-            {
+            if !SIMULATING.get() || first.is_some() || tracing::enabled!(tracing::Level::ERROR) {
                 usual(info);
             }
             PANIC.set(first.or(Some(format!("{process} {info}").replace('\n', " "))));

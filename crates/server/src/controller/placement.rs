@@ -8,7 +8,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::Instant;
 
-use super::roster::{Member, Roster};
+use super::roster::{BLAME_OF_A_FAULT, Member, Roster};
 
 #[derive(Clone, Debug)]
 pub struct Placement {
@@ -80,13 +80,18 @@ impl Placement {
         };
 
         let shape = Shape::wanted(welcome_nodes(roster, configuration), configuration);
+        // Fewer teams are better than one that cannot work.
+        let is_spare = |member: &Member| {
+            !is_unwelcome(member, configuration)
+                && roster.blame_of(&member.process().address, now) < BLAME_OF_A_FAULT
+        };
         let mut teams: Vec<LogTeam> = Vec::new();
         while teams.len() < shape.teams {
             let mut machines = BTreeSet::new();
             let team = casting.cast(COPIES, rank, |member| {
                 member.report.disk_error.is_none()
                     && !teams.iter().flatten().any(|log| log == member.process())
-                    && (teams.is_empty() || !is_unwelcome(member, configuration))
+                    && (teams.is_empty() || is_spare(member))
                     && machines.insert(member.process().machine.clone())
             });
             match team.and_then(|team| team.try_into().ok()) {

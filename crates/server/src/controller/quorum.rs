@@ -6,7 +6,6 @@ use std::{sync::Arc, time::Duration};
 use futures::{FutureExt, StreamExt, future::LocalBoxFuture, stream::FuturesUnordered};
 use ledgerline_protocol::{
     Ballot, Record,
-    limits::COPIES,
     messages::coordinator::{Answer, Consulted, Proposal, Question},
 };
 use ledgerline_runtime::probe;
@@ -90,14 +89,7 @@ impl Quorum<'_> {
             Err(Deposed::NoMajority)
         };
         let latest = self.host.runtime.patiently(self.timeout, gather).await;
-        let latest = latest.unwrap_or(Err(Deposed::TimedOut))?;
-        // Two of three is one disk too few to lose two machines. If the third does not answer, it
-        // is the first to have failed, and the other two would make three.
-        if needed < COPIES && matches!(question, Question::Accept(_)) {
-            let patience = self.host.orders.read(|orders| orders.patience);
-            _ = self.host.runtime.patiently(patience, replies.count()).await;
-        }
-        Ok(latest)
+        latest.unwrap_or(Err(Deposed::TimedOut))
     }
 
     fn answer_in(&self, reply: Consulted) -> Result<Answer, Deposed> {

@@ -25,6 +25,7 @@ use super::{
     ending::{self, Ending, Testimonies},
     placement::{self, Placement},
     quorum::Deposed,
+    roster::BLAME_OF_A_FAULT,
 };
 
 const RESEAL_DELAY: Duration = Duration::from_millis(50);
@@ -56,7 +57,8 @@ impl Controller {
                     probe("controller: an attempt to recover failed");
                     tracing::warn!(%node, fault, "an attempt to recover has failed");
                     self.waiting_for.replace(Some(format!("a recovery, but {node} {fault}")));
-                    self.roster.update(|roster| roster.blame(&node, 2, self.host.runtime.now()));
+                    let now = self.host.runtime.now();
+                    self.roster.update(|roster| roster.blame(&node, BLAME_OF_A_FAULT, now));
                     self.host.runtime.sleep(ATTEMPT_DELAY * patiences).await;
                     patiences = ATTEMPT_PATIENCES_MAX.min(patiences * 2);
                 }

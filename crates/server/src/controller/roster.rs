@@ -14,6 +14,8 @@ use ledgerline_runtime::Instant;
 
 /// How long a fault counts against a node when roles are placed.
 const BLAME_LASTS: Duration = Duration::from_secs(60);
+/// What a node gets for failing. One that accuses another gets half, in case it is at fault itself.
+pub const BLAME_OF_A_FAULT: u32 = 2;
 
 #[derive(Default)]
 pub struct Roster {

@@ -135,7 +135,7 @@ fn failures_survivable(roster: &Roster, record: &Record, distribution: &Distribu
     let log_copies = needed.flat_map(|logs| &logs.teams).map(intact).min().unwrap_or(0);
 
     let margins = [
-        voters.saturating_sub(coordinators.majority()),
+        voters.saturating_sub(coordinators.votes_needed()),
         log_machines.saturating_sub(COPIES),
         copies.saturating_sub(1),
         log_copies.saturating_sub(1),

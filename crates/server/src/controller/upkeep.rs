@@ -10,7 +10,7 @@ use ledgerline_protocol::{
 use super::{
     Controller,
     placement::{Placement, is_unwelcome},
-    roster::{Health, Member, Roster},
+    roster::{BLAME_OF_A_FAULT, Health, Member, Roster},
 };
 
 /// A cluster that is starting or growing is left to settle before its roles are tidied.
@@ -46,9 +46,9 @@ impl Controller {
         let now = self.host.runtime.now();
         // A broken link is avoided by doing without either end.
         self.roster.update(|roster| {
-            roster.blame(&complaint.accused, 2, now);
+            roster.blame(&complaint.accused, BLAME_OF_A_FAULT, now);
             if !complaint.merely_slow {
-                roster.blame(&complaint.accuser, 1, now);
+                roster.blame(&complaint.accuser, BLAME_OF_A_FAULT / 2, now);
             }
         });
         if complaint.merely_slow && self.placement(record)?.has_log_at(&complaint.accused) {
@@ -121,7 +121,9 @@ impl Controller {
             }
             let fit = |m: &&Member| !m.leaving && m.report.disk_error.is_none();
             roster.up().filter(fit).for_each(consider);
-            (now - roster.last_change >= SETTLE).then_some(members)
+            // Three cannot spare one, so they do not wait to become more.
+            let is_urgent = old.members.len() == COPIES && members.len() > COPIES;
+            (is_urgent || now - roster.last_change >= SETTLE).then_some(members)
         })?;
         let same = members.iter().map(|member| &member.address).eq(old.addresses());
         let depleted = self.host.lost.read(|lost| old.are_depleted(lost));

@@ -18,6 +18,7 @@ mod store;
 use std::{
     cell::{Cell, RefCell},
     collections::{BTreeMap, VecDeque},
+    pin::pin,
     rc::Rc,
     sync::Arc,
     time::Duration,
@@ -52,6 +53,7 @@ const CACHE_BYTES_MAX: usize = 128 << 20;
 const CACHE_OVERHEAD_BYTES: usize = 256;
 /// How often the log trims, and tries again a disk that has failed.
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(500);
+const HUNG_AFTER: Duration = Duration::from_secs(15);
 const REFOLLOW_DELAY: Duration = Duration::from_millis(50);
 
 pub struct Log {
@@ -245,8 +247,8 @@ impl Log {
 
     async fn flush(&self, store: &mut Store, unwritten: Vec<(Frame, Waiter)>) {
         let (frames, waiters): (Vec<_>, Vec<_>) = unwritten.into_iter().unzip();
-        let written =
-            self.host.timed(&self.host.metrics.stages.log_sync, store.append(&frames)).await;
+        let write = self.reporting_a_hang(store.append(&frames));
+        let written = self.host.timed(&self.host.metrics.stages.log_sync, write).await;
         self.set_disk_error(written.as_ref().err());
         let reply = written.as_ref().map(drop).map_err(|error| LogError::Disk(error.to_string()));
         for (frame, location) in frames.iter().zip(written.unwrap_or_default()) {
@@ -262,6 +264,17 @@ impl Log {
                 Waiter::Append(responder) => responder.send(&reply),
             }
         }
+    }
+
+    /// A disk that hangs never gives an error, so the controller would go on trying this node.
+    async fn reporting_a_hang<T>(&self, write: impl Future<Output = T>) -> T {
+        let mut write = pin!(write);
+        if let Ok(written) = self.host.runtime.patiently(HUNG_AFTER, &mut write).await {
+            return written;
+        }
+        probe("log: its disk hung");
+        self.set_disk_error(Some(&std::io::Error::other("a write has hung")));
+        write.await
     }
 
     fn set_disk_error(&self, error: Option<&std::io::Error>) {

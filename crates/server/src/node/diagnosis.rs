@@ -56,7 +56,7 @@ impl Node {
                 _ => silent.push(member),
             }
         }
-        let (count, majority) = (members.len(), record.coordinators.majority());
+        let (count, majority) = (members.len(), record.coordinators.votes_needed());
         status.waiting_for = Some(if voters >= majority || silent.is_empty() {
             "the coordinators to elect a controller".into()
         } else {

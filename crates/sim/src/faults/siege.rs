@@ -46,7 +46,9 @@ impl Storm {
             Siege::PowerCut => victims.iter().for_each(|machine| cluster.cut_power(machine)),
             Siege::Pause => processes.iter().for_each(|process| process.pause()),
             Siege::Isolation | Siege::BrokenLink => cluster.network.cut(&links),
-            Siege::Disks(_) => nodes().for_each(|n| n.drive.borrow().set_trouble(Some(trouble))),
+            Siege::Disks(trouble) => {
+                nodes().for_each(|n| n.drive.borrow().set_trouble(Some(trouble)))
+            }
         }
         let outcome = ordeal.await;
         probe("faults: a siege ended");

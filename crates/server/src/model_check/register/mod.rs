@@ -31,6 +31,9 @@ const ONE_HISTORY: &str = "each chosen record extends those of lower revision";
 #[derive(Clone, Copy, Default)]
 struct Register {
     members: usize,
+    /// Two of three are a quorum, which the shipped rule forbids. That makes three a miniature of
+    /// five, with one bad disk standing for two, and small enough to explore much further.
+    miniature: bool,
     terms: usize,
     /// The first controller has taken over before anything else happens.
     incumbent: bool,
@@ -137,6 +140,7 @@ impl Model for Register {
             bad_disks_left: self.bad_disks,
             power_cut_left: self.power_cut,
             lost: Vec::new(),
+            miniature: self.miniature,
             symmetric: !self.replacement && !self.two_lost,
         };
         if self.incumbent {
@@ -428,7 +432,10 @@ fn propose(state: &mut State, term: usize, known: Arc<Record>, record: Arc<Recor
 }
 
 fn ask(state: &mut State, term: usize, known: Arc<Record>, question: Question) {
-    let (_, needed) = known.coordinators.quorum(&state.lost);
+    let needed = match state.miniature {
+        true => known.coordinators.majority(),
+        false => known.coordinators.quorum(&state.lost).1,
+    };
     state.terms[term].tally = Some(Tally::new(ballot(term), &known.coordinators, needed));
     state.terms[term].asked.push((known, question));
 }

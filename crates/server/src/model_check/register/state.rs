@@ -26,6 +26,8 @@ pub struct State {
     pub power_cut_left: bool,
     /// Destroyed, and declared so. They are the last nodes.
     pub lost: Vec<Machine>,
+    /// See [`Register::miniature`](super::Register).
+    pub miniature: bool,
     /// Whether the nodes are interchangeable.
     pub symmetric: bool,
 }

@@ -1,9 +1,16 @@
 use super::{Flaw, ONE_HISTORY, Register};
 use crate::model_check::Checkable;
 
-/// Three coordinators survive one bad disk.
+/// In miniature, three coordinators survive one bad disk.
 fn three() -> Register {
-    Register { members: 3, terms: 2, restarts: 1, bad_disks: 1, ..Register::default() }
+    Register {
+        members: 3,
+        miniature: true,
+        terms: 2,
+        restarts: 1,
+        bad_disks: 1,
+        ..Register::default()
+    }
 }
 
 /// Five survive two.
@@ -47,8 +54,15 @@ fn the_coordinators_change() {
 
 #[test]
 fn the_survivors_of_four_go_on_once_two_are_declared_lost() {
-    Register { members: 4, two_lost: true, bad_disks: 0, slow_catch_up: true, ..three() }
-        .assert_safe();
+    Register {
+        members: 4,
+        miniature: false,
+        two_lost: true,
+        bad_disks: 0,
+        slow_catch_up: true,
+        ..three()
+    }
+    .assert_safe();
 }
 
 fn assert_needed(flaw: Flaw, model: Register) {
@@ -97,6 +111,8 @@ fn only_the_appointed_boot_may_vote_at_once() {
 }
 
 #[test]
-fn three_coordinators_do_not_survive_two_bad_disks() {
-    Register { restarts: 2, bad_disks: 2, ..three() }.assert_breaks(ONE_HISTORY);
+fn three_coordinators_survive_two_bad_disks_only_if_all_three_must_vote() {
+    let two_of_three = Register { restarts: 2, bad_disks: 2, ..three() };
+    two_of_three.assert_breaks(ONE_HISTORY);
+    Register { miniature: false, ..two_of_three }.assert_safe();
 }
