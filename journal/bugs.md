@@ -55,3 +55,10 @@ Found by the simulator's lasting faults. With as many log teams configured as th
 every attempt to recover had to include the node whose disk hung, and failed. Teams beyond the first now
 leave out nodes that have lately been at fault, and a log reports a write that has hung for 15 s as a
 disk error, so that it is not tried again when the blame wears off.
+
+## A client followed three nodes that were all cut off
+
+Found by the simulator's lasting faults: two machines could hear no other node, the rest recovered
+without them, and one client never learned of it. A client follows the view from three nodes and prefers
+coordinators, which are on different machines, but it kept for good any stand-in that it had taken
+during earlier trouble. Stand-ins now make way after five seconds.

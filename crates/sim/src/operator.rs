@@ -58,7 +58,7 @@ impl Operator {
             let status = admin::status(self.database.rpc(), &file).await;
             let waiting_for = status.as_ref().ok().and_then(|status| status.waiting_for.clone());
             _ = self.latest.replace((asked, status.map_err(|error| format!("no status: {error}"))));
-            tracing::debug!(complaint = self.complaint(), "status");
+            tracing::debug!(complaint = self.complaint(), moving = self.shards_moving(), "status");
             for machine in self.cluster.destroyed_machines() {
                 if waiting_for.as_ref().is_some_and(|text| text.contains(machine.name.as_str())) {
                     probe("operator: declared a machine lost");
@@ -80,6 +80,10 @@ impl Operator {
 
     pub fn with_status<T>(&self, look: impl FnOnce(&Status) -> T) -> Option<T> {
         self.latest.borrow().1.as_ref().ok().map(look)
+    }
+
+    pub fn shards_moving(&self) -> Option<u64> {
+        self.with_status(|status| Some(status.distribution.as_ref()?.shards_moving)).flatten()
     }
 
     /// By the latest status, why the cluster is not as safe as its machines allow. `None` if it is.

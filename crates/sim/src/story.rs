@@ -85,9 +85,7 @@ impl Story {
     pub async fn heal(&self) -> Result<(), String> {
         let unrest = async || {
             let complaint = self.fresh_complaint().await;
-            let moving =
-                self.operator.with_status(|s| Some(s.distribution.as_ref()?.shards_moving));
-            let moving = moving.flatten().filter(|&shards| shards > 0);
+            let moving = self.operator.shards_moving().filter(|&shards| shards > 0);
             Ok(complaint.or(moving.map(|n| format!("{n} shards are moving"))))
         };
         self.eventually("heal", unrest).await

@@ -83,8 +83,19 @@ impl Cluster {
         Some(node)
     }
 
-    /// Ends well if the node has served to find the coordinators, and should make way for one.
+    /// Ends well if the node is no coordinator, and should make way for one.
     async fn follow(&self, node: &Address, sources: &Mutex<Sources>) -> Result<(), RpcError> {
+        // Other nodes may share a machine, and so all be cut off by one or two failures.
+        let stand_in = async {
+            let is_outsider = |view: &Arc<View>| !is_coordinator(view, node);
+            self.view.wait_until(|view| view.as_ref().is_some_and(is_outsider)).await;
+            self.runtime().sleep(GRUDGE).await;
+            Ok(())
+        };
+        race(stand_in, self.take_views(node, sources)).await
+    }
+
+    async fn take_views(&self, node: &Address, sources: &Mutex<Sources>) -> Result<(), RpcError> {
         let is_first_contact = self.view.read(Option::is_none);
         let mut views = self.rpc.stream(node, &FollowView);
         let mut last = None;
@@ -102,7 +113,7 @@ impl Cluster {
             if self.view.read(|newest| is_newer(Some(&view), newest.as_ref())) {
                 self.view.set(Some(view.clone()));
             }
-            if is_first_contact && view.record.coordinators.addresses().all(|other| other != node) {
+            if is_first_contact && !is_coordinator(&view, node) {
                 return Ok(());
             }
             last = Some(view);
@@ -128,6 +139,10 @@ impl Cluster {
         let tolerated = if self.view.read(Option::is_some) { candidates.len() / 2 } else { 0 };
         self.set_refusal(refusals.nth(tolerated));
     }
+}
+
+fn is_coordinator(view: &View, node: &Address) -> bool {
+    view.record.coordinators.addresses().any(|coordinator| coordinator == node)
 }
 
 fn is_newer(view: Option<&Arc<View>>, other: Option<&Arc<View>>) -> bool {
