@@ -1,11 +1,14 @@
 //! The last look at a cluster that has come to rest.
 
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_client::{Database, Options, Scan};
 use ledgerline_protocol::{
-    Address, KeyRange, key_after,
+    Address, Key, KeyRange, key_after,
     limits::COPIES,
     messages::storage,
-    shard_map::{SHARDS, Shard},
+    shard_map::{Replica, SHARDS, Shard},
 };
 
 use crate::{
@@ -16,6 +19,7 @@ use crate::{
 /// Few enough to be read within even a short window.
 const PAGE_ROWS: usize = 200;
 const PAGE_BYTES: usize = 100_000;
+const SHARDS_AT_ONCE: usize = 32;
 
 /// Reads in many transactions, so it gives a snapshot only if nobody writes.
 pub async fn read_all(database: &Database, mut range: KeyRange) -> Result<Vec<Row>, String> {
@@ -37,33 +41,42 @@ pub async fn check_replicas(
     database: &Database,
     contents: &[Row],
 ) -> Result<Option<String>, String> {
-    let mut covered = KeyRange::USER.begin;
-    for (_, value) in read_all(&database.with_options(Options::system()), SHARDS).await? {
-        let Shard { range, owners, .. } = Shard::decode(&value).map_err(|e| e.to_string())?;
-        if range.begin != std::mem::replace(&mut covered, range.end.clone()) {
-            return Ok(Some(format!("the shard map has a gap or an overlap before {range}")));
-        }
-        let machines = owners.iter().filter_map(|owner| cluster.machine_at(&owner.address));
-        let machines: std::collections::BTreeSet<_> = machines.map(|machine| machine.id).collect();
-        if machines.len() < COPIES {
-            return Ok(Some(format!("{range} is not on three live machines: {owners:?}")));
-        }
-        let Some(range) = range.intersection(&KeyRange::USER) else { continue };
-        let expected: Vec<Row> =
-            contents.iter().filter(|(key, _)| range.contains(key)).cloned().collect();
-        for owner in owners {
-            let rows = match read_replica(database, &owner.address, range.clone()).await {
-                Ok(rows) => rows,
-                Err(why) => {
-                    return Ok(Some(format!("{} does not serve {range}: {why}", owner.address)));
-                }
-            };
-            if let Some(difference) = difference(&rows, &expected) {
-                return Err(format!("P6: in {}'s copy of {range}, {difference}", owner.address));
-            }
+    let rows = read_all(&database.with_options(Options::system()), SHARDS).await?;
+    let shards = rows.iter().map(|(_, value)| Shard::decode(value).map_err(|e| e.to_string()));
+    let shards = shards.collect::<Result<Vec<_>, _>>()?;
+    let ends = [&KeyRange::ALL.begin].into_iter().chain(shards.iter().map(|s| &s.range.end));
+    let begins = shards.iter().map(|shard| &shard.range.begin).chain([&KeyRange::ALL.end]);
+    if !ends.eq(begins) {
+        return Ok(Some("the shard map has a gap or an overlap".into()));
+    }
+    let checks = shards.iter().map(|shard| check_shard(cluster, database, shard, contents));
+    let lacks: Vec<_> = stream::iter(checks).buffered(SHARDS_AT_ONCE).try_collect().await?;
+    Ok(lacks.into_iter().flatten().next())
+}
+
+async fn check_shard(
+    cluster: &Cluster,
+    database: &Database,
+    Shard { range, owners, .. }: &Shard,
+    contents: &[Row],
+) -> Result<Option<String>, String> {
+    let machines = owners.iter().filter_map(|owner| cluster.machine_at(&owner.address));
+    if machines.map(|machine| machine.id).collect::<BTreeSet<_>>().len() < COPIES {
+        return Ok(Some(format!("{range} is not on three live machines: {owners:?}")));
+    }
+    let Some(range) = range.intersection(&KeyRange::USER) else { return Ok(None) };
+    let place = |bound: &Key| contents.partition_point(|(key, _)| key < bound);
+    let expected = &contents[place(&range.begin)..place(&range.end)];
+    for Replica { address, .. } in owners {
+        let rows = match read_replica(database, address, range.clone()).await {
+            Ok(rows) => rows,
+            Err(why) => return Ok(Some(format!("{address} does not serve {range}: {why}"))),
+        };
+        if let Some(difference) = difference(&rows, expected) {
+            return Err(format!("P6: in {address}'s copy of {range}, {difference}"));
         }
     }
-    Ok((covered < KeyRange::USER.end).then(|| "the shard map is incomplete".into()))
+    Ok(None)
 }
 
 async fn read_replica(
