@@ -25,6 +25,8 @@ impl Retries {
     fn next_delay(&mut self, setback: &Setback, runtime: &Runtime) -> Duration {
         self.count = self.count.saturating_add(1);
         match (&setback.error, setback.retry_after) {
+            // A turn is ours alone, and going late wastes it.
+            (Error::Conflict(_), Some(turn)) => turn,
             // Many were told the same time, and must not all come back at it.
             (_, Some(least)) => least + self.backoff.draw(runtime),
             (Error::Interrupted | Error::TooOld, None) if self.prompt < PROMPT_RETRIES_MAX => {

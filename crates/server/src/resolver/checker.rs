@@ -1,7 +1,10 @@
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use ledgerline_protocol::{
-    Version,
+    KeyRange, Version,
     messages::{
         proxy::Conflict,
         resolver::{Footprint, Verdict},
@@ -15,6 +18,8 @@ use super::history::History;
 pub struct Checker {
     history: History,
     window: Window,
+    /// For each range that has had a conflict lately, the version at which its next turn begins.
+    turns: BTreeMap<KeyRange, Version>,
 }
 
 impl Checker {
@@ -29,13 +34,14 @@ impl Checker {
             batches: VecDeque::new(),
             bytes: 0,
         };
-        Self { history: History::new(opening), window }
+        Self { history: History::new(opening), window, turns: BTreeMap::new() }
     }
 
     /// A transaction also conflicts with those that passed before it in the same batch.
     pub fn check(&mut self, version: Version, transactions: &[Footprint]) -> Vec<Verdict> {
         self.window.advance(version);
         self.history.forget_through(self.window.floor);
+        self.turns.retain(|_, next| *next > version);
         let mut recorded_bytes = 0;
         let mut verdicts = Vec::with_capacity(transactions.len());
         for transaction in transactions {
@@ -59,10 +65,14 @@ impl Checker {
         // Nobody can have seen this batch's writes, whatever read version they claim.
         let seen = read_version.min(version.minus(1));
         match transaction.reads.iter().find(|&read| self.history.written_after(read, seen)) {
-            Some(read) => Verdict::Conflict(Conflict {
-                range: read.to_key_range(),
-                retry_after: Duration::ZERO,
-            }),
+            Some(read) => {
+                // A turn lasts as long as this attempt took, from its read version to here.
+                let (range, turn) = (read.to_key_range(), version.since(seen).min(20_000));
+                let next = self.turns.entry(range.clone()).or_insert(version);
+                let retry_after = Duration::from_micros(next.since(version));
+                *next = next.plus(turn);
+                Verdict::Conflict(Conflict { range, retry_after })
+            }
             None => Verdict::Pass,
         }
     }
