@@ -65,7 +65,7 @@ impl Database {
         &self.cluster().view
     }
 
-    pub(crate) fn cluster(&self) -> &Cluster {
+    pub(crate) fn cluster(&self) -> &Arc<Cluster> {
         &self.connection.cluster
     }
 

@@ -150,10 +150,7 @@ fn definite(reply: Result<CommitOutcome, RpcError>) -> Option<Outcome> {
 
 fn setback(abort: Abort) -> Setback {
     match abort {
-        Abort::Conflict(conflict) => Setback {
-            error: Error::Conflict(Some(conflict.range)),
-            retry_after: Some(conflict.retry_after),
-        },
+        Abort::Conflict(range) => Error::Conflict(Some(range)).into(),
         Abort::TooOld => Error::TooOld.into(),
         Abort::FutureVersion => Error::FutureVersion.into(),
         Abort::Refused(Refusal::Unavailable) => Error::Interrupted.into(),

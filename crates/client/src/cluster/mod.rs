@@ -10,6 +10,7 @@ mod proxies;
 mod read_versions;
 mod server;
 mod storage;
+mod turns;
 mod views;
 
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use ledgerline_runtime::{Runtime, Signal};
 pub use locations::Location;
 pub(crate) use read_versions::ReadVersion;
 pub(crate) use storage::Wanted;
+pub(crate) use turns::Claim;
 
 use self::{
     alarms::Alarms, commits::Doubts, locations::Locations, proxies::Pipeline,

@@ -8,7 +8,7 @@ use std::{pin::pin, time::Duration};
 use futures::{
     FutureExt, StreamExt,
     channel::oneshot,
-    future::{Shared, pending},
+    future::{BoxFuture, Shared, pending},
     stream::FuturesUnordered,
 };
 use ledgerline_protocol::{
@@ -17,7 +17,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::{Signal, race};
 
-use super::Cluster;
+use super::{Cluster, turns::Turn};
 use crate::{Error, Result, error::Setback};
 
 /// A round waits for the one before it, which makes rounds grow with the load. But it waits no
@@ -33,13 +33,19 @@ type Outcome = Result<Version, Setback>;
 pub(crate) enum ReadVersion {
     Given(Version),
     Asked(Shared<oneshot::Receiver<Outcome>>),
+    InTurn(Shared<BoxFuture<'static, (Outcome, Turn)>>),
 }
 
 impl ReadVersion {
     pub async fn get(self) -> Result<Version> {
+        self.outcome().await.map_err(|setback| setback.error)
+    }
+
+    pub(super) async fn outcome(self) -> Outcome {
         match self {
             Self::Given(version) => Ok(version),
-            Self::Asked(round) => round.await.map_err(|_| Error::Cancelled)?.map_err(|s| s.error),
+            Self::Asked(round) => round.await.map_err(|_| Error::Cancelled)?,
+            Self::InTurn(turn) => turn.await.0,
         }
     }
 
@@ -48,7 +54,12 @@ impl ReadVersion {
         match self {
             Self::Given(version) => Some(Ok(*version)),
             Self::Asked(round) => round.peek()?.clone().ok(),
+            Self::InTurn(turn) => Some(turn.peek()?.0.clone()),
         }
+    }
+
+    pub fn holds_turn(&self) -> bool {
+        matches!(self, Self::InTurn(turn) if turn.peek().is_some_and(|(_, turn)| turn.is_some()))
     }
 }
 

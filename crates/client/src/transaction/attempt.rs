@@ -1,5 +1,7 @@
 //! The state of one attempt at a transaction. A retry starts with a new one.
 
+use std::sync::Arc;
+
 use futures::channel::oneshot;
 use ledgerline_protocol::{ConflictRange, ConflictRanges, ConflictRangesBuilder};
 use slab::Slab;
@@ -10,7 +12,7 @@ use super::{
 };
 use crate::{
     Error, ErrorKind, Key, KeyRange, Options, Result, Value, Version, Versionstamp,
-    cluster::{Cluster, ReadVersion},
+    cluster::{Claim, Cluster, ReadVersion},
     error::Setback,
 };
 
@@ -20,6 +22,8 @@ const READ_BYTES_FIRST: usize = 256;
 pub(super) struct Attempt {
     pub phase: Phase,
     pub read_version: Option<ReadVersion>,
+    /// The turn for which the read version must wait.
+    pub claim: Option<Claim>,
     reads: ConflictRangesBuilder,
     /// All that each range read in flight may come to depend on. A commit counts these as read
     /// instead of waiting for them, since their caller may never poll them again.
@@ -63,8 +67,12 @@ impl Attempt {
         self.spoiled_by.get_or_insert(error);
     }
 
-    pub fn read_version(&mut self, cluster: &Cluster, options: &Options) -> ReadVersion {
-        self.read_version.get_or_insert_with(|| cluster.read_version(options.priority)).clone()
+    pub fn read_version(&mut self, cluster: &Arc<Cluster>, options: &Options) -> ReadVersion {
+        let ask = || match self.claim.clone() {
+            Some(claim) => cluster.read_version_in_turn(claim, options.priority),
+            None => cluster.read_version(options.priority),
+        };
+        self.read_version.get_or_insert_with(ask).clone()
     }
 
     /// The writes so far, as far as they matter to a read within `reach`.
@@ -134,6 +142,18 @@ impl Attempt {
     pub fn setback(&self) -> Option<Setback> {
         let refused = self.read_version.as_ref().and_then(|version| version.peek()?.err());
         refused.or_else(|| self.outcome()?.clone().err())
+    }
+
+    /// The range over which the attempt lost a conflict, and its read version, if it also wrote
+    /// there. Those that only read a range have no cause to take turns at it.
+    pub fn contested(&self) -> Option<(KeyRange, Version)> {
+        let Phase::Sealed { writes, outcome: Some(Err(setback)), .. } = &self.phase else {
+            return None;
+        };
+        let Error::Conflict(Some(range)) = &setback.error else { return None };
+        let lost = ConflictRange::between(&range.begin, &range.end)?;
+        let version = self.read_version.as_ref()?.peek()?.ok()?;
+        writes.iter().any(|write| write.intersects(lost)).then(|| (range.clone(), version))
     }
 
     /// Passes on to those who wait for the commit that there will be none.

@@ -150,7 +150,17 @@ impl Sealed {
                 }
                 let build = |ordinal, id| {
                     is_sent = true;
-                    Commit { ordinal, priority, id, read_version, reads, writes, mutations }
+                    let holds_turn = version.holds_turn();
+                    Commit {
+                        ordinal,
+                        priority,
+                        holds_turn,
+                        id,
+                        read_version,
+                        reads,
+                        writes,
+                        mutations,
+                    }
                 };
                 Ok(ticket.cluster().commit(build).await.map(Some))
             }))

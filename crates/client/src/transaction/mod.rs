@@ -254,7 +254,7 @@ impl State {
 }
 
 impl Ticket {
-    fn cluster(&self) -> &Cluster {
+    fn cluster(&self) -> &Arc<Cluster> {
         self.shared.database.cluster()
     }
 

@@ -3,15 +3,19 @@
 use std::{pin::pin, time::Duration};
 
 use futures::FutureExt;
+use ledgerline_protocol::messages::resolver::AwaitTurn;
 use ledgerline_runtime::Runtime;
 
-use super::{State, Transaction, attempt::Attempt};
-use crate::{Error, ErrorKind, Pending, Result, backoff::Backoff, error::Setback};
+use super::{State, Transaction};
+use crate::{Error, ErrorKind, Pending, Result, backoff::Backoff, cluster::Claim, error::Setback};
 
 /// A recovery fails all transactions in flight, through no fault of theirs. Getting the next read
 /// version takes until it is over, so more waiting would only lengthen the pause. This bounds the
 /// harm where that reasoning is wrong.
 const PROMPT_RETRIES_MAX: u32 = 3;
+
+/// After this long in a line, a transaction tries without a turn, and then takes its place again.
+const TURN_WAIT_MAX: Duration = Duration::from_secs(4);
 
 pub(super) struct Retries {
     count: u32,
@@ -25,8 +29,8 @@ impl Retries {
     fn next_delay(&mut self, setback: &Setback, runtime: &Runtime) -> Duration {
         self.count = self.count.saturating_add(1);
         match (&setback.error, setback.retry_after) {
-            // A turn is ours alone, and going late wastes it.
-            (Error::Conflict(_), Some(turn)) => turn,
+            // Most conflicts are chance, and the loser is told only once the winner can be read.
+            (Error::Conflict(_), _) if self.count == 1 => Duration::ZERO,
             // Many were told the same time, and must not all come back at it.
             (_, Some(least)) => least + self.backoff.draw(runtime),
             (Error::Interrupted | Error::TooOld, None) if self.prompt < PROMPT_RETRIES_MAX => {
@@ -41,7 +45,8 @@ impl Retries {
 impl Transaction {
     /// The step between two attempts of a hand-written retry loop. If another attempt is allowed
     /// and may help, it discards all reads and writes, keeps the options, and waits until it is
-    /// time. Otherwise it returns the error.
+    /// time. Otherwise it returns the error. A wait for a turn at a hot range comes later, with the
+    /// next attempt's first read.
     ///
     /// Like FoundationDB, and unlike [`Database::run`](crate::Database::run), it retries after
     /// [`Error::CommitForgotten`].
@@ -68,9 +73,19 @@ impl Transaction {
         let known = state.attempt.setback().filter(|known| known.error.code() == error.code());
         let setback = known.unwrap_or_else(|| error.into());
         let delay = state.retries.next_delay(&setback, self.database().runtime());
-        state.attempt = Attempt::default();
+        let delay_max = state.options.retry_delay_max.unwrap_or(Duration::MAX);
+        let (failed, delay) = (std::mem::take(&mut state.attempt), delay.min(delay_max));
         state.attempt_number += 1;
-        Ok(delay.min(state.options.retry_delay_max.unwrap_or(Duration::MAX)))
+        let Some((range, version)) = failed.contested() else {
+            state.attempt.claim =
+                failed.claim.filter(|_| !matches!(setback.error, Error::Conflict(_)));
+            return Ok(delay);
+        };
+        let seniority = failed.claim.map_or(version, |claim| claim.request.seniority);
+        let request = AwaitTurn { ordinal: 0, range, seniority };
+        let wait_max = TURN_WAIT_MAX.min(delay_max);
+        state.attempt.claim = Some(Claim { request, backoff: delay, wait_max });
+        Ok(Duration::ZERO)
     }
 
     /// Makes this like a transaction that has just begun, with the database's options.

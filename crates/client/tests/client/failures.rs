@@ -8,7 +8,7 @@ use ledgerline_protocol::{
     ClusterId,
     messages::{
         Request,
-        proxy::{Abort, Commit, Conflict, GetReadVersion, Refusal, ResolveCommits},
+        proxy::{Abort, Commit, GetReadVersion, Refusal, ResolveCommits},
         storage,
     },
 };
@@ -106,14 +106,14 @@ async fn the_clusters_word_on_when_to_retry_is_obeyed_even_for_a_bare_code() {
     let range = KeyRange::single(b"hot");
     let (_, db) = stage(
         [
-            Abort::Conflict(Conflict { range: range.clone(), retry_after: millis(70) }),
+            Abort::Conflict(range.clone()),
             Abort::Refused(Refusal::Overloaded { retry_after: millis(300) }),
             Abort::Refused(Refusal::Unavailable),
         ]
         .map(Mishap::Abort),
     );
     let tx = db.begin();
-    for (conflict, wait) in [(Some(range), 70..72), (None, 300..310), (None, 0..1)] {
+    for (conflict, wait) in [(Some(range), 0..1), (None, 300..310), (None, 0..1)] {
         tx.set("a", "1");
         let code = tx.commit().await.unwrap_err().code();
         assert_eq!(tx.conflicting_range(), conflict);

@@ -250,8 +250,7 @@ impl World {
         let later = self.written.iter().filter(|(version, _)| *version > commit.read_version);
         let is_read = |range: &ConflictRange| commit.reads.iter().any(|r| r.intersects(*range));
         if let Some(range) = later.flat_map(|(_, ranges)| ranges.iter()).find(is_read) {
-            let conflict = Conflict { range: range.to_key_range(), retry_after: Duration::ZERO };
-            return CommitOutcome::NotCommitted(Abort::Conflict(conflict));
+            return CommitOutcome::NotCommitted(Abort::Conflict(range.to_key_range()));
         }
         let stamp = Versionstamp { version: self.version().plus(1), index: 0 };
         let mut data = self.data().clone();

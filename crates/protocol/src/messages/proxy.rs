@@ -41,6 +41,8 @@ pub struct Commit {
     /// As in [`GetReadVersion`].
     pub ordinal: u64,
     pub priority: Priority,
+    /// Others are waiting in line for this one, so it should not wait for a batch to fill.
+    pub holds_turn: bool,
     pub id: CommitId,
     /// Even a blind write has one: it bounds how late the attempt can land.
     pub read_version: Version,
@@ -62,7 +64,8 @@ pub enum CommitOutcome {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Abort {
-    Conflict(Conflict),
+    /// It read this range, and another then wrote there.
+    Conflict(KeyRange),
     /// The read version is older than the resolvers' history.
     TooOld,
     /// The read version has not been committed yet.
@@ -70,14 +73,6 @@ pub enum Abort {
     Refused(Refusal),
     /// It breaks a limit or a permission, and would again.
     Invalid(String),
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Conflict {
-    /// A range that the transaction read and another then wrote.
-    pub range: KeyRange,
-    /// The loser's turn: how long to wait before taking the next read version.
-    pub retry_after: Duration,
 }
 
 /// Fences these attempts, and then says for each what became of it. Safe to repeat.

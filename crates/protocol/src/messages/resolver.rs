@@ -1,7 +1,6 @@
 use serde::{Deserialize, Serialize};
 
-use super::proxy::Conflict;
-use crate::{ConflictRanges, GenerationId, Mark, Version};
+use crate::{ConflictRanges, GenerationId, KeyRange, Mark, Version};
 
 /// Every resolver gets every batch, in any order, and checks them in number order.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -23,7 +22,19 @@ pub struct Footprint {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Verdict {
     Pass,
-    Conflict(Conflict),
+    Conflict(KeyRange),
     /// The read version is below the history held. Given even if there are no reads.
     TooOld,
+}
+
+/// From a client whose transaction lost a conflict over a range that it also writes. The one reply
+/// is a committed version, and comes when it is this transaction's turn. The turn lasts until the
+/// range is next written, or the client ends the stream.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AwaitTurn {
+    /// The generation in which the client believes the node to be a resolver.
+    pub ordinal: u64,
+    pub range: KeyRange,
+    /// The read version with which the transaction first lost. The lowest goes first.
+    pub seniority: Version,
 }

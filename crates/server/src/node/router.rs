@@ -13,7 +13,7 @@ use ledgerline_protocol::{
         },
         coordinator::Consult,
         proxy::{Abort, Commit, CommitOutcome, GetReadVersion, Refusal, ResolveCommits},
-        resolver::CheckBatch,
+        resolver::{AwaitTurn, CheckBatch},
         sequencer::{FollowWatermark, GetWatermark, NextBatch, ReportDurable},
     },
 };
@@ -31,6 +31,11 @@ impl Node {
             }
             CheckBatch::TAG => incoming.call().map(|(batch, reply): (CheckBatch, _)| {
                 self.with_role(batch.generation, |p| &p.resolver, |r| r.on_check(batch, reply))
+            }),
+            AwaitTurn::TAG => incoming.stream().map(|(ask, feed): (AwaitTurn, _)| {
+                self.with_pipeline(ask.ordinal, |pipeline| {
+                    pipeline.resolver.as_ref().map_or((), |r| r.on_await_turn(ask, feed))
+                })
             }),
             40..50 => self.route_to_sequencer(incoming),
             30..40 => self.route_to_proxy(incoming),

@@ -60,7 +60,9 @@ impl Proxy {
             self.tasks.spawn(self.clone().commit_batch(mark, batch));
 
             if busy {
-                let full = self.queue.wait_until(|q| q.bytes >= self.host.settings.batch_bytes);
+                let full = self
+                    .queue
+                    .wait_until(|q| q.is_urgent || q.bytes >= self.host.settings.batch_bytes);
                 _ = self.host.runtime.timeout(BUSY_LINGER, full).await;
             }
         }
@@ -218,6 +220,7 @@ impl Queue {
             batch.push(transaction);
         }
         self.bytes -= bytes;
+        self.is_urgent = false;
         self.batches_in_flight += 1;
         batch
     }

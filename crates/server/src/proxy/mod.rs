@@ -53,6 +53,8 @@ pub struct Proxy {
 struct Queue {
     transactions: VecDeque<Transaction>,
     bytes: usize,
+    /// One of them holds a turn at a hot range.
+    is_urgent: bool,
     batches_in_flight: usize,
 }
 
@@ -140,6 +142,7 @@ impl Proxy {
         }
         self.queue.update(|queue| {
             queue.bytes += transaction.bytes();
+            queue.is_urgent |= transaction.holds_turn;
             match priority {
                 Priority::System => queue.transactions.push_front(transaction),
                 _ => queue.transactions.push_back(transaction),

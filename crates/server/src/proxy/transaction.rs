@@ -22,6 +22,7 @@ const OVERHEAD_BYTES: usize = 256;
 pub(super) struct Transaction {
     /// The attempt and its read version. A fence has neither.
     pub attempt: Option<(CommitId, Version)>,
+    pub holds_turn: bool,
     reads: ConflictRanges,
     writes: ConflictRanges,
     mutations: Mutations,
@@ -36,9 +37,9 @@ enum Asker {
 
 impl Transaction {
     pub fn of_client(commit: Commit, responder: Responder<Commit>, now: Instant) -> Self {
-        let Commit { id, read_version, reads, writes, mutations, .. } = commit;
+        let Commit { id, holds_turn, read_version, reads, writes, mutations, .. } = commit;
         let asker = Asker::Client(responder, now);
-        Self { attempt: Some((id, read_version)), reads, writes, mutations, asker }
+        Self { attempt: Some((id, read_version)), holds_turn, reads, writes, mutations, asker }
     }
 
     /// A transaction after whose commit none of `ids` can commit.
@@ -47,6 +48,7 @@ impl Transaction {
         let (sender, outcome) = oneshot::channel();
         let fence = Self {
             attempt: None,
+            holds_turn: false,
             reads: ConflictRanges::default(),
             writes: keys.iter().map(|key| ConflictRange::Key(key)).collect(),
             mutations: Mutations::default(),

@@ -1,14 +1,8 @@
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::collections::VecDeque;
 
 use ledgerline_protocol::{
-    KeyRange, Version,
-    messages::{
-        proxy::Conflict,
-        resolver::{Footprint, Verdict},
-    },
+    ConflictRange, Version,
+    messages::resolver::{Footprint, Verdict},
 };
 use ledgerline_runtime::probe;
 
@@ -18,8 +12,6 @@ use super::history::History;
 pub struct Checker {
     history: History,
     window: Window,
-    /// For each range that has had a conflict lately, the version at which its next turn begins.
-    turns: BTreeMap<KeyRange, Version>,
 }
 
 impl Checker {
@@ -34,14 +26,13 @@ impl Checker {
             batches: VecDeque::new(),
             bytes: 0,
         };
-        Self { history: History::new(opening), window, turns: BTreeMap::new() }
+        Self { history: History::new(opening), window }
     }
 
     /// A transaction also conflicts with those that passed before it in the same batch.
     pub fn check(&mut self, version: Version, transactions: &[Footprint]) -> Vec<Verdict> {
         self.window.advance(version);
         self.history.forget_through(self.window.floor);
-        self.turns.retain(|_, next| *next > version);
         let mut recorded_bytes = 0;
         let mut verdicts = Vec::with_capacity(transactions.len());
         for transaction in transactions {
@@ -56,6 +47,11 @@ impl Checker {
         verdicts
     }
 
+    /// Whether a write to `range` has passed since `version`, as far as the history tells.
+    pub fn written_after(&mut self, range: ConflictRange<'_>, version: Version) -> bool {
+        self.history.written_after(range, version)
+    }
+
     fn judge(&mut self, version: Version, transaction: &Footprint) -> Verdict {
         let Some(read_version) = transaction.read_version else { return Verdict::Pass };
         if read_version < self.window.floor {
@@ -65,14 +61,7 @@ impl Checker {
         // Nobody can have seen this batch's writes, whatever read version they claim.
         let seen = read_version.min(version.minus(1));
         match transaction.reads.iter().find(|&read| self.history.written_after(read, seen)) {
-            Some(read) => {
-                // A turn lasts as long as this attempt took, from its read version to here.
-                let (range, turn) = (read.to_key_range(), version.since(seen).min(20_000));
-                let next = self.turns.entry(range.clone()).or_insert(version);
-                let retry_after = Duration::from_micros(next.since(version));
-                *next = next.plus(turn);
-                Verdict::Conflict(Conflict { range, retry_after })
-            }
+            Some(read) => Verdict::Conflict(read.to_key_range()),
             None => Verdict::Pass,
         }
     }

@@ -41,7 +41,7 @@ impl History {
         Self { directory: Directory::new(), buckets: vec![Writes::default()], floor, broom: 0 }
     }
 
-    /// `version` must not be below the floor.
+    /// Writes at or below the floor may be missed.
     pub fn written_after(&mut self, range: ConflictRange<'_>, version: Version) -> bool {
         let (first, last) = self.directory.touching(range);
         self.buckets[first..=last].iter().any(|bucket| {

@@ -51,8 +51,8 @@ impl Meter {
             if self.transactions.is_multiple_of(self.stride) {
                 self.sample(transaction);
             }
-            if let Verdict::Conflict(conflict) = verdict {
-                self.count_conflict(&conflict.range);
+            if let Verdict::Conflict(range) = verdict {
+                self.count_conflict(range);
             }
         }
     }

@@ -11,19 +11,22 @@
 mod checker;
 mod directory;
 mod history;
+mod lines;
 mod meter;
 #[cfg(test)]
 mod tests;
+mod turns;
 mod writes;
 
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
 
 pub use checker::Checker;
 use ledgerline_protocol::{
-    BatchNumber, Generation, messages::resolver::CheckBatch, status::ResolverReport,
+    BatchNumber, Generation, GenerationId, messages::resolver::CheckBatch, status::ResolverReport,
 };
-use ledgerline_rpc::Responder;
-use ledgerline_runtime::{Tasks, probe};
+use ledgerline_rpc::{Peer, Responder};
+use ledgerline_runtime::{Signal, Tasks, probe};
+use lines::Lines;
 use meter::Meter;
 
 use crate::host::Host;
@@ -31,7 +34,14 @@ use crate::host::Host;
 const REPORT_PERIOD: Duration = Duration::from_secs(1);
 
 pub struct Resolver {
+    host: Rc<Host>,
+    tasks: Tasks,
+    generation: GenerationId,
+    sequencer: Peer,
     state: RefCell<State>,
+    /// Raised after each batch.
+    checked: Signal<()>,
+    lines: Lines,
     report: RefCell<ResolverReport>,
 }
 
@@ -57,8 +67,17 @@ impl Resolver {
             ),
             meter: Meter::new(generation.resolvers[seat].begin.clone()),
         };
-        let resolver = Rc::new(Self { state: state.into(), report: RefCell::default() });
-        tasks.spawn(resolver.clone().keep_report(host));
+        let resolver = Rc::new(Self {
+            tasks: tasks.clone(),
+            generation: generation.id(),
+            sequencer: host.rpc.peer(&generation.sequencer.address),
+            state: state.into(),
+            checked: Signal::default(),
+            lines: Lines::default(),
+            report: RefCell::default(),
+            host,
+        });
+        tasks.spawn(resolver.clone().keep_report());
         resolver
     }
 
@@ -77,6 +96,7 @@ impl Resolver {
             responder.send(&verdicts);
             state.meter.observe(&batch.transactions, &verdicts);
             state.next = state.next.next();
+            self.checked.set(());
         }
     }
 
@@ -84,11 +104,12 @@ impl Resolver {
         self.report.borrow().clone()
     }
 
-    async fn keep_report(self: Rc<Self>, host: Rc<Host>) {
+    async fn keep_report(self: Rc<Self>) {
+        let runtime = &self.host.runtime;
         loop {
-            let began = host.runtime.now();
-            host.runtime.sleep(REPORT_PERIOD).await;
-            let elapsed = host.runtime.now() - began;
+            let began = runtime.now();
+            runtime.sleep(REPORT_PERIOD).await;
+            let elapsed = runtime.now() - began;
             self.report.replace(self.state.borrow_mut().meter.take_report(elapsed));
         }
     }

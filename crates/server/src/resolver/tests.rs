@@ -22,23 +22,6 @@ fn footprint(read_version: u64, reads: &[KeyRange], writes: &[KeyRange]) -> Foot
     }
 }
 
-/// A verdict in a form that is easy to compare.
-#[derive(Debug, PartialEq)]
-enum Outcome {
-    Pass,
-    Conflict(KeyRange),
-    TooOld,
-}
-
-fn outcomes(verdicts: Vec<Verdict>) -> Vec<Outcome> {
-    let outcome = |verdict| match verdict {
-        Verdict::Pass => Outcome::Pass,
-        Verdict::Conflict(conflict) => Outcome::Conflict(conflict.range),
-        Verdict::TooOld => Outcome::TooOld,
-    };
-    verdicts.into_iter().map(outcome).collect()
-}
-
 /// Keeps every write, and compares each read with all of them.
 struct Naive {
     opening: Version,
@@ -46,20 +29,20 @@ struct Naive {
 }
 
 impl Naive {
-    fn check(&mut self, version: Version, transaction: &Footprint) -> Outcome {
+    fn check(&mut self, version: Version, transaction: &Footprint) -> Verdict {
         if let Some(read_version) = transaction.read_version {
             if read_version < self.opening.max(version.minus(WINDOW)) {
-                return Outcome::TooOld;
+                return Verdict::TooOld;
             }
             let unseen = self.writes.iter().filter(|(at, _)| *at > read_version || *at == version);
             for read in transaction.reads.iter().map(ConflictRange::to_key_range) {
                 if unseen.clone().any(|(_, write)| write.intersects(&read)) {
-                    return Outcome::Conflict(read);
+                    return Verdict::Conflict(read);
                 }
             }
         }
         self.writes.extend(transaction.writes.iter().map(|write| (version, write.to_key_range())));
-        Outcome::Pass
+        Verdict::Pass
     }
 }
 
@@ -97,7 +80,7 @@ proptest! {
                 .map(|(age, reads, writes)| footprint(version.0 - age, reads, writes))
                 .collect();
             let expected: Vec<_> = batch.iter().map(|each| naive.check(version, each)).collect();
-            prop_assert_eq!(outcomes(checker.check(version, &batch)), expected);
+            prop_assert_eq!(checker.check(version, &batch), expected);
         }
     }
 }
@@ -108,14 +91,14 @@ fn a_fence_passes_and_defeats_its_attempt() {
     let fence = Footprint { read_version: None, ..footprint(0, &[], &key) };
     let mut checker = Checker::new(Version(10), WINDOW, u64::MAX);
     let verdicts = checker.check(Version(11), &[fence, footprint(10, &key, &[])]);
-    assert_eq!(outcomes(verdicts), [Outcome::Pass, Outcome::Conflict(key[0].clone())]);
+    assert_eq!(verdicts, [Verdict::Pass, Verdict::Conflict(key[0].clone())]);
 }
 
 #[test]
 fn a_read_version_from_before_the_opening_is_too_old_even_with_no_reads() {
     let mut checker = Checker::new(Version(10), WINDOW, u64::MAX);
     let verdicts = checker.check(Version(11), &[footprint(9, &[], &[]), footprint(10, &[], &[])]);
-    assert_eq!(outcomes(verdicts), [Outcome::TooOld, Outcome::Pass]);
+    assert_eq!(verdicts, [Verdict::TooOld, Verdict::Pass]);
 }
 
 #[test]
@@ -126,8 +109,8 @@ fn history_that_outgrows_its_memory_is_shortened_and_not_ignored() {
     checker.check(Version(2), &[footprint(0, &[], &large)]);
     let batch = [0, 1, 2].map(|read_version| footprint(read_version, &large, &[]));
     assert_eq!(
-        outcomes(checker.check(Version(3), &batch)),
-        [Outcome::TooOld, Outcome::Conflict(large[0].clone()), Outcome::Pass]
+        checker.check(Version(3), &batch),
+        [Verdict::TooOld, Verdict::Conflict(large[0].clone()), Verdict::Pass]
     );
 }
 
