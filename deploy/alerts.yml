@@ -45,6 +45,12 @@ groups:
         annotations:
           summary: The disk of {{ $labels.instance }} will soon be full. Add nodes, or clear data.
 
+      - alert: LedgerlineCertificateExpiring
+        expr: min by (job) (ledgerline_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: A node's certificate expires within 30 days. Renew it, and the clients' too.
+
       - alert: LedgerlineRecoveringOften
         expr: sum by (job) (increase(ledgerline_recoveries_total[10m])) > 5
         for: 15m

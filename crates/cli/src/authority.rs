@@ -7,7 +7,7 @@ use std::{fs, io, path::Path, time::Duration};
 
 use anyhow::{Context, Result};
 use ledgerline_protocol::Trust;
-use ledgerline_runtime::real::certificate_name;
+use ledgerline_runtime::real::{Tls, certificate_name};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
     Issuer, KeyPair, KeyUsagePurpose,
@@ -82,6 +82,12 @@ impl Authority {
         }
         Ok(())
     }
+}
+
+/// When a process's own certificate expires.
+pub fn expiry(tls: &Tls) -> Result<OffsetDateTime> {
+    let (_, certificate) = x509_parser::parse_x509_certificate(tls.certificate())?;
+    Ok(certificate.validity().not_after.to_datetime())
 }
 
 pub fn file_name(kind: Trust) -> &'static str {

@@ -3,33 +3,48 @@
 use std::{
     fmt::Display,
     io::{self, IsTerminal, Write},
+    time::{Duration, Instant},
 };
+
+const REPEAT_AFTER: Duration = Duration::from_secs(1);
 
 /// Writes a line to standard error. Unlike `eprintln!`, carries on if nobody reads it any more.
 pub fn note(line: impl Display) {
     _ = writeln!(io::stderr(), "{line}");
 }
 
+/// Writes a command's result to standard output. Unlike `print!`, lets a reader leave early.
+pub fn print(text: impl Display) -> io::Result<()> {
+    match io::stdout().write_all(text.to_string().as_bytes()) {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        outcome => outcome,
+    }
+}
+
 /// One line on standard error, rewritten in place on a terminal and repeated elsewhere.
 #[derive(Default)]
 pub struct Progress {
-    shown: String,
+    shown: Option<(String, Instant)>,
 }
 
 impl Progress {
     pub fn show(&mut self, line: String) {
+        let is_stale = |(old, at): &(String, Instant)| *old != line && at.elapsed() >= REPEAT_AFTER;
         if io::stderr().is_terminal() {
-            eprint!("\r\x1b[K{line}");
-        } else if line != self.shown {
+            // Without wrapping, which would leave all but the last row behind.
+            eprint!("\r\x1b[K\x1b[?7l{line}\x1b[?7h");
+        } else if self.shown.as_ref().is_none_or(is_stale) {
             note(&line);
+        } else {
+            return;
         }
-        self.shown = line;
+        self.shown = Some((line, Instant::now()));
     }
 }
 
 impl Drop for Progress {
     fn drop(&mut self) {
-        if io::stderr().is_terminal() && !self.shown.is_empty() {
+        if io::stderr().is_terminal() && self.shown.is_some() {
             eprint!("\r\x1b[K");
         }
     }

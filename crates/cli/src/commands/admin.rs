@@ -106,7 +106,7 @@ async fn wait_until_drained(cluster: &Cluster, machines: &[Machine]) -> Result<(
 
 fn describe_drain(status: &Status, machines: &[Machine]) -> String {
     if let Some(reason) = &status.waiting_for {
-        return format!("The cluster is unavailable: {reason}");
+        return format!("The cluster is waiting for {reason}");
     }
     let nodes = status.nodes.iter().filter(|node| machines.contains(&node.info.process.machine));
     let bytes = nodes.clone().filter_map(|node| Some(node.report.storage.as_ref()?.bytes)).sum();

@@ -8,7 +8,10 @@ use clap::Args;
 use ledgerline_runtime::race;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::local::{LocalCluster, Plan};
+use crate::{
+    local::{LocalCluster, Plan},
+    progress,
+};
 
 const SLOW_START: Duration = Duration::from_secs(30);
 
@@ -82,9 +85,7 @@ async fn host(plan: Plan) -> Result<()> {
             if let Err(error) = cluster.node(index).check_running()
                 && ended.insert(index)
             {
-                crate::progress::note(format_args!(
-                    "{error}. Its argv in nodes.json starts it again."
-                ));
+                progress::note(format_args!("{error}. Its argv in nodes.json starts it again."));
             }
         }
     }
@@ -103,15 +104,16 @@ async fn hint_if_slow(cluster_file: PathBuf) -> std::convert::Infallible {
 fn print_welcome(cluster: &LocalCluster) {
     let (plan, file) = (cluster.plan(), cluster.cluster_file());
     let (program, file) = (plan.program.display(), file.display());
-    println!(
+    _ = progress::print(format_args!(
         "Ledgerline is ready: {} nodes, from {} upward. Ctrl-C stops them.
 
   export LEDGERLINE_CLUSTER={file}
   {program} status
   {program} shell
   {program} bench quillbox
+
 ",
         plan.nodes,
         plan.address(0),
-    );
+    ));
 }

@@ -11,10 +11,11 @@ mod status;
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Error, Result};
 use clap::{Args, Parser};
-use ledgerline_client::Database;
-use ledgerline_protocol::{Address, ClusterFile};
+use ledgerline_client::{Database, admin::AdminError};
+use ledgerline_protocol::{Address, ClusterFile, status::Status};
+use ledgerline_rpc::RpcError;
 use ledgerline_runtime::real::{self, Tls};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Builder;
@@ -130,9 +131,23 @@ struct Cluster {
 }
 
 impl Cluster {
-    async fn status(&self) -> Result<ledgerline_protocol::status::Status> {
-        Ok(ledgerline_client::admin::status(self.database.rpc(), &self.file).await?)
+    async fn status(&self) -> Result<Status> {
+        let status = ledgerline_client::admin::status(self.database.rpc(), &self.file).await;
+        status.map_err(Error::from).map_err(|error| match is_refusal(&error) {
+            true => error,
+            false => {
+                error.context("no node in the cluster file answers: start one, or correct the file")
+            }
+        })
     }
+}
+
+/// Whether a node has said that it will not talk to us, which waiting does not cure.
+fn is_refusal(error: &Error) -> bool {
+    matches!(
+        error.downcast_ref(),
+        Some(AdminError::Unreachable { reason: RpcError::Refused(_), .. })
+    )
 }
 
 fn parse_address(text: &str) -> Result<Address, &'static str> {

@@ -55,7 +55,8 @@ async fn a_node_without_its_cluster_is_alive_but_not_ready() {
 
 #[tokio::test]
 async fn prometheus_accepts_the_rules_and_scrapes_every_metric_that_they_use() {
-    let fixture = Fixture::start(|plan| plan.metrics_base_port = Some(24600)).await;
+    let fixture =
+        Fixture::start(|plan| (plan.metrics_base_port, plan.tls) = (Some(24600), true)).await;
     let plan = fixture.cluster.plan();
     let targets = [0, 1, 2].map(|index| plan.metrics_address(index).unwrap());
     increment(fixture.cluster.database()).await;

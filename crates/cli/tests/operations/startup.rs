@@ -42,6 +42,7 @@ async fn the_file_of_another_cluster_is_refused() {
 
     run(&["status", "--cluster", other]).await.fails_with(&["check the cluster file"]);
     run(&["shell", "--cluster", other, "-e", "get a"]).await.fails_with(&["cluster file"]);
+    run(&fourth_node(&plan, &["--cluster", other])).await.fails_with(&["check the cluster file"]);
     fixture.cluster.node(2).kill();
     let data = plan.data_dir(2);
     let old_data = fourth_node(&plan, &["--cluster", other, "--data-dir", data.to_str().unwrap()]);

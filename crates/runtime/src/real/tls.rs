@@ -46,6 +46,7 @@ pub fn certificate_name(kind: Trust) -> &'static str {
 #[derive(Clone)]
 pub struct Tls {
     kind: Trust,
+    certificate: Arc<[u8]>,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
 }
@@ -107,11 +108,21 @@ impl Tls {
             .with_client_cert_verifier(verifier.build()?)
             .with_single_cert(vec![own.clone()], key)?;
         server.send_tls13_tickets = 0;
-        Ok(Self { kind, connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
+        Ok(Self {
+            kind,
+            certificate: own[..].into(),
+            connector: Arc::new(client).into(),
+            acceptor: Arc::new(server).into(),
+        })
     }
 
     pub fn kind(&self) -> Trust {
         self.kind
+    }
+
+    /// In DER.
+    pub fn certificate(&self) -> &[u8] {
+        &self.certificate
     }
 
     pub(super) async fn connect(&self, stream: TcpStream) -> io::Result<Box<dyn Socket>> {

@@ -5,21 +5,28 @@ mod monitor;
 
 use std::{net::SocketAddr, path::PathBuf, rc::Rc, sync::Arc, time::Duration};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use clap::{Args, ValueEnum};
+use futures::{StreamExt, stream::FuturesUnordered};
 use ledgerline_engine::RocksEngine;
-use ledgerline_protocol::{Address, Machine, Trust, status::NodeClass};
-use ledgerline_runtime::real::{self, TcpListener};
+use ledgerline_protocol::{
+    Address, ClusterFile, Machine, Trust, messages::control::Identify, status::NodeClass,
+};
+use ledgerline_rpc::{Rpc, RpcError};
+use ledgerline_runtime::Disk;
+use ledgerline_runtime::real::{self, TcpListener, Tls};
 use ledgerline_server::{Hardware, NodeHandle, NodeOptions, Settings};
+use time::OffsetDateTime;
 use tokio::signal::unix::{SignalKind, signal};
 
-use self::logging::LogFormat;
+use self::{logging::LogFormat, monitor::Monitored};
 use super::{ClusterArgs, parse_address};
-use crate::resources;
+use crate::{authority, resources};
 
 /// A node that runs gives up on its hand-over sooner. This is for one that is stuck starting.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(10);
+const SEEDS_TIMEOUT: Duration = Duration::from_millis(300);
 const MEMORY_BYTES_MIN: u64 = 32 << 20;
 
 #[derive(Args)]
@@ -90,18 +97,19 @@ impl Node {
         logging::start(self.log_format);
 
         let (cluster, tls) = self.cluster.load()?;
-        ensure!(
-            tls.as_ref().is_none_or(|tls| tls.kind() == Trust::Node),
-            "the certificate is not a node's: use node.pem from `ledgerline certificates`"
-        );
+        let certificate_expiry = tls.as_ref().map(check_certificate).transpose()?;
         let settings = self.settings()?;
         let listen = self.listen_address(tls.is_some()).await?;
         let disk = resources::lock_folder(&self.data_dir).await?;
+        let runtime = real::runtime(tls.clone());
+        if disk.list().await?.is_empty() {
+            check_seeds(&Rpc::new(runtime.clone(), cluster.id), &cluster).await?;
+        }
         let listener = resources::bind(listen, || TcpListener::bind(listen, tls.clone())).await?;
         let engine_bytes = (settings.memory_bytes / 100 * 45) as usize;
         let engine = RocksEngine::new(self.data_dir.join("storage"), engine_bytes)?;
         let hardware = Hardware {
-            runtime: real::runtime(tls),
+            runtime,
             listener: Box::new(listener),
             disk: Arc::new(disk),
             engine: Rc::new(engine),
@@ -115,7 +123,8 @@ impl Node {
         };
         let handle = NodeHandle::default();
         if let Some(address) = self.metrics {
-            monitor::start(address, handle.clone()).await?;
+            monitor::start(address, Monitored { handle: handle.clone(), certificate_expiry })
+                .await?;
         }
         tokio::spawn(leave_when_told(handle.clone())?);
         let running = ledgerline_server::run(options, hardware, handle);
@@ -166,6 +175,41 @@ impl From<Class> for NodeClass {
             Class::Storage => Self::Storage,
             Class::Pipeline => Self::Pipeline,
         }
+    }
+}
+
+/// Returns when it expires.
+fn check_certificate(tls: &Tls) -> Result<OffsetDateTime> {
+    ensure!(
+        tls.kind() == Trust::Node,
+        "the certificate is not a node's: use node.pem from `ledgerline certificates`"
+    );
+    let expiry = authority::expiry(tls)?;
+    ensure!(
+        expiry > OffsetDateTime::now_utc(),
+        "the certificate expired on {}: renew it with `ledgerline certificates`",
+        expiry.date(),
+    );
+    Ok(expiry)
+}
+
+/// Stops a new node that its seeds will not have, before it ties its folder to the wrong cluster.
+/// Seeds that are silent prove nothing: they may be starting too.
+async fn check_seeds(rpc: &Rpc, cluster: &ClusterFile) -> Result<()> {
+    let ask =
+        async |seed| (seed, rpc.runtime().timeout(SEEDS_TIMEOUT, rpc.call(seed, &Identify)).await);
+    let mut answers: FuturesUnordered<_> = cluster.seeds.iter().map(ask).collect();
+    let mut refusal = None;
+    while let Some((seed, answer)) = answers.next().await {
+        match answer {
+            Ok(Ok(_)) => return Ok(()),
+            Ok(Err(error @ RpcError::Refused(_))) => refusal = Some((seed, error)),
+            _ => {}
+        }
+    }
+    match refusal {
+        Some((seed, error)) => bail!("{seed} {error}"),
+        None => Ok(()),
     }
 }
 

@@ -1,18 +1,18 @@
 //! Carrying statements out.
 
 use std::{
-    fmt::Write as _,
-    io::{self, Write},
+    fmt::Write,
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use ledgerline_client::{Database, Error, Options, Scan, SystemKeys, Transaction};
 
 use super::statement::{FORMS, Operation, Rows, SYNTAX, Statement};
 use crate::{
     commands::{Cluster, status::Report},
     escape::{self, Escaped},
+    progress,
 };
 
 pub struct Session {
@@ -51,7 +51,7 @@ impl Session {
                     Ok(output) => output,
                     Err(error) => return Err(self.explain(error).await),
                 };
-                io::stdout().write_all(output.as_bytes())?;
+                progress::print(output)?;
             }
         }
         Ok(())
@@ -122,10 +122,11 @@ impl Session {
         if !matches!(error.downcast_ref(), Some(Error::TimedOut | Error::CommitTimedOut)) {
             return error;
         }
-        match self.cluster.status().await.map(|status| status.waiting_for.or(status.limited_by)) {
-            Ok(None) => error,
-            Ok(Some(reason)) => anyhow::anyhow!("{error}: {reason}"),
-            Err(reason) => anyhow::anyhow!("{error}: {reason}"),
+        match self.cluster.status().await.map(|status| (status.waiting_for, status.limited_by)) {
+            Ok((Some(what), _)) => anyhow!("{error}: the cluster is waiting for {what}"),
+            Ok((None, Some(limit))) => anyhow!("{error}: {limit}"),
+            Ok((None, None)) => error,
+            Err(reason) => anyhow!("{error}: {reason:#}"),
         }
     }
 }

@@ -7,13 +7,11 @@ use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::Result;
 use clap::Args;
-use ledgerline_client::admin::AdminError;
 use ledgerline_protocol::status::{NodeStatus, Status};
-use ledgerline_rpc::RpcError;
 pub use text::Report;
 
-use super::{Cluster, ClusterArgs};
-use crate::progress::Progress;
+use super::{Cluster, ClusterArgs, is_refusal};
+use crate::progress::{Progress, print};
 
 const POLL: Duration = Duration::from_millis(250);
 /// The controller's news can be a second old, so one good answer proves little.
@@ -42,14 +40,12 @@ impl ShowStatus {
         }
         let answer = cluster.status().await;
         match &answer {
-            Ok(status) if self.json => println!("{:#}", json::status(status)),
-            Ok(status) => print!("{}", Report(status)),
+            Ok(status) if self.json => print(format_args!("{:#}\n", json::status(status)))?,
+            Ok(status) => print(Report(status))?,
             Err(error) if self.json => {
-                let (waiting_for, unheard) = (Some(error.to_string()), cluster.file.seeds);
-                println!(
-                    "{:#}",
-                    json::status(&Status { waiting_for, unheard, ..Status::default() })
-                );
+                let (waiting_for, unheard) = (Some(format!("{error:#}")), cluster.file.seeds);
+                let status = Status { waiting_for, unheard, ..Status::default() };
+                print(format_args!("{:#}\n", json::status(&status)))?;
             }
             Err(_) => {}
         }
@@ -63,20 +59,13 @@ async fn wait_until_healthy(cluster: &Cluster) -> Result<()> {
         let trouble = match cluster.status().await {
             Ok(status) => (!is_healthy(&status)).then(|| Report(&status).verdict()),
             Err(error) if is_refusal(&error) => return Err(error),
-            Err(error) => Some(error.to_string()),
+            Err(error) => Some(format!("{error:#}")),
         };
         in_a_row = if trouble.is_some() { 0 } else { in_a_row + 1 };
         trouble.into_iter().for_each(|trouble| progress.show(format!("Waiting. {trouble}")));
         tokio::time::sleep(POLL).await;
     }
     Ok(())
-}
-
-fn is_refusal(error: &anyhow::Error) -> bool {
-    matches!(
-        error.downcast_ref(),
-        Some(AdminError::Unreachable { reason: RpcError::Refused(_), .. })
-    )
 }
 
 /// Whether there is nothing for an operator to do, or to wait for, before stopping a machine.
@@ -90,6 +79,7 @@ fn is_healthy(status: &Status) -> bool {
     status.available
         && status.failures_survivable as usize >= achievable
         && status.distribution.as_ref().is_some_and(|map| map.copies_min >= 3)
+        && status.unheard.is_empty()
         && !status.nodes.iter().any(|node| in_trouble(node) && !is_excluded(status, node))
 }
 

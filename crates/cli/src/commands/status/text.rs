@@ -48,8 +48,8 @@ impl fmt::Display for Report<'_> {
 impl Report<'_> {
     pub(super) fn verdict(&self) -> String {
         if !self.0.available {
-            let reason = self.0.waiting_for.as_deref().unwrap_or("a recovery is under way");
-            return format!("UNAVAILABLE: {reason}");
+            let reason = self.0.waiting_for.as_deref().unwrap_or("a recovery");
+            return format!("UNAVAILABLE, and waiting for {reason}");
         }
         let state = if is_healthy(self.0) { "Healthy" } else { "Available, but DEGRADED" };
         match self.0.failures_survivable {
@@ -172,6 +172,8 @@ impl Report<'_> {
 
     fn next_steps(&self) -> Vec<String> {
         let mut steps = self.steps_for_nodes();
+        let unheard = self.0.unheard.iter().filter(|_| self.0.available);
+        steps.extend(unheard.map(|at| format!("Start {at}, or wait until it has been replaced.")));
         steps.truncate(ROWS_MAX);
         if !self.0.available {
             steps.push(match self.0.generation {

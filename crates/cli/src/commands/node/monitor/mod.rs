@@ -13,7 +13,8 @@ use hyper::{
     service::service_fn,
 };
 use hyper_util::rt::TokioIo;
-use ledgerline_server::{NodeHandle, Observation};
+use ledgerline_server::NodeHandle;
+use time::OffsetDateTime;
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::Semaphore,
@@ -29,7 +30,13 @@ const REQUEST_BYTES_MAX: usize = 16 << 10;
 const OBSERVE_TIMEOUT: Duration = Duration::from_secs(2);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
-pub async fn start(address: SocketAddr, node: NodeHandle) -> Result<()> {
+#[derive(Clone)]
+pub struct Monitored {
+    pub handle: NodeHandle,
+    pub certificate_expiry: Option<OffsetDateTime>,
+}
+
+pub async fn start(address: SocketAddr, node: Monitored) -> Result<()> {
     let listener = resources::bind(address, || std::net::TcpListener::bind(address)).await?;
     listener.set_nonblocking(true)?;
     let tokio = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -43,7 +50,7 @@ pub async fn start(address: SocketAddr, node: NodeHandle) -> Result<()> {
     Ok(())
 }
 
-async fn serve(listener: TcpListener, node: NodeHandle) {
+async fn serve(listener: TcpListener, node: Monitored) {
     let places = Arc::new(Semaphore::new(CONNECTIONS_MAX));
     while let Ok(place) = places.clone().acquire_owned().await {
         let Ok((stream, _)) = listener.accept().await else {
@@ -58,10 +65,9 @@ async fn serve(listener: TcpListener, node: NodeHandle) {
     }
 }
 
-async fn converse(stream: TcpStream, node: &NodeHandle) -> hyper::Result<()> {
+async fn converse(stream: TcpStream, node: &Monitored) -> hyper::Result<()> {
     let service = service_fn(|request: Request<Incoming>| async move {
-        let observation = timeout(OBSERVE_TIMEOUT, node.observe()).await.ok().flatten();
-        let (status, body) = answer(request.uri().path(), observation);
+        let (status, body) = answer(request.uri().path(), node).await;
         let response = Response::builder().status(status);
         let response = response.header(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8");
         Ok::<_, Infallible>(response.body(body).expect("a valid response"))
@@ -71,12 +77,14 @@ async fn converse(stream: TcpStream, node: &NodeHandle) -> hyper::Result<()> {
     http.serve_connection(TokioIo::new(stream), service).await
 }
 
-fn answer(path: &str, observation: Option<Observation>) -> (StatusCode, String) {
-    let Some(observation) = observation else {
+async fn answer(path: &str, node: &Monitored) -> (StatusCode, String) {
+    let Ok(Some(observation)) = timeout(OBSERVE_TIMEOUT, node.handle.observe()).await else {
         return (StatusCode::SERVICE_UNAVAILABLE, "the node is starting, or stuck\n".into());
     };
     match (path, observation.unready) {
-        ("/metrics", _) => (StatusCode::OK, prometheus::render(&observation)),
+        ("/metrics", _) => {
+            (StatusCode::OK, prometheus::render(&observation, node.certificate_expiry))
+        }
         ("/health", _) => (StatusCode::OK, "alive\n".into()),
         ("/ready", None) => (StatusCode::OK, "ready\n".into()),
         ("/ready", Some(why)) => (StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {why}\n")),

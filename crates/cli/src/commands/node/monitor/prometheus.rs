@@ -4,16 +4,21 @@ use std::fmt::{Display, Write};
 
 use ledgerline_protocol::status::{NodeReport, Status};
 use ledgerline_server::{Histogram, Metrics, Observation};
+use time::OffsetDateTime;
 
 use crate::{commands::status, resources};
 
-pub fn render(observation: &Observation) -> String {
+pub fn render(observation: &Observation, certificate_expiry: Option<OffsetDateTime>) -> String {
     let mut page = Page::default();
     page.gauge("ready", "Whether /ready succeeds.", u8::from(observation.unready.is_none()));
     page.gauge("generation", "The newest generation that the node knows.", observation.generation);
     page.family("queue_depth", "gauge", "How much waits in each queue, in the unit that it names.");
     for (queue, depth) in &observation.queues {
         page.sample(format_args!("queue_depth{{queue={queue:?}}}"), depth);
+    }
+    if let Some(expiry) = certificate_expiry {
+        let help = "When the node's certificate expires, in Unix time.";
+        page.gauge("certificate_expiry_timestamp_seconds", help, expiry.unix_timestamp());
     }
     page.work(&observation.metrics);
     page.node(&observation.report);
@@ -80,7 +85,8 @@ impl Page {
 
     fn cluster(&mut self, status: &Status) {
         let down = status.nodes.iter().filter(|node| node.down_for.is_some());
-        let down = down.filter(|node| !status::is_excluded(status, node)).count();
+        let down =
+            down.filter(|node| !status::is_excluded(status, node)).count() + status.unheard.len();
         let gauges = [
             ("available", "Whether commits and all reads can succeed.", status.available.into()),
             (
