@@ -44,8 +44,9 @@ pub async fn check_replicas(
     let rows = read_all(&database.with_options(Options::system()), SHARDS).await?;
     let shards = rows.iter().map(|(_, value)| Shard::decode(value).map_err(|e| e.to_string()));
     let shards = shards.collect::<Result<Vec<_>, _>>()?;
-    let ends = [&KeyRange::ALL.begin].into_iter().chain(shards.iter().map(|s| &s.range.end));
-    let begins = shards.iter().map(|shard| &shard.range.begin).chain([&KeyRange::ALL.end]);
+    let all = KeyRange::ALL;
+    let ends = [&all.begin].into_iter().chain(shards.iter().map(|s| &s.range.end));
+    let begins = shards.iter().map(|shard| &shard.range.begin).chain([&all.end]);
     if !ends.eq(begins) {
         return Ok(Some("the shard map has a gap or an overlap".into()));
     }
