@@ -62,3 +62,9 @@ Found by the simulator's lasting faults: two machines could hear no other node, 
 without them, and one client never learned of it. A client follows the view from three nodes and prefers
 coordinators, which are on different machines, but it kept for good any stand-in that it had taken
 during earlier trouble. Stand-ins now make way after five seconds.
+
+## A wiped seed could not find its cluster, and nor could the tools
+
+Seed 13256 at 58e8354. All of a cluster file's seeds but one had been removed, and that one came back
+with an empty disk. It knew nobody, so `status` and `configure` found no cluster. The controller now
+tells the seeds the record every two seconds.

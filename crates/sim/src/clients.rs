@@ -2,7 +2,8 @@
 
 use std::{cell::RefCell, rc::Rc};
 
-use ledgerline_protocol::Trust;
+use ledgerline_client::Database;
+use ledgerline_protocol::{ClusterFile, Trust};
 use ledgerline_runtime::Signal;
 
 use crate::{
@@ -20,8 +21,15 @@ pub struct Client {
     history: History,
     closing: Signal<bool>,
     rushes: Signal<u64>,
-    /// The process, and which of its workers are still at work.
-    running: RefCell<Option<(Process, Signal<Vec<bool>>)>>,
+    running: RefCell<Option<Running>>,
+}
+
+struct Running {
+    process: Process,
+    database: Database,
+    file: ClusterFile,
+    /// Which of its workers are still at work.
+    working: Signal<Vec<bool>>,
 }
 
 impl Client {
@@ -44,7 +52,7 @@ impl Client {
     }
 
     pub fn process(&self) -> Option<Process> {
-        self.running.borrow().as_ref().map(|(process, _)| process.clone())
+        self.running.borrow().as_ref().map(|running| running.process.clone())
     }
 
     /// Kills the process, whatever it is in the middle of, and starts another.
@@ -70,7 +78,22 @@ impl Client {
                 working.update(|working| working[index] = false);
             });
         }
-        self.running.replace(Some((process, working)));
+        self.running.replace(Some(Running {
+            process,
+            database,
+            file: self.cluster.file(),
+            working,
+        }));
+    }
+
+    /// Whether every seed and coordinator that it has heard of is gone for good. Then nothing but a
+    /// newer cluster file can help it.
+    pub fn is_stranded(&self) -> bool {
+        self.running.borrow().as_ref().is_some_and(|Running { database, file, .. }| {
+            let view = database.view().get();
+            let coordinators = view.iter().flat_map(|view| view.record.coordinators.addresses());
+            coordinators.chain(&file.seeds).all(|node| self.cluster.machine_at(node).is_none())
+        })
     }
 
     /// Has the workers start a few transactions now.
@@ -86,7 +109,7 @@ impl Client {
     /// Names a worker that has not finished, if there is one.
     pub fn still_working(&self) -> Option<String> {
         let running = self.running.borrow();
-        let index = running.as_ref()?.1.read(|working| working.iter().position(|&at| at))?;
+        let index = running.as_ref()?.working.read(|working| working.iter().position(|&at| at))?;
         Some(format!("{} is stuck in {:?}", self.name, self.workloads[index]))
     }
 }

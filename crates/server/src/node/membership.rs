@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, rc::Rc, sync::Arc, time::Duration};
 use futures::{StreamExt, stream::FuturesUnordered};
 use ledgerline_protocol::{
     Address, Record,
-    messages::control::{FindController, Heartbeat, HeartbeatReply, Sighting},
+    messages::control::{FindController, Heartbeat, HeartbeatReply, Learn, Sighting},
     status::NodeReport,
 };
 use ledgerline_rpc::RpcError;
@@ -22,6 +22,7 @@ const REDIAL_DELAY: Duration = Duration::from_millis(100);
 /// If the coordinators that a node knows stay silent this long, they may all have been replaced.
 const WIDER_SEARCH_AFTER: Duration = Duration::from_secs(1);
 const SEEDS_ASKED_MAX: usize = 8;
+const INFORM_SEEDS_EVERY: Duration = Duration::from_secs(2);
 const LOAD_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Node {
@@ -32,6 +33,20 @@ impl Node {
             if self.host.controller.update(Option::take).is_some() {
                 tracing::info!(%controller, "lost touch with the controller");
             }
+        }
+    }
+
+    /// A seed that has lost its disk, and whose fellow seeds have all left, cannot find the cluster.
+    /// Nor then can anybody who has only the cluster file. So the controller finds the seed.
+    pub(super) async fn keep_seeds_informed(self: Rc<Self>) {
+        loop {
+            self.controller.wait_until(Option::is_some).await;
+            if let Some(record) = self.host.record() {
+                for seed in self.cluster.seeds.iter().take(SEEDS_ASKED_MAX) {
+                    drop(self.host.rpc.call(seed, &Learn(record.clone())));
+                }
+            }
+            self.host.runtime.sleep(INFORM_SEEDS_EVERY).await;
         }
     }
 

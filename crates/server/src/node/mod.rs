@@ -150,6 +150,7 @@ pub async fn run(
         });
         tasks.spawn(node.clone().accept(listener));
         tasks.spawn(node.clone().stay_member());
+        tasks.spawn(node.clone().keep_seeds_informed());
         tasks.spawn(node.clone().follow_generations());
         tasks.spawn(node.clone().distribute_when_named(database));
         tasks.spawn(node.clone().remember_records(file, identity));

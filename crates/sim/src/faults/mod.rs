@@ -146,6 +146,10 @@ impl Storm {
         let bookkeeping = race(self.forgive_healed_damage(), self.take_disk_images());
         race(self.cluster.sleep(weather.duration), race(strikes, bookkeeping)).await;
         while raging.next().await.is_some() {}
+        self.clients
+            .iter()
+            .filter(|client| client.is_stranded())
+            .for_each(|client| client.restart());
     }
 
     async fn next_moment(&self, weather: &Weather) -> Victims {
