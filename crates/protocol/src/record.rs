@@ -95,7 +95,9 @@ impl Coordinators {
         let survives = |&place: &usize| !lost.contains(&self.members[place].machine);
         let survivors: Vec<_> = places.clone().filter(survives).collect();
         match survivors.len() {
-            count if count < self.votes_needed() && places.len() - count < COPIES => (survivors, count),
+            count if count < self.votes_needed() && places.len() - count < COPIES => {
+                (survivors, count)
+            }
             _ => (places.collect(), self.votes_needed()),
         }
     }

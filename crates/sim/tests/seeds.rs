@@ -34,7 +34,7 @@ fn a_fresh_slice_of_seeds_passes() {
     let summary = sweep(seeds, cores, 5, |report| {
         report.violation.iter().for_each(|why| println!("seed {} FAILED: {why}", report.seed));
     });
-    assert_eq!(summary.failed, [], "replay one with `ledgerline-sim --seed N --trace`");
+    assert_eq!(summary.failed, [0u64; 0], "replay one with `ledgerline-sim --seed N --trace`");
 }
 
 /// Otherwise a failure could vanish just when somebody looks at it.

@@ -65,7 +65,16 @@ async fn send_one_of_each(peer: &Peer, now: Version) {
 
     let _watch = peer.stream(&Watch { version: version(now), key: key(), value: Some(key()) });
     peer.call(&GetReadVersion { ordinal, priority, transactions: number() as u32 });
-    peer.call(&Commit { ordinal, priority, holds_turn: false, id, read_version, reads, writes, mutations });
+    peer.call(&Commit {
+        ordinal,
+        priority,
+        holds_turn: false,
+        id,
+        read_version,
+        reads,
+        writes,
+        mutations,
+    });
     peer.call(&ResolveCommits { ordinal, attempts: vec![(id, version(now)); random_range(0..3)] });
     peer.call(&Get { version: version(now), key: key() });
     peer.call(&Scan {

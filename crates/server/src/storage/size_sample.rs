@@ -32,6 +32,12 @@ pub struct SizeSample {
     total: u64,
 }
 
+impl Default for SizeSample {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
 impl SizeSample {
     pub fn new() -> Self {
         Self {
