@@ -9,7 +9,7 @@ use std::{cmp::Reverse, pin::Pin, sync::Arc, task::Poll, time::Duration};
 use futures::future::poll_fn;
 use ledgerline_protocol::messages::Call;
 use ledgerline_rpc::{PendingReply, RpcError};
-use ledgerline_runtime::{Instant, Runtime, probe, race};
+use ledgerline_runtime::{Instant, Runtime, probe};
 use smallvec::SmallVec;
 
 use super::{
@@ -74,13 +74,7 @@ impl Cluster {
                 None => (!excuses.is_empty()).then_some(patience.last_hope),
             };
             let landed = match wait {
-                Some(wait) => {
-                    let alarm = async {
-                        self.alarms.until(now + wait).await;
-                        None
-                    };
-                    race(async { Some(flights.next().await) }, alarm).await
-                }
+                Some(wait) => runtime.timeout(wait, flights.next()).await.ok(),
                 None => Some(flights.next().await),
             };
             now = runtime.now();

@@ -2,7 +2,6 @@
 //! do when they fail. It hides every failure that it can, and knows nothing of what a transaction
 //! means.
 
-mod alarms;
 mod commits;
 mod hedge;
 mod locations;
@@ -24,10 +23,7 @@ pub(crate) use read_versions::ReadVersion;
 pub(crate) use storage::Wanted;
 pub(crate) use turns::Claim;
 
-use self::{
-    alarms::Alarms, commits::Doubts, locations::Locations, proxies::Pipeline,
-    read_versions::ReadVersions,
-};
+use self::{commits::Doubts, locations::Locations, proxies::Pipeline, read_versions::ReadVersions};
 
 pub(crate) struct Cluster {
     pub rpc: Rpc,
@@ -36,7 +32,6 @@ pub(crate) struct Cluster {
     read_versions: ReadVersions,
     doubts: Doubts,
     locations: Locations,
-    alarms: Alarms,
 }
 
 impl Cluster {
@@ -48,7 +43,6 @@ impl Cluster {
             pipeline: Signal::default(),
             read_versions: ReadVersions::default(),
             locations: Locations::default(),
-            alarms: Alarms::default(),
         }
     }
 
@@ -66,7 +60,6 @@ impl Cluster {
             self.serve_rounds(Priority::System).boxed(),
             self.resolve_doubts().boxed(),
             self.look_up_locations().boxed(),
-            self.alarms.ring(self.runtime()).boxed(),
         ];
         // Unlike a join, this polls only the loop that was woken.
         FuturesUnordered::from_iter(loops).count().await;

@@ -22,7 +22,7 @@ use crate::{Error, Result, error::Setback};
 
 /// A round waits for the one before it, which makes rounds grow with the load. But it waits no
 /// longer than this, or a distant cluster would cost two round trips.
-const GATHERING_MAX: Duration = Duration::from_millis(2);
+const GATHERING_MAX: Duration = Duration::from_millis(3);
 const ROUNDS_IN_FLIGHT_MAX: usize = 8;
 const HEDGE: Duration = Duration::from_millis(20);
 
@@ -97,8 +97,7 @@ impl Cluster {
             if in_flight.len() >= ROUNDS_IN_FLIGHT_MAX {
                 one_ends(&mut in_flight).await;
             } else if !in_flight.is_empty() {
-                let gathered = self.alarms.until(self.runtime().now() + GATHERING_MAX);
-                race(one_ends(&mut in_flight), gathered).await;
+                _ = self.runtime().timeout(GATHERING_MAX, one_ends(&mut in_flight)).await;
             }
             in_flight.extend(open.update(Option::take).map(|round| self.serve(priority, round)));
         }
