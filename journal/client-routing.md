@@ -1,0 +1,79 @@
+# Which server the client asks, and when
+
+## The problem
+
+One frozen replica must cost a request under 50 ms, and nothing once it is known. The client must use at
+most half of FoundationDB's 0.9 to 1.6 ms of CPU for a save. And a server pays more for a system call than
+for a message, so requests should arrive together.
+
+The alternatives are switches in 204e322, removed in 57a54fb. All figures are from `bench quillbox` on one
+32-core VM with a load average of 30 to 60 from other work, and data on tmpfs. **They are noisy**, and
+where that hides the answer we say so.
+
+## Hedging
+
+A read goes to the best replica, and to the next after 4 ms plus four times *that* replica's usual latency.
+Going by the next one's latency means that when all are slow, nobody hedges. The overdue request is kept,
+and its replica gets nothing more until it answers. So there are no probes to time, and no read is
+sacrificed to find out whether a frozen replica is back.
+
+One of three replicas frozen for 3 s of 6, at 2,000 saves a second, two runs each:
+
+| | slowest request, ms | save p99, ms |
+|---|---|---|
+| no freeze | 18, 23 | 10.5, 9.6 |
+| hedged (kept) | 26, 12 | 12.8, 6.8 |
+| not hedged | 3,013, 3,000 | 9.0, 4.5 |
+
+We expected the unhedged p99 to be ruined too. It is not, presumably because requests that pile up on
+the frozen replica raise its cost and steer the others away. Hedging saves the first few.
+
+Read versions and the resolving of commits use the same code across proxies. A commit cannot be hedged,
+so it goes to the proxy that answered last.
+
+At first "too old" from any replica ended the read. But a replica may keep a shorter window than its
+peers, so now the others are asked first (0e4182e).
+
+## Batching, replica choice and timers
+
+Medians of three runs, with the range. Five nodes.
+
+| | 1,000 saves/s: saves per server CPU-s | client µs a save | 6,000 saves/s: saves per server CPU-s | client µs a save |
+|---|---|---|---|---|
+| as first built | 737 (711-861) | 360 (287-361) | 1,983 (1,790-2,507) | 197 (153-197) |
+| read versions: send each round at once | 658 (654-805) | 339 (275-357) | 1,948 (1,719-2,240) | 170 (134-191) |
+| read versions: gather for a timer tick | 928 (765-1,095) | 256 (247-294) | 2,224 (1,926-2,499) | 138 (129-182) |
+| replica: latency × requests in flight | 569 (554-570) | 406 (326-462) | 1,697 (1,630-2,586) | 180 (177-206) |
+| replica: round robin | 682 (681-814) | 407 (285-427) | 1,988 (1,676-2,033) | 209 (136-221) |
+| an ordinary timer for each hedge | 766 (654-778) | 362 (335-374) | 1,987 (1,937-2,159) | 142 (130-187) |
+
+The left half used one client thread and 10 MB of data, the right half two threads and 100 MB.
+
+- **Replica choice.** We keep latency × (16 + requests in flight), so that a burst stays on one server.
+  At the low rate that beats the textbook product by 30% in server CPU, outside the noise. At the high rate
+  no difference shows.
+- **Read versions.** A round leaves when the one before it is back, or after a few milliseconds. Always
+  waiting for a timer tick saves about a quarter of the CPU at the low rate, but a sync's median went from
+  0.86 to 1.54 ms. We kept the latency: an idle server has CPU to spare, and rounds grow by themselves under
+  load. It may be worth trying again at the top rate on a quiet machine.
+- **Timers.** We guessed that a timer for each read would be dear, and built a table of coarse alarms that
+  one timer sweeps. The guess was wrong. No difference shows above, and in profiles at 5,000 saves a second,
+  timers and clock took 2.1% of the client's CPU with the table and 3.7% without. That does not pay for a
+  module, so we removed the table, and each hedge has an ordinary timer. The rest of this page was measured with it.
+
+Client CPU, load generator and checks included, is 0.08 ms a save at 9,600 saves a second on one thread,
+0.12 ms at 4,000 and 0.36 ms at 1,000. FoundationDB's figure was not measured side by side here.
+
+## A collapse that was not the client's
+
+With 10 MB of data (169 folders) and 6,000 saves a second offered, many runs fell to latencies of seconds
+and 600 µs of client CPU a save, and we suspected a storm of hedges. The profile was flat, and a closed loop
+with 5,000 clients showed 9.6 attempts for each save: they were conflicts. With 100 MB, and a load generator
+that no longer overlapped one editor's saves, none of 18 runs collapsed.
+
+## The location cache
+
+A stale location is harmless, so entries never expire, and are looked up again only when a replica fails a
+read. One background loop does all lookups and brings 64 neighbours from each side. In the staged test, 1,000
+concurrent reads of 1,000 cold shards cost at most 40 scans of the map. Lookups use a fresh read version, not
+the transaction's: an old snapshot of the map would name the old owners for as long as the transaction lives.
