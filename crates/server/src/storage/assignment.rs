@@ -92,7 +92,7 @@ impl Server {
                 .borrow_mut()
                 .end_flights(|range| assignment.ranges.max_over(range).is_none());
             self.assignment.replace(Some(assignment));
-            self.update_followed();
+            self.take_stock();
         }
     }
 
@@ -100,16 +100,15 @@ impl Server {
     /// Their versions may be older than any that the new owners have.
     pub async fn shed(&self) -> Ending {
         let pause = Duration::from_micros(self.host.settings.window_versions / 5);
-        let unassigned = |held: &RangeSet| held.without(self.assigned().ranges());
         loop {
-            let leaving = self.wait_for(|store| {
+            let leaving = self.wait_for(|_| {
                 self.assignment.borrow().as_ref()?;
-                let leaving = unassigned(&store.held().without([]));
-                (!leaving.is_empty() || self.assigned().is_empty()).then_some(leaving)
+                let surplus = self.surplus.borrow();
+                (!surplus.is_empty() || self.assigned().is_empty()).then(|| surplus.clone())
             });
             let leaving = leaving.await;
             self.host.runtime.sleep(pause).await;
-            for range in unassigned(&leaving).ranges() {
+            for range in leaving.without(self.assigned().ranges()).ranges() {
                 probe("storage: dropped a range");
                 self.store.borrow_mut().drop_range(range);
             }
@@ -117,13 +116,18 @@ impl Server {
                 return Ending::Emptied;
             }
             self.watches.wake_all();
-            self.update_followed();
+            self.take_stock();
         }
     }
 
-    fn update_followed(&self) {
-        let mut ranges = RangeSet::clone(&self.assigned());
-        self.store.borrow().held().ranges().for_each(|range| ranges.insert(range.clone(), ()));
+    /// Brings up to date all that depends on the assignment and on what is held.
+    fn take_stock(&self) {
+        let (assigned, store) = (self.assigned(), self.store.borrow());
+        self.missing.replace(assigned.without(store.held().ranges()));
+        self.surplus.replace(store.held().without(assigned.ranges()));
+        drop(store);
+        let mut ranges = RangeSet::clone(&assigned);
+        self.surplus.borrow().ranges().for_each(|range| ranges.insert(range.clone(), ()));
         if self.followed.read(|(_, followed)| !followed.iter().eq(ranges.ranges())) {
             self.followed.update(|followed| {
                 *followed = (followed.0 + 1, ranges.ranges().cloned().collect())

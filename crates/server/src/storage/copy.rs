@@ -10,7 +10,7 @@ use futures::future::join_all;
 use ledgerline_client::{Database, Scan as MapScan, Transaction};
 use ledgerline_protocol::messages::storage::{Rows, Scan};
 use ledgerline_protocol::shard_map::{self, Shard};
-use ledgerline_protocol::{Address, Key, KeyRange, SYSTEM_BEGIN, Version, key_after};
+use ledgerline_protocol::{Address, KEYSPACE_END, Key, KeyRange, SYSTEM_BEGIN, Version, key_after};
 use ledgerline_runtime::{Instant, probe};
 
 use super::server::Server;
@@ -116,12 +116,13 @@ impl Server {
     async fn claim(&self, claims: &RefCell<Claims>) -> KeyRange {
         let claim = self.wait_for(|store| {
             let claims = &mut *claims.borrow_mut();
-            let free = store.copyable(&self.assigned()).without(&claims.ranges);
-            let ahead = KeyRange::new(claims.cursor.clone(), KeyRange::ALL.end);
-            let claim = free
-                .ranges()
-                .find_map(|range| range.intersection(&ahead))
-                .or(free.ranges().next().cloned())?;
+            let missing = self.missing.borrow();
+            let ahead = KeyRange::new(claims.cursor.clone(), KEYSPACE_END);
+            let later = missing.overlapping(&ahead.begin, &ahead.end).iter();
+            let later = later.filter_map(|(range, ())| range.intersection(&ahead));
+            let claim = later.chain(missing.ranges().cloned()).find_map(|range| {
+                store.copyable(&range).without(&claims.ranges).ranges().next().cloned()
+            })?;
             claims.ranges.push(claim.clone());
             claims.cursor = claim.end.clone();
             Some(claim)
@@ -197,9 +198,11 @@ impl Server {
         let end =
             rows.last().filter(|_| more).map_or(job.range.end.clone(), |(key, _)| key_after(key));
         let bytes = rows.iter().map(|(key, value)| (key.len() + value.len()) as u64).sum();
-        store
-            .land(KeyRange::new(job.range.begin.clone(), end.clone()), rows)
-            .then_some((end, bytes))
+        let chunk = KeyRange::new(job.range.begin.clone(), end);
+        store.land(chunk.clone(), rows).then(|| {
+            self.missing.borrow_mut().remove(&chunk);
+            (chunk.end, bytes)
+        })
     }
 
     fn chunk_bytes(&self, pace: &Pace) -> u32 {

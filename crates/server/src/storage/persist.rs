@@ -29,7 +29,7 @@ impl Server {
         loop {
             self.wait_for(|store| store.due().map(drop)).await;
             let unwritten = self.store.borrow_mut().begin_write().expect("it is due");
-            written = written.after(&unwritten.source);
+            written.advance(&unwritten.source);
             let metadata = codec::encode_checked(MANIFEST_FORMAT, &written);
             let must_sync = self.is_worth_a_sync(&unwritten.source, synced_at);
             while let Err(error) = self.write(&unwritten, metadata.clone(), must_sync).await {
@@ -57,10 +57,9 @@ impl Server {
     /// a shard, and while more are on the way, share it with the next few.
     fn is_worth_a_sync(&self, source: &Source, synced_at: Instant) -> bool {
         let Source::Copy { is_last, .. } = *source else { return true };
-        let store = self.store.borrow();
         let is_alone =
-            || store.unwritten_copies().count() == 1 && store.copyable(&self.assigned()).is_empty();
-        is_last && (self.host.runtime.now() - synced_at >= COPY_SYNC_INTERVAL || is_alone())
+            self.store.borrow().unwritten_copies().count() == 1 && self.missing.borrow().is_empty();
+        is_last && (is_alone || self.host.runtime.now() - synced_at >= COPY_SYNC_INTERVAL)
     }
 
     async fn write(

@@ -104,9 +104,15 @@ impl<V: Copy + Eq> RangeMap<V> {
     where
         V: Ord + Default,
     {
-        for (range, value) in std::mem::take(&mut self.0) {
-            self.insert(range, if value <= floor { V::default() } else { value });
-        }
+        let forgotten = self.0.iter_mut().filter(|(_, value)| *value <= floor);
+        forgotten.for_each(|(_, value)| *value = V::default());
+        self.0.dedup_by(|(next, next_value), (range, value)| {
+            let joins = range.end == next.begin && value == next_value;
+            if joins {
+                range.end = next.end.clone();
+            }
+            joins
+        });
     }
 
     fn indexes(&self, begin: &[u8], end: &[u8]) -> std::ops::Range<usize> {

@@ -44,6 +44,10 @@ pub struct Server {
     pub durable: RefCell<Manifest>,
     /// The assignment that the server goes by.
     pub assignment: RefCell<Option<Assignment>>,
+    /// What is assigned but not held, and the reverse. A server may have thousands of ranges, too
+    /// many to compare for each chunk that it copies.
+    pub missing: RefCell<RangeSet>,
+    pub surplus: RefCell<RangeSet>,
     /// The ranges that the stream carries: all that are held or assigned. With them is their
     /// edition, which counts their changes.
     pub followed: Signal<(u64, Vec<KeyRange>)>,
@@ -78,6 +82,8 @@ impl Server {
             followed: Signal::new((0, manifest.held.without([]).ranges().cloned().collect())),
             durable: RefCell::new(manifest),
             assignment: RefCell::default(),
+            missing: RefCell::default(),
+            surplus: RefCell::default(),
             changed: Signal::default(),
             is_suspect: Cell::new(false),
             disk_error: RefCell::default(),

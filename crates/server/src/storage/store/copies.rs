@@ -47,12 +47,15 @@ impl Flight {
 impl Store {
     /// The parts of `wanted` that are not held and can be copied now. A range that was dropped must
     /// first leave the engine, or the clear that removes it would also remove its new copy.
-    pub fn copyable(&self, wanted: &RangeSet) -> RangeSet {
+    pub fn copyable(&self, wanted: &KeyRange) -> RangeSet {
         let dropped = self.unwritten.iter().flat_map(|unwritten| match &unwritten.source {
             Source::Stream { dropped, .. } => &dropped[..],
             Source::Copy { .. } => &[],
         });
-        wanted.without(self.held.ranges().chain(dropped).chain(&self.top_dropped))
+        let held = self.held.overlapping(&wanted.begin, &wanted.end).iter().map(|(range, _)| range);
+        let barred = held.chain(dropped).chain(&self.top_dropped);
+        RangeSet::from_iter([wanted.clone()])
+            .without(barred.filter(|range| range.intersects(wanted)))
     }
 
     pub fn has_room_for_copy(&self) -> bool {

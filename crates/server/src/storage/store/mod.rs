@@ -65,18 +65,16 @@ pub struct Store {
 }
 
 impl Manifest {
-    /// What the engine holds once it has been given a segment from `source`.
-    pub fn after(&self, source: &Source) -> Self {
-        let mut next = self.clone();
+    /// Takes note that the engine has been given a segment from `source`.
+    pub fn advance(&mut self, source: &Source) {
         match source {
             Source::Stream { position, dropped } => {
-                next.position = *position;
-                dropped.iter().for_each(|range| next.held.remove(range));
-                next.held.forget_up_to(position.version);
+                self.position = *position;
+                dropped.iter().for_each(|range| self.held.remove(range));
+                self.held.forget_up_to(position.version);
             }
-            Source::Copy { range, version, .. } => next.held.insert(range.clone(), *version),
+            Source::Copy { range, version, .. } => self.held.insert(range.clone(), *version),
         }
-        next
     }
 }
 

@@ -48,7 +48,7 @@ impl Story {
 
     fn write(&mut self) {
         while let Some(unwritten) = self.store.begin_write() {
-            self.manifest = self.manifest.after(&unwritten.source);
+            self.manifest.advance(&unwritten.source);
             block_on(self.engine.write(unwritten.segment.clone(), Vec::new())).unwrap();
             self.store.finish_write(&unwritten);
         }
@@ -118,11 +118,11 @@ fn a_dropped_range_is_copied_again_only_once_it_has_left_the_engine() {
     for version in 5..20 {
         story.follow_to(version);
         story.write();
-        assert!(story.store.copyable(&wanted).is_empty());
+        assert!(story.store.copyable(&RANGE).is_empty());
     }
     story.follow_to(20);
     story.write();
-    assert_eq!(story.store.copyable(&wanted), wanted);
+    assert_eq!(story.store.copyable(&RANGE), wanted);
     assert!(story.manifest.held.is_empty());
     assert_eq!(block_on(story.engine.get(vec![COUNTER.into()])), Ok(vec![None]));
 }
