@@ -10,6 +10,7 @@ mod keys;
 pub mod limits;
 pub mod messages;
 mod mutation;
+mod range_list;
 mod record;
 pub mod shard_map;
 pub mod status;
@@ -22,6 +23,7 @@ pub use ids::{
 };
 pub use keys::{KEYSPACE_END, Key, KeyRange, METADATA_VERSION_KEY, SYSTEM_BEGIN, Value, key_after};
 pub use mutation::{Mutation, MutationKind, Mutations, MutationsBuilder};
+pub use range_list::RangeList;
 pub use record::{
     Ballot, Configuration, Coordinators, Generation, GenerationId, LogSet, LogTeam, Record,
     ResolverSeat, View,

@@ -1,7 +1,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BatchNumber, BootId, CommitId, GenerationId, KeyRange, Mark, Mutations, Version, Versionstamp,
+    BatchNumber, BootId, CommitId, GenerationId, Mark, Mutations, RangeList, Version, Versionstamp,
 };
 
 /// The transactions that passed the resolvers together.
@@ -101,8 +101,7 @@ pub struct Subscribe {
     /// For a retired generation, from [`Record::logs_holding`](crate::Record::logs_holding):
     /// everything up to here is committed, and the stream ends there.
     pub last: Option<BatchNumber>,
-    /// In order, and disjoint.
-    pub ranges: Vec<KeyRange>,
+    pub ranges: RangeList,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

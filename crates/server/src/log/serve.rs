@@ -1,7 +1,7 @@
 //! Reading committed batches back out: for subscribers, and for clients that lost an answer.
 
 use ledgerline_protocol::{
-    BatchNumber, KeyRange, Mark, Mutation, MutationKind, Version, Versionstamp,
+    BatchNumber, Mark, Mutation, MutationKind, RangeList, Version, Versionstamp,
     messages::log::{Batch, Entry, FindCommits, FoundCommits, Subscribe, Unserved},
 };
 use ledgerline_rpc::{Feed, StreamClosed};
@@ -78,7 +78,7 @@ async fn entries(
     holding: &Holding,
     next: &mut BatchNumber,
     committed: BatchNumber,
-    ranges: &[KeyRange],
+    ranges: &RangeList,
 ) -> Vec<Entry> {
     let (mut entries, mut scanned) = (Vec::new(), 0);
     while *next <= committed
@@ -92,18 +92,14 @@ async fn entries(
     entries
 }
 
-fn entry(batch: &Batch, ranges: &[KeyRange]) -> Entry {
-    // The first range that ends after the key. A transaction's keys tend to lie together, so the
-    // last answer is tried before a search.
+fn entry(batch: &Batch, ranges: &RangeList) -> Entry {
+    // A transaction's keys tend to lie together, so the last range is a good guess at the next.
     let mut at = 0;
     let touches = |mutation: &Mutation<'_>| {
-        let is_passed = |range: &KeyRange| *range.end <= *mutation.key;
-        if ranges.get(at).is_some_and(is_passed) || !ranges[..at].last().is_none_or(is_passed) {
-            at = ranges.partition_point(is_passed);
-        }
-        ranges.get(at).is_some_and(|range| match mutation.kind {
-            MutationKind::ClearRange => *range.begin < *mutation.operand,
-            _ => *range.begin <= *mutation.key,
+        at = ranges.first_ending_after(mutation.key, at);
+        ranges.get(at).is_some_and(|(begin, _)| match mutation.kind {
+            MutationKind::ClearRange => begin < mutation.operand,
+            _ => begin <= mutation.key,
         })
     };
     Entry { mark: batch.mark, mutations: batch.mutations.filtered(touches) }

@@ -128,10 +128,9 @@ impl Server {
         drop(store);
         let mut ranges = RangeSet::clone(&assigned);
         self.surplus.borrow().ranges().for_each(|range| ranges.insert(range.clone(), ()));
-        if self.followed.read(|(_, followed)| !followed.iter().eq(ranges.ranges())) {
-            self.followed.update(|followed| {
-                *followed = (followed.0 + 1, ranges.ranges().cloned().collect())
-            });
+        let ranges = ranges.ranges().collect();
+        if self.followed.read(|(_, followed)| *followed != ranges) {
+            self.followed.update(|followed| *followed = (followed.0 + 1, ranges));
         }
         self.changed.set(());
     }

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use ledgerline_engine::{Engine, EngineError};
 use ledgerline_protocol::messages::storage::{Cut, Measure, Measurement, ReadError};
 use ledgerline_protocol::status::StorageReport;
-use ledgerline_protocol::{Key, KeyRange};
+use ledgerline_protocol::{Key, KeyRange, RangeList};
 use ledgerline_runtime::{Signal, Tasks};
 
 use super::assignment::Assignment;
@@ -50,7 +50,7 @@ pub struct Server {
     pub surplus: RefCell<RangeSet>,
     /// The ranges that the stream carries: all that are held or assigned. With them is their
     /// edition, which counts their changes.
-    pub followed: Signal<(u64, Vec<KeyRange>)>,
+    pub followed: Signal<(u64, RangeList)>,
     /// Set when something other than plain progress of the stream happens to the store.
     pub changed: Signal<()>,
     /// The engine is corrupt, or is being reopened and may hold less than the store believes.
@@ -79,7 +79,7 @@ impl Server {
                 host.settings.window_versions,
                 budget_bytes,
             )),
-            followed: Signal::new((0, manifest.held.without([]).ranges().cloned().collect())),
+            followed: Signal::new((0, manifest.held.without([]).ranges().collect())),
             durable: RefCell::new(manifest),
             assignment: RefCell::default(),
             missing: RefCell::default(),

@@ -11,7 +11,7 @@ use futures::future::poll_fn;
 use ledgerline_protocol::limits::COPIES;
 use ledgerline_protocol::messages::Request;
 use ledgerline_protocol::messages::log::{Entry, Subscribe, Unserved};
-use ledgerline_protocol::{BatchNumber, KeyRange, LogSet};
+use ledgerline_protocol::{BatchNumber, LogSet, RangeList};
 use ledgerline_rpc::Replies;
 use ledgerline_runtime::probe;
 
@@ -67,7 +67,7 @@ impl<'a> Subscription<'a> {
         logs: &'a LogSet,
         from: BatchNumber,
         last: Option<BatchNumber>,
-        ranges: Vec<KeyRange>,
+        ranges: RangeList,
     ) -> Self {
         let request = Subscribe { generation: logs.generation, from, last, ranges };
         let mut subscription = Self { host, logs, request, lanes: Vec::new() };
