@@ -78,6 +78,8 @@ pub type Change<'a> = (&'a [u8], Option<&'a [u8]>);
 /// Changes to apply atomically: first the clears, then the rows. It is a trait so that the owner
 /// can share its own structure with the writing thread, and copy nothing on the event loop.
 pub trait Batch: Send + Sync {
+    /// A generous estimate of its size.
+    fn bytes(&self) -> usize;
     /// Non-empty, disjoint ranges, in key order.
     fn clears(&self) -> Box<dyn Iterator<Item = Range<&[u8]>> + '_>;
     /// Distinct keys, in key order.

@@ -62,6 +62,10 @@ pub struct SimpleBatch {
 }
 
 impl Batch for SimpleBatch {
+    fn bytes(&self) -> usize {
+        self.rows.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, Vec::len)).sum()
+    }
+
     fn clears(&self) -> Box<dyn Iterator<Item = Range<&[u8]>> + '_> {
         Box::new(self.clears.iter().map(|range| &range.start[..]..&range.end[..]))
     }

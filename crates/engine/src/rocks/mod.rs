@@ -9,6 +9,7 @@ mod pool;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::RwLock;
 use rust_rocksdb::{DB, ErrorKind, ReadOptions, ReadTier, WriteBatch, WriteOptions};
@@ -36,13 +37,19 @@ struct Store {
     memory_bytes: usize,
     /// Locked for writing only to open and close.
     db: RwLock<Option<DB>>,
+    is_read_only: AtomicBool,
 }
 
 impl RocksEngine {
     /// A closed engine that keeps its files in `folder` and uses about `memory_bytes`.
     pub fn new(folder: impl Into<PathBuf>, memory_bytes: usize) -> std::io::Result<Self> {
         Ok(Self {
-            store: Arc::new(Store { folder: folder.into(), memory_bytes, db: RwLock::new(None) }),
+            store: Arc::new(Store {
+                folder: folder.into(),
+                memory_bytes,
+                db: RwLock::new(None),
+                is_read_only: AtomicBool::new(false),
+            }),
             readers: Pool::new("engine-read", READER_THREADS)?,
             writer: Pool::new("engine-write", 1)?,
             cache_only: read_options(ReadTier::BlockCache),
@@ -56,6 +63,14 @@ impl RocksEngine {
     ) -> Pending<T> {
         let store = self.store.clone();
         pool.run(move || job(store.db.read().as_ref().ok_or(EngineError::Closed)?))
+    }
+
+    fn run_writing(&self, job: impl FnOnce(&DB) -> Result<()> + Send + 'static) -> Pending<()> {
+        let is_read_only = self.store.is_read_only.load(Relaxed);
+        self.run(
+            &self.writer,
+            move |db| if is_read_only { Err(EngineError::DiskFull) } else { job(db) },
+        )
     }
 
     fn run_inline<T>(
@@ -114,11 +129,11 @@ impl Engine for RocksEngine {
     }
 
     fn write(&self, batch: Arc<dyn Batch>, metadata: Vec<u8>) -> Pending<()> {
-        self.run(&self.writer, move |db| write(db, &*batch, &metadata))
+        self.run_writing(move |db| write(db, &*batch, &metadata))
     }
 
     fn make_durable(&self) -> Pending<()> {
-        self.run(&self.writer, |db| Ok(db.flush()?))
+        self.run_writing(|db| Ok(db.flush()?))
     }
 }
 
@@ -143,7 +158,18 @@ impl Store {
             .take(2)
             .filter(|folder| folder.is_dir())
             .try_for_each(sync_folder)?;
-        let db = DB::open(&options::options(self.memory_bytes), self.live())?;
+        let mut options = options::options(self.memory_bytes);
+        let opened = DB::open(&options, self.live()).map_err(EngineError::from);
+        // Opening for writing takes a little space, and what is there should be readable without.
+        self.is_read_only.store(matches!(opened, Err(EngineError::DiskFull)), Relaxed);
+        let db = opened.or_else(|error| match error {
+            EngineError::DiskFull => {
+                // With no limit, RocksDB may pick a special read path that we never exercise.
+                options.set_max_open_files(i32::MAX);
+                DB::open_for_read_only(&options, self.live(), false).map_err(|_| error)
+            }
+            _ => Err(error),
+        })?;
         let metadata = db.get(METADATA_KEY)?;
         *slot = Some(db);
         Ok(metadata)
@@ -198,7 +224,7 @@ fn scan(
 }
 
 fn write(db: &DB, batch: &dyn Batch, metadata: &[u8]) -> Result<()> {
-    let mut changes = WriteBatch::default();
+    let mut changes = WriteBatch::with_capacity_bytes(batch.bytes() + metadata.len());
     for clear in batch.clears() {
         changes.delete_range(clear.start, clear.end);
     }

@@ -7,6 +7,10 @@ use rust_rocksdb::{
 
 const MIB: usize = 1 << 20;
 
+/// High enough that all the cached blocks of a deleted file make room for live ones at once.
+const UNCACHE_AGGRESSIVENESS: u32 = 300;
+const WRITEBACK_BYTES: u64 = 256 << 10;
+
 /// RocksDB's `kFlushAndCompaction`, which the bindings don't name.
 const PREPOPULATE_ON_FLUSH_AND_COMPACTION: i32 = 2;
 
@@ -15,18 +19,21 @@ pub(super) fn options(memory_bytes: usize) -> Options {
     let memtable_bytes = (memory_bytes / 8).clamp(MIB, 256 * MIB);
     let mut options = Options::default();
     options.create_if_missing(true);
-    options.set_block_based_table_factory(&table_options(
-        memory_bytes.saturating_sub(2 * memtable_bytes),
-    ));
+    // The rest is for two memtables, the batch being written, and the allocator's rounding up of
+    // cached blocks, which RocksDB does not count.
+    options.set_block_based_table_factory(&table_options(memory_bytes / 2));
     options.set_write_buffer_size(memtable_bytes);
     options.set_max_write_buffer_number(2);
     options.set_allow_concurrent_memtable_write(false);
     options.set_max_background_jobs(3);
+    options.set_uncache_aggressiveness(UNCACHE_AGGRESSIVENESS);
     // Only the last level, which holds nine tenths of the data, is worth the CPU.
     options.set_compression_type(DBCompressionType::None);
     options.set_bottommost_compression_type(DBCompressionType::Lz4);
-    // Steady writeback keeps a compaction's final sync from stalling a log on the same disk.
-    options.set_bytes_per_sync(MIB as u64);
+    // A log's sync waits for whatever else is on its way to the same disk, so keep that small.
+    options.set_writable_file_max_buffer_size(WRITEBACK_BYTES);
+    options.set_bytes_per_sync(WRITEBACK_BYTES);
+    options.set_strict_bytes_per_sync(true);
     // The logs hold whatever is unflushed, and the event loop must never delete a file.
     options.set_avoid_flush_during_shutdown(true);
     options.set_avoid_unnecessary_blocking_io(true);

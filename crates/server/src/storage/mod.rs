@@ -235,6 +235,7 @@ impl Storage {
         Ok(Tasks::run(async |tasks| {
             let server =
                 Server::new(self.host.clone(), tasks.clone(), self.engine.clone(), manifest, sizes);
+            server.store.borrow_mut().stagger(self.host.runtime.random_fraction());
             self.state.replace(State::Serving(server.clone()));
             tasks.spawn(server.clone().obey(self.assignment.clone()));
             tasks.spawn(server.clone().copy(self.database.clone(), self.pace.clone()));

@@ -56,8 +56,8 @@ pub struct Store {
     applied: Mark,
     /// The engine may have writes up to this version, so nothing older can be read.
     oldest: Version,
-    /// The position at which the window's top segment began, and the ranges dropped since.
-    top_began: Version,
+    /// When the window's top segment is to be frozen, and the ranges dropped since it began.
+    top_ends: Version,
     top_dropped: Vec<KeyRange>,
     /// In the order of their making.
     unwritten: VecDeque<Unwritten>,
@@ -93,11 +93,17 @@ impl Store {
             held: manifest.held,
             applied: manifest.position,
             oldest: manifest.position.version,
-            top_began: manifest.position.version,
+            top_ends: manifest.position.version.plus(window_versions),
             top_dropped: Vec::new(),
             unwritten: VecDeque::new(),
             flights: Vec::new(),
         }
+    }
+
+    /// Ends the first segment up to a window early, by `share` of one. Otherwise servers that
+    /// start together would write together, for ever after.
+    pub fn stagger(&mut self, share: f64) {
+        self.top_ends = self.top_ends.minus((share * self.window_versions as f64) as u64);
     }
 
     pub fn applied(&self) -> Mark {
@@ -186,10 +192,9 @@ impl Store {
     /// A segment spans a whole window: a longer one merges more overwrites, and reads have fewer
     /// to ask.
     fn freeze_if_due(&mut self) {
-        if self.applied.version.since(self.top_began) >= self.window_versions
-            || self.window.top_bytes() >= self.budget_bytes / 4
+        if self.applied.version >= self.top_ends || self.window.top_bytes() >= self.budget_bytes / 4
         {
-            self.top_began = self.applied.version;
+            self.top_ends = self.applied.version.plus(self.window_versions);
             let source = Source::Stream {
                 position: self.applied,
                 dropped: std::mem::take(&mut self.top_dropped),

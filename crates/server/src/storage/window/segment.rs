@@ -13,9 +13,9 @@ use ledgerline_protocol::Version;
 use super::Key;
 use super::voids::Voids;
 
-/// What a key costs beyond its own bytes, in a tree whose nodes are two-thirds full.
-const KEY_OVERHEAD_BYTES: usize = 48;
-const VOID_OVERHEAD_BYTES: usize = 96;
+/// What a key costs beyond its own bytes, in a tree whose nodes are little over half full.
+const KEY_OVERHEAD_BYTES: usize = 80;
+const VOID_OVERHEAD_BYTES: usize = 160;
 
 /// Values are packed into pages, which double in size from the first bound to the second.
 const PAGE_BYTES: Range<usize> = 1 << 10..1 << 19;
@@ -134,6 +134,10 @@ impl Segment {
 
 /// The segment's net effect: of all the writes to a key, only the last reaches the engine.
 impl Batch for Segment {
+    fn bytes(&self) -> usize {
+        self.bytes()
+    }
+
     fn clears(&self) -> Box<dyn Iterator<Item = Range<&[u8]>> + '_> {
         let mut ranges = self.cleared.ranges().peekable();
         Box::new(std::iter::from_fn(move || {
