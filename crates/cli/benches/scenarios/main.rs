@@ -9,6 +9,7 @@
 mod failover;
 mod growth;
 mod job;
+mod lag;
 mod large_map;
 mod memory;
 mod moves;
@@ -25,6 +26,8 @@ enum Scenario {
     Failover,
     /// The pause when each node in turn is stopped cleanly and started again, with TLS
     Rolling,
+    /// What clients feel of storage servers that freeze and fall behind
+    Lag,
     /// Grow from 5 to 16 nodes under load, wipe two, and then wipe two others
     Growth,
     /// How fast a new node is filled, and what clients feel of it
@@ -63,6 +66,7 @@ async fn main() -> Result<()> {
     match scenario {
         Scenario::Failover => failover::run(nodes, bytes(325), rate).await,
         Scenario::Rolling => rolling::run(nodes, bytes(325), rate).await,
+        Scenario::Lag => lag::run(bytes(325), rate).await,
         Scenario::Growth => growth::run(bytes(325), rate).await,
         Scenario::Moves => moves::run(bytes(1500), rate).await,
         Scenario::Memory => memory::run(bytes(6800), rate, outage.into()).await,
