@@ -10,9 +10,9 @@ use ledgerline_protocol::{
     BatchNumber, Mark, Version,
     messages::log::{Batch, Memory, Stripe, Testimony},
 };
-use ledgerline_runtime::{Signal, probe};
+use ledgerline_runtime::Signal;
 
-use super::segment::Location;
+use super::{archive::Archive, segment::Location};
 
 pub struct Holding {
     pub stripe: Stripe,
@@ -21,6 +21,8 @@ pub struct Holding {
     /// The highest heard of.
     pub watermark: Signal<Mark>,
     batches: RefCell<BTreeMap<BatchNumber, Held>>,
+    /// Takes over the oldest of `batches`, once they are committed and only on disk.
+    archive: Archive,
 }
 
 /// In memory, on disk, or both.
@@ -38,6 +40,7 @@ impl Holding {
             sealed: Cell::new(memory != Memory::Unbroken),
             watermark: Signal::default(),
             batches: RefCell::default(),
+            archive: Archive::new(stripe.generation),
         })
     }
 
@@ -57,6 +60,18 @@ impl Holding {
         let mut batches = self.batches.borrow_mut();
         let held = batches.entry(number).or_insert(Held { version, cached: None, location: None });
         held.location = Some(location);
+        self.archive_oldest(&mut batches);
+    }
+
+    fn archive_oldest(&self, batches: &mut BTreeMap<BatchNumber, Held>) {
+        let committed = self.watermark.get().number;
+        while let Some((&number, Held { cached: None, location: Some(location), .. })) =
+            batches.range(self.archive.end()..).next()
+            && number <= committed
+        {
+            self.archive.push(number, location.clone());
+            batches.remove(&number);
+        }
     }
 
     /// Leaves a batch to the disk, unless a recovery might still need it from this log alone.
@@ -67,27 +82,29 @@ impl Holding {
             return false;
         }
         held.cached = None;
+        self.archive_oldest(&mut batches);
         true
     }
 
     pub fn forget_through(&self, number: BatchNumber) {
         let mut batches = self.batches.borrow_mut();
         *batches = batches.split_off(&number.next());
+        self.archive.forget_through(number);
     }
 
+    /// `None` if only the disk can tell.
     pub fn version_of(&self, number: BatchNumber) -> Option<Version> {
         self.batches.borrow().get(&number).map(|held| held.version)
     }
 
     pub async fn batch(&self, number: BatchNumber) -> Option<Rc<Batch>> {
-        let location = match self.batches.borrow().get(&number)? {
-            Held { cached: Some(batch), .. } => return Some(batch.clone()),
-            Held { location, .. } => location.clone()?,
+        let location = match self.batches.borrow().get(&number) {
+            Some(Held { cached: Some(batch), .. }) => return Some(batch.clone()),
+            held => held.and_then(|held| held.location.clone()),
         };
-        probe("log: read a batch from disk");
-        let frame = location.read().await.ok()?;
+        let Some(location) = location else { return self.archive.batch(number).await };
+        let frame = location.read().await.ok()?.pop();
         if frame.is_none() && self.batches.borrow_mut().remove(&number).is_some() {
-            probe("log: found a damaged batch");
             tracing::error!(%number, "a batch in the log is damaged; its teammates have copies");
         }
         frame?.batch

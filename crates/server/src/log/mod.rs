@@ -10,6 +10,7 @@
 //!   even if its disk has failed.
 //! - A disk that cannot be read is never taken for an empty one.
 
+mod archive;
 mod holding;
 pub mod segment;
 mod serve;

@@ -73,7 +73,7 @@ pub struct Segment {
     pub file: Arc<dyn File>,
 }
 
-/// Where one frame is.
+/// Where one frame is, or a run of them.
 #[derive(Clone)]
 pub struct Location {
     pub segment: Rc<Segment>,
@@ -82,10 +82,18 @@ pub struct Location {
 }
 
 impl Location {
-    /// `None` if the frame is damaged, or its file has been reused.
-    pub async fn read(&self) -> io::Result<Option<Frame>> {
+    /// Leaves out frames that are damaged, which all are if the file has been reused.
+    pub async fn read(&self) -> io::Result<Vec<Frame>> {
         let bytes = self.segment.file.read(self.offset, self.len).await?;
-        Ok(decode(&bytes, self.segment.name.salt ^ self.offset).map(|(frame, _)| frame))
+        Ok(frames_from(self.offset, &bytes, self.segment.name.salt).map(|found| found.0).collect())
+    }
+
+    /// The run that covers both, if they are that close.
+    pub fn joined(&self, other: &Self, bytes_max: u64) -> Option<Self> {
+        let offset = self.offset.min(other.offset);
+        let len = (self.offset + self.len as u64).max(other.offset + other.len as u64) - offset;
+        let are_close = Rc::ptr_eq(&self.segment, &other.segment) && len <= bytes_max;
+        are_close.then(|| Self { segment: self.segment.clone(), offset, len: len as usize })
     }
 }
 
@@ -121,14 +129,19 @@ impl Segment {
 
 /// The intact frames in a segment's content, each with its offset and length.
 pub fn frames(content: &[u8], salt: u64) -> impl Iterator<Item = (Frame, u64, usize)> {
+    frames_from(0, content, salt)
+}
+
+/// Likewise, for the part of a segment that begins at `start`.
+fn frames_from(start: u64, content: &[u8], salt: u64) -> impl Iterator<Item = (Frame, u64, usize)> {
     let mut at = 0;
     std::iter::from_fn(move || {
         loop {
             let offset = at + memchr::memmem::find(content.get(at..)?, MAGIC)?;
-            match decode(&content[offset..], salt ^ offset as u64) {
+            match decode(&content[offset..], salt ^ (start + offset as u64)) {
                 Some((frame, len)) => {
                     at = offset + len;
-                    return Some((frame, offset as u64, len));
+                    return Some((frame, start + offset as u64, len));
                 }
                 None => at = offset + 1,
             }

@@ -63,6 +63,9 @@ impl Log {
                 return Some(search);
             };
             let version = batch.mark.version;
+            if version <= request.after {
+                break;
+            }
             let wanted =
                 batch.commits.iter().filter(|(id, _)| request.ids.binary_search(id).is_ok());
             search.found.extend(wanted.map(|&(id, index)| (id, Versionstamp { version, index })));
