@@ -1,0 +1,70 @@
+//! What must happen in the end: service when it was demanded, and watches that fire.
+
+use std::collections::BTreeMap;
+
+use super::{Commit, History, Report};
+use crate::history::{Attempt, Demand, Key, Micros, Outcome, Promise, Watch, WatchEnd, Write};
+
+pub(super) fn check_demands(history: &History, report: &mut Report) {
+    for &demand in &history.demands {
+        let Demand { promise, occasion, during, keys, needs_commit } = demand;
+        let within =
+            |attempt: &&Attempt| during.start <= attempt.began && attempt.ended <= during.end;
+        let attempts: Vec<_> = history.attempts.iter().copied().filter(within).collect();
+        if *needs_commit
+            && !attempts.iter().any(|attempt| matches!(attempt.outcome, Outcome::Committed(_)))
+        {
+            report.violate(*promise, format!("{occasion}, nothing committed in {during:?} µs"));
+        }
+        let unread = first_unread(&attempts);
+        if unread < *keys {
+            report.violate(
+                *promise,
+                format!("{occasion}, key {unread} could not be read in {during:?} µs"),
+            );
+        }
+    }
+}
+
+fn first_unread(attempts: &[&Attempt]) -> Key {
+    let mut ranges: Vec<_> =
+        attempts.iter().flat_map(|attempt| &attempt.reads).map(|read| read.covered()).collect();
+    ranges.sort_by_key(|range| range.start);
+    ranges
+        .iter()
+        .fold(0, |unread, range| if range.start <= unread { unread.max(range.end) } else { unread })
+}
+
+pub(super) fn check_watches(history: &History, commits: &[Commit], report: &mut Report) {
+    let mut writers = BTreeMap::new();
+    for commit in commits {
+        if let [Write::Set(key, _)] = commit.attempt.writes[..] {
+            writers.entry(key).or_insert(commit.attempt);
+        }
+    }
+    for &&Watch { key, end } in &history.watches {
+        let writer = writers.get(&key);
+        let complaint = match end {
+            WatchEnd::Fired(at)
+                if writer.and_then(|writer| writer.sent).is_none_or(|sent| at < sent) =>
+            {
+                format!("fired at {at} µs, with nothing changed")
+            }
+            WatchEnd::Waiting
+                if writer.is_some_and(|writer| matches!(writer.outcome, Outcome::Committed(_))) =>
+            {
+                "never fired, although the key changed".into()
+            }
+            _ => continue,
+        };
+        report.violate(Promise::Watches, format!("the watch on key {key} {complaint}"));
+    }
+}
+
+pub(super) fn longest_gap(history: &History) -> Micros {
+    let committed =
+        history.attempts.iter().filter(|attempt| matches!(attempt.outcome, Outcome::Committed(_)));
+    let mut times: Vec<_> = committed.map(|attempt| attempt.ended).collect();
+    times.sort_unstable();
+    times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or(0)
+}

@@ -1,0 +1,323 @@
+//! The faults. Each starts from a cluster that says it can lose two machines, and is followed by healing.
+//!
+//! None goes beyond the promises: at most two machines lose synced data between healings, and service
+//! is demanded during a fault only if the documents say that there is some.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::Result;
+use rand::Rng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rustix::process::Signal;
+
+use super::cluster::Cluster;
+use super::network::{Cut, Host};
+use super::rig::Rig;
+use super::staged;
+use crate::history::Promise;
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Fault {
+    /// kill -9 one or two machines
+    Kill,
+    /// Freeze one or two machines, which later wake believing that no time has passed
+    Freeze,
+    /// Kill or freeze one machine, and a second during the recovery
+    MidRecovery,
+    /// Cut one or two machines off, perhaps still within reach of clients
+    Partition,
+    /// One or two machines only send, or only receive
+    OneWayPartition,
+    /// Break one link between two machines
+    PartialPartition,
+    /// One or two machines come back with empty disks
+    EmptyDisks,
+    /// One or two machines come back with old disks
+    OldDisks,
+    /// Flip bits in the files of one or two machines
+    FlippedBits,
+    /// Fill the disks of one, two or all machines
+    FullDisks,
+    /// One or two machines lose all that they had not synced
+    PowerLoss,
+    /// All machines lose all that they had not synced
+    PowerCut,
+    /// All machines stop, one never returns, and the operator declares it lost
+    DeclareLost,
+    /// With a machine down, destroy as many more as status says can be lost
+    TakeStatusAtItsWord,
+    /// Restart a machine gently, exclude one, or change the numbers of roles
+    Operate,
+    /// Many overlapping faults in quick succession, on any number of machines
+    Storm,
+    /// Two logs get old disks while the whole cluster restarts
+    OldLogs,
+    /// Kill a log with at least 50,000 commits in flight
+    Flood,
+}
+
+impl Fault {
+    /// What this machine would need, for the fault to be possible.
+    pub fn lacks(self, cluster: &Cluster) -> Option<&'static str> {
+        use Fault::*;
+        match self {
+            Partition | OneWayPartition | PartialPartition if cluster.network.is_none() => {
+                Some("root, ip and nft")
+            }
+            FullDisks | PowerLoss | PowerCut
+                if !cluster.nodes.iter().all(|node| node.disk.is_ext4()) =>
+            {
+                Some("root, loop devices and mkfs.ext4")
+            }
+            _ => None,
+        }
+    }
+
+    pub fn inject(self, rig: &mut Rig) -> Result<()> {
+        let victims = rig.one_or_two();
+        match self {
+            Fault::Kill => rig.kill(&victims),
+            Fault::Freeze => rig.freeze(&victims)?,
+            Fault::MidRecovery => mid_recovery(rig)?,
+            Fault::Partition => partition(rig, &victims)?,
+            Fault::OneWayPartition => partition_one_way(rig, &victims)?,
+            Fault::PartialPartition => break_link(rig)?,
+            Fault::EmptyDisks => rig.destroy(&victims)?,
+            Fault::OldDisks => old_disks(rig, &victims)?,
+            Fault::PowerLoss => rig.cut_power(&victims)?,
+            Fault::PowerCut => return rig.cut_power(&rig.all()),
+            Fault::FlippedBits => return flip_bits(rig, &victims),
+            Fault::FullDisks => return fill_disks(rig, victims),
+            Fault::DeclareLost => return declare_lost(rig, victims[0]),
+            Fault::TakeStatusAtItsWord => return take_status_at_its_word(rig, victims[0]),
+            Fault::Operate => return operate(rig, victims[0]),
+            Fault::Storm => return storm(rig, &victims),
+            Fault::OldLogs => return staged::old_logs(rig),
+            Fault::Flood => return staged::flood(rig),
+        }
+        // A fault that ends at once, while the cluster is still reacting, is a different test.
+        if rig.rng.random_ratio(1, 4) {
+            rig.wait_up_to(1000);
+            return Ok(());
+        }
+        rig.demand_service(Promise::Progress, &format!("during {self:?}"))?;
+        // Sometimes long enough for the cluster to start replacing the victims.
+        sleep(Duration::from_millis(rig.rng.random_range(0..6000)));
+        Ok(())
+    }
+}
+
+fn mid_recovery(rig: &mut Rig) -> Result<()> {
+    for victim in rig.victims(2) {
+        if rig.rng.random_ratio(2, 3) {
+            rig.kill(&[victim]);
+            rig.wait_up_to(50);
+        } else {
+            rig.freeze(&[victim])?;
+            sleep(Duration::from_millis(rig.rng.random_range(300..600)));
+        }
+    }
+    Ok(())
+}
+
+fn from_to(from: &[Host], to: &[Host]) -> Vec<Cut> {
+    from.iter().flat_map(|&from| to.iter().map(move |&to| (from, to))).collect()
+}
+
+fn between(these: &[Host], those: &[Host]) -> Vec<Cut> {
+    [from_to(these, those), from_to(those, these)].concat()
+}
+
+fn hosts(nodes: &[usize]) -> Vec<Host> {
+    nodes.iter().copied().map(Host::Node).collect()
+}
+
+fn partition(rig: &mut Rig, victims: &[usize]) -> Result<()> {
+    let mut others = rig.hosts_except(victims);
+    // Clients that still reach a deposed pipeline are the ones that could get stale answers.
+    if rig.rng.random_ratio(2, 3) {
+        others.retain(|&host| host != Host::Clients);
+    }
+    rig.cut(format!("cut {victims:?} off from {others:?}"), &between(&hosts(victims), &others))
+}
+
+fn partition_one_way(rig: &mut Rig, victims: &[usize]) -> Result<()> {
+    let (victims, others) = (hosts(victims), rig.hosts_except(victims));
+    let (from, to) = if rig.rng.random() { (victims, others) } else { (others, victims) };
+    rig.cut(format!("drop what {from:?} send to {to:?}"), &from_to(&from, &to))
+}
+
+fn break_link(rig: &mut Rig) -> Result<()> {
+    let ends = hosts(&rig.victims(2));
+    rig.cut(format!("break the link between {ends:?}"), &between(&ends[..1], &ends[1..]))
+}
+
+fn old_disks(rig: &mut Rig, victims: &[usize]) -> Result<()> {
+    rig.back_up(victims)?;
+    sleep(Duration::from_millis(rig.rng.random_range(200..8000)));
+    rig.await_whole()?;
+    rig.restore_backups(victims)?;
+    rig.revive(victims)
+}
+
+fn flip_bits(rig: &mut Rig, victims: &[usize]) -> Result<()> {
+    rig.freeze(victims)?;
+    for &victim in victims {
+        for _ in 0..rig.rng.random_range(1..8) {
+            let place = rig.cluster.nodes[victim].disk.flip_bit(&mut rig.rng)?;
+            rig.note(format!("flip a bit on {victim}: {place}"));
+        }
+    }
+    // A restart empties caches. A restart of everything also makes the damaged logs count.
+    match rig.rng.random_range(0..3) {
+        0 => {}
+        1 => rig.kill(victims),
+        _ => rig.kill(&rig.all()),
+    }
+    rig.heal()?;
+    // Damage that nobody has read yet must not add up to three machines over several faults.
+    rig.destroy(victims)
+}
+
+fn fill_disks(rig: &mut Rig, victims: Vec<usize>) -> Result<()> {
+    let victims = if rig.rng.random_ratio(1, 3) { rig.all() } else { victims };
+    rig.note(format!("fill the disks of {victims:?}"));
+    for _ in 0..rig.rng.random_range(2..16) {
+        victims.iter().try_for_each(|&victim| rig.cluster.nodes[victim].disk.fill())?;
+        sleep(Duration::from_millis(500));
+    }
+    if victims.len() <= 2 {
+        rig.demand_reads("with full disks")?;
+    }
+    rig.note("make room".into());
+    victims.iter().try_for_each(|&victim| rig.cluster.nodes[victim].disk.make_room())
+}
+
+fn declare_lost(rig: &mut Rig, victim: usize) -> Result<()> {
+    let (mut survivors, lost) = (rig.all(), &rig.cluster.nodes[victim]);
+    let (machine, address) = (lost.machine.clone(), lost.address.clone());
+    rig.kill(&survivors);
+    rig.destroy(&[victim])?;
+    survivors.retain(|&node| node != victim);
+    rig.revive(&survivors)?;
+
+    // The cluster either does without that machine, or names it.
+    let mut said = String::new();
+    for _ in 0..60 {
+        sleep(Duration::from_millis(500));
+        let Some(status) = rig.cluster.status() else { continue };
+        said = status.waiting_for.to_string();
+        if status.available {
+            return rig.demand_service(Promise::Progress, "without a machine that it did not need");
+        }
+        if said.contains(&machine) || said.contains(&address) {
+            sleep(Duration::from_secs(2));
+            if let Err(error) = rig.command(&["declare-lost", "--yes", &machine]) {
+                rig.note(format!("{error}"));
+            }
+            return rig.demand_service(Promise::Progress, "after declare-lost");
+        }
+    }
+    rig.complain(Promise::Healing, format!("status does not name {machine}, but waits for {said}"));
+    Ok(())
+}
+
+fn take_status_at_its_word(rig: &mut Rig, first: usize) -> Result<()> {
+    rig.destroy(&[first])?;
+    rig.demand_service(Promise::Progress, "with one machine destroyed")?;
+    // Status may take a moment to notice. After that it is asked at any stage of the repair.
+    sleep(Duration::from_millis(rig.rng.random_range(2000..9000)));
+    let Some(status) = rig.cluster.status() else {
+        rig.complain(
+            Promise::FailuresSurvivable,
+            "status gave no answer with one machine down".into(),
+        );
+        return Ok(());
+    };
+    let claim = status.failures_survivable;
+    rig.note(format!("status says that {claim} more can be lost"));
+    rig.status = Some(status);
+    let mut victims = rig.victims((claim + 1).min(rig.all().len()));
+    victims.retain(|&victim| victim != first);
+    victims.truncate(claim);
+    rig.destroy(&victims)?;
+    rig.demand_service(
+        Promise::FailuresSurvivable,
+        &format!("after losing the {claim} that status allowed"),
+    )
+}
+
+fn operate(rig: &mut Rig, victim: usize) -> Result<()> {
+    let machine = rig.cluster.nodes[victim].machine.clone();
+    let result = match rig.rng.random_range(0..4) {
+        0 => {
+            rig.note(format!("terminate {victim}"));
+            rig.cluster.nodes[victim].signal(Signal::TERM);
+            sleep(Duration::from_secs(2));
+            rig.kill(&[victim]);
+            return Ok(());
+        }
+        1 => rig.command(&["exclude", &machine]).and_then(|_| {
+            rig.destroy(&[victim])?;
+            rig.command(&["include", &machine])
+        }),
+        _ => {
+            let [proxies, resolvers, teams] =
+                [(); 3].map(|()| rig.rng.random_range(1..=3).to_string());
+            rig.command(&[
+                "configure",
+                "--proxies",
+                &proxies,
+                "--resolvers",
+                &resolvers,
+                "--log-teams",
+                &teams,
+            ])
+        }
+    };
+    if let Err(error) = result {
+        rig.complain(Promise::Progress, format!("{error}"));
+    }
+    Ok(())
+}
+
+/// Only the `doomed` lose synced data. Anything else may happen to anyone.
+fn storm(rig: &mut Rig, doomed: &[usize]) -> Result<()> {
+    rig.back_up(doomed)?;
+    for _ in 0..rig.rng.random_range(10..40) {
+        let mut nodes = rig.all();
+        nodes.shuffle(&mut rig.rng);
+        nodes.truncate(*[1, 1, 1, 2, 2, 3, usize::MAX].choose(&mut rig.rng).expect("not empty"));
+        match rig.rng.random_range(0..14) {
+            0 => rig.kill(&nodes),
+            1 | 2 => {
+                rig.kill(&nodes);
+                rig.revive(&nodes)?;
+            }
+            3 => rig.freeze(&nodes)?,
+            4 | 5 if Fault::PowerLoss.lacks(rig.cluster).is_none() => {
+                rig.cut_power(&nodes)?;
+                rig.revive(&nodes)?;
+            }
+            6 if rig.cluster.network.is_some() => {
+                let everyone = rig.hosts_except(&[]);
+                let mut cuts = from_to(&everyone, &everyone);
+                cuts.retain(|(from, to)| from != to && rig.rng.random_ratio(1, 8));
+                rig.cut(format!("cut only {cuts:?}"), &cuts)?;
+            }
+            7 | 8 if rig.cluster.network.is_some() => rig.cut("mend the network".into(), &[])?,
+            9 => {
+                if rig.rng.random() {
+                    rig.destroy(doomed)?
+                } else {
+                    rig.restore_backups(doomed)?
+                }
+                rig.revive(doomed)?;
+            }
+            _ => rig.revive(&rig.all())?,
+        }
+        rig.wait_up_to(2000);
+    }
+    Ok(())
+}

@@ -1,0 +1,166 @@
+//! Runs a cluster on this machine, and breaks it again and again while a recorder works on it.
+//!
+//! This is plain blocking code on the main thread. The recorder's clients run beside it, on tokio.
+
+mod cluster;
+mod disk;
+mod faults;
+mod network;
+mod rig;
+pub mod sandbox;
+mod staged;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use clap::ValueEnum;
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use tokio::runtime::Handle;
+
+use self::cluster::Cluster;
+use self::faults::Fault;
+use self::rig::{Rig, Stuck};
+use crate::check::{Report, check};
+use crate::history::{self, Promise};
+use crate::record::{self, Recorder};
+
+/// How long a cluster may go without service when it has promised some. Speed is the benchmarks' business.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+#[derive(clap::Args)]
+pub struct Settings {
+    /// Picks the load and the faults. Real processes never repeat a run exactly [default: random]
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Keep injecting faults for this long [default: inject each once]
+    #[arg(long)]
+    seconds: Option<u64>,
+    /// Which faults to inject, in shuffled rounds [default: all]
+    #[arg(long, value_delimiter = ',')]
+    faults: Vec<Fault>,
+    /// How many machines [default: 5 to 7, by the seed]
+    #[arg(long, value_parser = clap::value_parser!(u8).range(5..=100))]
+    nodes: Option<u8>,
+    /// A new folder for the history, the nodes' logs and, if a promise is broken, their data
+    /// [default: ledgerline-faults-SEED among the temporary files]
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// The binary to test [default: the ledgerline beside this program]
+    #[arg(long)]
+    binary: Option<PathBuf>,
+    #[command(flatten)]
+    load: record::Settings,
+    /// More arguments for every `ledgerline node`
+    #[arg(last = true)]
+    node_arguments: Vec<String>,
+}
+
+pub fn run(settings: &Settings, runtime: &Handle) -> Result<Report> {
+    let seed = settings.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    let mut rng = SmallRng::seed_from_u64(seed);
+    let nodes = usize::from(settings.nodes.unwrap_or(rng.random_range(5..=7)));
+    let binary =
+        settings.binary.clone().unwrap_or(std::env::current_exe()?.with_file_name("ledgerline"));
+    ensure!(binary.exists(), "{} is missing: run `cargo build --release`", binary.display());
+    let folder = settings
+        .dir
+        .clone()
+        .unwrap_or(std::env::temp_dir().join(format!("ledgerline-faults-{seed}")));
+    fs::create_dir(&folder).with_context(|| format!("cannot create {}", folder.display()))?;
+    println!("Seed {seed}, {nodes} machines, in {}", folder.display());
+
+    let mut cluster = Cluster::found(&binary, &folder, nodes, &settings.node_arguments)?;
+    let faults = possible(settings, &cluster);
+    let history = folder.join("history.jsonl");
+    let recorder = runtime.block_on(Recorder::start(
+        &cluster.file,
+        &history,
+        settings.load,
+        seed,
+        PATIENCE,
+    ))?;
+
+    let mut rig = Rig { cluster: &mut cluster, recorder: &recorder, runtime, rng, status: None };
+    let result = torment(&mut rig, faults, settings.seconds.map(Duration::from_secs));
+    if let Err(error) = &result {
+        // Audit what we can: a stuck cluster may have given wrong answers first.
+        rig.note(format!("giving up: {error:#}"));
+        if let Some(network) = &rig.cluster.network {
+            network.cut(&[])?;
+        }
+        rig.revive(&rig.all())?;
+    }
+    complain_of_panics(&rig)?;
+    runtime.block_on(recorder.finish())?;
+    judge(&mut cluster, &folder, &history, result)
+}
+
+fn possible(settings: &Settings, cluster: &Cluster) -> Vec<Fault> {
+    let mut faults =
+        if settings.faults.is_empty() { Fault::value_variants() } else { &settings.faults }
+            .to_vec();
+    faults.retain(|fault| {
+        fault
+            .lacks(cluster)
+            .inspect(|needs| println!("SKIPPED: {fault:?}, which needs {needs}"))
+            .is_none()
+    });
+    faults
+}
+
+fn torment(rig: &mut Rig, mut faults: Vec<Fault>, length: Option<Duration>) -> Result<()> {
+    ensure!(!faults.is_empty(), "none of these faults is possible here");
+    rig.await_whole()?;
+    let began = Instant::now();
+    let is_over = || length.is_some_and(|length| began.elapsed() >= length);
+    loop {
+        faults.shuffle(&mut rig.rng);
+        for fault in faults.iter().take_while(|_| !is_over()) {
+            rig.note(format!("== {fault:?}"));
+            fault.inject(rig)?;
+            rig.heal()?;
+        }
+        if length.is_none() || is_over() {
+            break;
+        }
+    }
+    if let Err(error) = rig.command(&["check"]) {
+        rig.complain(Promise::Healing, format!("{error}"));
+    }
+    Ok(())
+}
+
+fn complain_of_panics(rig: &Rig) -> Result<()> {
+    for node in &rig.cluster.nodes {
+        let log = fs::read(&node.log)?;
+        if let Some(line) =
+            String::from_utf8_lossy(&log).lines().find(|line| line.contains("panicked"))
+        {
+            rig.complain(Promise::Healing, format!("{}: {line}", node.machine));
+        }
+    }
+    Ok(())
+}
+
+/// A broken promise matters more than the harness's own trouble, but neither passes.
+fn judge(
+    cluster: &mut Cluster,
+    folder: &Path,
+    history: &Path,
+    result: Result<()>,
+) -> Result<Report> {
+    cluster.nodes.iter_mut().for_each(cluster::Node::kill);
+    let report = check(&history::load(history)?);
+    if report.is_clean() {
+        return result.map(|()| report);
+    }
+    cluster.keep_data(folder)?;
+    if let Some(error) = result.err().filter(|error| !error.is::<Stuck>()) {
+        println!("The harness also failed: {error:#}");
+    }
+    Ok(report)
+}

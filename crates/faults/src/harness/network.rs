@@ -1,0 +1,69 @@
+//! A network namespace for each node. Ours holds the clients, routes between the nodes, and drops packets.
+
+use std::fmt::Write;
+use std::process::Command;
+
+use anyhow::Result;
+
+use super::sandbox::{run, run_line};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Host {
+    Clients,
+    Node(usize),
+}
+
+/// Packets from the first host to the second are lost.
+pub type Cut = (Host, Host);
+
+pub struct Network;
+
+impl Network {
+    /// Call this only inside the sandbox.
+    pub fn build(nodes: usize) -> Result<Network> {
+        run_line("mount -t tmpfs tmpfs /run")?;
+        std::fs::write("/proc/sys/net/ipv4/ip_forward", "1")?;
+        for node in 0..nodes {
+            let (name, ip) = (format!("node{node}"), Network::ip(node));
+            run_line(&format!("ip netns add {name}"))?;
+            run_line(&format!("ip link add {name} up type veth peer name eth0 netns {name}"))?;
+            run_line(&format!("ip address add 10.77.{node}.1/24 dev {name}"))?;
+            run_line(&format!("ip -n {name} address add {ip}/24 dev eth0"))?;
+            run_line(&format!("ip -n {name} link set eth0 up"))?;
+            run_line(&format!("ip -n {name} link set lo up"))?;
+            run_line(&format!("ip -n {name} route add default via 10.77.{node}.1"))?;
+        }
+        Network.cut(&[])?;
+        Ok(Network)
+    }
+
+    pub fn ip(node: usize) -> String {
+        format!("10.77.{node}.2")
+    }
+
+    /// The words to put before a command, to run it on a node's host.
+    pub fn enter(node: usize) -> [String; 2] {
+        ["nsenter".into(), format!("--net=/run/netns/node{node}")]
+    }
+
+    /// Replaces all earlier cuts, at one instant.
+    pub fn cut(&self, cuts: &[Cut]) -> Result<()> {
+        let mut rules = String::from("flush ruleset; add table ip cuts;");
+        for hook in ["input", "forward", "output"] {
+            write!(rules, "add chain ip cuts {hook} {{ type filter hook {hook} priority 0; }};")?;
+        }
+        for cut in cuts {
+            let ip = Network::ip;
+            let rule = match *cut {
+                (Host::Node(from), Host::Node(to)) => {
+                    format!("forward ip saddr {} ip daddr {}", ip(from), ip(to))
+                }
+                (Host::Node(from), Host::Clients) => format!("input ip saddr {}", ip(from)),
+                (Host::Clients, Host::Node(to)) => format!("output ip daddr {}", ip(to)),
+                (Host::Clients, Host::Clients) => continue,
+            };
+            write!(rules, "add rule ip cuts {rule} drop;")?;
+        }
+        run(Command::new("nft").arg(rules)).map(drop)
+    }
+}

@@ -1,0 +1,247 @@
+//! A cluster under load, and the steps that faults are made of. Each step goes into the history.
+
+use std::fmt;
+use std::thread::sleep;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result};
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rustix::process::Signal;
+use tokio::runtime::Handle;
+
+use super::cluster::{Cluster, Status};
+use super::network::{Cut, Host};
+use crate::history::{Event, Promise};
+use crate::record::Recorder;
+
+/// How long a cluster may take to get all its copies back.
+const HEALING_PATIENCE: Duration = Duration::from_secs(180);
+const ROLES: [&str; 9] = [
+    "coordinator",
+    "controller",
+    "sequencer",
+    "proxy",
+    "resolver",
+    "log",
+    "log",
+    "storage",
+    "distributor",
+];
+
+/// Ends a run early. The history already says which promise was broken.
+#[derive(Debug)]
+pub struct Stuck;
+
+impl fmt::Display for Stuck {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("the cluster is stuck")
+    }
+}
+
+impl std::error::Error for Stuck {}
+
+pub struct Rig<'a> {
+    pub cluster: &'a mut Cluster,
+    pub recorder: &'a Recorder,
+    pub runtime: &'a Handle,
+    pub rng: SmallRng,
+    /// From the last time that the cluster was whole.
+    pub status: Option<Status>,
+}
+
+impl Rig<'_> {
+    /// Prints the time of day too, which is what the nodes' logs go by.
+    pub fn note(&self, text: String) {
+        let at = self.recorder.tape.now();
+        let millis = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() % 86_400_000;
+        let (hours, minutes, seconds) =
+            (millis / 3_600_000, millis / 60_000 % 60, (millis % 60_000) as f64 / 1e3);
+        println!("{hours:02}:{minutes:02}:{seconds:06.3} {:8.3} s  {text}", at as f64 / 1e6);
+        self.recorder.tape.write(&Event::Fault(at, text));
+    }
+
+    pub fn complain(&self, promise: Promise, text: String) {
+        self.note(format!("BROKEN: {text}"));
+        self.recorder.tape.write(&Event::Complaint(promise, text));
+    }
+
+    pub fn all(&self) -> Vec<usize> {
+        (0..self.cluster.nodes.len()).collect()
+    }
+
+    pub fn holders(&self, role: &str) -> Vec<usize> {
+        self.status.as_ref().map(|status| self.cluster.holders(status, role)).unwrap_or_default()
+    }
+
+    /// Picks nodes by their roles, so that rare roles are hit as often as common ones.
+    pub fn victims(&mut self, count: usize) -> Vec<usize> {
+        let mut victims = Vec::new();
+        while victims.len() < count {
+            let role = ROLES.choose(&mut self.rng).expect("not empty");
+            let holder = self.holders(role).choose(&mut self.rng).copied();
+            let victim =
+                holder.unwrap_or_else(|| self.rng.random_range(0..self.cluster.nodes.len()));
+            if !victims.contains(&victim) {
+                victims.push(victim);
+            }
+        }
+        victims
+    }
+
+    pub fn one_or_two(&mut self) -> Vec<usize> {
+        let count = if self.rng.random_ratio(1, 3) { 1 } else { 2 };
+        self.victims(count)
+    }
+
+    /// Waits up to so long, and as often for a thousandth as for a tenth of it.
+    pub fn wait_up_to(&mut self, millis: u64) {
+        sleep(Duration::from_millis((millis as f64).powf(self.rng.random()) as u64));
+    }
+
+    pub fn kill(&mut self, nodes: &[usize]) {
+        nodes.iter().for_each(|&node| self.cluster.nodes[node].signal(Signal::KILL));
+        self.note(format!("kill {nodes:?}"));
+        nodes.iter().for_each(|&node| self.cluster.nodes[node].kill());
+    }
+
+    pub fn freeze(&mut self, nodes: &[usize]) -> Result<()> {
+        self.note(format!("freeze {nodes:?}"));
+        nodes.iter().try_for_each(|&node| self.cluster.nodes[node].freeze())
+    }
+
+    /// Starts or thaws these nodes, in any order.
+    pub fn revive(&mut self, nodes: &[usize]) -> Result<()> {
+        self.note(format!("revive {nodes:?}"));
+        let mut nodes = nodes.to_vec();
+        nodes.shuffle(&mut self.rng);
+        for node in nodes {
+            self.cluster.nodes[node].signal(Signal::CONT);
+            self.cluster.nodes[node].start()?;
+        }
+        Ok(())
+    }
+
+    /// The nodes freeze first, so that they never see their disks go.
+    pub fn cut_power(&mut self, nodes: &[usize]) -> Result<()> {
+        nodes.iter().for_each(|&node| self.cluster.nodes[node].signal(Signal::STOP));
+        nodes.iter().try_for_each(|&node| self.cluster.nodes[node].freeze())?;
+        nodes.iter().try_for_each(|&node| self.cluster.nodes[node].disk.cut_power())?;
+        self.note(format!("cut the power of {nodes:?}"));
+        for &node in nodes {
+            self.cluster.nodes[node].kill();
+            self.cluster.nodes[node].disk.remount()?;
+        }
+        Ok(())
+    }
+
+    pub fn back_up(&mut self, nodes: &[usize]) -> Result<()> {
+        self.note(format!("back up the disks of {nodes:?}"));
+        for &node in nodes {
+            let node = &self.cluster.nodes[node];
+            node.freeze()?;
+            node.disk.back_up()?;
+            node.signal(Signal::CONT);
+        }
+        Ok(())
+    }
+
+    pub fn restore_backups(&mut self, nodes: &[usize]) -> Result<()> {
+        self.kill(nodes);
+        self.note(format!("put the old disks back in {nodes:?}"));
+        nodes.iter().try_for_each(|&node| self.cluster.nodes[node].disk.restore_backup())
+    }
+
+    pub fn destroy(&mut self, nodes: &[usize]) -> Result<()> {
+        self.kill(nodes);
+        self.note(format!("erase the disks of {nodes:?}"));
+        nodes.iter().try_for_each(|&node| self.cluster.nodes[node].disk.erase())
+    }
+
+    pub fn cut(&mut self, text: String, cuts: &[Cut]) -> Result<()> {
+        self.cluster.network.as_ref().context("there is no network to cut")?.cut(cuts)?;
+        self.note(text);
+        Ok(())
+    }
+
+    /// All the other nodes, and the clients.
+    pub fn hosts_except(&self, nodes: &[usize]) -> Vec<Host> {
+        let others = self.all().into_iter().filter(|node| !nodes.contains(node));
+        others.map(Host::Node).chain([Host::Clients]).collect()
+    }
+
+    pub fn command(&mut self, arguments: &[&str]) -> Result<String> {
+        self.note(format!("ledgerline {}", arguments.join(" ")));
+        self.cluster.command(arguments)
+    }
+
+    pub fn demand_service(&mut self, promise: Promise, occasion: &str) -> Result<()> {
+        let served = self.runtime.block_on(self.recorder.demand_service(promise, occasion));
+        self.expect(served, occasion)
+    }
+
+    pub fn demand_reads(&mut self, occasion: &str) -> Result<()> {
+        let served = self.runtime.block_on(self.recorder.demand_reads(Promise::Progress, occasion));
+        self.expect(served, occasion)
+    }
+
+    fn expect(&self, served: bool, occasion: &str) -> Result<()> {
+        if served {
+            self.note(format!("served {occasion}"));
+            return Ok(());
+        }
+        self.note(format!("STUCK {occasion}. Status: {}", self.cluster.status_text()));
+        Err(Stuck.into())
+    }
+
+    /// Ends every fault, and waits until the cluster says that it can take two more failures.
+    pub fn heal(&mut self) -> Result<()> {
+        if self.cluster.network.is_some() {
+            self.cut("mend the network".into(), &[])?;
+        }
+        self.restart_exited()?;
+        self.revive(&self.all())?;
+        self.demand_service(Promise::Progress, "after a fault")?;
+        self.await_whole()
+    }
+
+    pub fn await_whole(&mut self) -> Result<()> {
+        let began = Instant::now();
+        while began.elapsed() < HEALING_PATIENCE {
+            self.restart_exited()?;
+            self.status = self.cluster.status().filter(|status| self.is_whole(status));
+            if self.status.is_some() {
+                return Ok(());
+            }
+            sleep(Duration::from_millis(200));
+        }
+        let status = self.cluster.status_text();
+        self.complain(
+            Promise::Healing,
+            format!("not whole {HEALING_PATIENCE:?} after a fault: {status}"),
+        );
+        Err(Stuck.into())
+    }
+
+    fn is_whole(&self, status: &Status) -> bool {
+        let is_up = |address| status.nodes.iter().any(|node| node.up && &node.address == address);
+        let all_up = self.cluster.nodes.iter().all(|node| is_up(&node.address));
+        status.available && status.failures_survivable >= 2 && all_up
+    }
+
+    /// Does what a service manager would. A node may stop with an error, but not crash.
+    fn restart_exited(&mut self) -> Result<()> {
+        for node in self.all() {
+            let Some(status) = self.cluster.nodes[node].exit_status() else { continue };
+            match status.code() {
+                Some(_) => self.note(format!("node {node} stopped by itself, with {status}")),
+                None => {
+                    self.complain(Promise::Healing, format!("node {node} crashed, with {status}"))
+                }
+            }
+            self.cluster.nodes[node].start()?;
+        }
+        Ok(())
+    }
+}

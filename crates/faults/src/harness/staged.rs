@@ -1,0 +1,72 @@
+//! Two accidents that chance would seldom arrange.
+
+use std::sync::atomic::Ordering;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use rand::Rng;
+use rand::seq::{IndexedRandom, SliceRandom};
+
+use super::faults::Fault;
+use super::rig::Rig;
+
+const IN_FLIGHT_MIN: u64 = 50_000;
+const FLOOD_COMMITS: usize = 100_000;
+
+/// The log freezes first, so that commits pile up behind it, all along the pipeline.
+pub fn flood(rig: &mut Rig) -> Result<()> {
+    let log = *rig.holders("log").choose(&mut rig.rng).context("status names no log")?;
+    let flood = rig.runtime.block_on(rig.recorder.prepare_flood(FLOOD_COMMITS));
+    let _runtime = rig.runtime.enter();
+    let began = Instant::now();
+    let (commits, in_flight) = flood.release();
+    rig.freeze(&[log])?;
+    while in_flight.load(Ordering::Relaxed) < IN_FLIGHT_MIN * 3 / 2
+        && began.elapsed() < Duration::from_secs(2)
+    {
+        sleep(Duration::from_millis(1));
+    }
+    let before = in_flight.load(Ordering::Relaxed);
+    rig.cluster.nodes[log].signal(rustix::process::Signal::KILL);
+    let count = before.min(in_flight.load(Ordering::Relaxed));
+    rig.kill(&[log]);
+    rig.note(format!("{count} commits were in flight"));
+    rig.runtime.block_on(commits.join_all());
+    ensure!(count >= IN_FLIGHT_MIN, "the flood was too small to count");
+    Ok(())
+}
+
+/// The old disks lack acknowledged commits, and nothing on them says so.
+pub fn old_logs(rig: &mut Rig) -> Result<()> {
+    // Status does not say which logs form a team. With a single team, any two do.
+    rig.command(&["configure", "--log-teams", "1"])?;
+    let mut logs = Vec::new();
+    for _ in 0..120 {
+        rig.await_whole()?;
+        logs = rig.holders("log");
+        if logs.len() == 3 {
+            break;
+        }
+        sleep(Duration::from_millis(500));
+    }
+    ensure!(logs.len() == 3, "one team was asked for, but the logs are {logs:?}");
+    logs.shuffle(&mut rig.rng);
+    let victims = &logs[..2];
+
+    rig.back_up(victims)?;
+    sleep(Duration::from_millis(rig.rng.random_range(500..4000)));
+    rig.await_whole()?;
+    rig.note(format!("the logs were {logs:?}, and now are {:?}", rig.holders("log")));
+    match Fault::PowerCut.lacks(rig.cluster) {
+        None => rig.cut_power(&rig.all())?,
+        Some(_) => rig.kill(&rig.all()),
+    }
+    rig.restore_backups(victims)?;
+
+    // The one log that knows better comes last, to tempt the cluster to go on without it.
+    let early: Vec<_> = rig.all().into_iter().filter(|&node| node != logs[2]).collect();
+    rig.revive(&early)?;
+    sleep(Duration::from_millis(rig.rng.random_range(0..4000)));
+    Ok(())
+}

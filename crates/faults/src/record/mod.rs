@@ -1,0 +1,252 @@
+//! Drives clients against a cluster, and writes their history.
+//!
+//! A recording fills its key space, runs the load, and ends with an audit: it reads every key, and
+//! then every receipt. Receipts come last, so that a commit that lands too late to be among them was
+//! also too late for every recorded read.
+
+mod client;
+mod codec;
+mod load;
+mod plan;
+
+use std::fs::File;
+use std::io::{self, BufWriter, Write as _};
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use ledgerline_client::{Database, Scan, key_after};
+use parking_lot::Mutex;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use self::client::{Client, Prepared};
+use self::codec::Space;
+use self::load::Load;
+use self::plan::Plan;
+use crate::history::{Demand, Event, Key, Micros, Outcome, Promise, Query, Write};
+
+/// Separate connections share no caches and no batches, like separate applications.
+const CONNECTIONS: usize = 4;
+const KEYS_PER_PAGE: Key = 500;
+const RETRY_DELAY: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Copy, clap::Args)]
+#[group(id = "load")]
+pub struct Settings {
+    /// How many transactions may be under way at once
+    #[arg(long, default_value_t = 200, value_parser = clap::value_parser!(u64).range(1..))]
+    pub clients: u64,
+    /// Transactions a second, at most
+    #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u64).range(1..))]
+    pub rate: u64,
+    /// How many keys to use. They average about 400 bytes
+    #[arg(long, default_value_t = 40_000, value_parser = clap::value_parser!(u32).range(1..1 << 30))]
+    pub keys: Key,
+}
+
+/// The history file, with the clock and the names that its events share.
+pub struct Tape {
+    space: Space,
+    began: Instant,
+    numbers: AtomicU64,
+    /// Holds the first error instead, once a write has failed.
+    file: Mutex<io::Result<BufWriter<File>>>,
+}
+
+impl Tape {
+    pub fn now(&self) -> Micros {
+        self.began.elapsed().as_micros() as Micros
+    }
+
+    pub fn write(&self, event: &Event) {
+        let mut line = serde_json::to_vec(event).expect("events are plain data");
+        line.push(b'\n');
+        let mut file = self.file.lock();
+        if let Ok(writer) = &mut *file
+            && let Err(error) = writer.write_all(&line)
+        {
+            *file = Err(error);
+        }
+    }
+
+    fn next_number(&self) -> u64 {
+        self.numbers.fetch_add(1, Ordering::Relaxed)
+    }
+
+    fn close(&self) -> Result<()> {
+        let file = std::mem::replace(&mut *self.file.lock(), Err(io::Error::other("closed")));
+        file.and_then(|mut writer| writer.flush()).context("cannot write the history")
+    }
+}
+
+pub struct Recorder {
+    pub tape: Arc<Tape>,
+    clients: Vec<Client>,
+    settings: Settings,
+    /// How long the cluster may take over something that it must do.
+    patience: Duration,
+    load: Load,
+}
+
+impl Recorder {
+    /// Fills the key space and starts the load.
+    pub async fn start(
+        cluster: &Path,
+        out: &Path,
+        settings: Settings,
+        seed: u64,
+        patience: Duration,
+    ) -> Result<Self> {
+        let file = File::create(out).with_context(|| format!("cannot create {}", out.display()))?;
+        let tape = Arc::new(Tape {
+            space: Space::fresh(),
+            began: Instant::now(),
+            numbers: AtomicU64::new(0),
+            file: Mutex::new(Ok(BufWriter::new(file))),
+        });
+        let connect = |_| Ok(Client { database: Database::open(cluster)?, tape: tape.clone() });
+        let clients = (0..CONNECTIONS).map(connect).collect::<Result<Vec<_>>>()?;
+
+        let mut rng = SmallRng::seed_from_u64(seed);
+        for page in pages(settings.keys) {
+            let filled = insist(&clients[0], Plan::fill(&mut rng, page), patience).await;
+            ensure!(filled, "the cluster took no commit for {patience:?}");
+        }
+        let load = Load::start(&clients, settings, rng.random());
+        Ok(Recorder { tape, clients, settings, patience, load })
+    }
+
+    /// Reads every key and commits, and records that the cluster had to allow it. Returns whether it did.
+    pub async fn demand_service(&self, promise: Promise, occasion: &str) -> bool {
+        self.demand(promise, occasion, true).await
+    }
+
+    /// Like [`Self::demand_service`], for when the cluster may refuse commits.
+    pub async fn demand_reads(&self, promise: Promise, occasion: &str) -> bool {
+        self.demand(promise, occasion, false).await
+    }
+
+    async fn demand(&self, promise: Promise, occasion: &str, needs_commit: bool) -> bool {
+        let (from, began, keys) = (self.tape.now(), Instant::now(), self.settings.keys);
+        let commit = needs_commit.then(|| Plan::new(Vec::new(), vec![Write::Add(0, 1)]));
+        let plans = commit.into_iter().chain(pages(keys).map(Plan::scan));
+        let calls = plans.zip(self.clients.iter().cycle()).map(|(plan, client)| async move {
+            insist(client, plan, self.patience.saturating_sub(began.elapsed())).await
+        });
+        let served: Vec<bool> = stream::iter(calls).buffer_unordered(CONNECTIONS).collect().await;
+        let during = from..self.tape.now();
+        self.tape.write(&Event::Demand(Demand {
+            promise,
+            occasion: occasion.into(),
+            during,
+            keys,
+            needs_commit,
+        }));
+        !served.contains(&false)
+    }
+
+    /// Gets many small transactions ready to commit all at once.
+    pub async fn prepare_flood(&self, count: usize) -> Flood {
+        let prepare = |client: &Client| {
+            let (client, keys) = (client.clone(), self.settings.keys);
+            tokio::spawn(async move {
+                let prepared = join_all((0..count / CONNECTIONS).map(|_| async {
+                    let counter = rand::random_range(0..keys) / 4 * 4;
+                    // One in fifty reads first, so that some conflict.
+                    let read = rand::random_ratio(1, 50).then_some((Query::Get(counter), false));
+                    let mut plan =
+                        Plan::new(read.into_iter().collect(), vec![Write::Add(counter, 1)]);
+                    plan.timeout = Duration::from_secs(30);
+                    client.prepare(&plan).await
+                }));
+                let prepared = prepared.await;
+                prepared.into_iter().map(|prepared| (client.clone(), prepared)).collect::<Vec<_>>()
+            })
+        };
+        let parts = join_all(self.clients.iter().map(prepare)).await;
+        Flood(parts.into_iter().flat_map(|part| part.expect("a client panicked")).collect())
+    }
+
+    /// Waits for the cluster to work, stops the load, and audits.
+    pub async fn finish(self) -> Result<()> {
+        self.demand_service(Promise::Progress, "after the last fault").await;
+        let Recorder { tape, clients, settings, patience, load } = self;
+        load.stop().await;
+        let audit = async {
+            for page in pages(settings.keys) {
+                if !insist(&clients[0], Plan::scan(page), patience).await {
+                    return false;
+                }
+            }
+            read_receipts(&clients[0], patience).await
+        };
+        if audit.await {
+            tape.write(&Event::Audited);
+        }
+        tape.close()
+    }
+}
+
+pub struct Flood(Vec<(Client, Prepared)>);
+
+impl Flood {
+    /// Starts every commit. The count is of those that have been sent and not answered.
+    pub fn release(self) -> (JoinSet<()>, Arc<AtomicU64>) {
+        let (mut commits, in_flight) = (JoinSet::new(), Arc::new(AtomicU64::new(0)));
+        for (client, prepared) in self.0 {
+            let in_flight = in_flight.clone();
+            commits.spawn(async move {
+                in_flight.fetch_add(1, Ordering::Relaxed);
+                client.commit(prepared).await;
+                in_flight.fetch_sub(1, Ordering::Relaxed);
+            });
+        }
+        (commits, in_flight)
+    }
+}
+
+fn pages(keys: Key) -> impl Iterator<Item = std::ops::Range<Key>> {
+    (0..keys)
+        .step_by(KEYS_PER_PAGE as usize)
+        .map(move |begin| begin..keys.min(begin + KEYS_PER_PAGE))
+}
+
+/// Repeats a plan until it succeeds. It never drops an attempt, which would go unrecorded.
+async fn insist(client: &Client, plan: Plan, patience: Duration) -> bool {
+    let began = Instant::now();
+    while began.elapsed() < patience {
+        if let Outcome::Committed(_) | Outcome::ReadOnly = client.once(&plan).await {
+            return true;
+        }
+        sleep(RETRY_DELAY).await;
+    }
+    false
+}
+
+/// Returns whether it read them all.
+async fn read_receipts(client: &Client, patience: Duration) -> bool {
+    let tape = &client.tape;
+    let (mut begin, end) = tape.space.receipts();
+    loop {
+        let scan = || Scan::new(begin.clone(), end.clone()).limit(5000);
+        let read = client.database.run(|transaction| transaction.get_range(scan()));
+        let Ok(Ok(page)) = timeout(patience, read).await else { return false };
+        let Some((last, _)) = page.rows.last() else { return true };
+        for (key, _) in &page.rows {
+            tape.write(&match tape.space.parse_receipt(key) {
+                Some((id, stamp)) => Event::Receipt(id, stamp),
+                None => {
+                    Event::Complaint(Promise::NoPhantoms, format!("nobody wrote the key {key:?}"))
+                }
+            });
+        }
+        begin = key_after(last).to_vec();
+    }
+}
