@@ -14,7 +14,13 @@ mod read_version;
 mod resolve;
 mod transaction;
 
-use std::{cell::RefCell, collections::VecDeque, fmt::Display, rc::Rc, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    collections::VecDeque,
+    fmt::Display,
+    rc::Rc,
+    time::Duration,
+};
 
 use ledgerline_protocol::{
     Generation, GenerationId, Mark, Trust,
@@ -42,8 +48,10 @@ pub struct Proxy {
     log_teams: Vec<Vec<Peer>>,
     failed: Signal<bool>,
     /// The highest that the sequencer has told this proxy of.
-    watermark: std::cell::Cell<Mark>,
+    watermark: Cell<Mark>,
     readers: Signal<Vec<Responder<GetReadVersion>>>,
+    /// How many transactions the readers that are not in a round yet stand for.
+    starting: Cell<u32>,
     queue: Signal<Queue>,
     laggards: RefCell<Laggards>,
 }
@@ -75,6 +83,7 @@ impl Proxy {
             failed: Signal::new(false),
             watermark: generation.logs.opening.into(),
             readers: Signal::default(),
+            starting: Cell::default(),
             queue: Signal::default(),
             laggards: RefCell::default(),
             host,
@@ -112,6 +121,7 @@ impl Proxy {
         if self.failed.get() {
             reply.send(&Err(Refusal::Unavailable));
         } else if admitted {
+            self.starting.update(|starting| starting.saturating_add(request.transactions));
             self.readers.update(|readers| readers.push(reply));
         } else {
             reply.send(&Err(OVERLOADED));

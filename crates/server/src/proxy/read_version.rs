@@ -5,7 +5,7 @@
 //! logs are all unsealed rules that out. Both facts must date from after the client asked: a request
 //! never joins a round that is under way, and no watermark is ever cached.
 
-use std::convert::Infallible;
+use std::{convert::Infallible, time::Duration};
 
 use futures::future::{try_join, try_join_all};
 use ledgerline_protocol::{
@@ -15,6 +15,12 @@ use ledgerline_protocol::{
 
 use super::{Failed, Proxy, commit::log_result};
 
+/// A round that serves this many transactions shows a busy cluster, and the next is held back.
+/// Rounds cost the same however many they serve, and transactions that start together also share
+/// their messages to storage.
+const BUSY_TRANSACTIONS: u32 = 3;
+const BUSY_INTERVAL: Duration = Duration::from_millis(1);
+
 impl Proxy {
     /// Runs one round at a time, so the more requests there are, the more each round serves.
     pub(super) async fn serve_read_versions(&self) -> Result<Infallible, Failed> {
@@ -22,12 +28,18 @@ impl Proxy {
             self.readers.wait_until(|readers| !readers.is_empty()).await;
             // They stay in the list meanwhile, so that a proxy that fails can tell them.
             let asked = self.readers.read(Vec::len);
+            let (start, transactions) = (self.host.runtime.now(), self.starting.take());
             let metrics = &self.host.metrics;
             let watermark =
                 self.host.timed(&metrics.stages.read_version, self.confirmed_watermark()).await?;
             metrics.read_versions.add(asked);
             let served: Vec<_> = self.readers.update(|readers| readers.drain(..asked).collect());
             served.into_iter().for_each(|reader| reader.send(&Ok(watermark.version)));
+
+            let rest = (start + BUSY_INTERVAL) - self.host.runtime.now();
+            if transactions >= BUSY_TRANSACTIONS && !rest.is_zero() {
+                self.host.runtime.sleep(rest).await;
+            }
         }
     }
 
