@@ -22,6 +22,10 @@
 //! servers. `cluster` knows where the servers are and how they fail, and is shared by all
 //! transactions of a [`Database`].
 
+#[cfg(all(doctest, feature = "real"))]
+#[doc = include_str!("../../../README.md")]
+struct TheReadmesExampleCompiles;
+
 pub mod admin;
 mod backoff;
 pub mod check;

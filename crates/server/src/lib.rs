@@ -23,6 +23,7 @@ mod settings;
 pub mod storage;
 mod twin_file;
 
+pub use controller::pipeline_nodes_wanted;
 pub use metrics::{Histogram, Metrics};
 pub use node::{Hardware, NodeError, NodeHandle, NodeOptions, Observation, run};
 pub use settings::Settings;

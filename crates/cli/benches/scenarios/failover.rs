@@ -28,7 +28,8 @@ const OUTAGE: Duration = Duration::from_secs(3);
 const RETURN: Duration = Duration::from_secs(1);
 
 pub async fn run(nodes: usize, bytes: u64, rate: f64) -> Result<()> {
-    let mut rig = Rig::start(|plan| Plan { nodes, ..plan }).await?;
+    let pipeline_nodes = ledgerline_server::pipeline_nodes_wanted(nodes);
+    let mut rig = Rig::start(|plan| Plan { nodes, pipeline_nodes, ..plan }).await?;
     let job = Job::load(&rig, bytes).await?;
     rig.settle().await;
     let scenario = async {

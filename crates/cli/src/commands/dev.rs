@@ -29,7 +29,7 @@ pub struct Dev {
     /// Each node's memory budget, such as 512MiB [default: a share of half the machine's, up to 2GiB]
     #[arg(long, value_name = "SIZE")]
     memory: Option<ByteSize>,
-    /// Keep this many nodes free of data, for the commit pipeline [default: 0, or as last time]
+    /// Keep this many nodes free of data, for the commit pipeline [default: by size, or as last time]
     #[arg(long, value_name = "COUNT")]
     pipeline_nodes: Option<usize>,
     /// Serve each node's metrics over HTTP, from this port upward
@@ -57,7 +57,10 @@ impl Dev {
 
     fn plan(self) -> Result<Plan> {
         let new = Plan::new(std::env::current_exe()?, self.dir);
-        let old = Plan::recall(&new.dir).unwrap_or_else(|| new.clone());
+        let old = Plan::recall(&new.dir).unwrap_or_else(|| {
+            let nodes = self.nodes.map_or(new.nodes, usize::from);
+            Plan { pipeline_nodes: ledgerline_server::pipeline_nodes_wanted(nodes), ..new.clone() }
+        });
         Ok(Plan {
             nodes: self.nodes.map_or(old.nodes, usize::from),
             base_port: self.base_port.unwrap_or(old.base_port),

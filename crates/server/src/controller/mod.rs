@@ -35,6 +35,7 @@ use ledgerline_protocol::{
 use ledgerline_rpc::Responder;
 use ledgerline_runtime::{Instant, Signal, Tasks, probe, race};
 
+pub use self::placement::pipeline_nodes_wanted;
 use self::{
     admission::Throttle,
     attendance::Beats,

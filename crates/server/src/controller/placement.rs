@@ -43,11 +43,19 @@ impl Shape {
             configured.map_or((nodes / nodes_for_each).min(cap), |n| n as usize).min(nodes).max(1)
         };
         Self {
-            proxies: count(configuration.proxies, 10, 24),
-            resolvers: count(configuration.resolvers, 32, 8),
-            teams: count(configuration.log_teams, 14, 16),
+            proxies: count(configuration.proxies, 14, 24),
+            resolvers: count(configuration.resolvers, 64, 8),
+            teams: count(configuration.log_teams, 24, 16),
         }
     }
+}
+
+/// How many of a cluster's nodes to keep free of shards. In a small cluster that would leave too
+/// few for storage, but from ten nodes up, commits that queue behind reads cost more.
+pub fn pipeline_nodes_wanted(nodes: usize) -> usize {
+    let Shape { proxies, resolvers, teams } = Shape::wanted(nodes, &Configuration::default());
+    let front = if proxies == 1 { 1 } else { proxies + resolvers };
+    if nodes < 10 { 0 } else { front + teams * COPIES }
 }
 
 impl Placement {
