@@ -6,7 +6,7 @@ use ledgerline_protocol::limits::{VERSIONS_PER_SECOND, WINDOW_VERSIONS};
 /// the others to reach in seconds what takes production hours.
 #[derive(Clone, Debug)]
 pub struct Settings {
-    /// The whole node's budget. Storage's engine gets 45%, its window 25%, and the log 10%.
+    /// What the roles may count on. Storage's engine gets 45%, its window 25%, and the log 10%.
     pub memory_bytes: u64,
     /// How much history resolvers and storage keep.
     pub window_versions: u64,

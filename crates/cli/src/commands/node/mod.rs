@@ -133,7 +133,7 @@ impl Node {
     }
 
     fn settings(&self) -> Result<Settings> {
-        let memory_bytes = self.memory.as_u64();
+        let memory_bytes = memory_for_roles(self.memory.as_u64());
         let least = ByteSize(MEMORY_BYTES_MIN);
         ensure!(
             self.memory >= least,
@@ -176,6 +176,13 @@ impl From<Class> for NodeClass {
             Class::Pipeline => Self::Pipeline,
         }
     }
+}
+
+/// What is left of a budget for resident memory, after what no role counts: the program, the free
+/// pages that the allocator keeps, and the copies that data passes through on its way to disk.
+fn memory_for_roles(budget_bytes: u64) -> u64 {
+    const FIXED_BYTES: u64 = 160 << 20;
+    (budget_bytes.saturating_sub(FIXED_BYTES) / 10 * 7).max(budget_bytes / 4)
 }
 
 /// Returns when it expires.
