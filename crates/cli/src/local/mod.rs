@@ -27,6 +27,9 @@ const CLUSTER_FILE: &str = "ledgerline.cluster";
 const NODES_FILE: &str = "nodes.json";
 /// Present once the cluster has been founded.
 const FOUNDED_FILE: &str = "founded";
+/// Nodes start so many at a time, and the cluster is founded after the first wave: on one machine,
+/// hundreds of nodes that seek a controller leave the seeds no time to elect one.
+const WAVE_NODES: usize = 50;
 const POLL: Duration = Duration::from_millis(20);
 /// How long a cluster that commits may take to reach full strength before we go on without.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(15);
@@ -58,15 +61,13 @@ impl LocalCluster {
         let database = Database::connect(real::runtime(tls.clone()), &file);
         let mut cluster = Self { plan, nodes: Vec::new(), tls, file, database, _lock: lock };
 
-        for index in 0..cluster.plan.nodes {
-            cluster.nodes.push(LocalNode::start(&cluster.plan, index)?);
-        }
-        for index in 0..cluster.nodes.len() {
-            cluster.wait_until_listening(index).await?;
-        }
+        cluster.start_wave().await?;
         if !has_data {
             cluster.found().await?;
             files::write(&founded, "")?;
+        }
+        while cluster.nodes.len() < cluster.plan.nodes {
+            cluster.start_wave().await?;
         }
         let database = cluster.database.clone();
         race(commit_once(&database), cluster.fail_on_exit()).await?;
@@ -138,6 +139,17 @@ impl LocalCluster {
             status.available && up >= self.nodes.len() && status.failures_survivable >= survivable
         })
         .await
+    }
+
+    async fn start_wave(&mut self) -> Result<()> {
+        let wave = self.nodes.len()..self.plan.nodes.min(self.nodes.len() + WAVE_NODES);
+        for index in wave.clone() {
+            self.nodes.push(LocalNode::start(&self.plan, index)?);
+        }
+        for index in wave {
+            self.wait_until_listening(index).await?;
+        }
+        Ok(())
     }
 
     async fn found(&self) -> Result<()> {
