@@ -187,7 +187,7 @@ impl Cluster {
         command
     }
 
-    /// What `status --json` printed. It may exit with an error and still have something to say.
+    /// What `status --json` printed, on one line. It may exit with an error and still have something to say.
     pub fn status_text(&self) -> String {
         let output = self.tool(&["status", "--json"]).output();
         output
