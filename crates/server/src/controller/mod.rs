@@ -12,6 +12,7 @@ mod placement;
 mod quorum;
 mod recovery;
 mod roster;
+mod shape;
 mod status;
 pub mod tally;
 #[cfg(test)]
@@ -35,11 +36,11 @@ use ledgerline_protocol::{
 use ledgerline_rpc::Responder;
 use ledgerline_runtime::{Instant, Signal, Tasks, probe, race};
 
-pub use self::placement::pipeline_nodes_wanted;
+pub use self::shape::pipeline_nodes_wanted;
 use self::{
     admission::Throttle,
     attendance::Beats,
-    placement::{Placement, is_unwelcome},
+    placement::Placement,
     quorum::{Deposed, Quorum},
     roster::{Health, Member, Roster},
 };
@@ -280,6 +281,7 @@ impl Controller {
 
     fn note_recovery(&self, recovery: RecoveryStatus) {
         self.last_recovery.set(self.host.runtime.now());
+        self.roster.update(Roster::forget_load);
         let mut recoveries = self.recoveries.borrow_mut();
         if recoveries.len() == RECOVERIES_REMEMBERED {
             recoveries.pop_front();
@@ -340,7 +342,7 @@ impl Controller {
         let holders = roster.up().filter(|m| m.holds_map()).map(|member| &member.process().address);
         let map_holders: BTreeSet<_> = holders.chain(inherited).cloned().collect();
 
-        let welcome = |member: &&Member| !is_unwelcome(member, &view.record.configuration);
+        let welcome = |member: &&Member| !member.is_unwelcome(&view.record.configuration);
         let keeps = |process: &&Process| match roster.health(process) {
             Health::Up => roster.get(&process.address).filter(welcome).is_some(),
             Health::Unheard => new_in_office,

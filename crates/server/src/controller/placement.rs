@@ -3,12 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_protocol::{
-    Address, Configuration, Generation, Key, LogTeam, Machine, Process, Record, ResolverSeat,
-    limits::COPIES, shard_map::Replica, status::NodeClass,
+    Address, Generation, Key, LogTeam, Machine, Process, Record, ResolverSeat, limits::COPIES,
+    shard_map::Replica, status::NodeClass,
 };
 use ledgerline_runtime::Instant;
 
-use super::roster::{BLAME_OF_A_FAULT, Member, Roster};
+use super::{
+    roster::{BLAME_OF_A_FAULT, Member, Roster},
+    shape::Shape,
+};
 
 #[derive(Clone, Debug)]
 pub struct Placement {
@@ -16,13 +19,6 @@ pub struct Placement {
     pub proxies: Vec<Process>,
     pub resolvers: Vec<ResolverSeat>,
     pub teams: Vec<LogTeam>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct Shape {
-    proxies: usize,
-    resolvers: usize,
-    teams: usize,
 }
 
 /// How far a placement is from ideal, worst flaws first. Only lasting facts count, so that a change
@@ -33,29 +29,6 @@ pub struct Flaws {
     misshapen: usize,
     misclassed: usize,
     crowded: usize,
-}
-
-impl Shape {
-    /// Each pipeline role can keep a certain number of storage servers busy. The caps bound the
-    /// messages that one batch costs.
-    fn wanted(nodes: usize, configuration: &Configuration) -> Self {
-        let count = |configured: Option<u32>, nodes_for_each: usize, cap: usize| {
-            configured.map_or((nodes / nodes_for_each).min(cap), |n| n as usize).min(nodes).max(1)
-        };
-        Self {
-            proxies: count(configuration.proxies, 14, 24),
-            resolvers: count(configuration.resolvers, 64, 8),
-            teams: count(configuration.log_teams, 24, 16),
-        }
-    }
-}
-
-/// How many of a cluster's nodes to keep free of shards. In a small cluster that would leave too
-/// few for storage, but from ten nodes up, commits that queue behind reads cost more.
-pub fn pipeline_nodes_wanted(nodes: usize) -> usize {
-    let Shape { proxies, resolvers, teams } = Shape::wanted(nodes, &Configuration::default());
-    let front = if proxies == 1 { 1 } else { proxies + resolvers };
-    if nodes < 10 { 0 } else { front + teams * COPIES }
 }
 
 impl Placement {
@@ -81,16 +54,16 @@ impl Placement {
             (process.address == *controller, !incumbents.contains(process))
         });
         let rank = |member: &Member, roles: usize| {
-            let unwelcome = is_unwelcome(member, configuration);
+            let unwelcome = member.is_unwelcome(configuration);
             let blame = roster.blame_of(&member.process().address, now);
             let class = member.info.class;
             (unwelcome, blame, class == NodeClass::Storage, roles, class == NodeClass::Any)
         };
 
-        let shape = Shape::wanted(welcome_nodes(roster, configuration), configuration);
+        let shape = Shape::wanted(roster, record);
         // Fewer teams are better than one that cannot work.
         let is_spare = |member: &Member| {
-            !is_unwelcome(member, configuration)
+            !member.is_unwelcome(configuration)
                 && roster.blame_of(&member.process().address, now) < BLAME_OF_A_FAULT
         };
         let mut teams: Vec<LogTeam> = Vec::new();
@@ -123,8 +96,9 @@ impl Placement {
         Some(Self { sequencer, proxies, resolvers, teams })
     }
 
-    pub fn flaws(&self, roster: &Roster, configuration: &Configuration) -> Flaws {
-        let shape = Shape::wanted(welcome_nodes(roster, configuration), configuration);
+    pub fn flaws(&self, roster: &Roster, record: &Record) -> Flaws {
+        let configuration = &record.configuration;
+        let shape = Shape::wanted(roster, record);
         let resolvers = self.resolvers.iter().map(|seat| &seat.process);
         let front: BTreeSet<_> = self.proxies.iter().chain(resolvers).collect();
         let mut roles = BTreeMap::<&Address, usize>::new();
@@ -133,7 +107,7 @@ impl Placement {
         }
         let members = || roles.keys().filter_map(|address| roster.get(address));
         Flaws {
-            unwelcome: members().filter(|member| is_unwelcome(member, configuration)).count(),
+            unwelcome: members().filter(|member| member.is_unwelcome(configuration)).count(),
             misshapen: shape.proxies.abs_diff(self.proxies.len())
                 + shape.resolvers.abs_diff(self.resolvers.len())
                 + shape.teams.abs_diff(self.teams.len()),
@@ -169,14 +143,6 @@ impl Casting<'_> {
         };
         (chosen.len() == count).then(|| chosen.into_iter().map(give).collect())
     }
-}
-
-pub fn is_unwelcome(member: &Member, configuration: &Configuration) -> bool {
-    member.leaving || configuration.excluded.contains(&member.process().machine)
-}
-
-fn welcome_nodes(roster: &Roster, configuration: &Configuration) -> usize {
-    roster.up().filter(|member| !is_unwelcome(member, configuration)).count()
 }
 
 /// Cuts the key space so that each resolver gets an equal part of the recent work.

@@ -6,7 +6,7 @@ use std::{
 };
 
 use ledgerline_protocol::{
-    Address, Mark, Process,
+    Address, Configuration, Mark, Process,
     messages::control::Heartbeat,
     status::{NodeInfo, NodeReport},
 };
@@ -14,6 +14,7 @@ use ledgerline_runtime::Instant;
 
 /// How long a fault counts against a node when roles are placed.
 const BLAME_LASTS: Duration = Duration::from_secs(60);
+const LOAD_PERIOD: Duration = Duration::from_secs(30);
 /// What a node gets for failing. One that accuses another gets half, in case it is at fault itself.
 pub const BLAME_OF_A_FAULT: u32 = 2;
 
@@ -32,6 +33,29 @@ pub struct Member {
     pub report: NodeReport,
     pub leaving: bool,
     pub down_since: Option<Instant>,
+    pub load: LoadAverage,
+}
+
+/// How busy a node has been, over the last whole period in this generation.
+#[derive(Clone, Copy, Default)]
+pub struct LoadAverage {
+    last: Option<f32>,
+    since: Option<Instant>,
+    sum: f32,
+    reports: u32,
+}
+
+impl LoadAverage {
+    pub fn average(&self) -> Option<f32> {
+        self.last
+    }
+
+    fn add(&mut self, busy: f32, now: Instant) {
+        (self.sum, self.reports) = (self.sum + busy, self.reports + 1);
+        if now - *self.since.get_or_insert(now) >= LOAD_PERIOD {
+            *self = Self { last: Some(self.sum / self.reports as f32), ..Self::default() };
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,6 +76,10 @@ impl Member {
         &self.info.process
     }
 
+    pub fn is_unwelcome(&self, configuration: &Configuration) -> bool {
+        self.leaving || configuration.excluded.contains(&self.process().machine)
+    }
+
     pub fn holds_map(&self) -> bool {
         self.report.storage.as_ref().is_some_and(|storage| storage.holds_map)
     }
@@ -61,9 +89,11 @@ impl Roster {
     /// Takes in a heartbeat, and says whether it brought news that somebody should act on.
     pub fn hear(&mut self, heartbeat: Heartbeat, now: Instant) -> bool {
         let Heartbeat { info, report, leaving, .. } = heartbeat;
-        let new = Member { info, report, leaving, down_since: None };
-        let address = new.process().address.clone();
-        let old = self.members.get(&address).filter(|old| old.is_up() && old.info == new.info);
+        let address = info.process.address.clone();
+        let old = self.members.get(&address).filter(|old| old.is_up() && old.info == info);
+        let mut load = old.map(|old| old.load).unwrap_or_default();
+        load.add(report.busy, now);
+        let new = Member { info, report, leaving, down_since: None, load };
         if old.is_none() {
             self.last_change = now;
         }
@@ -72,6 +102,11 @@ impl Roster {
         let news = old.map(essence) != Some(essence(&new));
         self.members.insert(address, new);
         news
+    }
+
+    /// What was measured under one placement says little about the next.
+    pub fn forget_load(&mut self) {
+        self.members.values_mut().for_each(|member| member.load = LoadAverage::default());
     }
 
     pub fn mark_down(&mut self, address: &Address, now: Instant) {

@@ -1,8 +1,10 @@
 //! The controller's pure parts.
 
+use std::time::Duration;
+
 use ledgerline_protocol::{
-    Address, BatchNumber, BootId, Configuration, Coordinators, GenerationId, LogSet, Machine, Mark,
-    NodeId, Process, Record, Version,
+    Address, BatchNumber, BootId, Configuration, Coordinators, Generation, GenerationId, Key,
+    LogSet, Machine, Mark, NodeId, Process, Record, ResolverSeat, Version,
     messages::{
         control::{Configure, Heartbeat},
         log::{Memory, Memory::*, Testimony},
@@ -11,7 +13,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::Instant;
 
-use super::{ending, placement::Placement, roster::Roster, upkeep::configured};
+use super::{ending, placement::Placement, roster::Roster, shape::Shape, upkeep::configured};
 
 fn process(node: u64, machine: u64) -> Process {
     let (address, machine) = (format!("n{node:02}:1"), format!("m{machine}"));
@@ -30,16 +32,21 @@ fn said(memory: Memory, watermark: u64, tail: &[u64]) -> Option<Testimony> {
     })
 }
 
-/// The watermark and the end that these answers give, in a generation that opened at 2.
-fn ends(teams: &[ending::Testimonies]) -> Option<(u64, u64)> {
-    let logs = LogSet {
+/// Of a generation that opened at batch 2.
+fn logs(teams: usize) -> LogSet {
+    LogSet {
         generation: GenerationId { ordinal: 2, attempt: 0 },
         predecessor: None,
         first: BatchNumber(1),
         opening: mark(2),
-        teams: vec![[0, 1, 2].map(|n| process(n, n)); teams.len()],
-    };
-    ending::decide(&logs, teams).map(|ending| (ending.watermark.number.0, ending.end().number.0))
+        teams: vec![[0, 1, 2].map(|n| process(n, n)); teams],
+    }
+}
+
+/// The watermark and the end that these answers give.
+fn ends(teams: &[ending::Testimonies]) -> Option<(u64, u64)> {
+    let ending = ending::decide(&logs(teams.len()), teams)?;
+    Some((ending.watermark.number.0, ending.end().number.0))
 }
 
 #[test]
@@ -63,23 +70,28 @@ fn the_end_is_the_first_gap_in_any_team() {
     assert_eq!(ends(&[even, [None, said(Unbroken, 2, &[3, 5, 9]), None]]), Some((4, 6)));
 }
 
+fn heartbeat(process: Process, class: NodeClass) -> Heartbeat {
+    let info = NodeInfo { id: NodeId(process.boot.0), process, class };
+    let (report, edition, hold) = Default::default();
+    Heartbeat { info, report, edition, hold, leaving: false }
+}
+
 fn roster(nodes: u64, machines: u64) -> Roster {
     let mut roster = Roster::default();
     for node in 0..nodes {
-        let process = process(node, node % machines);
-        let info = NodeInfo { id: NodeId(node), process, class: NodeClass::Any };
-        let (report, edition, hold) = Default::default();
-        roster.hear(Heartbeat { info, report, edition, hold, leaving: false }, Instant::default());
+        roster.hear(heartbeat(process(node, node % machines), NodeClass::Any), Instant::default());
     }
     roster
 }
 
-fn place(roster: &Roster, configuration: Configuration) -> Option<Placement> {
+fn record(configuration: Configuration) -> Record {
     let coordinators = Coordinators { epoch: 0, members: Vec::new() };
     let (founders, retired) = Default::default();
-    let record =
-        Record { revision: 0, coordinators, configuration, founders, retired, generation: None };
-    Placement::choose(roster, &record, &process(0, 0).address, Instant::default())
+    Record { revision: 0, coordinators, configuration, founders, retired, generation: None }
+}
+
+fn place(roster: &Roster, configuration: Configuration) -> Option<Placement> {
+    Placement::choose(roster, &record(configuration), &process(0, 0).address, Instant::default())
 }
 
 #[test]
@@ -111,4 +123,29 @@ fn an_exclusion_must_leave_three_machines() {
     };
     assert!(exclude(2).is_ok());
     assert!(exclude(3).unwrap_err().contains("three copies"));
+}
+
+#[test]
+fn proxies_follow_the_load_while_dedicated_nodes_are_idle() {
+    let proxies_after = |proxies: u64, nodes: u64, busy: f32| {
+        let mut roster = Roster::default();
+        for (second, node) in [0, 60].into_iter().flat_map(|s| (0..nodes).map(move |n| (s, n))) {
+            let mut heartbeat = heartbeat(process(node, node), NodeClass::Pipeline);
+            heartbeat.report.busy = if node < 3 { 0.5 } else { busy };
+            roster.hear(heartbeat, Instant(Duration::from_secs(second)));
+        }
+        let sequencer = process(3, 3);
+        let generation = Generation {
+            proxies: (3..3 + proxies).map(|node| process(node, node)).collect(),
+            resolvers: vec![ResolverSeat { begin: Key::new(), process: sequencer.clone() }],
+            logs: logs(1),
+            sequencer,
+        };
+        let record = Record { generation: Some(generation), ..record(Configuration::default()) };
+        Shape::wanted(&roster, &record).proxies
+    };
+    assert_eq!(proxies_after(1, 8, 0.95), 2);
+    assert_eq!(proxies_after(1, 4, 0.95), 1);
+    assert_eq!(proxies_after(3, 8, 0.5), 3);
+    assert_eq!(proxies_after(3, 8, 0.1), 1);
 }

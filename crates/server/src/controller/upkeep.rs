@@ -9,7 +9,7 @@ use ledgerline_protocol::{
 
 use super::{
     Controller,
-    placement::{Placement, is_unwelcome},
+    placement::Placement,
     roster::{BLAME_OF_A_FAULT, Health, Member, Roster},
 };
 
@@ -67,8 +67,8 @@ impl Controller {
             if generation.processes().any(|process| roster.health(process) != Health::Up) {
                 return None;
             }
-            let old = Placement::of(generation).flaws(roster, &record.configuration);
-            let new = better.flaws(roster, &record.configuration);
+            let old = Placement::of(generation).flaws(roster, record);
+            let new = better.flaws(roster, record);
             if new.unwelcome < old.unwelcome {
                 Some("a node with a role is leaving or excluded")
             } else if now - roster.last_change < SETTLE {
@@ -180,8 +180,7 @@ pub fn configured(
             new.excluded.extend(machines);
             new.excluded.sort();
             new.excluded.dedup();
-            let stores =
-                |m: &&Member| m.info.class != NodeClass::Pipeline && !is_unwelcome(m, &new);
+            let stores = |m: &&Member| m.info.class != NodeClass::Pipeline && !m.is_unwelcome(&new);
             let left: BTreeSet<_> =
                 roster.up().filter(stores).map(|m| &m.process().machine).collect();
             if left.len() < COPIES {

@@ -1,0 +1,103 @@
+//! How many proxies, resolvers and teams of logs a cluster should have.
+//!
+//! Its size sets the least. Load adds to that only where it can be read and helped: on nodes that
+//! do nothing but the pipeline, and only while more such nodes stand idle. Every change costs a
+//! recovery, so the thresholds are far apart and the load is a long average.
+
+use std::collections::BTreeSet;
+
+use ledgerline_protocol::{Process, Record, limits::COPIES, status::NodeClass};
+
+use super::roster::{Member, Roster};
+
+/// A role's nodes are overworked or underworked beyond these shares of their time.
+const LOAD_HIGH: f32 = 0.85;
+const LOAD_LOW: f32 = 0.3;
+/// What a change aims for.
+const LOAD_WANTED: f32 = 0.6;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Shape {
+    pub proxies: usize,
+    pub resolvers: usize,
+    pub teams: usize,
+}
+
+impl Shape {
+    /// Each pipeline role can keep a certain number of storage servers busy. The caps bound the
+    /// messages that one batch costs.
+    fn for_size(nodes: usize) -> Self {
+        let count = |nodes_for_each: usize, cap: usize| (nodes / nodes_for_each).clamp(1, cap);
+        Self { proxies: count(14, 24), resolvers: count(64, 8), teams: count(24, 16) }
+    }
+
+    pub fn wanted(roster: &Roster, record: &Record) -> Self {
+        let configuration = &record.configuration;
+        let welcome = || roster.up().filter(|member| !member.is_unwelcome(configuration));
+        let nodes = welcome().count();
+        let mut shape = Self::for_size(nodes);
+        if let Some(generation) = &record.generation {
+            let employed: BTreeSet<_> = generation.processes().collect();
+            let idle = welcome().filter(|m| is_dedicated(m) && !employed.contains(m.process()));
+            let mut load = Load { roster, idle: idle.count() };
+            let resolvers: Vec<_> =
+                generation.resolvers.iter().map(|s| s.process.clone()).collect();
+            shape.proxies = shape.proxies.max(load.calls_for(&generation.proxies, 1));
+            shape.teams =
+                shape.teams.max(load.calls_for(generation.logs.teams.as_flattened(), COPIES));
+            // A resolver that shares the only proxy's node gets its own when a second proxy comes.
+            if generation.proxies.len() > 1 {
+                shape.resolvers = shape.resolvers.max(load.calls_for(&resolvers, 1));
+            }
+        }
+        let count = |configured: Option<u32>, automatic| {
+            configured.map_or(automatic, |count| count as usize).min(nodes).max(1)
+        };
+        Self {
+            proxies: count(configuration.proxies, shape.proxies),
+            resolvers: count(configuration.resolvers, shape.resolvers),
+            teams: count(configuration.log_teams, shape.teams),
+        }
+    }
+}
+
+/// How many of a cluster's nodes to keep free of shards. In a small cluster that would leave too
+/// few for storage, but from ten nodes up, commits that queue behind reads cost more.
+pub fn pipeline_nodes_wanted(nodes: usize) -> usize {
+    let Shape { proxies, resolvers, teams } = Shape::for_size(nodes);
+    let front = if proxies == 1 { 1 } else { proxies + resolvers };
+    if nodes < 10 { 0 } else { front + teams * COPIES }
+}
+
+struct Load<'a> {
+    roster: &'a Roster,
+    /// The dedicated nodes that have no role, and that no other role has claimed yet.
+    idle: usize,
+}
+
+impl Load<'_> {
+    /// How many groups of `group` nodes should do the work of `holders`. Zero if there is no telling.
+    fn calls_for(&mut self, holders: &[Process], group: usize) -> usize {
+        let members = holders.iter().map(|holder| self.roster.get(&holder.address));
+        if members.clone().flatten().any(|member| !is_dedicated(member)) {
+            return 0;
+        }
+        let now = holders.len() / group;
+        let loads = members.map(|member| member?.load.average());
+        let Some(total) = loads.sum::<Option<f32>>() else { return now };
+        let fitting = (total / group as f32 / LOAD_WANTED).ceil() as usize;
+        match total / holders.len() as f32 {
+            LOAD_HIGH.. => {
+                let more = (fitting - now).min(self.idle / group);
+                self.idle -= more * group;
+                now + more
+            }
+            LOAD_LOW.. => now,
+            _ => fitting,
+        }
+    }
+}
+
+fn is_dedicated(member: &Member) -> bool {
+    member.info.class == NodeClass::Pipeline
+}
