@@ -94,4 +94,9 @@ impl Code {
     pub fn is_retryable(self) -> bool {
         self.is_maybe_committed() || self.is_retryable_not_committed()
     }
+
+    /// FoundationDB's `on_error` differs from its own predicate on two errors that we never raise.
+    pub fn is_retried_by_on_error(self) -> bool {
+        (self.is_retryable() && self.0 != 1039) || self.0 == 1079
+    }
 }

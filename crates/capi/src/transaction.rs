@@ -109,7 +109,7 @@ impl Session {
     pub fn on_error(&mut self, code: Code) -> Started {
         let deadline = self.attempt.check()?;
         self.cancel();
-        if !code.is_retryable() {
+        if !code.is_retried_by_on_error() {
             return Err(if code == Code::SUCCESS { Code::INVALID_CALL } else { code });
         }
         if self.settings.client.retry_limit.is_some_and(|limit| self.client.retries() >= limit) {
