@@ -9,6 +9,7 @@
 //!   the network thread. Never inside `cancel`, because bindings call that with locks held.
 
 use std::{
+    cell::Cell,
     ffi::c_void,
     panic::AssertUnwindSafe,
     pin::pin,
@@ -28,6 +29,15 @@ use crate::{
     error::{Code, Result},
     network::{self, Network},
 };
+
+/// Many futures are ready from the start, so a loop written as a chain of callbacks would recurse
+/// without limit. At this depth it carries on from the network thread.
+const NESTING_MAX: u32 = 16;
+
+thread_local! {
+    /// How many callbacks on this thread's stack were run by `add_callback`.
+    static NESTING: Cell<u32> = const { Cell::new(0) };
+}
 
 #[derive(Default)]
 pub struct FDBFuture {
@@ -59,6 +69,13 @@ pub struct Callback {
 
 // SAFETY: the API lets a callback run on the network thread.
 unsafe impl Send for Callback {}
+
+impl Callback {
+    fn run(self, future: &Arc<FDBFuture>) {
+        // SAFETY: the program vouched for the pair, and we keep the future alive.
+        unsafe { (self.function)(Arc::as_ptr(future).cast_mut(), self.parameter) };
+    }
+}
 
 impl FDBFuture {
     pub fn ready(outcome: Result<Answer>) -> Arc<Self> {
@@ -112,14 +129,25 @@ impl FDBFuture {
         Ok(())
     }
 
-    /// Gives `callback` back if the future is ready, for the caller to run.
-    pub fn add_callback(&self, callback: Callback) -> Option<Callback> {
+    pub fn add_callback(self: Arc<Self>, callback: Callback) {
         let mut state = self.state.lock();
-        if state.outcome.is_some() {
-            return Some(callback);
+        if state.outcome.is_none() {
+            return state.callbacks.push(callback);
         }
-        state.callbacks.push(callback);
-        None
+        drop(state);
+        let nesting = NESTING.get();
+        if let Ok(network) = Network::get()
+            && nesting >= NESTING_MAX
+            && network.check_running().is_ok()
+        {
+            self.state.lock().callbacks.push(callback);
+            let promise = Promise(self);
+            network.tokio.spawn(async move { drop(promise) });
+        } else {
+            NESTING.set(nesting + 1);
+            callback.run(&self);
+            NESTING.set(nesting);
+        }
     }
 
     pub fn error(&self) -> Result<()> {
@@ -177,9 +205,28 @@ impl Drop for Promise {
             (std::mem::take(&mut state.callbacks), state.task.take())
         };
         self.0.ready.notify_all();
-        for Callback { function, parameter } in callbacks {
-            // SAFETY: the program vouched for the pair, and we keep the future alive.
-            unsafe { function(Arc::as_ptr(&self.0).cast_mut(), parameter) };
-        }
+        callbacks.into_iter().for_each(|callback| callback.run(&self.0));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_panic_in_the_work_becomes_an_error_and_spares_the_network() {
+        network::select_api_version(730, 730).unwrap();
+        Network::set_up().unwrap();
+        let network = Network::get().unwrap();
+        let broken = FDBFuture::spawn(OnCancel::Abandon, async { panic!("a bug") }).unwrap();
+        let endless = FDBFuture::spawn(OnCancel::Abandon, std::future::pending()).unwrap();
+        let last = FDBFuture::spawn(OnCancel::Abandon, async {
+            network.stop();
+            Ok(Answer::Nothing)
+        });
+        assert_eq!(network.run(), Ok(()));
+        assert_eq!(broken.error(), Err(Code::INTERNAL));
+        assert_eq!(last.unwrap().error(), Ok(()));
+        assert_eq!(endless.error(), Err(Code::CANCELLED));
     }
 }

@@ -263,7 +263,7 @@ fdb_error_t fdb_future_block_until_ready(struct FDBFuture *future);
 
 fdb_bool_t fdb_future_is_ready(struct FDBFuture *future);
 
-// Runs `callback` once: here if the future is ready, else on the network thread when it is.
+// Runs `callback` once the future is ready: here and now, or on the network thread.
 fdb_error_t fdb_future_set_callback(struct FDBFuture *future,
                                     FDBCallback callback,
                                     void *parameter);

@@ -73,3 +73,15 @@ pub unsafe fn put_handle<T>(out: *mut *mut T, value: T) -> Result<()> {
     let pointer = Arc::into_raw(Arc::new(value)).cast_mut();
     unsafe { put(out, pointer).inspect_err(|_| destroy(pointer)) }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_panic_becomes_an_error() {
+        assert_eq!(status(|| panic!("a bug")), Code::INTERNAL.0);
+        let failed = unsafe { Arc::from_raw(future(|| panic!("a bug"))) };
+        assert_eq!(failed.error(), Err(Code::INTERNAL));
+    }
+}

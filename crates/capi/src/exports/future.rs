@@ -1,7 +1,7 @@
 use std::ffi::{c_char, c_int, c_void};
 
 use super::{
-    boundary::{destroy, guarded, handle, put, status},
+    boundary::{destroy, guarded, handle, put, share, status},
     fdb_bool_t, fdb_error_t,
 };
 use crate::{
@@ -44,7 +44,7 @@ pub unsafe extern "C" fn fdb_future_is_ready(future: *mut FDBFuture) -> fdb_bool
     guarded(|| Ok(unsafe { handle(future) }?.is_ready())).unwrap_or(true).into()
 }
 
-/// Runs `callback` once: here if the future is ready, else on the network thread when it is.
+/// Runs `callback` once the future is ready: here and now, or on the network thread.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn fdb_future_set_callback(
     future: *mut FDBFuture,
@@ -53,10 +53,7 @@ pub unsafe extern "C" fn fdb_future_set_callback(
 ) -> fdb_error_t {
     status(|| unsafe {
         let callback = Callback { function: callback.ok_or(Code::INVALID_CALL)?, parameter };
-        if let Some(due) = handle(future)?.add_callback(callback) {
-            (due.function)(future, due.parameter);
-        }
-        Ok(())
+        share(future).map(|future| future.add_callback(callback))
     })
 }
 

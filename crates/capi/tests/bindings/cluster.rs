@@ -9,6 +9,7 @@ use std::{
 };
 
 use ledgerline_cli::local::{LocalCluster, Plan};
+use ledgerline_protocol::status::Role;
 use parking_lot::{Mutex, MutexGuard};
 use tempfile::TempDir;
 
@@ -32,6 +33,7 @@ pub fn library_folder() -> &'static Path {
 
 pub struct Cluster {
     nodes: LocalCluster,
+    tokio: tokio::runtime::Runtime,
     _folder: TempDir,
     _turn: MutexGuard<'static, ()>,
 }
@@ -44,11 +46,27 @@ impl Cluster {
         let tokio = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         let nodes = tokio
             .block_on(async { tokio::time::timeout(patience, LocalCluster::start(plan)).await });
-        Self { nodes: nodes.expect("the cluster starts").unwrap(), _folder, _turn }
+        Self { nodes: nodes.expect("the cluster starts").unwrap(), tokio, _folder, _turn }
     }
 
     pub fn file(&self) -> PathBuf {
         self.nodes.cluster_file()
+    }
+
+    /// Kills a node that has `role`, starts it again, and waits until the cluster is whole.
+    pub fn crash(&mut self, role: Role) {
+        let nodes = &mut self.nodes;
+        let crash = async {
+            let status = nodes.wait_for_full_strength().await;
+            let victim = status.nodes.iter().find(|node| node.roles.contains(&role)).unwrap();
+            let is_victim =
+                |&index: &usize| nodes.plan().address(index) == victim.info.process.address;
+            let index = (0..nodes.nodes().len()).find(is_victim).unwrap();
+            nodes.restart(index).await.unwrap();
+            nodes.wait_for_full_strength().await;
+        };
+        let patience = Duration::from_secs(PATIENCE_SECONDS);
+        self.tokio.block_on(async { tokio::time::timeout(patience, crash).await }).unwrap();
     }
 
     /// A program that will find our library and this cluster.

@@ -6,9 +6,14 @@
 
 mod cluster;
 
-use std::{path::PathBuf, process::Command};
+use std::{
+    io::{BufRead, BufReader, Write},
+    path::PathBuf,
+    process::{Command, Stdio},
+};
 
 use cluster::{Cluster, library_folder, run};
+use ledgerline_protocol::status::Role;
 
 const TESTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests");
 const INCLUDE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/include");
@@ -32,6 +37,21 @@ fn random_transactions_get_the_answers_that_foundationdb_gave() {
     for (ours, theirs) in digests.lines().zip(expected.lines()) {
         assert_eq!(ours, theirs, "run differential.py on this seed with --verbose");
     }
+}
+
+#[test]
+fn the_standard_retry_loop_commits_exactly_once_through_crashes() {
+    let mut cluster = Cluster::start();
+    let mut counter = python_script(&cluster, TESTS, "count.py");
+    let mut counter = counter.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let mut progress = BufReader::new(counter.stdout.take().unwrap()).lines();
+    for role in [Role::Proxy, Role::Log, Role::Sequencer, Role::Proxy] {
+        writeln!(counter.stdin.as_mut().unwrap()).unwrap();
+        progress.next().expect("count.py keeps committing").unwrap();
+        cluster.crash(role);
+    }
+    // Closes its input, which tells it to stop and check its count.
+    assert!(counter.wait().unwrap().success());
 }
 
 #[test]

@@ -7,6 +7,7 @@
 #include <stdatomic.h>
 #include <stdlib.h>
 #include <string.h>
+#include <unistd.h>
 
 #define THREADS 8
 #define FUTURES 6
@@ -129,6 +130,24 @@ static void *work(void *index) {
     return NULL;
 }
 
+static atomic_int links_left;
+
+/* Each read is answered at once from the transaction's own write. The chain must not use up the stack. */
+static void next_link(FDBFuture *future, void *tr) {
+    fdb_future_destroy(future);
+    if (--links_left) assert(!fdb_future_set_callback(fdb_transaction_get(tr, BYTES("k"), 0), next_link, tr));
+}
+
+static void chain_callbacks(void) {
+    FDBTransaction *tr;
+    assert(!fdb_database_create_transaction(db, &tr));
+    fdb_transaction_set(tr, BYTES("k"), BYTES("v"));
+    links_left = 200 * rounds;
+    next_link(NULL, tr);
+    while (links_left) usleep(1000);
+    fdb_transaction_destroy(tr);
+}
+
 /* Mistakes that a library can notice must come back as errors. */
 static void misuse(void) {
     FDBTransaction *tr;
@@ -170,6 +189,7 @@ int main(int argc, char **argv) {
     assert(!fdb_database_create_transaction(db, &shared));
 
     misuse();
+    chain_callbacks();
     for (uintptr_t i = 0; i < THREADS; i++) pthread_create(&threads[i], NULL, work, (void *)i);
     for (int i = 0; i < THREADS; i++) pthread_join(threads[i], NULL);
 
