@@ -45,7 +45,7 @@ pub struct NodeInfo {
 pub struct NodeReport {
     /// Processor time since the process started: all threads, kernel included.
     pub cpu: Duration,
-    /// The share of the last second for which the node's event loop was busy, from 0 to 1.
+    /// The share of the last fifth of a second for which the node's event loop was busy, from 0 to 1.
     pub busy: f32,
     pub disk_free_bytes: u64,
     /// Why the disk cannot be written now, if it cannot.
@@ -54,6 +54,8 @@ pub struct NodeReport {
     pub voting: Option<(u64, crate::Ballot)>,
     /// The highest watermark that the node has seen.
     pub watermark: Mark,
+    /// How long the oldest commit at the node's proxy has waited for a batch.
+    pub commit_wait: Duration,
     pub storage: Option<StorageReport>,
     pub resolver: Option<ResolverReport>,
 }
@@ -71,6 +73,11 @@ pub struct StorageReport {
     pub bytes: u64,
     /// How full the memory for versions not yet in the engine is, from 0 to 1.
     pub window_fullness: f32,
+    /// How old the version of even the freshest recent read was when its turn came. Unless all
+    /// transactions are long ones, reads wait in their sockets for that long.
+    pub read_age_min: Duration,
+    /// Whether reads have lately been refused because too many were waiting for the disk.
+    pub is_refusing_reads: bool,
     pub reads_per_second: u64,
     pub written_bytes_per_second: u64,
 }

@@ -3,7 +3,12 @@
 //! A transaction joins only a round whose request has not been sent. A round that is under way may
 //! already have its version, from before a commit that the transaction's caller has heard of.
 
-use std::{pin::pin, time::Duration};
+use std::{
+    collections::VecDeque,
+    pin::pin,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    time::Duration,
+};
 
 use futures::{
     FutureExt, StreamExt,
@@ -24,6 +29,11 @@ use crate::{Error, Result, error::Setback};
 /// longer than this, or a distant cluster would cost two round trips.
 const GATHERING_MAX: Duration = Duration::from_millis(3);
 const ROUNDS_IN_FLIGHT_MAX: usize = 8;
+/// With this many reads unanswered, more transactions would only queue behind them and grow old.
+/// They wait here instead, but not for ever, since those reads may all be for one dead shard.
+const READS_IN_FLIGHT_MAX: usize = 512;
+const HOLD_BACK_MAX: Duration = Duration::from_millis(100);
+const HOLD_BACK_TICK: Duration = Duration::from_millis(1);
 const HEDGE: Duration = Duration::from_millis(20);
 
 type Outcome = Result<Version, Setback>;
@@ -63,9 +73,28 @@ impl ReadVersion {
     }
 }
 
-/// For each priority, the round that can still be joined.
 #[derive(Default)]
-pub(super) struct ReadVersions([Signal<Option<Round>>; 3]);
+pub(super) struct ReadVersions {
+    /// For each priority, the rounds that have not been sent. The last can be joined until it is full.
+    unsent: [Signal<VecDeque<Round>>; 3],
+    reads_in_flight: AtomicUsize,
+}
+
+/// Counts a read as in flight until it is dropped.
+pub(super) struct ReadInFlight<'a>(&'a AtomicUsize);
+
+impl ReadVersions {
+    pub fn begin_read(&self) -> ReadInFlight<'_> {
+        self.reads_in_flight.fetch_add(1, Relaxed);
+        ReadInFlight(&self.reads_in_flight)
+    }
+}
+
+impl Drop for ReadInFlight<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
+    }
+}
 
 struct Round {
     transactions: u32,
@@ -73,25 +102,40 @@ struct Round {
     receiver: Shared<oneshot::Receiver<Outcome>>,
 }
 
+impl Round {
+    fn is_full(&self) -> bool {
+        self.transactions == GetReadVersion::TRANSACTIONS_MAX
+    }
+
+    fn is_abandoned(&self) -> bool {
+        self.receiver.strong_count() == Some(1)
+    }
+}
+
 impl Cluster {
     /// A version at or above that of every commit acknowledged before this call.
     pub fn read_version(&self, priority: Priority) -> ReadVersion {
-        self.read_versions.0[priority as usize].update(|round| {
-            let round = round.get_or_insert_with(|| {
+        self.read_versions.unsent[priority as usize].update(|rounds| {
+            if rounds.back().is_none_or(Round::is_full) {
+                while rounds.pop_front_if(|round| round.is_abandoned()).is_some() {}
                 let (sender, receiver) = oneshot::channel();
-                Round { transactions: 0, sender, receiver: receiver.shared() }
-            });
-            round.transactions = round.transactions.saturating_add(1);
+                rounds.push_back(Round { transactions: 0, sender, receiver: receiver.shared() });
+            }
+            let round = rounds.back_mut().expect("one was just added");
+            round.transactions += 1;
             ReadVersion::Asked(round.receiver.clone())
         })
     }
 
     pub(super) async fn serve_rounds(&self, priority: Priority) {
-        let open = &self.read_versions.0[priority as usize];
+        let unsent = &self.read_versions.unsent[priority as usize];
         let mut in_flight = FuturesUnordered::new();
         loop {
-            let mut joined = pin!(open.wait_until(Option::is_some));
-            while race(joined.as_mut().map(|()| false), one_ends(&mut in_flight).map(|()| true))
+            let mut ready = pin!(async {
+                unsent.wait_until(|rounds| !rounds.is_empty()).await;
+                self.hold_back(priority).await;
+            });
+            while race(ready.as_mut().map(|()| false), one_ends(&mut in_flight).map(|()| true))
                 .await
             {}
             if in_flight.len() >= ROUNDS_IN_FLIGHT_MAX {
@@ -99,8 +143,24 @@ impl Cluster {
             } else if !in_flight.is_empty() {
                 _ = self.runtime().timeout(GATHERING_MAX, one_ends(&mut in_flight)).await;
             }
-            in_flight.extend(open.update(Option::take).map(|round| self.serve(priority, round)));
+            in_flight.extend(
+                unsent.update(VecDeque::pop_front).map(|round| self.serve(priority, round)),
+            );
         }
+    }
+
+    async fn hold_back(&self, priority: Priority) {
+        let reads_max = match priority {
+            Priority::Batch => READS_IN_FLIGHT_MAX / 2,
+            Priority::Normal => READS_IN_FLIGHT_MAX,
+            Priority::System => return,
+        };
+        let room = async {
+            while self.read_versions.reads_in_flight.load(Relaxed) >= reads_max {
+                self.runtime().sleep(HOLD_BACK_TICK).await;
+            }
+        };
+        _ = self.runtime().timeout(HOLD_BACK_MAX, room).await;
     }
 
     async fn serve(&self, priority: Priority, round: Round) {

@@ -112,7 +112,9 @@ impl Cluster {
         let (mut backoff, mut failing_since) = (RETRY, None);
         loop {
             let team = self.locate(spot).await?;
+            let in_flight = self.read_versions.begin_read();
             let outcome = self.ask(&team.servers, &request(&team), patience, judge).await;
+            drop(in_flight);
             if !outcome.excuses.is_empty() {
                 self.recheck(spot, &team);
             }

@@ -100,8 +100,12 @@ pub struct Orders {
 /// How much proxies may let in. System transactions always pass.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Admission {
-    /// From 0, for full speed, to 1, for no commits at all.
-    pub pressure: f32,
+    /// How far the cluster's slowest part is behind its work.
+    pub backlog: Duration,
+    /// Some part has nothing to spare, so batch work must give way.
+    pub is_crowded: bool,
+    /// Disks are nearly full, so nothing may commit.
+    pub is_full: bool,
 }
 
 /// To the controller: this generation is stuck, and here is who seems to be at fault.

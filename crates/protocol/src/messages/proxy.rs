@@ -35,6 +35,11 @@ pub struct GetReadVersion {
     pub transactions: u32,
 }
 
+impl GetReadVersion {
+    /// Transactions are admitted a request at a time, so requests must stay small.
+    pub const TRANSACTIONS_MAX: u32 = 128;
+}
+
 /// One attempt to commit. It must never be sent twice.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Commit {

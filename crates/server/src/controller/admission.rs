@@ -1,23 +1,33 @@
-//! Slows the cluster when storage cannot keep up, or disks run full.
+//! Tells the proxies how far the cluster is behind its work, and people why.
 //!
 //! One replica that is behind needs no slowing, since its teammates serve its reads. A whole team
-//! is behind only if three machines are, so the third worst machine decides.
+//! is behind only if three machines are, so of storage the third worst machine decides. Every commit
+//! passes through the pipeline, so there the worst process does.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use ledgerline_protocol::{
-    Record, limits::COPIES, messages::control::Admission, status::StorageReport,
+    Address, Record, Version,
+    limits::{COPIES, VERSIONS_PER_SECOND},
+    messages::control::Admission,
 };
+use ledgerline_runtime::Instant;
 
 use super::roster::{Member, Roster};
 use crate::Settings;
 
-/// Pressure rises from nothing to full between these shares of the version window.
-const LAG_SHARES: (f32, f32) = (0.3, 0.8);
-/// Likewise, of the memory for versions that are not in the engine yet.
+/// An event loop that is busy for more of the time has nothing to spare for batch work.
+const BUSY_CROWDED: f32 = 0.9;
+/// Shorter waits are those of ordinary work.
+const WAIT_NEGLIGIBLE: Duration = Duration::from_millis(10);
+/// Lag counts from here. An idle cluster's batches alone are a tenth of a second apart.
+const LAG_NEGLIGIBLE: Duration = Duration::from_millis(400);
+/// Storage catches up only a little faster than it follows, so its lag counts for less.
+const LAG_DIVISOR: u32 = 3;
+/// Between these shares of the memory for versions that are not in the engine yet, the backlog is
+/// taken to rise from nothing to a second.
 const FULLNESS_SHARES: (f32, f32) = (0.7, 0.98);
-/// Reports are up to a heartbeat old, which is no lag.
-const REPORT_AGE_VERSIONS: u64 = 1_100_000;
+const BACKLOG_WHEN_REFUSING_READS: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub struct Throttle {
@@ -25,47 +35,88 @@ pub struct Throttle {
     pub reason: Option<String>,
 }
 
-pub fn assess(roster: &Roster, record: &Record, settings: &Settings) -> Throttle {
-    let is_full = |member: &Member| member.report.disk_free_bytes < settings.disk_reserve_bytes;
-    let full = |member: &Member| {
-        (1.0, format!("the disk of {} is nearly full: free some space", member.process().address))
-    };
-    let logs =
-        record.generation.iter().flat_map(|generation| generation.logs.teams.iter().flatten());
-    let full_log = logs.filter_map(|log| roster.get(&log.address)).find(|log| is_full(log));
-
-    let watermark = roster.highest_watermark().version;
-    let strain = |member: &Member, storage: &StorageReport| {
-        let lag = watermark.since(storage.applied.version).saturating_sub(REPORT_AGE_VERSIONS);
-        let lag = ramp(lag as f32 / settings.window_versions as f32, LAG_SHARES);
-        let fullness = ramp(storage.window_fullness, FULLNESS_SHARES);
-        let address = &member.process().address;
-        match lag.max(fullness) {
-            _ if is_full(member) => Some(full(member)),
-            0.0 => None,
-            _ if lag > fullness => {
-                Some((lag, format!("storage is behind the logs, as on {address}")))
-            }
-            _ => Some((fullness, format!("storage's disks are not keeping up, as on {address}"))),
-        }
-    };
-    let mut by_machine = BTreeMap::new();
-    for member in roster.up() {
-        let storage = member.report.storage.as_ref().filter(|storage| storage.holds_shards);
-        if let Some(new) = storage.and_then(|storage| strain(member, storage)) {
-            let worst = by_machine.entry(&member.process().machine).or_insert(new.clone());
-            if new.0 > worst.0 {
-                *worst = new;
-            }
-        }
-    }
-    let mut strains: Vec<_> = by_machine.into_values().collect();
-    strains.sort_by(|a, b| b.0.total_cmp(&a.0));
-
-    let (pressure, reason) = full_log.map(full).or(strains.into_iter().nth(COPIES - 1)).unzip();
-    Throttle { admission: Admission { pressure: pressure.unwrap_or(0.0) }, reason }
+/// What holds one node back. The worse compares greater.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Strain<'a> {
+    is_full: bool,
+    backlog: Duration,
+    /// Goes before "on" and the address.
+    cause: &'static str,
+    node: &'a Address,
 }
 
-fn ramp(value: f32, (low, high): (f32, f32)) -> f32 {
-    ((value - low) / (high - low)).clamp(0.0, 1.0)
+pub fn assess(roster: &Roster, record: &Record, settings: &Settings, now: Instant) -> Throttle {
+    let watermark = roster.highest_watermark().version;
+    let mut by_machine = BTreeMap::new();
+    for member in roster.up() {
+        let worst = by_machine.entry(&member.process().machine).or_insert(None);
+        *worst = storage_strain(member, settings, watermark, now).max(*worst);
+    }
+    let mut strains: Vec<_> = by_machine.into_values().collect();
+    strains.sort_unstable();
+    let storage = strains.into_iter().nth_back(COPIES - 1).flatten();
+
+    let generation = record.generation.iter();
+    let logs = generation.clone().flat_map(|generation| generation.logs.teams.iter().flatten());
+    let full_logs = logs.filter_map(|log| full_disk(roster.get(&log.address)?, settings));
+    let pipeline = generation.flat_map(|generation| generation.processes());
+    let pipeline = pipeline.filter_map(|process| pipeline_strain(roster.get(&process.address)?));
+
+    let Some(Strain { is_full, backlog, cause, node }) =
+        full_logs.chain(pipeline).chain(storage).max()
+    else {
+        return Throttle::default();
+    };
+    let advice = if is_full { ": free some space" } else { "" };
+    let admission = Admission { backlog, is_crowded: true, is_full };
+    Throttle { admission, reason: Some(format!("{cause} on {node}{advice}")) }
+}
+
+fn strain<'a>(member: &'a Member, backlog: Duration, cause: &'static str) -> Strain<'a> {
+    Strain { is_full: false, backlog, cause, node: &member.process().address }
+}
+
+fn full_disk<'a>(member: &'a Member, settings: &Settings) -> Option<Strain<'a>> {
+    let full =
+        Strain { is_full: true, ..strain(member, Duration::ZERO, "the disk is nearly full") };
+    (member.report.disk_free_bytes < settings.disk_reserve_bytes).then_some(full)
+}
+
+fn pipeline_strain(member: &Member) -> Option<Strain<'_>> {
+    let report = &member.report;
+    if report.commit_wait > WAIT_NEGLIGIBLE {
+        Some(strain(member, report.commit_wait, "commits are queueing for the logs, at the proxy"))
+    } else {
+        let busy = strain(member, Duration::ZERO, "the commit pipeline's processor is saturated");
+        (report.busy > BUSY_CROWDED).then_some(busy)
+    }
+}
+
+fn storage_strain<'a>(
+    member: &'a Member,
+    settings: &Settings,
+    watermark: Version,
+    now: Instant,
+) -> Option<Strain<'a>> {
+    let storage = member.report.storage.as_ref().filter(|storage| storage.holds_shards)?;
+    let lag = watermark.since(storage.applied.version) as f64 / VERSIONS_PER_SECOND as f64;
+    let lag = Duration::from_secs_f64(lag).saturating_sub(now - member.heard + LAG_NEGLIGIBLE);
+    let (low, high) = FULLNESS_SHARES;
+    let fullness = ((storage.window_fullness - low) / (high - low)).clamp(0.0, 1.0);
+    let refusals = BACKLOG_WHEN_REFUSING_READS * u32::from(storage.is_refusing_reads);
+    let backlogs = [
+        (lag / LAG_DIVISOR, "storage is behind the logs, as"),
+        (
+            Duration::try_from_secs_f32(fullness).unwrap_or_default(),
+            "storage's disks are not keeping up with writes, as",
+        ),
+        (refusals, "storage's disks are not keeping up with reads, as"),
+    ];
+    // Old reads at a server with time to spare are only those of long transactions.
+    let wait = Some(storage.read_age_min).filter(|&wait| wait > WAIT_NEGLIGIBLE);
+    let saturated = (member.report.busy > BUSY_CROWDED)
+        .then(|| (wait.unwrap_or_default(), "storage's processors are saturated, as"));
+    let causes = backlogs.into_iter().filter(|(backlog, _)| !backlog.is_zero()).chain(saturated);
+    let strains = causes.map(|(backlog, cause)| strain(member, backlog, cause));
+    strains.chain(full_disk(member, settings)).max()
 }

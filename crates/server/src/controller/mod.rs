@@ -302,7 +302,12 @@ impl Controller {
             }
             self.lost.borrow_mut().extend(self.host.lost.get());
             let (hinted, throttle) = self.roster.read(|roster| {
-                let throttle = admission::assess(roster, &view.record, &self.host.settings);
+                let throttle = admission::assess(
+                    roster,
+                    &view.record,
+                    &self.host.settings,
+                    self.host.runtime.now(),
+                );
                 (self.with_fresh_hints(roster, &view), throttle)
             });
             self.throttle.replace(throttle);

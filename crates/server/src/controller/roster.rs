@@ -32,6 +32,7 @@ pub struct Member {
     pub info: NodeInfo,
     pub report: NodeReport,
     pub leaving: bool,
+    pub heard: Instant,
     pub down_since: Option<Instant>,
     pub load: LoadAverage,
 }
@@ -93,7 +94,7 @@ impl Roster {
         let old = self.members.get(&address).filter(|old| old.is_up() && old.info == info);
         let mut load = old.map(|old| old.load).unwrap_or_default();
         load.add(report.busy, now);
-        let new = Member { info, report, leaving, down_since: None, load };
+        let new = Member { info, report, leaving, heard: now, down_since: None, load };
         if old.is_none() {
             self.last_change = now;
         }

@@ -23,7 +23,7 @@ const REDIAL_DELAY: Duration = Duration::from_millis(100);
 const WIDER_SEARCH_AFTER: Duration = Duration::from_secs(1);
 const SEEDS_ASKED_MAX: usize = 8;
 const INFORM_SEEDS_EVERY: Duration = Duration::from_secs(2);
-const LOAD_INTERVAL: Duration = Duration::from_secs(1);
+const LOAD_INTERVAL: Duration = Duration::from_millis(200);
 
 impl Node {
     pub(super) async fn stay_member(self: Rc<Self>) {
@@ -171,6 +171,11 @@ impl Node {
             disk_error: self.log.disk_error().or_else(|| self.storage.as_ref()?.disk_error()),
             voting: self.coordinator.voting(),
             watermark: self.log.watermark().max(sequenced.max(applied).unwrap_or_default()),
+            commit_wait: pipeline
+                .proxy
+                .as_ref()
+                .map(|proxy| proxy.commit_wait())
+                .unwrap_or_default(),
             storage,
             resolver: pipeline.resolver.as_ref().map(|resolver| resolver.report()),
         }

@@ -107,7 +107,7 @@ struct Node {
     pipeline: Signal<Rc<Pipeline>>,
     log: Rc<Log>,
     storage: Option<Rc<Storage>>,
-    /// The usage at the start of this second, and how busy the second before was.
+    /// The usage at the start of this interval, and how busy the one before was.
     load: Cell<(Instant, Usage, f32)>,
 }
 

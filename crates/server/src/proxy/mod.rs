@@ -2,17 +2,19 @@
 //!
 //! It hands out read versions ([`read_version`]), gathers commits into batches and sees each
 //! through the resolvers and logs ([`commit`]), and finds out what became of commits whose answer
-//! was lost ([`resolve`]).
+//! was lost ([`resolve`]). Under load, [`admission`] decides who waits.
 //!
 //! A proxy never retries. The first thing that goes wrong *fails* it: it complains to the
 //! controller, refuses new work, and waits for the next generation, whose record tells which of its
 //! batches survived.
 
+mod admission;
 mod commit;
 mod laggard;
 mod read_version;
 mod resolve;
 mod transaction;
+mod valve;
 
 use std::{
     cell::{Cell, RefCell},
@@ -23,19 +25,15 @@ use std::{
 };
 
 use ledgerline_protocol::{
-    Generation, GenerationId, Mark, Trust,
-    messages::proxy::{Abort, Commit, CommitOutcome, GetReadVersion, Priority, Refusal},
+    Generation, GenerationId, Mark,
+    messages::proxy::{Abort, CommitOutcome, GetReadVersion, Priority, Refusal},
 };
 use ledgerline_rpc::{Peer, Responder};
 use ledgerline_runtime::{Signal, Tasks, race};
 
 pub use self::transaction::validate;
-use self::{laggard::Laggards, transaction::Transaction};
+use self::{admission::Lobby, laggard::Laggards, transaction::Transaction};
 use crate::{complaint::Complainer, host::Host};
-
-/// The share of the node's memory that waiting commits may take.
-const QUEUE_MEMORY_DIVISOR: u64 = 16;
-const OVERLOADED: Refusal = Refusal::Overloaded { retry_after: Duration::from_millis(50) };
 
 pub struct Proxy {
     host: Rc<Host>,
@@ -49,6 +47,7 @@ pub struct Proxy {
     failed: Signal<bool>,
     /// The highest that the sequencer has told this proxy of.
     watermark: Cell<Mark>,
+    lobby: Lobby,
     readers: Signal<Vec<Responder<GetReadVersion>>>,
     /// How many transactions the readers that are not in a round yet stand for.
     starting: Cell<u32>,
@@ -64,6 +63,17 @@ struct Queue {
     /// One of them holds a turn at a hot range.
     is_urgent: bool,
     batches_in_flight: usize,
+}
+
+impl Queue {
+    fn push(&mut self, transaction: Transaction, priority: Priority) {
+        self.bytes += transaction.bytes();
+        self.is_urgent |= transaction.holds_turn;
+        match priority {
+            Priority::System => self.transactions.push_front(transaction),
+            _ => self.transactions.push_back(transaction),
+        }
+    }
 }
 
 /// The proxy has failed, and has already complained.
@@ -82,6 +92,7 @@ impl Proxy {
             log_teams: teams.map(|team| team.iter().map(peer).collect()).collect(),
             failed: Signal::new(false),
             watermark: generation.logs.opening.into(),
+            lobby: Lobby::new(host.runtime.now()),
             readers: Signal::default(),
             starting: Cell::default(),
             queue: Signal::default(),
@@ -94,6 +105,7 @@ impl Proxy {
 
     async fn run(self: Rc<Self>) {
         let work = race(self.serve_read_versions(), self.form_batches());
+        let work = race(work, async { match self.keep_door().await {} });
         race(
             race(self.host.superseded(self.id()), self.failed.wait_until(|failed| *failed)),
             async {
@@ -102,6 +114,7 @@ impl Proxy {
         )
         .await;
         self.failed.set(true);
+        self.clear_lobby();
         for reader in self.readers.update(std::mem::take) {
             reader.send(&Err(Refusal::Unavailable));
         }
@@ -110,59 +123,16 @@ impl Proxy {
         }
     }
 
-    pub fn on_get_read_version(&self, request: GetReadVersion, reply: Responder<GetReadVersion>) {
-        let pressure = self.host.orders.read(|orders| orders.admission.pressure);
-        let admitted = match permitted(request.priority, reply.trust()) {
-            Priority::System => true,
-            _ if pressure == 0.0 => true,
-            Priority::Normal => self.host.runtime.random_fraction() >= pressure.min(0.95).into(),
-            Priority::Batch => false,
-        };
-        if self.failed.get() {
-            reply.send(&Err(Refusal::Unavailable));
-        } else if admitted {
-            self.starting.update(|starting| starting.saturating_add(request.transactions));
-            self.readers.update(|readers| readers.push(reply));
-        } else {
-            reply.send(&Err(OVERLOADED));
-        }
-    }
-
-    pub fn on_commit(&self, commit: Commit, reply: Responder<Commit>) {
-        if let Err(reason) = validate(&commit, reply.trust()) {
-            return reply.send(&CommitOutcome::NotCommitted(Abort::Invalid(reason)));
-        }
-        let priority = permitted(commit.priority, reply.trust());
-        self.enqueue(Transaction::of_client(commit, reply, self.host.runtime.now()), priority);
-    }
-
-    fn enqueue(&self, transaction: Transaction, priority: Priority) {
-        let bytes_max = (self.host.settings.memory_bytes / QUEUE_MEMORY_DIVISOR) as usize;
-        let queued = self.queue.read(|queue| queue.bytes);
-        let stopped = self.host.orders.read(|orders| orders.admission.pressure >= 1.0);
-        let admitted = match priority {
-            Priority::System => queued < 2 * bytes_max,
-            Priority::Normal => queued < bytes_max && !stopped,
-            Priority::Batch => queued < bytes_max / 4 && !stopped,
-        };
-        if self.failed.get() {
-            return transaction.answer(&self.host, refused(Refusal::Unavailable));
-        } else if !admitted {
-            return transaction.answer(&self.host, refused(OVERLOADED));
-        }
-        self.queue.update(|queue| {
-            queue.bytes += transaction.bytes();
-            queue.is_urgent |= transaction.holds_turn;
-            match priority {
-                Priority::System => queue.transactions.push_front(transaction),
-                _ => queue.transactions.push_back(transaction),
-            }
-        });
+    /// How long the oldest commit that waits for a batch has done so.
+    pub fn commit_wait(&self) -> Duration {
+        let oldest =
+            self.queue.read(|queue| queue.transactions.iter().find_map(Transaction::arrival));
+        oldest.map_or(Duration::ZERO, |arrival| self.host.runtime.now() - arrival)
     }
 
     pub fn queues(&self) -> [(&'static str, usize); 3] {
         let (commits, batches) = self.queue.read(|q| (q.transactions.len(), q.batches_in_flight));
-        let readers = self.readers.read(Vec::len);
+        let readers = self.readers.read(Vec::len) + self.lobby.readers();
         [("proxy_commits", commits), ("proxy_batches", batches), ("proxy_read_versions", readers)]
     }
 
@@ -194,10 +164,6 @@ impl Proxy {
         }
         Failed
     }
-}
-
-fn permitted(priority: Priority, trust: Trust) -> Priority {
-    if trust == Trust::Client { priority.min(Priority::Normal) } else { priority }
 }
 
 fn refused(refusal: Refusal) -> CommitOutcome {

@@ -27,6 +27,8 @@ pub(super) struct Transaction {
     writes: ConflictRanges,
     mutations: Mutations,
     asker: Asker,
+    /// Dropped with the answer.
+    watcher: Option<oneshot::Sender<()>>,
 }
 
 enum Asker {
@@ -39,7 +41,15 @@ impl Transaction {
     pub fn of_client(commit: Commit, responder: Responder<Commit>, now: Instant) -> Self {
         let Commit { id, holds_turn, read_version, reads, writes, mutations, .. } = commit;
         let asker = Asker::Client(responder, now);
-        Self { attempt: Some((id, read_version)), holds_turn, reads, writes, mutations, asker }
+        Self {
+            attempt: Some((id, read_version)),
+            holds_turn,
+            reads,
+            writes,
+            mutations,
+            asker,
+            watcher: None,
+        }
     }
 
     /// A transaction after whose commit none of `ids` can commit.
@@ -53,6 +63,7 @@ impl Transaction {
             writes: keys.iter().map(|key| ConflictRange::Key(key)).collect(),
             mutations: Mutations::default(),
             asker: Asker::Proxy(sender),
+            watcher: None,
         };
         (fence, outcome)
     }
@@ -60,6 +71,20 @@ impl Transaction {
     pub fn bytes(&self) -> usize {
         let packed = [self.reads.packed(), self.writes.packed(), self.mutations.packed()];
         OVERHEAD_BYTES + packed.iter().map(|bytes| bytes.len()).sum::<usize>()
+    }
+
+    /// `None` for one that the proxy made itself, or held back on purpose.
+    pub fn arrival(&self) -> Option<Instant> {
+        match self.asker {
+            Asker::Client(_, arrival) if self.watcher.is_none() => Some(arrival),
+            _ => None,
+        }
+    }
+
+    pub fn answered(&mut self) -> impl Future<Output = ()> + use<> {
+        let (watcher, dropped) = oneshot::channel();
+        self.watcher = Some(watcher);
+        async { _ = dropped.await }
     }
 
     pub fn answer(self, host: &Host, outcome: CommitOutcome) {

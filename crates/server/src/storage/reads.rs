@@ -35,6 +35,8 @@ const COLD_BYTES_MIN: usize = 16 << 10;
 /// Cold gets that arrive together share a trip to the engine's threads, up to this many.
 const COLD_GETS_IN_A_GROUP: usize = 8;
 
+const STRAIN_INTERVAL: Duration = Duration::from_millis(80);
+
 const SCAN_BYTES_MAX: usize = 1 << 20;
 const SCAN_ROWS_MAX: usize = 10_000;
 
@@ -47,9 +49,19 @@ pub struct Waiting {
     wanted: Cell<(Version, Instant)>,
     cold_gets: RefCell<Vec<(Get, Responder<Get>)>>,
     cold_bytes: Cell<usize>,
+    strain: Cell<Strain>,
     /// Buffers that inline reads reuse.
     value: RefCell<Vec<u8>>,
     rows: RefCell<Rows>,
+}
+
+/// What reads have met with since some moment, and in the interval before.
+#[derive(Clone, Copy, Default)]
+struct Strain {
+    since: Instant,
+    age_versions_min: Option<u64>,
+    any_refused: bool,
+    before: (Duration, bool),
 }
 
 impl Waiting {
@@ -61,6 +73,11 @@ impl Waiting {
 
 impl Server {
     pub fn on_read(self: &Rc<Self>, read: Read) {
+        let age = self.store.borrow().applied().version.since(read.version());
+        self.waiting.strain.update(|strain| Strain {
+            age_versions_min: Some(strain.age_versions_min.map_or(age, |least| least.min(age))),
+            ..strain
+        });
         match self.admit(&read) {
             Ok(()) => self.answer(read),
             Err(ReadError::Behind(applied)) => self.park(read, applied),
@@ -82,6 +99,17 @@ impl Server {
             self.host.metrics.stages.read_parked.record(now - since);
             self.on_read(read);
         }
+    }
+
+    /// The least age of a recent read, and whether any was refused for want of disk.
+    pub fn read_strain(&self) -> (Duration, bool) {
+        let (strain, now) = (self.waiting.strain.get(), self.host.runtime.now());
+        if now - strain.since >= STRAIN_INTERVAL {
+            let age = strain.age_versions_min.unwrap_or(0) as f64 / VERSIONS_PER_SECOND as f64;
+            let before = (Duration::from_secs_f64(age), strain.any_refused);
+            self.waiting.strain.set(Strain { since: now, before, ..Strain::default() });
+        }
+        self.waiting.strain.get().before
     }
 
     pub fn lag(&self) -> Lag {
@@ -273,6 +301,7 @@ impl Server {
         let has_room =
             (used as u64) < (self.host.settings.memory_bytes / COLD_MEMORY_SHARE).max(4 << 20);
         self.waiting.cold_bytes.set(if has_room { used + bytes } else { used });
+        self.waiting.strain.update(|s| Strain { any_refused: s.any_refused || !has_room, ..s });
         has_room
     }
 

@@ -136,7 +136,10 @@ impl Server {
     pub fn report(&self) -> StorageReport {
         let store = self.store.borrow();
         let (reads_per_second, written_bytes_per_second) = self.traffic.borrow_mut().totals();
+        let (read_age_min, is_refusing_reads) = self.read_strain();
         StorageReport {
+            read_age_min,
+            is_refusing_reads,
             applied: store.applied(),
             durable: self.durable.borrow().position,
             holds_map: store.check_range(&KeyRange::SYSTEM, store.applied().version).is_ok(),

@@ -1,0 +1,170 @@
+//! What a proxy lets in, and when.
+//!
+//! Read versions pass a [`Valve`] for their priority. Commits have done most of their work already,
+//! so they are refused only when memory or disk runs out. But everything behind a large commit waits
+//! for it, in the proxy, the logs and storage, so large ones are spaced out while others are about.
+
+use std::{cell::Cell, collections::VecDeque, convert::Infallible, time::Duration};
+
+use ledgerline_protocol::{
+    Trust,
+    messages::proxy::{Abort, Commit, CommitOutcome, GetReadVersion, Priority, Refusal},
+};
+use ledgerline_rpc::Responder;
+use ledgerline_runtime::{Instant, Signal, probe, race};
+
+use super::{
+    Proxy, refused,
+    transaction::{Transaction, validate},
+    valve::{self, Valve},
+};
+
+/// The share of the node's memory that waiting commits may take.
+const QUEUE_MEMORY_DIVISOR: u64 = 16;
+const OVERLOADED: Refusal = Refusal::Overloaded { retry_after: Duration::from_millis(50) };
+/// How often valves are looked at while somebody waits at them.
+const VALVE_TICK: Duration = Duration::from_millis(2);
+/// A commit is large from this share of a full batch.
+const LARGE_DIVISOR: usize = 4;
+/// After a large commit, the others get this many times as long as it took, up to the limit.
+const REST_FACTOR: u32 = 5;
+const REST_MAX: Duration = Duration::from_secs(1);
+/// Others are about for this long after the last small commit.
+const COMPANY_LASTS: Duration = Duration::from_millis(200);
+
+/// Those who have not been let in yet.
+pub(super) struct Lobby {
+    /// For batch and for normal priority.
+    valves: Signal<[Valve<Responder<GetReadVersion>>; 2]>,
+    large: Signal<VecDeque<Transaction>>,
+    company_until: Cell<Instant>,
+}
+
+impl Lobby {
+    pub fn new(now: Instant) -> Self {
+        let valves = Signal::new([Priority::Batch, Priority::Normal].map(|p| Valve::new(p, now)));
+        Self { valves, large: Signal::default(), company_until: now.into() }
+    }
+
+    pub fn readers(&self) -> usize {
+        self.valves.read(|valves| valves.iter().map(Valve::waiting).sum())
+    }
+}
+
+impl Proxy {
+    pub fn on_get_read_version(&self, request: GetReadVersion, reply: Responder<GetReadVersion>) {
+        let priority = permitted(request.priority, reply.trust());
+        let transactions = request.transactions.clamp(1, GetReadVersion::TRANSACTIONS_MAX);
+        if self.failed.get() {
+            return reply.send(&Err(Refusal::Unavailable));
+        } else if priority == Priority::System {
+            return self.admit_reader(transactions, reply);
+        }
+        match self.lobby.valves.update(|valves| valves[priority as usize].push(transactions, reply))
+        {
+            Ok(()) => self.open_valves(),
+            Err(reply) => {
+                reply.send(&Err(Refusal::Overloaded { retry_after: valve::WAIT_MAX / 2 }))
+            }
+        }
+    }
+
+    pub fn on_commit(&self, commit: Commit, reply: Responder<Commit>) {
+        if let Err(reason) = validate(&commit, reply.trust()) {
+            return reply.send(&CommitOutcome::NotCommitted(Abort::Invalid(reason)));
+        }
+        let priority = permitted(commit.priority, reply.trust());
+        self.enqueue(Transaction::of_client(commit, reply, self.host.runtime.now()), priority);
+    }
+
+    pub(super) fn enqueue(&self, transaction: Transaction, priority: Priority) {
+        let bytes_max = (self.host.settings.memory_bytes / QUEUE_MEMORY_DIVISOR) as usize;
+        let now = self.host.runtime.now();
+        let is_large = priority < Priority::System
+            && transaction.bytes() > self.host.settings.batch_bytes / LARGE_DIVISOR;
+        let must_wait = is_large && now < self.lobby.company_until.get();
+        let queued = match must_wait {
+            true => self.lobby.large.read(|large| large.iter().map(Transaction::bytes).sum()),
+            false => self.queue.read(|queue| queue.bytes),
+        };
+        let has_room = match priority {
+            Priority::System => queued < 2 * bytes_max,
+            _ if self.host.orders.read(|orders| orders.admission.is_full) => false,
+            Priority::Normal if !is_large => queued < bytes_max,
+            Priority::Normal | Priority::Batch => queued < bytes_max / 4,
+        };
+        if !is_large && priority == Priority::Normal {
+            self.lobby.company_until.set(now + COMPANY_LASTS);
+        }
+        if self.failed.get() {
+            transaction.answer(&self.host, refused(Refusal::Unavailable));
+        } else if !has_room {
+            transaction.answer(&self.host, refused(OVERLOADED));
+        } else if must_wait {
+            self.lobby.large.update(|large| large.push_back(transaction));
+        } else {
+            self.queue.update(|queue| queue.push(transaction, priority));
+        }
+    }
+
+    /// Lets in those who wait, as their time comes.
+    pub(super) async fn keep_door(&self) -> Infallible {
+        race(self.tend_valves(), self.space_out_large_commits()).await
+    }
+
+    /// Once the proxy has failed.
+    pub(super) fn clear_lobby(&self) {
+        let readers: Vec<_> =
+            self.lobby.valves.update(|v| v.iter_mut().flat_map(Valve::drain).collect());
+        readers.into_iter().for_each(|reader| reader.send(&Err(Refusal::Unavailable)));
+        for transaction in self.lobby.large.update(std::mem::take) {
+            transaction.answer(&self.host, refused(Refusal::Unavailable));
+        }
+    }
+
+    async fn tend_valves(&self) -> Infallible {
+        loop {
+            self.lobby.valves.wait_until(|valves| valves.iter().any(|v| v.waiting() > 0)).await;
+            self.host.runtime.sleep(VALVE_TICK).await;
+            self.open_valves();
+        }
+    }
+
+    fn open_valves(&self) {
+        let (now, admission) =
+            (self.host.runtime.now(), self.host.orders.read(|o| o.admission.clone()));
+        self.lobby.valves.update(|valves| {
+            for valve in valves {
+                while let Some((transactions, reader)) = valve.pop(now, &admission) {
+                    self.admit_reader(transactions, reader);
+                }
+            }
+        });
+    }
+
+    fn admit_reader(&self, transactions: u32, reader: Responder<GetReadVersion>) {
+        self.starting.update(|starting| starting.saturating_add(transactions));
+        self.readers.update(|readers| readers.push(reader));
+    }
+
+    async fn space_out_large_commits(&self) -> Infallible {
+        let runtime = &self.host.runtime;
+        loop {
+            self.lobby.large.wait_until(|large| !large.is_empty()).await;
+            let mut transaction = self.lobby.large.update(VecDeque::pop_front).expect("not empty");
+            probe("proxy: spaced out a large commit");
+            let (began, answered) = (runtime.now(), transaction.answered());
+            self.queue.update(|queue| queue.push(transaction, Priority::Normal));
+            answered.await;
+            let rest = match self.host.orders.read(|orders| orders.admission.backlog.is_zero()) {
+                true => (runtime.now() - began) * REST_FACTOR,
+                false => REST_MAX,
+            };
+            runtime.sleep(rest.min(REST_MAX)).await;
+        }
+    }
+}
+
+fn permitted(priority: Priority, trust: Trust) -> Priority {
+    if trust == Trust::Client { priority.min(Priority::Normal) } else { priority }
+}

@@ -1,0 +1,216 @@
+//! Limits the rate at which transactions of one priority start.
+//!
+//! Slowing a transaction before it has its read version wastes no work and ages no snapshot. Nobody
+//! knows the cluster's capacity, which changes with the work, so the limit is steered by the
+//! controller's [`Admission`]. That news is about 0.3 s old, so every step is a small one.
+
+use std::{collections::VecDeque, time::Duration};
+
+use ledgerline_protocol::messages::{control::Admission, proxy::Priority};
+use ledgerline_runtime::{Instant, probe};
+
+const STEER_INTERVAL: Duration = Duration::from_millis(100);
+/// Transactions a second that start however bad things are.
+const RATE_MIN: f64 = 50.0;
+/// Normal work is steered to this backlog: enough to keep every server busy.
+const BACKLOG_WANTED: Duration = Duration::from_millis(60);
+/// Any more is worked off in about this time. Much less, and the limit would oscillate.
+const DRAIN_TIME: Duration = Duration::from_millis(800);
+/// How much of its way to the rate just seen the estimate of capacity goes in one step.
+const SMOOTHING: f64 = 0.05;
+const SMOOTHING_WHILE_OPEN: f64 = 0.3;
+/// Steps of the estimate while there is room, and of batch work while there is none.
+const RAISE: f64 = 1.1;
+const YIELD: f64 = 0.75;
+const BATCH_RATE_FIRST: f64 = 1000.0;
+/// How much of the rate may be saved up for a burst.
+const BURST: Duration = Duration::from_millis(20);
+/// Whoever would wait longer is refused, which bounds the queue.
+pub const WAIT_MAX: Duration = Duration::from_secs(1);
+const REQUESTS_MAX: usize = 10_000;
+
+pub struct Valve<T> {
+    priority: Priority,
+    /// Transactions a second. `None` while the valve is wide open, which for batch work it never is.
+    limit: Option<f64>,
+    /// The rate that the cluster is thought to bear.
+    capacity: f64,
+    /// May go below zero, so that a large request need not wait for more than its turn.
+    credit: f64,
+    credited: Instant,
+    waiting: VecDeque<(u32, T)>,
+    waiting_transactions: u32,
+    period: Period,
+}
+
+/// Since the last step.
+struct Period {
+    began: Instant,
+    started: f64,
+    any_waited: bool,
+}
+
+impl<T> Valve<T> {
+    pub fn new(priority: Priority, now: Instant) -> Self {
+        let limit = (priority == Priority::Batch).then_some(BATCH_RATE_FIRST);
+        Self {
+            priority,
+            limit,
+            capacity: limit.unwrap_or(0.0),
+            credit: 0.0,
+            credited: now,
+            waiting: VecDeque::new(),
+            waiting_transactions: 0,
+            period: Period { began: now, started: 0.0, any_waited: false },
+        }
+    }
+
+    pub fn waiting(&self) -> usize {
+        self.waiting.len()
+    }
+
+    /// Queues a request on behalf of so many transactions, or gives it back.
+    pub fn push(&mut self, transactions: u32, request: T) -> Result<(), T> {
+        let room = self.limit.map_or(f64::MAX, |limit| limit * WAIT_MAX.as_secs_f64());
+        if f64::from(self.waiting_transactions) > room || self.waiting.len() == REQUESTS_MAX {
+            return Err(request);
+        }
+        self.waiting_transactions += transactions;
+        self.waiting.push_back((transactions, request));
+        Ok(())
+    }
+
+    /// The next request that may go now.
+    pub fn pop(&mut self, now: Instant, admission: &Admission) -> Option<(u32, T)> {
+        if now - self.period.began >= STEER_INTERVAL {
+            self.steer(now, admission);
+        }
+        let elapsed = now - std::mem::replace(&mut self.credited, now);
+        self.credit = self.limit.map_or(0.0, |limit| {
+            (self.credit + limit * elapsed.as_secs_f64()).min(limit * BURST.as_secs_f64())
+        });
+        if self.credit < 0.0 {
+            self.period.any_waited |= !self.waiting.is_empty();
+            return None;
+        }
+        let (transactions, request) = self.waiting.pop_front()?;
+        self.waiting_transactions -= transactions;
+        self.credit -= f64::from(transactions);
+        self.period.started += f64::from(transactions);
+        Some((transactions, request))
+    }
+
+    pub fn drain(&mut self) -> impl Iterator<Item = T> {
+        self.waiting_transactions = 0;
+        self.waiting.drain(..).map(|(_, request)| request)
+    }
+
+    fn steer(&mut self, now: Instant, admission: &Admission) {
+        let next = Period { began: now, started: 0.0, any_waited: false };
+        let Period { began, started, any_waited } = std::mem::replace(&mut self.period, next);
+        let rate = started / (now - began).as_secs_f64();
+        let limit = match self.priority {
+            Priority::Batch => Some(self.steer_batch(rate, any_waited, admission.is_crowded)),
+            _ => self.steer_normal(rate, any_waited, admission.backlog),
+        };
+        self.capacity = self.capacity.max(RATE_MIN);
+        self.limit = limit.map(|limit| limit.max(RATE_MIN));
+    }
+
+    /// The backlog sets how far the limit is from the capacity, and the capacity follows the rate.
+    fn steer_normal(&mut self, rate: f64, any_waited: bool, backlog: Duration) -> Option<f64> {
+        if backlog < BACKLOG_WANTED && !any_waited {
+            self.capacity += (rate - self.capacity) * SMOOTHING_WHILE_OPEN;
+            return None;
+        } else if backlog < BACKLOG_WANTED / 3 {
+            self.capacity *= RAISE;
+        } else {
+            probe("proxy: slowed transactions for a backlog");
+            self.capacity += (rate - self.capacity) * SMOOTHING;
+        }
+        let excess = backlog.as_secs_f64() - BACKLOG_WANTED.as_secs_f64();
+        Some(self.capacity * (1.0 - excess / DRAIN_TIME.as_secs_f64()).max(0.1))
+    }
+
+    /// Batch work gives way before any backlog forms, so that normal work does not feel it.
+    fn steer_batch(&mut self, rate: f64, any_waited: bool, is_crowded: bool) -> f64 {
+        if is_crowded {
+            self.capacity *= YIELD;
+        } else if any_waited {
+            self.capacity *= RAISE;
+        } else {
+            self.capacity = self.capacity.min((2.0 * rate).max(BATCH_RATE_FIRST));
+        }
+        self.capacity
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CAPACITY: f64 = 20_000.0;
+
+    /// A server with a fixed capacity, whose news reaches the valves 0.3 s late.
+    struct Plant {
+        valves: [Valve<u32>; 2],
+        now: Instant,
+        backlog: f64,
+        news: VecDeque<Admission>,
+    }
+
+    impl Plant {
+        fn new() -> Self {
+            let now = Instant::default();
+            let valves = [Priority::Batch, Priority::Normal].map(|p| Valve::new(p, now));
+            Self { valves, now, backlog: 0.0, news: vec![Admission::default(); 300].into() }
+        }
+
+        /// Offers batch and normal work, as multiples of the capacity. Returns the share of the
+        /// capacity that each got, and the greatest backlog in seconds.
+        fn run(&mut self, seconds: u32, offered: [f64; 2]) -> ([f64; 2], f64) {
+            let (mut shares, mut backlog_max) = ([0.0; 2], 0.0f64);
+            for _ in 0..seconds * 1000 {
+                self.now = self.now + Duration::from_millis(1);
+                let admission = self.news.pop_front().unwrap();
+                for (index, valve) in self.valves.iter_mut().enumerate() {
+                    for _ in 0..(offered[index] * CAPACITY / 1000.0) as u32 {
+                        _ = valve.push(1, 1);
+                    }
+                    while valve.pop(self.now, &admission).is_some() {
+                        self.backlog += 1.0 / CAPACITY;
+                        shares[index] += 1.0 / CAPACITY / f64::from(seconds);
+                    }
+                }
+                self.backlog = (self.backlog - 0.001).max(0.0);
+                backlog_max = backlog_max.max(self.backlog);
+                let (backlog, is_crowded) =
+                    (Duration::from_secs_f64(self.backlog), self.backlog > 0.0);
+                self.news.push_back(Admission { backlog, is_crowded, is_full: false });
+            }
+            (shares, backlog_max)
+        }
+    }
+
+    #[test]
+    fn overload_is_met_with_full_use_and_a_short_backlog_and_leaves_no_trace() {
+        let mut plant = Plant::new();
+        plant.run(5, [0.0, 0.5]);
+        let (_, first_backlog) = plant.run(10, [0.0, 3.0]);
+        let ([_, share], backlog) = plant.run(30, [0.0, 3.0]);
+        assert!(first_backlog < 1.5 && share > 0.97 && backlog < 0.2, "{share} {backlog}");
+        plant.run(2, [0.0, 0.5]);
+        assert_eq!((plant.valves[1].limit, plant.valves[1].waiting()), (None, 0));
+    }
+
+    #[test]
+    fn batch_work_takes_what_is_left_and_no_more() {
+        let mut plant = Plant::new();
+        plant.run(10, [3.0, 0.5]);
+        let ([batch, normal], backlog) = plant.run(30, [3.0, 0.5]);
+        assert!(batch > 0.25 && normal > 0.49 && backlog < 0.1, "{batch} {normal} {backlog}");
+        plant.run(10, [3.0, 3.0]);
+        let ([batch, _], _) = plant.run(10, [3.0, 3.0]);
+        assert!(batch < 0.01, "{batch}");
+    }
+}
