@@ -1,4 +1,4 @@
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use ledgerline_protocol::{
     Address, GenerationId, Machine, Record, View,
@@ -27,6 +27,8 @@ pub struct Host {
     pub controller: Signal<Option<Address>>,
     /// The machines that an operator has declared lost since this generation began.
     pub lost: Signal<Vec<Machine>>,
+    /// Zero except in drills.
+    pub storage_lag: Signal<Duration>,
 }
 
 impl Host {

@@ -1,4 +1,4 @@
-//! Quillbox, on threads of its own, while a scenario works on the cluster.
+//! A workload, usually Quillbox, on threads of its own, while a scenario works on the cluster.
 
 use std::{
     fmt,
@@ -8,9 +8,9 @@ use std::{
 
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
-use ledgerline_client::Database;
+use ledgerline_client::{Database, Options, Priority};
 use ledgerline_workloads::{
-    Pace, Plan, Progress, Worker, Workload,
+    Kind, Pace, Plan, Progress, Sample, Worker, Workload,
     quillbox::{Quillbox, Shape},
 };
 use parking_lot::Mutex;
@@ -20,15 +20,24 @@ use crate::rig::Rig;
 
 const WORKERS: usize = 6;
 
-pub struct Job {
-    quillbox: Arc<Quillbox>,
+pub struct Job<W = Quillbox> {
+    workload: Arc<W>,
     cluster_file: std::path::PathBuf,
     driving: Arc<Mutex<Vec<Arc<Progress>>>>,
 }
 
-/// The saves that finished in some span of time.
+/// The transactions that finished in some span of time.
+pub struct Felt {
+    kinds: &'static [Kind],
+    samples: Vec<Sample>,
+    span: Duration,
+}
+
+/// A summary of some of them, usually the saves.
 pub struct Saves {
-    per_second: f64,
+    pub per_second: f64,
+    pub attempts: f64,
+    pub p50: Duration,
     pub p99: Duration,
     pub slowest: Duration,
     /// The longest time in which none finished.
@@ -39,16 +48,13 @@ pub struct Saves {
 #[derive(Clone, Copy)]
 enum Step {
     Load,
-    Drive(Plan),
+    Drive(Plan, Priority),
     Audit,
 }
 
 impl Job {
     pub async fn load(rig: &Rig, bytes: u64) -> Result<Self> {
-        let quillbox = Arc::new(Quillbox::new(rand::random(), Shape::with_bytes(bytes)));
-        let job = Self { quillbox, cluster_file: rig.cluster_file(), driving: Arc::default() };
-        job.on_every_worker(Step::Load).await?;
-        Ok(job)
+        Self::of(rig, Quillbox::new(rand::random(), Shape::with_bytes(bytes))).loaded().await
     }
 
     /// Offers `rate` saves a second for as long as `scenario` takes, and then audits all the data.
@@ -57,7 +63,49 @@ impl Job {
         rate: f64,
         scenario: impl Future<Output = Result<()>>,
     ) -> Result<()> {
-        let pace = Pace::Open { rate, in_flight_max: 3000, burst: None };
+        self.audited(Pace::Open { rate, in_flight_max: 3000, burst: None }, scenario).await?;
+        println!("every answer was right, and so is the audit");
+        Ok(())
+    }
+}
+
+impl<W: Workload + 'static> Job<W> {
+    pub fn of(rig: &Rig, workload: W) -> Self {
+        Self {
+            workload: workload.into(),
+            cluster_file: rig.cluster_file(),
+            driving: Arc::default(),
+        }
+    }
+
+    pub async fn loaded(self) -> Result<Self> {
+        self.on_every_worker(Step::Load).await.map(|()| self)
+    }
+
+    pub async fn audited<T>(
+        &self,
+        pace: Pace,
+        scenario: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let outcome = self.drive(pace, scenario).await?;
+        self.on_every_worker(Step::Audit).await.map(|()| outcome)
+    }
+
+    /// Keeps up `pace` for as long as `scenario` takes.
+    pub async fn drive<T>(
+        &self,
+        pace: Pace,
+        scenario: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        self.drive_at(Priority::Normal, pace, scenario).await
+    }
+
+    pub async fn drive_at<T>(
+        &self,
+        priority: Priority,
+        pace: Pace,
+        scenario: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
         let plan =
             Plan { pace, length: Duration::from_secs(86_400), grace: Duration::from_secs(30) };
         let scenario = async {
@@ -65,36 +113,24 @@ impl Job {
             self.driving.lock().drain(..).for_each(|progress| progress.stop());
             outcome
         };
-        futures::try_join!(self.on_every_worker(Step::Drive(plan)), scenario)?;
-        self.on_every_worker(Step::Audit).await?;
-        println!("every answer was right, and so is the audit");
-        Ok(())
+        Ok(futures::try_join!(self.on_every_worker(Step::Drive(plan, priority)), scenario)?.1)
     }
 
     /// What clients felt while `work` went on.
-    pub async fn saves_during<T>(&self, work: impl Future<Output = T>) -> (Saves, T) {
+    pub async fn felt_during<T>(&self, work: impl Future<Output = T>) -> (Felt, T) {
         let take = || -> Vec<_> {
             self.driving.lock().iter().flat_map(|progress| progress.take_samples()).collect()
         };
         take();
         let began = Instant::now();
         let outcome = work.await;
-        let (save, _) = self.quillbox.counted().expect("Quillbox counts its saves");
-        let mut samples = take();
-        samples.retain(|sample| sample.kind == save);
-        samples.sort_by_key(|sample| sample.finished);
-        let gap = samples.windows(2).map(|pair| pair[1].finished - pair[0].finished).max();
-        samples.sort_by_key(|sample| sample.latency);
-        let latency =
-            |rank: usize| samples.get(rank).map_or(Duration::ZERO, |sample| sample.latency);
-        let saves = Saves {
-            per_second: samples.len() as f64 / began.elapsed().as_secs_f64(),
-            p99: latency(samples.len() * 99 / 100),
-            slowest: latency(samples.len().saturating_sub(1)),
-            gap: gap.unwrap_or(began.elapsed()),
-            failed: samples.iter().filter(|sample| sample.failed).count(),
-        };
-        (saves, outcome)
+        (Felt { kinds: self.workload.kinds(), span: began.elapsed(), samples: take() }, outcome)
+    }
+
+    pub async fn saves_during<T>(&self, work: impl Future<Output = T>) -> (Saves, T) {
+        let (felt, outcome) = self.felt_during(work).await;
+        let counted = self.workload.counted().map(|(kind, _)| kind);
+        (felt.summary(|kind| counted.is_none_or(|counted| counted == kind)), outcome)
     }
 
     pub async fn saves_for(&self, seconds: u64) -> Saves {
@@ -103,15 +139,18 @@ impl Job {
 
     async fn on_every_worker(&self, step: Step) -> Result<()> {
         let start = |index| {
-            let (quillbox, driving) = (self.quillbox.clone(), self.driving.clone());
+            let (workload, driving) = (self.workload.clone(), self.driving.clone());
             let cluster_file = self.cluster_file.clone();
             let work = async move |database: Database| {
+                let priority =
+                    if let Step::Drive(_, priority) = step { priority } else { Priority::Normal };
+                let database = database.with_options(Options { priority, ..Options::default() });
                 let runtime = database.runtime().clone();
-                let worker = Worker::new(quillbox, database, runtime, index, WORKERS);
+                let worker = Worker::new(workload, database, runtime, index, WORKERS);
                 match step {
                     Step::Load => worker.load().await?,
                     Step::Audit => worker.audit().await?,
-                    Step::Drive(plan) => {
+                    Step::Drive(plan, _) => {
                         driving.lock().push(worker.progress().clone());
                         ensure!(worker.drive(plan).await?.abandoned == 0, "transactions hung");
                     }
@@ -128,9 +167,51 @@ impl Job {
 }
 
 /// Or the threads would keep a failed scenario from ending.
-impl Drop for Job {
+impl<W> Drop for Job<W> {
     fn drop(&mut self) {
         self.driving.lock().iter().for_each(|progress| progress.stop());
+    }
+}
+
+impl Felt {
+    pub fn of_all(&self) -> Saves {
+        self.summary(|_| true)
+    }
+
+    pub fn of_kind(&self, name: &str) -> Saves {
+        self.summary(|kind| self.kinds[kind].name == name)
+    }
+
+    fn summary(&self, wanted: impl Fn(usize) -> bool) -> Saves {
+        let mut samples: Vec<_> =
+            self.samples.iter().filter(|sample| wanted(sample.kind)).collect();
+        samples.sort_by_key(|sample| sample.finished);
+        let gap = samples.windows(2).map(|pair| pair[1].finished - pair[0].finished).max();
+        samples.sort_by_key(|sample| sample.latency);
+        let latency =
+            |rank: usize| samples.get(rank).map_or(Duration::ZERO, |sample| sample.latency);
+        let attempts: f64 = samples.iter().map(|sample| f64::from(sample.attempts)).sum();
+        Saves {
+            per_second: samples.len() as f64 / self.span.as_secs_f64(),
+            attempts: attempts / samples.len() as f64,
+            p50: latency(samples.len() / 2),
+            p99: latency(samples.len() * 99 / 100),
+            slowest: latency(samples.len().saturating_sub(1)),
+            gap: gap.unwrap_or(self.span),
+            failed: samples.iter().filter(|sample| sample.failed).count(),
+        }
+    }
+}
+
+impl Saves {
+    pub fn against(&self, calm: &Self) -> String {
+        format!(
+            "{:.0}% of {:.0}/s, p99 {:.2} times {:.1?}",
+            100.0 * self.per_second / calm.per_second,
+            calm.per_second,
+            self.p99.div_duration_f64(calm.p99),
+            calm.p99,
+        )
     }
 }
 

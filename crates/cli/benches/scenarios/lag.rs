@@ -1,70 +1,119 @@
-//! Makes storage servers fall behind, and compares what clients feel with a run without that.
+//! Replicas that freeze or fall behind, and a log whose disk turns slow.
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
-use ledgerline_cli::local::{Plan, Signal};
-use ledgerline_protocol::{limits::COPIES, status::Role};
+use anyhow::{Context, Result};
+use ledgerline_cli::local::{Drill, Plan, Signal};
+use ledgerline_protocol::status::{NodeStatus, Role, Status};
 use tokio::time::sleep;
 
 use crate::{job::Job, rig::Rig};
 
-const NODES: usize = 12;
+/// Keeps the pipeline off the replicas, with one node to spare for a new log.
 const PIPELINE_NODES: usize = 5;
-const FREEZE: Duration = Duration::from_secs(3);
-/// Longer than the version window.
-const LONG_FREEZE: Duration = Duration::from_secs(8);
-/// A stuttering server runs for this long between freezes, so it is mostly seconds behind.
-const THAW: Duration = Duration::from_millis(200);
+const SECOND: Duration = Duration::from_secs(1);
+/// A hundred times what a sync takes on a good disk.
+const SLOW_SYNC: Duration = Duration::from_millis(20);
 
-pub async fn run(bytes: u64, rate: f64) -> Result<()> {
-    let shape = |plan| Plan { nodes: NODES, pipeline_nodes: PIPELINE_NODES, ..plan };
-    let mut rig = Rig::start(shape).await?;
+pub async fn run(storage_nodes: usize, bytes: u64, rate: f64, length: Duration) -> Result<()> {
+    let mut rig = Rig::start(|plan| Plan {
+        nodes: PIPELINE_NODES + storage_nodes,
+        pipeline_nodes: PIPELINE_NODES,
+        node_arguments: vec!["--drills".into()],
+        ..plan
+    })
+    .await?;
     let job = Job::load(&rig, bytes).await?;
     rig.settle().await;
-    let nodes = rig.status().await.nodes;
-    let plain = nodes.iter().filter(|node| node.roles == [Role::Storage]);
-    let victims: Vec<_> = plain.map(|node| rig.index_of(node)).collect();
-    ensure!(victims.len() >= COPIES, "too few nodes do nothing but store");
-
     let scenario = async {
-        job.saves_for(10).await;
-        println!("without trouble: {}", job.saves_for(10).await);
-        println!(
-            "with one server behind, p99 should be within 1.5 times that, and the slowest under 50 ms"
-        );
-        for (name, victims, freeze, times) in [
-            ("one frozen for 3 s", &victims[..1], FREEZE, 1),
-            ("one frozen for 8 s", &victims[1..2], LONG_FREEZE, 1),
-            ("one stuttering for a minute", &victims[2..3], FREEZE, 19),
-            ("all frozen for 3 s", &victims[..], FREEZE, 1),
-        ] {
-            let (saves, catch_up) =
-                job.saves_during(stutter(&mut rig, victims, freeze, times)).await;
-            println!("{name}: {saves}; caught up within {catch_up:.1?}");
-            ensure!(saves.failed == 0, "errors reached the application");
-            job.saves_for(2).await;
-        }
-        println!("without trouble: {}", job.saves_for(10).await);
-        Ok(())
+        job.saves_for(2).await;
+        one_replica(&mut rig, &job, length).await?;
+        all_replicas(&rig, &job).await?;
+        slow_log(&rig, &job).await
     };
     job.during(rate, scenario).await?;
+    rig.settle().await;
     rig.check().await
 }
 
-/// Returns how long after the last freeze every server had reported the version at its end.
-async fn stutter(rig: &mut Rig, victims: &[usize], freeze: Duration, times: usize) -> Duration {
-    for _ in 0..times {
-        sleep(THAW).await;
-        victims.iter().for_each(|&victim| rig.node(victim).signal(Signal::STOP));
-        sleep(freeze).await;
-        victims.iter().for_each(|&victim| rig.node(victim).signal(Signal::CONT));
+async fn one_replica(rig: &mut Rig, job: &Job, length: Duration) -> Result<()> {
+    let victim = rig.nodes().len() - 1;
+    println!("one replica (targets: 95%, p99 1.5 times, slowest 50 ms, none failed)");
+    for (trouble, lag, length) in [
+        ("frozen", None, 3 * SECOND),
+        ("3 s behind", Some(3), length),
+        ("8 s behind", Some(8), 10 * SECOND),
+    ] {
+        let calm = job.felt_during(sleep(3 * SECOND)).await.0.of_all();
+        let suffer = async {
+            match lag {
+                None => rig.node(victim).signal(Signal::STOP),
+                Some(seconds) => hold_back(rig, victim, seconds * SECOND)?,
+            }
+            sleep(length).await;
+            rig.node(victim).signal(Signal::CONT);
+            hold_back(rig, victim, Duration::ZERO)?;
+            anyhow::Ok(catch_up(rig).await)
+        };
+        let (felt, took) = job.felt_during(suffer).await;
+        let felt = felt.of_all();
+        println!(
+            "  {trouble}: {}, slowest {:.0?} (before: {:.0?}), {} failed; caught up in {:.1?}",
+            felt.against(&calm),
+            felt.slowest,
+            calm.slowest,
+            felt.failed,
+            took?,
+        );
     }
-    let (thawed, missed) = (Instant::now(), rig.status().await.version);
-    rig.wait_for(|status| {
-        let reports = status.nodes.iter().filter_map(|node| node.report.storage.as_ref());
-        reports.filter(|report| report.holds_shards).all(|report| report.applied.version >= missed)
-    })
-    .await;
-    thawed.elapsed()
+    Ok(())
+}
+
+async fn all_replicas(rig: &Rig, job: &Job) -> Result<()> {
+    let mut storage = PIPELINE_NODES..rig.nodes().len();
+    storage.clone().try_for_each(|index| hold_back(rig, index, 3 * SECOND))?;
+    let behind = job.saves_for(6).await;
+    let limit = rig.status().await.limited_by.unwrap_or_else(|| "nothing".into());
+    println!("all replicas 3 s behind: {behind}; limited by: {limit}");
+    storage.try_for_each(|index| hold_back(rig, index, Duration::ZERO))?;
+    let (saves, took) = job.saves_during(catch_up(rig)).await;
+    println!("  caught up in {took:.1?}: {saves}");
+    for seconds in 1..=4 {
+        println!("  {seconds} s later: {}", job.saves_for(1).await);
+    }
+    Ok(())
+}
+
+async fn slow_log(rig: &Rig, job: &Job) -> Result<()> {
+    let is_log = |node: &&NodeStatus| node.roles.contains(&Role::Log);
+    let before = rig.status().await;
+    let victim = rig.index_of(before.nodes.iter().find(is_log).context("no log")?);
+    let replace = async {
+        let began = Instant::now();
+        Drill { disk_delay: SLOW_SYNC, ..Drill::default() }.write(&rig.plan().data_dir(victim))?;
+        let status = rig.wait_for(|now| now.generation > before.generation).await;
+        anyhow::Ok((began.elapsed(), status))
+    };
+    let (saves, replaced) = job.saves_during(replace).await;
+    let (took, status) = replaced?;
+    let reason = status.recoveries.last().map_or("", |recovery| &recovery.reason);
+    println!("slow log: replaced in {took:.1?} (target 2 s), because {reason}");
+    println!("  meanwhile: {saves}\n  afterwards: {}", job.saves_for(3).await);
+    Ok(())
+}
+
+fn hold_back(rig: &Rig, index: usize, storage_lag: Duration) -> Result<()> {
+    Drill { storage_lag, ..Drill::default() }.write(&rig.plan().data_dir(index))
+}
+
+async fn catch_up(rig: &Rig) -> Duration {
+    const FRESH_VERSIONS: u64 = 300_000;
+    let began = Instant::now();
+    let all_fresh = |status: &Status| {
+        let storage = status.nodes.iter().flat_map(|node| &node.report.storage);
+        let mut holders = storage.filter(|storage| storage.holds_shards);
+        holders.all(|storage| status.version.since(storage.applied.version) < FRESH_VERSIONS)
+    };
+    rig.wait_for(all_fresh).await;
+    began.elapsed()
 }

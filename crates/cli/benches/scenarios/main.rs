@@ -8,13 +8,17 @@
 
 mod failover;
 mod growth;
+mod hot;
 mod job;
 mod lag;
 mod large_map;
 mod memory;
 mod moves;
+mod overload;
 mod rig;
 mod rolling;
+
+use std::time::Duration;
 
 use anyhow::Result;
 use bytesize::ByteSize;
@@ -26,8 +30,6 @@ enum Scenario {
     Failover,
     /// The pause when each node in turn is stopped cleanly and started again, with TLS
     Rolling,
-    /// What clients feel of storage servers that freeze and fall behind
-    Lag,
     /// Grow from 5 to 16 nodes under load, wipe two, and then wipe two others
     Growth,
     /// How fast a new node is filled, and what clients feel of it
@@ -36,6 +38,14 @@ enum Scenario {
     Memory,
     /// The pause of a recovery with 160,000 shards, against that with two
     LargeMap,
+    /// A hot counter and a hot index page, in closed and open loop
+    Hot,
+    /// Replicas that freeze or fall behind, and a log on a slow disk
+    Lag,
+    /// Three times the top rate
+    Overload,
+    /// What normal work feels of batch work, 10 MB transactions, and a client that stops reading
+    Neighbours,
 }
 
 #[derive(Parser)]
@@ -45,15 +55,21 @@ struct Arguments {
     /// How much data to load, before copies
     #[arg(long)]
     data: Option<ByteSize>,
-    /// Saves a second
-    #[arg(long, default_value_t = 1500.0)]
-    rate: f64,
-    /// The size of the cluster, for failover and rolling
-    #[arg(long, default_value_t = 16)]
-    nodes: usize,
+    /// Saves a second [default: 1500; for hot, 50000 bystanders]
+    #[arg(long)]
+    rate: Option<f64>,
+    /// The size of the cluster, where the scenario leaves it open [default: 16 for failover and rolling, else 5]
+    #[arg(long)]
+    nodes: Option<usize>,
     /// How long the memory scenario keeps its server down
     #[arg(long, default_value = "5min")]
     outage: humantime::Duration,
+    /// How long the trouble lasts [default: 10s for hot, 1min for lag, 5min for overload]
+    #[arg(long)]
+    length: Option<humantime::Duration>,
+    /// In overload, how much work applications keep waiting before they shed the rest
+    #[arg(long, default_value = "1s")]
+    backlog: humantime::Duration,
     /// Cargo passes this
     #[arg(long, hide = true)]
     bench: bool,
@@ -61,15 +77,23 @@ struct Arguments {
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
-    let Arguments { scenario, data, rate, nodes, outage, .. } = Arguments::parse();
+    let Arguments { scenario, data, rate, nodes, outage, length, backlog, .. } = Arguments::parse();
+    let (bystanders, rate) = (rate.unwrap_or(50_000.0), rate.unwrap_or(1500.0));
+    let (few_nodes, nodes) = (nodes.unwrap_or(5), nodes.unwrap_or(16));
+    let length = |seconds| length.map_or(Duration::from_secs(seconds), Into::into);
     let bytes = |megabytes| data.unwrap_or(ByteSize::mb(megabytes)).as_u64();
     match scenario {
         Scenario::Failover => failover::run(nodes, bytes(325), rate).await,
         Scenario::Rolling => rolling::run(nodes, bytes(325), rate).await,
-        Scenario::Lag => lag::run(bytes(325), rate).await,
         Scenario::Growth => growth::run(bytes(325), rate).await,
         Scenario::Moves => moves::run(bytes(1500), rate).await,
         Scenario::Memory => memory::run(bytes(6800), rate, outage.into()).await,
         Scenario::LargeMap => large_map::run().await,
+        Scenario::Hot => hot::run(few_nodes, bystanders, length(10)).await,
+        Scenario::Lag => lag::run(few_nodes, bytes(325), rate, length(60)).await,
+        Scenario::Overload => {
+            overload::flood(few_nodes, bytes(325), length(300), backlog.into()).await
+        }
+        Scenario::Neighbours => overload::neighbours(few_nodes, bytes(325)).await,
     }
 }

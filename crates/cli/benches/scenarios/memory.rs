@@ -48,7 +48,7 @@ pub async fn run(bytes: u64, rate: f64, outage: Duration) -> Result<()> {
     print_memory("audited", &rig)
 }
 
-fn print_memory(when: &str, rig: &Rig) -> Result<()> {
+pub fn print_memory(when: &str, rig: &Rig) -> Result<()> {
     let peaks: Vec<_> = rig.nodes().iter().filter_map(|node| peak_memory(node.pid)).collect();
     let highest = peaks.iter().max().context("cannot read the nodes' memory")?;
     let budget = rig.plan().memory_bytes.expect("the scenario sets one");

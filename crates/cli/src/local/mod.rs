@@ -1,11 +1,13 @@
 //! A cluster of real processes on this machine, for `ledgerline dev`, tests and fault runs.
 
+mod drill;
 mod node;
 mod plan;
 
 use std::{fs, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
+pub use drill::Drill;
 use ledgerline_client::{Database, admin};
 use ledgerline_protocol::{ClusterFile, ClusterId, Trust, status::Status};
 use ledgerline_runtime::{

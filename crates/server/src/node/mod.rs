@@ -64,9 +64,15 @@ pub struct Hardware {
 pub struct NodeHandle {
     observers: Observers,
     leaving: Signal<bool>,
+    storage_lag: Signal<Duration>,
 }
 
 impl NodeHandle {
+    /// For drills: has storage apply everything this late, while it goes on answering.
+    pub fn hold_storage_back(&self, lag: Duration) {
+        self.storage_lag.set(lag);
+    }
+
     /// Has the node hand over its roles and stop.
     pub fn leave(&self) {
         self.leaving.set(true);
@@ -124,7 +130,7 @@ pub async fn run(
     let process = Process { address, machine, boot: BootId(runtime.random()) };
     let info = NodeInfo { id: identity.node, process, class };
     tracing::info!(node = %info.id, boot = %info.process.boot, "starting");
-    let host = Rc::new(new_host(rpc, info, settings));
+    let host = Rc::new(new_host(rpc, info, settings, handle.storage_lag.clone()));
     identity.record.iter().for_each(|record| host.learn(record.clone()));
 
     Tasks::run(async |tasks| {
@@ -186,7 +192,7 @@ async fn load_identity(
     }
 }
 
-fn new_host(rpc: Rpc, info: NodeInfo, settings: Settings) -> Host {
+fn new_host(rpc: Rpc, info: NodeInfo, settings: Settings, storage_lag: Signal<Duration>) -> Host {
     let orders = Orders {
         hold: Duration::ZERO,
         patience: settings.patience,
@@ -203,6 +209,7 @@ fn new_host(rpc: Rpc, info: NodeInfo, settings: Settings) -> Host {
         orders: Signal::new(orders),
         controller: Signal::default(),
         lost: Signal::default(),
+        storage_lag,
     }
 }
 

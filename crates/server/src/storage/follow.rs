@@ -6,12 +6,14 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use ledgerline_engine::EngineError;
 use ledgerline_protocol::messages::log::Entry;
-use ledgerline_protocol::{BatchNumber, Record};
+use ledgerline_protocol::{BatchNumber, Record, Version};
 use ledgerline_runtime::{probe, race, yield_now};
 
 use super::server::{Ending, Server};
 use super::store::Bases;
 use super::subscription::{Subscription, Trimmed};
+
+use crate::host::Host;
 
 const READ_RETRY_AFTER: Duration = Duration::from_millis(100);
 /// Cold reads go to the engine in groups, which its threads work on side by side.
@@ -51,9 +53,8 @@ impl Server {
                 self.wait_for(|store| (!store.is_full()).then_some(())).await;
             }
             let entries = subscription.next(|| self.lag()).await?;
-            if entries.is_empty() {
-                return Ok(());
-            }
+            let Some(last) = entries.last() else { return Ok(()) };
+            self.suffer_drill(last.mark.version).await;
             self.apply(&entries).await;
             bytes_in_a_row +=
                 entries.iter().map(|entry| entry.mutations.packed().len() + 64).sum::<usize>();
@@ -61,6 +62,20 @@ impl Server {
                 bytes_in_a_row = 0;
                 yield_now().await;
             }
+        }
+    }
+
+    /// Waits until `version` is as late as a drill asks for. Versions keep time in microseconds.
+    async fn suffer_drill(&self, version: Version) {
+        let Host { runtime, storage_lag, .. } = &*self.host;
+        let (lag, now) = (storage_lag.get(), runtime.now());
+        if lag.is_zero() {
+            return self.last_on_time.set((version, now));
+        }
+        let (on_time, then) = self.last_on_time.get();
+        let due = then + Duration::from_micros(version.since(on_time)) + lag;
+        if due > now {
+            _ = runtime.timeout(due - now, storage_lag.wait_until(|new| *new != lag)).await;
         }
     }
 

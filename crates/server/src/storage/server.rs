@@ -6,8 +6,8 @@ use std::rc::Rc;
 use ledgerline_engine::{Engine, EngineError};
 use ledgerline_protocol::messages::storage::{Cut, Measure, Measurement, ReadError};
 use ledgerline_protocol::status::StorageReport;
-use ledgerline_protocol::{Key, KeyRange, RangeList};
-use ledgerline_runtime::{Signal, Tasks};
+use ledgerline_protocol::{Key, KeyRange, RangeList, Version};
+use ledgerline_runtime::{Instant, Signal, Tasks};
 
 use super::assignment::Assignment;
 use super::copy::Silent;
@@ -60,6 +60,8 @@ pub struct Server {
     pub waiting: Waiting,
     pub watches: Watches,
     pub silent: Silent,
+    /// The last version that was applied without a drill's delay, and when.
+    pub last_on_time: Cell<(Version, Instant)>,
     pub traffic: RefCell<Traffic>,
 }
 
@@ -91,6 +93,7 @@ impl Server {
             waiting: Waiting::default(),
             watches: Watches::default(),
             silent: Silent::default(),
+            last_on_time: Cell::default(),
             traffic: RefCell::new(Traffic::new(host.runtime.clone())),
             host,
             tasks,

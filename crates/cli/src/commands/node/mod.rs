@@ -1,5 +1,6 @@
 //! `ledgerline node`: gives the server a real port, folder and engine, and runs it on this thread.
 
+mod drill;
 mod logging;
 mod monitor;
 
@@ -61,6 +62,9 @@ pub struct Node {
     /// The form of the log on standard error. LEDGERLINE_LOG sets its level
     #[arg(long, env = "LEDGERLINE_LOG_FORMAT", value_enum, default_value_t = LogFormat::Text)]
     log_format: LogFormat,
+    /// Suffer on request, for benchmarks
+    #[arg(long, hide = true)]
+    drills: bool,
     #[command(flatten)]
     tuning: Tuning,
 }
@@ -108,12 +112,12 @@ impl Node {
         let listener = resources::bind(listen, || TcpListener::bind(listen, tls.clone())).await?;
         let engine_bytes = (settings.memory_bytes / 100 * 45) as usize;
         let engine = RocksEngine::new(self.data_dir.join("storage"), engine_bytes)?;
-        let hardware = Hardware {
-            runtime,
-            listener: Box::new(listener),
-            disk: Arc::new(disk),
-            engine: Rc::new(engine),
-        };
+        let (handle, mut disk) = (NodeHandle::default(), Arc::new(disk) as Arc<dyn Disk>);
+        if self.drills {
+            disk = drill::start(self.data_dir.clone(), disk, handle.clone());
+        }
+        let hardware =
+            Hardware { runtime, listener: Box::new(listener), disk, engine: Rc::new(engine) };
         let options = NodeOptions {
             cluster,
             address: self.address.clone(),
@@ -121,7 +125,6 @@ impl Node {
             class: self.class.into(),
             settings,
         };
-        let handle = NodeHandle::default();
         if let Some(address) = self.metrics {
             monitor::start(address, Monitored { handle: handle.clone(), certificate_expiry })
                 .await?;
