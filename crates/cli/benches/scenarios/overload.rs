@@ -55,7 +55,11 @@ pub async fn flood(nodes: usize, bytes: u64, length: Duration, backlog: Duration
             vitals?,
         );
         for seconds in 1..=4 + backlog.as_secs() {
-            println!("  {seconds} s after (target: normal in 2 s): {}", job.saves_for(1).await);
+            let saves = job.saves_for(1).await;
+            println!(
+                "  {seconds} s after (target: normal in 2 s): {saves}, p50 {:.1?}, {:.2} attempts",
+                saves.p50, saves.attempts
+            );
         }
         Ok(())
     };

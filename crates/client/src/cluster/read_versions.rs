@@ -103,8 +103,13 @@ struct Round {
 }
 
 impl Round {
+    fn join(&mut self) -> ReadVersion {
+        self.transactions += 1;
+        ReadVersion::Asked(self.receiver.clone())
+    }
+
     fn is_full(&self) -> bool {
-        self.transactions == GetReadVersion::TRANSACTIONS_MAX
+        self.transactions >= GetReadVersion::TRANSACTIONS_MAX
     }
 
     fn is_abandoned(&self) -> bool {
@@ -121,10 +126,18 @@ impl Cluster {
                 let (sender, receiver) = oneshot::channel();
                 rounds.push_back(Round { transactions: 0, sender, receiver: receiver.shared() });
             }
-            let round = rounds.back_mut().expect("one was just added");
-            round.transactions += 1;
-            ReadVersion::Asked(round.receiver.clone())
+            rounds.back_mut().expect("one was just added").join()
         })
+    }
+
+    /// Likewise, for a transaction that has waited behind all the others once already.
+    pub fn read_version_for_retry(&self, priority: Priority) -> ReadVersion {
+        let joined = self.read_versions.unsent[priority as usize].update(|rounds| {
+            let has_room =
+                |round: &&mut Round| round.transactions < 2 * GetReadVersion::TRANSACTIONS_MAX;
+            rounds.iter_mut().find(has_room).map(Round::join)
+        });
+        joined.unwrap_or_else(|| self.read_version(priority))
     }
 
     pub(super) async fn serve_rounds(&self, priority: Priority) {

@@ -30,7 +30,7 @@ pub(crate) struct Claim {
 
 impl Cluster {
     pub fn read_version_in_turn(self: &Arc<Self>, claim: Claim, priority: Priority) -> ReadVersion {
-        let (this, ordinary) = (self.clone(), self.read_version(priority));
+        let (this, ordinary) = (self.clone(), self.read_version_for_retry(priority));
         let version = async move {
             let turn = this.runtime().timeout(claim.wait_max, this.turn(&claim));
             match try_join(ordinary.outcome(), turn.map(|turn| Ok(turn.ok().flatten()))).await {
@@ -39,7 +39,7 @@ impl Cluster {
                 }
                 Ok((_, None)) => {
                     probe("client: went without a turn");
-                    (this.read_version(priority).outcome().await, None)
+                    (this.read_version_for_retry(priority).outcome().await, None)
                 }
                 Err(setback) => (Err(setback), None),
             }

@@ -22,6 +22,7 @@ const READ_BYTES_FIRST: usize = 256;
 pub(super) struct Attempt {
     pub phase: Phase,
     pub read_version: Option<ReadVersion>,
+    pub is_retry: bool,
     /// The turn for which the read version must wait.
     pub claim: Option<Claim>,
     reads: ConflictRangesBuilder,
@@ -70,6 +71,7 @@ impl Attempt {
     pub fn read_version(&mut self, cluster: &Arc<Cluster>, options: &Options) -> ReadVersion {
         let ask = || match self.claim.clone() {
             Some(claim) => cluster.read_version_in_turn(claim, options.priority),
+            None if self.is_retry => cluster.read_version_for_retry(options.priority),
             None => cluster.read_version(options.priority),
         };
         self.read_version.get_or_insert_with(ask).clone()

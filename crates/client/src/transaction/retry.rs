@@ -75,6 +75,7 @@ impl Transaction {
         let delay = state.retries.next_delay(&setback, self.database().runtime());
         let delay_max = state.options.retry_delay_max.unwrap_or(Duration::MAX);
         let (failed, delay) = (std::mem::take(&mut state.attempt), delay.min(delay_max));
+        state.attempt.is_retry = true;
         state.attempt_number += 1;
         let Some((range, version)) = failed.contested() else {
             state.attempt.claim =
