@@ -66,9 +66,8 @@ impl Client {
             let worker = Worker {
                 database: database.clone(),
                 history: self.history.clone(),
-                timeline: executor.timeline().clone(),
+                cluster: self.cluster.clone(),
                 dice: dice.fork(),
-                pace: scenario.pace,
                 closing: self.closing.clone(),
                 rushes: self.rushes.clone(),
             };

@@ -7,7 +7,7 @@ use ledgerline_server::Settings;
 
 use crate::{
     faults::Weather,
-    workloads::Workload,
+    workloads::{Mix, Workload},
     world::{Dice, Latency, Temperament},
 };
 
@@ -43,7 +43,8 @@ impl Scenario {
         let machines = draw_machines(dice);
         let workloads: Vec<_> = (0..dice.within(1..=4)).map(|_| Workload::draw(dice)).collect();
         let client = |_| (0..dice.within(1..=5)).map(|_| dice.pick(&workloads)).collect();
-        let clients: Vec<Vec<_>> = (0..dice.within(1..=3)).map(client).collect();
+        let mut clients: Vec<Vec<_>> = (0..dice.within(1..=3)).map(client).collect();
+        clients[0].extend(dice.chance(0.6).then(|| Workload::Snoop(Mix::draw(dice))));
         let weather = Weather::draw(dice);
         // Short runs get to be busy, and long ones still end soon.
         let transactions = dice.magnitude(100.0, 1500.0);

@@ -29,6 +29,7 @@ enum Fault {
     BrokenLinks,
     SlowLinks,
     Resets,
+    Stragglers,
     ClockLeap,
     ClockRate,
     SlowDisk,
@@ -47,7 +48,7 @@ enum Fault {
 }
 
 /// Each with its usual weight.
-const FAULTS: [(Fault, usize); 24] = [
+const FAULTS: [(Fault, usize); 25] = [
     (Fault::Crash, 8),
     (Fault::PowerCut, 4),
     (Fault::Blackout, 2),
@@ -57,12 +58,13 @@ const FAULTS: [(Fault, usize); 24] = [
     (Fault::BrokenLinks, 3),
     (Fault::SlowLinks, 3),
     (Fault::Resets, 3),
+    (Fault::Stragglers, 4),
     (Fault::ClockLeap, 2),
     (Fault::ClockRate, 1),
     (Fault::SlowDisk, 2),
     (Fault::FullDisk, 2),
     (Fault::FailingDisk, 2),
-    (Fault::ClientTrouble, 2),
+    (Fault::ClientTrouble, 4),
     (Fault::OldDisk, 6),
     (Fault::EmptyDisk, 4),
     (Fault::FlippedBit, 3),
@@ -187,6 +189,7 @@ impl Storm {
             Fault::BrokenLinks => self.break_links(&victims).await,
             Fault::SlowLinks => self.slow_links(&victims).await,
             Fault::Resets => self.reset_connections(&victims),
+            Fault::Stragglers => self.make_stragglers(&victims).await,
             Fault::ClockLeap => self.leap_clocks(&victims),
             Fault::ClockRate => self.bend_clocks(&victims).await,
             Fault::SlowDisk => self.slow_disks(&victims).await,

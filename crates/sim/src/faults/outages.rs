@@ -42,12 +42,13 @@ impl Storm {
 
     pub(super) async fn trouble_client(&self) {
         let client = self.dice.pick(&self.clients);
-        match (self.dice.below(5), client.process()) {
+        match (self.dice.below(7), client.process()) {
             (0, Some(process)) => self.pause_process(process).await,
             (1, Some(process)) => process.leap_clock(self.dice.millis(1.0, 1e5)),
             (2, _) => self.cut(self.links_around(&[client.machine])).await,
             (3, _) => self.cluster.network.reset_connections(client.machine, 1.0),
-            _ => client.restart(),
+            (4, _) => client.restart(),
+            _ => self.deafen(client.machine).await,
         }
     }
 
@@ -82,6 +83,30 @@ impl Storm {
     pub(super) fn reset_connections(&self, victims: &[Rc<Machine>]) {
         let share = self.dice.pick(&[0.1, 0.4, 1.0]);
         victims.iter().for_each(|m| self.cluster.network.reset_connections(m.id, share));
+    }
+
+    /// Requests of the victims or of the clients arrive late, perhaps after they were given up.
+    pub(super) async fn make_stragglers(&self, victims: &[Rc<Machine>]) {
+        let clients = self.clients.iter().map(|client| client.machine).collect();
+        let (share, delay) = (self.dice.pick(&[0.3, 1.0]), self.dice.millis(20.0, 2000.0));
+        let callers = self.dice.pick(&[ids(victims), clients]);
+        tracing::info!(?callers, share, ?delay, "holding requests");
+        callers.iter().for_each(|&caller| self.cluster.network.hold_requests(caller, share, delay));
+        self.stir_clients().await;
+        if self.dice.chance(0.7) {
+            self.cluster.network.abandon_held_requests();
+        }
+    }
+
+    /// The client's requests get through, but it never hears the answers, and can ask only later.
+    async fn deafen(&self, client: MachineId) {
+        let network = &self.cluster.network;
+        let links = self.cluster.machines().into_iter().map(|m| Link { from: m.id, to: client });
+        let links: Vec<_> = links.collect();
+        network.cut(&links);
+        self.cluster.sleep(self.dice.millis(300.0, 8000.0)).await;
+        network.reset_connections(client, 1.0);
+        network.mend(&links);
     }
 
     async fn cut(&self, links: Vec<Link>) {

@@ -4,7 +4,7 @@ use ledgerline_protocol::{Key, KeyRange, Version, Versionstamp, key_after};
 use ledgerline_runtime::probe;
 
 use super::{
-    History, LEDGER, MODELLED, Query, Row, difference,
+    History, LEDGER, MODELLED, Query, Row, Write, difference,
     history::{Attempt, Outcome, Step},
     show,
     store::{Store, Undo},
@@ -14,6 +14,7 @@ use super::{
 struct Commit<'a> {
     stamp: Versionstamp,
     attempt: &'a Attempt,
+    signature: Row,
 }
 
 /// Holds `history` against `contents`, which are all the store's rows once nothing more can commit.
@@ -35,7 +36,11 @@ fn read_ledger<'a>(attempts: &'a [Attempt], rows: &[Row]) -> Result<Vec<Commit<'
     let parse = |(key, value): &Row| {
         let stamp = Versionstamp::from_bytes(key[LEDGER.begin.len()..].try_into().ok()?);
         let number: usize = str::from_utf8(value).ok()?.parse().ok()?;
-        Some(Commit { stamp, attempt: attempts.get(number)? })
+        Some(Commit {
+            stamp,
+            attempt: attempts.get(number)?,
+            signature: (key.clone(), value.clone()),
+        })
     };
     let invented = |(key, value): &Row| format!("nobody wrote {} = {}", show(key), show(value));
     rows.iter().map(|row| parse(row).ok_or_else(|| invented(row))).collect()
@@ -43,7 +48,7 @@ fn read_ledger<'a>(attempts: &'a [Attempt], rows: &[Row]) -> Result<Vec<Commit<'
 
 fn check_outcomes(attempts: &[Attempt], commits: &[Commit]) -> Result<(), String> {
     let mut stamps = BTreeMap::new();
-    for Commit { stamp, attempt } in commits {
+    for Commit { stamp, attempt, .. } in commits {
         if let Some(first) = stamps.insert(attempt.number, *stamp) {
             return Err(format!("P4: {attempt} took effect twice, at {first:?} and {stamp:?}"));
         }
@@ -86,6 +91,8 @@ fn replay(attempts: &[Attempt], commits: &[Commit]) -> Result<Store, String> {
                 store.apply(write, commit.stamp, &mut changed);
             }
         }
+        let (key, value) = commit.signature.clone();
+        store.apply(&Write::Set(key, value), commit.stamp, &mut changed);
         last_changes.extend(changed.into_iter().map(|(key, _)| (key, commit)));
     }
     readers.try_for_each(|(_, reader)| check_reads(reader, &mut store))?;
@@ -112,7 +119,7 @@ fn check_reads(attempt: &Attempt, store: &mut Store) -> Result<(), String> {
 }
 
 fn check_isolation(commit: &Commit, last_changes: &BTreeMap<Key, &Commit>) -> Result<(), String> {
-    let Commit { stamp, attempt } = commit;
+    let Commit { stamp, attempt, .. } = commit;
     let Some(read_version) = attempt.read_version else { return Ok(()) };
     if stamp.version <= read_version {
         return Err(format!("P2: {attempt} committed in its own past, at {stamp:?}"));
@@ -125,7 +132,7 @@ fn check_isolation(commit: &Commit, last_changes: &BTreeMap<Key, &Commit>) -> Re
         };
         for (key, change) in last_changes.range(range.begin.clone()..range.end.clone()) {
             if change.stamp.version > read_version && !overwritten(key) {
-                let Commit { stamp: changed_at, attempt: changer } = change;
+                let Commit { stamp: changed_at, attempt: changer, .. } = change;
                 return Err(format!(
                     "P3: {attempt} read {range} and committed at {stamp:?}, \
                      though {changer} had changed {} at {changed_at:?}",

@@ -22,13 +22,22 @@ mod tests;
 
 pub use check::check;
 pub use history::{History, Query, Tally};
-use ledgerline_protocol::KeyRange;
+use ledgerline_protocol::{Key, KeyRange, Value, Version};
 pub use recorder::Recorder;
 pub use store::Write;
 
+pub type Row = (Key, Value);
+
 /// The keys that recorded transactions may use. Nothing else may write them.
 pub const MODELLED: KeyRange = KeyRange::of_static(b"model/", b"model0");
-const LEDGER: KeyRange = KeyRange::of_static(b"ledger/", b"ledger0");
+pub const LEDGER: KeyRange = KeyRange::of_static(b"ledger/", b"ledger0");
+
+/// The part of the ledger that commits from version `first` up to `end` write. No range changes
+/// more often, so none shows a stale answer sooner.
+pub fn ledger_between(first: Version, end: Version) -> KeyRange {
+    let bound = |version: Version| [&LEDGER.begin[..], &version.0.to_be_bytes()].concat();
+    KeyRange::new(bound(first), bound(end))
+}
 
 /// A key or value, cut short if it is long.
 pub fn show(bytes: &[u8]) -> String {
@@ -51,5 +60,3 @@ pub fn difference(found: &[Row], expected: &[Row]) -> Option<String> {
         describe(expected.get(at))
     ))
 }
-
-pub type Row = (ledgerline_protocol::Key, ledgerline_protocol::Value);

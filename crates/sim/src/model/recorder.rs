@@ -1,8 +1,8 @@
-use std::cell::RefCell;
+use std::{cell::RefCell, time::Duration};
 
 use futures::TryStreamExt;
 use ledgerline_client::{Database, ErrorKind, Result, Scan, Transaction};
-use ledgerline_protocol::{Key, KeyRange, MutationKind, Value, Versionstamp};
+use ledgerline_protocol::{Key, KeyRange, MutationKind, Value, Version, Versionstamp};
 
 use super::{
     History, LEDGER, Query, Row, Write,
@@ -49,6 +49,19 @@ impl History {
         result
     }
 
+    /// The newest that any client has been given.
+    pub fn version_seen(&self) -> Version {
+        self.0.borrow().version_seen
+    }
+
+    /// For a read that was made outside any transaction.
+    pub fn record_answer(&self, now: Duration, version: Version, query: Query, rows: &[Row]) {
+        let attempts = &mut self.0.borrow_mut().attempts;
+        let (number, read_version, steps) =
+            (attempts.len(), Some(version), vec![answered(query, rows)]);
+        attempts.push(Attempt { number, began: now, read_version, steps, ..Attempt::default() });
+    }
+
     fn begin(&self, transaction: Transaction, timeline: &Timeline) -> Recorder {
         let attempts = &mut self.0.borrow_mut().attempts;
         let number = attempts.len();
@@ -65,7 +78,7 @@ impl Recorder {
 
     /// Must come before the attempt's first read.
     pub async fn take_read_version(&self) -> Result<()> {
-        let seen = self.history.0.borrow().version_seen;
+        let seen = self.history.version_seen();
         let version = self.transaction.read_version().await?;
         let entries = &mut *self.history.0.borrow_mut();
         let attempt = &mut entries.attempts[self.number];
@@ -134,16 +147,13 @@ impl Recorder {
         });
         async move {
             let rows = answer.await?;
-            // Copied, since a slice of a network buffer would keep all of that alive.
-            let copy = |(key, value): &Row| (key.to_vec().into(), value.to_vec().into());
-            let answered = Step::Read { query, rows: Some(rows.iter().map(copy).collect()) };
-            self.with_attempt(|attempt| attempt.steps[step] = answered);
+            self.with_attempt(|attempt| attempt.steps[step] = answered(query, &rows));
             Ok(rows)
         }
     }
 
     fn sign_ledger(&self) {
-        let seen = self.history.0.borrow().version_seen;
+        let seen = self.history.version_seen();
         self.with_attempt(|attempt| {
             if attempt.steps.iter().any(|step| matches!(step, Step::Write(_))) {
                 let key = stamp_after(&LEDGER.begin);
@@ -175,6 +185,12 @@ impl Recorder {
     fn with_attempt<T>(&self, act: impl FnOnce(&mut Attempt) -> T) -> T {
         act(&mut self.history.0.borrow_mut().attempts[self.number])
     }
+}
+
+fn answered(query: Query, rows: &[Row]) -> Step {
+    // Copied, since a slice of a network buffer would keep all of that alive.
+    let copy = |(key, value): &Row| (key.to_vec().into(), value.to_vec().into());
+    Step::Read { query, rows: Some(rows.iter().map(copy).collect()) }
 }
 
 fn scan_of(query: &Query) -> Scan {

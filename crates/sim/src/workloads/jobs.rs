@@ -13,7 +13,11 @@ pub async fn run(worker: &Worker, job: impl Workload) {
     let (database, runtime) = (worker.database.clone(), worker.database.runtime().clone());
     let driver = ledgerline_workloads::Worker::new(Arc::new(job), database, runtime, 0, 1);
     // These transactions are several times the size of the others.
-    let pace = Pace::Open { rate: 0.1 / worker.pace.as_secs_f64(), in_flight_max: 4, burst: None };
+    let pace = Pace::Open {
+        rate: 0.1 / worker.cluster.scenario.pace.as_secs_f64(),
+        in_flight_max: 4,
+        burst: None,
+    };
     let work = async {
         driver.load().await?;
         let stop = async {

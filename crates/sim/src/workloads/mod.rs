@@ -3,9 +3,10 @@
 mod increments;
 mod jobs;
 mod operations;
+mod snoop;
 mod watches;
 
-use std::time::Duration;
+use std::rc::Rc;
 
 use ledgerline_client::{Database, Error, ErrorKind, Options, Result};
 use ledgerline_runtime::{Signal, race};
@@ -16,8 +17,9 @@ use ledgerline_workloads::{
 
 pub use self::operations::Mix;
 use crate::{
+    cluster::Cluster,
     model::{History, Recorder},
-    world::{Dice, Timeline},
+    world::Dice,
 };
 
 const RUSH_TRANSACTIONS_MAX: usize = 6;
@@ -31,6 +33,7 @@ pub enum Workload {
         counters: usize,
     },
     Watches,
+    Snoop(Mix),
     Quillbox {
         users: usize,
     },
@@ -45,10 +48,8 @@ pub enum Workload {
 pub struct Worker {
     pub database: Database,
     pub history: History,
-    pub timeline: Timeline,
+    pub cluster: Rc<Cluster>,
     pub dice: Dice,
-    /// The mean rest between transactions.
-    pub pace: Duration,
     /// Once this is set, the worker finishes what it is doing.
     pub closing: Signal<bool>,
     /// Each change of this brings a few transactions without a rest.
@@ -76,6 +77,7 @@ impl Workload {
             match &self {
                 Self::Operations(mix) => operations::transact(&worker, mix).await,
                 Self::Increments { counters } => increments::increment(&worker, *counters).await,
+                Self::Snoop(mix) => snoop::snoop(&worker, mix).await,
                 Self::Watches => watches::watch_and_change(&worker).await,
                 Self::Queues { queues } => {
                     jobs::run(&worker, Churn::new(worker.dice.u64(), *queues, 20)).await
@@ -95,13 +97,13 @@ impl Worker {
         if *hurried > 0 {
             *hurried -= 1;
         } else if self.dice.chance(0.5) {
-            let seen = self.rushes.get();
+            let (seen, pace) = (self.rushes.get(), self.cluster.scenario.pace);
             let rush = async {
                 self.rushes.wait_until(|&rushes| rushes > seen).await;
                 *hurried = self.dice.below(RUSH_TRANSACTIONS_MAX);
-                self.timeline.sleep(self.dice.millis(0.01, 10.0)).await;
+                self.cluster.sleep(self.dice.millis(0.01, 10.0)).await;
             };
-            race(self.timeline.sleep(self.pace.mul_f64(4.0 * self.dice.fraction())), rush).await;
+            race(self.cluster.sleep(pace.mul_f64(4.0 * self.dice.fraction())), rush).await;
         }
         !self.closing.get()
     }
@@ -118,7 +120,7 @@ impl Worker {
             Error::CommitForgotten => true,
             _ => error.kind() == ErrorKind::NotCommitted && options.retry_limit.is_some(),
         };
-        let result = self.history.run(&database, &self.timeline, body).await;
+        let result = self.history.run(&database, self.cluster.timeline(), body).await;
         result.inspect_err(|error| assert!(excused(error), "a client was told: {error}")).ok()
     }
 }

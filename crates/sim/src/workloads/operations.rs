@@ -9,7 +9,7 @@ use ledgerline_protocol::{Key, KeyRange, Value, limits::VALUE_BYTES_MAX};
 
 use super::Worker;
 use crate::{
-    model::{Query, Recorder, Write},
+    model::{LEDGER, Query, Recorder, Write},
     world::Dice,
 };
 
@@ -31,6 +31,8 @@ enum Action {
     Get,
     GetRange,
     Stream,
+    /// Reads the newest entries of the ledger.
+    Latest,
     DependOn,
     Set,
     Clear,
@@ -41,14 +43,22 @@ enum Action {
 
 impl Action {
     fn reads(self) -> bool {
-        matches!(self, Self::Get | Self::GetRange | Self::Stream | Self::DependOn)
+        matches!(self, Self::Get | Self::GetRange | Self::Stream | Self::Latest | Self::DependOn)
     }
 }
 
 impl Mix {
     pub fn draw(dice: &Dice) -> Self {
         use Action::*;
-        let usual = [(Get, 8), (GetRange, 5), (Stream, 1), (DependOn, 1), (Set, 8), (Clear, 2)];
+        let usual = [
+            (Get, 8),
+            (GetRange, 5),
+            (Stream, 1),
+            (Latest, 2),
+            (DependOn, 1),
+            (Set, 8),
+            (Clear, 2),
+        ];
         let usual = usual.into_iter().chain([(ClearRange, 1), (Add, 6), (OtherAtomic, 3)]);
         Self {
             keys: dice.pick(&[10, 50, 200, KEYS]),
@@ -82,7 +92,7 @@ impl Mix {
         KeyRange::new(self.key_at(first, dice), self.key_at(first + width, dice))
     }
 
-    fn query(&self, dice: &Dice) -> Query {
+    pub(super) fn query(&self, dice: &Dice) -> Query {
         let limit = dice.pick(&[1, 2, dice.within(1..=30), usize::MAX]);
         Query {
             range: self.range(dice),
@@ -127,7 +137,7 @@ async fn act(worker: &Worker, mix: &Mix, attempt: &Recorder) -> Result<()> {
     let mut reads: Vec<LocalBoxFuture<Result<()>>> = Vec::new();
     for action in actions {
         if dice.chance(mix.dawdle_chance / steps as f64) {
-            worker.timeline.sleep(dice.millis(1.0, 6000.0)).await;
+            worker.cluster.sleep(dice.millis(1.0, 6000.0)).await;
         }
         match action {
             Action::Get => {
@@ -135,6 +145,10 @@ async fn act(worker: &Worker, mix: &Mix, attempt: &Recorder) -> Result<()> {
             }
             Action::GetRange => {
                 reads.push(attempt.get_range(mix.query(dice)).map_ok(drop).boxed_local());
+            }
+            Action::Latest => {
+                let latest = Query { range: LEDGER, reverse: true, limit: 2, snapshot: true };
+                reads.push(attempt.get_range(latest).map_ok(drop).boxed_local());
             }
             Action::Stream => _ = attempt.stream(mix.query(dice)).await?,
             Action::DependOn => attempt.depend_on(mix.range(dice)),

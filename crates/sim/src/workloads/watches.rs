@@ -21,7 +21,7 @@ pub async fn watch_and_change(worker: &Worker) {
     let Some((before, watch)) = watching.await else { return };
     let changed = Cell::new(false);
     let change = async {
-        worker.timeline.sleep(worker.dice.millis(0.1, 3000.0)).await;
+        worker.cluster.sleep(worker.dice.millis(0.1, 3000.0)).await;
         while !changed.get() {
             changed.set(stamp(worker, &key).await.is_some());
         }

@@ -169,6 +169,24 @@ impl Network {
         }
     }
 
+    /// On about this share of the connections that `machine` has opened, nothing that it sends
+    /// from now on arrives before `delay` has passed. New connections overtake them.
+    pub fn hold_requests(&self, machine: MachineId, share: f64, delay: Duration) {
+        let State { timeline, links, connections, .. } = &mut *self.0.lock();
+        for (_, connection) in connections {
+            if connection.is_from(machine) && links.dice.chance(share) {
+                connection.hold_requests(timeline.now() + delay);
+            }
+        }
+    }
+
+    /// Resets the callers whose requests are being held, as a firewall might. The requests still
+    /// arrive, after their callers have given them up.
+    pub fn abandon_held_requests(&self) {
+        let State { timeline, links, connections, .. } = &mut *self.0.lock();
+        connections.iter_mut().for_each(|(_, it)| it.abandon_held_requests(timeline, links));
+    }
+
     pub fn listen(&self, machine: MachineId, address: Address) -> Box<dyn Listener> {
         let port = Port { machine, backlog: Some(VecDeque::new()), acceptor: None };
         let old = self.0.lock().ports.insert(address.clone(), port);

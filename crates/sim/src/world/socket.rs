@@ -19,6 +19,9 @@ use super::{
 /// The chance that a write takes only some of what it is offered, so that frames arrive in pieces.
 const SHORT_WRITE_CHANCE: f64 = 0.02;
 
+const CALLER: usize = 0;
+const CALLEE: usize = 1;
+
 /// `pipes[side]` carries what that side writes.
 pub(super) struct Connection {
     pipes: [Pipe; 2],
@@ -33,6 +36,10 @@ struct Pipe {
     ended: bool,
     /// The reader went with its machine's power.
     forgotten: bool,
+    /// The reader has been sent a reset that the writer knows nothing of.
+    severed: bool,
+    /// Nothing that is sent arrives before this.
+    held_until: Duration,
     /// Set if the reader waits and no alarm will wake it.
     reader: Option<Waker>,
     writer: Option<Waker>,
@@ -65,6 +72,22 @@ impl Connection {
         }
     }
 
+    pub fn is_from(&self, machine: MachineId) -> bool {
+        self.pipes[CALLER].link.from == machine
+    }
+
+    pub fn hold_requests(&mut self, until: Duration) {
+        self.pipes[CALLER].held_until = until;
+    }
+
+    /// If requests are being held, makes the caller alone believe that the connection is broken.
+    pub fn abandon_held_requests(&mut self, timeline: &Timeline, links: &Links) {
+        if self.pipes[CALLER].held_until > timeline.now() {
+            self.pipes[CALLEE].severed = true;
+            self.pipes[CALLEE].end(Content::Reset, timeline, links);
+        }
+    }
+
     /// Lets readers that a cut held up look again, each after its own back-off.
     pub fn retransmit(&mut self, timeline: &Timeline, links: &Links) {
         for pipe in self.pipes.iter_mut().filter(|pipe| !links.is_cut(pipe.link)) {
@@ -80,12 +103,13 @@ impl Connection {
 
 impl Pipe {
     fn new(link: Link) -> Self {
-        let (segments, bytes, ended, forgotten, reader, writer) = Default::default();
-        Self { link, segments, bytes, ended, forgotten, reader, writer }
+        let (segments, bytes, ended, forgotten, severed, held_until, reader, writer) =
+            Default::default();
+        Self { link, segments, bytes, ended, forgotten, severed, held_until, reader, writer }
     }
 
     fn send(&mut self, content: Content, timeline: &Timeline, links: &Links) {
-        let arrival = timeline.now() + links.draw_delay(self.link);
+        let arrival = timeline.now().max(self.held_until) + links.draw_delay(self.link);
         self.segments.push_back(Segment { arrival, content });
         if let Some(reader) = self.reader.take() {
             timeline.wake_at(arrival, reader);
@@ -158,7 +182,7 @@ struct End {
 
 /// The caller's socket and the callee's.
 pub(super) fn pair(network: &Network, connection: usize) -> [Box<dyn Socket>; 2] {
-    [0, 1].map(|side| Box::new(End { network: network.clone(), connection, side }) as _)
+    [CALLER, CALLEE].map(|side| Box::new(End { network: network.clone(), connection, side }) as _)
 }
 
 impl End {
@@ -167,7 +191,7 @@ impl End {
         let State { timeline, links, connections, .. } = &mut *self.network.0.lock();
         let [first, second] = &mut connections[self.connection].pipes;
         match self.side {
-            0 => act(first, second, timeline, links),
+            CALLER => act(first, second, timeline, links),
             _ => act(second, first, timeline, links),
         }
     }
@@ -190,7 +214,9 @@ impl AsyncWrite for End {
         offered: &[u8],
     ) -> Poll<io::Result<usize>> {
         let written = self.with_pipes(|out, back, timeline, links| {
-            if out.ended {
+            if out.severed {
+                return Poll::Ready(Ok(offered.len()));
+            } else if out.ended {
                 return Poll::Ready(Err(io::ErrorKind::BrokenPipe.into()));
             }
             if out.forgotten && links.is_powered(out.link.to) && !links.is_cut(out.link) {

@@ -1,0 +1,44 @@
+//! Asks every node directly, whatever the shard map says, and at any recent version. A storage
+//! server may refuse, but what it does answer must be right: also in the middle of a copy, just
+//! after a restart, or about a range that it is giving up. Clients rarely ask at those moments.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use ledgerline_protocol::{Version, messages::storage};
+
+use super::{Mix, Worker};
+use crate::model::{Query, ledger_between};
+
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(100);
+
+pub async fn snoop(worker: &Worker, mix: &Mix) {
+    let dice = &worker.dice;
+    let span = || dice.magnitude(1e3, 6e6) as u64;
+    let newest = worker.history.version_seen();
+    let version =
+        dice.pick(&[newest, newest.minus(span()), newest.minus(span()), newest.plus(500)]);
+    let query = match dice.chance(0.5) {
+        true => mix.query(dice),
+        false => Query::all_of(ledger_between(version.minus(span() / 10), version.plus(span()))),
+    };
+    let nodes = worker.cluster.nodes();
+    let asked = nodes.iter().map(|node| ask(worker, &node.address, version, query.clone()));
+    _ = worker.database.runtime().timeout(ANSWER_TIMEOUT, join_all(asked)).await;
+}
+
+async fn ask(worker: &Worker, node: &ledgerline_protocol::Address, version: Version, query: Query) {
+    let scan = storage::Scan {
+        version,
+        range: query.range.clone(),
+        reverse: query.reverse,
+        rows_max: u32::try_from(query.limit).unwrap_or(u32::MAX),
+        bytes_max: 10_000,
+        is_copy: false,
+    };
+    if let Ok(Ok(storage::Rows { rows, more })) = worker.database.rpc().call(node, &scan).await {
+        let limit = if more { rows.len() } else { query.limit };
+        let now = worker.cluster.timeline().now();
+        worker.history.record_answer(now, version, Query { limit, ..query }, &rows);
+    }
+}
