@@ -1,4 +1,4 @@
-//! A node's disk: ext4 on a loop device if we may mount one, and otherwise a plain folder.
+//! A machine's disk: ext4 on a loop device if we may mount one, and otherwise a plain folder.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -75,7 +75,7 @@ impl Disk {
         self.mount()
     }
 
-    /// The node must be stopped or frozen.
+    /// The machine must be stopped or frozen.
     pub fn back_up(&self) -> Result<()> {
         remove(&self.backup())?;
         if self.data().exists() {
@@ -105,19 +105,21 @@ impl Disk {
         Ok(())
     }
 
-    /// Flips one bit in some file, and says which. The node must be stopped or frozen.
+    /// Flips one bit in some file, and says which. The machine must be stopped or frozen.
     pub fn flip_bit(&self, rng: &mut impl Rng) -> Result<String> {
         let files = nonempty_files(&self.data())?;
-        let (path, length) = files.choose(rng).context("the node has no files")?;
+        let (path, length) = files.choose(rng).context("the machine has no files")?;
         let file = File::options().read(true).write(true).open(path)?;
-        let (offset, mut byte) = (rng.random_range(0..*length), [0]);
+        // The end of a file is its newest part, and the likeliest to matter.
+        let first = if rng.random() { length.saturating_sub(8192) } else { 0 };
+        let (offset, mut byte) = (rng.random_range(first..*length), [0]);
         file.read_exact_at(&mut byte, offset)?;
         file.write_all_at(&[byte[0] ^ 1 << rng.random_range(0..8)], offset)?;
         Ok(format!("byte {offset} of {length} in {}", path.strip_prefix(self.data())?.display()))
     }
 
-    /// Takes every free block.
-    pub fn fill(&self) -> Result<()> {
+    /// Takes every free block but `spare_bytes`.
+    pub fn fill(&self, spare_bytes: u64) -> Result<()> {
         ensure!(self.is_ext4(), "not a loop device");
         let mut ballast =
             File::options().create(true).append(true).open(self.root.join("ballast"))?;
@@ -127,7 +129,7 @@ impl Disk {
             {}
         }
         while ballast.write_all(&[0; 4096]).is_ok() {}
-        Ok(())
+        Ok(ballast.set_len(ballast.metadata()?.len().saturating_sub(spare_bytes))?)
     }
 
     pub fn make_room(&self) -> Result<()> {

@@ -11,7 +11,7 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rustix::process::Signal;
 
-use super::cluster::Cluster;
+use super::cluster::{Cluster, DISK_RESERVE_BYTES};
 use super::network::{Cut, Host};
 use super::rig::Rig;
 use super::staged;
@@ -39,6 +39,8 @@ pub enum Fault {
     FlippedBits,
     /// Fill the disks of one, two or all machines
     FullDisks,
+    /// Leave all machines with less than their reserve of disk
+    LowDisks,
     /// One or two machines lose all that they had not synced
     PowerLoss,
     /// All machines lose all that they had not synced
@@ -65,8 +67,8 @@ impl Fault {
             Partition | OneWayPartition | PartialPartition if cluster.network.is_none() => {
                 Some("root, ip and nft")
             }
-            FullDisks | PowerLoss | PowerCut
-                if !cluster.nodes.iter().all(|node| node.disk.is_ext4()) =>
+            FullDisks | LowDisks | PowerLoss | PowerCut
+                if !cluster.machines.iter().all(|machine| machine.disk.is_ext4()) =>
             {
                 Some("root, loop devices and mkfs.ext4")
             }
@@ -89,6 +91,7 @@ impl Fault {
             Fault::PowerCut => return rig.cut_power(&rig.all()),
             Fault::FlippedBits => return flip_bits(rig, &victims),
             Fault::FullDisks => return fill_disks(rig, victims),
+            Fault::LowDisks => return low_disks(rig),
             Fault::DeclareLost => return declare_lost(rig, victims[0]),
             Fault::TakeStatusAtItsWord => return take_status_at_its_word(rig, victims[0]),
             Fault::Operate => return operate(rig, victims[0]),
@@ -129,8 +132,8 @@ fn between(these: &[Host], those: &[Host]) -> Vec<Cut> {
     [from_to(these, those), from_to(those, these)].concat()
 }
 
-fn hosts(nodes: &[usize]) -> Vec<Host> {
-    nodes.iter().copied().map(Host::Node).collect()
+fn hosts(machines: &[usize]) -> Vec<Host> {
+    machines.iter().copied().map(Host::Machine).collect()
 }
 
 fn partition(rig: &mut Rig, victims: &[usize]) -> Result<()> {
@@ -165,7 +168,7 @@ fn flip_bits(rig: &mut Rig, victims: &[usize]) -> Result<()> {
     rig.freeze(victims)?;
     for &victim in victims {
         for _ in 0..rig.rng.random_range(1..8) {
-            let place = rig.cluster.nodes[victim].disk.flip_bit(&mut rig.rng)?;
+            let place = rig.cluster.machines[victim].disk.flip_bit(&mut rig.rng)?;
             rig.note(format!("flip a bit on {victim}: {place}"));
         }
     }
@@ -176,6 +179,8 @@ fn flip_bits(rig: &mut Rig, victims: &[usize]) -> Result<()> {
         _ => rig.kill(&rig.all()),
     }
     rig.heal()?;
+    sleep(Duration::from_millis(rig.rng.random_range(0..5000)));
+    rig.await_whole()?;
     // Damage that nobody has read yet must not add up to three machines over several faults.
     rig.destroy(victims)
 }
@@ -184,22 +189,47 @@ fn fill_disks(rig: &mut Rig, victims: Vec<usize>) -> Result<()> {
     let victims = if rig.rng.random_ratio(1, 3) { rig.all() } else { victims };
     rig.note(format!("fill the disks of {victims:?}"));
     for _ in 0..rig.rng.random_range(2..16) {
-        victims.iter().try_for_each(|&victim| rig.cluster.nodes[victim].disk.fill())?;
+        victims.iter().try_for_each(|&victim| rig.cluster.machines[victim].disk.fill(0))?;
+        if rig.rng.random_ratio(1, 8) {
+            rig.kill(&victims);
+            rig.revive(&victims)?;
+        }
         sleep(Duration::from_millis(500));
     }
     if victims.len() <= 2 {
         rig.demand_reads("with full disks")?;
     }
     rig.note("make room".into());
-    victims.iter().try_for_each(|&victim| rig.cluster.nodes[victim].disk.make_room())
+    victims.iter().try_for_each(|&victim| rig.cluster.machines[victim].disk.make_room())
+}
+
+fn low_disks(rig: &mut Rig) -> Result<()> {
+    rig.note("leave little room on every disk".into());
+    rig.cluster
+        .machines
+        .iter()
+        .try_for_each(|machine| machine.disk.fill(DISK_RESERVE_BYTES / 2))?;
+    let names_a_disk = || {
+        sleep(Duration::from_millis(500));
+        rig.cluster.status().is_some_and(|status| status.limited_by.to_string().contains("disk"))
+    };
+    if !std::iter::repeat_with(names_a_disk).take(60).any(|named| named) {
+        rig.complain(
+            Promise::Healing,
+            format!("status blames no disk: {}", rig.cluster.status_text()),
+        );
+    }
+    rig.demand_reads("with little room on any disk")?;
+    rig.note("make room".into());
+    rig.cluster.machines.iter().try_for_each(|machine| machine.disk.make_room())
 }
 
 fn declare_lost(rig: &mut Rig, victim: usize) -> Result<()> {
-    let (mut survivors, lost) = (rig.all(), &rig.cluster.nodes[victim]);
-    let (machine, address) = (lost.machine.clone(), lost.address.clone());
+    let (mut survivors, lost) = (rig.all(), &rig.cluster.machines[victim]);
+    let name = lost.name.clone();
     rig.kill(&survivors);
     rig.destroy(&[victim])?;
-    survivors.retain(|&node| node != victim);
+    survivors.retain(|&machine| machine != victim);
     rig.revive(&survivors)?;
 
     // The cluster either does without that machine, or names it.
@@ -211,15 +241,15 @@ fn declare_lost(rig: &mut Rig, victim: usize) -> Result<()> {
         if status.available {
             return rig.demand_service(Promise::Progress, "without a machine that it did not need");
         }
-        if said.contains(&machine) || said.contains(&address) {
+        if said.contains(&name) {
             sleep(Duration::from_secs(2));
-            if let Err(error) = rig.command(&["declare-lost", "--yes", &machine]) {
+            if let Err(error) = rig.command(&["declare-lost", "--yes", &name]) {
                 rig.note(format!("{error}"));
             }
             return rig.demand_service(Promise::Progress, "after declare-lost");
         }
     }
-    rig.complain(Promise::Healing, format!("status does not name {machine}, but waits for {said}"));
+    rig.complain(Promise::Healing, format!("status does not name {name}, but waits for {said}"));
     Ok(())
 }
 
@@ -249,18 +279,18 @@ fn take_status_at_its_word(rig: &mut Rig, first: usize) -> Result<()> {
 }
 
 fn operate(rig: &mut Rig, victim: usize) -> Result<()> {
-    let machine = rig.cluster.nodes[victim].machine.clone();
+    let name = rig.cluster.machines[victim].name.clone();
     let result = match rig.rng.random_range(0..4) {
         0 => {
             rig.note(format!("terminate {victim}"));
-            rig.cluster.nodes[victim].signal(Signal::TERM);
+            rig.cluster.machines[victim].signal(Signal::TERM);
             sleep(Duration::from_secs(2));
             rig.kill(&[victim]);
             return Ok(());
         }
-        1 => rig.command(&["exclude", &machine]).and_then(|_| {
+        1 => rig.command(&["exclude", &name]).and_then(|_| {
             rig.destroy(&[victim])?;
-            rig.command(&["include", &machine])
+            rig.command(&["include", &name])
         }),
         _ => {
             let [proxies, resolvers, teams] =
@@ -286,19 +316,19 @@ fn operate(rig: &mut Rig, victim: usize) -> Result<()> {
 fn storm(rig: &mut Rig, doomed: &[usize]) -> Result<()> {
     rig.back_up(doomed)?;
     for _ in 0..rig.rng.random_range(10..40) {
-        let mut nodes = rig.all();
-        nodes.shuffle(&mut rig.rng);
-        nodes.truncate(*[1, 1, 1, 2, 2, 3, usize::MAX].choose(&mut rig.rng).expect("not empty"));
+        let mut machines = rig.all();
+        machines.shuffle(&mut rig.rng);
+        machines.truncate(*[1, 1, 1, 2, 2, 3, usize::MAX].choose(&mut rig.rng).expect("not empty"));
         match rig.rng.random_range(0..14) {
-            0 => rig.kill(&nodes),
+            0 => rig.kill(&machines),
             1 | 2 => {
-                rig.kill(&nodes);
-                rig.revive(&nodes)?;
+                rig.kill(&machines);
+                rig.revive(&machines)?;
             }
-            3 => rig.freeze(&nodes)?,
+            3 => rig.freeze(&machines)?,
             4 | 5 if Fault::PowerLoss.lacks(rig.cluster).is_none() => {
-                rig.cut_power(&nodes)?;
-                rig.revive(&nodes)?;
+                rig.cut_power(&machines)?;
+                rig.revive(&machines)?;
             }
             6 if rig.cluster.network.is_some() => {
                 let everyone = rig.hosts_except(&[]);

@@ -5,6 +5,7 @@
 mod cluster;
 mod disk;
 mod faults;
+mod machine;
 mod network;
 mod rig;
 pub mod sandbox;
@@ -21,7 +22,7 @@ use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use tokio::runtime::Handle;
 
-use self::cluster::Cluster;
+use self::cluster::{Cluster, Shape};
 use self::faults::Fault;
 use self::rig::{Rig, Stuck};
 use crate::check::{Report, check};
@@ -44,7 +45,10 @@ pub struct Settings {
     faults: Vec<Fault>,
     /// How many machines [default: 5 to 7, by the seed]
     #[arg(long, value_parser = clap::value_parser!(u8).range(5..=100))]
-    nodes: Option<u8>,
+    machines: Option<u8>,
+    /// [default: 1, or for a third of seeds 2]
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..=16))]
+    nodes_per_machine: Option<u8>,
     /// A new folder for the history, the nodes' logs and, if a promise is broken, their data
     /// [default: ledgerline-faults-SEED among the temporary files]
     #[arg(long)]
@@ -62,7 +66,13 @@ pub struct Settings {
 pub fn run(settings: &Settings, runtime: &Handle) -> Result<Report> {
     let seed = settings.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let mut rng = SmallRng::seed_from_u64(seed);
-    let nodes = usize::from(settings.nodes.unwrap_or(rng.random_range(5..=7)));
+    let shape = Shape {
+        machines: settings.machines.unwrap_or(rng.random_range(5..=7)).into(),
+        nodes_per_machine: settings
+            .nodes_per_machine
+            .unwrap_or(1 + u8::from(rng.random_ratio(1, 3)))
+            .into(),
+    };
     let binary =
         settings.binary.clone().unwrap_or(std::env::current_exe()?.with_file_name("ledgerline"));
     ensure!(binary.exists(), "{} is missing: run `cargo build --release`", binary.display());
@@ -71,9 +81,9 @@ pub fn run(settings: &Settings, runtime: &Handle) -> Result<Report> {
         .clone()
         .unwrap_or(std::env::temp_dir().join(format!("ledgerline-faults-{seed}")));
     fs::create_dir(&folder).with_context(|| format!("cannot create {}", folder.display()))?;
-    println!("Seed {seed}, {nodes} machines, in {}", folder.display());
+    println!("Seed {seed}, {shape:?}, in {}", folder.display());
 
-    let mut cluster = Cluster::found(&binary, &folder, nodes, &settings.node_arguments)?;
+    let mut cluster = Cluster::found(&binary, &folder, shape, &settings.node_arguments)?;
     let faults = possible(settings, &cluster);
     let history = folder.join("history.jsonl");
     let recorder = runtime.block_on(Recorder::start(
@@ -135,12 +145,12 @@ fn torment(rig: &mut Rig, mut faults: Vec<Fault>, length: Option<Duration>) -> R
 }
 
 fn complain_of_panics(rig: &Rig) -> Result<()> {
-    for node in &rig.cluster.nodes {
+    for node in rig.cluster.nodes() {
         let log = fs::read(&node.log)?;
         if let Some(line) =
             String::from_utf8_lossy(&log).lines().find(|line| line.contains("panicked"))
         {
-            rig.complain(Promise::Healing, format!("{}: {line}", node.machine));
+            rig.complain(Promise::Healing, format!("{}: {line}", node.log.display()));
         }
     }
     Ok(())
@@ -153,7 +163,7 @@ fn judge(
     history: &Path,
     result: Result<()>,
 ) -> Result<Report> {
-    cluster.nodes.iter_mut().for_each(cluster::Node::kill);
+    cluster.stop();
     let report = check(&history::load(history)?);
     if report.is_clean() {
         return result.map(|()| report);

@@ -1,4 +1,4 @@
-//! A network namespace for each node. Ours holds the clients, routes between the nodes, and drops packets.
+//! A network namespace for each machine. Ours holds the clients, routes between the machines, and drops packets.
 
 use std::fmt::Write;
 use std::process::Command;
@@ -10,7 +10,7 @@ use super::sandbox::{run, run_line};
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Host {
     Clients,
-    Node(usize),
+    Machine(usize),
 }
 
 /// Packets from the first host to the second are lost.
@@ -20,30 +20,30 @@ pub struct Network;
 
 impl Network {
     /// Call this only inside the sandbox.
-    pub fn build(nodes: usize) -> Result<Network> {
+    pub fn build(machines: usize) -> Result<Network> {
         run_line("mount -t tmpfs tmpfs /run")?;
         std::fs::write("/proc/sys/net/ipv4/ip_forward", "1")?;
-        for node in 0..nodes {
-            let (name, ip) = (format!("node{node}"), Network::ip(node));
+        for machine in 0..machines {
+            let (name, ip) = (format!("machine{machine}"), Network::ip(machine));
             run_line(&format!("ip netns add {name}"))?;
             run_line(&format!("ip link add {name} up type veth peer name eth0 netns {name}"))?;
-            run_line(&format!("ip address add 10.77.{node}.1/24 dev {name}"))?;
+            run_line(&format!("ip address add 10.77.{machine}.1/24 dev {name}"))?;
             run_line(&format!("ip -n {name} address add {ip}/24 dev eth0"))?;
             run_line(&format!("ip -n {name} link set eth0 up"))?;
             run_line(&format!("ip -n {name} link set lo up"))?;
-            run_line(&format!("ip -n {name} route add default via 10.77.{node}.1"))?;
+            run_line(&format!("ip -n {name} route add default via 10.77.{machine}.1"))?;
         }
         Network.cut(&[])?;
         Ok(Network)
     }
 
-    pub fn ip(node: usize) -> String {
-        format!("10.77.{node}.2")
+    pub fn ip(machine: usize) -> String {
+        format!("10.77.{machine}.2")
     }
 
-    /// The words to put before a command, to run it on a node's host.
-    pub fn enter(node: usize) -> [String; 2] {
-        ["nsenter".into(), format!("--net=/run/netns/node{node}")]
+    /// The words to put before a command, to run it on a machine's host.
+    pub fn enter(machine: usize) -> [String; 2] {
+        ["nsenter".into(), format!("--net=/run/netns/machine{machine}")]
     }
 
     /// Replaces all earlier cuts, at one instant.
@@ -55,11 +55,11 @@ impl Network {
         for cut in cuts {
             let ip = Network::ip;
             let rule = match *cut {
-                (Host::Node(from), Host::Node(to)) => {
+                (Host::Machine(from), Host::Machine(to)) => {
                     format!("forward ip saddr {} ip daddr {}", ip(from), ip(to))
                 }
-                (Host::Node(from), Host::Clients) => format!("input ip saddr {}", ip(from)),
-                (Host::Clients, Host::Node(to)) => format!("output ip daddr {}", ip(to)),
+                (Host::Machine(from), Host::Clients) => format!("input ip saddr {}", ip(from)),
+                (Host::Clients, Host::Machine(to)) => format!("output ip daddr {}", ip(to)),
                 (Host::Clients, Host::Clients) => continue,
             };
             write!(rules, "add rule ip cuts {rule} drop;")?;

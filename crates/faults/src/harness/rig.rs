@@ -68,21 +68,21 @@ impl Rig<'_> {
     }
 
     pub fn all(&self) -> Vec<usize> {
-        (0..self.cluster.nodes.len()).collect()
+        (0..self.cluster.machines.len()).collect()
     }
 
     pub fn holders(&self, role: &str) -> Vec<usize> {
         self.status.as_ref().map(|status| self.cluster.holders(status, role)).unwrap_or_default()
     }
 
-    /// Picks nodes by their roles, so that rare roles are hit as often as common ones.
+    /// Picks machines by their roles, so that rare roles are hit as often as common ones.
     pub fn victims(&mut self, count: usize) -> Vec<usize> {
         let mut victims = Vec::new();
         while victims.len() < count {
             let role = ROLES.choose(&mut self.rng).expect("not empty");
             let holder = self.holders(role).choose(&mut self.rng).copied();
             let victim =
-                holder.unwrap_or_else(|| self.rng.random_range(0..self.cluster.nodes.len()));
+                holder.unwrap_or_else(|| self.rng.random_range(0..self.cluster.machines.len()));
             if !victims.contains(&victim) {
                 victims.push(victim);
             }
@@ -100,63 +100,65 @@ impl Rig<'_> {
         sleep(Duration::from_millis((millis as f64).powf(self.rng.random()) as u64));
     }
 
-    pub fn kill(&mut self, nodes: &[usize]) {
-        nodes.iter().for_each(|&node| self.cluster.nodes[node].signal(Signal::KILL));
-        self.note(format!("kill {nodes:?}"));
-        nodes.iter().for_each(|&node| self.cluster.nodes[node].kill());
+    pub fn kill(&mut self, machines: &[usize]) {
+        machines.iter().for_each(|&machine| self.cluster.machines[machine].signal(Signal::KILL));
+        self.note(format!("kill {machines:?}"));
+        machines.iter().for_each(|&machine| self.cluster.machines[machine].kill());
     }
 
-    pub fn freeze(&mut self, nodes: &[usize]) -> Result<()> {
-        self.note(format!("freeze {nodes:?}"));
-        nodes.iter().try_for_each(|&node| self.cluster.nodes[node].freeze())
+    pub fn freeze(&mut self, machines: &[usize]) -> Result<()> {
+        self.note(format!("freeze {machines:?}"));
+        machines.iter().try_for_each(|&machine| self.cluster.machines[machine].freeze())
     }
 
-    /// Starts or thaws these nodes, in any order.
-    pub fn revive(&mut self, nodes: &[usize]) -> Result<()> {
-        self.note(format!("revive {nodes:?}"));
-        let mut nodes = nodes.to_vec();
-        nodes.shuffle(&mut self.rng);
-        for node in nodes {
-            self.cluster.nodes[node].signal(Signal::CONT);
-            self.cluster.nodes[node].start()?;
+    /// Starts or thaws these machines, in any order.
+    pub fn revive(&mut self, machines: &[usize]) -> Result<()> {
+        self.note(format!("revive {machines:?}"));
+        let mut machines = machines.to_vec();
+        machines.shuffle(&mut self.rng);
+        for machine in machines {
+            self.cluster.machines[machine].signal(Signal::CONT);
+            self.cluster.machines[machine].start()?;
         }
         Ok(())
     }
 
-    /// The nodes freeze first, so that they never see their disks go.
-    pub fn cut_power(&mut self, nodes: &[usize]) -> Result<()> {
-        nodes.iter().for_each(|&node| self.cluster.nodes[node].signal(Signal::STOP));
-        nodes.iter().try_for_each(|&node| self.cluster.nodes[node].freeze())?;
-        nodes.iter().try_for_each(|&node| self.cluster.nodes[node].disk.cut_power())?;
-        self.note(format!("cut the power of {nodes:?}"));
-        for &node in nodes {
-            self.cluster.nodes[node].kill();
-            self.cluster.nodes[node].disk.remount()?;
+    /// The machines freeze first, so that they never see their disks go.
+    pub fn cut_power(&mut self, machines: &[usize]) -> Result<()> {
+        machines.iter().for_each(|&machine| self.cluster.machines[machine].signal(Signal::STOP));
+        machines.iter().try_for_each(|&machine| self.cluster.machines[machine].freeze())?;
+        machines.iter().try_for_each(|&machine| self.cluster.machines[machine].disk.cut_power())?;
+        self.note(format!("cut the power of {machines:?}"));
+        for &machine in machines {
+            self.cluster.machines[machine].kill();
+            self.cluster.machines[machine].disk.remount()?;
         }
         Ok(())
     }
 
-    pub fn back_up(&mut self, nodes: &[usize]) -> Result<()> {
-        self.note(format!("back up the disks of {nodes:?}"));
-        for &node in nodes {
-            let node = &self.cluster.nodes[node];
-            node.freeze()?;
-            node.disk.back_up()?;
-            node.signal(Signal::CONT);
+    pub fn back_up(&mut self, machines: &[usize]) -> Result<()> {
+        self.note(format!("back up the disks of {machines:?}"));
+        for &machine in machines {
+            let machine = &self.cluster.machines[machine];
+            machine.freeze()?;
+            machine.disk.back_up()?;
+            machine.signal(Signal::CONT);
         }
         Ok(())
     }
 
-    pub fn restore_backups(&mut self, nodes: &[usize]) -> Result<()> {
-        self.kill(nodes);
-        self.note(format!("put the old disks back in {nodes:?}"));
-        nodes.iter().try_for_each(|&node| self.cluster.nodes[node].disk.restore_backup())
+    pub fn restore_backups(&mut self, machines: &[usize]) -> Result<()> {
+        self.kill(machines);
+        self.note(format!("put the old disks back in {machines:?}"));
+        machines
+            .iter()
+            .try_for_each(|&machine| self.cluster.machines[machine].disk.restore_backup())
     }
 
-    pub fn destroy(&mut self, nodes: &[usize]) -> Result<()> {
-        self.kill(nodes);
-        self.note(format!("erase the disks of {nodes:?}"));
-        nodes.iter().try_for_each(|&node| self.cluster.nodes[node].disk.erase())
+    pub fn destroy(&mut self, machines: &[usize]) -> Result<()> {
+        self.kill(machines);
+        self.note(format!("erase the disks of {machines:?}"));
+        machines.iter().try_for_each(|&machine| self.cluster.machines[machine].disk.erase())
     }
 
     pub fn cut(&mut self, text: String, cuts: &[Cut]) -> Result<()> {
@@ -165,10 +167,10 @@ impl Rig<'_> {
         Ok(())
     }
 
-    /// All the other nodes, and the clients.
-    pub fn hosts_except(&self, nodes: &[usize]) -> Vec<Host> {
-        let others = self.all().into_iter().filter(|node| !nodes.contains(node));
-        others.map(Host::Node).chain([Host::Clients]).collect()
+    /// All the other machines, and the clients.
+    pub fn hosts_except(&self, machines: &[usize]) -> Vec<Host> {
+        let others = self.all().into_iter().filter(|machine| !machines.contains(machine));
+        others.map(Host::Machine).chain([Host::Clients]).collect()
     }
 
     pub fn command(&mut self, arguments: &[&str]) -> Result<String> {
@@ -226,21 +228,25 @@ impl Rig<'_> {
 
     fn is_whole(&self, status: &Status) -> bool {
         let is_up = |address| status.nodes.iter().any(|node| node.up && &node.address == address);
-        let all_up = self.cluster.nodes.iter().all(|node| is_up(&node.address));
+        let all_up = self.cluster.nodes().all(|node| is_up(&node.address));
         status.available && status.failures_survivable >= 2 && all_up
     }
 
     /// Does what a service manager would. A node may stop with an error, but not crash.
     fn restart_exited(&mut self) -> Result<()> {
-        for node in self.all() {
-            let Some(status) = self.cluster.nodes[node].exit_status() else { continue };
-            match status.code() {
-                Some(_) => self.note(format!("node {node} stopped by itself, with {status}")),
-                None => {
-                    self.complain(Promise::Healing, format!("node {node} crashed, with {status}"))
+        for machine in self.all() {
+            for status in self.cluster.machines[machine].take_exits() {
+                match status.code() {
+                    Some(_) => {
+                        self.note(format!("a node on {machine} stopped by itself, with {status}"))
+                    }
+                    None => self.complain(
+                        Promise::Healing,
+                        format!("a node on {machine} crashed, with {status}"),
+                    ),
                 }
             }
-            self.cluster.nodes[node].start()?;
+            self.cluster.machines[machine].start()?;
         }
         Ok(())
     }

@@ -28,7 +28,7 @@ pub fn flood(rig: &mut Rig) -> Result<()> {
         sleep(Duration::from_millis(1));
     }
     let before = in_flight.load(Ordering::Relaxed);
-    rig.cluster.nodes[log].signal(rustix::process::Signal::KILL);
+    rig.cluster.machines[log].signal(rustix::process::Signal::KILL);
     let count = before.min(in_flight.load(Ordering::Relaxed));
     rig.kill(&[log]);
     rig.note(format!("{count} commits were in flight"));
@@ -65,7 +65,7 @@ pub fn old_logs(rig: &mut Rig) -> Result<()> {
     rig.restore_backups(victims)?;
 
     // The one log that knows better comes last, to tempt the cluster to go on without it.
-    let early: Vec<_> = rig.all().into_iter().filter(|&node| node != logs[2]).collect();
+    let early: Vec<_> = rig.all().into_iter().filter(|&machine| machine != logs[2]).collect();
     rig.revive(&early)?;
     sleep(Duration::from_millis(rig.rng.random_range(0..4000)));
     Ok(())
