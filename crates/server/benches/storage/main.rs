@@ -8,6 +8,7 @@
 mod job;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -21,6 +22,8 @@ use ledgerline_server::storage::parts::{
     Bases, Manifest, Progress, Scan, SizeSample, Store, Unwritten,
 };
 
+use rustix::time::{ClockId, clock_gettime};
+
 /// As in the `ledgerline` binary.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -33,6 +36,7 @@ struct Server {
     store: Store,
     engine: std::rc::Rc<RocksEngine>,
     writing: Option<(Unwritten, Pending<()>)>,
+    freeing: Option<Box<dyn Iterator<Item = ()>>>,
     cold_reads: u64,
 }
 
@@ -46,7 +50,8 @@ fn main() {
     block_on(engine.open()).expect("the engine opens");
     let manifest = Manifest { position: Mark::ORIGIN, held: [KeyRange::ALL].into_iter().collect() };
     let store = Store::new(manifest, SizeSample::new(), WINDOW_VERSIONS, (memory_mb << 20) / 4);
-    let mut server = Server { store, engine: engine.into(), writing: None, cold_reads: 0 };
+    let mut server =
+        Server { store, engine: engine.into(), writing: None, freeing: None, cold_reads: 0 };
 
     let folders = (data_mb << 20) / job::FOLDER_BYTES;
     let mut job = Job::new(folders);
@@ -54,7 +59,7 @@ fn main() {
     server.run(&mut job, WARM_UP_SECONDS);
     server.cold_reads = 0;
     let before = thread_times();
-    server.run(&mut job, seconds as u64);
+    let turns = server.run(&mut job, seconds as u64);
 
     let saves = (seconds as u64 * BATCHES_PER_SECOND * SAVES_PER_BATCH) as f64;
     let mut total = 0.0;
@@ -66,6 +71,9 @@ fn main() {
         print!(" {name} {micros:.1},");
     }
     println!(" total {total:.1}; cold reads a save: {:.3}", server.cold_reads as f64 / saves);
+    let [median, rare, longest] =
+        [0.5, 0.999, 1.0].map(|rank| turns[((turns.len() - 1) as f64 * rank) as usize]);
+    println!("a turn of the event loop: p50 {median:.1?}, p99.9 {rare:.1?}, longest {longest:.1?}");
 }
 
 /// The processor time of each kind of thread. The main one's includes making up the job.
@@ -82,18 +90,28 @@ fn thread_times() -> BTreeMap<String, Duration> {
     times
 }
 
+fn own_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is positive")
+}
+
 fn wait<T>(pending: Pending<T>) -> T {
     block_on(pending).expect("the engine works")
 }
 
 impl Server {
-    fn run(&mut self, job: &mut Job, seconds: u64) {
+    /// Returns the processor time of each batch with its reads, shortest first.
+    fn run(&mut self, job: &mut Job, seconds: u64) -> Vec<Duration> {
+        let mut turns = Vec::new();
         for _ in 0..seconds * BATCHES_PER_SECOND {
+            let began = own_time();
             self.commit(|version, out| (0..SAVES_PER_BATCH).for_each(|_| job.save(version, out)));
             for read in (0..SAVES_PER_BATCH).flat_map(|_| job.reads()) {
                 self.read(read);
             }
+            turns.push(own_time() - began);
         }
+        turns.sort();
+        turns
     }
 
     fn commit(&mut self, build: impl FnOnce(Version, &mut MutationsBuilder)) {
@@ -122,6 +140,7 @@ impl Server {
 
     /// A real server would have seconds for each write, so this one waits after one of its own.
     fn persist(&mut self) {
+        self.freeing.take_if(|steps| steps.next().is_none());
         let is_late = self.store.is_full()
             || self.store.applied().number.0.is_multiple_of(BATCHES_PER_SECOND);
         if let Some((unwritten, mut write)) = self.writing.take() {
@@ -131,6 +150,8 @@ impl Server {
                 None => return self.writing = Some((unwritten, write)),
             }
             self.store.finish_write(&unwritten);
+            self.freeing = Arc::into_inner(unwritten.segment)
+                .map(|segment| Box::new(segment.dismantle()) as _);
         }
         if let Some(unwritten) = self.store.begin_write() {
             let (engine, write) =

@@ -14,8 +14,6 @@ use super::window::Segment;
 const MANIFEST_FORMAT: u8 = 1;
 pub const DISK_RETRY_AFTER: Duration = Duration::from_secs(1);
 const COPY_SYNC_INTERVAL: Duration = Duration::from_millis(500);
-/// Freeing this many of a segment's keys takes about a tenth of a millisecond.
-const KEYS_FREED_IN_A_ROW: usize = 4096;
 
 pub fn decode_manifest(metadata: &[u8]) -> Result<Manifest, DecodeError> {
     codec::decode_checked(MANIFEST_FORMAT, metadata)
@@ -95,8 +93,7 @@ impl Server {
 }
 
 async fn free(segment: Arc<Segment>) {
-    let Some(mut keys) = Arc::into_inner(segment).map(Segment::dismantle) else { return };
-    while keys.nth(KEYS_FREED_IN_A_ROW).is_some() {
+    for () in Arc::into_inner(segment).into_iter().flat_map(Segment::dismantle) {
         yield_now().await;
     }
 }

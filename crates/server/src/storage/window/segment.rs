@@ -19,6 +19,9 @@ const VOID_OVERHEAD_BYTES: usize = 160;
 
 /// Values are packed into pages, which double in size from the first bound to the second.
 const PAGE_BYTES: Range<usize> = 1 << 10..1 << 19;
+/// Writes are kept in blocks of this many: growing one long vector would stall the event loop.
+const BLOCK_WRITES: usize = 1 << 12;
+const KEYS_FREED_IN_A_STEP: usize = 2048;
 
 #[derive(Default)]
 pub struct Segment {
@@ -34,7 +37,8 @@ pub struct WriteId(u32);
 
 #[derive(Default)]
 struct Writes {
-    all: Vec<Write>,
+    blocks: Vec<Vec<Write>>,
+    count: usize,
     pages: Vec<Vec<u8>>,
 }
 
@@ -57,7 +61,7 @@ pub type Keys<'a> = std::collections::btree_map::Range<'a, Key, WriteId>;
 impl Segment {
     /// Roughly the memory that it takes.
     pub fn bytes(&self) -> usize {
-        self.bytes + self.writes.all.len() * size_of::<Write>()
+        self.bytes + self.writes.count * size_of::<Write>()
     }
 
     pub fn cleared(&self) -> &Voids {
@@ -126,9 +130,12 @@ impl Segment {
         self.keys(range).filter(move |(_, latest)| is_set(**latest)).map(|(key, _)| &key[..])
     }
 
-    /// Takes the segment apart one key at a time, for a caller that cannot pause to drop it whole.
+    /// Frees the segment in steps of about a tenth of a millisecond.
     pub fn dismantle(self) -> impl Iterator<Item = ()> {
-        self.keys.into_iter().map(drop)
+        let mut keys = self.keys.into_iter();
+        let keys = std::iter::from_fn(move || keys.nth(KEYS_FREED_IN_A_STEP).map(drop));
+        let Writes { blocks, pages, .. } = self.writes;
+        keys.chain(blocks.into_iter().map(drop)).chain(pages.into_iter().map(drop))
     }
 }
 
@@ -164,7 +171,7 @@ impl Batch for Segment {
 
 impl Writes {
     fn get(&self, id: WriteId) -> &Write {
-        &self.all[id.0 as usize]
+        &self.blocks[id.0 as usize / BLOCK_WRITES][id.0 as usize % BLOCK_WRITES]
     }
 
     fn history(&self, latest: WriteId) -> impl Iterator<Item = &Write> {
@@ -186,11 +193,15 @@ impl Writes {
         let value = value.map(|value| self.store(value));
         // Nobody can read between two writes of one version, so a hot key's history stays short.
         if let Some(id) = previous.filter(|id| self.get(*id).version == version) {
-            self.all[id.0 as usize].value = value;
+            self.blocks[id.0 as usize / BLOCK_WRITES][id.0 as usize % BLOCK_WRITES].value = value;
             return id;
         }
-        self.all.push(Write { version, value, previous });
-        WriteId(self.all.len() as u32 - 1)
+        if self.count.is_multiple_of(BLOCK_WRITES) {
+            self.blocks.push(Vec::with_capacity(self.count.min(BLOCK_WRITES)));
+        }
+        self.blocks[self.count / BLOCK_WRITES].push(Write { version, value, previous });
+        self.count += 1;
+        WriteId(self.count as u32 - 1)
     }
 
     fn store(&mut self, value: &[u8]) -> Span {
