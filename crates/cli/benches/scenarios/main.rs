@@ -17,6 +17,7 @@ mod moves;
 mod overload;
 mod rig;
 mod rolling;
+mod spread;
 
 use std::time::Duration;
 
@@ -30,6 +31,8 @@ enum Scenario {
     Failover,
     /// The pause when each node in turn is stopped cleanly and started again, with TLS
     Rolling,
+    /// How soon a new cluster spreads a bulk load, and whether it then leaves the data alone
+    Spread,
     /// Grow from 5 to 16 nodes under load, wipe two, and then wipe two others
     Growth,
     /// How fast a new node is filled, and what clients feel of it
@@ -55,10 +58,10 @@ struct Arguments {
     /// How much data to load, before copies
     #[arg(long)]
     data: Option<ByteSize>,
+    /// The size of the cluster, where a scenario leaves it open
     /// Saves a second [default: 1500; for hot, 50000 bystanders]
     #[arg(long)]
     rate: Option<f64>,
-    /// The size of the cluster, where the scenario leaves it open [default: 16 for failover and rolling, else 5]
     #[arg(long)]
     nodes: Option<usize>,
     /// How long the memory scenario keeps its server down
@@ -85,6 +88,7 @@ async fn main() -> Result<()> {
     match scenario {
         Scenario::Failover => failover::run(nodes, bytes(325), rate).await,
         Scenario::Rolling => rolling::run(nodes, bytes(325), rate).await,
+        Scenario::Spread => spread::run(nodes, bytes(325), rate).await,
         Scenario::Growth => growth::run(bytes(325), rate).await,
         Scenario::Moves => moves::run(bytes(1500), rate).await,
         Scenario::Memory => memory::run(bytes(6800), rate, outage.into()).await,

@@ -60,7 +60,7 @@ impl Planner {
             return;
         }
         let scales = Scales { fair: self.fair_share() };
-        let eligible = self.roster.servers().filter(|server| server.is_eligible());
+        let eligible = self.roster.servers().filter(|it| it.is_sound() && it.takes_a_share());
         let mut servers: Vec<Replica> = eligible.map(|server| server.replica.clone()).collect();
         let (mut moves, mut failures) = (0, 0);
         if self.balancer.engaged || self.is_lopsided(&servers, &scales) {

@@ -157,7 +157,7 @@ impl Planner {
     /// What each server would carry in a perfect balance. Never so small that evening out a
     /// difference of that order would be wasted effort.
     fn fair_share(&self) -> Load {
-        let servers = self.roster.servers().filter(|server| server.is_staying()).count();
+        let servers = self.roster.servers().filter(|server| server.takes_a_share()).count();
         let total = self.map.total();
         let share = |total: u64| total * COPIES as u64 / servers.max(COPIES) as u64;
         let largest = self.settings.shard_bytes_max;

@@ -110,7 +110,11 @@ impl Planner {
         let server = self.roster.server(node);
         let inbound = self.map.shares().get(&node).map_or(Flow::default(), |share| share.inbound);
         let spare = server.disk_free_bytes.saturating_sub(self.settings.disk_reserve_bytes);
-        server.is_eligible() && self.is_within(inbound, 1, urgency) && inbound.bytes + bytes < spare
+        let is_trusted = urgency == Urgency::Repair || server.takes_a_share();
+        server.is_eligible()
+            && is_trusted
+            && self.is_within(inbound, 1, urgency)
+            && inbound.bytes + bytes < spare
     }
 
     /// The last few places are kept for teams with one newcomer, the cheapest to form.

@@ -14,6 +14,10 @@ use ledgerline_runtime::Instant;
 
 use crate::Settings;
 
+/// A server that was emptied for being stuck looks well again at once. For this multiple of the
+/// time it was given, it gets data only in a repair.
+const PROBATION_FACTOR: u32 = 30;
+
 pub struct Server {
     /// Where it was last seen, which the map may not say yet.
     pub replica: Replica,
@@ -27,17 +31,21 @@ pub struct Server {
     /// Another disk has taken its address, or it has stopped being a storage server.
     gone: bool,
     excluded: bool,
-    /// The cluster's version when its durable mark last moved.
+    /// How many versions its durable mark was behind the cluster's when it last moved.
+    lag: u64,
+    /// The cluster's version when it was last seen to keep up, or to gain ground.
     progressed_at: Version,
     troubled_since: Option<Instant>,
     /// Gone, or in trouble for so long that its copies are made anew elsewhere.
     failed: bool,
+    probation_ends: Option<Instant>,
 }
 
 pub struct Roster {
     servers: BTreeMap<NodeId, Server>,
     replace_after: Duration,
-    /// A server that makes nothing durable while this many versions pass is stuck.
+    /// A server that only loses ground while this many versions pass is stuck. It has to go, or
+    /// it would pin the logs as surely as a dead one.
     stuck_after_versions: u64,
 }
 
@@ -51,9 +59,11 @@ impl Server {
             answering: None,
             gone: false,
             excluded: false,
+            lag: u64::MAX,
             progressed_at: Version(0),
             troubled_since: Some(now),
             failed: false,
+            probation_ends: None,
         }
     }
 
@@ -74,6 +84,11 @@ impl Server {
     /// Worth moving data to.
     pub fn is_eligible(&self) -> bool {
         self.is_sound() && self.is_staying()
+    }
+
+    /// Due an equal part of the load.
+    pub fn takes_a_share(&self) -> bool {
+        self.is_staying() && self.probation_ends.is_none()
     }
 
     pub fn troubled_for(&self, now: Instant) -> Duration {
@@ -178,7 +193,11 @@ impl Roster {
         server.answering = Some(holdings.is_some());
         if let Some(holdings) = holdings {
             if server.durable() != Some(holdings.durable.number) {
-                server.progressed_at = version;
+                let lag = version.since(holdings.durable.version);
+                if lag < server.lag.max(self.stuck_after_versions) {
+                    server.progressed_at = version;
+                }
+                server.lag = lag;
             }
             server.holdings = Some(holdings);
         }
@@ -195,6 +214,10 @@ impl Roster {
             let sound = server.up && server.answering == Some(true) && !stuck;
             server.troubled_since = if sound { None } else { server.troubled_since.or(Some(now)) };
             server.failed = server.gone || server.troubled_for(now) > self.replace_after;
+            if server.failed && server.up && stuck {
+                server.probation_ends = Some(now + self.replace_after * PROBATION_FACTOR);
+            }
+            server.probation_ends.take_if(|end| *end <= now || !server.up);
             in_use || server.up
         });
     }

@@ -181,6 +181,26 @@ fn a_server_that_makes_nothing_durable_is_replaced() {
 }
 
 #[test]
+fn a_server_that_is_behind_is_replaced_only_if_it_keeps_losing_ground() {
+    let mut model = settled(8);
+    model.run(60);
+    let began = model.tick;
+    model.servers[6].stuck_at = Some(began);
+    model.run(25);
+    for tick in 0..300 {
+        model.servers[6].stuck_at = Some(began + tick * 3 / 2);
+        model.step();
+    }
+    assert!(is_owner(&model, 6));
+    let began = model.servers[6].stuck_at.unwrap();
+    for tick in 0..480 {
+        model.servers[6].stuck_at = Some(began + tick / 2);
+        model.step();
+    }
+    assert!(!is_owner(&model, 6));
+}
+
+#[test]
 fn with_nobody_to_replace_a_dead_owner_the_logs_stay_its_copy() {
     let mut model = settled(3);
     let died_at = model.tick;
