@@ -101,7 +101,9 @@ async fn churn_tells_a_good_store_from_a_bad_one() {
     check(|| Churn::new(1, 2, 10), &ALL_BUGS).await;
 }
 
-/// Its writes do not depend on its reads, so it cannot see conflicts being ignored.
+/// Its writes do not depend on its reads, so it cannot see conflicts being ignored. And a retry
+/// overwrites a refused commit, so it sees one only if that key is read first: hence the few keys.
+/// With 300, it misses that bug in about one run of nine.
 #[tokio::test]
 async fn mix_tells_a_good_store_from_a_bad_one() {
     let bugs = [Mishap::AcknowledgedButLost, Mishap::RefusedButCommitted, Mishap::SeenLate];
@@ -109,6 +111,21 @@ async fn mix_tells_a_good_store_from_a_bad_one() {
         [(mix::Style::NinetyTen, 300), (mix::Style::Saves, 100), (mix::Style::Steps, 10)]
     {
         check(|| Mix::new(1, style, keys), &bugs).await;
+    }
+}
+
+#[tokio::test]
+async fn an_unbroken_run_of_bad_commits_is_noticed_too() {
+    for bug in ALL_BUGS {
+        let mut verdicts = vec![
+            verdict(Quillbox::new(1, Shape::small(3)), &[bug]).await,
+            verdict(Churn::new(1, 2, 10), &[bug]).await,
+        ];
+        for style in [hot::Style::Counter, hot::Style::Page, hot::Style::Add] {
+            verdicts.push(verdict(Hot::new(1, style, 0.5, 5), &[bug]).await);
+        }
+        let is_noticed = |verdict| matches!(verdict, &Err(Error::Inconsistent(_)));
+        assert!(verdicts.iter().all(is_noticed), "{bug:?} went unnoticed: {verdicts:?}");
     }
 }
 

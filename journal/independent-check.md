@@ -1,0 +1,49 @@
+# The check from outside
+
+## The problem
+
+The simulator and its model were written by people who knew the implementation, and it never runs
+RocksDB, real sockets or a real file system. We wanted a second opinion that shares none of that:
+written from the documents alone, on real processes. [docs/promises.md](../docs/promises.md) is the result.
+
+## Replay, not search
+
+A general checker, such as Porcupine or Elle, searches for an order that explains a history. That is
+exponential, or needs a special workload of list appends, with no range clears and no adds. We did not
+build that. The store names its order, by versionstamps and read versions, so the checker only has to
+verify it: against real time, and by replay on a plain map. Trusting those numbers is safe, because a
+wrong one makes the replay differ.
+
+That leaves commits whose outcome is unknown, which have no stamp. So each attempt writes a receipt under
+a versionstamped *key*: one that lands twice leaves two. The cost is that receipts are never cleared,
+and that no read can be checked until the cluster has come back to give them up.
+
+## Namespaces, not cleanup code
+
+The harness runs itself again as the first process of new process, mount and network namespaces.
+After `kill -9` in mid-run, its 7 loop devices, its mounts and its nodes were gone within two seconds.
+Disk images live in a tmpfs inside it. That keeps syncs quick, which narrows the time in which a power
+cut finds something unsynced; the experiment below says that it is still enough. We left out hung
+disks (`fsfreeze`), because a frozen file system would outlive the sandbox.
+
+## Does it bite?
+
+Beside the planted histories in its tests, we gave it two lying servers, by preloading a `fdatasync`
+that does nothing, with `--seed 9 --faults kill,power-cut`.
+
+| syncs skipped | verdict |
+|---|---|
+| all | Stuck after the first power cut: the nodes had forgotten their cluster |
+| only for log files | 62 acknowledged commits lost, and six more promises broken in consequence |
+
+## Staying within the promises
+
+A false alarm costs as much as a bug, so no fault may lose synced data on three machines. Two traps:
+
+- A flipped bit can lie unread for ever, so flips in three successive faults could hit all copies. The
+  fault therefore ends by erasing its victims, once the cluster has served every key and is whole.
+- "Healed" is whatever `status` says. That is deliberate: each fault thereby tests `failures_survivable`.
+
+We had one false alarm anyway. The harness briefly required a `machine` field for every node in
+`status --json`, which is absent for a node that the answering one has not heard from, and so took
+those answers for silence. It now goes by addresses.
