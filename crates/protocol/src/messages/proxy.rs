@@ -46,7 +46,7 @@ pub struct Commit {
     /// As in [`GetReadVersion`].
     pub ordinal: u64,
     pub priority: Priority,
-    /// Others are waiting in line for this one, so it should not wait for a batch to fill.
+    /// Others are waiting in line for this one, so it goes first and waits for no batch to fill.
     pub holds_turn: bool,
     pub id: CommitId,
     /// Even a blind write has one: it bounds how late the attempt can land.

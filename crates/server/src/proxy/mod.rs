@@ -69,9 +69,9 @@ impl Queue {
     fn push(&mut self, transaction: Transaction, priority: Priority) {
         self.bytes += transaction.bytes();
         self.is_urgent |= transaction.holds_turn;
-        match priority {
-            Priority::System => self.transactions.push_front(transaction),
-            _ => self.transactions.push_back(transaction),
+        match priority == Priority::System || transaction.holds_turn {
+            true => self.transactions.push_front(transaction),
+            false => self.transactions.push_back(transaction),
         }
     }
 }
@@ -125,8 +125,9 @@ impl Proxy {
 
     /// How long the oldest commit that waits for a batch has done so.
     pub fn commit_wait(&self) -> Duration {
-        let oldest =
-            self.queue.read(|queue| queue.transactions.iter().find_map(Transaction::arrival));
+        let oldest = self.queue.read(|queue| {
+            queue.transactions.iter().filter(|t| !t.holds_turn).find_map(Transaction::arrival)
+        });
         oldest.map_or(Duration::ZERO, |arrival| self.host.runtime.now() - arrival)
     }
 

@@ -13,14 +13,16 @@ const STEER_INTERVAL: Duration = Duration::from_millis(100);
 /// Transactions a second that start however bad things are.
 const RATE_MIN: f64 = 50.0;
 /// Normal work is steered to this backlog: enough to keep every server busy.
-const BACKLOG_WANTED: Duration = Duration::from_millis(60);
+const BACKLOG_WANTED: Duration = Duration::from_millis(40);
 /// Any more is worked off in about this time. Much less, and the limit would oscillate.
 const DRAIN_TIME: Duration = Duration::from_millis(800);
 /// How much of its way to the rate just seen the estimate of capacity goes in one step.
 const SMOOTHING: f64 = 0.05;
 const SMOOTHING_WHILE_OPEN: f64 = 0.3;
-/// Steps of the estimate while there is room, and of batch work while there is none.
+/// A step of the estimate while there is room. For normal work, each in a row is that much larger.
 const RAISE: f64 = 1.1;
+const RAISES_COMPOUNDED_MAX: i32 = 6;
+/// A step of batch work while there is none.
 const YIELD: f64 = 0.75;
 const BATCH_RATE_FIRST: f64 = 1000.0;
 /// How much of the rate may be saved up for a burst.
@@ -35,6 +37,7 @@ pub struct Valve<T> {
     limit: Option<f64>,
     /// The rate that the cluster is thought to bear.
     capacity: f64,
+    raises_in_a_row: i32,
     /// May go below zero, so that a large request need not wait for more than its turn.
     credit: f64,
     credited: Instant,
@@ -57,6 +60,7 @@ impl<T> Valve<T> {
             priority,
             limit,
             capacity: limit.unwrap_or(0.0),
+            raises_in_a_row: 0,
             credit: 0.0,
             credited: now,
             waiting: VecDeque::new(),
@@ -119,11 +123,14 @@ impl<T> Valve<T> {
 
     /// The backlog sets how far the limit is from the capacity, and the capacity follows the rate.
     fn steer_normal(&mut self, rate: f64, any_waited: bool, backlog: Duration) -> Option<f64> {
+        let raises_before = std::mem::take(&mut self.raises_in_a_row);
         if backlog < BACKLOG_WANTED && !any_waited {
             self.capacity += (rate - self.capacity) * SMOOTHING_WHILE_OPEN;
             return None;
         } else if backlog < BACKLOG_WANTED / 3 {
-            self.capacity *= RAISE;
+            self.raises_in_a_row = raises_before + 1;
+            // The first few are made before the news of the very first has come back.
+            self.capacity *= RAISE.powi((raises_before - 3).clamp(1, RAISES_COMPOUNDED_MAX));
         } else {
             probe("proxy: slowed transactions for a backlog");
             self.capacity += (rate - self.capacity) * SMOOTHING;

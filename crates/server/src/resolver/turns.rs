@@ -20,7 +20,7 @@ use ledgerline_runtime::probe;
 use super::Resolver;
 
 /// How long a slow or dead client can hold up a line.
-const TURN_MAX: Duration = Duration::from_millis(50);
+const TURN_MAX: Duration = Duration::from_millis(100);
 /// Blind writes may keep a range from ever being at rest. After this many, a turn begins anyway.
 const WATERMARKS_AWAITED_MAX: usize = 32;
 
