@@ -58,10 +58,10 @@ struct Arguments {
     /// How much data to load, before copies
     #[arg(long)]
     data: Option<ByteSize>,
-    /// The size of the cluster, where a scenario leaves it open
     /// Saves a second [default: 1500; for hot, 50000 bystanders]
     #[arg(long)]
     rate: Option<f64>,
+    /// The size of the cluster, where the scenario leaves it open [default: 16 for failover, rolling and spread, else 5]
     #[arg(long)]
     nodes: Option<usize>,
     /// How long the memory scenario keeps its server down
