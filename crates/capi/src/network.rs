@@ -62,11 +62,8 @@ unsafe impl Send for Hook {}
 impl Network {
     pub fn set_up() -> Result<()> {
         api_version()?;
-        let runtime = Builder::new_current_thread()
-            .enable_all()
-            .on_thread_park(nap)
-            .build()
-            .map_err(|_| Code::PLATFORM)?;
+        let runtime =
+            Builder::new_current_thread().enable_all().build().map_err(|_| Code::PLATFORM)?;
         let network = Self {
             tokio: runtime.handle().clone(),
             event_loop: Mutex::new(Some(runtime)),
@@ -118,10 +115,4 @@ fn block_sigpipe() {
         libc::sigaddset(&mut signals, libc::SIGPIPE);
         libc::pthread_sigmask(libc::SIG_BLOCK, &signals, std::ptr::null_mut());
     }
-}
-
-/// Lets calls and replies pile up, so that one wake-up and one system call serve several.
-#[allow(clippy::disallowed_methods, reason = "never simulated")]
-fn nap() {
-    std::thread::sleep(std::time::Duration::from_micros(250));
 }
