@@ -52,6 +52,7 @@ pub struct Proxy {
     /// How many transactions the readers that are not in a round yet stand for.
     starting: Cell<u32>,
     queue: Signal<Queue>,
+    last_commit_wait: Cell<Duration>,
     laggards: RefCell<Laggards>,
 }
 
@@ -96,6 +97,7 @@ impl Proxy {
             readers: Signal::default(),
             starting: Cell::default(),
             queue: Signal::default(),
+            last_commit_wait: Cell::default(),
             laggards: RefCell::default(),
             host,
         });
@@ -123,12 +125,14 @@ impl Proxy {
         }
     }
 
-    /// How long the oldest commit that waits for a batch has done so.
+    /// How long the oldest commit that waits for a batch has done so, now or when last asked,
+    /// whichever is less: one slow sync is no backlog.
     pub fn commit_wait(&self) -> Duration {
         let oldest = self.queue.read(|queue| {
             queue.transactions.iter().filter(|t| !t.holds_turn).find_map(Transaction::arrival)
         });
-        oldest.map_or(Duration::ZERO, |arrival| self.host.runtime.now() - arrival)
+        let wait = oldest.map_or(Duration::ZERO, |arrival| self.host.runtime.now() - arrival);
+        wait.min(self.last_commit_wait.replace(wait))
     }
 
     pub fn queues(&self) -> [(&'static str, usize); 3] {
