@@ -7,4 +7,4 @@ mod escape;
 mod files;
 pub mod local;
 mod progress;
-mod resources;
+pub mod resources;

@@ -10,6 +10,7 @@ use std::{
 use anyhow::{Context, Result, anyhow};
 use ledgerline_protocol::Address;
 use ledgerline_runtime::real::Folder;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// A predecessor that has just been killed keeps its folder and port until the kernel is done with it.
 const PREDECESSOR_TRIES: u32 = 200;
@@ -63,6 +64,12 @@ pub async fn resolve(address: &Address, may_be_public: bool) -> Result<SocketAdd
     // Debian maps a machine's own name to a loopback address, which is not what others will dial.
     let own_name = found.ip().is_loopback() && !address.as_str().starts_with("localhost:");
     Ok(if own_name && may_be_public { (Ipv4Addr::UNSPECIFIED, found.port()).into() } else { found })
+}
+
+/// The usual soft limit, 1,024, is less than one large cluster's connections.
+pub fn raise_open_files_limit() {
+    let limit = getrlimit(Resource::Nofile);
+    _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
 }
 
 pub fn host_name() -> String {

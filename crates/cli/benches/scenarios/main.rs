@@ -6,6 +6,7 @@
 //! with an error. Data goes in a temporary folder, which `TMPDIR` chooses.
 #![allow(clippy::disallowed_methods, reason = "this runs on the real clock")]
 
+mod crowd;
 mod failover;
 mod growth;
 mod hot;
@@ -49,6 +50,8 @@ enum Scenario {
     Overload,
     /// What normal work feels of batch work, 10 MB transactions, and a client that stops reading
     Neighbours,
+    /// Many nodes (try --nodes 1000) and 2,000 clients: forming, idling, working and recovering
+    Crowd,
 }
 
 #[derive(Parser)]
@@ -61,7 +64,7 @@ struct Arguments {
     /// Saves a second [default: 1500; for hot, 50000 bystanders]
     #[arg(long)]
     rate: Option<f64>,
-    /// The size of the cluster, where the scenario leaves it open [default: 16 for failover, rolling and spread, else 5]
+    /// The size of the cluster, where the scenario leaves it open [default: 16 for failover, rolling, spread and crowd, else 5]
     #[arg(long)]
     nodes: Option<usize>,
     /// How long the memory scenario keeps its server down
@@ -73,6 +76,9 @@ struct Arguments {
     /// In overload, how much work applications keep waiting before they shed the rest
     #[arg(long, default_value = "1s")]
     backlog: humantime::Duration,
+    /// The crowd scenario passes this to the processes that hold its clients
+    #[arg(long, hide = true)]
+    visit: Option<std::path::PathBuf>,
     /// Cargo passes this
     #[arg(long, hide = true)]
     bench: bool,
@@ -80,7 +86,11 @@ struct Arguments {
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
-    let Arguments { scenario, data, rate, nodes, outage, length, backlog, .. } = Arguments::parse();
+    let Arguments { scenario, data, rate, nodes, outage, length, backlog, visit, .. } =
+        Arguments::parse();
+    if let Some(cluster_file) = visit {
+        return crowd::visit(&cluster_file).await;
+    }
     let (bystanders, rate) = (rate.unwrap_or(50_000.0), rate.unwrap_or(1500.0));
     let (few_nodes, nodes) = (nodes.unwrap_or(5), nodes.unwrap_or(16));
     let length = |seconds| length.map_or(Duration::from_secs(seconds), Into::into);
@@ -99,5 +109,6 @@ async fn main() -> Result<()> {
             overload::flood(few_nodes, bytes(325), length(300), backlog.into()).await
         }
         Scenario::Neighbours => overload::neighbours(few_nodes, bytes(325)).await,
+        Scenario::Crowd => crowd::run(nodes, bytes(100), rate).await,
     }
 }

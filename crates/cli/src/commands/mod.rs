@@ -17,7 +17,6 @@ use ledgerline_client::{Database, admin::AdminError};
 use ledgerline_protocol::{Address, ClusterFile, status::Status};
 use ledgerline_rpc::RpcError;
 use ledgerline_runtime::real::{self, Tls};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Builder;
 
 use crate::files;
@@ -58,7 +57,7 @@ pub enum Command {
 
 impl Command {
     pub fn run(self) -> Result<()> {
-        raise_open_files_limit();
+        crate::resources::raise_open_files_limit();
         match self {
             Self::Dev(command) => block_on(command.run()),
             Self::Status(command) => block_on(command.run()),
@@ -83,12 +82,6 @@ fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
     let outcome = tokio.block_on(command);
     tokio.shutdown_background();
     outcome
-}
-
-/// The usual soft limit, 1,024, is less than one large cluster's connections.
-fn raise_open_files_limit() {
-    let limit = getrlimit(Resource::Nofile);
-    _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
 }
 
 /// How every command finds its cluster.
