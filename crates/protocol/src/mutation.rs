@@ -4,7 +4,7 @@
 //! A packed mutation is a kind (1 byte), the key's length (2), the operand's length (4), the key
 //! and the operand. Lengths are little-endian.
 
-use std::fmt;
+use std::{fmt, ops::Range};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -117,17 +117,23 @@ impl Mutations {
         unpack_all(&self.0)
     }
 
-    /// Those that `keep` accepts, copied once and in runs.
-    pub fn filtered(&self, mut keep: impl FnMut(&Mutation<'_>) -> bool) -> Self {
-        let (mut runs, mut at) = (Vec::<std::ops::Range<usize>>::new(), 0);
-        for mutation in self.iter() {
-            let end = at + HEADER_BYTES + mutation.key.len() + mutation.operand.len();
-            match (keep(&mutation), runs.last_mut()) {
-                (true, Some(run)) if run.end == at => run.end = end,
-                (true, _) => runs.push(at..end),
-                (false, _) => {}
+    /// Each, with its place in [`Self::packed`].
+    pub fn placed(&self) -> impl Iterator<Item = (Mutation<'_>, Range<usize>)> {
+        self.iter().scan(0, |at, mutation| {
+            let start = *at;
+            *at += HEADER_BYTES + mutation.key.len() + mutation.operand.len();
+            Some((mutation, start..*at))
+        })
+    }
+
+    /// Those at `places`, which must come from [`Self::placed`]. Copied once, and in runs.
+    pub fn picked(&self, places: impl IntoIterator<Item = Range<usize>>) -> Self {
+        let mut runs = Vec::<Range<usize>>::new();
+        for place in places {
+            match runs.last_mut() {
+                Some(run) if run.end == place.start => run.end = place.end,
+                _ => runs.push(place),
             }
-            at = end;
         }
         let mut packed = Vec::with_capacity(runs.iter().map(|run| run.len()).sum());
         runs.into_iter().for_each(|run| packed.extend_from_slice(&self.0[run]));

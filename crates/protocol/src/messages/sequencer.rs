@@ -1,5 +1,6 @@
 use serde::{Deserialize, Serialize};
 
+use super::log::Stripe;
 use crate::{Address, BatchNumber, GenerationId};
 
 /// The number and version for a proxy's next batch. Held back if batches come too fast.
@@ -25,4 +26,6 @@ pub struct GetWatermark {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FollowWatermark {
     pub generation: GenerationId,
+    /// Only when it passes a batch of this stripe, which is all that one log needs to hear.
+    pub passing: Option<Stripe>,
 }

@@ -12,7 +12,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::Signal;
 
-use super::{archive::Archive, segment::Location};
+use super::{archive::Archive, segment::Location, sieve::Sieve};
 
 pub struct Holding {
     pub stripe: Stripe,
@@ -20,6 +20,7 @@ pub struct Holding {
     pub sealed: Cell<bool>,
     /// The highest heard of.
     pub watermark: Signal<Mark>,
+    pub sieve: Sieve,
     batches: RefCell<BTreeMap<BatchNumber, Held>>,
     /// Takes over the oldest of `batches`, once they are committed and only on disk.
     archive: Archive,
@@ -39,6 +40,7 @@ impl Holding {
             memory,
             sealed: Cell::new(memory != Memory::Unbroken),
             watermark: Signal::default(),
+            sieve: Sieve::default(),
             batches: RefCell::default(),
             archive: Archive::new(stripe.generation),
         })

@@ -14,6 +14,7 @@ mod archive;
 mod holding;
 pub mod segment;
 mod serve;
+mod sieve;
 mod store;
 
 use std::{
@@ -338,7 +339,8 @@ impl Log {
             let Ok(holding) = self.unsealed(generation.id()) else { continue };
             holding.raise_watermark(generation.logs.opening);
             let follow = async {
-                let request = FollowWatermark { generation: generation.id() };
+                let request =
+                    FollowWatermark { generation: generation.id(), passing: Some(holding.stripe) };
                 while !holding.sealed.get() {
                     let mut marks = self.host.rpc.stream(&generation.sequencer.address, &request);
                     while let Ok(watermark) = marks.next().await {

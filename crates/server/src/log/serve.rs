@@ -1,8 +1,8 @@
 //! Reading committed batches back out: for subscribers, and for clients that lost an answer.
 
 use ledgerline_protocol::{
-    BatchNumber, Mark, Mutation, MutationKind, RangeList, Version, Versionstamp,
-    messages::log::{Batch, Entry, FindCommits, FoundCommits, Subscribe, Unserved},
+    BatchNumber, Mark, RangeList, Version, Versionstamp,
+    messages::log::{Entry, FindCommits, FoundCommits, Subscribe, Unserved},
 };
 use ledgerline_rpc::{Feed, StreamClosed};
 use ledgerline_runtime::yield_now;
@@ -89,21 +89,9 @@ async fn entries(
         && let Some(batch) = holding.batch(*next).await
     {
         scanned += batch.mutations.packed().len() + SCAN_OVERHEAD_BYTES;
-        entries.push(entry(&batch, ranges));
+        let mutations = holding.sieve.sift(&batch, ranges);
+        entries.push(Entry { mark: batch.mark, mutations });
         *next = next.plus(holding.stripe.stride.get());
     }
     entries
-}
-
-fn entry(batch: &Batch, ranges: &RangeList) -> Entry {
-    // A transaction's keys tend to lie together, so the last range is a good guess at the next.
-    let mut at = 0;
-    let touches = |mutation: &Mutation<'_>| {
-        at = ranges.first_ending_after(mutation.key, at);
-        ranges.get(at).is_some_and(|(begin, _)| match mutation.kind {
-            MutationKind::ClearRange => begin < mutation.operand,
-            _ => begin <= mutation.key,
-        })
-    };
-    Entry { mark: batch.mark, mutations: batch.mutations.filtered(touches) }
 }

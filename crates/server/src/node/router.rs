@@ -62,8 +62,8 @@ impl Node {
                 self.with_role(generation, role, |s| s.on_get_watermark(reply))
             }),
             FollowWatermark::TAG => {
-                incoming.stream().map(|(FollowWatermark { generation }, feed)| {
-                    self.with_role(generation, role, |s| s.on_follow(feed))
+                incoming.stream().map(|(FollowWatermark { generation, passing }, feed)| {
+                    self.with_role(generation, role, move |s| s.on_follow(passing, feed))
                 })
             }
             _ => None,

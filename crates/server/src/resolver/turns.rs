@@ -48,7 +48,7 @@ impl Resolver {
 
     /// The first watermark that covers every write to `range` that has passed.
     async fn version_at_rest(&self, range: ConflictRange<'_>) -> Option<Version> {
-        let request = FollowWatermark { generation: self.generation };
+        let request = FollowWatermark { generation: self.generation, passing: None };
         let mut watermarks = self.sequencer.stream(&request);
         for _ in 1..WATERMARKS_AWAITED_MAX {
             let version = watermarks.next().await.ok()?.version;

@@ -8,7 +8,10 @@ use std::{cell::RefCell, collections::VecDeque, rc::Rc, time::Duration};
 
 use ledgerline_protocol::{
     Address, Generation, Mark,
-    messages::sequencer::{FollowWatermark, GetWatermark, NextBatch, ReportDurable},
+    messages::{
+        log::Stripe,
+        sequencer::{FollowWatermark, GetWatermark, NextBatch, ReportDurable},
+    },
 };
 use ledgerline_rpc::{Feed, Responder};
 use ledgerline_runtime::{Instant, Signal, Tasks};
@@ -109,12 +112,14 @@ impl Sequencer {
         responder.send(&self.watermark.get());
     }
 
-    pub fn on_follow(&self, feed: Feed<FollowWatermark>) {
+    pub fn on_follow(&self, passing: Option<Stripe>, feed: Feed<FollowWatermark>) {
         let watermark = self.watermark.clone();
         self.tasks.spawn(async move {
             loop {
                 let sent = watermark.get();
-                let advanced = watermark.wait_until(|mark| *mark > sent);
+                let next = sent.number.next();
+                let due = passing.map_or(next, |stripe| stripe.number_from(next));
+                let advanced = watermark.wait_until(|mark| mark.number >= due);
                 if feed.send(&sent).await.is_err() || feed.while_open(advanced).await.is_err() {
                     return;
                 }
