@@ -16,7 +16,7 @@ use ledgerline_protocol::{
 use ledgerline_rpc::RpcError;
 use ledgerline_runtime::{Runtime, Signal, probe, race};
 
-use super::{Cluster, proxies::overloaded};
+use super::{Cluster, proxies::overloaded, server::Errand};
 use crate::{Error, backoff::Backoff, error::Setback};
 
 /// A proxy that outlives its generation answers by itself, and more cheaply, within this time.
@@ -55,6 +55,8 @@ impl Cluster {
         let (attempt, proxy) = ((commit.id, commit.read_version), proxies.for_commit());
         let mut answer = proxy.peer.call(&commit).map(definite);
         drop(commit);
+        // Commits that wait at a proxy steer the next read version, and so the next commits, away.
+        let _errand = Errand::begin(proxy, self.runtime().now());
 
         let superseded = async {
             self.generation_after(proxies.ordinal).await;

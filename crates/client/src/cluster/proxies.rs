@@ -40,7 +40,7 @@ pub(super) struct Proxies {
 
 impl Proxies {
     /// A commit cannot be hedged, so it goes to the proxy that was last seen to be well.
-    pub fn for_commit(&self) -> &Server {
+    pub fn for_commit(&self) -> &Arc<Server> {
         &self.servers[self.last_to_answer.load(Relaxed)]
     }
 }
