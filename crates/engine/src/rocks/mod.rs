@@ -21,6 +21,8 @@ use crate::{
 
 const METADATA_KEY: &[u8] = KEY_END;
 
+const FEW_KEYS: Limit = Limit { rows: 16, bytes: usize::MAX };
+
 /// Enough reads in flight to keep a solid-state disk busy.
 const READER_THREADS: usize = 8;
 
@@ -114,14 +116,14 @@ impl Engine for RocksEngine {
         direction: Direction,
         visit: Visitor,
     ) -> Result<Cached<()>> {
-        self.run_inline(|db| scan(db, ReadTier::BlockCache, range, direction, visit))
+        self.run_inline(|db| scan(db, read_options(ReadTier::BlockCache), range, direction, visit))
     }
 
     fn scan(&self, range: Range<&[u8]>, direction: Direction, limit: Limit) -> Pending<Rows> {
         let (begin, end) = (range.start.to_vec(), range.end.to_vec());
         self.run(&self.readers, move |db| {
             let mut rows = Rows::default();
-            scan(db, ReadTier::All, &begin..&end, direction, &mut |key, value| {
+            scan(db, read_options(ReadTier::All), &begin..&end, direction, &mut |key, value| {
                 rows.push(key, value, limit)
             })?;
             Ok(rows)
@@ -202,12 +204,11 @@ fn read_options(tier: ReadTier) -> ReadOptions {
 
 fn scan(
     db: &DB,
-    tier: ReadTier,
+    mut options: ReadOptions,
     range: Range<&[u8]>,
     direction: Direction,
     visit: Visitor,
 ) -> std::result::Result<(), rust_rocksdb::Error> {
-    let mut options = read_options(tier);
     options.set_iterate_range(range.clone());
     let mut cursor = db.raw_iterator_opt(options);
     match direction {
@@ -226,7 +227,10 @@ fn scan(
 fn write(db: &DB, batch: &dyn Batch, metadata: &[u8]) -> Result<()> {
     let mut changes = WriteBatch::with_capacity_bytes(batch.bytes() + metadata.len());
     for clear in batch.clears() {
-        changes.delete_range(clear.start, clear.end);
+        match few_keys(db, clear.clone()) {
+            Some(keys) => keys.iter().for_each(|(key, _)| changes.delete(key)),
+            None => changes.delete_range(clear.start, clear.end),
+        }
     }
     for (key, value) in batch.rows() {
         match value {
@@ -238,6 +242,17 @@ fn write(db: &DB, batch: &dyn Batch, metadata: &[u8]) -> Result<()> {
     let mut options = WriteOptions::default();
     options.disable_wal(true);
     Ok(db.write_opt(&changes, &options)?)
+}
+
+/// The keys of `range`, if they are few and cheap to find. A read that meets new range tombstones
+/// has to sort them all, on the event loop, so small ranges are better cleared key by key.
+fn few_keys(db: &DB, range: Range<&[u8]>) -> Option<Rows> {
+    let mut options = read_options(ReadTier::BlockCache);
+    options.set_max_skippable_internal_keys(4 * FEW_KEYS.rows as u64);
+    let mut keys = Rows::default();
+    scan(db, options, range, Direction::Forward, &mut |key, _| keys.push(key, &[], FEW_KEYS))
+        .ok()?;
+    (!keys.is_limited()).then_some(keys)
 }
 
 impl From<rust_rocksdb::Error> for EngineError {
