@@ -39,6 +39,7 @@ pub struct WriteId(u32);
 struct Writes {
     blocks: Vec<Vec<Write>>,
     count: usize,
+    bytes: usize,
     pages: Vec<Vec<u8>>,
 }
 
@@ -54,6 +55,8 @@ struct Span {
     page: u32,
     start: u32,
     end: u32,
+    /// It has room up to the next power of two.
+    is_padded: bool,
 }
 
 pub type Keys<'a> = std::collections::btree_map::Range<'a, Key, WriteId>;
@@ -61,7 +64,7 @@ pub type Keys<'a> = std::collections::btree_map::Range<'a, Key, WriteId>;
 impl Segment {
     /// Roughly the memory that it takes.
     pub fn bytes(&self) -> usize {
-        self.bytes + self.writes.count * size_of::<Write>()
+        self.bytes + self.writes.bytes
     }
 
     pub fn cleared(&self) -> &Voids {
@@ -70,7 +73,6 @@ impl Segment {
 
     /// Sets or deletes a key. Versions must not go down.
     pub fn put(&mut self, key: &[u8], value: Option<&[u8]>, version: Version) {
-        self.bytes += value.map_or(0, <[u8]>::len);
         match self.keys.entry(key.into()) {
             Entry::Occupied(mut latest) => {
                 *latest.get_mut() = self.writes.push(Some(*latest.get()), value, version)
@@ -190,28 +192,54 @@ impl Writes {
         value: Option<&[u8]>,
         version: Version,
     ) -> WriteId {
-        let value = value.map(|value| self.store(value));
         // Nobody can read between two writes of one version, so a hot key's history stays short.
         if let Some(id) = previous.filter(|id| self.get(*id).version == version) {
+            let value = value.map(|value| self.store_over(self.get(id).value, value));
             self.blocks[id.0 as usize / BLOCK_WRITES][id.0 as usize % BLOCK_WRITES].value = value;
             return id;
         }
+        let value = value.map(|value| self.store(value, value.len()));
         if self.count.is_multiple_of(BLOCK_WRITES) {
             self.blocks.push(Vec::with_capacity(self.count.min(BLOCK_WRITES)));
         }
         self.blocks[self.count / BLOCK_WRITES].push(Write { version, value, previous });
         self.count += 1;
+        self.bytes += size_of::<Write>();
         WriteId(self.count as u32 - 1)
     }
 
-    fn store(&mut self, value: &[u8]) -> Span {
-        if self.pages.last().is_none_or(|page| page.capacity() - page.len() < value.len()) {
+    /// Reuses the room of a value that nobody can read any more. Otherwise one transaction of tiny
+    /// appends to a large value would leave a whole copy of it for each.
+    fn store_over(&mut self, old: Option<Span>, value: &[u8]) -> Span {
+        let Some(old) = old.filter(|old| value.len() <= old.room()) else {
+            return Span { is_padded: true, ..self.store(value, value.len().next_power_of_two()) };
+        };
+        self.pages[old.page as usize][old.start as usize..][..value.len()].copy_from_slice(value);
+        Span { end: old.start + value.len() as u32, ..old }
+    }
+
+    fn store(&mut self, value: &[u8], room: usize) -> Span {
+        if self.pages.last().is_none_or(|page| page.capacity() - page.len() < room) {
             let doubled = self.pages.last().map_or(PAGE_BYTES.start, |page| 2 * page.capacity());
-            self.pages.push(Vec::with_capacity(doubled.min(PAGE_BYTES.end).max(value.len())));
+            self.pages.push(Vec::with_capacity(doubled.min(PAGE_BYTES.end).max(room)));
         }
         let page = self.pages.len() - 1;
         let start = self.pages[page].len();
         self.pages[page].extend_from_slice(value);
-        Span { page: page as u32, start: start as u32, end: (start + value.len()) as u32 }
+        self.pages[page].resize(start + room, 0);
+        self.bytes += room;
+        Span {
+            page: page as u32,
+            start: start as u32,
+            end: (start + value.len()) as u32,
+            is_padded: false,
+        }
+    }
+}
+
+impl Span {
+    fn room(self) -> usize {
+        let bytes = (self.end - self.start) as usize;
+        if self.is_padded { bytes.next_power_of_two() } else { bytes }
     }
 }

@@ -81,7 +81,7 @@ impl Fixture {
         let now = self.history.len() - 1;
         match step {
             Step::Put(key, value) => {
-                let value = value.map(|byte| vec![byte]);
+                let value = value.map(|byte| vec![byte; usize::from(byte % 10)]);
                 self.window.put(&key, value.as_deref(), Version(now as u64));
                 self.history[now].remove(&key);
                 self.history[now].extend(value.map(|value| (key, value)));
@@ -182,4 +182,15 @@ fn a_queue_leaves_a_short_run_of_gaps_up_to_its_head() {
     let skipped = fixture.window.gaps.first_stretch(&[]..&[1], Direction::Forward, LATEST);
     assert!(skipped.until >= &item(1995)[..]);
     assert!(skipped.voids < 20);
+}
+
+#[test]
+fn a_value_that_grows_within_one_version_is_not_kept_at_every_size() {
+    let mut window = Window::default();
+    for bytes in 0..5000 {
+        window.put(b"a", Some(&vec![1; bytes]), Version(1));
+        window.put(b"b", Some(&vec![2; bytes]), Version(1));
+    }
+    assert_eq!(window.get(b"a", LATEST), Some(Some(&[1; 4999][..])));
+    assert!(window.bytes() < 50_000);
 }
