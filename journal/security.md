@@ -49,9 +49,10 @@ callers could hold 2 GB. We saw this by reading, and fixed it before running the
 2. Hang up on one caller: dawdlers first, then the largest frame, then the newest. Batches are
    small, so they pass, and of many huge commits some always finish. Built, in `rpc/src/intake.rs`.
 
-Still open to a caller *with a valid certificate*: replies that it does not read (8 MB for each
-connection), the number of its connections, and a request of very many tiny ranges, which takes about
-thirty times its size once decoded. Quotas for each client would close these.
+Replies that a caller does not read count against the same bound, from 256 KB for a connection.
+
+Still open to a caller *with a valid certificate*: the number of its connections, and a request of very
+many tiny ranges, which takes about thirty times its size once decoded. Quotas for each client would close these.
 
 ## Fuzzing
 

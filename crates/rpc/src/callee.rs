@@ -23,20 +23,22 @@ use tokio::io::AsyncRead;
 
 use crate::{
     frame::{self, FRAME_BYTES_MAX, FrameReader, Header, Hello, Kind},
-    intake::Intake,
+    intake::{Claim, Intake},
     outbox::Outbox,
 };
 
 /// How far a stream may run ahead of its receiver.
 pub(crate) const STREAM_WINDOW_BYTES: usize = 2 << 20;
 /// With this much unread by a caller, we stop reading its requests.
-const QUEUED_BYTES_MAX: usize = 8 << 20;
+const QUEUED_BYTES_MAX: usize = 4 << 20;
 /// With this many unanswered, a caller's new requests are dropped.
 const OPEN_REQUESTS_MAX: usize = 100_000;
 /// After this many requests from one caller, the others get a turn.
 const REQUESTS_IN_A_ROW_MAX: usize = 128;
 /// Frames up to this size take too little memory to trouble the [`Intake`] with.
 const UNCOUNTED_FRAME_BYTES_MAX: usize = 32 << 10;
+/// Likewise, the replies that one caller has not read yet.
+const UNCOUNTED_UNSENT_BYTES_MAX: usize = 256 << 10;
 const HELLO_BYTES_MAX: usize = 256;
 const SILENCE_TICK: Duration = Duration::from_secs(10);
 const SILENT_TICKS_MAX: u32 = 6;
@@ -63,12 +65,17 @@ pub async fn serve(
         streams: Mutex::default(),
         open_requests: AtomicUsize::new(0),
         silent_ticks: AtomicU32::new(0),
+        evicted: Signal::new(false),
         closed: Signal::new(false),
     }));
     let session = &session.0;
     let read = async { session.read(runtime, cluster, intake, reader, handle).await.unwrap_err() };
     let io = race(read, session.outbox.drain_into(writer));
-    let error = race(io, session.silence(runtime)).await;
+    let evicted = async {
+        session.evicted.wait_until(|evicted| *evicted).await;
+        io::ErrorKind::OutOfMemory.into()
+    };
+    let error = race(io, race(evicted, session.silence(runtime))).await;
     tracing::trace!(%error, "caller gone");
 }
 
@@ -78,6 +85,8 @@ struct Session {
     streams: Mutex<BTreeMap<u64, Signal<Window>>>,
     open_requests: AtomicUsize,
     silent_ticks: AtomicU32,
+    /// The [`Intake`] wants this connection's memory back.
+    evicted: Signal<bool>,
     closed: Signal<bool>,
 }
 
@@ -114,8 +123,9 @@ impl Session {
             runtime.sleep(REFUSAL_LINGER).await;
             return Err(io::Error::other(reason));
         }
-        let mut in_a_row = 0;
+        let (mut in_a_row, mut unread) = (0, None);
         loop {
+            unread = self.count_unread_replies(runtime, intake, unread);
             self.outbox.below(QUEUED_BYTES_MAX).await;
             match reader.next(FRAME_BYTES_MAX)? {
                 Some((header, body)) => self.on_frame(header, body, &mut handle)?,
@@ -131,6 +141,20 @@ impl Session {
         }
     }
 
+    fn count_unread_replies(
+        &self,
+        runtime: &Runtime,
+        intake: &Intake,
+        old: Option<Claim>,
+    ) -> Option<Claim> {
+        let bytes = Some(self.outbox.unsent_bytes()).filter(|&b| b > UNCOUNTED_UNSENT_BYTES_MAX)?;
+        let now = runtime.now();
+        let claim =
+            old.unwrap_or_else(|| intake.claim(QUEUED_BYTES_MAX, now, self.evicted.clone()));
+        claim.grow_to(bytes, now);
+        Some(claim)
+    }
+
     async fn fill(&self, reader: &mut FrameReader<impl AsyncRead + Unpin>) -> io::Result<()> {
         reader.fill().await?;
         self.silent_ticks.store(0, Relaxed);
@@ -143,22 +167,15 @@ impl Session {
         intake: &Intake,
         reader: &mut FrameReader<impl AsyncRead + Unpin>,
     ) -> io::Result<()> {
-        let ((_, frame_bytes), hang_up) = (reader.unfinished(), Signal::new(false));
-        let claim = intake.claim(frame_bytes, runtime.now(), hang_up.clone());
-        let evicted = async {
-            hang_up.wait_until(|hang_up| *hang_up).await;
-            Err(io::ErrorKind::OutOfMemory.into())
-        };
-        let fill = async {
-            while let (arrived_bytes, _) = reader.unfinished()
-                && arrived_bytes < frame_bytes
-            {
-                claim.grow_to(arrived_bytes, runtime.now());
-                self.fill(reader).await?;
-            }
-            Ok(())
-        };
-        race(evicted, fill).await
+        let (_, frame_bytes) = reader.unfinished();
+        let claim = intake.claim(frame_bytes, runtime.now(), self.evicted.clone());
+        while let (arrived_bytes, _) = reader.unfinished()
+            && arrived_bytes < frame_bytes
+        {
+            claim.grow_to(arrived_bytes, runtime.now());
+            self.fill(reader).await?;
+        }
+        Ok(())
     }
 
     /// Returns the reason to refuse this caller, if there is one.

@@ -20,6 +20,8 @@ pub(crate) struct Outbox(Mutex<State>);
 #[derive(Default)]
 struct State {
     queued: Vec<u8>,
+    /// Taken from the queue, and not all written yet.
+    writing_bytes: usize,
     closed: bool,
     writer: Option<Waker>,
     waiting_for_room: Option<Waker>,
@@ -41,6 +43,11 @@ impl Outbox {
 
     pub fn queued_bytes(&self) -> usize {
         self.0.lock().queued.len()
+    }
+
+    pub fn unsent_bytes(&self) -> usize {
+        let state = self.0.lock();
+        state.queued.len() + state.writing_bytes
     }
 
     /// Waits until less than `bytes` is queued. For one task at a time.
@@ -80,6 +87,7 @@ impl Outbox {
     async fn swap(&self, empty: &mut Vec<u8>) {
         poll_fn(|cx| {
             let mut state = self.0.lock();
+            state.writing_bytes = state.queued.len();
             if state.queued.is_empty() {
                 state.writer = Some(cx.waker().clone());
                 return Poll::Pending;

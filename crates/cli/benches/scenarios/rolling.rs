@@ -17,10 +17,14 @@ pub async fn run(nodes: usize, bytes: u64, rate: f64) -> Result<()> {
         let usual = job.saves_for(5).await;
         println!("undisturbed: gap {:.0?}, {usual}", usual.gap);
         let (mut gap, mut failed) = (Duration::ZERO, 0);
-        for index in 0..nodes {
-            let status = rig.status().await;
-            let node = status.nodes.iter().find(|node| rig.index_of(node) == index);
-            let roles = node.map(|node| node.roles.clone()).unwrap_or_default();
+        let mut restarted = Vec::new();
+        while restarted.len() < nodes {
+            // Roles flee to nodes that have had their turn, so go for those with most first.
+            let waiting = rig.status().await.nodes.into_iter();
+            let waiting = waiting.filter(|node| !restarted.contains(&rig.index_of(node)));
+            let Some(node) = waiting.max_by_key(|node| node.roles.len()) else { break };
+            let (index, roles) = (rig.index_of(&node), node.roles);
+            restarted.push(index);
             let (saves, took) = job.saves_during(restart(&mut rig, index)).await;
             let [stopped, healthy] = took?;
             println!(

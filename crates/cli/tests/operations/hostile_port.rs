@@ -1,9 +1,12 @@
 //! Garbage, huge frames and idle connections on every node's port, while commits must go on.
 
-use std::fs;
+use std::{fs, time::Duration};
 
 use ledgerline_cli::local::LocalCluster;
-use ledgerline_protocol::{Address, codec};
+use ledgerline_protocol::{
+    Address, codec,
+    messages::{Request, control::Identify},
+};
 use ledgerline_runtime::{Socket, real};
 use rand::RngCore;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -119,6 +122,23 @@ async fn many_huge_frames_that_never_end_take_bounded_memory() {
         Ok(())
     });
     eventually(largest).await.unwrap();
+    assert_alive_and_within_budget(&mut fixture.cluster);
+}
+
+#[tokio::test]
+async fn many_callers_that_never_read_their_replies_take_bounded_memory() {
+    let mut fixture = Fixture::start(|_| {}).await;
+    let cluster = &fixture.cluster;
+    // Each asks for about 20 MB.
+    let questions = frame(2, Identify::TAG, b"").repeat(40_000);
+    let mut held = Vec::new();
+    for round in 1..=80 {
+        let mut socket =
+            greeted(cluster, &cluster.nodes()[0].address, codec::PROTOCOL_VERSION).await;
+        _ = tokio::time::timeout(Duration::from_millis(200), socket.write_all(&questions)).await;
+        held.push(socket);
+        assert_eq!(increment(cluster.database()).await, round);
+    }
     assert_alive_and_within_budget(&mut fixture.cluster);
 }
 
