@@ -3,7 +3,7 @@
 ## The problem
 
 FoundationDB's API lets any thread call, and runs all I/O on one network thread. Our target is at most half of
-FoundationDB's client CPU for each Quillbox save. A profile of the first version (763baed, 4,000 saves a second)
+FoundationDB's client CPU for each Quillbox save. A profile of the first version (cd08057, 4,000 saves a second)
 showed where it goes: 44% in the kernel, of which only about a third is sockets and most of the rest is threads
 waking each other; 13% in glibc, mostly its allocator; 15% in the load generator.
 
