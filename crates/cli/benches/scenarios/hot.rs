@@ -59,9 +59,14 @@ pub async fn run(nodes: usize, rate: f64, length: Duration) -> Result<()> {
         );
     }
 
-    let [calm, _] = measure(Style::Add, 0.0, CLIENTS).await?;
-    let [bystanders, adds] = measure(Style::Add, SHARE, CLIENTS).await?;
-    let kept = (bystanders.per_second + adds.per_second) / calm.per_second;
-    println!("atomic add: {:.1}% of {:.0} commits/s (target 95%)", 100.0 * kept, calm.per_second);
+    // The difference sought is less than a cluster drifts by, so the runs alternate.
+    let mut totals = [0.0; 2];
+    for with_adds in [false, true, true, false] {
+        let share = if with_adds { SHARE } else { 0.0 };
+        let [bystanders, adds] = measure(Style::Add, share, CLIENTS).await?;
+        totals[usize::from(with_adds)] += (bystanders.per_second + adds.per_second) / 2.0;
+    }
+    let [calm, troubled] = totals;
+    println!("atomic add: {:.1}% of {calm:.0} commits/s (target 95%)", 100.0 * troubled / calm);
     Ok(())
 }

@@ -50,7 +50,7 @@ impl Cluster {
     async fn turn(&self, claim: &Claim) -> Option<(Version, Replies<Version>)> {
         let record = self.view.get()?.record.clone();
         let seats = &record.generation.as_ref()?.resolvers;
-        let seat = seats.iter().rfind(|seat| seat.begin <= claim.request.range.begin)?;
+        let seat = seats.iter().rfind(|seat| seat.begin <= claim.request.ranges[0].begin)?;
         let request = AwaitTurn { ordinal: record.ordinal(), ..claim.request.clone() };
         let mut turn = self.rpc.stream(&seat.process.address, &request);
         let called = async {

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use futures::channel::oneshot;
-use ledgerline_protocol::{ConflictRange, ConflictRanges, ConflictRangesBuilder};
+use ledgerline_protocol::{
+    ConflictRange, ConflictRanges, ConflictRangesBuilder, messages::resolver::AwaitTurn,
+};
 use slab::Slab;
 
 use super::{
@@ -146,16 +148,20 @@ impl Attempt {
         refused.or_else(|| self.outcome()?.clone().err())
     }
 
-    /// The range over which the attempt lost a conflict, and its read version, if it also wrote
-    /// there. Those that only read a range have no cause to take turns at it.
-    pub fn contested(&self) -> Option<(KeyRange, Version)> {
-        let Phase::Sealed { writes, outcome: Some(Err(setback)), .. } = &self.phase else {
+    /// If the attempt lost a conflict over a range that it also wrote: that range, the others that
+    /// it read and wrote, and its read version. Those that only read have no cause to take turns.
+    pub fn contested(&self) -> Option<(Vec<KeyRange>, Version)> {
+        let Phase::Sealed { reads, writes, outcome: Some(Err(setback)) } = &self.phase else {
             return None;
         };
         let Error::Conflict(Some(range)) = &setback.error else { return None };
         let lost = ConflictRange::between(&range.begin, &range.end)?;
         let version = self.read_version.as_ref()?.peek()?.ok()?;
-        writes.iter().any(|write| write.intersects(lost)).then(|| (range.clone(), version))
+        let is_written =
+            |read: &ConflictRange<'_>| writes.iter().any(|write| write.intersects(*read));
+        let others = reads.iter().filter(|&read| read != lost).take(AwaitTurn::RANGES_MAX - 1);
+        let ranges = [lost].into_iter().chain(others.filter(is_written));
+        is_written(&lost).then(|| (ranges.map(ConflictRange::to_key_range).collect(), version))
     }
 
     /// Passes on to those who wait for the commit that there will be none.

@@ -77,13 +77,14 @@ impl Transaction {
         let (failed, delay) = (std::mem::take(&mut state.attempt), delay.min(delay_max));
         state.attempt.is_retry = true;
         state.attempt_number += 1;
-        let Some((range, version)) = failed.contested() else {
+        let Some((ranges, version)) = failed.contested() else {
             state.attempt.claim =
                 failed.claim.filter(|_| !matches!(setback.error, Error::Conflict(_)));
             return Ok(delay);
         };
+        let insists = failed.claim.is_some();
         let seniority = failed.claim.map_or(version, |claim| claim.request.seniority);
-        let request = AwaitTurn { ordinal: 0, range, seniority };
+        let request = AwaitTurn { ordinal: 0, ranges, seniority, insists };
         let wait_max = TURN_WAIT_MAX.min(delay_max);
         state.attempt.claim = Some(Claim { request, backoff: delay, wait_max });
         Ok(Duration::ZERO)

@@ -15,6 +15,8 @@ pub struct CheckBatch {
 pub struct Footprint {
     /// `None` only for a fence, which reads nothing and so always passes.
     pub read_version: Option<Version>,
+    /// It goes ahead even where a range is reserved; see [`AwaitTurn::insists`].
+    pub holds_turn: bool,
     pub reads: ConflictRanges,
     pub writes: ConflictRanges,
 }
@@ -28,13 +30,21 @@ pub enum Verdict {
 }
 
 /// From a client whose transaction lost a conflict over a range that it also writes. The one reply
-/// is a committed version, and comes when it is this transaction's turn. The turn lasts until the
-/// range is next written, or the client ends the stream.
+/// is a committed version, and comes when it is this transaction's turn. The turn lasts until one
+/// of the ranges is written, or the client ends the stream.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AwaitTurn {
     /// The generation in which the client believes the node to be a resolver.
     pub ordinal: u64,
-    pub range: KeyRange,
+    /// The one that it lost first, and then others that it both read and wrote.
+    pub ranges: Vec<KeyRange>,
     /// The read version with which the transaction first lost. The lowest goes first.
     pub seniority: Version,
+    /// It has lost with a turn too. So during this one, transactions that have no turn and would
+    /// read and write any of the ranges conflict, and must join the line.
+    pub insists: bool,
+}
+
+impl AwaitTurn {
+    pub const RANGES_MAX: usize = 64;
 }

@@ -105,6 +105,7 @@ impl Generator {
         writes.sort();
         Footprint {
             read_version: Some(now.minus(2_000 + self.below(spread))),
+            holds_turn: false,
             reads: pack(reads.iter().chain([&KeyRange::single(&id.fence_key())])),
             writes: pack(writes.iter()),
         }

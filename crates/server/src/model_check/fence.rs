@@ -55,11 +55,21 @@ impl Resolution {
                         version.0
                     };
                     let read_version = Some(version.minus(age));
-                    let attempt = Footprint { read_version, reads: key.clone(), writes: none };
+                    let attempt = Footprint {
+                        read_version,
+                        holds_turn: false,
+                        reads: key.clone(),
+                        writes: none,
+                    };
                     committed = checker.check(version, &[attempt]) == [Verdict::Pass];
                 }
                 Event::Fence => {
-                    let fence = Footprint { read_version: None, reads: none, writes: key.clone() };
+                    let fence = Footprint {
+                        read_version: None,
+                        holds_turn: false,
+                        reads: none,
+                        writes: key.clone(),
+                    };
                     checker.check(version, &[fence]);
                 }
                 Event::Look => found = Some(committed),

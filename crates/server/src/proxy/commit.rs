@@ -156,7 +156,7 @@ impl Proxy {
         };
         let part = |ranges: &ConflictRanges| ranges.iter().filter(touches).collect();
         let (reads, writes) = (part(&whole.reads), part(&whole.writes));
-        Footprint { read_version: whole.read_version, reads, writes }
+        Footprint { read_version: whole.read_version, holds_turn: whole.holds_turn, reads, writes }
     }
 
     /// Ends once the watermark has reached the batch.

@@ -115,7 +115,12 @@ impl Transaction {
             }
         }
         let read_version = self.attempt.map(|(_, read_version)| read_version);
-        Footprint { read_version, reads: reads.finish(), writes: writes.finish() }
+        Footprint {
+            read_version,
+            holds_turn: self.holds_turn,
+            reads: reads.finish(),
+            writes: writes.finish(),
+        }
     }
 
     pub fn append_mutations(&self, stamp: Versionstamp, out: &mut MutationsBuilder) {

@@ -1,7 +1,7 @@
 use std::collections::VecDeque;
 
 use ledgerline_protocol::{
-    ConflictRange, Version,
+    ConflictRange, KeyRange, Version,
     messages::resolver::{Footprint, Verdict},
 };
 use ledgerline_runtime::probe;
@@ -31,12 +31,25 @@ impl Checker {
 
     /// A transaction also conflicts with those that passed before it in the same batch.
     pub fn check(&mut self, version: Version, transactions: &[Footprint]) -> Vec<Verdict> {
+        self.check_unless(version, transactions, |_| None)
+    }
+
+    /// Likewise, but a transaction also conflicts over any range that `objection` names.
+    pub fn check_unless(
+        &mut self,
+        version: Version,
+        transactions: &[Footprint],
+        objection: impl Fn(&Footprint) -> Option<KeyRange>,
+    ) -> Vec<Verdict> {
         self.window.advance(version);
         self.history.forget_through(self.window.floor);
         let mut recorded_bytes = 0;
         let mut verdicts = Vec::with_capacity(transactions.len());
         for transaction in transactions {
-            let verdict = self.judge(version, transaction);
+            let verdict = match self.judge(version, transaction) {
+                Verdict::Pass => objection(transaction).map_or(Verdict::Pass, Verdict::Conflict),
+                refusal => refusal,
+            };
             if verdict == Verdict::Pass {
                 transaction.writes.iter().for_each(|write| self.history.record(write, version));
                 recorded_bytes += transaction.writes.packed().len() as u64;

@@ -1,113 +1,185 @@
-//! Lines in which transactions wait for a range, oldest transaction first.
+//! Lines in which transactions wait for ranges, oldest transaction first.
 //!
-//! A line takes its range from whoever began it, and anyone whose range meets that joins it. Being
-//! at the front forbids nobody anything, so a wrong guess here costs only time.
+//! A line takes its range from whoever began it, and anyone whose range meets that joins it. A
+//! transaction stands in all its lines at once, and is called when it is first in each and none is
+//! held. All lines go by the same order, so there is no deadlock. Nothing but time is lost by a
+//! wrong guess here.
 
-use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    ops::Bound,
+    rc::Rc,
+};
 
 use futures::channel::oneshot;
-use ledgerline_protocol::{Key, KeyRange, Version};
+use ledgerline_protocol::{ConflictRange, Key, KeyRange, Version};
 
 /// In all lines together. Whoever finds no place backs off instead.
-const PLACES_MAX: usize = 20_000;
+const PLACES_MAX: usize = 100_000;
 
 #[derive(Clone, Default)]
 pub struct Lines(Rc<RefCell<State>>);
 
 #[derive(Default)]
 struct State {
-    /// By the beginnings of their ranges, which are disjoint. Each has somebody at its front.
+    /// By the beginnings of their ranges, which are disjoint.
     lines: BTreeMap<Key, Line>,
+    claims: BTreeMap<Rank, Claim>,
     places: usize,
     arrivals: u64,
+    /// How many of those who have been called insist.
+    insisting: usize,
 }
 
 struct Line {
     end: Key,
-    behind: BTreeMap<Rank, oneshot::Sender<()>>,
+    holder: Option<Rank>,
+    waiting: BTreeSet<Rank>,
+}
+
+struct Claim {
+    lines: Vec<Key>,
+    insists: bool,
+    /// Taken when it is called.
+    call: Option<oneshot::Sender<()>>,
 }
 
 /// The transaction's age, and then the order of arrival.
 type Rank = (Version, u64);
 
-/// Dropping it leaves the line.
+/// Dropping it leaves the lines.
 pub struct Place {
     lines: Lines,
-    line: Key,
     rank: Rank,
-    called: Option<oneshot::Receiver<()>>,
+    pub called: oneshot::Receiver<()>,
 }
 
 impl Lines {
-    pub fn join(&self, range: &KeyRange, seniority: Version) -> Option<Place> {
+    pub fn join(&self, ranges: &[KeyRange], seniority: Version, insists: bool) -> Option<Place> {
         let state = &mut *self.0.borrow_mut();
-        if state.places == PLACES_MAX {
+        if state.places + ranges.len() > PLACES_MAX {
             return None;
         }
-        state.places += 1;
         state.arrivals += 1;
-        let (lines, rank) = (self.clone(), (seniority, state.arrivals));
-        let nearest = state.lines.range_mut(..range.end.clone()).next_back();
-        if let Some((begin, line)) = nearest.filter(|(_, line)| line.end > range.begin) {
-            let (call, called) = oneshot::channel();
-            line.behind.insert(rank, call);
-            return Some(Place { lines, line: begin.clone(), rank, called: Some(called) });
-        }
-        let line = Line { end: range.end.clone(), behind: BTreeMap::new() };
-        state.lines.insert(range.begin.clone(), line);
-        Some(Place { lines, line: range.begin.clone(), rank, called: None })
+        let rank = (seniority, state.arrivals);
+        let lines: Vec<_> = ranges.iter().filter_map(|range| state.stand(range, rank)).collect();
+        state.places += lines.len();
+        let (call, called) = oneshot::channel();
+        state.claims.insert(rank, Claim { lines, insists, call: Some(call) });
+        state.call_if_first(rank);
+        Some(Place { lines: self.clone(), rank, called })
+    }
+
+    pub fn any_reserved(&self) -> bool {
+        self.0.borrow().insisting > 0
+    }
+
+    /// Whether it is the turn of somebody who insists on having `range` to themselves.
+    pub fn is_reserved(&self, range: ConflictRange<'_>) -> bool {
+        let state = self.0.borrow();
+        let upto = match range {
+            ConflictRange::Key(key) => Bound::Included(key),
+            ConflictRange::Span { end, .. } => Bound::Excluded(end),
+        };
+        let nearest = state.lines.range::<[u8], _>((Bound::Unbounded, upto)).next_back();
+        let holder =
+            nearest.and_then(|(_, line)| line.holder.filter(|_| *line.end > *range.begin()));
+        holder.is_some_and(|holder| state.claims[&holder].insists)
     }
 }
 
-impl Place {
-    pub async fn reach_front(&mut self) {
-        if let Some(called) = self.called.take() {
-            _ = called.await;
+impl State {
+    /// Returns the line for `range`, unless `rank` was in it already.
+    fn stand(&mut self, range: &KeyRange, rank: Rank) -> Option<Key> {
+        let nearest = self.lines.range_mut(..range.end.clone()).next_back();
+        if let Some((begin, line)) = nearest.filter(|(_, line)| line.end > range.begin) {
+            return line.waiting.insert(rank).then(|| begin.clone());
         }
+        let line = Line { end: range.end.clone(), holder: None, waiting: [rank].into() };
+        self.lines.insert(range.begin.clone(), line);
+        Some(range.begin.clone())
+    }
+
+    fn call_if_first(&mut self, rank: Rank) {
+        let claim = self.claims.get_mut(&rank).expect("whoever waits has a claim");
+        let is_first = |line: &Line| line.holder.is_none() && line.waiting.first() == Some(&rank);
+        if !claim.lines.iter().all(|begin| is_first(&self.lines[begin])) {
+            return;
+        }
+        for begin in &claim.lines {
+            let line = self.lines.get_mut(begin).expect("a line outlives its places");
+            line.holder = line.waiting.pop_first();
+        }
+        self.insisting += usize::from(claim.insists);
+        _ = claim.call.take().map(|call| call.send(()));
+    }
+
+    fn leave(&mut self, rank: Rank) {
+        let Claim { lines, insists, call } = self.claims.remove(&rank).expect("one claim a place");
+        self.places -= lines.len();
+        self.insisting -= usize::from(insists && call.is_none());
+        let mut next = Vec::new();
+        for begin in lines {
+            let line = self.lines.get_mut(&begin).expect("a line outlives its places");
+            line.holder.take_if(|holder| *holder == rank);
+            line.waiting.remove(&rank);
+            next.extend(line.waiting.first().copied());
+            if line.holder.is_none() && line.waiting.is_empty() {
+                self.lines.remove(&begin);
+            }
+        }
+        next.into_iter().for_each(|rank| self.call_if_first(rank));
     }
 }
 
 impl Drop for Place {
     fn drop(&mut self) {
-        let state = &mut *self.lines.0.borrow_mut();
-        state.places -= 1;
-        let line = state.lines.get_mut(&self.line).expect("a line outlives its places");
-        if line.behind.remove(&self.rank).is_none() {
-            match line.behind.pop_first() {
-                Some((_, call)) => _ = call.send(()),
-                None => _ = state.lines.remove(&self.line),
-            }
-        }
+        self.lines.0.borrow_mut().leave(self.rank);
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use futures::FutureExt;
-
     use super::*;
 
-    fn is_at_front(place: &mut Place) -> bool {
-        place.called.as_mut().is_none_or(|called| called.now_or_never().is_some())
+    fn join(lines: &Lines, keys: &str, seniority: u64) -> Place {
+        let ranges: Vec<_> = keys.bytes().map(|key| KeyRange::single(&[key])).collect();
+        lines.join(&ranges, Version(seniority), keys.len() > 1).unwrap()
+    }
+
+    fn is_called(place: &mut Place) -> bool {
+        place.called.try_recv() != Ok(None)
     }
 
     #[test]
     fn the_oldest_goes_next_and_those_who_leave_hold_nobody_up() {
         let lines = Lines::default();
-        let join = |begin: &'static str, end: &'static str, seniority| {
-            lines.join(&KeyRange::new(begin, end), Version(seniority)).unwrap()
-        };
-        let (mut first, mut elsewhere) = (join("b", "d", 9), join("d", "e", 9));
-        let (mut young, mut old, oldest) =
-            (join("c", "d", 3), join("a", "c", 2), join("b", "c", 1));
-        assert!(is_at_front(&mut first) && is_at_front(&mut elsewhere));
-
+        let [mut first, mut elsewhere, mut young, mut old, oldest] =
+            [("a", 9), ("b", 9), ("a", 3), ("a", 2), ("a", 1)]
+                .map(|(key, age)| join(&lines, key, age));
+        assert!(is_called(&mut first) && is_called(&mut elsewhere));
         drop((oldest, first));
-        assert!(is_at_front(&mut old) && !is_at_front(&mut young));
+        assert!(is_called(&mut old) && !is_called(&mut young));
         drop(old);
-        assert!(is_at_front(&mut young));
+        assert!(is_called(&mut young));
         drop((young, elsewhere));
         let state = lines.0.borrow();
-        assert_eq!((state.lines.len(), state.places), (0, 0));
+        assert_eq!((state.lines.len(), state.claims.len(), state.places), (0, 0, 0));
+    }
+
+    #[test]
+    fn a_wide_claim_is_not_starved_by_narrow_ones() {
+        let lines = Lines::default();
+        let (a, b) = (join(&lines, "a", 5), join(&lines, "b", 5));
+        let (mut wide, mut next_a) = (join(&lines, "aba", 1), join(&lines, "a", 6));
+        drop(a);
+        assert!(!is_called(&mut wide) && !is_called(&mut next_a) && !lines.any_reserved());
+        drop(b);
+        assert!(is_called(&mut wide) && !is_called(&mut next_a));
+        let reserved = [b"a", b"b", b"c"].map(|key| lines.is_reserved(ConflictRange::Key(key)));
+        assert_eq!(reserved, [true, true, false]);
+        drop(wide);
+        assert!(is_called(&mut next_a) && !lines.any_reserved());
     }
 }

@@ -92,7 +92,10 @@ impl Resolver {
         }
         state.early.entry(number).or_insert((batch, responder));
         while let Some((batch, responder)) = state.early.remove(&state.next) {
-            let verdicts = state.checker.check(batch.mark.version, &batch.transactions);
+            let verdicts =
+                state
+                    .checker
+                    .check_unless(batch.mark.version, &batch.transactions, |t| self.trespass(t));
             responder.send(&verdicts);
             state.meter.observe(&batch.transactions, &verdicts);
             state.next = state.next.next();

@@ -17,6 +17,7 @@ fn pack(ranges: &[KeyRange]) -> ConflictRanges {
 fn footprint(read_version: u64, reads: &[KeyRange], writes: &[KeyRange]) -> Footprint {
     Footprint {
         read_version: Some(Version(read_version)),
+        holds_turn: false,
         reads: pack(reads),
         writes: pack(writes),
     }

@@ -156,6 +156,7 @@ impl Generations {
         let start = if self.has(Flaw::HistoryStartsBeforeTail) { first - 1 } else { opening };
         let stale = (0..opening).map(|read| Footprint {
             read_version: Some(Version(read.into())),
+            holds_turn: false,
             reads: [ConflictRange::Key(b"key")].into_iter().collect(),
             writes: ConflictRanges::default(),
         });
