@@ -16,7 +16,9 @@ use futures::channel::oneshot;
 use ledgerline_protocol::{ConflictRange, Key, KeyRange, Version};
 
 /// In all lines together. Whoever finds no place backs off instead.
-const PLACES_MAX: usize = 100_000;
+const BYTES_MAX: usize = 32 << 20;
+/// What a place in a line takes beyond its range, of which there are two copies.
+const PLACE_BYTES: usize = 512;
 
 #[derive(Clone, Default)]
 pub struct Lines(Rc<RefCell<State>>);
@@ -26,7 +28,7 @@ struct State {
     /// By the beginnings of their ranges, which are disjoint.
     lines: BTreeMap<Key, Line>,
     claims: BTreeMap<Rank, Claim>,
-    places: usize,
+    bytes: usize,
     arrivals: u64,
     /// How many of those who have been called insist.
     insisting: usize,
@@ -40,6 +42,7 @@ struct Line {
 
 struct Claim {
     lines: Vec<Key>,
+    bytes: usize,
     insists: bool,
     /// Taken when it is called.
     call: Option<oneshot::Sender<()>>,
@@ -58,15 +61,19 @@ pub struct Place {
 impl Lines {
     pub fn join(&self, ranges: &[KeyRange], seniority: Version, insists: bool) -> Option<Place> {
         let state = &mut *self.0.borrow_mut();
-        if state.places + ranges.len() > PLACES_MAX {
+        let bytes = ranges
+            .iter()
+            .map(|range| PLACE_BYTES + 2 * (range.begin.len() + range.end.len()))
+            .sum();
+        if state.bytes + bytes > BYTES_MAX {
             return None;
         }
         state.arrivals += 1;
         let rank = (seniority, state.arrivals);
         let lines: Vec<_> = ranges.iter().filter_map(|range| state.stand(range, rank)).collect();
-        state.places += lines.len();
+        state.bytes += bytes;
         let (call, called) = oneshot::channel();
-        state.claims.insert(rank, Claim { lines, insists, call: Some(call) });
+        state.claims.insert(rank, Claim { lines, bytes, insists, call: Some(call) });
         state.call_if_first(rank);
         Some(Place { lines: self.clone(), rank, called })
     }
@@ -116,8 +123,9 @@ impl State {
     }
 
     fn leave(&mut self, rank: Rank) {
-        let Claim { lines, insists, call } = self.claims.remove(&rank).expect("one claim a place");
-        self.places -= lines.len();
+        let Claim { lines, bytes, insists, call } =
+            self.claims.remove(&rank).expect("one claim a place");
+        self.bytes -= bytes;
         self.insisting -= usize::from(insists && call.is_none());
         let mut next = Vec::new();
         for begin in lines {
@@ -165,7 +173,7 @@ mod tests {
         assert!(is_called(&mut young));
         drop((young, elsewhere));
         let state = lines.0.borrow();
-        assert_eq!((state.lines.len(), state.claims.len(), state.places), (0, 0, 0));
+        assert_eq!((state.lines.len(), state.claims.len(), state.bytes), (0, 0, 0));
     }
 
     #[test]

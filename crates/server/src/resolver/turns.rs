@@ -15,6 +15,7 @@ use std::{rc::Rc, time::Duration};
 
 use ledgerline_protocol::{
     ConflictRange, KeyRange, Version,
+    limits::SYSTEM_KEY_BYTES_MAX,
     messages::{
         resolver::{AwaitTurn, Footprint},
         sequencer::FollowWatermark,
@@ -38,9 +39,10 @@ impl Resolver {
 
     async fn serve_turn(&self, request: AwaitTurn, feed: &Feed<AwaitTurn>) -> Option<()> {
         let AwaitTurn { ranges, seniority, insists, .. } = &request;
-        if !(1..=AwaitTurn::RANGES_MAX).contains(&ranges.len())
-            || ranges.iter().any(KeyRange::is_empty)
-        {
+        let is_odd = |range: &KeyRange| {
+            range.is_empty() || range.begin.len().max(range.end.len()) > SYSTEM_KEY_BYTES_MAX + 1
+        };
+        if !(1..=AwaitTurn::RANGES_MAX).contains(&ranges.len()) || ranges.iter().any(is_odd) {
             return None;
         }
         let mut place = self.lines.join(ranges, *seniority, *insists)?;
