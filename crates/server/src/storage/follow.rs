@@ -52,7 +52,7 @@ impl Server {
                 probe("storage: the window is full");
                 self.wait_for(|store| (!store.is_full()).then_some(())).await;
             }
-            let entries = subscription.next(|| self.lag()).await?;
+            let entries = subscription.next(self).await?;
             let Some(last) = entries.last() else { return Ok(()) };
             self.suffer_drill(last.mark.version).await;
             self.apply(&entries).await;

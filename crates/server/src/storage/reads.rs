@@ -13,7 +13,7 @@ use ledgerline_protocol::Version;
 use ledgerline_protocol::limits::VERSIONS_PER_SECOND;
 use ledgerline_protocol::messages::storage::{self, Digest, Get, ReadError};
 use ledgerline_rpc::Responder;
-use ledgerline_runtime::{Instant, probe};
+use ledgerline_runtime::{Instant, Signal, probe};
 
 use super::request::{Raw, Read};
 use super::server::Server;
@@ -46,7 +46,7 @@ pub struct Waiting {
     parked: RefCell<Vec<(Instant, Read)>>,
     is_ticking: Cell<bool>,
     /// A version that a reader wanted before it was applied, and when.
-    wanted: Cell<(Version, Instant)>,
+    wanted: Signal<(Version, Instant)>,
     cold_gets: RefCell<Vec<(Get, Responder<Get>)>>,
     cold_bytes: Cell<usize>,
     strain: Cell<Strain>,
@@ -121,6 +121,12 @@ impl Server {
         } else {
             Lag::Serious
         }
+    }
+
+    /// Ends once a reader has asked for a version that has not been applied.
+    pub async fn known_to_lag(&self) {
+        let applied = self.store.borrow().applied().version;
+        self.waiting.wanted.wait_until(|(wanted, _)| *wanted > applied).await;
     }
 
     fn admit(&self, read: &Read) -> Result<(), ReadError> {

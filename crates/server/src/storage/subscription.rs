@@ -13,8 +13,9 @@ use ledgerline_protocol::messages::Request;
 use ledgerline_protocol::messages::log::{Entry, Subscribe, Unserved};
 use ledgerline_protocol::{BatchNumber, LogSet, RangeList};
 use ledgerline_rpc::Replies;
-use ledgerline_runtime::probe;
+use ledgerline_runtime::{probe, race};
 
+use super::server::Server;
 use crate::host::Host;
 
 /// How long to wait for an entry that is known to be committed before asking another member.
@@ -81,7 +82,7 @@ impl<'a> Subscription<'a> {
     }
 
     /// The next entries, in order. There are none only when a retired generation has no more.
-    pub async fn next(&mut self, lag: impl Fn() -> Lag) -> Result<Vec<Entry>, Trimmed> {
+    pub async fn next(&mut self, server: &Server) -> Result<Vec<Entry>, Trimmed> {
         let mut entries = Vec::new();
         let mut bytes = 0;
         while bytes < GROUP_BYTES && entries.len() < GROUP_ENTRIES_MAX {
@@ -96,14 +97,14 @@ impl<'a> Subscription<'a> {
                     entries.push(entry);
                     self.request.from = number.next();
                 }
-                None if entries.is_empty() => self.refill(team, &lag).await?,
+                None if entries.is_empty() => self.refill(team, server).await?,
                 None => break,
             }
         }
         Ok(entries)
     }
 
-    async fn refill(&mut self, team: usize, lag: impl Fn() -> Lag) -> Result<(), Trimmed> {
+    async fn refill(&mut self, team: usize, server: &Server) -> Result<(), Trimmed> {
         let (runtime, number) = (&self.host.runtime, self.request.from);
         if self.lanes[team].slowness > SLOWNESS_MAX {
             probe("storage: left a slow log");
@@ -114,26 +115,29 @@ impl<'a> Subscription<'a> {
         let began = runtime.now();
         loop {
             let lane = &mut self.lanes[team];
-            match runtime.timeout(HEDGE_AFTER, poll_fn(|cx| lane.poll_entries(cx, number))).await {
-                Ok(true) => break,
-                Ok(false) if lane.failed.contains(&false) => self.ask_another(team),
+            let overdue = async {
+                if self.request.last.is_none() {
+                    let left = (began + HEDGE_UNPROMPTED_AFTER) - runtime.now();
+                    _ = runtime.timeout(left, server.known_to_lag()).await;
+                }
+                runtime.sleep(HEDGE_AFTER).await;
+                None
+            };
+            match race(poll_fn(|cx| lane.poll_entries(cx, number).map(Some)), overdue).await {
+                Some(true) => break,
+                None => self.ask_another(team),
+                Some(false) if lane.failed.contains(&false) => self.ask_another(team),
                 // Only when no member can serve us, because the answer costs us all our data.
-                Ok(false) if lane.trimmed => return Err(Trimmed),
-                Ok(false) => {
+                Some(false) if lane.trimmed => return Err(Trimmed),
+                Some(false) => {
                     lane.failed = Default::default();
                     runtime.sleep(RETRY_AFTER).await;
                     self.ask_another(team);
                 }
-                Err(_) => {
-                    let is_committed = self.request.last.is_some() || lag() > Lag::Unknown;
-                    if is_committed || runtime.now() - began > HEDGE_UNPROMPTED_AFTER {
-                        self.ask_another(team);
-                    }
-                }
             }
         }
         let lane = &mut self.lanes[team];
-        lane.slowness = if lag() == Lag::Serious {
+        lane.slowness = if server.lag() == Lag::Serious {
             lane.slowness + (runtime.now() - began)
         } else {
             Duration::ZERO
