@@ -16,7 +16,7 @@ const BASE_BYTES_PER_SECOND: u64 = 16 << 20;
 /// Every move must end, however many share the budget.
 const DESTINATION_BYTES_PER_SECOND_MIN: u64 = 1 << 20;
 /// Missing copies are worth some latency.
-const REPAIR_FACTOR: u64 = 4;
+const REPAIR_FACTOR: u64 = 2;
 /// Less traffic than this is the cluster's own housekeeping.
 const IDLE_TRAFFIC: u64 = 300;
 const IDLE_TRAFFIC_PER_NODE: u64 = 5;
