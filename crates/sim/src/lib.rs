@@ -5,7 +5,7 @@
 //!
 //! - `world`: time, processes, network and disks.
 //! - `scenario`: the topology, settings, workloads and mix of faults that a seed picks.
-//! - `cluster`, `clients`, `operator`: who lives in that world.
+//! - `cluster`, `clients`, `operator`, `ghost`: who lives in that world.
 //! - `workloads` and `faults`: what is done to the cluster. Neither knows of the other.
 //! - `model` and `audit`: what must hold all the same.
 //! - `story`: the order in which it all happens. `run` and `sweep` run it for one seed and for many.
@@ -15,6 +15,7 @@ mod audit;
 mod clients;
 mod cluster;
 mod faults;
+mod ghost;
 mod model;
 mod operator;
 mod probes;

@@ -10,6 +10,7 @@ use crate::{
     clients::Client,
     cluster::Cluster,
     faults::Storm,
+    ghost,
     model::{self, History},
     operator::Operator,
 };
@@ -45,6 +46,7 @@ impl Story {
         let operator = Operator::new(&cluster);
         operator.found().await?;
         cluster.executor.spawn(&cluster.director, operator.clone().keep_watch());
+        cluster.executor.spawn(&cluster.director, ghost::haunt(cluster.clone(), operator.clone()));
         Ok(Self { operator, cluster, history })
     }
 

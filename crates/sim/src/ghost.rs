@@ -1,0 +1,32 @@
+//! Plays the proxy of a past generation, one that has heard nothing of its end. A real one usually
+//! stumbles on an error first, and so rarely shows whether the logs would have stopped it.
+
+use std::{rc::Rc, time::Duration};
+
+use futures::future::join_all;
+use ledgerline_protocol::{LogSet, Trust, messages::log::ConfirmUnsealed};
+use ledgerline_rpc::Rpc;
+
+use crate::{cluster::Cluster, operator::Operator};
+
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// # Panics
+/// If a whole team vouches for a generation after its successor was chosen.
+pub async fn haunt(cluster: Rc<Cluster>, operator: Rc<Operator>) {
+    let runtime = cluster.director.runtime(&cluster.network, operator.machine, Trust::Node);
+    let (rpc, dice) = (Rpc::new(runtime.clone(), cluster.file().id), cluster.dice.fork());
+    loop {
+        cluster.sleep(dice.millis(20.0, 1000.0)).await;
+        let Some(view) = operator.database.view().get() else { continue };
+        let Some(LogSet { generation, teams, .. }) = dice.pick_any(&view.record.retired) else {
+            continue;
+        };
+        let request = ConfirmUnsealed { generation: *generation };
+        let answers = join_all(dice.pick(teams).map(|log| rpc.call(&log.address, &request)));
+        if let Ok(answers) = runtime.timeout(ANSWER_TIMEOUT, answers).await {
+            let vouched = answers.iter().all(|answer| matches!(answer, Ok(Ok(()))));
+            assert!(!vouched, "P2: generation {generation} is over, but could give a read version");
+        }
+    }
+}
