@@ -26,6 +26,7 @@ enum Fault {
     Pause,
     Isolation,
     Split,
+    Exile,
     BrokenLinks,
     SlowLinks,
     Resets,
@@ -48,13 +49,14 @@ enum Fault {
 }
 
 /// Each with its usual weight.
-const FAULTS: [(Fault, usize); 25] = [
+const FAULTS: [(Fault, usize); 26] = [
     (Fault::Crash, 8),
     (Fault::PowerCut, 4),
     (Fault::Blackout, 2),
     (Fault::Pause, 4),
     (Fault::Isolation, 4),
     (Fault::Split, 3),
+    (Fault::Exile, 2),
     (Fault::BrokenLinks, 3),
     (Fault::SlowLinks, 3),
     (Fault::Resets, 3),
@@ -186,6 +188,7 @@ impl Storm {
             Fault::Pause => self.pause(&victims).await,
             Fault::Isolation => self.isolate(&victims).await,
             Fault::Split => self.split(&victims).await,
+            Fault::Exile => self.exile_proxy().await,
             Fault::BrokenLinks => self.break_links(&victims).await,
             Fault::SlowLinks => self.slow_links(&victims).await,
             Fault::Resets => self.reset_connections(&victims),

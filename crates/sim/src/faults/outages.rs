@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use futures::future::join_all;
+use ledgerline_protocol::Generation;
 
 use super::Storm;
 use crate::{
@@ -66,6 +67,27 @@ impl Storm {
         );
         side.extend(self.clients.iter().map(|c| c.machine).filter(|_| self.dice.chance(0.5)));
         self.cut(self.links_around(&side)).await;
+    }
+
+    /// A proxy stays in touch with its clients, but misses several generations.
+    pub(super) async fn exile_proxy(&self) {
+        let holder = |role: fn(&Generation) -> &ledgerline_protocol::Process| {
+            let view = self.operator.database.view().get()?;
+            self.cluster.machine_at(&role(view.record.generation.as_ref()?).address)
+        };
+        let Some(exile) = holder(|generation| &generation.proxies[0]) else { return };
+        let others = self.cluster.machines().into_iter().map(|to| Link { from: exile.id, to: to.id });
+        let links: Vec<_> = others.flat_map(|link| [link, link.reversed()]).collect();
+        self.stir_clients().await;
+        self.cluster.network.cut(&links);
+        for _ in 0..self.dice.within(1..=3) {
+            self.cluster.sleep(self.dice.millis(300.0, 1200.0)).await;
+            if let Some(log) = holder(|generation| &generation.logs.teams[0][0]) {
+                self.cluster.network.reset_connections(log.id, 1.0);
+            }
+        }
+        self.cluster.sleep(self.dice.millis(20.0, 300.0)).await;
+        self.cluster.network.mend(&links);
     }
 
     pub(super) async fn break_links(&self, victims: &[Rc<Machine>]) {

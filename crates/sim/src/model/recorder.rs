@@ -2,7 +2,7 @@ use std::{cell::RefCell, time::Duration};
 
 use futures::TryStreamExt;
 use ledgerline_client::{Database, ErrorKind, Result, Scan, Transaction};
-use ledgerline_protocol::{Key, KeyRange, MutationKind, Value, Version, Versionstamp};
+use ledgerline_protocol::{Key, KeyRange, Mutation, MutationKind, Mutations, Value, Version, Versionstamp, messages::proxy::CommitOutcome};
 
 use super::{
     History, LEDGER, Query, Row, Write,
@@ -31,9 +31,10 @@ impl History {
     ) -> Result<T> {
         let (latest, body) = (RefCell::new(None::<Recorder>), &body);
         let attempt = |transaction| {
-            let recorder = self.begin(transaction, timeline);
+            let number = self.begin(timeline.now());
+            let recorder = Recorder { transaction, history: self.clone(), number };
             // The loop may go round only if the last attempt took no effect.
-            latest.replace(Some(recorder.clone())).inspect(Recorder::on_refused);
+            latest.replace(Some(recorder.clone())).inspect(|last| self.on_refused(last.number));
             async move {
                 let result = body(recorder.clone()).await?;
                 recorder.sign_ledger();
@@ -42,8 +43,8 @@ impl History {
         };
         let result = database.run(attempt).await;
         match (latest.into_inner(), &result) {
-            (Some(last), Ok(_)) => last.on_committed(),
-            (Some(last), Err(error)) if error.kind() != ErrorKind::Unknown => last.on_refused(),
+            (Some(last), Ok(_)) => self.on_committed(last.number, last.transaction.committed()),
+            (Some(last), Err(error)) if error.kind() != ErrorKind::Unknown => self.on_refused(last.number),
             _ => {}
         }
         result
@@ -54,19 +55,60 @@ impl History {
         self.0.borrow().version_seen
     }
 
-    /// For a read that was made outside any transaction.
+    /// For a read that was made without the client.
     pub fn record_answer(&self, now: Duration, version: Version, query: Query, rows: &[Row]) {
-        let attempts = &mut self.0.borrow_mut().attempts;
-        let (number, read_version, steps) =
-            (attempts.len(), Some(version), vec![answered(query, rows)]);
-        attempts.push(Attempt { number, began: now, read_version, steps, ..Attempt::default() });
+        self.with_attempt(self.begin(now), |attempt| {
+            attempt.read_version = Some(version);
+            attempt.steps.push(answered(query, rows));
+        });
     }
 
-    fn begin(&self, transaction: Transaction, timeline: &Timeline) -> Recorder {
+    /// For a commit that is made without the client, and only signs the ledger.
+    pub async fn record_commit(&self, now: Duration, send: impl AsyncFnOnce(Mutations) -> CommitOutcome) {
+        let number = self.begin(now);
+        let (key, value) = self.sign(number);
+        let signature = Mutation::new(MutationKind::SetVersionstampedKey, &key, value.as_bytes());
+        match send([signature].into_iter().collect()).await {
+            CommitOutcome::Committed(stamp) => self.on_committed(number, Some(stamp)),
+            CommitOutcome::NotCommitted(_) => self.on_refused(number),
+            CommitOutcome::Unknown => {}
+        }
+    }
+
+    fn begin(&self, now: Duration) -> usize {
         let attempts = &mut self.0.borrow_mut().attempts;
-        let number = attempts.len();
-        attempts.push(Attempt { number, began: timeline.now(), ..Attempt::default() });
-        Recorder { transaction, history: self.clone(), number }
+        attempts.push(Attempt { number: attempts.len(), began: now, ..Attempt::default() });
+        attempts.len() - 1
+    }
+
+    /// The attempt's entry in the ledger. From now on it may commit.
+    fn sign(&self, number: usize) -> (Vec<u8>, String) {
+        let seen = self.version_seen();
+        self.with_attempt(number, |attempt| attempt.outcome = Outcome::InDoubt(seen));
+        (stamp_after(&LEDGER.begin), number.to_string())
+    }
+
+    fn on_refused(&self, number: usize) {
+        self.with_attempt(number, |attempt| {
+            if let Outcome::InDoubt(_) = attempt.outcome {
+                attempt.outcome = Outcome::Refused;
+            }
+        });
+    }
+
+    fn on_committed(&self, number: usize, stamp: Option<Versionstamp>) {
+        let entries = &mut *self.0.borrow_mut();
+        let attempt = &mut entries.attempts[number];
+        let Outcome::InDoubt(seen) = attempt.outcome else { return };
+        let stamp = stamp.expect("a commit that wrote has a versionstamp");
+        let version = stamp.version;
+        assert!(version > seen, "P2: {attempt} committed at {version}, but {seen} was seen before");
+        attempt.outcome = Outcome::Committed(stamp);
+        entries.version_seen = entries.version_seen.max(version);
+    }
+
+    fn with_attempt<T>(&self, number: usize, act: impl FnOnce(&mut Attempt) -> T) -> T {
+        act(&mut self.0.borrow_mut().attempts[number])
     }
 }
 
@@ -153,37 +195,15 @@ impl Recorder {
     }
 
     fn sign_ledger(&self) {
-        let seen = self.history.version_seen();
-        self.with_attempt(|attempt| {
-            if attempt.steps.iter().any(|step| matches!(step, Step::Write(_))) {
-                let key = stamp_after(&LEDGER.begin);
-                self.transaction.set_versionstamped_key(key, self.number.to_string());
-                attempt.outcome = Outcome::InDoubt(seen);
-            }
-        });
-    }
-
-    fn on_refused(&self) {
-        self.with_attempt(|attempt| {
-            if let Outcome::InDoubt(_) = attempt.outcome {
-                attempt.outcome = Outcome::Refused;
-            }
-        });
-    }
-
-    fn on_committed(&self) {
-        let entries = &mut *self.history.0.borrow_mut();
-        let attempt = &mut entries.attempts[self.number];
-        let Outcome::InDoubt(seen) = attempt.outcome else { return };
-        let stamp = self.transaction.committed().expect("a commit that wrote has a versionstamp");
-        let version = stamp.version;
-        assert!(version > seen, "P2: {attempt} committed at {version}, but {seen} was seen before");
-        attempt.outcome = Outcome::Committed(stamp);
-        entries.version_seen = entries.version_seen.max(version);
+        let is_write = |step: &Step| matches!(step, Step::Write(_));
+        if self.with_attempt(|attempt| attempt.steps.iter().any(is_write)) {
+            let (key, value) = self.history.sign(self.number);
+            self.transaction.set_versionstamped_key(key, value);
+        }
     }
 
     fn with_attempt<T>(&self, act: impl FnOnce(&mut Attempt) -> T) -> T {
-        act(&mut self.history.0.borrow_mut().attempts[self.number])
+        self.history.with_attempt(self.number, act)
     }
 }
 

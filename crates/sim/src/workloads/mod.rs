@@ -4,6 +4,7 @@ mod increments;
 mod jobs;
 mod operations;
 mod snoop;
+mod stubborn;
 mod watches;
 
 use std::rc::Rc;
@@ -34,6 +35,7 @@ pub enum Workload {
     },
     Watches,
     Snoop(Mix),
+    Stubborn,
     Quillbox {
         users: usize,
     },
@@ -65,7 +67,7 @@ impl Workload {
         dice.pick_weighted(&[
             (operations, 12),
             (increments, 4),
-            (Self::Watches, 2),
+            (Self::Watches, 2), (Self::Stubborn, 3),
             (quillbox, 1),
             (queues, 1),
         ])
@@ -78,6 +80,7 @@ impl Workload {
                 Self::Operations(mix) => operations::transact(&worker, mix).await,
                 Self::Increments { counters } => increments::increment(&worker, *counters).await,
                 Self::Snoop(mix) => snoop::snoop(&worker, mix).await,
+                Self::Stubborn => stubborn::commit(&worker).await,
                 Self::Watches => watches::watch_and_change(&worker).await,
                 Self::Queues { queues } => {
                     jobs::run(&worker, Churn::new(worker.dice.u64(), *queues, 20)).await
