@@ -4,7 +4,7 @@ use std::{
     time::{SystemTime, UNIX_EPOCH},
 };
 
-use ledgerline_sim::{run_seed, sweep};
+use ledgerline_sim::{run_at_scale, run_seed, sweep};
 
 const SEEDS_PER_CORE: u64 = 100;
 
@@ -35,6 +35,11 @@ fn a_fresh_slice_of_seeds_passes() {
         report.violation.iter().for_each(|why| println!("seed {} FAILED: {why}", report.seed));
     });
     assert_eq!(summary.failed, [0u64; 0], "replay one with `ledgerline-sim --seed N --trace`");
+}
+
+#[test]
+fn seventy_nodes_form_work_and_lose_a_log() {
+    assert_eq!(run_at_scale(1, 70).violation, None);
 }
 
 /// Otherwise a failure could vanish just when somebody looks at it.

@@ -76,7 +76,8 @@ impl Storm {
             self.cluster.machine_at(&role(view.record.generation.as_ref()?).address)
         };
         let Some(exile) = holder(|generation| &generation.proxies[0]) else { return };
-        let others = self.cluster.machines().into_iter().map(|to| Link { from: exile.id, to: to.id });
+        let others =
+            self.cluster.machines().into_iter().map(|to| Link { from: exile.id, to: to.id });
         let links: Vec<_> = others.flat_map(|link| [link, link.reversed()]).collect();
         self.stir_clients().await;
         self.cluster.network.cut(&links);

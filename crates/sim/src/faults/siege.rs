@@ -9,6 +9,7 @@ use ledgerline_runtime::probe;
 use super::Storm;
 use crate::world::{DiskTrouble, Link};
 
+const LONG_WHILE: Duration = Duration::from_secs(20);
 const HUNG: DiskTrouble = DiskTrouble::Slow(Duration::from_secs(3600));
 
 #[derive(Clone, Copy, Debug)]
@@ -50,6 +51,8 @@ impl Storm {
                 nodes().for_each(|n| n.drive.borrow().set_trouble(Some(trouble)))
             }
         }
+        // Some defences start only after a long while.
+        cluster.sleep(dice.pick_weighted(&[(Duration::ZERO, 9), (LONG_WHILE, 1)])).await;
         let outcome = ordeal.await;
         probe("faults: a siege ended");
         tracing::info!("SIEGE over");

@@ -2,7 +2,10 @@ use std::{cell::RefCell, time::Duration};
 
 use futures::TryStreamExt;
 use ledgerline_client::{Database, ErrorKind, Result, Scan, Transaction};
-use ledgerline_protocol::{Key, KeyRange, Mutation, MutationKind, Mutations, Value, Version, Versionstamp, messages::proxy::CommitOutcome};
+use ledgerline_protocol::{
+    Key, KeyRange, Mutation, MutationKind, Mutations, Value, Version, Versionstamp,
+    messages::proxy::CommitOutcome,
+};
 
 use super::{
     History, LEDGER, Query, Row, Write,
@@ -44,7 +47,9 @@ impl History {
         let result = database.run(attempt).await;
         match (latest.into_inner(), &result) {
             (Some(last), Ok(_)) => self.on_committed(last.number, last.transaction.committed()),
-            (Some(last), Err(error)) if error.kind() != ErrorKind::Unknown => self.on_refused(last.number),
+            (Some(last), Err(error)) if error.kind() != ErrorKind::Unknown => {
+                self.on_refused(last.number)
+            }
             _ => {}
         }
         result
@@ -64,7 +69,11 @@ impl History {
     }
 
     /// For a commit that is made without the client, and only signs the ledger.
-    pub async fn record_commit(&self, now: Duration, send: impl AsyncFnOnce(Mutations) -> CommitOutcome) {
+    pub async fn record_commit(
+        &self,
+        now: Duration,
+        send: impl AsyncFnOnce(Mutations) -> CommitOutcome,
+    ) {
         let number = self.begin(now);
         let (key, value) = self.sign(number);
         let signature = Mutation::new(MutationKind::SetVersionstampedKey, &key, value.as_bytes());

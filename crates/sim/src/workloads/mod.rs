@@ -67,7 +67,8 @@ impl Workload {
         dice.pick_weighted(&[
             (operations, 12),
             (increments, 4),
-            (Self::Watches, 2), (Self::Stubborn, 3),
+            (Self::Watches, 2),
+            (Self::Stubborn, 3),
             (quillbox, 1),
             (queues, 1),
         ])
