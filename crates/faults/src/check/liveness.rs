@@ -61,10 +61,13 @@ pub(super) fn check_watches(history: &History, commits: &[Commit], report: &mut 
     }
 }
 
+/// Up to the last demand, after which the load dies down.
 pub(super) fn longest_gap(history: &History) -> Micros {
     let committed =
         history.attempts.iter().filter(|attempt| matches!(attempt.outcome, Outcome::Committed(_)));
     let mut times: Vec<_> = committed.map(|attempt| attempt.ended).collect();
+    let end = history.demands.last().map_or(Micros::MAX, |demand| demand.during.end);
+    times.retain(|&time| time <= end);
     times.sort_unstable();
     times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or(0)
 }
