@@ -23,6 +23,12 @@ pub struct Stripe {
 }
 
 impl Stripe {
+    /// The index of the team that holds it. Whoever asks about a restarted log names the team that
+    /// it means, because another team's disk may have come back at the same address.
+    pub fn team(&self) -> usize {
+        (self.first.0 % self.stride) as usize
+    }
+
     /// The stripe's first number at or above `number`.
     pub fn number_from(&self, number: BatchNumber) -> BatchNumber {
         let stride = self.stride.get();
@@ -63,6 +69,7 @@ pub enum LogError {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Seal {
     pub generation: GenerationId,
+    pub team: usize,
 }
 
 /// What a sealed log knows of its generation.
@@ -96,6 +103,7 @@ pub struct FetchBatch {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Subscribe {
     pub generation: GenerationId,
+    pub team: usize,
     /// Starts with the team's first batch at or above this.
     pub from: BatchNumber,
     /// For a retired generation, from [`Record::logs_holding`](crate::Record::logs_holding):
@@ -124,6 +132,7 @@ pub enum Unserved {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindCommits {
     pub generation: GenerationId,
+    pub team: usize,
     /// There is no need to look at this version or below.
     pub after: Version,
     pub last: BatchNumber,

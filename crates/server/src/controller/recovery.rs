@@ -141,7 +141,11 @@ impl Controller {
         });
         let mut answers: FuturesUnordered<_> = seats
             .map(|(team, member, log)| async move {
-                (team, member, self.testimony(log, logs.generation).await)
+                (
+                    team,
+                    member,
+                    self.testimony(log, &Seal { generation: logs.generation, team }).await,
+                )
             })
             .collect();
         let mut teams = vec![Testimonies::default(); logs.teams.len()];
@@ -163,10 +167,10 @@ impl Controller {
         ))
     }
 
-    async fn testimony(&self, log: &Process, generation: GenerationId) -> Testimony {
+    async fn testimony(&self, log: &Process, seal: &Seal) -> Testimony {
         let answered = async {
             loop {
-                match self.host.rpc.call(&log.address, &Seal { generation }).await {
+                match self.host.rpc.call(&log.address, seal).await {
                     Ok(testimony) => return testimony,
                     Err(_) => self.host.runtime.sleep(RESEAL_DELAY).await,
                 }

@@ -139,9 +139,7 @@ impl Log {
                     reply.send(&self.unsealed(generation).map(drop))
                 })
             }
-            Seal::TAG => incoming
-                .call()
-                .map(|(Seal { generation }, reply)| reply.send(&self.seal(generation))),
+            Seal::TAG => incoming.call::<Seal>().map(|(seal, reply)| reply.send(&self.seal(seal))),
             FetchBatch::TAG => incoming.call().map(|(FetchBatch { generation, number }, reply)| {
                 self.tasks.spawn(async move {
                     if let Some(holding) = this.holding(generation) {
@@ -161,6 +159,10 @@ impl Log {
 
     fn holding(&self, generation: GenerationId) -> Option<Rc<Holding>> {
         self.holdings.borrow().get(&generation).cloned()
+    }
+
+    fn holding_for(&self, generation: GenerationId, team: usize) -> Option<Rc<Holding>> {
+        self.holding(generation).filter(|holding| holding.stripe.team() == team)
     }
 
     fn unsealed(&self, generation: GenerationId) -> Result<Rc<Holding>, LogError> {
@@ -197,8 +199,8 @@ impl Log {
         self.unwritten.update(|unwritten| unwritten.push((frame, Waiter::Append(reply))));
     }
 
-    fn seal(&self, generation: GenerationId) -> Testimony {
-        match self.holding(generation) {
+    fn seal(&self, Seal { generation, team }: Seal) -> Testimony {
+        match self.holding_for(generation, team) {
             Some(holding) => holding.seal(),
             None => Testimony { memory: Memory::Blank, watermark: Mark::ORIGIN, tail: Vec::new() },
         }

@@ -20,7 +20,7 @@ impl Log {
         request: Subscribe,
         feed: Feed<Subscribe>,
     ) -> Result<(), StreamClosed> {
-        let Some(holding) = self.holding(request.generation) else {
+        let Some(holding) = self.holding_for(request.generation, request.team) else {
             return feed.send(&Err(self.why_unserved(request.from))).await;
         };
         let mut next = holding.stripe.number_from(request.from);
@@ -49,7 +49,7 @@ impl Log {
     }
 
     pub(super) async fn find_commits(&self, request: FindCommits) -> Option<FoundCommits> {
-        let holding = self.holding(request.generation)?;
+        let holding = self.holding_for(request.generation, request.team)?;
         let mut search =
             FoundCommits { found: Vec::new(), searched_above: Version(u64::MAX), trimmed: false };
         let mut number = holding.stripe.number_from(request.last.next());

@@ -72,10 +72,11 @@ impl Proxy {
         let mut searches = Vec::new();
         for logs in record.log_sets().rev() {
             if logs.first <= last {
-                let request =
-                    FindCommits { generation: logs.generation, after, last, ids: ids.into() };
-                searches
-                    .extend(logs.teams.iter().map(|team| self.search_team(team, request.clone())));
+                let generation = logs.generation;
+                searches.extend(logs.teams.iter().enumerate().map(|(team, members)| {
+                    let request = FindCommits { generation, team, after, last, ids: ids.into() };
+                    self.search_team(members, request)
+                }));
             }
             if logs.opening.version <= after {
                 break;

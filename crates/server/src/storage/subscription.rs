@@ -70,7 +70,7 @@ impl<'a> Subscription<'a> {
         last: Option<BatchNumber>,
         ranges: RangeList,
     ) -> Self {
-        let request = Subscribe { generation: logs.generation, from, last, ranges };
+        let request = Subscribe { generation: logs.generation, team: 0, from, last, ranges };
         let mut subscription = Self { host, logs, request, lanes: Vec::new() };
         for (team, members) in logs.teams.iter().enumerate() {
             let local = members.iter().position(|member| member.address == *host.address());
@@ -156,6 +156,7 @@ impl<'a> Subscription<'a> {
     }
 
     fn ask(&mut self, team: usize, member: usize) {
+        self.request.team = team;
         let stream = self.host.rpc.stream(&self.logs.teams[team][member].address, &self.request);
         self.lanes[team].streams.push((member, stream));
         self.lanes[team].last_member = member;

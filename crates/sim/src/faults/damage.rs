@@ -173,6 +173,23 @@ impl Storm {
         self.replenish();
     }
 
+    /// Two nodes come back at each other's addresses, as they may where addresses are handed out.
+    pub(super) async fn swap_disks(&self) {
+        let machines = self.spend_on(self.dice.sample(self.cluster.machines(), 2));
+        let nodes = self.dice.sample(machines.iter().flat_map(|m| m.nodes.clone()), 2);
+        let [one, other] = &nodes[..] else { return };
+        if one.class != other.class || nodes.iter().any(|node| node.drive.borrow().is_corrupt()) {
+            return;
+        }
+        nodes.iter().for_each(|node| self.cluster.take_down(node));
+        let images = [other, one].map(|node| node.drive.borrow().image());
+        for (node, image) in nodes.iter().zip(&images) {
+            node.drive.borrow_mut().restore(image);
+        }
+        self.spell().await;
+        nodes.iter().for_each(|node| self.cluster.bring_up(node));
+    }
+
     /// A machine dies for good, but its disks go on in a new one, under other addresses.
     pub(super) async fn transplant(&self, victims: Victims) {
         let Some(donor) = self.spend_on(victims).pop() else { return };
