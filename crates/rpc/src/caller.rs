@@ -236,10 +236,13 @@ impl Connection {
                     self.outbox.drain_into(writer).await;
                     RpcError::Lost
                 };
-                let read = async { self.read(reader).await.unwrap_or_else(read_failure) };
+                let read = async { self.read(reader).await.unwrap_or(RpcError::Lost) };
                 race(race(read, write), self.keep_alive(&dialer.runtime)).await
             }
-            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => read_failure(error),
+            // That is how a failed handshake shows.
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                RpcError::Refused(error.to_string())
+            }
             Err(error) => RpcError::NotSent(error.to_string()),
         };
         tracing::trace!(%address, %failure, "connection closed");
@@ -292,10 +295,68 @@ impl Connection {
     }
 }
 
-/// A socket reports a failed handshake as `PermissionDenied`. No request was read before it.
-fn read_failure(error: io::Error) -> RpcError {
-    match error.kind() {
-        io::ErrorKind::PermissionDenied => RpcError::Refused(error.to_string()),
-        _ => RpcError::Lost,
+#[cfg(test)]
+mod tests {
+    use std::{
+        pin::Pin,
+        task::{Context, Poll},
+    };
+
+    use futures::{
+        FutureExt,
+        executor::block_on,
+        future::{BoxFuture, pending},
+    };
+    use ledgerline_protocol::messages::control::Identify;
+    use ledgerline_runtime::{Environment, Instant, Usage};
+    use tokio::io::ReadBuf;
+
+    use super::*;
+
+    /// Connects, takes whatever is sent, and then fails as a firewall or a security module can
+    /// make it fail.
+    struct Forbidding;
+
+    impl AsyncRead for Forbidding {
+        fn poll_read(
+            self: Pin<&mut Self>,
+            _: &mut Context,
+            _: &mut ReadBuf,
+        ) -> Poll<io::Result<()>> {
+            Poll::Ready(Err(io::ErrorKind::PermissionDenied.into()))
+        }
+    }
+
+    impl Environment for Forbidding {
+        fn now(&self) -> Instant {
+            Instant::default()
+        }
+
+        fn sleep(&self, _: Duration) -> BoxFuture<'static, ()> {
+            pending().boxed()
+        }
+
+        fn spawn(&self, task: BoxFuture<'static, ()>) {
+            block_on(task);
+        }
+
+        fn random(&self) -> u64 {
+            0
+        }
+
+        fn connect(&self, _: &Address) -> BoxFuture<'static, io::Result<Box<dyn Socket>>> {
+            async { Ok(Box::new(tokio::io::join(Self, tokio::io::sink())) as _) }.boxed()
+        }
+
+        fn usage(&self) -> Usage {
+            Usage::default()
+        }
+    }
+
+    #[test]
+    fn no_error_of_an_open_socket_proves_that_a_request_was_not_acted_on() {
+        let rpc = Rpc::new(Runtime::new(Forbidding), ClusterId(1));
+        let reply = block_on(rpc.call(&Address::new("node:1"), &Identify));
+        assert_eq!(reply.unwrap_err(), RpcError::Lost);
     }
 }
