@@ -48,14 +48,17 @@ impl Server {
     async fn consume(self: &Rc<Self>, mut subscription: Subscription<'_>) -> Result<(), Trimmed> {
         let mut bytes_in_a_row = 0;
         loop {
-            if self.store.borrow().is_full() {
-                probe("storage: the window is full");
-                self.wait_for(|store| (!store.is_full()).then_some(())).await;
-            }
             let entries = subscription.next(self).await?;
             let Some(last) = entries.last() else { return Ok(()) };
             self.suffer_drill(last.mark.version).await;
-            self.apply(&entries).await;
+            let mut rest = &entries[..];
+            while !rest.is_empty() {
+                if self.store.borrow().is_full() {
+                    probe("storage: the window is full");
+                    self.wait_for(|store| (!store.is_full()).then_some(())).await;
+                }
+                rest = &rest[self.apply(rest).await..];
+            }
             bytes_in_a_row +=
                 entries.iter().map(|entry| entry.mutations.packed().len() + 64).sum::<usize>();
             if bytes_in_a_row >= BYTES_IN_A_ROW_MAX {
@@ -79,14 +82,14 @@ impl Server {
         }
     }
 
-    /// Safe to cancel: it applies all of `entries` or none.
-    async fn apply(self: &Rc<Self>, entries: &[Entry]) {
+    /// Applies the first of `entries` and says how many, or if it is cancelled, none.
+    async fn apply(self: &Rc<Self>, entries: &[Entry]) -> usize {
         let mut bases = Bases::default();
         while let Err(error) = self.gather(entries, &mut bases).await {
             self.on_read_error(error);
             self.host.runtime.sleep(READ_RETRY_AFTER).await;
         }
-        self.store.borrow_mut().apply(entries, &bases);
+        let entries = &entries[..self.store.borrow_mut().apply(entries, &bases)];
         let mut traffic = self.traffic.borrow_mut();
         for mutation in entries.iter().flat_map(|entry| entry.mutations.iter()) {
             traffic.on_write(mutation.key, mutation.key.len() + mutation.operand.len());
@@ -97,6 +100,7 @@ impl Server {
         if self.store.borrow().due().is_some() {
             self.changed.set(());
         }
+        entries.len()
     }
 
     async fn gather<'a>(

@@ -51,8 +51,10 @@ impl Store {
         Ok(cold)
     }
 
-    /// Applies the next entries, for which [`Self::gather`] has just found all `bases`.
-    pub fn apply(&mut self, entries: &[Entry], bases: &Bases) {
+    /// Applies the next entries, for which [`Self::gather`] has just found all `bases`. Returns
+    /// how many, since it stops when the window is full: a tiny append stores a whole new value.
+    pub fn apply(&mut self, entries: &[Entry], bases: &Bases) -> usize {
+        let before = self.applied.number;
         for entry in entries {
             assert_eq!(entry.mark.number, self.applied.number.next(), "gap in the commit stream");
             assert!(entry.mark.version > self.applied.version, "versions must rise");
@@ -63,9 +65,13 @@ impl Store {
                 self.apply_mutation(mutation, entry.mark.version, bases);
             }
             self.applied = entry.mark;
+            if self.is_full() {
+                break;
+            }
         }
         self.sizes.thin(&mut |key, value| self.window.put(key, value, self.applied.version));
         self.freeze_if_due();
+        self.applied.number.since(before) as usize
     }
 
     /// A range's snapshot already has the mutations up to its own version. Applying one of those

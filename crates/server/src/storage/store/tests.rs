@@ -134,3 +134,25 @@ fn a_flight_that_was_given_up_cannot_land() {
     story.store.end_flights(|_| true);
     assert!(!story.land(version));
 }
+
+#[test]
+fn small_appends_to_a_large_value_do_not_overrun_the_budget() {
+    let mut story = Story::new();
+    let version = story.store.take_off(&RANGE, Version(0));
+    assert!(story.store.land(RANGE, vec![(COUNTER.into(), vec![0; 90_000].into())]));
+    let append = |n| Entry {
+        mark: Mark { number: BatchNumber(n), version: version.plus(n) },
+        mutations: [Mutation::new(MutationKind::AppendIfFits, COUNTER, &[1])].into_iter().collect(),
+    };
+    let entries: Vec<_> = (1..=1000).map(append).collect();
+    while let rest @ [_, ..] = &entries[story.store.applied.number.0 as usize..] {
+        let mut bases = Bases::default();
+        assert!(story.store.gather(rest, &*story.engine, &mut bases).unwrap().is_empty());
+        story.store.apply(rest, &bases);
+        assert!(story.store.window.bytes() < 2 * story.store.budget_bytes);
+        story.write();
+    }
+    let stored = block_on(story.engine.get(vec![COUNTER.into()])).unwrap().remove(0);
+    let value = story.store.window.get(COUNTER, Version(1000)).unwrap_or(stored.as_deref());
+    assert_eq!(value.map(<[u8]>::len), Some(91_000));
+}
