@@ -68,3 +68,39 @@ during earlier trouble. Stand-ins now make way after five seconds.
 Seed 13256 at 58e8354. All of a cluster file's seeds but one had been removed, and that one came back
 with an empty disk. It knew nobody, so `status` and `configure` found no cluster. The controller now
 tells the seeds the record every two seconds.
+
+## A log answered for a team that it was not in
+
+Found by reading, then by a new fault in which two nodes come back at each other's addresses (1 seed
+in 1,500). Requests to a restarted log named only the generation, so with several teams the wrong
+stripe could answer. Storage panicked on the entries, and would have after every restart. By reading
+only: a search for a commit would have said "not committed", and with more disks swapped a recovery
+could have taken a wrong witness. Those requests now name the team, and any other disk counts as blank.
+
+## A socket error could pass for proof that a commit was not made
+
+Found by reading; the simulated network has no such error. `PermissionDenied` on an open connection
+was taken for a failed handshake, so every call in flight was "refused" and the retry loop would have
+run its commits again. Firewalls and security modules can give that error at any time. Handshakes end
+before a socket is handed over, so now every later error means "lost".
+
+## Small requests that took great amounts of memory
+
+Found by reading, and each now has a test.
+
+- Storage looked at its budget only between groups of up to 1,024 batches, and an append of one byte
+  stores a whole new value. A server catching up on a few such keys could take a gigabyte, and would
+  again after each restart. It now looks after every batch. Within *one* batch there is still no bound:
+  atomic operations on many different large values need all of those in memory.
+- Reads that had waited for one version were all answered at once, whether or not the caller was
+  reading. With 500 scans, a node passed its test's limit of 256 MiB twice over. Such reads are now
+  refused while the caller has 8 MiB unread.
+- One `Measure` of a few kilobytes, asking where to cut the same range 1,000 times, did the same. Cuts
+  are now given for one range at a time.
+
+## Three limits that nothing enforced
+
+Found by reading, and not reproduced. A register or identity over 1 MiB, which thousands of recoveries
+with the trim point pinned could make, was written but then read as damaged. The key of any read or
+clear could become a shard's bound, even one too long for the map. A caller that gave two streams one
+id left the first running for ever.

@@ -1,7 +1,7 @@
 //! The side of a connection that accepts and answers.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, btree_map::Entry},
     convert::Infallible,
     io,
     marker::PhantomData,
@@ -214,7 +214,13 @@ impl Session {
                 let open = self.open_requests.fetch_add(1, Relaxed);
                 let window = (kind == Kind::OpenStream).then(Signal::default);
                 if let Some(window) = &window {
-                    self.streams.lock().insert(id, window.clone());
+                    match self.streams.lock().entry(id) {
+                        Entry::Vacant(slot) => _ = slot.insert(window.clone()),
+                        // The first could never be told that its caller has gone.
+                        Entry::Occupied(_) => {
+                            return Err(frame::invalid("two streams with one id"));
+                        }
+                    }
                 }
                 let ticket = Ticket { session: self.clone(), id, window, answered: false };
                 if open < OPEN_REQUESTS_MAX {
@@ -331,6 +337,11 @@ impl<R: Request> Responder<R> {
 
     pub fn trust(&self) -> Trust {
         self.ticket.session.trust
+    }
+
+    /// Whether the caller has so much unread that a new request would not be read now.
+    pub fn is_backed_up(&self) -> bool {
+        self.ticket.session.outbox.queued_bytes() >= QUEUED_BYTES_MAX
     }
 
     /// Turns true when the caller's connection closes.

@@ -10,7 +10,6 @@ use ledgerline_runtime::{Disk, File};
 use serde::{Serialize, de::DeserializeOwned};
 
 const FORMAT: u8 = 1;
-const BYTES_MAX: usize = 1 << 20;
 
 pub struct TwinFile<T> {
     files: [Arc<dyn File>; 2],
@@ -34,7 +33,7 @@ impl<T: Serialize + DeserializeOwned> TwinFile<T> {
 
     async fn read(file: &dyn File) -> io::Result<Option<(u64, T)>> {
         let Some(&len) = file.read(0, 4).await?.first_chunk() else { return Ok(None) };
-        let bytes = file.read(4, BYTES_MAX.min(u32::from_le_bytes(len) as usize)).await?;
+        let bytes = file.read(4, u32::from_le_bytes(len) as usize).await?;
         decode(&bytes)
     }
 

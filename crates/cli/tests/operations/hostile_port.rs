@@ -2,10 +2,15 @@
 
 use std::{fs, time::Duration};
 
+use futures::future::join_all;
 use ledgerline_cli::local::LocalCluster;
 use ledgerline_protocol::{
-    Address, codec,
-    messages::{Request, control::Identify},
+    Address, KeyRange, codec,
+    messages::{
+        Request,
+        control::Identify,
+        storage::{Cut, Measure, Scan},
+    },
 };
 use ledgerline_runtime::{Socket, real};
 use rand::RngCore;
@@ -150,4 +155,41 @@ async fn another_protocol_version_is_told_so() {
     let mut answer = Vec::new();
     eventually(socket.read_to_end(&mut answer)).await.unwrap();
     assert!(String::from_utf8_lossy(&answer).contains("protocol version"));
+}
+
+/// Three nodes that all hold a megabyte, under long keys.
+async fn with_a_megabyte() -> Fixture {
+    let fixture = Fixture::start(|_| {}).await;
+    let fill = fixture.cluster.database().run(async |transaction| {
+        (0..=u8::MAX).for_each(|key| transaction.set([key / 2, key].repeat(1000), [key; 2000]));
+        Ok(())
+    });
+    eventually(fill).await.unwrap();
+    fixture
+}
+
+#[tokio::test]
+async fn reads_that_waited_for_one_version_are_not_all_answered_at_once() {
+    let mut fixture = with_a_megabyte().await;
+    let database = fixture.cluster.database();
+    let peer = database.rpc().peer(&fixture.cluster.plan().address(0));
+    for _ in 0..5 {
+        let version = eventually(database.run(|tx| tx.read_version())).await.unwrap().plus(1);
+        let (range, rows_max, bytes_max) = (KeyRange::USER, u32::MAX, u32::MAX);
+        let scan = Scan { version, range, reverse: false, rows_max, bytes_max, is_copy: false };
+        let replies: Vec<_> = (0..500).map(|_| peer.call(&scan)).collect();
+        increment(database).await;
+        eventually(join_all(replies)).await;
+    }
+    assert_alive_and_within_budget(&mut fixture.cluster);
+}
+
+#[tokio::test]
+async fn a_small_request_for_estimates_cannot_take_much_memory() {
+    let mut fixture = with_a_megabyte().await;
+    let (database, address) = (fixture.cluster.database(), fixture.cluster.plan().address(0));
+    let measure = Measure { ranges: vec![KeyRange::ALL; 1000], cut: Some(Cut::EveryBytes(1)) };
+    _ = eventually(database.rpc().call(&address, &measure)).await;
+    assert_eq!(increment(database).await, 1);
+    assert_alive_and_within_budget(&mut fixture.cluster);
 }

@@ -85,6 +85,8 @@ async fn send_one_of_each(peer: &Peer, now: Version) {
         bytes_max,
         is_copy: false,
     });
+    peer.call(&Measure { ranges: vec![range()], cut });
+    peer.call(&Measure { ranges: vec![KeyRange::ALL], cut });
     _ = eventually(peer.call(&Measure { ranges: vec![range(), KeyRange::ALL], cut })).await;
 }
 

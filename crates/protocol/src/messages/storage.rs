@@ -58,6 +58,15 @@ pub struct Measure {
     pub cut: Option<Cut>,
 }
 
+impl Measure {
+    const RANGES_MAX: usize = 1024;
+
+    /// One that is not goes unanswered, since its answer could be of any size.
+    pub fn is_within_limits(&self) -> bool {
+        self.ranges.len() <= if self.cut.is_some() { 1 } else { Self::RANGES_MAX }
+    }
+}
+
 /// Asks where a range could be cut.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Cut {

@@ -147,6 +147,7 @@ impl Storage {
             Measure::TAG => {
                 if let (Some((request, responder)), Ok(server)) =
                     (incoming.call::<Measure>(), self.server())
+                    && request.is_within_limits()
                 {
                     responder.send(&server.measure(&request));
                 }

@@ -97,7 +97,11 @@ impl Server {
         let now = self.host.runtime.now();
         for (since, read) in ready {
             self.host.metrics.stages.read_parked.record(now - since);
-            self.on_read(read);
+            // Thousands may have waited, and each answer may be a megabyte.
+            match read.is_backed_up() {
+                true => read.refuse(ReadError::Overloaded),
+                false => self.on_read(read),
+            }
         }
     }
 

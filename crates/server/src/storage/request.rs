@@ -21,6 +21,14 @@ impl Read {
         }
     }
 
+    pub fn is_backed_up(&self) -> bool {
+        match self {
+            Self::Get(_, responder) => responder.is_backed_up(),
+            Self::Scan(_, responder) => responder.is_backed_up(),
+            Self::Digest(_, responder) => responder.is_backed_up(),
+        }
+    }
+
     pub fn refuse(self, error: ReadError) {
         match self {
             Self::Get(_, responder) => responder.send(&Err(error)),

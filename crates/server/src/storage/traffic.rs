@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use ledgerline_protocol::KeyRange;
+use ledgerline_protocol::{KeyRange, limits::KEY_BYTES_MAX};
 use ledgerline_runtime::{Instant, Runtime};
 
 use super::window::Key;
@@ -77,7 +77,9 @@ impl Traffic {
         let scale = 1.0 / -(-(own_weight as f64) / self.interval as f64).exp_m1();
         let [weight, reads, written_bytes] =
             [own_weight, reads, bytes].map(|n| (n as f64 * scale).round() as u64);
-        self.samples.push_back(Sample { at, key: key.into(), weight, reads, written_bytes });
+        // It may become a shard's bound, and a read or a clear can name a key of any length.
+        let key = key[..key.len().min(KEY_BYTES_MAX)].into();
+        self.samples.push_back(Sample { at, key, weight, reads, written_bytes });
         self.weight += weight;
         self.interval = self.weight / SAMPLES as u64;
         self.countdown =
