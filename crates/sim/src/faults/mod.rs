@@ -50,7 +50,7 @@ enum Fault {
 }
 
 /// Each with its usual weight.
-const FAULTS: [(Fault, usize); 26] = [
+const FAULTS: [(Fault, usize); 27] = [
     (Fault::Crash, 8),
     (Fault::PowerCut, 4),
     (Fault::Blackout, 2),
