@@ -48,6 +48,32 @@ impl Findings {
     pub fn is_clean(&self) -> bool {
         self.mismatches.is_empty() && self.unverified.is_empty()
     }
+
+    /// Takes in the answers to one request, and returns the key up to which they reach.
+    fn judge(
+        &mut self,
+        Digest { version, mut range }: Digest,
+        answers: impl Iterator<Item = (Address, Result<Digested, String>)>,
+    ) -> Key {
+        let mut digests = Vec::new();
+        for (owner, answer) in answers {
+            match answer {
+                Ok(digest) => digests.push((owner, digest)),
+                Err(reason) => _ = self.unverified.insert(owner, reason),
+            }
+        }
+        let Some((_, first)) = digests.iter().min_by_key(|(_, digest)| &digest.end) else {
+            return range.end;
+        };
+        self.rows += first.rows;
+        self.bytes += first.bytes;
+        range.end = first.end.clone();
+        let differ = digests.iter().any(|(_, digest)| digest != first);
+        if differ && self.mismatches.len() < MISMATCHES_LISTED_MAX {
+            self.mismatches.push(Mismatch { range: range.clone(), version, digests });
+        }
+        range.end
+    }
 }
 
 /// Needs an operator's rights. `on_progress` is told the findings so far after each shard.
@@ -113,7 +139,7 @@ impl Checker {
             let answers = join_all(owners.iter().map(|owner| self.ask(owner, &request))).await;
             let is_final = attempts >= ATTEMPTS || answers.iter().all(|answer| answer.is_ok());
             if is_final {
-                return Ok(self.judge(request, owners.into_iter().zip(answers)));
+                return Ok(self.findings.lock().judge(request, owners.into_iter().zip(answers)));
             }
             self.database.runtime().sleep(RETRY_AFTER).await;
         }
@@ -145,30 +171,28 @@ impl Checker {
             Err(_) => Err("did not answer in time".into()),
         }
     }
+}
 
-    fn judge(
-        &self,
-        Digest { version, mut range }: Digest,
-        answers: impl Iterator<Item = (Address, Result<Digested, String>)>,
-    ) -> Key {
-        let mut findings = self.findings.lock();
-        let mut digests = Vec::new();
-        for (owner, answer) in answers {
-            match answer {
-                Ok(digest) => digests.push((owner, digest)),
-                Err(reason) => _ = findings.unverified.insert(owner, reason),
-            }
-        }
-        let Some((_, first)) = digests.iter().min_by_key(|(_, digest)| &digest.end) else {
-            return range.end;
-        };
-        findings.rows += first.rows;
-        findings.bytes += first.bytes;
-        range.end = first.end.clone();
-        let differ = digests.iter().any(|(_, digest)| digest != first);
-        if differ && findings.mismatches.len() < MISMATCHES_LISTED_MAX {
-            findings.mismatches.push(Mismatch { range: range.clone(), version, digests });
-        }
-        range.end
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn judged(checksums: [Result<u64, &str>; 3]) -> Findings {
+        let digest = |checksum| Digested { end: "m".into(), rows: 1, bytes: 2, checksum };
+        let answers = checksums.map(|checksum| checksum.map(digest).map_err(String::from));
+        let answers = ["a:1", "b:1", "c:1"].map(Address::new).into_iter().zip(answers);
+        let mut findings = Findings::default();
+        let request = Digest { version: Version(1), range: KeyRange::USER };
+        assert_eq!(findings.judge(request, answers), "m");
+        findings
+    }
+
+    #[test]
+    fn only_three_equal_answers_are_clean() {
+        assert!(judged([Ok(1), Ok(1), Ok(1)]).is_clean());
+        assert_eq!(judged([Ok(1), Ok(1), Ok(2)]).mismatches[0].range, KeyRange::new("", "m"));
+        let partial = judged([Err("is down"), Ok(1), Ok(1)]);
+        assert!(!partial.is_clean() && partial.mismatches.is_empty());
+        assert_eq!(judged([Err("is down"), Ok(1), Ok(2)]).mismatches.len(), 1);
     }
 }
