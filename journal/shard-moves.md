@@ -1,0 +1,58 @@
+# The pace of moves, and large maps
+
+Figures are from `cargo bench -p ledgerline-cli --bench scenarios`, one run each. "Busy" is a 32-core
+machine shared with builds, at a load average of 30 to 60. "Quiet" is one that ran nothing else. In
+both, all nodes share one disk.
+
+## Pace
+
+Wanted: 100 MB/s for each destination when idle, and under load, save p99 within twice its usual value.
+
+**Each destination paces itself** (until bdf4aa4): when batches come close together, it pauses for twice
+as long as each chunk took. With one new node that was enough: p99 rose 1.9 times, at 29 MB/s (busy).
+With eleven new nodes, p99 was 3.0 s and 1.7 s in two runs, against 30-45 ms. We first suspected the
+clients' location cache. The nodes' logs showed otherwise: logs were reported stuck, and recoveries
+followed. Each destination judged only its own round trips, and synced after every shard.
+
+**One budget for the cluster** (bdf4aa4, kept): the distributor allows 16 MB/s plus as much as clients
+are having written, shared among the destinations, and no limit when idle. Finished shards share a sync.
+The same growth then had a p99 of 43 ms, against 38 ms afterwards (busy), and took 24 s instead of 9-13.
+
+Feedback on commit latency was not built. It needs a "usual" p99 to steer by, and ours varied between
+7 and 160 ms with nothing moving.
+
+Quiet, at d651edb:
+
+| | speed | save p99, and its usual value |
+|---|---|---|
+| one new node, idle | 197 MB/s | |
+| one new node, 3,000 saves/s | 43 MB/s | 14.2 ms; 12.5-15.1 |
+| eleven new nodes, 4,000 saves/s | 14 s in all | 18.1 ms; 11.3-13.9 |
+| two nodes wiped, and two more; repairs at four times the budget | | 46.7 and 26.5 ms; 11.3-11.9 |
+| the same at twice the budget (f04e0ff, kept), on the busy machine | | 35.4 and 55.4 ms; 13.9-19.9 |
+
+So routine moves meet the target, and the ten seconds after a double wipe do not. Those include the kills
+themselves and any recovery, and we have not told their part from that of the copying. Nor do these two
+runs show that the slower repair is any gentler.
+
+## 160,000 shards
+
+`large-map` writes a map of empty shards, dealt out so that each of six servers follows about 4,000
+separate ranges, as each of 120 would. It found two things that no small cluster shows.
+
+- Storage compared all of its ranges, several times, for each chunk that it copied, and once in
+  quadratic time. Writing the map had not finished after four minutes. It now keeps the difference between
+  what it is assigned and what it holds, and the map is written in 37 s.
+- The median pause of nine recoveries was 22 ms against 9 ms with two shards (busy), which is over the
+  target of twice. Each server sends its ranges to the logs twice in a recovery, and a `Vec<KeyRange>` cost
+  two allocations a range to decode. With the ranges in two buffers (d275cb0): 12 ms against 9 ms (quiet).
+  The machines differ, so the gain is not all the change's.
+
+Left as they are:
+
+- Logs do not hold the subscribers' ranges ahead of a recovery. By arithmetic, at 120 servers and eight
+  teams a log would take in about 20 MB of them, or some 20 ms at 10 Gbit/s. If that shows, name each
+  list by its hash, since most logs outlive a recovery.
+- Storage writes its whole list of ranges with each copied chunk: about 280 KB at 4,000 ranges.
+- A new distributor measures every shard before it splits or balances: 20 s at best for this map.
+  Repairs and trimming start at once.
