@@ -47,3 +47,15 @@ A false alarm costs as much as a bug, so no fault may lose synced data on three 
 We had one false alarm anyway. The harness briefly required a `machine` field for every node in
 `status --json`, which is absent for a node that the answering one has not heard from, and so took
 those answers for silence. It now goes by addresses.
+
+## What it found
+
+On one busy machine, between d275cb0 and a3b0caa: no broken promise in 54 runs, with 1,022 faults,
+7.8 million acknowledged commits, 577,000 unknown ones and 20.7 million reads compared. Three more runs
+raised only the false alarm above, and their seeds passed once the harness was fixed. The runs include
+15 floods, each with about 75,000 commits in flight, and 33 power cuts with two old logs.
+
+Three waits stayed within its limit of a minute, but are unexplained: to commit and read every key
+usually takes a second, and once took 6 s (after a kill and a freeze), once 7 s and once 17 s (with
+150,000 keys, after machines were destroyed). The machine's load was in the hundreds. Four runs
+aimed at the first case did not repeat it.
