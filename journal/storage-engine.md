@@ -45,16 +45,28 @@ which every compaction rewrites. They do cut cold reads by 40%, because keys and
 try them again where the disk is the limit. Universal compaction is a tenth cheaper but can need twice the disk.
 We keep plain levels.
 
+## Smooth writes
+
+A log's sync waits behind other writes to its disk, so files are written back in strict steps of
+256 KB, and servers stagger their flushes (`ad65c51`). On the shared machine a rate limit looked like a large gain
+(save p99 of 48 ms against 314). A quiet one said otherwise. This is `bbb8fa5` with 16 nodes on 16 cores and one
+disk, at 24,000 saves a second for 35 s after 20 s of warm-up, one run a row:
+
+| | save p99, ms | p99.9 | saves per CPU-second |
+|---|---|---|---|
+| **as shipped**, first and last run | 17.0, 18.5 | 28, 44 | 2,621, 2,742 |
+| direct I/O for flushes and compactions | 18.6 | 35 | 2,656 |
+| a limit of 64 MB/s (the host was busier in this run) | 26.5 | 40 | 2,317 |
+| both | 30.6 | 53 | 2,431 |
+| the allocator never returns memory | 36.2 | 113 | 2,530 |
+
+None was kept. The steps and the staggering were not measured on their own.
+
 ## Other findings
 
 - **Range clears.** With a range clear in every save, as some record layers do, and 1,000 MB of cached data,
   turning the small ones into deletes took the total from 92 to 80, and p99.9 of an event-loop turn from
   1.6 to 0.8 ms. With 100 MB it cost about 3 µs. Kept.
-- **Smooth writes.** A log's sync waits behind other writes to its disk, so files are written back in strict steps of 256 KB,
-  and servers stagger their flushes. On five nodes at 7,000 saves a second, save p99 was 314 ms before, 48 ms with
-  such steps and a limit of 64 MB/s, and 40 ms with direct I/O and that limit. But those runs were
-  minutes apart, under other people's load, and prove little. The limit was not kept, since it would cap
-  moves and bulk loads; RocksDB's self-tuning one takes too long to rise.
 - **The allocator.** Under glibc, RocksDB's threads held 475 MB against a budget of 193 MB. It now uses mimalloc.
 - **A full disk.** Opening RocksDB takes a little space, so reopening after a failed write would have ended
   reads too. It now falls back to opening read-only. `tests/disk_faults.rs` checks this, and power cuts, on ext4.

@@ -55,7 +55,7 @@ I blamed the doubling of one long vector and the freeing of a segment, and made 
 (`38c2097`). The longest turns stayed. Most of them come while the heap grows and take 5 to 7 ms, which
 points to this virtual machine backing a fresh huge page. Without huge pages, the CPU cost rose by
 up to a quarter and the stalls were longer. `MIMALLOC_PURGE_DELAY=-1` removed most of those after the warm-up in one run
-but not in two others, and on a cluster it cost 130 MB a node for no visible gain. This is still open.
+but not in two others, and on a cluster it cost 130 MB a node and p99 was worse. This is still open.
 
 ## Queues
 
