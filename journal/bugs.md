@@ -90,8 +90,7 @@ Found by reading, and each now has a test.
 
 - Storage looked at its budget only between groups of up to 1,024 batches, and an append of one byte
   stores a whole new value. A server catching up on a few such keys could take a gigabyte, and would
-  again after each restart. It now looks after every batch. Within *one* batch there is still no bound:
-  atomic operations on many different large values need all of those in memory.
+  again after each restart. It now looks after every batch.
 - Reads that had waited for one version were all answered at once, whether or not the caller was
   reading. With 500 scans, a node passed its test's limit of 256 MiB twice over. Such reads are now
   refused while the caller has 8 MiB unread.
@@ -104,3 +103,12 @@ Found by reading, and not reproduced. A register or identity over 1 MiB, which t
 with the trim point pinned could make, was written but then read as damaged. The key of any read or
 clear could become a shard's bound, even one too long for the map. A caller that gave two streams one
 id left the first running for ever.
+
+## One small transaction could take more memory than its replicas had, at every restart
+
+Found by reading. One transaction appended a byte to each of 1,500 values of 99 kB, and a node with a
+limit of 256 MiB took 648. All three replicas apply the same batch, and replay it after a crash, so a
+larger one would have lost them the shard for good. A proxy cannot refuse it, since it does not know
+the values' sizes. Storage now applies such a batch to one slice of its keys at a time, and treats each
+slice as it does a copied chunk (`storage/store/heavy.rs`). Only 3 seeds in 500 get there,
+so the simulator was also run with the threshold set to zero: 1,500 seeds passed, 656 of them through slices.

@@ -5,7 +5,9 @@ use std::{fs, time::Duration};
 use futures::future::join_all;
 use ledgerline_cli::local::LocalCluster;
 use ledgerline_protocol::{
-    Address, KeyRange, codec,
+    Address, KeyRange,
+    MutationKind::AppendIfFits,
+    codec,
     messages::{
         Request,
         control::Identify,
@@ -191,5 +193,29 @@ async fn a_small_request_for_estimates_cannot_take_much_memory() {
     let measure = Measure { ranges: vec![KeyRange::ALL; 1000], cut: Some(Cut::EveryBytes(1)) };
     _ = eventually(database.rpc().call(&address, &measure)).await;
     assert_eq!(increment(database).await, 1);
+    assert_alive_and_within_budget(&mut fixture.cluster);
+}
+
+#[tokio::test]
+async fn one_small_transaction_may_append_to_more_than_fits_in_memory() {
+    const KEYS: u16 = 1500;
+    let mut fixture = Fixture::start(|_| {}).await;
+    let database = fixture.cluster.database();
+    for first in (0..KEYS).step_by(10) {
+        let fill = database.run(async |transaction| {
+            (first..first + 10).for_each(|key| transaction.set(key.to_be_bytes(), [0; 99_000]));
+            Ok(())
+        });
+        eventually(fill).await.unwrap();
+    }
+    let append = database.run(async |transaction| {
+        (0..KEYS).for_each(|key| transaction.atomic(AppendIfFits, key.to_be_bytes(), "!"));
+        Ok(())
+    });
+    eventually(append).await.unwrap();
+    for key in (0..KEYS).step_by(7) {
+        let value = eventually(database.run(|tx| tx.get(key.to_be_bytes()))).await.unwrap();
+        assert_eq!(value.map(|value| value.len()), Some(99_001));
+    }
     assert_alive_and_within_budget(&mut fixture.cluster);
 }

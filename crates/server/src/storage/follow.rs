@@ -18,6 +18,7 @@ use crate::host::Host;
 const READ_RETRY_AFTER: Duration = Duration::from_millis(100);
 /// Cold reads go to the engine in groups, which its threads work on side by side.
 const COLD_KEYS_IN_A_GROUP: usize = 8;
+const COLD_KEYS_AT_ONCE: usize = 128;
 /// After applying this much, a server that is catching up lets the node's other work in.
 const BYTES_IN_A_ROW_MAX: usize = 128 << 10;
 
@@ -84,11 +85,7 @@ impl Server {
 
     /// Applies the first of `entries` and says how many, or if it is cancelled, none.
     async fn apply(self: &Rc<Self>, entries: &[Entry]) -> usize {
-        let mut bases = Bases::default();
-        while let Err(error) = self.gather(entries, &mut bases).await {
-            self.on_read_error(error);
-            self.host.runtime.sleep(READ_RETRY_AFTER).await;
-        }
+        let (entries, bases) = self.gather_what_fits(entries).await;
         let entries = &entries[..self.store.borrow_mut().apply(entries, &bases)];
         let mut traffic = self.traffic.borrow_mut();
         for mutation in entries.iter().flat_map(|entry| entry.mutations.iter()) {
@@ -103,6 +100,24 @@ impl Server {
         entries.len()
     }
 
+    async fn gather_what_fits<'a>(&self, mut entries: &'a [Entry]) -> (&'a [Entry], Bases<'a>) {
+        let mut bases = Bases::default();
+        loop {
+            while let Err(error) = self.gather(entries, &mut bases).await {
+                self.on_read_error(error);
+                self.host.runtime.sleep(READ_RETRY_AFTER).await;
+            }
+            if !self.store.borrow().is_too_heavy(&bases) {
+                return (entries, bases);
+            }
+            (entries, bases) = match entries {
+                [only] => (entries, self.store.borrow().lighter(only, &bases)),
+                _ => (&entries[..entries.len() / 2], Bases::default()),
+            };
+            yield_now().await;
+        }
+    }
+
     async fn gather<'a>(
         &self,
         entries: &'a [Entry],
@@ -114,12 +129,19 @@ impl Server {
             if cold.is_empty() {
                 return Ok(());
             }
-            let groups = cold
-                .chunks(COLD_KEYS_IN_A_GROUP)
-                .map(|keys| keys.iter().map(|key| key.to_vec()).collect());
-            let values = try_join_all(groups.map(|keys| self.engine.get(keys))).await?;
-            self.check_engine()?;
-            bases.extend(cold.into_iter().zip(values.into_iter().flatten()));
+            for cold in cold.chunks(COLD_KEYS_AT_ONCE) {
+                let groups = cold
+                    .chunks(COLD_KEYS_IN_A_GROUP)
+                    .map(|keys| keys.iter().map(|key| key.to_vec()).collect());
+                let values = try_join_all(groups.map(|keys| self.engine.get(keys))).await?;
+                self.check_engine()?;
+                cold.iter()
+                    .zip(values.into_iter().flatten())
+                    .for_each(|(key, value)| bases.insert(key, value));
+                if self.store.borrow().is_too_heavy(bases) {
+                    return Ok(());
+                }
+            }
         }
     }
 }

@@ -8,18 +8,32 @@ use std::ops::Range;
 
 use ledgerline_engine::{Cached, Engine, Result};
 use ledgerline_protocol::messages::log::Entry;
-use ledgerline_protocol::{Mutation, MutationKind, Version, atomic};
+use ledgerline_protocol::{KeyRange, Mutation, MutationKind, Version, atomic};
 use rustc_hash::FxHashMap;
 
 use super::Store;
 use crate::storage::window::LATEST;
 
 /// The values of keys that the window knows nothing of. Only applying an entry can change them.
-pub type Bases<'a> = FxHashMap<&'a [u8], Option<Vec<u8>>>;
+#[derive(Default)]
+pub struct Bases<'a> {
+    pub(super) values: FxHashMap<&'a [u8], Option<Vec<u8>>>,
+    pub(super) bytes: usize,
+    /// The only keys that are to be applied, if the entry is too heavy for all.
+    pub(super) slice: Option<KeyRange>,
+}
+
+impl<'a> Bases<'a> {
+    pub fn insert(&mut self, key: &'a [u8], value: Option<Vec<u8>>) {
+        self.bytes += value.as_ref().map_or(0, Vec::len);
+        self.values.insert(key, value);
+    }
+}
 
 impl Store {
     /// Adds to `bases` what applying `entries` now would need. Returns the keys for which it would
-    /// have had to wait: read those from the engine, and try again.
+    /// have had to wait: read those from the engine, and try again. It gives up, and returns
+    /// none, once [`Self::is_too_heavy`].
     pub fn gather<'a>(
         &self,
         entries: &'a [Entry],
@@ -27,13 +41,14 @@ impl Store {
         bases: &mut Bases<'a>,
     ) -> Result<Vec<&'a [u8]>> {
         let mut cold = Vec::new();
-        for Mutation { kind, key, .. } in entries.iter().flat_map(|entry| entry.mutations.iter()) {
-            if matches!(kind, MutationKind::Set | MutationKind::Clear | MutationKind::ClearRange)
-                || bases.contains_key(key)
-                || self.held.get(key).is_none()
-                || self.window.get(key, LATEST).is_some()
-            {
+        let mutations = entries
+            .iter()
+            .flat_map(|entry| entry.mutations.iter().map(|m| (m, entry.mark.version)));
+        for (mutation @ Mutation { key, .. }, version) in mutations {
+            if !self.lacks_base(mutation, version, bases) || bases.values.contains_key(key) {
                 continue;
+            } else if self.is_too_heavy(bases) {
+                return Ok(Vec::new());
             }
             if let Some((_, copy)) = self.unwritten_copies().find(|(range, _)| range.contains(key))
             {
@@ -42,7 +57,7 @@ impl Store {
             }
             let mut value = Vec::new();
             match engine.get_cached(key, &mut value)? {
-                Cached::Hit(exists) => _ = bases.insert(key, exists.then_some(value)),
+                Cached::Hit(exists) => bases.insert(key, exists.then_some(value)),
                 Cached::Cold => cold.push(key),
             }
         }
@@ -51,9 +66,25 @@ impl Store {
         Ok(cold)
     }
 
+    pub(super) fn lacks_base(
+        &self,
+        Mutation { kind, key, .. }: Mutation,
+        version: Version,
+        bases: &Bases,
+    ) -> bool {
+        !matches!(kind, MutationKind::Set | MutationKind::Clear | MutationKind::ClearRange)
+            && bases.slice.as_ref().is_none_or(|slice| slice.contains(key))
+            && self.held.get(key).is_some_and(|snapshot| snapshot < version)
+            && self.window.get(key, LATEST).is_none()
+    }
+
     /// Applies the next entries, for which [`Self::gather`] has just found all `bases`. Returns
     /// how many, since it stops when the window is full: a tiny append stores a whole new value.
     pub fn apply(&mut self, entries: &[Entry], bases: &Bases) -> usize {
+        if let Some(slice) = &bases.slice {
+            self.apply_ahead(&entries[0], slice, bases);
+            return 0;
+        }
         let before = self.applied.number;
         for entry in entries {
             assert_eq!(entry.mark.number, self.applied.number.next(), "gap in the commit stream");
@@ -76,7 +107,7 @@ impl Store {
 
     /// A range's snapshot already has the mutations up to its own version. Applying one of those
     /// again would repeat an atomic add.
-    fn apply_mutation(
+    pub(super) fn apply_mutation(
         &mut self,
         Mutation { kind, key, operand }: Mutation,
         version: Version,
@@ -95,7 +126,8 @@ impl Store {
             MutationKind::Set => self.put(key, Some(operand), version),
             MutationKind::Clear | MutationKind::ClearRange => self.put(key, None, version),
             _ => {
-                let old = self.window.get(key, LATEST).unwrap_or_else(|| bases[key].as_deref());
+                let old =
+                    self.window.get(key, LATEST).unwrap_or_else(|| bases.values[key].as_deref());
                 self.put(key, atomic::apply(kind, old, operand).as_deref(), version);
             }
         }

@@ -9,6 +9,7 @@
 
 mod apply;
 mod copies;
+mod heavy;
 #[cfg(test)]
 mod tests;
 
@@ -41,8 +42,9 @@ pub struct Unwritten {
 
 #[derive(Clone)]
 pub enum Source {
-    /// The commit stream up to `position`, during which some ranges were dropped.
-    Stream { position: Mark, dropped: Vec<KeyRange> },
+    /// The commit stream up to `position`, during which some ranges were dropped. Those
+    /// `ahead` have had the next batch too: see [`heavy`].
+    Stream { position: Mark, dropped: Vec<KeyRange>, ahead: Vec<(KeyRange, Version)> },
     /// A chunk copied from another server.
     Copy { range: KeyRange, version: Version, is_last: bool },
 }
@@ -68,9 +70,10 @@ impl Manifest {
     /// Takes note that the engine has been given a segment from `source`.
     pub fn advance(&mut self, source: &Source) {
         match source {
-            Source::Stream { position, dropped } => {
+            Source::Stream { position, dropped, ahead } => {
                 self.position = *position;
                 dropped.iter().for_each(|range| self.held.remove(range));
+                ahead.iter().for_each(|(range, at)| self.held.insert(range.clone(), *at));
                 self.held.forget_up_to(position.version);
             }
             Source::Copy { range, version, .. } => self.held.insert(range.clone(), *version),
@@ -194,12 +197,14 @@ impl Store {
     fn freeze_if_due(&mut self) {
         if self.applied.version >= self.top_ends || self.window.top_bytes() >= self.budget_bytes / 4
         {
-            self.top_ends = self.applied.version.plus(self.window_versions);
-            let source = Source::Stream {
-                position: self.applied,
-                dropped: std::mem::take(&mut self.top_dropped),
-            };
-            self.unwritten.push_back(Unwritten { segment: self.window.freeze(), source });
+            self.freeze(Vec::new());
         }
+    }
+
+    fn freeze(&mut self, ahead: Vec<(KeyRange, Version)>) {
+        self.top_ends = self.applied.version.plus(self.window_versions);
+        let dropped = std::mem::take(&mut self.top_dropped);
+        let source = Source::Stream { position: self.applied, dropped, ahead };
+        self.unwritten.push_back(Unwritten { segment: self.window.freeze(), source });
     }
 }

@@ -156,3 +156,39 @@ fn small_appends_to_a_large_value_do_not_overrun_the_budget() {
     let value = story.store.window.get(COUNTER, Version(1000)).unwrap_or(stored.as_deref());
     assert_eq!(value.map(<[u8]>::len), Some(91_000));
 }
+
+#[test]
+fn a_heavy_batch_is_applied_once_in_slices_even_across_restarts() {
+    let mut story = Story::new();
+    let keys: Vec<_> = (0..200).map(|key| [b'c', key]).collect();
+    story.store.take_off(&RANGE, Version(0));
+    let rows = keys.iter().map(|key| (key.to_vec().into(), vec![0; 20_000].into()));
+    assert!(story.store.land(RANGE, rows.collect()));
+    story.write();
+    let clear = Mutation::new(MutationKind::ClearRange, &keys[50], &keys[150]);
+    let appends = keys.iter().rev().map(|key| Mutation::new(MutationKind::AppendIfFits, key, b"!"));
+    let mutations = appends.clone().chain([clear]).chain(appends).collect();
+    let entries = [Entry { mark: Mark { number: BatchNumber(1), version: Version(1) }, mutations }];
+
+    let mut bases = Bases::default();
+    while story.store.applied != entries[0].mark {
+        assert!(story.store.gather(&entries, &*story.engine, &mut bases).unwrap().is_empty());
+        if story.store.is_too_heavy(&bases) {
+            bases = story.store.lighter(&entries[0], &bases);
+            continue;
+        }
+        story.store.apply(&entries, &std::mem::take(&mut bases));
+        assert!(!story.store.is_full());
+        assert_eq!(story.store.check_key(&keys[0], Version(0)), Err(ReadError::NotHere));
+        let before = story.manifest.clone();
+        story.write();
+        if story.manifest != before {
+            story.restart();
+        }
+    }
+    for (index, key) in keys.iter().enumerate() {
+        let stored = block_on(story.engine.get(vec![key.to_vec()])).unwrap().remove(0);
+        let value = story.store.window.get(key, Version(1)).unwrap_or(stored.as_deref());
+        assert_eq!(value.unwrap().len(), if (50..150).contains(&index) { 1 } else { 20_002 });
+    }
+}
