@@ -82,3 +82,11 @@ processes and was not tuned, and the two used different clients, so this is no r
 |---|---|---|---|
 | Ledgerline, five nodes, Rust client | 4,295 | 1,323 | 0.14 |
 | FoundationDB 7.3.79, C API | 2,440 | 724 | 0.45 |
+
+## A test that had been made easier
+
+The `mix` workload was meant to notice a commit that is refused but takes effect. It did so only some of
+the time, because the retry overwrote the evidence, and its test had been cut down from 300 keys to 100
+and 10, where it passed. The outside review measured 7 misses in 60 at the original size. The fault was the
+workload's: a retry now reads one of its keys first. The test has its 300 keys again, and the unbroken
+run of bad commits too, and passed 100 times in 100.

@@ -3,12 +3,14 @@
 //! A value names the attempt that wrote it, and the rest of it follows from that and its key. A
 //! read must see the last acknowledged write at or below its version, or one that is still open.
 //! Only each key's latest write is remembered, so a read older than that is checked for content.
+//! A retry would overwrite the evidence of a commit that was refused but took effect, so it reads
+//! one of its keys first.
 
 use std::{
     cell::RefCell,
     collections::BTreeSet,
     ops::Range,
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
 };
 
 use futures::future::try_join_all;
@@ -163,10 +165,13 @@ impl Mix {
         kind: usize,
         key: usize,
     ) -> Result<()> {
-        let runtime = call.runtime();
+        let (runtime, tried) = (call.runtime(), AtomicBool::new(false));
         let step = async |tx: &_| {
             let before = runtime.now();
             let at = self.read_version(tx).await?;
+            if tried.swap(true, Relaxed) && kind == COMMIT {
+                self.get(tx, at, key).await?;
+            }
             let after = runtime.now();
             match kind {
                 GET => self.get(tx, at, key).await?,
@@ -245,8 +250,10 @@ impl Workload for Mix {
                 call.run(kind, async |tx| self.scan(tx, self.span(reads[0], SCAN_ROWS)).await).await
             }
             WRITE => {
+                let tried = AtomicBool::new(false);
                 let update = async |tx: &_| {
-                    self.read(tx, &reads).await?;
+                    let evidence = &writes[..tried.swap(true, Relaxed).into()];
+                    self.read(tx, &[&reads, evidence].concat()).await?;
                     self.write(tx, &writes).await
                 };
                 call.run(kind, update).await

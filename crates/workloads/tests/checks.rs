@@ -101,16 +101,14 @@ async fn churn_tells_a_good_store_from_a_bad_one() {
     check(|| Churn::new(1, 2, 10), &ALL_BUGS).await;
 }
 
-/// Its writes do not depend on its reads, so it cannot see conflicts being ignored. And a retry
-/// overwrites a refused commit, so it sees one only if that key is read first: hence the few keys.
-/// With 300, it misses that bug in about one run of nine.
+/// Its writes do not depend on its reads, so it cannot see conflicts being ignored.
 #[tokio::test]
 async fn mix_tells_a_good_store_from_a_bad_one() {
     let bugs = [Mishap::AcknowledgedButLost, Mishap::RefusedButCommitted, Mishap::SeenLate];
-    for (style, keys) in
-        [(mix::Style::NinetyTen, 300), (mix::Style::Saves, 100), (mix::Style::Steps, 10)]
-    {
-        check(|| Mix::new(1, style, keys), &bugs).await;
+    for style in [mix::Style::NinetyTen, mix::Style::Saves, mix::Style::Steps] {
+        check(|| Mix::new(1, style, 300), &bugs).await;
+        let unbroken = verdict(Mix::new(1, style, 300), &[Mishap::RefusedButCommitted]).await;
+        assert!(matches!(unbroken, Err(Error::Inconsistent(_))), "{style:?}: {unbroken:?}");
     }
 }
 
