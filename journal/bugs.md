@@ -112,3 +112,8 @@ larger one would have lost them the shard for good. A proxy cannot refuse it, si
 the values' sizes. Storage now applies such a batch to one slice of its keys at a time, and treats each
 slice as it does a copied chunk (`storage/store/heavy.rs`). Only 3 seeds in 500 get there,
 so the simulator was also run with the threshold set to zero: 1,500 seeds passed, 656 of them through slices.
+## A log on a full disk stopped all commits, with machines to spare
+
+Seed 42299 at a3b0caa. Two of five disks were full. Once their storage had been drained they reported no
+error, so they were made logs again, and admission then refused every commit because a log's disk was
+nearly full. Placement now avoids disks near the reserve, and a log below it is replaced if it can be.

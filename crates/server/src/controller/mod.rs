@@ -119,7 +119,7 @@ impl Controller {
             ballot,
             elected: now,
             view: Signal::new(Rc::new(view)),
-            roster: Signal::default(),
+            roster: Signal::new(Roster::new(host.settings.disk_reserve_bytes)),
             beats: RefCell::default(),
             news: Signal::default(),
             complaint: Cell::default(),

@@ -26,6 +26,7 @@ pub struct Placement {
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Flaws {
     pub unwelcome: usize,
+    full_logs: usize,
     misshapen: usize,
     misclassed: usize,
     crowded: usize,
@@ -53,17 +54,21 @@ impl Placement {
             let process = member.process();
             (process.address == *controller, !incumbents.contains(process))
         });
+        // With a margin, so that a log that made way for being full is not soon called back.
+        let is_cramped = |m: &Member| m.report.disk_free_bytes < 2 * roster.disk_reserve_bytes;
         let rank = |member: &Member, roles: usize| {
             let unwelcome = member.is_unwelcome(configuration);
             let blame = roster.blame_of(&member.process().address, now);
             let class = member.info.class;
-            (unwelcome, blame, class == NodeClass::Storage, roles, class == NodeClass::Any)
+            let unfit = (unwelcome, is_cramped(member), blame);
+            (unfit, class == NodeClass::Storage, roles, class == NodeClass::Any)
         };
 
         let shape = Shape::wanted(roster, record);
         // Fewer teams are better than one that cannot work.
         let is_spare = |member: &Member| {
             !member.is_unwelcome(configuration)
+                && !is_cramped(member)
                 && roster.blame_of(&member.process().address, now) < BLAME_OF_A_FAULT
         };
         let mut teams: Vec<LogTeam> = Vec::new();
@@ -106,8 +111,12 @@ impl Placement {
             *roles.entry(&process.address).or_default() += 1;
         }
         let members = || roles.keys().filter_map(|address| roster.get(address));
+        let logs = self.teams.iter().flatten().filter_map(|log| roster.get(&log.address));
         Flaws {
             unwelcome: members().filter(|member| member.is_unwelcome(configuration)).count(),
+            full_logs: logs
+                .filter(|m| m.report.disk_free_bytes < roster.disk_reserve_bytes)
+                .count(),
             misshapen: shape.proxies.abs_diff(self.proxies.len())
                 + shape.resolvers.abs_diff(self.resolvers.len())
                 + shape.teams.abs_diff(self.teams.len()),

@@ -26,6 +26,8 @@ pub struct Roster {
     blame: BTreeMap<Address, (u32, Instant)>,
     /// When a node last came or went.
     pub last_change: Instant,
+    /// A log with less than this free stops all but system transactions.
+    pub disk_reserve_bytes: u64,
 }
 
 pub struct Member {
@@ -87,6 +89,10 @@ impl Member {
 }
 
 impl Roster {
+    pub fn new(disk_reserve_bytes: u64) -> Self {
+        Self { disk_reserve_bytes, ..Self::default() }
+    }
+
     /// Takes in a heartbeat, and says whether it brought news that somebody should act on.
     pub fn hear(&mut self, heartbeat: Heartbeat, now: Instant) -> bool {
         let Heartbeat { info, report, leaving, .. } = heartbeat;
