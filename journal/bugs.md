@@ -117,3 +117,10 @@ so the simulator was also run with the threshold set to zero: 1,500 seeds passed
 Seed 42299 at a3b0caa. Two of five disks were full. Once their storage had been drained they reported no
 error, so they were made logs again, and admission then refused every commit because a log's disk was
 nearly full. Placement now avoids disks near the reserve, and a log below it is replaced if it can be.
+
+## Open: a cloned data folder is not noticed
+
+Seed 46788, shortly before 76f65d4, by accident: the simulator gave one node an old image of another's
+disk, so two running nodes had one id. The distributor counts them as one server, so a cluster of three
+stayed at two copies. Status gave the right count, but not the reason. The cure is to empty one of the
+two folders. The simulator no longer makes clones, and nothing yet detects them.

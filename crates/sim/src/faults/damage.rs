@@ -186,6 +186,12 @@ impl Storm {
         for (node, image) in nodes.iter().zip(&images) {
             node.drive.borrow_mut().restore(image);
         }
+        // A disk's past goes with it. Left behind, it would come back as a clone of the other node.
+        self.damage.images.replace_with(|images| {
+            let pasts = [other, one].map(|node| images.remove(&node.address).unwrap_or_default());
+            images.extend(nodes.iter().map(|node| node.address.clone()).zip(pasts));
+            std::mem::take(images)
+        });
         self.spell().await;
         nodes.iter().for_each(|node| self.cluster.bring_up(node));
     }
