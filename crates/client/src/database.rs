@@ -1,6 +1,9 @@
-use std::sync::Arc;
+use std::{
+    panic::{AssertUnwindSafe, resume_unwind},
+    sync::Arc,
+};
 
-use futures::channel::oneshot;
+use futures::{FutureExt, channel::oneshot};
 use ledgerline_protocol::{ClusterFile, View};
 use ledgerline_rpc::Rpc;
 use ledgerline_runtime::{Runtime, Signal, race};
@@ -34,11 +37,16 @@ impl Database {
     }
 
     fn start(cluster: Cluster, seeds: Vec<crate::Address>) -> Self {
-        let (in_use, unused) = oneshot::channel();
+        let (in_use, mut unused) = oneshot::channel();
         let connection = Connection { cluster: Arc::new(cluster), _in_use: in_use };
         let cluster = connection.cluster.clone();
         connection.cluster.runtime().spawn(async move {
-            race(async { _ = unused.await }, cluster.run(&seeds)).await;
+            let work = AssertUnwindSafe(cluster.run(&seeds)).catch_unwind();
+            if let Err(panic) = race((&mut unused).map(|_| Ok(())), work).await {
+                let runtime = cluster.runtime().clone();
+                runtime.spawn(async move { race(unused.map(drop), cluster.fail_requests()).await });
+                resume_unwind(panic);
+            }
         });
         Self { connection: Arc::new(connection), options: Options::default() }
     }

@@ -69,6 +69,10 @@ pub enum Error {
     Refused(String),
     #[error("the shard map is damaged, or was written by a newer release")]
     CorruptShardMap,
+    #[error(
+        "a bug has stopped this client's background work: see standard error, and connect anew"
+    )]
+    Broken,
 }
 
 fn describe(range: &Option<KeyRange>) -> String {
@@ -109,7 +113,7 @@ impl Error {
             Self::TransactionTooLarge { .. } => 2101,
             Self::KeyTooLarge { .. } => 2102,
             Self::ValueTooLarge { .. } => 2103,
-            Self::CorruptShardMap => 4100,
+            Self::CorruptShardMap | Self::Broken => 4100,
             Self::Refused(_) => 6000,
         }
     }

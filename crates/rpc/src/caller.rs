@@ -3,13 +3,14 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     io,
+    panic::{AssertUnwindSafe, resume_unwind},
     sync::Arc,
     task::Waker,
     time::Duration,
 };
 
 use bytes::Bytes;
-use futures::{Stream, channel::mpsc};
+use futures::{FutureExt, Stream, channel::mpsc};
 use ledgerline_protocol::{
     Address, ClusterId, codec,
     messages::{self, Request},
@@ -229,7 +230,16 @@ impl Connection {
     }
 
     async fn run(self: Arc<Self>, dialer: Arc<Dialer>, address: Address) {
-        let failure = match dialer.dial(&address).await {
+        let ending = AssertUnwindSafe(self.converse(&dialer, &address)).catch_unwind().await;
+        // Even after a panic, or the open calls would wait for ever.
+        let failure = ending.as_ref().map_or(RpcError::Lost, RpcError::clone);
+        tracing::trace!(%address, %failure, "connection closed");
+        self.close(failure);
+        ending.unwrap_or_else(|panic| resume_unwind(panic));
+    }
+
+    async fn converse(&self, dialer: &Dialer, address: &Address) -> RpcError {
+        match dialer.dial(address).await {
             Ok(socket) => {
                 let (reader, writer) = tokio::io::split(socket);
                 let write = async {
@@ -244,8 +254,10 @@ impl Connection {
                 RpcError::Refused(error.to_string())
             }
             Err(error) => RpcError::NotSent(error.to_string()),
-        };
-        tracing::trace!(%address, %failure, "connection closed");
+        }
+    }
+
+    fn close(&self, failure: RpcError) {
         self.outbox.close();
         let wakers: Vec<_> = {
             let mut calls = self.calls.lock();

@@ -101,8 +101,15 @@ impl Cluster {
                 Err(Error::Interrupted.into())
             }
             Ok(Resolution::Forgotten) => Err(Error::CommitForgotten.into()),
-            // The runtime is shutting down, and the attempt is not fenced.
+            // The background work has ended, and the attempt is not fenced.
             Err(oneshot::Canceled) => Err(Error::CommitTimedOut.into()),
+        }
+    }
+
+    pub(super) async fn abandon_doubts(&self) {
+        loop {
+            self.doubts.unasked.wait_until(|doubts| !doubts.is_empty()).await;
+            drop(self.doubts.unasked.update(std::mem::take));
         }
     }
 

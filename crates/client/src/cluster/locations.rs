@@ -211,6 +211,13 @@ impl Cluster {
         Team { range, servers, checked: Mutex::new(self.runtime().now()) }
     }
 
+    pub(super) fn fail_lookups_under_way(&self) {
+        self.locations.cache.update(|cache| {
+            cache.rounds += 1;
+            cache.failure = Some(Error::Broken);
+        });
+    }
+
     pub(super) async fn look_up_locations(&self) {
         let Locations { cache, wanted, .. } = &self.locations;
         let mut backoff = RETRY;

@@ -14,7 +14,7 @@ mod views;
 
 use std::sync::Arc;
 
-use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use ledgerline_protocol::{Address, View, messages::proxy::Priority};
 use ledgerline_rpc::Rpc;
 use ledgerline_runtime::{Runtime, Signal};
@@ -55,14 +55,28 @@ impl Cluster {
         let loops = [
             self.follow_views(seeds).boxed(),
             self.adopt_views().boxed(),
+            self.resolve_doubts().boxed(),
+        ];
+        self.serve_requests_and(loops).await;
+    }
+
+    /// Takes the place of [`Self::run`] after a panic, so that nobody waits for ever. With the
+    /// pipeline broken, requests fail as they do for a client that the cluster refuses.
+    pub async fn fail_requests(&self) {
+        self.mark_broken();
+        self.fail_lookups_under_way();
+        self.serve_requests_and([self.abandon_doubts().boxed()]).await;
+    }
+
+    async fn serve_requests_and<'a>(&'a self, others: impl IntoIterator<Item = BoxFuture<'a, ()>>) {
+        let loops = [
             self.serve_rounds(Priority::Batch).boxed(),
             self.serve_rounds(Priority::Normal).boxed(),
             self.serve_rounds(Priority::System).boxed(),
-            self.resolve_doubts().boxed(),
             self.look_up_locations().boxed(),
         ];
         // Unlike a join, this polls only the loop that was woken.
-        FuturesUnordered::from_iter(loops).count().await;
+        FuturesUnordered::from_iter(others.into_iter().chain(loops)).count().await;
     }
 
     async fn adopt_views(&self) {

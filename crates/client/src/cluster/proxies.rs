@@ -30,6 +30,7 @@ pub(super) struct Pipeline {
     proxies: Option<Arc<Proxies>>,
     /// Why the cluster will not talk to this client, if it will not.
     refusal: Option<String>,
+    is_broken: bool,
 }
 
 pub(super) struct Proxies {
@@ -67,6 +68,10 @@ impl Cluster {
         }
     }
 
+    pub(super) fn mark_broken(&self) {
+        self.pipeline.update(|pipeline| pipeline.is_broken = true);
+    }
+
     pub(super) fn check_welcome(&self) -> Result<()> {
         self.pipeline.read(Pipeline::check_welcome)
     }
@@ -78,8 +83,11 @@ impl Cluster {
         self.pipeline.wait_for(look).await
     }
 
+    /// Also ends if the client is broken, since it would then never hear of one.
     pub(super) async fn generation_after(&self, ordinal: u64) {
-        self.pipeline.wait_until(|pipeline| pipeline.ordinal() > ordinal).await;
+        self.pipeline
+            .wait_until(|pipeline| pipeline.ordinal() > ordinal || pipeline.is_broken)
+            .await;
     }
 
     /// Asks until some proxy of some generation answers, or says that it is overloaded.
@@ -124,6 +132,9 @@ impl Pipeline {
     }
 
     fn check_welcome(&self) -> Result<()> {
+        if self.is_broken {
+            return Err(Error::Broken);
+        }
         self.refusal.clone().map_or(Ok(()), |reason| Err(Error::Refused(reason)))
     }
 }

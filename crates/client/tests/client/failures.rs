@@ -1,6 +1,6 @@
 //! What the client hides from its caller, and what that costs. Durations are virtual, so exact.
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::try_join_all};
 use ledgerline_client::{Database, Error, ErrorKind, KeyRange, Options, Result, Scan};
@@ -14,7 +14,7 @@ use ledgerline_protocol::{
 };
 use tokio::time::{Instant, sleep};
 
-use crate::stand_in::{Health, Mishap, StandIn};
+use crate::stand_in::{CLUSTER, Health, Mishap, StandIn};
 
 const fn millis(count: u64) -> Duration {
     Duration::from_millis(count)
@@ -264,4 +264,38 @@ async fn background_work_ends_with_the_last_handle() {
     drop(db);
     sleep(millis(60_000)).await;
     assert_eq!(cluster.world.read(|world| world.connections), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_panic_in_the_background_fails_requests_rather_than_hang_them() {
+    let cluster = StandIn::new();
+    let db = cluster.connect();
+    increment(&db).await.unwrap();
+    cluster.world.update(|world| world.mishaps.push_back(Mishap::Silence));
+    let in_doubt = tokio::spawn({
+        let db = db.clone();
+        async move { increment(&db).await }
+    });
+    sleep(millis(5)).await;
+    [3, 4].into_iter().for_each(|proxy| cluster.set_health(proxy, Health::Frozen));
+    let waiting = tokio::spawn(db.begin().get("counter"));
+    sleep(millis(5)).await;
+
+    // The client draws a number when it hears of a new generation.
+    cluster.draw_panics.store(true, Relaxed);
+    cluster.recover(&[1, 2]);
+    let failures = async {
+        assert_eq!(waiting.await.unwrap().unwrap_err().kind(), ErrorKind::Fatal);
+        assert_eq!(in_doubt.await.unwrap().unwrap_err().kind(), ErrorKind::Unknown);
+        assert_eq!(increment(&db).await, Err(Error::Broken));
+    };
+    tokio::time::timeout(millis(60_000), failures).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_panic_in_a_connection_costs_only_that_connection() {
+    let cluster = StandIn::new();
+    cluster.dial_panics.store(true, Relaxed);
+    let db = cluster.connect_to(CLUSTER, [0]);
+    tokio::time::timeout(millis(60_000), increment(&db)).await.unwrap().unwrap();
 }

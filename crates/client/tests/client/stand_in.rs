@@ -5,7 +5,7 @@ use std::{
     io,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -23,7 +23,7 @@ use tokio::time::sleep;
 
 pub type Data = BTreeMap<Key, Value>;
 
-const CLUSTER: ClusterId = ClusterId(7);
+pub const CLUSTER: ClusterId = ClusterId(7);
 const NODES: usize = 5;
 const LATENCY: Duration = Duration::from_millis(1);
 
@@ -69,6 +69,9 @@ pub struct StandIn {
     pub world: Signal<World>,
     start: tokio::time::Instant,
     draws: Arc<AtomicU64>,
+    /// If set, the client's next draw of a random number panics, and likewise its next dial.
+    pub draw_panics: Arc<AtomicBool>,
+    pub dial_panics: Arc<AtomicBool>,
 }
 
 impl StandIn {
@@ -83,6 +86,8 @@ impl StandIn {
             world: Signal::new(world),
             start: tokio::time::Instant::now(),
             draws: Arc::default(),
+            draw_panics: Arc::default(),
+            dial_panics: Arc::default(),
         }
     }
 
@@ -335,10 +340,12 @@ impl Environment for StandIn {
     }
 
     fn random(&self) -> u64 {
+        assert!(!self.draw_panics.swap(false, Relaxed), "a planted bug");
         codec::checksum(&self.draws.fetch_add(1, Relaxed).to_le_bytes())
     }
 
     fn connect(&self, to: &Address) -> BoxFuture<'static, io::Result<Box<dyn Socket>>> {
+        assert!(!self.dial_panics.swap(false, Relaxed), "a planted bug");
         let (this, node) = (self.clone(), to.as_str().parse::<usize>().unwrap());
         let is_dead = move |world: &World| world.health[node] == Health::Dead;
         if self.world.read(is_dead) {
