@@ -111,8 +111,8 @@ struct Options {
     /// Open loop: offer so many a second. Several rates run in turn on the same data
     #[arg(long, value_delimiter = ',', value_parser = positive)]
     rate: Vec<f64>,
-    /// Closed loop, which is used when no rate is given. Several counts run in turn
-    #[arg(long, value_delimiter = ',', default_value = "200", conflicts_with = "rate")]
+    /// Closed loop. Several counts run in turn, after any rates [default without a rate: 200]
+    #[arg(long, value_delimiter = ',')]
     clients: Vec<NonZeroUsize>,
     /// Step up from --rate [default: 1000] to find the top rate within --p99-ms
     #[arg(long, conflicts_with_all = ["clients", "burst_rate"])]

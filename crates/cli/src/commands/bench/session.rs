@@ -23,6 +23,7 @@ use crate::progress::{Progress, note};
 /// How long a cluster may make no headway before we give up on it.
 const PATIENCE: Duration = Duration::from_secs(60);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
+const CLIENTS_DEFAULT: usize = 200;
 
 /// The search for the top rate goes up by this factor until a step fails, and then halves the
 /// remaining doubt so many times, to about 3%.
@@ -92,7 +93,10 @@ impl<'a> Session<'a> {
         }
         let open = options.rate.iter().map(|&rate| self.open(rate));
         let closed = options.clients.iter().map(|clients| Pace::Closed { clients: clients.get() });
-        let paces: Vec<_> = if options.rate.is_empty() { closed.collect() } else { open.collect() };
+        let mut paces: Vec<_> = open.chain(closed).collect();
+        if paces.is_empty() {
+            paces.push(Pace::Closed { clients: CLIENTS_DEFAULT });
+        }
         for pace in paces {
             if !self.is_stopped() {
                 self.step(pace).await?;
