@@ -18,6 +18,7 @@ mod future;
 mod header;
 mod network;
 mod options;
+mod pacing;
 mod range;
 mod settings;
 mod special_keys;

@@ -62,8 +62,11 @@ unsafe impl Send for Hook {}
 impl Network {
     pub fn set_up() -> Result<()> {
         api_version()?;
-        let runtime =
-            Builder::new_current_thread().enable_all().build().map_err(|_| Code::PLATFORM)?;
+        let runtime = Builder::new_current_thread()
+            .enable_all()
+            .on_thread_park(crate::pacing::gather)
+            .build()
+            .map_err(|_| Code::PLATFORM)?;
         let network = Self {
             tokio: runtime.handle().clone(),
             event_loop: Mutex::new(Some(runtime)),

@@ -20,6 +20,7 @@ use crate::{
     future::{FDBFuture, OnCancel},
     network::Network,
     options::{self, TransactionOption},
+    pacing::Waiting,
     range::RangeRead,
     settings::Settings,
     special_keys::{self, is_special},
@@ -190,7 +191,10 @@ impl Session {
             return Ok(FDBFuture::ready(outcome));
         }
         let attempt = self.attempt.clone();
-        FDBFuture::spawn(on_cancel, async move { race(work, attempt.ended().map(Err)).await })
+        FDBFuture::spawn(on_cancel, async move {
+            let _waiting = Waiting::begin();
+            race(work, attempt.ended().map(Err)).await
+        })
     }
 
     /// Starts `work`, which a successful commit sets free of the transaction.
