@@ -53,6 +53,24 @@ up with, it was half (0.32 against 0.65). This needs repeating on a quiet machin
 Not tried: letting the caller's thread write to the socket itself, which would save one wake-up in two for a lone
 request but lose the batching of many.
 
+## A second look at the nap
+
+By now a profile was flat: 40% our library, spread over hundreds of small functions, 30% the kernel, 23% the
+load generator. Comparing variants in turn had shown only the machine's noise, so this time all four ran *at once*,
+against one cluster, each with one thread and its own data. They share the noise, and two steps agreed within 5%.
+
+| | ms a save at 1,500 a second | save p50, ms | ms a save at 5,000 a second |
+|---|---|---|---|
+| as before | 0.41 | 6.9 | 0.20 |
+| link-time optimisation (kept, as the `dist` profile) | 0.34 | 6.8 | 0.18 |
+| a nap of a sixth of the usual wait, at most 0.5 ms (kept) | 0.33 | 7.9 | 0.18 |
+| a third, at most 1 ms | 0.32 | 9.0 | 0.17 |
+
+What was wrong with the first nap was that everybody paid for it. This one is taken only while eight futures or more
+are waiting, and is a share of what futures have lately waited anyway. So a program that reads one key after another
+never meets it. It does cost a millisecond of median under load. Link-time optimisation costs only build time, which is
+why `--release` goes without it. [docs/results.md](../docs/results.md) has the comparison on a quiet machine.
+
 ## What working on the caller's thread cost
 
 A future that is ready from the start runs its callback inside `fdb_future_set_callback`. A loop written as a
