@@ -124,3 +124,10 @@ Seed 46788, shortly before 76f65d4, by accident: the simulator gave one node an 
 disk, so two running nodes had one id. The distributor counts them as one server, so a cluster of three
 stayed at two copies. Status gave the right count, but not the reason. The cure is to empty one of the
 two folders. The simulator no longer makes clones, and nothing yet detects them.
+
+## Clearing a range again and again took quadratic time
+
+Found by reading. A write ended the gap that it fell in, so with keys that go down, each clear of the
+range walked all the dead keys again. One transaction of 40,000 such pairs held up every replica for
+6.5 s, and the limit allows six times as many. The rest of a gap is now kept if it holds many keys,
+and 250,000 pairs take 0.8 s (both on a busy machine).

@@ -24,7 +24,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use ledgerline_engine::Direction;
-use ledgerline_protocol::Version;
+use ledgerline_protocol::{Version, key_after};
 
 pub use self::scan::{Progress, Scan};
 pub use self::segment::Segment;
@@ -38,6 +38,8 @@ pub const LATEST: Version = Version(u64::MAX);
 
 /// Walking over this many dead entries in a row is worth a gap.
 const GAP_WASTE_MIN: usize = if cfg!(test) { 2 } else { 48 };
+/// A write ends the gap that it falls in, unless this many dead keys lie in the rest of it.
+const GAP_REST_KEYS_MIN: usize = if cfg!(test) { 2 } else { 1024 };
 const GAPS_MAX: usize = 256;
 
 #[derive(Default)]
@@ -70,8 +72,12 @@ impl Window {
     }
 
     pub fn put(&mut self, key: &[u8], value: Option<&[u8]>, version: Version) {
-        if value.is_some() {
-            self.gaps.cut_at(key);
+        if value.is_some()
+            && let Some((end, since)) = self.gaps.cut_at(key)
+            && self.top.keys(key..&end).nth(GAP_REST_KEYS_MIN).is_some()
+        {
+            self.gaps.insert(&key_after(key)..&end, since);
+            self.limit_gaps();
         }
         self.top.put(key, value, version);
     }
@@ -131,6 +137,10 @@ impl Window {
         // short, and still leaves a reader at an older version most of the way to its own head.
         let age = |since: Version| version.0.saturating_sub(since.0);
         self.gaps.join(|a, b| age(a.min(b)) <= 2 * age(a.max(b)));
+        self.limit_gaps();
+    }
+
+    fn limit_gaps(&mut self) {
         if self.gaps.len() > GAPS_MAX {
             self.gaps.keep_longest_runs(GAPS_MAX / 4);
         }

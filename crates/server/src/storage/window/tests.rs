@@ -194,3 +194,14 @@ fn a_value_that_grows_within_one_version_is_not_kept_at_every_size() {
     assert_eq!(window.get(b"a", LATEST), Some(Some(&[1; 4999][..])));
     assert!(window.bytes() < 50_000);
 }
+
+#[test]
+fn a_write_at_the_front_of_a_cleared_range_leaves_the_dead_keys_behind_it_in_a_gap() {
+    let mut window = Window::default();
+    for key in (0..100).rev() {
+        window.clear(b"a"..b"b", Version(1));
+        window.put(&[b'a', key], Some(b""), Version(1));
+    }
+    assert!((5..95).all(|key| window.gaps.hides(&[b'a', key], Version(1))));
+    assert_eq!(window.get(&[b'a', 0], Version(1)), Some(Some(&b""[..])));
+}

@@ -80,14 +80,16 @@ impl Voids {
         passed
     }
 
-    /// Shortens the void that holds `key`, if any, to end there.
-    pub fn cut_at(&mut self, key: &[u8]) {
-        let Some(begin) = self.containing(key).map(|(begin, _)| begin.clone()) else { return };
+    /// Shortens the void that holds `key`, if any, to end there. Returns its old end and version.
+    pub fn cut_at(&mut self, key: &[u8]) -> Option<(Key, Version)> {
+        let (begin, void) =
+            self.containing(key).map(|(begin, void)| (begin.clone(), void.clone()))?;
         if &begin[..] == key {
             self.0.remove(key);
-        } else if let Some(void) = self.0.get_mut(&begin) {
-            void.end = key.into();
+        } else {
+            self.0.insert(begin, Void { end: key.into(), since: void.since });
         }
+        Some((void.end, void.since))
     }
 
     /// Joins adjacent voids for whose versions `should_join` holds. The later version is kept.
