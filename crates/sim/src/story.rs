@@ -139,6 +139,8 @@ impl Story {
             Ok(())
         };
         let cleared = self.within(PATIENCE, duty, cleared).await;
-        cleared.map_err(|late| format!("{late}: {}", last.borrow()))?
+        let last = last.take();
+        cleared
+            .map_err(|late| if late.contains(&last) { late } else { format!("{late}: {last}") })?
     }
 }

@@ -1,0 +1,123 @@
+# The simulator, and how we know that it can fail
+
+## The problem
+
+The promises are about rare interleavings: a power cut in the middle of a recovery, with two old disks.
+Real processes reach few of those in an hour, and cannot repeat them. We wanted 100,000 runs of the
+shipped code, each repeatable from a number, in minutes on one machine.
+
+## Choices
+
+**Our own executor.** The libraries that we surveyed either tear writes only at a prefix, or do not lose
+unsynced data at all, or order `select!` differently between runs. The runtime's traits are small, so the
+whole simulated world is about 1,700 lines. A seed costs 0.18 to 0.22 CPU-seconds on a busy machine and
+covers 16 simulated seconds on average. We built no rival.
+
+**The store keeps the record of what committed.** A checker needs the outcome of commits whose clients
+never heard it. We could have tapped the logs, but then the model would believe the code under test.
+Instead each attempt appends its number under a versionstamped key, and the run ends by reading that
+ledger and replaying it on a `BTreeMap`. There is no search, and a commit that lands twice shows as two
+rows. The ledger also grows, which keeps shards splitting and moving. The price: every commit touches one
+range, and a run that gets stuck reports only that, since it never reaches the replay.
+
+**Status decides when damage is healed.** At most two machines may have lost data at once, and the
+cluster's own status says when they stop counting. So a status that boasts leads to a lost commit. The
+same goes for `safe_to_remove`: such a machine is destroyed at once and not counted.
+
+**Load is light, but aimed.** The first version spread a few hundred transactions over a run, and most
+faults met none in flight. Now clients are stirred just before a fault. The first 2,000 seeds after that
+change found the one bug that lost acknowledged commits (see bugs.md).
+
+## Mistakes in the simulator itself
+
+- Two faults did their work inside the arguments of a tracing macro, so they happened only with
+  `--trace`. A test now compares the hash of a run with and without it.
+- In a cluster of three, `failures_survivable` is 0 at best, and we took that for healed while some
+  batches had one copy left. Small clusters now also wait until storage has made those batches durable.
+- A client that was cut off while every node that it knew was destroyed cannot find the cluster. It is
+  now restarted with a current cluster file, and only in that case.
+- Swapping two nodes' disks left their old images behind, which later cloned a node (see bugs.md).
+
+## A thousand nodes
+
+`ledgerline-sim --seed 1 --nodes N` at a3b0caa. Times are simulated, and the simulator charges nothing for
+computing, so they show round trips and timers, not what a saturated controller would do. A poll is one
+wake-up of one task. Every run then passed its audit.
+
+| nodes | formed | idle bytes a second, per node | idle polls a second: median node, busiest | commit after a log is killed | cost |
+|---|---|---|---|---|---|
+| 10 | 0.9 s | 4,855 | 174, 571 | 6 ms | 3 s |
+| 100 | 0.9 s | 3,054 | 36, 1,873 | 8 ms | 9 s |
+| 1,000 | 1.7 s | 2,662 | 38, 7,519 | 10 ms | 71 s, 2.4 GB |
+
+The median node is flat. The busiest is not: it grows with the cluster.
+
+## The mutation check
+
+`scripts/mutate` removes one rule at a time, by a patch from `crates/sim/mutants`, and looks for the first
+failure in seeds 0 to 3,000, and then in the unit tests and the model check.
+
+At first the simulator missed five that it should have caught, mostly because the shipped client is too
+well behaved to ask the awkward question. Each led to an addition:
+
+| missed | why | added |
+|---|---|---|
+| read-before-snapshot | clients ask a shard's old owners about old versions | `snoop` asks every node, at any recent version |
+| unknown-no-fence | no commit ever arrived after its client had resolved it | requests that arrive after their caller saw a reset |
+| unknown-expired-is-no | clients resolved within the logs' retention | clients that hear nothing for seconds |
+| recovery-restart-unseals | a deposed proxy met some other error first | `ghost` asks the logs of past generations |
+| recovery-other-generations-end | clients stop listening to a deposed proxy | `stubborn` waits for it; a proxy that misses several generations |
+
+Results at a3b0caa, except those marked *, which were run again at 0ce5125: one patch was out of date,
+and two runs had failed on an unrelated bug (a log on a full disk), which would have passed for a catch.
+So read what a failure says. Seed numbers change with every change to the code.
+
+| mutant | caught by | how |
+|---|---|---|
+| commit-range-conflicts | seed 13 | P3 |
+| commit-three-copies | seed 31 | P1 |
+| commit-too-old | seed 63 | P3 |
+| read-before-snapshot | seed 4 | P2, a wrong scan |
+| read-cached-watermark | seed 1 | P2, a stale read version |
+| read-early | seed 3 | a wrong answer in Quillbox |
+| read-joins-client-round * | seed 1 | P2, a stale read version |
+| read-joins-proxy-round | seed 1 | P2, a stale read version |
+| read-stale-edition | seed 5 | P6, a replica differs |
+| read-unconfirmed * | seed 119 | P2, a stale read version |
+| recovery-asks-once | model check | `three_coordinators_with_a_power_cut_and_a_bad_disk` |
+| recovery-no-catch-up | model check | the same |
+| recovery-other-generations-end | seed 52 | P1 |
+| recovery-resolver-history | seed 115 | P3 |
+| recovery-restart-unseals | seed 4 | a past generation is vouched for |
+| recovery-role-outlives-boot | seed 38 | P1 |
+| recovery-seal-not-binding | seed 4 | P2, a stale read version |
+| recovery-seal-omits-unsynced | seed 9 | P2, a stale read version |
+| recovery-shared-id | seed 16 | no recovery succeeds |
+| recovery-tail-one-copy | seed 7 | clients are stuck |
+| recovery-unchosen-record | seed 5 | the cluster stops, saying that commits are missing |
+| recovery-watermark-start | seed 3 | P2, a stale read version |
+| recovery-witness-blank | unit test | `restarted_logs_are_believed_only_all_together` |
+| recovery-witness-restarted | seed 46 | the cluster stops, saying that commits are missing |
+| shards-arrival-on-old-map | seed 8 | a shard has no copy |
+| shards-chunk-version | seed 49 | P2, a wrong scan |
+| shards-chunk-version-not-durable | seed 33 | P2, a wrong scan |
+| shards-dead-server-pins | seed 22 | it never heals |
+| shards-drop-on-old-map | seed 194 | it never heals |
+| shards-owner-below-trim | unit test | `a_copy_from_before_the_trim_point_makes_no_owner` |
+| shards-trim-ignores-destinations * | unit test | the same |
+| unknown-expired-is-no | seed 119 | P4, a refused commit took effect |
+| unknown-no-fence | seed 247 | P4, a refused commit took effect |
+
+Five are out of the simulator's reach in 3,000 seeds. Three blank logs are beyond P1, so it never makes
+them. The two rules of the coordinators need a restart inside one round of voting, or a stale quorum at
+just the wrong moment, which is what the model check is for. The two rules of the trim point seem to cover
+for each other.
+
+## What it does not see
+
+- RocksDB, TLS, the kernel and threads: it runs a model engine on one thread. The fault harness has those.
+- The cost of computing, and so overload.
+- A second round of damage is rare: the cluster heals during the storm, and may be damaged again, in about
+  4% of seeds.
+- The tests' slice is 100 seeds a core. Some bugs here showed in one seed of 4,000, so run a sweep after
+  any change to recovery or shards.
