@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use ledgerline_client::{Database, Scan as MapScan, Transaction};
-use ledgerline_protocol::messages::storage::{Rows, Scan};
+use ledgerline_protocol::messages::storage::{ReadError, Rows, Scan};
 use ledgerline_protocol::shard_map::{self, Shard};
 use ledgerline_protocol::{Address, KEYSPACE_END, Key, KeyRange, SYSTEM_BEGIN, Version, key_after};
+use ledgerline_rpc::RpcError;
 use ledgerline_runtime::{Instant, probe};
 
 use super::server::Server;
@@ -19,6 +20,9 @@ use super::server::Server;
 const COPIERS: usize = 3;
 const CHUNK_BYTES_MAX: u64 = 1 << 20;
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(5);
+/// The shortest wait for a source that is behind, and the most in all.
+const SOURCE_LAG_MIN: Duration = Duration::from_millis(20);
+const SOURCE_LAG_MAX: Duration = Duration::from_secs(2);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 
 /// A paced copy comes in smaller chunks, which keeps each turn of an event loop short.
@@ -187,8 +191,7 @@ impl Server {
         let version = self.store.borrow_mut().take_off(&range, job.version);
         let request =
             Scan { version, range, reverse: false, rows_max: u32::MAX, bytes_max, is_copy: true };
-        let reply =
-            self.host.runtime.timeout(CHUNK_TIMEOUT, self.host.rpc.call(source, &request)).await;
+        let reply = self.host.runtime.timeout(CHUNK_TIMEOUT, self.fetch(source, &request)).await;
         self.silent.note(source, matches!(reply, Ok(Ok(_))));
         let mut store = self.store.borrow_mut();
         let Ok(Ok(Ok(Rows { rows, more }))) = reply else {
@@ -203,6 +206,27 @@ impl Server {
             self.missing.borrow_mut().remove(&chunk);
             (chunk.end, bytes)
         })
+    }
+
+    /// A source that is overworked is always a little behind, and is the one that most needs its
+    /// shards taken away. Asking afresh would mean a newer version, so this waits for the same one.
+    async fn fetch(
+        &self,
+        source: &Address,
+        scan: &Scan,
+    ) -> Result<Result<Rows, ReadError>, RpcError> {
+        let runtime = &self.host.runtime;
+        let deadline = runtime.now() + SOURCE_LAG_MAX;
+        loop {
+            let reply = self.host.rpc.call(source, scan).await?;
+            let Err(ReadError::Behind(applied)) = reply else { return Ok(reply) };
+            let lag = Duration::from_micros(scan.version.since(applied)).max(SOURCE_LAG_MIN);
+            if runtime.now() + lag > deadline {
+                return Ok(reply);
+            }
+            probe("storage: waited for a copy's source to catch up");
+            runtime.sleep(lag).await;
+        }
     }
 
     fn chunk_bytes(&self, pace: &Pace) -> u32 {
