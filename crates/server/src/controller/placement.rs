@@ -56,11 +56,16 @@ impl Placement {
         });
         // With a margin, so that a log that made way for being full is not soon called back.
         let is_cramped = |m: &Member| m.report.disk_free_bytes < 2 * roster.disk_reserve_bytes;
+        let suspects = roster.suspect_machines(now);
+        let blame = |member: &Member| {
+            let Process { address, machine, .. } = member.process();
+            let shared = if suspects.contains(machine) { BLAME_OF_A_FAULT } else { 0 };
+            roster.blame_of(address, now).max(shared)
+        };
         let rank = |member: &Member, roles: usize| {
             let unwelcome = member.is_unwelcome(configuration);
-            let blame = roster.blame_of(&member.process().address, now);
             let class = member.info.class;
-            let unfit = (unwelcome, is_cramped(member), blame);
+            let unfit = (unwelcome, is_cramped(member), blame(member));
             (unfit, class == NodeClass::Storage, roles, class == NodeClass::Any)
         };
 
@@ -69,7 +74,7 @@ impl Placement {
         let is_spare = |member: &Member| {
             !member.is_unwelcome(configuration)
                 && !is_cramped(member)
-                && roster.blame_of(&member.process().address, now) < BLAME_OF_A_FAULT
+                && blame(member) < BLAME_OF_A_FAULT
         };
         let mut teams: Vec<LogTeam> = Vec::new();
         while teams.len() < shape.teams {

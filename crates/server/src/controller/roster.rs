@@ -6,7 +6,7 @@ use std::{
 };
 
 use ledgerline_protocol::{
-    Address, Configuration, Mark, Process,
+    Address, Configuration, Machine, Mark, Process,
     messages::control::Heartbeat,
     status::{NodeInfo, NodeReport},
 };
@@ -14,6 +14,8 @@ use ledgerline_runtime::Instant;
 
 /// How long a fault counts against a node when roles are placed.
 const BLAME_LASTS: Duration = Duration::from_secs(60);
+/// How long the other nodes of its machine share it. They may be dead too, and not found out yet.
+const SUSPICION_LASTS: Duration = Duration::from_secs(5);
 const LOAD_PERIOD: Duration = Duration::from_secs(30);
 /// What a node gets for failing. One that accuses another gets half, in case it is at fault itself.
 pub const BLAME_OF_A_FAULT: u32 = 2;
@@ -152,6 +154,17 @@ impl Roster {
     pub fn blame_of(&self, address: &Address, now: Instant) -> u32 {
         let recent = self.blame.get(address).filter(|(_, when)| now - *when < BLAME_LASTS);
         recent.map_or(0, |(weight, _)| *weight)
+    }
+
+    /// The machines on which a node has just gone down, or been found at fault.
+    pub fn suspect_machines(&self, now: Instant) -> BTreeSet<&Machine> {
+        let is_trouble = |member: &&Member| {
+            let blame = self.blame.get(&member.process().address);
+            let fault = blame.filter(|(weight, _)| *weight >= BLAME_OF_A_FAULT);
+            let last = member.down_since.max(fault.map(|(_, when)| *when));
+            last.is_some_and(|when| now - when < SUSPICION_LASTS)
+        };
+        self.members().filter(is_trouble).map(|member| &member.process().machine).collect()
     }
 
     pub fn highest_watermark(&self) -> Mark {
