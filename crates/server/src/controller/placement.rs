@@ -99,7 +99,12 @@ impl Placement {
             true => proxies.clone(),
             false => casting.cast(shape.resolvers, rank, |_| true)?,
         };
-        let sequencer = if together { &proxies[0] } else { &resolvers[0] }.clone();
+        let sequencer = match resolvers.len() {
+            _ if together => proxies[0].clone(),
+            1 => resolvers[0].clone(),
+            // Every commit waits for it three times, so it must not wait for a busy resolver.
+            _ => casting.cast(1, rank, |_| true)?.pop()?,
+        };
         let begins = resolver_begins(roster, record, resolvers.len());
         let resolvers = begins.into_iter().zip(resolvers);
         let resolvers = resolvers.map(|(begin, process)| ResolverSeat { begin, process }).collect();
@@ -110,7 +115,8 @@ impl Placement {
         let configuration = &record.configuration;
         let shape = Shape::wanted(roster, record);
         let resolvers = self.resolvers.iter().map(|seat| &seat.process);
-        let front: BTreeSet<_> = self.proxies.iter().chain(resolvers).collect();
+        let front: BTreeSet<_> =
+            self.proxies.iter().chain(resolvers).chain([&self.sequencer]).collect();
         let mut roles = BTreeMap::<&Address, usize>::new();
         for process in self.teams.iter().flatten().chain(front) {
             *roles.entry(&process.address).or_default() += 1;

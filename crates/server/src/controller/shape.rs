@@ -28,7 +28,7 @@ impl Shape {
     /// messages that one batch costs.
     fn for_size(nodes: usize) -> Self {
         let count = |nodes_for_each: usize, cap: usize| (nodes / nodes_for_each).clamp(1, cap);
-        Self { proxies: count(14, 24), resolvers: count(64, 8), teams: count(24, 16) }
+        Self { proxies: count(14, 24), resolvers: count(36, 8), teams: count(28, 16) }
     }
 
     pub fn wanted(roster: &Roster, record: &Record) -> Self {
@@ -65,7 +65,7 @@ impl Shape {
 /// few for storage, but from ten nodes up, commits that queue behind reads cost more.
 pub fn pipeline_nodes_wanted(nodes: usize) -> usize {
     let Shape { proxies, resolvers, teams } = Shape::for_size(nodes);
-    let front = if proxies == 1 { 1 } else { proxies + resolvers };
+    let front = if proxies == 1 { 1 } else { proxies + resolvers + usize::from(resolvers > 1) };
     if nodes < 10 { 0 } else { front + teams * COPIES }
 }
 
