@@ -29,7 +29,7 @@ use super::{
 };
 
 const RESEAL_DELAY: Duration = Duration::from_millis(50);
-const TAIL_COPIES_AT_ONCE: usize = 8;
+const TAIL_COPIES_AT_ONCE: usize = 16;
 /// A node that is named in an attempt gets this many times the usual patience, at most, as the
 /// attempts go on: if every disk is slow, one must succeed in the end.
 const ATTEMPT_PATIENCES_MAX: u32 = 32;

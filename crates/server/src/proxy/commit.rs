@@ -20,17 +20,22 @@ use ledgerline_rpc::{PendingReply, RpcError};
 use ledgerline_runtime::{probe, race};
 
 use super::{Failed, Proxy, Queue, refused, transaction::Transaction};
+use crate::host::Host;
 
 /// An idle cluster still commits, to keep versions moving and to notice faults.
 const IDLE_BATCH_INTERVAL: Duration = Duration::from_millis(100);
-/// Bounds the tail that a recovery must copy.
-const BATCHES_IN_FLIGHT_MAX: usize = 4;
+/// These bound the tail that a recovery must copy: in batches, and in bytes as so many full ones.
+const BATCHES_IN_FLIGHT_MAX: usize = 8;
+const FULL_BATCHES_IN_FLIGHT_MAX: usize = 4;
 /// A versionstamp's index has 16 bits.
 const BATCH_TRANSACTIONS_MAX: usize = 1 << 15;
 /// After a batch this large the proxy is busy, and waits a moment to fill the next: a batch costs
 /// the cluster as much as a few transactions, however few it holds.
 const BUSY_TRANSACTIONS: usize = 4;
 const BUSY_LINGER: Duration = Duration::from_millis(1);
+/// Each batch in flight beyond these doubles that wait. Where batches are slow, they then go at even
+/// intervals, instead of all at once and then none for as long as one takes.
+const BATCHES_IN_FLIGHT_USUAL: usize = 3;
 /// How long a failed proxy waits to learn its generation's end before it answers "unknown".
 const END_TIMEOUT: Duration = Duration::from_secs(5);
 /// A resolver may be waiting for another proxy's batch, so it gets longer than the others.
@@ -42,33 +47,48 @@ impl Proxy {
     pub(super) async fn form_batches(self: &Rc<Self>) -> Result<Infallible, Failed> {
         let keeps_time = self.generation.proxies[0] == self.host.info.process;
         let request = NextBatch { generation: self.id(), proxy: self.host.address().clone() };
+        let batch_bytes = self.host.settings.batch_bytes;
         loop {
             let wanted = self.queue.wait_until(|queue| !queue.transactions.is_empty());
             match keeps_time {
                 true => _ = self.host.runtime.timeout(IDLE_BATCH_INTERVAL, wanted).await,
                 false => wanted.await,
             }
-            self.queue.wait_until(|queue| queue.batches_in_flight < BATCHES_IN_FLIGHT_MAX).await;
+            self.queue.wait_until(|queue| queue.has_room_in_flight(batch_bytes)).await;
 
             // Commits that arrive during this call may join: nothing above the mark can have been
             // acknowledged or read before this batch is durable.
             let mark = self.sequencer.call(&request);
             let mark = self.expect(&self.sequencer, "sequencer", 1.0, mark);
             let mark = self.host.timed(&self.host.metrics.stages.sequence, mark).await?;
-            let batch = self.queue.update(|queue| queue.take_batch(self.host.settings.batch_bytes));
+            let batch = self.queue.update(|queue| queue.take_batch(batch_bytes));
             let busy = batch.len() >= BUSY_TRANSACTIONS;
             self.tasks.spawn(self.clone().commit_batch(mark, batch));
 
             if busy {
-                let full = self
-                    .queue
-                    .wait_until(|q| q.is_urgent || q.bytes >= self.host.settings.batch_bytes);
-                _ = self.host.runtime.timeout(BUSY_LINGER, full).await;
+                self.linger().await;
+            }
+        }
+    }
+
+    async fn linger(&self) {
+        let Host { runtime, settings, .. } = &*self.host;
+        let is_due = |queue: &Queue| queue.is_urgent || queue.bytes >= settings.batch_bytes;
+        let began = runtime.now();
+        while !self.queue.read(is_due) {
+            let in_flight = self.queue.read(|queue| queue.batches_in_flight);
+            let doublings = in_flight.saturating_sub(BATCHES_IN_FLIGHT_USUAL);
+            let left = (began + BUSY_LINGER * (1 << doublings)) - runtime.now();
+            let sooner = |q: &Queue| is_due(q) || doublings > 0 && q.batches_in_flight < in_flight;
+            if left.is_zero() || runtime.timeout(left, self.queue.wait_until(sooner)).await.is_err()
+            {
+                return;
             }
         }
     }
 
     async fn commit_batch(self: Rc<Self>, mark: Mark, transactions: Vec<Transaction>) {
+        let bytes: usize = transactions.iter().map(Transaction::bytes).sum();
         let checked =
             self.host.timed(&self.host.metrics.stages.resolve, self.check(mark, &transactions));
         match self.unless_over(checked).await {
@@ -95,7 +115,10 @@ impl Proxy {
                 .into_iter()
                 .for_each(|t| t.answer(&self.host, refused(Refusal::Unavailable))),
         }
-        self.queue.update(|queue| queue.batches_in_flight -= 1);
+        self.queue.update(|queue| {
+            queue.batches_in_flight -= 1;
+            queue.bytes_in_flight -= bytes;
+        });
     }
 
     async fn unless_over<T>(
@@ -210,6 +233,11 @@ impl Proxy {
 }
 
 impl Queue {
+    fn has_room_in_flight(&self, batch_bytes: usize) -> bool {
+        let bytes_max = FULL_BATCHES_IN_FLIGHT_MAX * batch_bytes;
+        self.batches_in_flight < BATCHES_IN_FLIGHT_MAX && self.bytes_in_flight < bytes_max
+    }
+
     fn take_batch(&mut self, bytes_max: usize) -> Vec<Transaction> {
         let (mut batch, mut bytes) = (Vec::new(), 0);
         while bytes < bytes_max
@@ -222,6 +250,7 @@ impl Queue {
         self.bytes -= bytes;
         self.is_urgent = false;
         self.batches_in_flight += 1;
+        self.bytes_in_flight += bytes;
         batch
     }
 }

@@ -64,6 +64,7 @@ struct Queue {
     /// One of them holds a turn at a hot range.
     is_urgent: bool,
     batches_in_flight: usize,
+    bytes_in_flight: usize,
 }
 
 impl Queue {
@@ -126,10 +127,13 @@ impl Proxy {
     }
 
     /// How long the oldest commit that waits for a batch has done so, now or when last asked,
-    /// whichever is less: one slow sync is no backlog.
+    /// whichever is less: one slow sync is no backlog. Nor is what the next batch will clear,
+    /// however long batches take: letting in less would not make them quicker.
     pub fn commit_wait(&self) -> Duration {
         let oldest = self.queue.read(|queue| {
-            queue.transactions.iter().filter(|t| !t.holds_turn).find_map(Transaction::arrival)
+            let waiting = queue.transactions.iter().filter(|t| !t.holds_turn);
+            let is_backlog = queue.bytes > self.host.settings.batch_bytes;
+            waiting.filter_map(Transaction::arrival).next().filter(|_| is_backlog)
         });
         let wait = oldest.map_or(Duration::ZERO, |arrival| self.host.runtime.now() - arrival);
         wait.min(self.last_commit_wait.replace(wait))
