@@ -1,0 +1,62 @@
+# Hot ranges
+
+## The problem
+
+One key admits one read-modify-write for each round of read version, read and commit. With 500
+closed-loop clients of which 3% of transactions want one counter, nearly all the clients end up at that
+counter. The aims were 750 hot commits a second, at most 2.5 attempts for each, and a p99 within three
+times the median, for a program that uses only the standard retry loop.
+
+## Options
+
+`ledgerline bench hot --clients 500`, 5 nodes, 5 s, one run each, one after another on a busy machine.
+Data was on tmpfs, because an earlier comparison on the shared disk measured mostly the neighbours. The
+figures are for the counter; the index page was within 5% of them, except for the first row (159 a second).
+
+| after a conflict | commit | hot/s | attempts | hot p50 | hot p99 | others/s |
+|---|---|---|---|---|---|---|
+| retry at once | before `b841af6` | 221 | 409 | 1.7 s | 7.6 s | 7,000 |
+| exponential back-off | `b841af6` | 403 | 6.9 | 0.12 s | 7.8 s | 12,900 |
+| the resolver names a delay | `c66d3c0` | 331 | 2.1 | 1.5 s | 7.3 s | 10,400 |
+| a line at the resolver | `607c285` without its change to the proxy | 439 | 2.0 | 1.05 s | 1.10 s | 14,200 |
+| the same, and the holder's commit waits for no batch to fill | `607c285` | **735** | **2.0** | 0.60 s | **0.69 s** | 23,200 |
+
+Back-off rewards newcomers, so some wait for many seconds. Delays were the starting design, and they do
+save attempts. But they must guess how long a round takes, timers are good to a millisecond, which is a
+whole round, and whoever loses with a turn goes to the back.
+
+The line needs no clock. The resolver sees the winning write pass, waits until it is committed, and sends
+the next client that version, which also saves the client's round for a read version. The retry still
+takes an ordinary read version as it begins to wait, and uses the later of the two, so no promise rests on
+the line. Only transactions that also write the range join one: mere readers of a key that changed have no
+reason to go one by one.
+
+## Two cases that a simple line got wrong
+
+**Wide transactions starved.** After a 20 s overload of Quillbox, saves were still finishing 5 s later with
+ages over 20 s, and the mean stood at 1.5 to 2 attempts. Our reading: a save of up to 16 of a shared folder's
+32 notes gets its turn at one note and loses at another. A tighter limit on work in flight changed nothing.
+Since `aa0ff0f` a transaction stands in the lines of all that it reads and writes, and after losing with a
+turn it has newcomers refused. The stragglers were then gone after 3 s.
+
+**A queue's consumers lose at another key each time**, so each got an empty line and retried at once. They
+now back off (`46b0074`). In an overloaded `bench queue` that took pops from 4.7 attempts to 3.8, and the
+p99 of head reads 3 s after the overload from 27 ms to 6 ms (one run each).
+
+## Where it stands
+
+`cargo bench -p ledgerline-cli --bench scenarios -- hot --length 4s`, 5 nodes.
+
+| | target | quiet machine, real disk (`46b0074`) | busy machine, tmpfs (about `e2f6e37`) |
+|---|---|---|---|
+| hot commits a second: counter, page | 750 | **636, 598** | 960, 705 |
+| attempts | 2.5 | 2.00 | 2.00 |
+| hot p99 over p50 | 3 | 1.15, 1.26 | 1.29, 1.28 |
+| others' throughput, 50,000 a second in open loop | 95% | 100% | 99 to 100% |
+| others' p99, against a calm run | 1.25 | 0.97, 1.13 | 0.77, 0.70 |
+| throughput with atomic adds | 95% | 95.6% | 90% (one pair of runs, not alternated) |
+
+**The rate misses its target on a real disk.** Through the C API, one run on tmpfs gave 513 a second with 2.00
+attempts, against 907 for the Rust client just after it. A round is a dozen hops through event loops that
+are busy with the others, and a sync. Not built: giving the turn before the winner is durable, and letting
+storage park the read. It saves one hop, but hands out a version that may never be committed.
