@@ -131,3 +131,13 @@ Found by reading. A write ended the gap that it fell in, so with keys that go do
 range walked all the dead keys again. One transaction of 40,000 such pairs held up every replica for
 6.5 s, and the limit allows six times as many. The rest of a gap is now kept if it holds many keys,
 and 250,000 pairs take 0.8 s (both on a busy machine).
+
+## An old disk waited for ever for a batch that no log had
+
+Seed 2725 at b2c1518, on three machines. Two came back with old disks, which lost them some batches in
+their logs, and the cluster healed: all of storage had those batches on disk. Then the third came back
+with an older disk still, and needed them. They were not trimmed yet, and now never would be, because
+this server held the trim point back; and there was no fourth machine to replace it. A server now copies
+afresh once all three logs have said for five seconds that they lack its next batch, provided that other
+servers answer for all its shards. If one of those logs is gone for good it still waits, until a spare
+machine replaces it.

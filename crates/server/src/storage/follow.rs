@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use ledgerline_client::Database;
 use ledgerline_engine::EngineError;
 use ledgerline_protocol::messages::log::Entry;
 use ledgerline_protocol::{BatchNumber, Record, Version};
@@ -11,10 +12,11 @@ use ledgerline_runtime::{probe, race, yield_now};
 
 use super::server::{Ending, Server};
 use super::store::Bases;
-use super::subscription::{Subscription, Trimmed};
+use super::subscription::{Gap, Subscription};
 
 use crate::host::Host;
 
+const INQUIRY_TIMEOUT: Duration = Duration::from_secs(60);
 const READ_RETRY_AFTER: Duration = Duration::from_millis(100);
 /// Cold reads go to the engine in groups, which its threads work on side by side.
 const COLD_KEYS_IN_A_GROUP: usize = 8;
@@ -23,7 +25,7 @@ const COLD_KEYS_AT_ONCE: usize = 128;
 const BYTES_IN_A_ROW_MAX: usize = 128 << 10;
 
 impl Server {
-    pub async fn follow(self: &Rc<Self>) -> Ending {
+    pub async fn follow(self: &Rc<Self>, database: &Database) -> Ending {
         loop {
             let record = self
                 .host
@@ -40,13 +42,33 @@ impl Server {
                 Ok(())
             };
             // `outdated` is asked first, so no entry is applied that was filtered by other ranges.
-            if let Err(Trimmed) = race(outdated, self.consume(subscription)).await {
-                return Ending::Trimmed;
+            match race(outdated, self.consume(subscription)).await {
+                Err(Gap::Trimmed) => return Ending::Trimmed,
+                Err(Gap::Lost) if self.others_serve_all(database).await => {
+                    probe("storage: gave up on an entry that its logs had lost");
+                    return Ending::Trimmed;
+                }
+                Ok(()) | Err(Gap::Lost) => {}
             }
         }
     }
 
-    async fn consume(self: &Rc<Self>, mut subscription: Subscription<'_>) -> Result<(), Trimmed> {
+    /// For a server that is stuck in the past. If nobody else has its shards as they are now, its
+    /// old data may be the last there is, and must stay.
+    async fn others_serve_all(&self, database: &Database) -> bool {
+        let held: Vec<_> = self.store.borrow().held().ranges().cloned().collect();
+        let all = async {
+            for range in &held {
+                for shard in database.run(|tx| tx.locations(range.clone())).await? {
+                    database.run(|tx| tx.get(&shard.range.begin)).await?;
+                }
+            }
+            Ok::<_, ledgerline_client::Error>(())
+        };
+        matches!(self.host.runtime.timeout(INQUIRY_TIMEOUT, all).await, Ok(Ok(())))
+    }
+
+    async fn consume(self: &Rc<Self>, mut subscription: Subscription<'_>) -> Result<(), Gap> {
         let mut bytes_in_a_row = 0;
         loop {
             let entries = subscription.next(self).await?;

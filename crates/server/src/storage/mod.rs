@@ -241,8 +241,11 @@ impl Storage {
             tasks.spawn(server.clone().obey(self.assignment.clone()));
             tasks.spawn(server.clone().copy(self.database.clone(), self.pace.clone()));
             let failure = server.ending.wait_for(Option::clone);
-            race(race(failure, server.follow()), race(server.persist(metadata), server.shed()))
-                .await
+            race(
+                race(failure, server.follow(&self.database)),
+                race(server.persist(metadata), server.shed()),
+            )
+            .await
         })
         .await)
     }

@@ -26,12 +26,20 @@ const HEDGE_UNPROMPTED_AFTER: Duration = Duration::from_millis(300);
 const SLOWNESS_MAX: Duration = Duration::from_millis(500);
 /// The pause after every member of a team has failed.
 const RETRY_AFTER: Duration = Duration::from_millis(50);
+/// A log also lacks an entry while it cannot read its disk, so we ask for five seconds or more.
+const VAIN_ROUNDS_MAX: u32 = 100;
 /// Entries are handed over in groups of about this size, between which reads get their turn.
 const GROUP_BYTES: usize = 128 << 10;
 const GROUP_ENTRIES_MAX: usize = 1024;
 
-/// The logs no longer reach back to the wanted entry.
-pub struct Trimmed;
+/// Why the wanted entry will never come.
+pub enum Gap {
+    /// The logs no longer reach back to it.
+    Trimmed,
+    /// Every member of its team has lost it. That can happen to an entry that all of storage had
+    /// made durable, and that a server needs again because its disk has gone back in time.
+    Lost,
+}
 
 /// What the server has learnt from its readers about entries that it lacks.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -59,6 +67,9 @@ struct Lane {
     /// The members that have failed since the last entry, and whether any said it was trimmed.
     failed: [bool; COPIES],
     trimmed: bool,
+    /// Those of the failed that said they lack the entry, and how many times in a row all have.
+    lacking: [bool; COPIES],
+    vain_rounds: u32,
     slowness: Duration,
 }
 
@@ -82,7 +93,7 @@ impl<'a> Subscription<'a> {
     }
 
     /// The next entries, in order. There are none only when a retired generation has no more.
-    pub async fn next(&mut self, server: &Server) -> Result<Vec<Entry>, Trimmed> {
+    pub async fn next(&mut self, server: &Server) -> Result<Vec<Entry>, Gap> {
         let mut entries = Vec::new();
         let mut bytes = 0;
         while bytes < GROUP_BYTES && entries.len() < GROUP_ENTRIES_MAX {
@@ -104,7 +115,7 @@ impl<'a> Subscription<'a> {
         Ok(entries)
     }
 
-    async fn refill(&mut self, team: usize, server: &Server) -> Result<(), Trimmed> {
+    async fn refill(&mut self, team: usize, server: &Server) -> Result<(), Gap> {
         let (runtime, number) = (&self.host.runtime, self.request.from);
         if self.lanes[team].slowness > SLOWNESS_MAX {
             probe("storage: left a slow log");
@@ -128,8 +139,11 @@ impl<'a> Subscription<'a> {
                 None => self.ask_another(team),
                 Some(false) if lane.failed.contains(&false) => self.ask_another(team),
                 // Only when no member can serve us, because the answer costs us all our data.
-                Some(false) if lane.trimmed => return Err(Trimmed),
+                Some(false) if lane.trimmed => return Err(Gap::Trimmed),
+                Some(false) if lane.vain_rounds == VAIN_ROUNDS_MAX => return Err(Gap::Lost),
                 Some(false) => {
+                    let all_lack_it = std::mem::take(&mut lane.lacking) == [true; COPIES];
+                    lane.vain_rounds = if all_lack_it { lane.vain_rounds + 1 } else { 0 };
                     lane.failed = Default::default();
                     runtime.sleep(RETRY_AFTER).await;
                     self.ask_another(team);
@@ -189,6 +203,7 @@ impl Lane {
                     probe("storage: a log failed its subscriber");
                     self.failed[*member] = true;
                     self.trimmed |= matches!(failure, Ok(Err(Unserved::Trimmed)));
+                    self.lacking[*member] = matches!(failure, Ok(Err(Unserved::Missing)));
                     self.streams.remove(index);
                     // With a stream still open, the hedging timer paces the retries.
                     if self.streams.is_empty() {
