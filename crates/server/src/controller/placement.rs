@@ -48,12 +48,7 @@ impl Placement {
         let configuration = &record.configuration;
         let incumbents = record.generation.iter().flat_map(Generation::processes);
         let incumbents: BTreeSet<_> = incumbents.collect();
-        let mut casting = Casting { candidates: roster.up().map(|member| (member, 0)).collect() };
-        // Stable sorts later on keep this order among equals.
-        casting.candidates.sort_by_key(|(member, _)| {
-            let process = member.process();
-            (process.address == *controller, !incumbents.contains(process))
-        });
+        let mut casting = Casting::new(roster, controller, &incumbents);
         // With a margin, so that a log that made way for being full is not soon called back.
         let is_cramped = |m: &Member| m.report.disk_free_bytes < 2 * roster.disk_reserve_bytes;
         let suspects = roster.suspect_machines(now);
@@ -146,7 +141,24 @@ struct Casting<'a> {
     candidates: Vec<(&'a Member, usize)>,
 }
 
-impl Casting<'_> {
+impl<'a> Casting<'a> {
+    /// Lines the nodes up in the order that decides among equals. Each machine's first node comes
+    /// before any machine's second, so that logs, which are cast first, share no disk or network card.
+    fn new(roster: &'a Roster, controller: &Address, incumbents: &BTreeSet<&Process>) -> Self {
+        let mut members: Vec<_> = roster.up().collect();
+        let is_controller = |member: &Member| member.process().address == *controller;
+        members.sort_by_key(|m| (is_controller(m), !incumbents.contains(m.process())));
+        let mut seen = BTreeMap::<_, usize>::new();
+        let place = |member: &'a Member| {
+            let nth = seen.entry((&member.process().machine, member.info.class as u8)).or_default();
+            *nth += 1;
+            (member, *nth)
+        };
+        let mut placed: Vec<_> = members.into_iter().map(place).collect();
+        placed.sort_by_key(|&(member, nth)| (is_controller(member), nth));
+        Self { candidates: placed.into_iter().map(|(member, _)| (member, 0)).collect() }
+    }
+
     /// Gives one more role to the best `count` nodes that `suits` accepts, asking it in rank order.
     fn cast<K: Ord>(
         &mut self,
