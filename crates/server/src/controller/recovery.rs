@@ -44,15 +44,43 @@ enum Setback {
 }
 
 impl Controller {
+    /// Gives up if the coordinators become depleted, since the record would be on too few disks.
     pub(super) async fn recover(&self, reason: String) -> Result<(), Deposed> {
         let record = self.record();
         tracing::warn!(generation = record.ordinal(), reason, "recovery begins");
         self.waiting_for.replace(Some(format!("a recovery, because {reason}")));
         let start = self.host.runtime.now();
+        let depleted = async {
+            self.host.lost.wait_until(|lost| record.coordinators.are_depleted(lost)).await;
+            None
+        };
+        // Nothing waits between this and the swap's choice of voters.
+        let prepared = race(depleted, async { Some(self.prepare(&record).await) }).await;
+        let Some((next, seal)) = prepared else {
+            probe("controller: put off a recovery until there are new coordinators");
+            return Ok(());
+        };
+        let copied = self.host.runtime.now();
+        let generation = next.ordinal();
+        probe("controller: about to swap the record");
+        self.change_record(next).await?;
+
+        let (copy_tail, swap) = (copied - start - seal, self.host.runtime.now() - copied);
+        tracing::info!(generation, ?seal, ?copy_tail, ?swap, reason, "recovery is complete");
+        self.host.metrics.recoveries.add(1);
+        self.host.metrics.stages.recovery.record(seal + copy_tail + swap);
+        probe("controller: recovered");
+        self.note_recovery(RecoveryStatus { generation, reason, seal, copy_tail, swap });
+        self.waiting_for.replace(None);
+        Ok(())
+    }
+
+    /// Makes attempts until one succeeds.
+    async fn prepare(&self, record: &Record) -> (Record, Duration) {
         let mut patiences = 1;
-        let (next, seal) = loop {
-            match self.attempt(&record, self.patience() * patiences).await {
-                Ok(prepared) => break prepared,
+        loop {
+            match self.attempt(record, self.patience() * patiences).await {
+                Ok(prepared) => return prepared,
                 Err(Setback::Fault(node, fault)) => {
                     probe("controller: an attempt to recover failed");
                     tracing::warn!(%node, fault, "an attempt to recover has failed");
@@ -69,20 +97,7 @@ impl Controller {
                     self.host.runtime.sleep(RESEAL_DELAY).await;
                 }
             }
-        };
-        let copied = self.host.runtime.now();
-        let generation = next.ordinal();
-        probe("controller: about to swap the record");
-        self.change_record(next).await?;
-
-        let (copy_tail, swap) = (copied - start - seal, self.host.runtime.now() - copied);
-        tracing::info!(generation, ?seal, ?copy_tail, ?swap, reason, "recovery is complete");
-        self.host.metrics.recoveries.add(1);
-        self.host.metrics.stages.recovery.record(seal + copy_tail + swap);
-        probe("controller: recovered");
-        self.note_recovery(RecoveryStatus { generation, reason, seal, copy_tail, swap });
-        self.waiting_for.replace(None);
-        Ok(())
+        }
     }
 
     /// Prepares the next record. Also says how long the sealing took.
