@@ -216,7 +216,14 @@ pub fn founders(roster: &Roster) -> Option<Vec<Replica>> {
     for member in roster.up().filter(|member| member.info.class != NodeClass::Pipeline) {
         let Process { address, machine, .. } = member.process();
         let (node, address) = (member.info.id, address.clone());
-        by_machine.entry(machine).or_insert(Replica { node, address, machine: machine.clone() });
+        // Copies of one data folder have one id, and the shard map would take them for one server.
+        if by_machine.values().all(|founder| founder.node != node) {
+            by_machine.entry(machine).or_insert(Replica {
+                node,
+                address,
+                machine: machine.clone(),
+            });
+        }
     }
     (by_machine.len() >= COPIES).then(|| by_machine.into_values().take(COPIES).collect())
 }

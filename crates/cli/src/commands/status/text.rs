@@ -1,7 +1,7 @@
 //! Status for a person: the verdict first, then the evidence, then what to do.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fmt::{self, Formatter},
     time::Duration,
 };
@@ -208,10 +208,17 @@ impl Report<'_> {
     }
 
     fn steps_for_nodes(&self) -> Vec<String> {
+        let by_id: BTreeMap<_, _> =
+            self.up().map(|node| (node.info.id, &node.info.process.address)).collect();
         let step = |node: &NodeStatus| {
             let (address, machine) = (&node.info.process.address, &node.info.process.machine);
             if node.down_for.is_some() {
                 Some(format!("Start {address}, or give it up with `ledgerline exclude {machine}`."))
+            } else if let Some(twin) = by_id.get(&node.info.id).filter(|it| **it != address) {
+                Some(format!(
+                    "{address} and {twin} run on copies of one data folder, and count as one node: \
+                     stop the one that was given the copy, empty its folder, and start it again."
+                ))
             } else if let Some(error) = &node.report.disk_error {
                 Some(format!("Free or repair the disk of {address}: {error}"))
             } else if is_lagging(self.0, node) {
