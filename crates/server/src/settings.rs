@@ -16,7 +16,7 @@ pub struct Settings {
     pub log_segment_bytes: u64,
     /// A proxy stops filling a batch here.
     pub batch_bytes: usize,
-    /// With less disk than this free, only system transactions commit.
+    /// With less disk than this free, only clears and system transactions commit.
     pub disk_reserve_bytes: u64,
     /// The least silence that counts as a failure. The controller raises it after false alarms.
     pub patience: Duration,

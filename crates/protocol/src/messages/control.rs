@@ -104,8 +104,18 @@ pub struct Admission {
     pub backlog: Duration,
     /// Some part has nothing to spare, so batch work must give way.
     pub is_crowded: bool,
-    /// Disks are nearly full, so nothing may commit.
-    pub is_full: bool,
+    pub space: Space,
+}
+
+/// What is left on the disks that commits depend on. The worse compares greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Space {
+    #[default]
+    Enough,
+    /// Less than the reserve. Only transactions that do nothing but clear may commit.
+    Low,
+    /// Little of the reserve. Even a clear takes room in the logs, so nothing may commit.
+    Spent,
 }
 
 /// To the controller: this generation is stuck, and here is who seems to be at fault.

@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, time::Duration};
 use ledgerline_protocol::{
     Address, Record, Version,
     limits::{COPIES, VERSIONS_PER_SECOND},
-    messages::control::Admission,
+    messages::control::{Admission, Space},
 };
 use ledgerline_runtime::Instant;
 
@@ -28,6 +28,8 @@ const LAG_DIVISOR: u32 = 3;
 /// taken to rise from nothing to a second.
 const FULLNESS_SHARES: (f32, f32) = (0.7, 0.98);
 const BACKLOG_WHEN_REFUSING_READS: Duration = Duration::from_millis(200);
+/// This share of the disk's reserve is kept even from transactions that only clear.
+const RESERVE_SPENT_DIVISOR: u64 = 4;
 
 #[derive(Default)]
 pub struct Throttle {
@@ -38,7 +40,7 @@ pub struct Throttle {
 /// What holds one node back. The worse compares greater.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Strain<'a> {
-    is_full: bool,
+    space: Space,
     backlog: Duration,
     /// Goes before "on" and the address.
     cause: &'static str,
@@ -62,24 +64,27 @@ pub fn assess(roster: &Roster, record: &Record, settings: &Settings, now: Instan
     let pipeline = generation.flat_map(|generation| generation.processes());
     let pipeline = pipeline.filter_map(|process| pipeline_strain(roster.get(&process.address)?));
 
-    let Some(Strain { is_full, backlog, cause, node }) =
+    let Some(Strain { space, backlog, cause, node }) =
         full_logs.chain(pipeline).chain(storage).max()
     else {
         return Throttle::default();
     };
-    let advice = if is_full { ": free some space" } else { "" };
-    let admission = Admission { backlog, is_crowded: true, is_full };
+    let advice = if space > Space::Enough { ": free some space" } else { "" };
+    let admission = Admission { backlog, is_crowded: true, space };
     Throttle { admission, reason: Some(format!("{cause} on {node}{advice}")) }
 }
 
 fn strain<'a>(member: &'a Member, backlog: Duration, cause: &'static str) -> Strain<'a> {
-    Strain { is_full: false, backlog, cause, node: &member.process().address }
+    Strain { space: Space::Enough, backlog, cause, node: &member.process().address }
 }
 
 fn full_disk<'a>(member: &'a Member, settings: &Settings) -> Option<Strain<'a>> {
-    let full =
-        Strain { is_full: true, ..strain(member, Duration::ZERO, "the disk is nearly full") };
-    (member.report.disk_free_bytes < settings.disk_reserve_bytes).then_some(full)
+    let space = match member.report.disk_free_bytes {
+        free if free < settings.disk_reserve_bytes / RESERVE_SPENT_DIVISOR => Space::Spent,
+        free if free < settings.disk_reserve_bytes => Space::Low,
+        _ => return None,
+    };
+    Some(Strain { space, ..strain(member, Duration::ZERO, "the disk is nearly full") })
 }
 
 fn pipeline_strain(member: &Member) -> Option<Strain<'_>> {

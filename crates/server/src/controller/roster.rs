@@ -28,7 +28,7 @@ pub struct Roster {
     blame: BTreeMap<Address, (u32, Instant)>,
     /// When a node last came or went.
     pub last_change: Instant,
-    /// A log with less than this free stops all but system transactions.
+    /// A log with less than this free stops all but clears and system transactions.
     pub disk_reserve_bytes: u64,
 }
 

@@ -8,7 +8,10 @@ use std::{cell::Cell, collections::VecDeque, convert::Infallible, time::Duration
 
 use ledgerline_protocol::{
     Trust,
-    messages::proxy::{Abort, Commit, CommitOutcome, GetReadVersion, Priority, Refusal},
+    messages::{
+        control::Space,
+        proxy::{Abort, Commit, CommitOutcome, GetReadVersion, Priority, Refusal},
+    },
 };
 use ledgerline_rpc::Responder;
 use ledgerline_runtime::{Instant, Signal, probe, race};
@@ -89,7 +92,7 @@ impl Proxy {
         };
         let has_room = match priority {
             Priority::System => queued < 2 * bytes_max,
-            _ if self.host.orders.read(|orders| orders.admission.is_full) => false,
+            _ if !self.has_disk_for(&transaction) => false,
             Priority::Normal if !is_large => queued < bytes_max,
             Priority::Normal | Priority::Batch => queued < bytes_max / 4,
         };
@@ -104,6 +107,14 @@ impl Proxy {
             self.lobby.large.update(|large| large.push_back(transaction));
         } else {
             self.queue.update(|queue| queue.push(transaction, priority));
+        }
+    }
+
+    fn has_disk_for(&self, transaction: &Transaction) -> bool {
+        match self.host.orders.read(|orders| orders.admission.space) {
+            Space::Enough => true,
+            Space::Low => transaction.only_clears(),
+            Space::Spent => false,
         }
     }
 

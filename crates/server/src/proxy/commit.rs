@@ -10,6 +10,7 @@ use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use ledgerline_protocol::{
     ConflictRange, ConflictRanges, Mark, MutationsBuilder, Versionstamp,
     messages::{
+        control::Space,
         log::{Append, Batch, LogError},
         proxy::{Abort, CommitOutcome, Refusal},
         resolver::{CheckBatch, Footprint, Verdict},
@@ -24,6 +25,9 @@ use crate::host::Host;
 
 /// An idle cluster still commits, to keep versions moving and to notice faults.
 const IDLE_BATCH_INTERVAL: Duration = Duration::from_millis(100);
+/// Each takes a block in the logs, so they are fewer when disks are nearly full. Any fewer, and
+/// storage would take its log for a slow one.
+const IDLE_BATCH_INTERVAL_SPARING: Duration = Duration::from_millis(250);
 /// These bound the tail that a recovery must copy: in batches, and in bytes as so many full ones.
 const BATCHES_IN_FLIGHT_MAX: usize = 8;
 const FULL_BATCHES_IN_FLIGHT_MAX: usize = 4;
@@ -51,7 +55,7 @@ impl Proxy {
         loop {
             let wanted = self.queue.wait_until(|queue| !queue.transactions.is_empty());
             match keeps_time {
-                true => _ = self.host.runtime.timeout(IDLE_BATCH_INTERVAL, wanted).await,
+                true => _ = self.host.runtime.timeout(self.idle_interval(), wanted).await,
                 false => wanted.await,
             }
             self.queue.wait_until(|queue| queue.has_room_in_flight(batch_bytes)).await;
@@ -69,6 +73,14 @@ impl Proxy {
                 self.linger().await;
             }
         }
+    }
+
+    fn idle_interval(&self) -> Duration {
+        self.host.orders.read(|orders| match orders.admission.space {
+            Space::Enough => IDLE_BATCH_INTERVAL,
+            // The sequencer complains after a few patiences without a batch.
+            _ => orders.patience.clamp(IDLE_BATCH_INTERVAL, IDLE_BATCH_INTERVAL_SPARING),
+        })
     }
 
     async fn linger(&self) {

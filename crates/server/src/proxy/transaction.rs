@@ -73,6 +73,11 @@ impl Transaction {
         OVERHEAD_BYTES + packed.iter().map(|bytes| bytes.len()).sum::<usize>()
     }
 
+    pub fn only_clears(&self) -> bool {
+        let clears = |kind| matches!(kind, MutationKind::Clear | MutationKind::ClearRange);
+        self.mutations.iter().all(|mutation| clears(mutation.kind))
+    }
+
     /// `None` for one that the proxy made itself, or held back on purpose.
     pub fn arrival(&self) -> Option<Instant> {
         match self.asker {

@@ -193,7 +193,7 @@ mod tests {
                 backlog_max = backlog_max.max(self.backlog);
                 let (backlog, is_crowded) =
                     (Duration::from_secs_f64(self.backlog), self.backlog > 0.0);
-                self.news.push_back(Admission { backlog, is_crowded, is_full: false });
+                self.news.push_back(Admission { backlog, is_crowded, ..Admission::default() });
             }
             (shares, backlog_max)
         }
