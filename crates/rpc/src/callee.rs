@@ -7,7 +7,7 @@ use std::{
     marker::PhantomData,
     sync::{
         Arc,
-        atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -65,6 +65,7 @@ pub async fn serve(
         streams: Mutex::default(),
         open_requests: AtomicUsize::new(0),
         silent_ticks: AtomicU32::new(0),
+        is_vital: AtomicBool::new(false),
         evicted: Signal::new(false),
         closed: Signal::new(false),
     }));
@@ -85,6 +86,8 @@ struct Session {
     streams: Mutex<BTreeMap<u64, Signal<Window>>>,
     open_requests: AtomicUsize,
     silent_ticks: AtomicU32,
+    /// The caller is a node, and has sent a request that the [`Intake`] favours.
+    is_vital: AtomicBool,
     /// The [`Intake`] wants this connection's memory back.
     evicted: Signal<bool>,
     closed: Signal<bool>,
@@ -127,6 +130,9 @@ impl Session {
         loop {
             unread = self.count_unread_replies(runtime, intake, unread);
             self.outbox.below(QUEUED_BYTES_MAX).await;
+            if self.trust == Trust::Node && reader.next_tag().is_some_and(|t| intake.is_vital(t)) {
+                self.is_vital.store(true, Relaxed);
+            }
             match reader.next(FRAME_BYTES_MAX)? {
                 Some((header, body)) => self.on_frame(header, body, &mut handle)?,
                 None if reader.unfinished().1 > UNCOUNTED_FRAME_BYTES_MAX => {
@@ -141,6 +147,10 @@ impl Session {
         }
     }
 
+    fn claim(&self, runtime: &Runtime, intake: &Intake, bytes: usize) -> Claim {
+        intake.claim(bytes, self.is_vital.load(Relaxed), runtime.now(), self.evicted.clone())
+    }
+
     fn count_unread_replies(
         &self,
         runtime: &Runtime,
@@ -149,8 +159,7 @@ impl Session {
     ) -> Option<Claim> {
         let bytes = Some(self.outbox.unsent_bytes()).filter(|&b| b > UNCOUNTED_UNSENT_BYTES_MAX)?;
         let now = runtime.now();
-        let claim =
-            old.unwrap_or_else(|| intake.claim(QUEUED_BYTES_MAX, now, self.evicted.clone()));
+        let claim = old.unwrap_or_else(|| self.claim(runtime, intake, QUEUED_BYTES_MAX));
         claim.grow_to(bytes, now);
         Some(claim)
     }
@@ -168,7 +177,7 @@ impl Session {
         reader: &mut FrameReader<impl AsyncRead + Unpin>,
     ) -> io::Result<()> {
         let (_, frame_bytes) = reader.unfinished();
-        let claim = intake.claim(frame_bytes, runtime.now(), self.evicted.clone());
+        let claim = self.claim(runtime, intake, frame_bytes);
         while let (arrived_bytes, _) = reader.unfinished()
             && arrived_bytes < frame_bytes
         {

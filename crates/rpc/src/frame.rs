@@ -134,6 +134,11 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         (self.buffer.len(), PREFIX_BYTES + announced as usize)
     }
 
+    /// The next frame's tag, if that much has arrived. Its checksum is not checked yet.
+    pub fn next_tag(&self) -> Option<u8> {
+        self.buffer.get(PREFIX_BYTES + 1).copied()
+    }
+
     /// Waits for more bytes. The buffer grows only as they arrive, whatever a frame claims.
     pub async fn fill(&mut self) -> io::Result<()> {
         if self.buffer.is_empty() && self.buffer.try_reclaim(4 * READ_BYTES_MAX) {

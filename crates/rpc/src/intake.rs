@@ -3,7 +3,8 @@
 //!
 //! At the bound we hang up on one caller rather than make all wait, since whoever holds the memory
 //! may never let go. First to go are frames that have dawdled, then the largest, and of equal ones
-//! the newest: so the pipeline's ordinary batches pass, and of many large commits some finish.
+//! the newest, so that of many large commits some finish. Callers that have sent a *vital* request,
+//! whose loss would cost a recovery, go last.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -11,10 +12,14 @@ use ledgerline_runtime::{Instant, Signal, probe};
 use parking_lot::Mutex;
 
 const DAWDLING: Duration = Duration::from_secs(2);
+const VITAL_DAWDLING: Duration = Duration::from_secs(10);
 
 /// Shared by all of a node's connections. Cheap to clone.
 #[derive(Clone)]
-pub struct Intake(Arc<Mutex<State>>);
+pub struct Intake {
+    state: Arc<Mutex<State>>,
+    vital_tags: &'static [u8],
+}
 
 struct State {
     bytes: usize,
@@ -26,6 +31,7 @@ struct State {
 struct Unfinished {
     arrived_bytes: usize,
     announced_bytes: usize,
+    is_vital: bool,
     began: Instant,
     hang_up: Signal<bool>,
 }
@@ -34,20 +40,30 @@ impl Intake {
     /// One frame alone may exceed `bytes_max`.
     pub fn new(bytes_max: usize) -> Self {
         let state = State { bytes: 0, bytes_max, frames: BTreeMap::new(), tickets: 0 };
-        Self(Arc::new(Mutex::new(state)))
+        Self { state: Arc::new(Mutex::new(state)), vital_tags: &[] }
+    }
+
+    /// Names the vital requests.
+    pub fn favouring(self, vital_tags: &'static [u8]) -> Self {
+        Self { vital_tags, ..self }
+    }
+
+    pub(crate) fn is_vital(&self, tag: u8) -> bool {
+        self.vital_tags.contains(&tag)
     }
 
     /// Starts to count a frame. If it must give way, `hang_up` turns true.
     pub(crate) fn claim(
         &self,
         announced_bytes: usize,
+        is_vital: bool,
         now: Instant,
         hang_up: Signal<bool>,
     ) -> Claim {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         state.tickets += 1;
         let ticket = state.tickets;
-        let frame = Unfinished { arrived_bytes: 0, announced_bytes, began: now, hang_up };
+        let frame = Unfinished { arrived_bytes: 0, announced_bytes, is_vital, began: now, hang_up };
         state.frames.insert(ticket, frame);
         Claim { intake: self.clone(), ticket }
     }
@@ -62,7 +78,10 @@ impl State {
         if self.bytes <= self.bytes_max || self.frames.len() <= 1 {
             return None;
         }
-        let rank = |frame: &Unfinished| (now - frame.began > DAWDLING, frame.announced_bytes);
+        let rank = |frame: &Unfinished| {
+            let allowed = if frame.is_vital { VITAL_DAWDLING } else { DAWDLING };
+            (now - frame.began > allowed, !frame.is_vital, frame.announced_bytes)
+        };
         let (&ticket, _) = self.frames.iter().max_by_key(|(_, frame)| rank(frame))?;
         self.release(ticket)
     }
@@ -76,7 +95,7 @@ pub(crate) struct Claim {
 
 impl Claim {
     pub fn grow_to(&self, arrived_bytes: usize, now: Instant) {
-        let mut state = self.intake.0.lock();
+        let mut state = self.intake.state.lock();
         let Some(frame) = state.frames.get_mut(&self.ticket) else { return };
         let before = std::mem::replace(&mut frame.arrived_bytes, arrived_bytes);
         state.bytes = state.bytes - before + arrived_bytes;
@@ -89,7 +108,7 @@ impl Claim {
 
 impl Drop for Claim {
     fn drop(&mut self) {
-        self.intake.0.lock().release(self.ticket);
+        self.intake.state.lock().release(self.ticket);
     }
 }
 
@@ -102,7 +121,7 @@ mod tests {
         let intake = Intake::new(100);
         let receive = |arrived, announced, second| {
             let (now, hang_up) = (Instant(Duration::from_secs(second)), Signal::new(false));
-            let claim = intake.claim(announced, now, hang_up.clone());
+            let claim = intake.claim(announced, false, now, hang_up.clone());
             claim.grow_to(arrived, now);
             (claim, hang_up)
         };

@@ -13,7 +13,12 @@ use ledgerline_client::Database;
 use ledgerline_engine::Engine;
 use ledgerline_protocol::{
     Address, BatchNumber, BootId, ClusterFile, ClusterId, Machine, NodeId, Process, Record, Trust,
-    messages::control::{Admission, Orders},
+    messages::{
+        Request,
+        control::{Admission, Orders},
+        log::Append,
+        resolver::CheckBatch,
+    },
     status::{NodeClass, NodeInfo},
 };
 use ledgerline_rpc::{Intake, Rpc};
@@ -145,7 +150,8 @@ pub async fn run(
             load: Cell::new((runtime.now(), runtime.usage(), 0.0)),
             intake: Intake::new(
                 (host.settings.memory_bytes / INTAKE_MEMORY_DIVISOR).max(INTAKE_BYTES_MIN) as usize,
-            ),
+            )
+            .favouring(&[Append::TAG, CheckBatch::TAG]),
             leaving: handle.leaving,
             remembered: Signal::default(),
             tasks: tasks.clone(),
