@@ -35,6 +35,17 @@ pub fn apply(kind: MutationKind, old: Option<&[u8]>, operand: &[u8]) -> Option<V
     })
 }
 
+/// Whether [`apply`] is sure to give `old` back. It says so without the cost of a copy.
+pub fn keeps(kind: MutationKind, old: &[u8], operand: &[u8]) -> bool {
+    match kind {
+        MutationKind::ByteMax => old >= operand,
+        MutationKind::ByteMin => old <= operand,
+        MutationKind::AppendIfFits => old.len() + operand.len() > VALUE_BYTES_MAX,
+        MutationKind::CompareAndClear => old != operand,
+        _ => false,
+    }
+}
+
 fn add(old: impl Iterator<Item = u8>, operand: &[u8]) -> Vec<u8> {
     let mut carry = 0;
     let digit = |(a, &b): (u8, &u8)| {
@@ -51,6 +62,7 @@ mod tests {
 
     fn check(kind: MutationKind, old: Option<&[u8]>, operand: &[u8], expected: Option<&[u8]>) {
         assert_eq!(apply(kind, old, operand).as_deref(), expected, "{kind:?} {old:?} {operand:?}");
+        assert!(old == expected || !old.is_some_and(|old| keeps(kind, old, operand)));
     }
 
     #[test]

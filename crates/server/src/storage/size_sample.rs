@@ -66,9 +66,9 @@ impl SizeSample {
         self.range(&range.begin..&range.end).map(|(key, size)| (&key[..], self.unit.max(*size)))
     }
 
-    pub fn on_put(&mut self, key: &[u8], value: Option<&[u8]>, write: Writer) {
+    pub fn on_put(&mut self, key: &[u8], value_bytes: Option<usize>, write: Writer) {
         let hash = codec::checksum(key);
-        let size = value.map_or(0, |value| (key.len() + value.len()) as u64);
+        let size = value_bytes.map_or(0, |bytes| (key.len() + bytes) as u64);
         if self.admits(hash, size) {
             self.insert(key, size);
             write(&[ROW_PREFIX, key].concat(), Some(&size.to_le_bytes()));
@@ -136,7 +136,7 @@ mod tests {
         let mut sample = SizeSample::new();
         for size in [900, 96] {
             for key in 0..100_000u32 {
-                sample.on_put(&key.to_be_bytes(), Some(&vec![0; size]), write);
+                sample.on_put(&key.to_be_bytes(), Some(size), write);
                 sample.thin(write);
             }
         }

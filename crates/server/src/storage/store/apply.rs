@@ -125,17 +125,41 @@ impl Store {
             _ if self.held.get(key).is_none_or(|snapshot| version <= snapshot) => {}
             MutationKind::Set => self.put(key, Some(operand), version),
             MutationKind::Clear | MutationKind::ClearRange => self.put(key, None, version),
-            _ => {
-                let old =
-                    self.window.get(key, LATEST).unwrap_or_else(|| bases.values[key].as_deref());
-                self.put(key, atomic::apply(kind, old, operand).as_deref(), version);
-            }
+            _ => self.apply_atomic(Mutation { kind, key, operand }, version, bases),
         }
+    }
+
+    /// A batch may change one large value very many times, so this copies it only if it must.
+    fn apply_atomic(
+        &mut self,
+        Mutation { kind, key, operand }: Mutation,
+        version: Version,
+        bases: &Bases,
+    ) {
+        let mut old = self.latest(key, bases);
+        if old.is_some_and(|old| atomic::keeps(kind, old, operand)) {
+            return;
+        }
+        if kind == MutationKind::AppendIfFits {
+            if let Some(bytes) = self.window.extend(key, operand, version) {
+                return self.note_size(key, Some(bytes), version);
+            }
+            old = self.latest(key, bases);
+        }
+        self.put(key, atomic::apply(kind, old, operand).as_deref(), version);
+    }
+
+    fn latest<'a>(&'a self, key: &[u8], bases: &'a Bases) -> Option<&'a [u8]> {
+        self.window.get(key, LATEST).unwrap_or_else(|| bases.values[key].as_deref())
     }
 
     fn put(&mut self, key: &[u8], value: Option<&[u8]>, version: Version) {
         self.window.put(key, value, version);
-        self.sizes.on_put(key, value, &mut |key, value| self.window.put(key, value, version));
+        self.note_size(key, value.map(<[u8]>::len), version);
+    }
+
+    fn note_size(&mut self, key: &[u8], bytes: Option<usize>, version: Version) {
+        self.sizes.on_put(key, bytes, &mut |key, value| self.window.put(key, value, version));
     }
 
     pub(super) fn clear(&mut self, range: Range<&[u8]>, version: Version) {

@@ -97,7 +97,8 @@ impl Store {
         let mut segment = Segment::default();
         for (key, value) in &rows {
             segment.put(key, Some(value), version);
-            self.sizes.on_put(key, Some(value), &mut |key, value| segment.put(key, value, version));
+            self.sizes
+                .on_put(key, Some(value.len()), &mut |key, value| segment.put(key, value, version));
         }
         self.window.forget_gaps();
         self.held.insert(chunk.clone(), version);

@@ -5,7 +5,9 @@ use std::rc::Rc;
 use futures::executor::block_on;
 use ledgerline_engine::{Engine, Immediate, ModelDisk};
 use ledgerline_protocol::messages::log::Entry;
-use ledgerline_protocol::{BatchNumber, Mutation, MutationKind};
+use ledgerline_protocol::{
+    BatchNumber, Mutation, MutationKind, Mutations, limits::VALUE_BYTES_MAX,
+};
 
 use super::*;
 
@@ -190,5 +192,32 @@ fn a_heavy_batch_is_applied_once_in_slices_even_across_restarts() {
         let stored = block_on(story.engine.get(vec![key.to_vec()])).unwrap().remove(0);
         let value = story.store.window.get(key, Version(1)).unwrap_or(stored.as_deref());
         assert_eq!(value.unwrap().len(), if (50..150).contains(&index) { 1 } else { 20_002 });
+    }
+}
+
+/// If each copied its value, this would move 100 GB.
+#[test]
+fn a_batch_of_very_many_appends_fills_values_to_the_limit() {
+    let mut story = Story::new();
+    story.store.take_off(&RANGE, Version(0));
+    assert!(story.store.land(RANGE, Vec::new()));
+    let (keys, bytes): ([&[u8]; 2], Vec<u8>) = ([b"c1", b"c2"], (0..=255).collect());
+    let operands = bytes.chunks(1).cycle().take(300_000);
+    let appends = operands
+        .flat_map(|byte| keys.map(|key| Mutation::new(MutationKind::AppendIfFits, key, byte)));
+    let mutations: Mutations = appends.collect();
+    let first = mutations.iter().take(6).collect();
+    let entry = |n, mutations| Entry {
+        mark: Mark { number: BatchNumber(n), version: Version(n) },
+        mutations,
+    };
+    let (entries, mut bases) = ([entry(1, first), entry(2, mutations)], Bases::default());
+    assert!(story.store.gather(&entries, &*story.engine, &mut bases).unwrap().is_empty());
+    assert_eq!(story.store.apply(&entries, &bases), 2);
+
+    let full: Vec<u8> = (0..3).chain((0..=255).cycle()).take(VALUE_BYTES_MAX).collect();
+    for key in keys {
+        assert_eq!(story.store.window.get(key, Version(1)), Some(Some(&full[..3])));
+        assert!(story.store.window.get(key, Version(2)) == Some(Some(&full[..])));
     }
 }

@@ -82,6 +82,11 @@ impl Window {
         self.top.put(key, value, version);
     }
 
+    /// See [`Segment::extend`].
+    pub fn extend(&mut self, key: &[u8], suffix: &[u8], version: Version) -> Option<usize> {
+        self.top.extend(key, suffix, version)
+    }
+
     pub fn clear(&mut self, range: Range<&[u8]>, version: Version) {
         let mut rest = range.clone();
         let mut wasted = 0;

@@ -84,6 +84,12 @@ impl Segment {
         }
     }
 
+    /// Adds to the end of a value that `version` itself wrote, if there is room where it lies.
+    /// Returns the new length.
+    pub fn extend(&mut self, key: &[u8], suffix: &[u8], version: Version) -> Option<usize> {
+        self.writes.extend(*self.keys.get(key)?, suffix, version)
+    }
+
     /// Clears a non-empty range. Returns how much that was already cleared it had to walk over.
     pub fn clear(&mut self, range: Range<&[u8]>, version: Version) -> usize {
         self.bytes += range.start.len() + range.end.len() + VOID_OVERHEAD_BYTES;
@@ -176,6 +182,10 @@ impl Writes {
         &self.blocks[id.0 as usize / BLOCK_WRITES][id.0 as usize % BLOCK_WRITES]
     }
 
+    fn get_mut(&mut self, id: WriteId) -> &mut Write {
+        &mut self.blocks[id.0 as usize / BLOCK_WRITES][id.0 as usize % BLOCK_WRITES]
+    }
+
     fn history(&self, latest: WriteId) -> impl Iterator<Item = &Write> {
         std::iter::successors(Some(self.get(latest)), |write| write.previous.map(|id| self.get(id)))
     }
@@ -195,7 +205,7 @@ impl Writes {
         // Nobody can read between two writes of one version, so a hot key's history stays short.
         if let Some(id) = previous.filter(|id| self.get(*id).version == version) {
             let value = value.map(|value| self.store_over(self.get(id).value, value));
-            self.blocks[id.0 as usize / BLOCK_WRITES][id.0 as usize % BLOCK_WRITES].value = value;
+            self.get_mut(id).value = value;
             return id;
         }
         let value = value.map(|value| self.store(value, value.len()));
@@ -206,6 +216,17 @@ impl Writes {
         self.count += 1;
         self.bytes += size_of::<Write>();
         WriteId(self.count as u32 - 1)
+    }
+
+    fn extend(&mut self, id: WriteId, suffix: &[u8], version: Version) -> Option<usize> {
+        let old = self.get(id).value.filter(|_| self.get(id).version == version)?;
+        let bytes = (old.end - old.start) as usize + suffix.len();
+        if bytes > old.room() {
+            return None;
+        }
+        self.pages[old.page as usize][old.end as usize..][..suffix.len()].copy_from_slice(suffix);
+        self.get_mut(id).value = Some(Span { end: old.start + bytes as u32, ..old });
+        Some(bytes)
     }
 
     /// Reuses the room of a value that nobody can read any more. Otherwise one transaction of tiny
