@@ -85,13 +85,17 @@ impl Client {
         }));
     }
 
-    /// Whether every seed and coordinator that it has heard of is gone for good. Then nothing but a
-    /// newer cluster file can help it.
+    /// Whether every node that its cluster file or its view names is gone for good. Then nothing
+    /// but a newer cluster file can help it.
     pub fn is_stranded(&self) -> bool {
         self.running.borrow().as_ref().is_some_and(|Running { database, file, .. }| {
             let view = database.view().get();
             let coordinators = view.iter().flat_map(|view| view.record.coordinators.addresses());
-            coordinators.chain(&file.seeds).all(|node| self.cluster.machine_at(node).is_none())
+            let generation = view.iter().flat_map(|view| &view.record.generation);
+            let pipeline = generation.flat_map(|it| it.processes()).map(|it| &it.address);
+            let map_holders = view.iter().flat_map(|view| &view.map_holders);
+            let mut known = coordinators.chain(pipeline).chain(map_holders).chain(&file.seeds);
+            known.all(|node| self.cluster.machine_at(node).is_none())
         })
     }
 

@@ -10,12 +10,15 @@
 //! - `model` and `audit`: what must hold all the same.
 //! - `story`: the order in which it all happens. `run` and `sweep` run it for one seed and for many.
 //! - `scale`: another story, for clusters of up to a thousand nodes.
+//! - `incidents`: short staged stories, as tests.
 
 mod audit;
 mod clients;
 mod cluster;
 mod faults;
 mod ghost;
+#[cfg(test)]
+mod incidents;
 mod model;
 mod operator;
 mod probes;

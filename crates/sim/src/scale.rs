@@ -3,19 +3,17 @@
 
 use std::{rc::Rc, time::Duration};
 
-use ledgerline_protocol::status::NodeClass;
 use ledgerline_server::Settings;
 
 use crate::{
     Report,
     cluster::Cluster,
-    faults::Weather,
     model::History,
     run::run,
-    scenario::{Hardware, Scenario},
+    scenario::Scenario,
     story::Story,
     workloads::{Mix, Workload},
-    world::{Dice, Latency, Temperament},
+    world::Dice,
 };
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -31,21 +29,10 @@ pub fn run_at_scale(seed: u64, nodes: usize) -> Report {
         Workload::Quillbox { users: 200 },
     ];
     let scenario = Scenario {
-        machines: vec![vec![NodeClass::Any]; nodes],
-        seeds: nodes.min(5),
         // Small shards, so that a little data reaches many nodes.
         settings: Settings { shard_bytes_max: 32 << 10, ..Settings::default() },
-        hardware: Hardware {
-            network: Latency::steady(Duration::from_micros(200)),
-            socket_buffer_bytes: 1 << 20,
-            disk: Latency::steady(Duration::from_micros(500)),
-            cold_chance: 0.05,
-            temperament: Temperament { timer_tick: SECOND / 1000, ..Temperament::PERFECT },
-        },
         clients: vec![workloads; 2],
-        pace: Duration::from_millis(10),
-        weather: Weather::default(),
-        siege: false,
+        ..Scenario::calm(nodes)
     };
     run(seed, scenario, tell)
 }

@@ -11,6 +11,8 @@ use crate::{
     world::{Dice, Latency, Temperament},
 };
 
+const MEMORY_BYTES_MIN: u64 = 1 << 20;
+
 #[derive(Clone, Debug)]
 pub struct Scenario {
     /// The classes of each machine's nodes. The first three machines can hold data.
@@ -39,20 +41,45 @@ pub struct Hardware {
 }
 
 impl Scenario {
+    /// The shipped settings on sound hardware, with one node on each machine and no clients.
+    pub fn calm(machines: usize) -> Self {
+        Self {
+            machines: vec![vec![NodeClass::Any]; machines],
+            seeds: machines.min(5),
+            settings: Settings::default(),
+            hardware: Hardware {
+                network: Latency::steady(Duration::from_micros(200)),
+                socket_buffer_bytes: 1 << 20,
+                disk: Latency::steady(Duration::from_micros(500)),
+                cold_chance: 0.05,
+                temperament: Temperament {
+                    timer_tick: Duration::from_millis(1),
+                    ..Temperament::PERFECT
+                },
+            },
+            clients: Vec::new(),
+            pace: Duration::from_millis(10),
+            weather: Weather::default(),
+            siege: false,
+        }
+    }
+
     pub fn draw(dice: &Dice) -> Self {
         let machines = draw_machines(dice);
         let workloads: Vec<_> = (0..dice.within(1..=4)).map(|_| Workload::draw(dice)).collect();
         let client = |_| (0..dice.within(1..=5)).map(|_| dice.pick(&workloads)).collect();
         let mut clients: Vec<Vec<_>> = (0..dice.within(1..=3)).map(client).collect();
         clients[0].extend(dice.chance(0.6).then(|| Workload::Snoop(Mix::draw(dice))));
-        let weather = Weather::draw(dice);
+        let (weather, settings) = (Weather::draw(dice), draw_settings(dice));
+        let is_cramped = settings.memory_bytes == MEMORY_BYTES_MIN;
+        clients[0].extend((is_cramped && dice.chance(0.6)).then_some(Workload::Bulk));
         // Short runs get to be busy, and long ones still end soon.
         let transactions = dice.magnitude(100.0, 1500.0);
         let workers = clients.iter().map(Vec::len).sum::<usize>() as f64;
         Self {
             seeds: dice.within(COPIES..=machines.len()),
             machines,
-            settings: draw_settings(dice),
+            settings,
             hardware: Hardware::draw(dice),
             clients,
             pace: weather.duration.mul_f64(workers / transactions),
@@ -80,7 +107,7 @@ fn draw_settings(dice: &Dice) -> Settings {
     let shipped = Settings::default();
     let window_versions = dice.pick(&[300_000, 1_000_000, 1_000_000, shipped.window_versions]);
     Settings {
-        memory_bytes: dice.pick(&[1 << 20, 8 << 20, shipped.memory_bytes]),
+        memory_bytes: dice.pick(&[MEMORY_BYTES_MIN, 8 << 20, shipped.memory_bytes]),
         window_versions,
         log_retention_versions: window_versions * dice.pick(&[1, 2, 6]),
         log_segment_bytes: dice.pick(&[4 << 10, 32 << 10, 256 << 10]),

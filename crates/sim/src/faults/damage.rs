@@ -4,7 +4,7 @@
 
 use std::{
     cell::{Cell, RefCell},
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     rc::Rc,
     time::Duration,
 };
@@ -30,6 +30,8 @@ pub(super) struct Damage {
     /// The last moment at which the cluster was known not to be whole.
     last_unwhole: Cell<Duration>,
     images: RefCell<BTreeMap<Address, Vec<DiskImage>>>,
+    /// The nodes that run on a copy of another's folder.
+    twins: RefCell<BTreeSet<Address>>,
 }
 
 impl Storm {
@@ -52,14 +54,17 @@ impl Storm {
         victims
     }
 
+    fn has_bad_disk(&self, node: &Node) -> bool {
+        node.drive.borrow().is_corrupt() || self.damage.twins.borrow().contains(&node.address)
+    }
+
     pub(super) async fn forgive_healed_damage(&self) {
         let Damage { machines, last_unwhole, .. } = &self.damage;
         let mut whole_from = None;
         loop {
             let asked = self.cluster.timeline().now();
             self.operator.look_again().await;
-            let unsound =
-                |node: &Rc<Node>| node.process().is_none() || node.drive.borrow().is_corrupt();
+            let unsound = |node: &Rc<Node>| node.process().is_none() || self.has_bad_disk(node);
             let mut machines = machines.borrow_mut();
             let mut nodes = machines.iter().filter(|m| !m.is_destroyed()).flat_map(|m| &m.nodes);
             if nodes.any(unsound) || self.operator.complaint().is_some() {
@@ -98,6 +103,9 @@ impl Storm {
     }
 
     fn take_image(&self, node: &Node) {
+        if self.damage.twins.borrow().contains(&node.address) {
+            return;
+        }
         let mut images = self.damage.images.borrow_mut();
         let images = images.entry(node.address.clone()).or_default();
         if images.len() == IMAGES_KEPT {
@@ -178,7 +186,7 @@ impl Storm {
         let machines = self.spend_on(self.dice.sample(self.cluster.machines(), 2));
         let nodes = self.dice.sample(machines.iter().flat_map(|m| m.nodes.clone()), 2);
         let [one, other] = &nodes[..] else { return };
-        if one.class != other.class || nodes.iter().any(|node| node.drive.borrow().is_corrupt()) {
+        if one.class != other.class || nodes.iter().any(|node| self.has_bad_disk(node)) {
             return;
         }
         nodes.iter().for_each(|node| self.cluster.take_down(node));
@@ -196,10 +204,35 @@ impl Storm {
         nodes.iter().for_each(|node| self.cluster.bring_up(node));
     }
 
+    /// A node runs on a copy of another's folder, and so under its id, until somebody empties it.
+    pub(super) async fn clone_disk(&self, victims: Victims) {
+        let Some(twin) = self.nodes_of(&self.spend_on(victims)).pop() else { return };
+        let mut others = self.cluster.nodes();
+        others.retain(|node| node.address != twin.address && !self.has_bad_disk(node));
+        let Some(image) = self.dice.pick_any(&others).map(|node| node.drive.borrow().image())
+        else {
+            return;
+        };
+        if !self.damage.twins.borrow_mut().insert(twin.address.clone()) {
+            return;
+        }
+        let restart_on = |image: &DiskImage| {
+            self.cluster.take_down(&twin);
+            twin.drive.borrow_mut().restore(image);
+            self.cluster.bring_up(&twin);
+        };
+        probe("faults: two nodes have one id");
+        restart_on(&image);
+        self.cluster.sleep(self.dice.millis(500.0, 15_000.0)).await;
+        restart_on(&DiskImage::default());
+        self.damage.twins.borrow_mut().remove(&twin.address);
+        self.damage.last_unwhole.set(self.cluster.timeline().now());
+    }
+
     /// A machine dies for good, but its disks go on in a new one, under other addresses.
     pub(super) async fn transplant(&self, victims: Victims) {
         let Some(donor) = self.spend_on(victims).pop() else { return };
-        if donor.nodes.iter().any(|node| node.drive.borrow().is_corrupt()) {
+        if donor.nodes.iter().any(|node| self.has_bad_disk(node)) {
             return;
         }
         self.cluster.destroy(&donor);

@@ -43,6 +43,7 @@ enum Fault {
     Destruction,
     Transplant,
     Swap,
+    Twin,
     Join,
     Leave,
     Exclusion,
@@ -50,7 +51,7 @@ enum Fault {
 }
 
 /// Each with its usual weight.
-const FAULTS: [(Fault, usize); 27] = [
+const FAULTS: [(Fault, usize); 28] = [
     (Fault::Crash, 8),
     (Fault::PowerCut, 4),
     (Fault::Blackout, 2),
@@ -74,6 +75,7 @@ const FAULTS: [(Fault, usize); 27] = [
     (Fault::Destruction, 2),
     (Fault::Transplant, 1),
     (Fault::Swap, 2),
+    (Fault::Twin, 3),
     (Fault::Join, 1),
     (Fault::Leave, 2),
     (Fault::Exclusion, 2),
@@ -207,6 +209,7 @@ impl Storm {
             Fault::Destruction => self.destroy(victims).await,
             Fault::Transplant => self.transplant(victims).await,
             Fault::Swap => self.swap_disks().await,
+            Fault::Twin => self.clone_disk(victims).await,
             Fault::Join => self.join(),
             Fault::Leave => self.leave(&victims),
             Fault::Exclusion => self.exclude(&victims[0]).await,

@@ -1,5 +1,6 @@
 //! What clients do while things break around them. A workload knows nothing of faults.
 
+mod bulk;
 mod increments;
 mod jobs;
 mod operations;
@@ -33,6 +34,7 @@ pub enum Workload {
     Increments {
         counters: usize,
     },
+    Bulk,
     Watches,
     Snoop(Mix),
     Stubborn,
@@ -80,6 +82,7 @@ impl Workload {
             match &self {
                 Self::Operations(mix) => operations::transact(&worker, mix).await,
                 Self::Increments { counters } => increments::increment(&worker, *counters).await,
+                Self::Bulk => bulk::change_all(&worker).await,
                 Self::Snoop(mix) => snoop::snoop(&worker, mix).await,
                 Self::Stubborn => stubborn::commit(&worker).await,
                 Self::Watches => watches::watch_and_change(&worker).await,

@@ -1,0 +1,157 @@
+//! Staged stories, for what random storms reach too seldom or do not judge.
+
+use std::{rc::Rc, time::Duration};
+
+use futures::future::join_all;
+use ledgerline_client::{Database, Options, Transaction, admin};
+use ledgerline_protocol::{
+    Trust, View, limits::VALUE_BYTES_MAX, messages::control::Configure, status::NodeClass,
+};
+
+use crate::{
+    cluster::{Cluster, Node},
+    run::run,
+    scenario::Scenario,
+    story::Story,
+    world::DiskTrouble,
+};
+
+const SECOND: Duration = Duration::from_secs(1);
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// Plays `incident` on a cluster that has settled.
+fn stage(scenario: Scenario, incident: impl AsyncFnOnce(&Rc<Cluster>, &Story) + 'static) {
+    let report = run(1, scenario, async |cluster, history| {
+        let story = Story::found(cluster.clone(), history).await?;
+        story.heal().await?;
+        cluster.sleep(3 * SECOND).await;
+        story.within(PATIENCE, "get through the incident", incident(&cluster, &story)).await
+    });
+    assert_eq!(report.violation, None);
+}
+
+fn application(cluster: &Cluster) -> Database {
+    cluster.connect(&cluster.director, cluster.network.add_machine(), Trust::Client)
+}
+
+fn generation(story: &Story) -> u64 {
+    story.operator.database.view().get().unwrap().record.ordinal()
+}
+
+fn leave_free(cluster: &Cluster, bytes: u64) {
+    let fill = |node: &Rc<Node>| node.drive.borrow().set_trouble(Some(DiskTrouble::Full(bytes)));
+    cluster.nodes().iter().for_each(fill);
+}
+
+#[test]
+fn survivors_start_no_generation_even_if_its_recovery_had_begun() {
+    stage(Scenario::calm(3), async |cluster, story| {
+        let database = &story.operator.database;
+        let before = database.view().get().unwrap();
+        let mut machines = cluster.machines().into_iter();
+        let broken = machines.find(|m| Some(&m.nodes[0].address) != before.controller.as_ref());
+        let broken = broken.unwrap();
+        broken.nodes[0].drive.borrow().set_trouble(Some(DiskTrouble::Full(0)));
+        cluster.sleep(2 * SECOND).await;
+        admin::declare_lost(database.rpc(), &cluster.file(), broken.name.clone()).await.unwrap();
+        cluster.add_machine(&[NodeClass::Any]);
+
+        let is_newer = |view: &View| view.record.ordinal() > before.record.ordinal();
+        let view = database.view();
+        let after = view.wait_for(|view| view.clone().filter(|view| is_newer(view))).await;
+        assert!(after.record.coordinators.epoch > before.record.coordinators.epoch);
+        story.commit().await;
+    });
+}
+
+#[test]
+fn nearly_full_disks_take_clears_until_little_of_the_reserve_is_left() {
+    stage(Scenario::calm(5), async |cluster, _| {
+        let options = Options { retry_limit: Some(2), ..Options::default() };
+        let database = application(cluster).with_options(options);
+        let commits = async |write: fn(&Transaction)| {
+            let body = async |transaction| {
+                write(&transaction);
+                Ok(())
+            };
+            database.run(body).await.is_ok()
+        };
+        let reserve = cluster.scenario.settings.disk_reserve_bytes;
+        leave_free(cluster, reserve / 2);
+        cluster.sleep(SECOND).await;
+        assert!(!commits(|tx| tx.set("a", "")).await);
+        assert!(!commits(|tx| _ = (tx.clear("a"), tx.set("b", ""))).await);
+        assert!(commits(|tx| _ = (tx.clear("a"), tx.clear_range("b", "c"))).await);
+
+        leave_free(cluster, reserve / 16);
+        cluster.sleep(SECOND).await;
+        assert!(!commits(|tx| tx.clear("a")).await);
+    });
+}
+
+#[test]
+fn an_idle_cluster_writes_less_to_nearly_full_disks() {
+    stage(Scenario::calm(3), async |cluster, story| {
+        let used_of = async |free| {
+            leave_free(cluster, free);
+            cluster.sleep(20 * SECOND).await;
+            match cluster.nodes()[0].drive.borrow().trouble() {
+                Some(DiskTrouble::Full(left)) => free - left,
+                other => panic!("{other:?}"),
+            }
+        };
+        let (reserve, before) = (cluster.scenario.settings.disk_reserve_bytes, generation(story));
+        let (usual, sparing) = (used_of(10 * reserve).await, used_of(reserve / 2).await);
+        assert!(2 * sparing < usual, "{sparing} bytes, against {usual}");
+        assert_eq!(generation(story), before);
+    });
+}
+
+#[test]
+fn a_crowd_of_large_commits_causes_no_recovery() {
+    let mut scenario = Scenario::calm(3);
+    scenario.settings.memory_bytes = 256 << 20;
+    scenario.hardware.socket_buffer_bytes = 128 << 10;
+    stage(scenario, async |cluster, story| {
+        assert!(story.operator.configure(Configure::Proxies(Some(3))).await);
+        cluster.sleep(3 * SECOND).await;
+        let before = generation(story);
+        let commit = async |client: u32| {
+            cluster.sleep(client * SECOND / 2000).await;
+            let options = Options { retry_limit: Some(0), ..Options::default() };
+            let fill = async |transaction: Transaction| {
+                let value = vec![0; VALUE_BYTES_MAX];
+                (0..40).for_each(|key| transaction.set(format!("{client}/{key}"), value.clone()));
+                Ok(())
+            };
+            _ = application(cluster).with_options(options).run(fill).await;
+        };
+        join_all((0..150).map(commit)).await;
+        cluster.sleep(SECOND).await;
+        assert_eq!(generation(story), before);
+    });
+}
+
+#[test]
+fn copies_of_one_folder_do_not_found_a_cluster_together() {
+    let report = run(1, Scenario::calm(4), async |cluster, history| {
+        cluster.sleep(SECOND).await;
+        let nodes = cluster.nodes();
+        cluster.take_down(&nodes[1]);
+        nodes[1].drive.borrow_mut().restore(&nodes[0].drive.borrow().image());
+        cluster.bring_up(&nodes[1]);
+        cluster.sleep(SECOND).await;
+
+        let story = Story::found(cluster.clone(), history).await?;
+        story.within(PATIENCE, "commit", story.commit()).await?;
+        let founders = &story.operator.database.view().get().unwrap().record.founders;
+        assert!(
+            founders
+                .iter()
+                .enumerate()
+                .all(|(n, a)| founders[..n].iter().all(|b| a.node != b.node))
+        );
+        story.conclude(&[]).await
+    });
+    assert_eq!(report.violation, None);
+}
