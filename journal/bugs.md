@@ -110,20 +110,28 @@ Found by reading. One transaction appended a byte to each of 1,500 values of 99 
 limit of 256 MiB took 648. All three replicas apply the same batch, and replay it after a crash, so a
 larger one would have lost them the shard for good. A proxy cannot refuse it, since it does not know
 the values' sizes. Storage now applies such a batch to one slice of its keys at a time, and treats each
-slice as it does a copied chunk (`storage/store/heavy.rs`). Only 3 seeds in 500 get there,
+slice as it does a copied chunk (`storage/store/heavy.rs`). Only 3 seeds in 500 got there,
 so the simulator was also run with the threshold set to zero: 1,500 seeds passed, 656 of them through slices.
+With a workload made for it (`bulk`), 243 seeds in 1,500 now get there at the shipped threshold.
+
 ## A log on a full disk stopped all commits, with machines to spare
 
 Seed 42299 at a3b0caa. Two of five disks were full. Once their storage had been drained they reported no
 error, so they were made logs again, and admission then refused every commit because a log's disk was
 nearly full. Placement now avoids disks near the reserve, and a log below it is replaced if it can be.
 
-## Open: a cloned data folder is not noticed
+## A cloned data folder was not noticed
 
 Seed 46788, shortly before 76f65d4, by accident: the simulator gave one node an old image of another's
 disk, so two running nodes had one id. The distributor counts them as one server, so a cluster of three
-stayed at two copies. Status gave the right count, but not the reason. The cure is to empty one of the
-two folders. The simulator no longer makes clones, and nothing yet detects them.
+stayed at two copies. Status gave the right count, but not the reason.
+
+We found no way for it to lose data or give a wrong answer. Storage's rule does not mention ids, a
+restarted log or coordinator is not believed alone, and when the distributor turns from one twin to the
+other, that is an old disk coming back. Clones are now a fault of their own (311 of 1,500 seeds, all
+passed), which ends when the copy is emptied. Status names the pair, and twins are no longer founders
+together, which had put one server in a shard's owners twice. Nothing renames a twin by itself: the
+cluster cannot tell which is the copy, and the wrong choice would throw away a good replica.
 
 ## Clearing a range again and again took quadratic time
 
@@ -141,3 +149,35 @@ this server held the trim point back; and there was no fourth machine to replace
 afresh once all three logs have said for five seconds that they lack its next batch, provided that other
 servers answer for all its shards. If one of those logs is gone for good it still waits, until a spare
 machine replaces it.
+
+## Two survivors could start a generation
+
+Found by reading; this and the next two are staged in the simulator's `incidents.rs`. Depleted
+coordinators may only appoint new ones, but that was checked only before a recovery began. If a machine
+was declared lost while one was waiting, the generation's record was chosen on two disks. The recovery
+is now put off, and the next controller makes it.
+
+## Nobody could delete their way out of a nearly full disk
+
+Below the reserve every application's commit was refused. Those that only clear now pass, until a quarter
+of the reserve is left. An idle cluster also wrote 40 kB/s of empty batches to each log, and now writes
+one every 250 ms instead of every 100. Much rarer ones would set off storage's hedging and the
+sequencer's complaint, so this slows the loss of space while the trim point is pinned, and does not stop it.
+
+## A crowd of large commits caused a recovery
+
+At its bound on half-received frames a node hung up on the largest, and a batch is always a little larger
+than the commit in it. 150 commits of 4 MB on nodes with 256 MiB showed it. A node's connection that has
+carried a batch now goes last. One can still be dropped if batches alone exceed the bound.
+
+## Many appends to one key stalled its replicas
+
+Found by reading. Each append copied the whole value twice, even one that did not fit. A batch of 600,000
+took 3 s in a unit test. Within one version storage now appends in place, and it skips an atomic operation
+that changes nothing. The same test takes 0.1 s (both on a busy machine).
+
+## The simulator excused clients that could have helped themselves
+
+A client counted as stranded, and was restarted, once its seeds and coordinators were all destroyed. But it
+also tries the pipeline's nodes and the map's holders, so a hang there would have been hidden. Those must
+now be gone too.

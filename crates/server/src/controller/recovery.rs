@@ -57,7 +57,7 @@ impl Controller {
         // Nothing waits between this and the swap's choice of voters.
         let prepared = race(depleted, async { Some(self.prepare(&record).await) }).await;
         let Some((next, seal)) = prepared else {
-            probe("controller: put off a recovery until there are new coordinators");
+            tracing::warn!("recovery is put off until there are new coordinators");
             return Ok(());
         };
         let copied = self.host.runtime.now();

@@ -125,6 +125,17 @@ fn fold(
         let cleared = Key::copy_from_slice(key)..Key::copy_from_slice(operand.max(key));
         rows.extract_if(cleared, |_, _| true).for_each(drop);
     } else if chunk.contains(key) {
+        match rows.get_mut(key) {
+            Some(old) if atomic::keeps(kind, old, operand) => return,
+            Some(old) if kind == MutationKind::AppendIfFits => {
+                // Neither conversion copies, once the value has a buffer of its own.
+                let mut value = Vec::from(std::mem::take(old));
+                value.extend_from_slice(operand);
+                *old = value.into();
+                return;
+            }
+            _ => {}
+        }
         match atomic::apply(kind, rows.get(key).map(|value| &value[..]), operand) {
             Some(value) => rows.insert(Key::copy_from_slice(key), value.into()),
             None => rows.remove(key),
