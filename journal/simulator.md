@@ -70,7 +70,7 @@ well behaved to ask the awkward question. Each led to an addition:
 
 Results at a3b0caa, except those marked *, which were run again at 0ce5125: one patch was out of date,
 and two runs had failed on an unrelated bug (a log on a full disk), which would have passed for a catch.
-One of those then met a second unrelated bug, so its row is from a run of the unit tests alone.
+One of those then met a second unrelated bug (an old disk that waited for ever), and was run at 52e3745.
 So read what a failure says. Seed numbers change with every change to the code.
 
 | mutant | caught by | how |
