@@ -105,6 +105,7 @@ So read what a failure says. Seed numbers change with every change to the code.
 | shards-dead-server-pins | seed 22 | it never heals |
 | shards-drop-on-old-map | seed 194 | it never heals |
 | shards-owner-below-trim | unit test | `a_copy_from_before_the_trim_point_makes_no_owner` |
+| shards-slice-not-durable (added later, run by hand at ba457f4) | seed 28 | P1, a wrong value |
 | shards-trim-ignores-destinations * | unit test | the same |
 | unknown-expired-is-no | seed 119 | P4, a refused commit took effect |
 | unknown-no-fence | seed 247 | P4, a refused commit took effect |
