@@ -2,7 +2,7 @@
 //!
 //! One replica that is behind needs no slowing, since its teammates serve its reads. A whole team
 //! is behind only if three machines are, so of storage the third worst machine decides. Every commit
-//! passes through the pipeline, so there the worst process does.
+//! passes through the pipeline, so there the worst processor does, and the proxies' usual queue.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -62,10 +62,10 @@ pub fn assess(roster: &Roster, record: &Record, settings: &Settings, now: Instan
     let logs = generation.clone().flat_map(|generation| generation.logs.teams.iter().flatten());
     let full_logs = logs.filter_map(|log| full_disk(roster.get(&log.address)?, settings));
     let pipeline = generation.flat_map(|generation| generation.processes());
-    let pipeline = pipeline.filter_map(|process| pipeline_strain(roster.get(&process.address)?));
+    let pipeline = pipeline.filter_map(|process| saturation(roster.get(&process.address)?));
 
     let Some(Strain { space, backlog, cause, node }) =
-        full_logs.chain(pipeline).chain(storage).max()
+        full_logs.chain(pipeline).chain(commit_queues(roster, record)).chain(storage).max()
     else {
         return Throttle::default();
     };
@@ -87,14 +87,21 @@ fn full_disk<'a>(member: &'a Member, settings: &Settings) -> Option<Strain<'a>> 
     Some(Strain { space, ..strain(member, Duration::ZERO, "the disk is nearly full") })
 }
 
-fn pipeline_strain(member: &Member) -> Option<Strain<'_>> {
-    let report = &member.report;
-    if report.commit_wait > WAIT_NEGLIGIBLE {
-        Some(strain(member, report.commit_wait, "commits are queueing for the logs, at the proxy"))
-    } else {
-        let busy = strain(member, Duration::ZERO, "the commit pipeline's processor is saturated");
-        (report.busy > BUSY_CROWDED).then_some(busy)
-    }
+fn saturation(member: &Member) -> Option<Strain<'_>> {
+    let busy = strain(member, Duration::ZERO, "the commit pipeline's processor is saturated");
+    (member.report.busy > BUSY_CROWDED).then_some(busy)
+}
+
+/// What holds commits up makes queues at all proxies, so the middle one decides. Clients leave
+/// a proxy that is alone with its queue.
+fn commit_queues<'a>(roster: &'a Roster, record: &Record) -> Option<Strain<'a>> {
+    let proxies = record.generation.iter().flat_map(|generation| &generation.proxies);
+    let mut proxies: Vec<_> = proxies.filter_map(|proxy| roster.get(&proxy.address)).collect();
+    proxies.sort_by_key(|proxy| proxy.report.commit_wait);
+    let middle = proxies.get(proxies.len() / 2)?;
+    let wait = middle.report.commit_wait;
+    (wait > WAIT_NEGLIGIBLE)
+        .then(|| strain(middle, wait, "commits are queueing for the logs, at the proxy"))
 }
 
 fn storage_strain<'a>(
