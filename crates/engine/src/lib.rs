@@ -16,6 +16,7 @@ mod rocks;
 mod rows;
 
 use std::ops::{ControlFlow, Range};
+use std::rc::Rc;
 use std::sync::Arc;
 
 use futures::future::LocalBoxFuture;
@@ -31,7 +32,8 @@ pub const KEY_END: &[u8] = b"\xff\xff\xff";
 /// Sorted by what the owner should do next.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum EngineError {
-    /// Stored data cannot be trusted: [`Engine::wipe`] and copy afresh.
+    /// Some stored data failed its checksum, though the rest may be readable:
+    /// [`Engine::set_aside`] and copy afresh.
     #[error("stored data is corrupt: {0}")]
     Corrupt(String),
     /// Nothing durable is lost: [`Engine::open`] again once there may be room.
@@ -87,7 +89,8 @@ pub trait Batch: Send + Sync {
 }
 
 /// The owner has at most one `open`, `wipe`, `write` or `make_durable` under way at a time. Reads
-/// may overlap them; a scan, and the read of one key, sees all of a write or none of it.
+/// may overlap them; a scan, and the read of one key, sees all of a write or none of it. Whatever
+/// changes the disk does so in the order of the calls, even if it has been dropped.
 pub trait Engine {
     /// Opens the store, creating it if it is missing and closing it first if it is open. This is
     /// like a crash: writes that were not made durable may be lost. Returns the metadata of the
@@ -96,6 +99,15 @@ pub trait Engine {
 
     /// Durably destroys all contents, and leaves the engine closed.
     fn wipe(&self) -> Pending<()>;
+
+    /// Like [`Self::wipe`], but the contents are kept, in addition to any that were set aside before.
+    fn set_aside(&self) -> Pending<()>;
+
+    /// A closed engine over the first store that was set aside. It takes writes in spite of bad blocks.
+    fn aside(&self) -> Pending<Option<Rc<dyn Engine>>>;
+
+    /// Durably destroys all that was set aside.
+    fn discard_aside(&self) -> Pending<()>;
 
     /// Appends the value of `key` to `value`, and says whether there was one.
     fn get_cached(&self, key: &[u8], value: &mut Vec<u8>) -> Result<Cached<bool>>;

@@ -46,10 +46,17 @@ pub enum Fault {
     Full,
     /// Everything fails, until [`ModelDisk::heal`].
     Io,
-    /// Reads that touch the range fail their checksum, until the engine is wiped.
+    /// Reads that reach the range fail their checksum, until the store is destroyed.
     CorruptRange(Range<Vec<u8>>),
-    /// Opening fails its checksum, until the engine is wiped.
+    /// Opening fails its checksum, until the store is destroyed.
     CorruptMetadata,
+}
+
+impl Fault {
+    /// Whether it is in the store, and not in the device.
+    fn is_damage(&self) -> bool {
+        !matches!(self, Self::Full | Self::Io)
+    }
 }
 
 /// What a model engine stores. It outlives the processes that use it; clones are the same disk.
@@ -67,6 +74,8 @@ struct Disk {
     write_error: Option<EngineError>,
     /// Counts crashes and openings, so that work begun before one has no effect after it.
     epoch: u64,
+    /// The first store that was set aside. Later ones are only of use to people.
+    aside: Option<ModelDisk>,
 }
 
 #[derive(Clone)]
@@ -91,27 +100,36 @@ impl ModelDisk {
         let mut disk = self.0.borrow_mut();
         let survivors = luck % (disk.unsynced.len() as u64 + 1);
         disk.close(survivors as usize);
+        disk.aside.iter().for_each(|aside| aside.crash(luck));
     }
 
     /// An independent disk that holds what is durable on this one now.
     pub fn snapshot(&self) -> Self {
         let mut copy = self.0.borrow().clone();
         copy.close(0);
+        copy.aside = copy.aside.as_ref().map(Self::snapshot);
         Self(Rc::new(RefCell::new(copy)))
     }
 
     pub fn inject(&self, fault: Fault) {
-        self.0.borrow_mut().faults.push(fault);
+        let mut disk = self.0.borrow_mut();
+        if let Some(aside) = disk.aside.as_ref().filter(|_| !fault.is_damage()) {
+            aside.inject(fault.clone());
+        }
+        disk.faults.push(fault);
     }
 
     /// Ends the faults that leave no damage behind.
     pub fn heal(&self) {
-        self.0.borrow_mut().faults.retain(|fault| !matches!(fault, Fault::Full | Fault::Io));
+        let mut disk = self.0.borrow_mut();
+        disk.faults.retain(Fault::is_damage);
+        disk.aside.iter().for_each(Self::heal);
     }
 
     /// Whether injected corruption is still on the disk.
     pub fn is_corrupt(&self) -> bool {
-        self.0.borrow().faults.iter().any(|fault| !matches!(fault, Fault::Full | Fault::Io))
+        let disk = self.0.borrow();
+        disk.faults.iter().any(Fault::is_damage) || disk.aside.iter().any(Self::is_corrupt)
     }
 }
 
@@ -126,6 +144,16 @@ impl Disk {
         self.open = false;
         self.write_error = None;
         self.epoch += 1;
+    }
+
+    /// Closes the store and takes it out, leaving an empty one.
+    fn take_store(&mut self) -> Result<Self> {
+        self.close(0);
+        self.check_device()?;
+        let faults = self.faults.clone();
+        self.faults.retain(|fault| !fault.is_damage());
+        let (rows, metadata) = (std::mem::take(&mut self.rows), self.metadata.take());
+        Ok(Self { rows, metadata, faults, ..Self::default() })
     }
 
     fn put(&mut self, key: Vec<u8>, value: Option<Vec<u8>>) -> Option<Vec<u8>> {
@@ -177,13 +205,18 @@ impl Disk {
     }
 
     fn scan(&self, begin: &[u8], end: &[u8], direction: Direction, visit: Visitor) -> Result<()> {
-        self.check_readable(begin, end)?;
         let mut rows = self.range(begin, end);
-        let _ = match direction {
-            Direction::Forward => rows.try_for_each(|(key, value)| visit(key, value)),
-            Direction::Reverse => rows.rev().try_for_each(|(key, value)| visit(key, value)),
-        };
-        Ok(())
+        loop {
+            let row = if direction == Direction::Forward { rows.next() } else { rows.next_back() };
+            let Some((key, value)) = row else { return self.check_readable(begin, end) };
+            match direction {
+                Direction::Forward => self.check_readable(begin, key)?,
+                Direction::Reverse => self.check_readable(key, end)?,
+            }
+            if visit(key, value).is_break() {
+                return Ok(());
+            }
+        }
     }
 
     fn write(&mut self, batch: &dyn Batch, metadata: Vec<u8>) -> Result<()> {
@@ -244,14 +277,26 @@ impl Engine for ModelEngine {
     }
 
     fn wipe(&self) -> Pending<()> {
+        self.run(Operation::Open, |disk| disk.take_store().map(drop))
+    }
+
+    fn set_aside(&self) -> Pending<()> {
         self.run(Operation::Open, |disk| {
-            disk.close(0);
-            disk.check_device()?;
-            disk.faults.retain(|fault| *fault == Fault::Full);
-            disk.rows.clear();
-            disk.metadata = None;
+            let store = disk.take_store()?;
+            disk.aside.get_or_insert_with(|| ModelDisk(Rc::new(RefCell::new(store))));
             Ok(())
         })
+    }
+
+    fn aside(&self) -> Pending<Option<Rc<dyn Engine>>> {
+        let timing = self.timing.clone();
+        self.run(Operation::Open, |disk| {
+            disk.check_device().map(|()| disk.aside.as_ref().map(|aside| aside.engine(timing)))
+        })
+    }
+
+    fn discard_aside(&self) -> Pending<()> {
+        self.run(Operation::Open, |disk| disk.check_device().map(|()| disk.aside = None))
     }
 
     fn get_cached(&self, key: &[u8], value: &mut Vec<u8>) -> Result<Cached<bool>> {

@@ -70,6 +70,8 @@ pub struct StorageReport {
     pub holds_map: bool,
     /// Whether it holds or is copying any range at all.
     pub holds_shards: bool,
+    /// Whether it keeps a damaged or outdated store, until it has copied all its shards afresh.
+    pub is_rebuilding: bool,
     pub bytes: u64,
     /// How full the memory for versions not yet in the engine is, from 0 to 1.
     pub window_fullness: f32,

@@ -11,8 +11,10 @@
 //! - `story`: the order in which it all happens. `run` and `sweep` run it for one seed and for many.
 //! - `scale`: another story, for clusters of up to a thousand nodes.
 //! - `incidents`: short staged stories, as tests.
+//! - `bad_blocks`: one in which all replicas are damaged at once.
 
 mod audit;
+mod bad_blocks;
 mod clients;
 mod cluster;
 mod faults;
@@ -31,6 +33,7 @@ mod trace;
 mod workloads;
 mod world;
 
+pub use bad_blocks::run_with_bad_blocks;
 pub use run::{Report, run_seed, scenario_of};
 pub use scale::run_at_scale;
 pub use sweep::{Summary, sweep};

@@ -125,6 +125,8 @@ impl Operator {
             Some(format!("{address} is taken to be down"))
         } else if roles.contains(&Role::Coordinator) && node.report.voting.is_none() {
             Some(format!("the coordinator {address} does not vote"))
+        } else if node.report.storage.as_ref().is_some_and(|storage| storage.is_rebuilding) {
+            Some(format!("{address} is rebuilding its store"))
         } else {
             node.report.disk_error.as_ref().map(|error| format!("{address} reports: {error}"))
         }

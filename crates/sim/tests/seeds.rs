@@ -4,7 +4,7 @@ use std::{
     time::{SystemTime, UNIX_EPOCH},
 };
 
-use ledgerline_sim::{run_at_scale, run_seed, sweep};
+use ledgerline_sim::{run_at_scale, run_seed, run_with_bad_blocks, sweep};
 
 const SEEDS_PER_CORE: u64 = 100;
 
@@ -40,6 +40,13 @@ fn a_fresh_slice_of_seeds_passes() {
 #[test]
 fn seventy_nodes_form_work_and_lose_a_log() {
     assert_eq!(run_at_scale(1, 70).violation, None);
+}
+
+#[test]
+fn a_different_bad_block_on_every_node_loses_nothing() {
+    for seed in 0..30 {
+        assert_eq!(run_with_bad_blocks(seed).violation, None, "seed {seed}");
+    }
 }
 
 /// Otherwise a failure could vanish just when somebody looks at it.

@@ -4,6 +4,7 @@
 mod certificates;
 mod client;
 mod commands;
+mod damage;
 mod hostile_port;
 mod monitoring;
 mod odd_requests;

@@ -2,15 +2,19 @@
 //!
 //! A write lands whole in one memtable, and memtables are flushed in order, so a crash takes the
 //! store back to the end of some write. The metadata is an ordinary row, above all the others.
+//!
+//! The engine's folder has the store in `live`, and those set aside in `aside`, `aside-2` and so on.
 
 mod options;
 mod pool;
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use futures::{FutureExt, TryFutureExt};
 use parking_lot::RwLock;
 use rust_rocksdb::{DB, ErrorKind, ReadOptions, ReadTier, WriteBatch, WriteOptions};
 
@@ -21,6 +25,9 @@ use crate::{
 
 const METADATA_KEY: &[u8] = KEY_END;
 
+const LIVE: &str = "live";
+const ASIDE: &str = "aside";
+
 const FEW_KEYS: Limit = Limit { rows: 16, bytes: usize::MAX };
 
 /// Enough reads in flight to keep a solid-state disk busy.
@@ -28,14 +35,16 @@ const READER_THREADS: usize = 8;
 
 pub struct RocksEngine {
     store: Arc<Store>,
-    readers: Pool,
+    aside: Arc<Store>,
+    readers: Arc<Pool>,
     /// One thread, so that opening waits for a write that its caller has given up on.
-    writer: Pool,
+    writer: Arc<Pool>,
     cache_only: ReadOptions,
 }
 
 struct Store {
     folder: PathBuf,
+    name: &'static str,
     memory_bytes: usize,
     /// Locked for writing only to open and close.
     db: RwLock<Option<DB>>,
@@ -45,15 +54,16 @@ struct Store {
 impl RocksEngine {
     /// A closed engine that keeps its files in `folder` and uses about `memory_bytes`.
     pub fn new(folder: impl Into<PathBuf>, memory_bytes: usize) -> std::io::Result<Self> {
+        let folder = folder.into();
+        let store = |name, memory_bytes| {
+            let (db, is_read_only) = Default::default();
+            Arc::new(Store { folder: folder.clone(), name, memory_bytes, db, is_read_only })
+        };
         Ok(Self {
-            store: Arc::new(Store {
-                folder: folder.into(),
-                memory_bytes,
-                db: RwLock::new(None),
-                is_read_only: AtomicBool::new(false),
-            }),
-            readers: Pool::new("engine-read", READER_THREADS)?,
-            writer: Pool::new("engine-write", 1)?,
+            store: store(LIVE, memory_bytes),
+            aside: store(ASIDE, memory_bytes / 4),
+            readers: Arc::new(Pool::new("engine-read", READER_THREADS)?),
+            writer: Arc::new(Pool::new("engine-write", 1)?),
             cache_only: read_options(ReadTier::BlockCache),
         })
     }
@@ -99,6 +109,32 @@ impl Engine for RocksEngine {
         self.writer.run(move || store.wipe())
     }
 
+    fn set_aside(&self) -> Pending<()> {
+        let store = self.store.clone();
+        self.writer.run(move || store.set_aside())
+    }
+
+    fn aside(&self) -> Pending<Option<Rc<dyn Engine>>> {
+        let engine: Rc<dyn Engine> = Rc::new(Self {
+            store: self.aside.clone(),
+            aside: self.aside.clone(),
+            readers: self.readers.clone(),
+            writer: self.writer.clone(),
+            cache_only: read_options(ReadTier::BlockCache),
+        });
+        let aside = self.aside.clone();
+        let exists = self.writer.run(move || Ok(!aside.all_aside()?.is_empty()));
+        exists.map_ok(|exists| exists.then_some(engine)).boxed_local()
+    }
+
+    fn discard_aside(&self) -> Pending<()> {
+        let aside = self.aside.clone();
+        self.writer.run(move || {
+            *aside.db.write() = None;
+            aside.all_aside()?.iter().try_for_each(|path| aside.destroy(path))
+        })
+    }
+
     fn get_cached(&self, key: &[u8], value: &mut Vec<u8>) -> Result<Cached<bool>> {
         self.run_inline(|db| {
             let found = db.get_pinned_opt(key, &self.cache_only)?;
@@ -140,9 +176,8 @@ impl Engine for RocksEngine {
 }
 
 impl Store {
-    /// Wiping renames this folder first, so that a crash cannot leave half a database.
-    fn live(&self) -> PathBuf {
-        self.folder.join("live")
+    fn path(&self) -> PathBuf {
+        self.folder.join(self.name)
     }
 
     fn trash(&self) -> PathBuf {
@@ -153,22 +188,27 @@ impl Store {
         let mut slot = self.db.write();
         *slot = None;
         remove_folder(&self.trash())?;
-        std::fs::create_dir_all(self.live())?;
-        self.live()
+        std::fs::create_dir_all(self.path())?;
+        self.path()
             .ancestors()
             .skip(1)
             .take(2)
             .filter(|folder| folder.is_dir())
             .try_for_each(sync_folder)?;
         let mut options = options::options(self.memory_bytes);
-        let opened = DB::open(&options, self.live()).map_err(EngineError::from);
+        if self.name == ASIDE {
+            // A compaction that met a bad block would stop all writes.
+            options.set_disable_auto_compactions(true);
+            options.create_if_missing(false);
+        }
+        let opened = DB::open(&options, self.path()).map_err(EngineError::from);
         // Opening for writing takes a little space, and what is there should be readable without.
         self.is_read_only.store(matches!(opened, Err(EngineError::DiskFull)), Relaxed);
         let db = opened.or_else(|error| match error {
             EngineError::DiskFull => {
                 // With no limit, RocksDB may pick a special read path that we never exercise.
                 options.set_max_open_files(i32::MAX);
-                DB::open_for_read_only(&options, self.live(), false).map_err(|_| error)
+                DB::open_for_read_only(&options, self.path(), false).map_err(|_| error)
             }
             _ => Err(error),
         })?;
@@ -179,9 +219,39 @@ impl Store {
 
     fn wipe(&self) -> Result<()> {
         *self.db.write() = None;
+        self.destroy(&self.path())
+    }
+
+    fn set_aside(&self) -> Result<()> {
+        *self.db.write() = None;
+        if self.path().try_exists()? {
+            let taken = self.all_aside()?;
+            let later = (2..).map(|number| format!("{ASIDE}-{number}"));
+            let mut paths = [ASIDE.into()].into_iter().chain(later).map(|n| self.folder.join(n));
+            let free = paths.find(|path| !taken.contains(path)).expect("the names never end");
+            std::fs::rename(self.path(), free)?;
+        }
+        Ok(sync_folder(&self.folder)?)
+    }
+
+    fn all_aside(&self) -> Result<Vec<PathBuf>> {
+        let mut paths = Vec::new();
+        if self.folder.try_exists()? {
+            for entry in std::fs::read_dir(&self.folder)? {
+                let name = entry?.file_name();
+                if name.as_encoded_bytes().starts_with(ASIDE.as_bytes()) {
+                    paths.push(self.folder.join(name));
+                }
+            }
+        }
+        Ok(paths)
+    }
+
+    /// Renames the folder first, so that a crash cannot leave half a database.
+    fn destroy(&self, path: &Path) -> Result<()> {
         remove_folder(&self.trash())?;
-        if self.live().try_exists()? {
-            std::fs::rename(self.live(), self.trash())?;
+        if path.try_exists()? {
+            std::fs::rename(path, self.trash())?;
             sync_folder(&self.folder)?;
         }
         Ok(remove_folder(&self.trash())?)

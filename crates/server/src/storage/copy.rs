@@ -19,6 +19,7 @@ use super::server::Server;
 /// Shards copied at once, usually from different servers.
 const COPIERS: usize = 3;
 const CHUNK_BYTES_MAX: u64 = 1 << 20;
+const CHUNK_GROWTH: u32 = 32;
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(5);
 /// The shortest wait for a source that is behind, and the most in all.
 const SOURCE_LAG_MIN: Duration = Duration::from_millis(20);
@@ -149,29 +150,36 @@ impl Server {
             job.sources
                 .extend(self.host.view.get().iter().flat_map(|view| view.map_holders.clone()));
         }
-        job.sources.retain(|source| source != self.host.address());
+        // This node stays among them: it may have the range in a store that it has set aside.
         job.sources.sort();
         job.sources.dedup();
         let first = self.host.runtime.random_below(job.sources.len());
         job.sources.rotate_left(first);
-        job.sources.sort_by_key(|source| !self.silent.contains(source));
+        let is_other = |source: &Address| source != self.host.address();
+        job.sources.sort_by_key(|source| (!self.silent.contains(source), is_other(source)));
     }
 
     /// Returns whether it got to the end. What it has copied stays either way.
+    ///
+    /// Each source may have a bad block in a different part of one chunk. So after a failure it
+    /// asks for one row, and gives up only when no source has that.
     async fn copy_range(&self, mut job: Job, pace: &Pace) -> bool {
         let runtime = &self.host.runtime;
-        while let Some(source) = job.sources.last() {
+        let (mut failures, mut bytes_max) = (0, u32::MAX);
+        while let Some(source) = job.sources.last().filter(|_| failures <= job.sources.len()) {
             self.wait_for(|store| store.has_room_for_copy().then_some(())).await;
             // The stream carries all that is assigned, and only the claim's holder can land in it.
             if self.assigned().max_over(&job.range).is_none() {
                 return false;
             }
             let began = runtime.now();
-            let Some((end, bytes)) = self.copy_chunk(&job, source, self.chunk_bytes(pace)).await
-            else {
-                job.sources.pop();
+            bytes_max = bytes_max.min(self.chunk_bytes(pace));
+            let Some((end, bytes)) = self.copy_chunk(&job, source, bytes_max).await else {
+                (failures, bytes_max) = (failures + 1, 1);
+                job.sources.rotate_right(1);
                 continue;
             };
+            (failures, bytes_max) = (0, bytes_max.saturating_mul(CHUNK_GROWTH));
             self.changed.set(());
             let pause = pace.charge(bytes, began, runtime.now());
             if !pause.is_zero() {

@@ -126,6 +126,9 @@ impl Server {
         let mut bases = Bases::default();
         loop {
             while let Err(error) = self.gather(entries, &mut bases).await {
+                if self.is_aside && matches!(error, EngineError::Corrupt(_)) {
+                    self.drop_unreadable_bases(entries).await;
+                }
                 self.on_read_error(error);
                 self.host.runtime.sleep(READ_RETRY_AFTER).await;
             }

@@ -9,8 +9,10 @@
 //!
 //! [`store`] keeps the rule that makes reads right, and is the place to start. The tasks around it
 //! share one [`Server`]. This module gives each server its life: whatever goes wrong, the cure is
-//! to start another, from what the engine holds or, if that is of no use, from nothing.
+//! to start another, from what the engine holds or, if that is of no use, from nothing. Even then
+//! the old store is kept, for as long as it may be the last copy of anything: see [`aside`].
 
+mod aside;
 mod assignment;
 mod copy;
 mod follow;
@@ -31,7 +33,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use ledgerline_client::{Database, Options};
-use ledgerline_engine::{Direction, Engine, EngineError, Limit};
+use ledgerline_engine::{Direction, Engine, EngineError, Limit, Pending};
 use ledgerline_protocol::codec::DecodeError;
 use ledgerline_protocol::messages::Request;
 use ledgerline_protocol::messages::sequencer::GetWatermark;
@@ -43,6 +45,7 @@ use ledgerline_protocol::{KeyRange, Mark};
 use ledgerline_rpc::Incoming;
 use ledgerline_runtime::{Signal, Tasks, probe, race};
 
+use self::aside::Aside;
 use self::assignment::Assignment;
 use self::copy::Pace;
 use self::persist::DISK_RETRY_AFTER;
@@ -62,6 +65,7 @@ pub struct Storage {
     assignment: Signal<Option<Assignment>>,
     pace: Rc<Pace>,
     state: RefCell<State>,
+    aside: RefCell<Aside>,
 }
 
 #[derive(Clone)]
@@ -89,6 +93,7 @@ impl Storage {
             assignment,
             pace: Rc::default(),
             state: RefCell::new(State::Opening(None)),
+            aside: RefCell::new(Aside::None),
         });
         tasks.spawn(storage.clone().run());
         storage
@@ -104,7 +109,7 @@ impl Storage {
             _ => return self.handle_other(incoming),
         };
         self.host.metrics.reads.add(1);
-        match (read, self.server()) {
+        match (read.and_then(|read| self.offer_aside(read)), self.server()) {
             (Some(read), Ok(server)) => server.on_read(read),
             (Some(read), Err(error)) => read.refuse(error),
             (None, _) => {}
@@ -112,7 +117,8 @@ impl Storage {
     }
 
     pub fn report(&self) -> StorageReport {
-        self.server().map(|server| server.report()).unwrap_or_default()
+        let report = self.server().ok().map(|server| server.report());
+        self.aside.borrow().add_to(report)
     }
 
     pub fn queues(&self) -> Option<[(&'static str, usize); 2]> {
@@ -172,6 +178,7 @@ impl Storage {
 
     fn holdings(&self) -> Holdings {
         let (assignment, durable) = match &*self.state.borrow() {
+            _ if matches!(*self.aside.borrow(), Aside::Opening) => (None, Manifest::default()),
             State::Opening(_) => (None, Manifest::default()),
             State::Blank => (self.assignment.get(), Manifest::default()),
             State::Serving(server) => (server.assignment.borrow().clone(), server.safely_held()),
@@ -181,7 +188,7 @@ impl Storage {
         Holdings {
             node: self.host.info.id,
             stamp: assignment.map(|assignment| assignment.stamp),
-            durable: durable.position,
+            durable: self.aside.borrow().hold_back(durable.position),
             lacking: lacking.unwrap_or_default().ranges().cloned().collect(),
         }
     }
@@ -189,33 +196,53 @@ impl Storage {
     async fn run(self: Rc<Self>) {
         let mut may_found = true;
         loop {
-            let (Ok(ending) | Err(ending)) = self.live(may_found).await;
-            let error =
-                if let Ending::Engine(error) = &ending { Some(error.clone()) } else { None };
-            self.state.replace(State::Opening(error));
-            match &ending {
-                Ending::Emptied => probe("storage: gave up its last shard"),
-                Ending::Trimmed => probe("storage: fell behind the trim point"),
-                Ending::RolledBack => probe("storage: lost unsynced writes"),
-                Ending::Engine(EngineError::Corrupt(_)) => probe("storage: found corruption"),
-                Ending::Engine(_) => self.host.runtime.sleep(DISK_RETRY_AFTER).await,
-            }
-            may_found &= !matches!(ending, Ending::Emptied | Ending::Trimmed);
-            if matches!(
-                ending,
-                Ending::Emptied | Ending::Trimmed | Ending::Engine(EngineError::Corrupt(_))
-            ) {
-                tracing::info!(reason = %ending, "storage starts afresh");
-                self.wipe().await;
-            } else {
-                tracing::warn!(reason = %ending, "storage opens its engine again");
-            }
+            let aside = self.persevere(|| self.engine.aside()).await;
+            let ending =
+                race(self.keep_aside(aside), self.serve_until_spoiled(&mut may_found)).await;
+            tracing::warn!(reason = %ending, "storage sets its store aside, and starts afresh");
+            self.aside.replace(Aside::Opening);
+            self.persevere(|| self.engine.set_aside()).await;
         }
     }
 
-    async fn wipe(&self) {
-        while let Err(error) = self.engine.wipe().await {
-            self.state.replace(State::Opening(Some(error)));
+    /// Starts one server after another, until the engine holds something that none can go on from.
+    async fn serve_until_spoiled(&self, may_found: &mut bool) -> Ending {
+        loop {
+            let (Ok(ending) | Err(ending)) = self.live(*may_found).await;
+            let error =
+                if let Ending::Engine(error) = &ending { Some(error.clone()) } else { None };
+            self.state.replace(State::Opening(error));
+            *may_found &= !matches!(ending, Ending::Emptied | Ending::Trimmed);
+            match &ending {
+                Ending::Emptied => {
+                    probe("storage: gave up its last shard");
+                    self.persevere(|| self.engine.wipe()).await;
+                    continue;
+                }
+                Ending::Trimmed => {
+                    probe("storage: fell behind the trim point");
+                    if self.engine.open().await != Ok(None) {
+                        return ending;
+                    }
+                }
+                Ending::Engine(EngineError::Corrupt(_)) => {
+                    probe("storage: found corruption");
+                    return ending;
+                }
+                Ending::RolledBack => probe("storage: lost unsynced writes"),
+                Ending::Engine(_) => self.host.runtime.sleep(DISK_RETRY_AFTER).await,
+            }
+            tracing::warn!(reason = %ending, "storage opens its engine again");
+        }
+    }
+
+    /// For when no server is running.
+    async fn persevere<T>(&self, attempt: impl Fn() -> Pending<T>) -> T {
+        loop {
+            match attempt().await {
+                Ok(done) => return done,
+                Err(error) => self.state.replace(State::Opening(Some(error))),
+            };
             self.host.runtime.sleep(DISK_RETRY_AFTER).await;
         }
     }
@@ -234,8 +261,8 @@ impl Storage {
         };
         let sizes = self.load_sizes().await?;
         Ok(Tasks::run(async |tasks| {
-            let server =
-                Server::new(self.host.clone(), tasks.clone(), self.engine.clone(), manifest, sizes);
+            let (host, engine) = (self.host.clone(), self.engine.clone());
+            let server = Server::new(host, tasks.clone(), engine, manifest, sizes, false);
             server.store.borrow_mut().stagger(self.host.runtime.random_fraction());
             self.state.replace(State::Serving(server.clone()));
             tasks.spawn(server.clone().obey(self.assignment.clone()));
@@ -264,12 +291,16 @@ impl Storage {
         self.assignment
             .wait_until(|latest| latest.as_ref().is_some_and(|latest| !latest.ranges.is_empty()))
             .await;
+        Manifest { position: self.watermark().await, ..Manifest::default() }
+    }
+
+    async fn watermark(&self) -> Mark {
         loop {
             let generation = self.host.wait_for_record(|record| record.generation.clone()).await;
             let request = GetWatermark { generation: generation.id() };
             let reply = self.host.rpc.call(&generation.sequencer.address, &request);
             match self.host.runtime.timeout(WATERMARK_TIMEOUT, reply).await {
-                Ok(Ok(position)) => return Manifest { position, ..Manifest::default() },
+                Ok(Ok(watermark)) => return watermark,
                 _ => self.host.runtime.sleep(WATERMARK_RETRY_AFTER).await,
             }
         }

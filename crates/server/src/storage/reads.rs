@@ -133,12 +133,13 @@ impl Server {
         self.waiting.wanted.wait_until(|(wanted, _)| *wanted > applied).await;
     }
 
-    fn admit(&self, read: &Read) -> Result<(), ReadError> {
+    pub fn admit(&self, read: &Read) -> Result<(), ReadError> {
         self.check_engine().map_err(|_| ReadError::Overloaded)?;
         let store = self.store.borrow();
         match read {
             Read::Get(get, _) => store.check_key(&get.key, get.version),
             Read::Scan(storage::Scan { range, version, .. }, _)
+            | Read::Part(storage::Scan { range, version, .. }, _)
             | Read::Digest(Digest { range, version }, _) => {
                 if range.is_empty() {
                     Ok(())
@@ -152,7 +153,7 @@ impl Server {
     fn answer(self: &Rc<Self>, read: Read) {
         match read {
             Read::Get(get, responder) => self.get(get, responder),
-            Read::Scan(ref request, _) => {
+            Read::Scan(ref request, _) | Read::Part(ref request, _) => {
                 let storage::Scan { version, ref range, reverse, rows_max, bytes_max, .. } =
                     *request;
                 if !request.is_copy {

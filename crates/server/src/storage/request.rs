@@ -9,6 +9,8 @@ use serde::{Serialize, Serializer};
 pub enum Read {
     Get(Get, Responder<Get>),
     Scan(Scan, Responder<Scan>),
+    /// A scan whose range has been cut short, so that more follows its rows.
+    Part(Scan, Responder<Scan>),
     Digest(Digest, Responder<Digest>),
 }
 
@@ -17,6 +19,7 @@ impl Read {
         match self {
             Self::Get(Get { version, .. }, _)
             | Self::Scan(Scan { version, .. }, _)
+            | Self::Part(Scan { version, .. }, _)
             | Self::Digest(Digest { version, .. }, _) => *version,
         }
     }
@@ -24,7 +27,7 @@ impl Read {
     pub fn is_backed_up(&self) -> bool {
         match self {
             Self::Get(_, responder) => responder.is_backed_up(),
-            Self::Scan(_, responder) => responder.is_backed_up(),
+            Self::Scan(_, responder) | Self::Part(_, responder) => responder.is_backed_up(),
             Self::Digest(_, responder) => responder.is_backed_up(),
         }
     }
@@ -32,7 +35,7 @@ impl Read {
     pub fn refuse(self, error: ReadError) {
         match self {
             Self::Get(_, responder) => responder.send(&Err(error)),
-            Self::Scan(_, responder) => responder.send(&Err(error)),
+            Self::Scan(_, responder) | Self::Part(_, responder) => responder.send(&Err(error)),
             Self::Digest(_, responder) => responder.send(&Err(error)),
         }
     }
@@ -43,6 +46,10 @@ impl Read {
             Self::Get(..) => unreachable!("not a range read"),
             Self::Scan(_, responder) => {
                 responder.send_as(&Ok::<_, ReadError>((RawRows(rows), rows.is_limited())))
+            }
+            Self::Part(..) if rows.iter().len() == 0 => self.refuse(ReadError::NotHere),
+            Self::Part(_, responder) => {
+                responder.send_as(&Ok::<_, ReadError>((RawRows(rows), true)))
             }
             Self::Digest(request, responder) => responder.send(&Ok(digest(request.range, rows))),
         }

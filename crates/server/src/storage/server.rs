@@ -1,4 +1,4 @@
-//! One life of a storage server, from opening its engine until that must be reopened or wiped.
+//! One life of a storage server, from opening its engine until that must be reopened or replaced.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -39,6 +39,8 @@ pub struct Server {
     pub host: Rc<Host>,
     pub tasks: Tasks,
     pub engine: Rc<dyn Engine>,
+    /// Whether the engine is one that was set aside, and is expected to have bad blocks.
+    pub is_aside: bool,
     pub store: RefCell<Store>,
     /// What would survive a power cut.
     pub durable: RefCell<Manifest>,
@@ -72,6 +74,7 @@ impl Server {
         engine: Rc<dyn Engine>,
         manifest: Manifest,
         sizes: SizeSample,
+        is_aside: bool,
     ) -> Rc<Self> {
         let budget_bytes = (host.settings.memory_bytes / 4) as usize;
         Rc::new(Self {
@@ -98,6 +101,7 @@ impl Server {
             host,
             tasks,
             engine,
+            is_aside,
         })
     }
 
@@ -111,9 +115,10 @@ impl Server {
         if self.is_suspect.get() { Err(EngineError::Closed) } else { Ok(()) }
     }
 
-    /// Corruption is the end. Any other failed read can be tried again. Returns what to tell a client.
+    /// Corruption is the end, unless the store is aside already. Any other failed read can be tried
+    /// again. Returns what to tell a client.
     pub fn on_read_error(&self, error: EngineError) -> ReadError {
-        if let EngineError::Corrupt(_) = error {
+        if matches!(error, EngineError::Corrupt(_)) && !self.is_aside {
             self.is_suspect.set(true);
             self.ending.set(Some(error.into()));
         }
@@ -147,6 +152,7 @@ impl Server {
             durable: self.durable.borrow().position,
             holds_map: store.check_range(&KeyRange::SYSTEM, store.applied().version).is_ok(),
             holds_shards: self.followed.read(|(_, ranges)| !ranges.is_empty()),
+            is_rebuilding: self.is_aside,
             bytes: store.sizes.total(),
             window_fullness: store.fullness(),
             reads_per_second,

@@ -65,6 +65,7 @@ fn node(status: &Status, node: &NodeStatus) -> Value {
         "busy": report.busy,
         "disk_free_bytes": report.disk_free_bytes,
         "disk_error": report.disk_error,
+        "rebuilding": super::is_rebuilding(node),
         "storage": storage,
         "resolver": resolver,
     })

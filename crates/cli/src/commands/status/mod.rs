@@ -68,13 +68,20 @@ async fn wait_until_healthy(cluster: &Cluster) -> Result<()> {
     Ok(())
 }
 
+fn is_rebuilding(node: &NodeStatus) -> bool {
+    node.report.storage.as_ref().is_some_and(|storage| storage.is_rebuilding)
+}
+
 /// Whether there is nothing for an operator to do, or to wait for, before stopping a machine.
 fn is_healthy(status: &Status) -> bool {
     let machines = status.nodes.iter().filter(|node| !is_excluded(status, node));
     let machines: BTreeSet<_> = machines.map(|n| &n.info.process.machine).collect();
     let achievable = machines.len().saturating_sub(3).min(2);
     let in_trouble = |node: &NodeStatus| {
-        node.down_for.is_some() || node.report.disk_error.is_some() || is_lagging(status, node)
+        node.down_for.is_some()
+            || node.report.disk_error.is_some()
+            || is_rebuilding(node)
+            || is_lagging(status, node)
     };
     status.available
         && status.failures_survivable as usize >= achievable

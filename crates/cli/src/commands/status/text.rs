@@ -13,7 +13,7 @@ use ledgerline_protocol::{
     status::{NodeStatus, Status},
 };
 
-use super::{is_excluded, is_healthy, is_lagging, lag};
+use super::{is_excluded, is_healthy, is_lagging, is_rebuilding, lag};
 use crate::escape::Escaped;
 
 /// Of more nodes than this, the table shows only the troubled and the busiest.
@@ -165,6 +165,7 @@ impl Report<'_> {
                 format!("DOWN {}", humantime::format_duration(Duration::from_secs(time.as_secs())))
             }
             None if node.report.disk_error.is_some() => "DISK ERROR".into(),
+            None if is_rebuilding(node) => "REBUILDING".into(),
             None if is_excluded(self.0, node) => "draining".into(),
             None => "up".into(),
         }
@@ -221,6 +222,11 @@ impl Report<'_> {
                 ))
             } else if let Some(error) = &node.report.disk_error {
                 Some(format!("Free or repair the disk of {address}: {error}"))
+            } else if is_rebuilding(node) {
+                Some(format!(
+                    "{address} set a damaged or outdated store aside, and is copying its shards \
+                     afresh. Keep its disk until it has finished."
+                ))
             } else if is_lagging(self.0, node) {
                 Some(format!("{address} is behind. If it stays so, check its disk and processor."))
             } else {

@@ -66,6 +66,12 @@ impl Store {
         Ok(cold)
     }
 
+    /// The keys whose last values applying `entry` would need from the engine.
+    pub fn bases_wanted<'a>(&self, entry: &'a Entry) -> Vec<&'a [u8]> {
+        let lacks = |m: &Mutation| self.lacks_base(*m, entry.mark.version, &Bases::default());
+        entry.mutations.iter().filter(lacks).map(|mutation| mutation.key).collect()
+    }
+
     pub(super) fn lacks_base(
         &self,
         Mutation { kind, key, .. }: Mutation,

@@ -1,0 +1,70 @@
+//! Flipped bits in real files.
+
+use std::{fs, path::Path};
+
+use ledgerline_client::Scan;
+use ledgerline_protocol::status::Status;
+
+use crate::{Fixture, eventually};
+
+const ROWS: usize = 600;
+
+/// Incompressible, so that it can be found in a file.
+fn values() -> Vec<Vec<u8>> {
+    (0..ROWS).map(|_| (0..1000).map(|_| rand::random()).collect()).collect()
+}
+
+fn flip_a_bit_of(value: &[u8], store: &Path) {
+    let files = fs::read_dir(store).unwrap().map(|entry| entry.unwrap().path());
+    let mut flips = 0;
+    for path in files.filter(|path| path.extension().is_some_and(|extension| extension == "sst")) {
+        let mut bytes = fs::read(&path).unwrap();
+        if let Some(at) = bytes.windows(16).position(|window| window == &value[500..516]) {
+            bytes[at] ^= 1;
+            fs::write(&path, bytes).unwrap();
+            flips += 1;
+        }
+    }
+    assert!(flips > 0, "the value is in no file of {}", store.display());
+}
+
+#[tokio::test]
+async fn a_different_bad_block_on_each_replica_loses_nothing() {
+    let mut fixture = Fixture::start(|_| {}).await;
+    let (database, values) = (fixture.cluster.database().clone(), &values());
+    let load = database.run(|transaction| async move {
+        values.iter().enumerate().for_each(|(row, v)| transaction.set(format!("{row:03}"), v));
+        Ok(())
+    });
+    eventually(load).await.unwrap();
+    let loaded = eventually(database.run(|transaction| transaction.read_version())).await.unwrap();
+    let is_on_disk = |status: &Status| {
+        let mut servers = status.nodes.iter().map(|node| node.report.storage.as_ref());
+        servers.all(|storage| storage.is_some_and(|storage| storage.durable.version >= loaded))
+    };
+    eventually(fixture.cluster.wait_for(is_on_disk)).await;
+    // A founder that still can would rebuild itself from the logs.
+    let is_trimmed = |status: &Status| status.distribution.as_ref().is_some_and(|d| d.trim.0 > 0);
+    eventually(fixture.cluster.wait_for(is_trimmed)).await;
+
+    let folders = [0, 1, 2].map(|node| fixture.cluster.plan().data_dir(node).join("storage"));
+    (0..3).for_each(|node| fixture.cluster.node(node).kill());
+    for (node, folder) in folders.iter().enumerate() {
+        flip_a_bit_of(&values[100 + 200 * node], &folder.join("live"));
+    }
+    let old_files =
+        folders.each_ref().map(|folder| fs::read(folder.join("live/IDENTITY")).unwrap());
+    for node in 0..3 {
+        fixture.cluster.restart(node).await.unwrap();
+    }
+
+    eventually(async { while !fixture.run(&["check"]).await.success {} }).await;
+    let rows =
+        eventually(database.run(|transaction| transaction.get_range(Scan::new("0", "9")))).await;
+    assert!(rows.unwrap().rows.iter().map(|(_, value)| &value[..]).eq(values), "rows differ");
+    fixture.run(&["status", "--wait"]).await.output();
+    for (folder, old) in folders.iter().zip(old_files) {
+        assert_ne!(fs::read(folder.join("live/IDENTITY")).unwrap(), old, "it kept a bad store");
+        assert!(!folder.join("aside").exists());
+    }
+}

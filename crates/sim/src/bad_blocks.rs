@@ -1,0 +1,71 @@
+//! A staged run that goes further than the storm may: every node has a bad block at once, each in
+//! another place. No replica is whole, and yet no row may be lost.
+
+use std::{rc::Rc, time::Duration};
+
+use ledgerline_client::Transaction;
+use ledgerline_engine::Fault;
+use ledgerline_protocol::{KeyRange, MutationKind};
+
+use crate::{
+    Report, audit,
+    cluster::Cluster,
+    model::History,
+    run::{run, scenario_of},
+    story::Story,
+    world::Dice,
+};
+
+const ROWS: usize = 200;
+/// Node `n` cannot read the first few of the rows from `n` times this.
+const ROWS_PER_NODE: usize = 10;
+const PATIENCE: Duration = Duration::from_secs(60);
+
+pub fn run_with_bad_blocks(seed: u64) -> Report {
+    run(seed, scenario_of(seed), move |cluster, history| tell(cluster, history, Dice::new(seed)))
+}
+
+fn key(row: usize) -> String {
+    format!("cold/{row:03}")
+}
+
+async fn tell(cluster: Rc<Cluster>, history: History, dice: Dice) -> Result<(), String> {
+    let story = Story::found(cluster.clone(), history).await?;
+    let database = &story.operator.database;
+    let add_one = async |rows: &[usize]| {
+        let add = database.run(|transaction: Transaction| async move {
+            rows.iter().for_each(|&row| transaction.atomic(MutationKind::Add, key(row), [1]));
+            Ok(())
+        });
+        story.within(PATIENCE, "commit", add).await?.map_err(|error| error.to_string())
+    };
+    add_one(&Vec::from_iter(0..ROWS)).await?;
+    story.heal().await?;
+    // Until the logs have forgotten the rows.
+    let settings = &cluster.scenario.settings;
+    let versions = 2 * (settings.window_versions + settings.log_retention_versions);
+    cluster.sleep(Duration::from_micros(versions)).await;
+
+    let clients = story.start_clients();
+    for (node, first) in cluster.nodes().iter().zip((0..).step_by(ROWS_PER_NODE)) {
+        let bad = key(first).into_bytes()..key(first + 3).into_bytes();
+        node.drive.borrow().corrupt_engine(Fault::CorruptRange(bad));
+    }
+    let added_to = dice.sample(0..ROWS, dice.pick(&[0, 20, ROWS]));
+    add_one(&added_to).await?;
+    let cold = || audit::read_all(database, KeyRange::new("cold/", "cold0"));
+    let cut_power = async {
+        for machine in dice.sample(cluster.machines(), dice.below(4)) {
+            cluster.sleep(dice.millis(10.0, 2000.0)).await;
+            cluster.cut_power(&machine);
+            cluster.sleep(dice.millis(10.0, 500.0)).await;
+            cluster.restore_power(&machine);
+        }
+    };
+    let (rows, ()) = futures::join!(story.within(PATIENCE, "serve intact rows", cold()), cut_power);
+    let counts = (0..ROWS).map(|row| vec![1 + u8::from(added_to.contains(&row))]);
+    if !rows??.iter().map(|(_, value)| value.to_vec()).eq(counts) {
+        return Err("P1: rows near bad blocks were lost or changed".into());
+    }
+    story.conclude(&clients).await
+}
