@@ -1,5 +1,6 @@
 //! A staged run that goes further than the storm may: every node has a bad block at once, each in
-//! another place. No replica is whole, and yet no row may be lost.
+//! another place. No replica is whole, and yet no row may be lost. In some runs the disks are too
+//! full to rebuild on: for a while, or if only one node is damaged, for good.
 
 use std::{rc::Rc, time::Duration};
 
@@ -13,7 +14,7 @@ use crate::{
     model::History,
     run::{run, scenario_of},
     story::Story,
-    world::Dice,
+    world::{Dice, DiskTrouble},
 };
 
 const ROWS: usize = 200;
@@ -47,7 +48,11 @@ async fn tell(cluster: Rc<Cluster>, history: History, dice: Dice) -> Result<(), 
     cluster.sleep(Duration::from_micros(versions)).await;
 
     let clients = story.start_clients();
-    for (node, first) in cluster.nodes().iter().zip((0..).step_by(ROWS_PER_NODE)) {
+    let damaged = dice.sample(cluster.nodes(), dice.pick_weighted(&[(1, 1), (usize::MAX, 3)]));
+    let trouble =
+        dice.chance(0.5).then_some(DiskTrouble::Full(settings.disk_reserve_bytes * 19 / 10));
+    for (node, first) in damaged.iter().zip((0..).step_by(ROWS_PER_NODE)) {
+        node.drive.borrow().set_trouble(trouble);
         let bad = key(first).into_bytes()..key(first + 3).into_bytes();
         node.drive.borrow().corrupt_engine(Fault::CorruptRange(bad));
     }
@@ -60,6 +65,10 @@ async fn tell(cluster: Rc<Cluster>, history: History, dice: Dice) -> Result<(), 
             cluster.cut_power(&machine);
             cluster.sleep(dice.millis(10.0, 500.0)).await;
             cluster.restore_power(&machine);
+        }
+        if damaged.len() > 1 {
+            cluster.sleep(dice.millis(10.0, 15_000.0)).await;
+            damaged.iter().for_each(|node| node.drive.borrow().set_trouble(None));
         }
     };
     let (rows, ()) = futures::join!(story.within(PATIENCE, "serve intact rows", cold()), cut_power);

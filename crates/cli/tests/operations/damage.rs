@@ -1,6 +1,6 @@
 //! Flipped bits in real files.
 
-use std::{fs, path::Path};
+use std::{fs, path::Path, time::Duration};
 
 use ledgerline_client::Scan;
 use ledgerline_protocol::status::Status;
@@ -43,9 +43,6 @@ async fn a_different_bad_block_on_each_replica_loses_nothing() {
         servers.all(|storage| storage.is_some_and(|storage| storage.durable.version >= loaded))
     };
     eventually(fixture.cluster.wait_for(is_on_disk)).await;
-    // A founder that still can would rebuild itself from the logs.
-    let is_trimmed = |status: &Status| status.distribution.as_ref().is_some_and(|d| d.trim.0 > 0);
-    eventually(fixture.cluster.wait_for(is_trimmed)).await;
 
     let folders = [0, 1, 2].map(|node| fixture.cluster.plan().data_dir(node).join("storage"));
     (0..3).for_each(|node| fixture.cluster.node(node).kill());
@@ -57,6 +54,11 @@ async fn a_different_bad_block_on_each_replica_loses_nothing() {
     for node in 0..3 {
         fixture.cluster.restart(node).await.unwrap();
     }
+
+    // Until the logs forget their beginning, a founder can rebuild itself from them alone.
+    let is_trimmed = |status: &Status| status.distribution.as_ref().is_some_and(|d| d.trim.0 > 0);
+    eventually(fixture.cluster.wait_for(is_trimmed)).await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
 
     eventually(async { while !fixture.run(&["check"]).await.success {} }).await;
     let rows =

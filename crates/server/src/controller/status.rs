@@ -97,6 +97,10 @@ fn missing_storage(roster: &Roster, distribution: Option<&Distribution>) -> Opti
     let distribution = distribution.filter(|distribution| distribution.copies_min == 0)?;
     let down = distribution.servers_in_use.iter().filter(|server| !is_serving(roster, server));
     let down: Vec<_> = down.map(|server| server.address.as_str()).collect();
+    let is_rebuilding = |m: &Member| m.report.storage.as_ref().is_some_and(|s| s.is_rebuilding);
+    if down.is_empty() && roster.up().any(is_rebuilding) {
+        return Some("a whole copy of some shards, to be rebuilt from damaged ones".into());
+    }
     Some(format!("a copy of some shards, which have none that is up. Down: {}", down.join(", ")))
 }
 

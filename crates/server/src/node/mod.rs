@@ -140,8 +140,9 @@ pub async fn run(
 
     Tasks::run(async |tasks| {
         let database = Database::attach(host.rpc.clone(), host.view.clone());
-        let storage = (class != NodeClass::Pipeline)
-            .then(|| Storage::start(host.clone(), tasks.clone(), database.clone(), engine));
+        let storage = (class != NodeClass::Pipeline).then(|| {
+            Storage::start(host.clone(), tasks.clone(), database.clone(), engine, disk.clone())
+        });
         let node = Rc::new(Node {
             coordinator: Coordinator::start(host.clone(), tasks.clone(), &*disk).await?,
             controller: Signal::default(),

@@ -6,29 +6,40 @@
 //! the old store up with the stream, and answers for what is intact: to clients, to other servers'
 //! copiers, and to this one's.
 //!
-//! - What was set aside is discarded only when **this server itself** holds all that is assigned to
-//!   it, durably and up to date. It relies on no other, so two cannot rely on each other.
+//! - What was set aside is discarded when **this server itself** holds all that is assigned to it,
+//!   durably and up to date. That relies on no other server.
+//! - If the disk has no room for both, copying halts, and it is discarded once **two other servers**
+//!   have read without fault all that is assigned. They never answer that from a store that is
+//!   aside, and only such a store is discarded, so two damaged servers cannot rely on each other.
 //! - It never counts as a copy: [`Holdings`](super::Holdings) tells only of the new store.
 //! - It holds back the trim point while it follows the stream, or it could not go on answering.
 
+use std::collections::BTreeSet;
 use std::future::pending;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::{StreamExt, future::join_all};
 use ledgerline_engine::{Engine, EngineError};
+use ledgerline_protocol::limits::COPIES;
 use ledgerline_protocol::messages::log::Entry;
-use ledgerline_protocol::messages::storage::{ReadError, Scan};
+use ledgerline_protocol::messages::storage::{Digest, ReadError, Scan};
 use ledgerline_protocol::status::StorageReport;
 use ledgerline_protocol::{Key, KeyRange, Mark, key_after};
 use ledgerline_runtime::{Tasks, probe, race};
 
-use super::Storage;
 use super::persist::{DISK_RETRY_AFTER, decode_manifest};
 use super::request::Read;
 use super::server::{Ending, Server};
 use super::size_sample::SizeSample;
+use super::{Storage, copy};
+use crate::host::Host;
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
+const DIGEST_TIMEOUT: Duration = Duration::from_secs(2);
+/// After this many failures in a row, what the others have read so far is too old to go by.
+const ATTEMPTS: u32 = 10;
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(10);
 
 pub enum Aside {
     None,
@@ -60,13 +71,15 @@ impl Storage {
     pub(super) async fn keep_aside<T>(&self, engine: Option<Rc<dyn Engine>>) -> T {
         if let Some(engine) = engine {
             self.aside.replace(Aside::Opening);
-            race(self.rebuilt(), self.serve_aside(&engine)).await;
+            let needless = race(self.rebuilt(), self.vouched_for());
+            race(needless, race(self.watch_free_space(), self.serve_aside(&engine))).await;
             self.aside.replace(Aside::Mute);
             while self.engine.discard_aside().await.is_err() {
                 self.host.runtime.sleep(DISK_RETRY_AFTER).await;
             }
+            self.pace.is_halted.set(false);
             probe("storage: discarded what it had set aside");
-            tracing::info!("storage has all its shards again, and has discarded its old store");
+            tracing::info!("storage no longer needs the store that it had set aside");
         }
         self.aside.replace(Aside::None);
         pending().await
@@ -87,6 +100,60 @@ impl Storage {
         while !has_none() && !self.server().is_ok_and(holds_all) {
             self.host.runtime.sleep(LOOK_EVERY).await;
         }
+    }
+
+    /// Halts copying well before the disk is so full that commits are refused. Never ends.
+    async fn watch_free_space(&self) {
+        loop {
+            let is_short = self.disk.free_bytes() < 2 * self.host.settings.disk_reserve_bytes;
+            if self.pace.is_halted.get() != is_short {
+                self.pace.is_halted.set(is_short);
+                tracing::warn!(is_halted = is_short, "the room for rebuilding storage has changed");
+            }
+            self.host.runtime.sleep(LOOK_EVERY).await;
+        }
+    }
+
+    async fn vouched_for(&self) {
+        loop {
+            self.pace.is_halted.wait_until(|is_halted| *is_halted).await;
+            // All of it, since the new store may itself be set aside meanwhile.
+            let assignment = self.assignment.wait_for(Clone::clone).await;
+            let ranges = futures::stream::iter(assignment.ranges.ranges());
+            if ranges.all(|range| self.others_can_read(range.clone())).await {
+                return probe("storage: had no room to rebuild, and relied on others");
+            }
+            self.host.runtime.sleep(ASK_AGAIN_AFTER).await;
+        }
+    }
+
+    async fn others_can_read(&self, mut range: KeyRange) -> bool {
+        let mut failures = 0;
+        while !range.is_empty() && failures < ATTEMPTS {
+            match self.others_read_start_of(&range).await {
+                Some(end) => (range.begin, failures) = (end, 0),
+                None => {
+                    failures += 1;
+                    self.host.runtime.sleep(LOOK_EVERY).await;
+                }
+            }
+        }
+        range.is_empty()
+    }
+
+    /// The key up to which two others have read.
+    async fn others_read_start_of(&self, range: &KeyRange) -> Option<Key> {
+        let job = self.database.run(|tx| copy::plan(tx, range.clone())).await.ok()??;
+        let request = Digest { version: job.version, range: job.range };
+        let Host { runtime, rpc, .. } = &*self.host;
+        let others: BTreeSet<_> =
+            job.sources.iter().filter(|at| *at != self.host.address()).collect();
+        let asking =
+            others.iter().map(|at| runtime.timeout(DIGEST_TIMEOUT, rpc.call(at, &request)));
+        let answers = join_all(asking).await.into_iter();
+        let ends: Vec<_> =
+            answers.filter_map(|answer| Some(answer.ok()?.ok()?.ok()?.end)).collect();
+        (ends.len() >= COPIES - 1).then(|| ends.into_iter().min())?
     }
 
     async fn serve_aside(&self, engine: &Rc<dyn Engine>) {

@@ -12,7 +12,7 @@ use ledgerline_protocol::messages::storage::{ReadError, Rows, Scan};
 use ledgerline_protocol::shard_map::{self, Shard};
 use ledgerline_protocol::{Address, KEYSPACE_END, Key, KeyRange, SYSTEM_BEGIN, Version, key_after};
 use ledgerline_rpc::RpcError;
-use ledgerline_runtime::{Instant, probe};
+use ledgerline_runtime::{Instant, Signal, probe};
 
 use super::server::Server;
 
@@ -35,6 +35,8 @@ pub struct Pace {
     bytes_per_second: Cell<Option<NonZeroU64>>,
     /// When all that has been copied so far is paid for.
     paid_until: Cell<Instant>,
+    /// Set while the disk has no room for more beside a store that was set aside.
+    pub is_halted: Signal<bool>,
 }
 
 impl Pace {
@@ -86,11 +88,11 @@ struct Claims {
 }
 
 /// A part of one shard, and where to get it.
-struct Job {
-    range: KeyRange,
-    sources: Vec<Address>,
+pub struct Job {
+    pub range: KeyRange,
+    pub sources: Vec<Address>,
     /// A version that the sources should have, even if this server is far behind.
-    version: Version,
+    pub version: Version,
 }
 
 impl Server {
@@ -167,6 +169,7 @@ impl Server {
         let runtime = &self.host.runtime;
         let (mut failures, mut bytes_max) = (0, u32::MAX);
         while let Some(source) = job.sources.last().filter(|_| failures <= job.sources.len()) {
+            pace.is_halted.wait_until(|is_halted| !is_halted).await;
             self.wait_for(|store| store.has_room_for_copy().then_some(())).await;
             // The stream carries all that is assigned, and only the claim's holder can land in it.
             if self.assigned().max_over(&job.range).is_none() {
@@ -245,7 +248,7 @@ impl Server {
 }
 
 /// Looks up the first shard of `wanted`.
-async fn plan(tx: Transaction, wanted: KeyRange) -> ledgerline_client::Result<Option<Job>> {
+pub async fn plan(tx: Transaction, wanted: KeyRange) -> ledgerline_client::Result<Option<Job>> {
     let up_to = key_after(&shard_map::shard_key(&wanted.begin));
     let page =
         tx.get_range(MapScan::new(shard_map::SHARDS.begin, up_to).reverse().limit(1)).await?;

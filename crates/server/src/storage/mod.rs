@@ -30,6 +30,7 @@ mod window;
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_client::{Database, Options};
@@ -43,7 +44,7 @@ use ledgerline_protocol::messages::storage::{
 use ledgerline_protocol::status::StorageReport;
 use ledgerline_protocol::{KeyRange, Mark};
 use ledgerline_rpc::Incoming;
-use ledgerline_runtime::{Signal, Tasks, probe, race};
+use ledgerline_runtime::{Disk, Signal, Tasks, probe, race};
 
 use self::aside::Aside;
 use self::assignment::Assignment;
@@ -62,6 +63,8 @@ pub struct Storage {
     host: Rc<Host>,
     database: Database,
     engine: Rc<dyn Engine>,
+    /// Only asked how full it is.
+    disk: Arc<dyn Disk>,
     assignment: Signal<Option<Assignment>>,
     pace: Rc<Pace>,
     state: RefCell<State>,
@@ -82,6 +85,7 @@ impl Storage {
         tasks: Tasks,
         database: Database,
         engine: Rc<dyn Engine>,
+        disk: Arc<dyn Disk>,
     ) -> Rc<Self> {
         let database = database.with_options(Options::system());
         let assignment = Signal::default();
@@ -90,6 +94,7 @@ impl Storage {
             host,
             database,
             engine,
+            disk,
             assignment,
             pace: Rc::default(),
             state: RefCell::new(State::Opening(None)),

@@ -225,7 +225,7 @@ impl Report<'_> {
             } else if is_rebuilding(node) {
                 Some(format!(
                     "{address} set a damaged or outdated store aside, and is copying its shards \
-                     afresh. Keep its disk until it has finished."
+                     afresh. Keep its disk until it has finished, and see that it has room."
                 ))
             } else if is_lagging(self.0, node) {
                 Some(format!("{address} is behind. If it stays so, check its disk and processor."))
