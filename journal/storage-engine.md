@@ -71,8 +71,7 @@ None was kept. The steps and the staggering were not measured on their own.
 - **A full disk.** Opening RocksDB takes a little space, so reopening after a failed write would have ended
   reads too. It now falls back to opening read-only. `tests/disk_faults.rs` checks this, and power cuts, on ext4.
 
-## What is left
+## Bad blocks
 
-One corrupt block makes a server wipe and copy everything that it holds. That is simple and safe for one or two
-copies. If all three copies of a shard were found damaged at once, even in different places, it would lose what a
-finer repair could save.
+At first, one corrupt block made a server wipe and copy everything that it held. That could destroy the last
+copy: see [storage-damage.md](storage-damage.md).

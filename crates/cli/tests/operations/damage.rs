@@ -5,7 +5,7 @@ use std::{fs, path::Path, time::Duration};
 use ledgerline_client::Scan;
 use ledgerline_protocol::status::Status;
 
-use crate::{Fixture, eventually};
+use crate::{Fixture, eventually, increment};
 
 const ROWS: usize = 600;
 
@@ -37,12 +37,19 @@ async fn a_different_bad_block_on_each_replica_loses_nothing() {
         Ok(())
     });
     eventually(load).await.unwrap();
-    let loaded = eventually(database.run(|transaction| transaction.read_version())).await.unwrap();
-    let is_on_disk = |status: &Status| {
-        let mut servers = status.nodes.iter().map(|node| node.report.storage.as_ref());
-        servers.all(|storage| storage.is_some_and(|storage| storage.durable.version >= loaded))
-    };
-    eventually(fixture.cluster.wait_for(is_on_disk)).await;
+
+    // Until the logs' first files are gone, a founder can rebuild itself from them alone.
+    (0..3).for_each(|node| fixture.cluster.node(node).kill());
+    for node in 0..3 {
+        fixture.cluster.restart(node).await.unwrap();
+    }
+    increment(&database).await;
+    let status = eventually(fixture.cluster.wait_for_full_strength()).await;
+    let newest = status.nodes.iter().map(|node| node.report.watermark.number).max().unwrap();
+    let is_trimmed =
+        |status: &Status| status.distribution.as_ref().is_some_and(|d| d.trim > newest);
+    eventually(fixture.cluster.wait_for(is_trimmed)).await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
 
     let folders = [0, 1, 2].map(|node| fixture.cluster.plan().data_dir(node).join("storage"));
     (0..3).for_each(|node| fixture.cluster.node(node).kill());
@@ -54,11 +61,6 @@ async fn a_different_bad_block_on_each_replica_loses_nothing() {
     for node in 0..3 {
         fixture.cluster.restart(node).await.unwrap();
     }
-
-    // Until the logs forget their beginning, a founder can rebuild itself from them alone.
-    let is_trimmed = |status: &Status| status.distribution.as_ref().is_some_and(|d| d.trim.0 > 0);
-    eventually(fixture.cluster.wait_for(is_trimmed)).await;
-    tokio::time::sleep(Duration::from_secs(3)).await;
 
     eventually(async { while !fixture.run(&["check"]).await.success {} }).await;
     let rows =

@@ -1,0 +1,40 @@
+# What to do with a bad block
+
+## The problem
+
+One bad checksum made a server wipe its engine. With a different bad block on each replica, a single
+`ledgerline check` would thus destroy all three, although every row was still readable on two. The
+simulator's storms never showed it, because they damage at most two machines at a time. A server that
+had fallen behind the trim point wiped too, though an old copy is better than none.
+
+## Options
+
+Only the last was built. The others were dropped by reasoning.
+
+- **Copy just the bad range again, in place.** The bad block stays in its file, and RocksDB stops
+  taking writes when a compaction meets it.
+- **Keep serving, and let the distributor move the shards away.** That needs spare machines, and a
+  cluster of three has none.
+- **Keep serving, and wipe once others are whole.** With three damaged replicas, nobody ever is.
+- **Set the store aside, and fill a fresh one beside it.** A second server runs on the old store, without
+  compactions, and is one more source for copies. The old store goes when the new one is complete, which
+  is a local fact. The distributor needed no change: it sees an owner that lacks its shards.
+
+The price is room for two stores, and some memory beyond the budget (not measured). A node over half full
+would have filled its disk and stopped commits, where wiping used to cure it. So when space is short,
+copying halts, and the old store goes on the word of two intact replicas.
+
+Two details matter when all sources are damaged. Their bad blocks may fall in one chunk, so after a
+failure a copier asks for a single row, and grows its chunks again. And an atomic operation on an
+unreadable key would stop the old store's stream, so that key becomes a hole in what it holds.
+
+A server that has been emptied still wipes. It has no shards by the map's word, and the distributor
+removes an owner only when three others hold the shard durably.
+
+## What is left
+
+- Rows that are bad on every replica leave their servers rebuilding for ever. No command gives them up.
+- Only the first store that was set aside answers. If the fresh one is damaged before it is complete, it
+  is kept too, but only for salvage by hand.
+- An outdated store cannot be put back in service by a command.
+- Nothing scrubs by itself.
