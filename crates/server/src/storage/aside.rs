@@ -181,7 +181,7 @@ impl Storage {
             let (host, sizes) = (self.host.clone(), SizeSample::new());
             let server = Server::new(host, tasks.clone(), engine.clone(), manifest, sizes, true);
             self.aside.replace(Aside::Serving(server.clone()));
-            race(server.follow(), server.persist(Some(metadata))).await
+            race(server.follow(&self.database), server.persist(Some(metadata))).await
         })
         .await)
     }
