@@ -189,3 +189,11 @@ bad checksum, without knowing that any other copy was whole. It now sets the sto
 intact, and discards it only when it is no longer needed: see [storage-damage.md](storage-damage.md).
 The real test first passed on the old code too, since restarted logs had not trimmed yet, and the founders
 replayed everything from them.
+
+## The engine's power-cut test believed answers from after the cut
+
+It failed once on a loaded machine: "write 279 was durable, but 277 came back". It cuts power by shutting ext4
+down under a running process, and a sync that races with that can succeed without effect. A bare loop of
+appends and `fdatasync`, with no RocksDB, lost an acknowledged write in 205 of 2,512 cuts, and in none of
+3,027 when answers after the start of the cut were ignored. The test now ignores those too. The failure
+itself did not recur, so this is its likely cause and not a proven one.

@@ -10,6 +10,7 @@ use std::os::fd::AsRawFd;
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use futures::executor::block_on;
@@ -94,17 +95,28 @@ async fn open_and_check(engine: &dyn Engine) -> u32 {
 }
 
 /// Writes until that fails. Returns the last write that was made durable, and the error.
-async fn write_until_failure(engine: &dyn Engine, mut durable: u32) -> (u32, EngineError) {
+///
+/// A sync that races with the file system's shutdown can succeed without effect. A machine without
+/// power would not hear that answer, so none counts once `is_off`.
+async fn write_until_failure(
+    engine: &dyn Engine,
+    mut durable: u32,
+    is_off: &AtomicBool,
+) -> (u32, EngineError) {
+    let mut written = durable;
     loop {
         let round = async {
-            for number in durable + 1..=durable + 5 {
+            for number in written + 1..=written + 5 {
                 write(engine, number).await?;
             }
             engine.make_durable().await
         };
         match round.await {
-            Ok(()) => durable += 5,
+            Ok(()) => written += 5,
             Err(error) => return (durable, error),
+        }
+        if !is_off.load(SeqCst) {
+            durable = written;
         }
     }
 }
@@ -118,14 +130,16 @@ fn a_power_cut_leaves_the_end_of_some_write_and_all_that_was_durable() {
         let found = block_on(open_and_check(&engine));
         assert!(found >= durable, "write {durable} was durable, but {found} came back");
         let error;
+        let is_off = AtomicBool::new(false);
         (durable, error) = std::thread::scope(|scope| {
             scope.spawn(|| {
                 std::thread::sleep(Duration::from_millis(17 * round));
+                is_off.store(true, SeqCst);
                 volume.cut_power();
             });
-            block_on(write_until_failure(&engine, found))
+            block_on(write_until_failure(&engine, found, &is_off))
         });
-        assert!(matches!(error, EngineError::Io(_)), "{error} would have the data wiped");
+        assert!(matches!(error, EngineError::Io(_)), "{error} would have the store set aside");
         drop(engine);
         assert!(volume.shell("umount root") && volume.mount());
     }
@@ -145,7 +159,8 @@ fn a_full_disk_can_be_read_and_is_written_again_once_there_is_room() {
         for _ in 0..3 {
             while ballast.write_all(&[0; 1024]).is_ok() {}
             ballast.sync_all().unwrap();
-            assert_eq!(write_until_failure(&engine, 1).await, (1, EngineError::DiskFull));
+            let failure = write_until_failure(&engine, 1, &AtomicBool::new(false)).await;
+            assert_eq!(failure, (1, EngineError::DiskFull));
             while ballast.write_all(&[0; 1024]).is_ok() {}
             assert_eq!(open_and_check(&engine).await, 1);
         }
