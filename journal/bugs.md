@@ -197,3 +197,14 @@ down under a running process, and a sync that races with that can succeed withou
 appends and `fdatasync`, with no RocksDB, lost an acknowledged write in 205 of 2,512 cuts, and in none of
 3,027 when answers after the start of the cut were ignored. The test now ignores those too. The failure
 itself did not recur, so this is its likely cause and not a proven one.
+
+## A recovery recruited the other node of a dead machine
+
+On separate machines with two nodes each, a silent failure paused commits for twice the patience. A proxy's
+complaint came before the second node's heartbeat was missed, so that node was made a log, and waited for.
+Now all nodes of a machine go to the back of the line for five seconds after one of them fails.
+
+## Overworked servers could not be relieved
+
+After a bulk load on 40 machines, shards left the three saturated founders at 8 MB/s. They were always a
+little behind, and so refused each copy's fresh version. A copy now waits up to 2 s for its source.
