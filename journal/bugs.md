@@ -198,6 +198,11 @@ appends and `fdatasync`, with no RocksDB, lost an acknowledged write in 205 of 2
 3,027 when answers after the start of the cut were ignored. The test now ignores those too. The failure
 itself did not recur, so this is its likely cause and not a proven one.
 
+A second, separate loop agreed: 16 losses in 1,066 cuts, and none by the new rule. But the corrected test was
+less strict. Both versions caught a `make_durable` that does nothing or does not wait, in 3 runs of 3; only the
+old one caught one that swallows I/O errors (3 of 3, against 0 of 3). `a_sync_that_begins_after_a_power_cut_fails`
+now catches that, without a race.
+
 ## A recovery recruited the other node of a dead machine
 
 On separate machines with two nodes each, a silent failure paused commits for twice the patience. A proxy's

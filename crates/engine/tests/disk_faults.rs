@@ -145,6 +145,20 @@ fn a_power_cut_leaves_the_end_of_some_write_and_all_that_was_durable() {
     }
 }
 
+/// The test above ignores answers from after the cut, so it would miss a swallowed error.
+#[test]
+fn a_sync_that_begins_after_a_power_cut_fails() {
+    let Some(volume) = Volume::new() else { return };
+    block_on(async {
+        let engine = volume.engine();
+        open_and_check(&engine).await;
+        write(&engine, 1).await.unwrap();
+        volume.cut_power();
+        let answer = engine.make_durable().await;
+        assert!(matches!(answer, Err(EngineError::Io(_))), "{answer:?}");
+    });
+}
+
 #[test]
 fn a_full_disk_can_be_read_and_is_written_again_once_there_is_room() {
     let Some(volume) = Volume::new() else { return };
