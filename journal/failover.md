@@ -33,3 +33,13 @@ Two frozen logs take two patiences. The likely reason, which we did not confirm:
 the first attempt to recover can recruit the other before its heartbeat has timed out.
 
 Partitions and power cuts on separate machines are in [scale.md](scale.md).
+
+## No recovery without a fault
+
+Ten minutes at saturation (1,000 clients in a closed loop, 16,900 saves a second, five nodes and the clients on one
+8-core VM, ad447cb) caused no recovery. The longest gap in commits was 222 ms.
+
+## Stopping cleanly
+
+`-- rolling --nodes 6 --rate 8000`, with TLS, four times on that VM at ad447cb: the longest gaps were 27, 54, 56 and
+33 ms, and no error reached the application.

@@ -60,3 +60,12 @@ p99 of head reads 3 s after the overload from 27 ms to 6 ms (one run each).
 attempts, against 907 for the Rust client just after it. A round is a dozen hops through event loops that
 are busy with the others, and a sync. Not built: giving the turn before the winner is durable, and letting
 storage park the read. It saves one hop, but hands out a version that may never be committed.
+
+## Again, after the changes for scale
+
+At ad447cb, on an 8-core VM that also ran the clients, with 15,000 bystanders a second: 764 hot commits a second on the
+counter and 696 on the page, at 2.00 attempts each. Bystanders kept 100% of their throughput, with a p99 of 0.93 times
+its usual value beside the counter and **1.42** beside the page. Atomic add kept **93.0%**.
+
+Queues, ten minutes of `bench queue --rate 4000` there: the median read of the head went from 3.20 to 3.35 ms and the
+empty poll from 3.28 to 3.41. The same command had collapsed on an overloaded machine before there were turns.

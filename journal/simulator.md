@@ -123,3 +123,8 @@ for each other.
   4% of seeds.
 - The tests' slice is 100 seeds a core. Some bugs here showed in one seed of 4,000, so run a sweep after
   any change to recovery or shards.
+
+## The last sweep
+
+At 0e0618d, seeds 3,000,000 to 3,100,799 all passed, as had 36,000 others on the same code. One rare path,
+a storage server giving up on an entry that all three of its logs have lost, ran in only two of the twelve slices of 8,400.
