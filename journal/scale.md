@@ -67,11 +67,12 @@ about 1,800 before and 2,300 after, though other changes lie between those build
 The first run was at 35,000 saves a second, 70% of that set's saturation, and nothing was lost or wrong. But gaps
 after a silent failure of one pipeline machine were 680-980 ms. The recovery recruited the dead machine's *other* node,
 which had not been missed yet, and waited 400 ms more for it. Now a machine's nodes share the suspicion for five
-seconds (1f85d0d), and the gaps are 430-660 ms.
+seconds (1f85d0d), and the gaps are 430-660 ms, though at a lower rate, which may account for some of that.
 
 That run also never caught up: after each fault the crowded pipeline did less than was offered, and saves queued
 for up to two minutes. The second run, in the capacity page, was at 70% of the highest rate *kept up*, 25,000.
-So its slowest saves are not comparable with the first's.
+So its slowest saves are not comparable with the first's. Lowering the rate made the test easier, and the backlog that
+the first run found is not fixed: the second run is a measurement, not a pass.
 
 The operator's guide was followed on five machines with TLS: found, restart in turn, grow, exclude, check, and a
 power cut with one machine declared lost. Those machines ran no systemd, so the unit was installed but nodes were

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use ledgerline_cli::local::{Drill, Plan, Signal};
 use ledgerline_protocol::status::{NodeStatus, Role, Status};
 use tokio::time::sleep;
@@ -12,6 +12,8 @@ use crate::{job::Job, rig::Rig};
 /// Keeps the pipeline off the replicas, with one node to spare for a new log.
 const PIPELINE_NODES: usize = 5;
 const SECOND: Duration = Duration::from_secs(1);
+/// A stuttering server runs for this long between freezes, so it is mostly seconds behind.
+const THAW: Duration = Duration::from_millis(200);
 /// A hundred times what a sync takes on a good disk.
 const SLOW_SYNC: Duration = Duration::from_millis(20);
 
@@ -28,6 +30,7 @@ pub async fn run(storage_nodes: usize, bytes: u64, rate: f64, length: Duration) 
     let scenario = async {
         job.saves_for(2).await;
         one_replica(&mut rig, &job, length).await?;
+        freezes(&mut rig, &job).await?;
         all_replicas(&rig, &job).await?;
         slow_log(&rig, &job).await
     };
@@ -65,6 +68,33 @@ async fn one_replica(rig: &mut Rig, job: &Job, length: Duration) -> Result<()> {
             felt.failed,
             took?,
         );
+        ensure!(felt.failed == 0, "errors reached the application");
+    }
+    Ok(())
+}
+
+async fn freezes(rig: &mut Rig, job: &Job) -> Result<()> {
+    let all = PIPELINE_NODES..rig.nodes().len();
+    let one = all.end - 1..all.end;
+    for (trouble, victims, seconds, times) in [
+        ("one frozen for 8 s", &one, 8, 1),
+        ("one stuttering for a minute", &one, 3, 19),
+        ("all frozen for 3 s", &all, 3, 1),
+    ] {
+        let suffer = async {
+            for _ in 0..times {
+                sleep(THAW).await;
+                victims.clone().for_each(|victim| rig.node(victim).signal(Signal::STOP));
+                sleep(seconds * SECOND).await;
+                victims.clone().for_each(|victim| rig.node(victim).signal(Signal::CONT));
+            }
+            let took = catch_up(rig).await;
+            sleep(2 * SECOND).await;
+            took
+        };
+        let (saves, took) = job.saves_during(suffer).await;
+        println!("{trouble}: {saves}; caught up in {took:.1?}");
+        ensure!(saves.failed == 0, "errors reached the application");
     }
     Ok(())
 }
