@@ -236,8 +236,11 @@ fn leave_when_told(handle: NodeHandle) -> Result<impl Future<Output = ()>> {
     })
 }
 
-/// Without waiting for the engine's background work, none of which is needed.
+/// Without waiting for the engine's background work, none of which is needed. An ordinary exit
+/// would run RocksDB's static destructors under its running threads, which then abort.
+#[allow(unsafe_code, reason = "the standard library has no exit that skips C's handlers")]
 fn exit() -> ! {
     tracing::info!("stopped");
-    std::process::exit(0)
+    // SAFETY: `_exit` has no preconditions.
+    unsafe { libc::_exit(0) }
 }
