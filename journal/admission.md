@@ -77,3 +77,8 @@ application, and the audit passed.
 With all replicas 3 s behind, transactions waited and status named the cause. The valve first took over 4 s to
 reopen from its floor at a tenth a step; with steps that grow, the waiting work is done in 2 to 3 s. A log whose
 writes took 20 ms longer was replaced in 0.9 s (target 2 s).
+
+That scenario had replaced an earlier one, and had dropped its longer freezes and its check that no error reaches the
+application. Both are back. Run once beside a build and other clusters, on a real disk, it had no error and passed its audit, but
+missed several figures: the slowest request with a replica behind took 57 ms, a replica that stuttered for a minute gave a p99 of
+185 ms, and the slow log took 2.8 s to replace, while the cluster was still working off the case before.

@@ -213,3 +213,16 @@ Now all nodes of a machine go to the back of the line for five seconds after one
 
 After a bulk load on 40 machines, shards left the three saturated founders at 8 MB/s. They were always a
 little behind, and so refused each copy's fresh version. A copy now waits up to 2 s for its source.
+
+## A clean stop sometimes ended in an abort
+
+The rolling restart failed once in about a dozen runs, and that run's message was lost. Stopping nodes in a loop under load
+then showed 3 aborts in 131 stops, with "pthread lock: Invalid argument": `exit` ran RocksDB's static destructors while
+its threads were still flushing. That rate fits the lost run, but does not prove that it was the same. The roles had been
+handed over by then, so only the exit status suffered. A node now leaves by `_exit`: 0 aborts in 456 stops.
+
+## Not a bug: the engine's power-cut test beside the fault harness
+
+It failed once with an I/O error on opening, while `ledgerline-faults` was starting. A new mount namespace copies the
+test's mount and keeps the shut-down file system alive, so mounting it again gives the same dead one. Starting any
+namespace during the test fails it 3 times in 3; alone it passed 12 times in 12. The test is unchanged: don't run the two at once.
