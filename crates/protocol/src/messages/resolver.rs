@@ -7,6 +7,7 @@ use crate::{ConflictRanges, GenerationId, KeyRange, Mark, Version};
 pub struct CheckBatch {
     pub generation: GenerationId,
     pub mark: Mark,
+    /// Only those that touch this resolver's keys.
     pub transactions: Vec<Footprint>,
 }
 

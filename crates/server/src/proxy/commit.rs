@@ -8,19 +8,19 @@ use std::{convert::Infallible, rc::Rc, time::Duration};
 
 use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use ledgerline_protocol::{
-    ConflictRange, ConflictRanges, Mark, MutationsBuilder, Versionstamp,
+    Mark, MutationsBuilder, Versionstamp,
     messages::{
         control::Space,
         log::{Append, Batch, LogError},
         proxy::{Abort, CommitOutcome, Refusal},
-        resolver::{CheckBatch, Footprint, Verdict},
+        resolver::{CheckBatch, Verdict},
         sequencer::{NextBatch, ReportDurable},
     },
 };
 use ledgerline_rpc::{PendingReply, RpcError};
 use ledgerline_runtime::{probe, race};
 
-use super::{Failed, Proxy, Queue, refused, transaction::Transaction};
+use super::{Failed, Proxy, Queue, refused, shares::Share, transaction::Transaction};
 use crate::host::Host;
 
 /// An idle cluster still commits, to keep versions moving and to notice faults.
@@ -37,6 +37,8 @@ const BATCH_TRANSACTIONS_MAX: usize = 1 << 15;
 /// the cluster as much as a few transactions, however few it holds.
 const BUSY_TRANSACTIONS: usize = 4;
 const BUSY_LINGER: Duration = Duration::from_millis(1);
+/// It waits that long again for every so many proxies, since each batch goes to every resolver.
+const PROXIES_FOR_EACH_LINGER: usize = 8;
 /// Each batch in flight beyond these doubles that wait. Where batches are slow, they then go at even
 /// intervals, instead of all at once and then none for as long as one takes.
 const BATCHES_IN_FLIGHT_USUAL: usize = 3;
@@ -85,13 +87,18 @@ impl Proxy {
 
     async fn linger(&self) {
         let Host { runtime, settings, .. } = &*self.host;
-        let is_due = |queue: &Queue| queue.is_urgent || queue.bytes >= settings.batch_bytes;
+        let usual =
+            BUSY_LINGER * self.generation.proxies.len().div_ceil(PROXIES_FOR_EACH_LINGER) as u32;
+        let doublings =
+            |queue: &Queue| queue.batches_in_flight.saturating_sub(BATCHES_IN_FLIGHT_USUAL);
+        // Slow batches breed conflicts, whose turns must not then breed more batches.
+        let is_due =
+            |q: &Queue| q.bytes >= settings.batch_bytes || q.is_urgent && doublings(q) == 0;
         let began = runtime.now();
         while !self.queue.read(is_due) {
-            let in_flight = self.queue.read(|queue| queue.batches_in_flight);
-            let doublings = in_flight.saturating_sub(BATCHES_IN_FLIGHT_USUAL);
-            let left = (began + BUSY_LINGER * (1 << doublings)) - runtime.now();
-            let sooner = |q: &Queue| is_due(q) || doublings > 0 && q.batches_in_flight < in_flight;
+            let doubled = self.queue.read(doublings);
+            let left = (began + usual * (1 << doubled)) - runtime.now();
+            let sooner = |queue: &Queue| is_due(queue) || doublings(queue) < doubled;
             if left.is_zero() || runtime.timeout(left, self.queue.wait_until(sooner)).await.is_err()
             {
                 return;
@@ -153,20 +160,22 @@ impl Proxy {
         let is_from_future =
             |t: &Transaction| t.attempt.is_some_and(|(_, read)| read >= mark.version);
         let footprints = stamps(mark).zip(transactions).map(|(stamp, t)| t.footprint(stamp));
-        let footprints: Vec<_> = footprints.collect();
-        let replies = self.resolvers.iter().enumerate().map(|(seat, resolver)| {
-            let transactions = footprints.iter().map(|whole| self.share(whole, seat)).collect();
+        let shares = self.seats.deal(footprints);
+        let replies = self.resolvers.iter().zip(shares).map(|(resolver, share)| {
+            let Share { footprints: transactions, places } = share;
             let reply = resolver.call(&CheckBatch { generation: self.id(), mark, transactions });
-            self.expect(resolver, "resolver", RESOLVER_PATIENCES, reply)
+            let reply = self.expect(resolver, "resolver", RESOLVER_PATIENCES, reply);
+            async { Ok((places, reply.await?)) }
         });
 
         let mut aborts: Vec<_> = transactions
             .iter()
             .map(|t| is_from_future(t).then_some(Abort::FutureVersion))
             .collect();
-        for verdicts in try_join_all(replies).await? {
-            assert_eq!(verdicts.len(), aborts.len(), "a verdict for each transaction");
-            for (abort, verdict) in aborts.iter_mut().zip(verdicts) {
+        for (places, verdicts) in try_join_all(replies).await? {
+            assert_eq!(verdicts.len(), places.len(), "a verdict for each footprint");
+            for (place, verdict) in places.into_iter().zip(verdicts) {
+                let abort = &mut aborts[place];
                 match verdict {
                     Verdict::Conflict(conflict) if abort.is_none() => {
                         *abort = Some(Abort::Conflict(conflict))
@@ -177,21 +186,6 @@ impl Proxy {
             }
         }
         Ok(aborts)
-    }
-
-    /// The part of a footprint that one resolver checks.
-    fn share(&self, whole: &Footprint, seat: usize) -> Footprint {
-        let seats = &self.generation.resolvers;
-        if seats.len() == 1 {
-            return whole.clone();
-        }
-        let touches = |range: &ConflictRange<'_>| {
-            range.reaches(&seats[seat].begin)
-                && seats.get(seat + 1).is_none_or(|next| *range.begin() < *next.begin)
-        };
-        let part = |ranges: &ConflictRanges| ranges.iter().filter(touches).collect();
-        let (reads, writes) = (part(&whole.reads), part(&whole.writes));
-        Footprint { read_version: whole.read_version, holds_turn: whole.holds_turn, reads, writes }
     }
 
     /// Ends once the watermark has reached the batch.

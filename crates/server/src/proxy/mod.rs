@@ -13,6 +13,7 @@ mod commit;
 mod laggard;
 mod read_version;
 mod resolve;
+mod shares;
 mod transaction;
 mod valve;
 
@@ -32,7 +33,7 @@ use ledgerline_rpc::{Peer, Responder};
 use ledgerline_runtime::{Signal, Tasks, race};
 
 pub use self::transaction::validate;
-use self::{admission::Lobby, laggard::Laggards, transaction::Transaction};
+use self::{admission::Lobby, laggard::Laggards, shares::Seats, transaction::Transaction};
 use crate::{complaint::Complainer, host::Host};
 
 pub struct Proxy {
@@ -43,6 +44,7 @@ pub struct Proxy {
     complainer: Complainer,
     sequencer: Peer,
     resolvers: Vec<Peer>,
+    seats: Seats,
     log_teams: Vec<Vec<Peer>>,
     failed: Signal<bool>,
     /// The highest that the sequencer has told this proxy of.
@@ -91,6 +93,7 @@ impl Proxy {
             complainer: Complainer { host: host.clone(), generation: generation.id() },
             sequencer: peer(&generation.sequencer),
             resolvers: generation.resolvers.iter().map(|seat| peer(&seat.process)).collect(),
+            seats: Seats(generation.resolvers.iter().map(|seat| seat.begin.clone()).collect()),
             log_teams: teams.map(|team| team.iter().map(peer).collect()).collect(),
             failed: Signal::new(false),
             watermark: generation.logs.opening.into(),
