@@ -3,8 +3,14 @@
 //! The watermark is the last batch such that it and all before it are durable on all their logs.
 //! Nothing above it is acknowledged, read or delivered to storage, so no recovery ever has to take
 //! anything back.
+//!
+//! Each step of the watermark costs every storage server a message from every team whose batches it
+//! passes. With many teams that is a great many small messages, so there it takes fewer, longer
+//! steps: see [`pace`].
 
-use std::{cell::RefCell, collections::VecDeque, rc::Rc, time::Duration};
+mod pace;
+
+use std::{cell::RefCell, collections::VecDeque, rc::Rc};
 
 use ledgerline_protocol::{
     Address, Generation, Mark,
@@ -14,14 +20,11 @@ use ledgerline_protocol::{
     },
 };
 use ledgerline_rpc::{Feed, Responder};
-use ledgerline_runtime::{Instant, Signal, Tasks};
+use ledgerline_runtime::{Instant, Signal, Tasks, probe};
 
+use self::pace::{BatchPace, WatermarkPace};
 use crate::{complaint::Complainer, host::Host};
 
-/// Every batch costs every storage server a message, so their rate is capped.
-const BATCH_INTERVAL: Duration = Duration::from_micros(200);
-/// How far batches may run ahead of that rate, so that nobody waits under light load.
-const BATCH_BURST: Duration = Duration::from_millis(2);
 /// Proxies have better evidence of who is at fault, so they get to complain first.
 const STALL_PATIENCES: f32 = 4.0;
 
@@ -35,8 +38,10 @@ pub struct Sequencer {
 struct State {
     /// The last mark given out, and when.
     last: (Mark, Instant),
-    /// When the batches given out so far would be due, at the capped rate.
-    paced_until: Instant,
+    batch_pace: BatchPace,
+    watermark_pace: WatermarkPace,
+    /// The watermark will take its next step when a timer ends.
+    is_resting: bool,
     /// The batches above the watermark, in order.
     in_flight: VecDeque<InFlight>,
 }
@@ -44,6 +49,7 @@ struct State {
 struct InFlight {
     mark: Mark,
     proxy: Address,
+    began: Instant,
     /// Set once the batch is durable.
     waiting: Option<Responder<ReportDurable>>,
 }
@@ -51,7 +57,13 @@ struct InFlight {
 impl Sequencer {
     pub fn start(host: Rc<Host>, tasks: Tasks, generation: &Generation) -> Rc<Self> {
         let (opening, now) = (generation.logs.opening, host.runtime.now());
-        let state = State { last: (opening, now), paced_until: now, in_flight: VecDeque::new() };
+        let state = State {
+            last: (opening, now),
+            batch_pace: BatchPace::default(),
+            watermark_pace: WatermarkPace::new(generation.logs.teams.len()),
+            is_resting: false,
+            in_flight: VecDeque::new(),
+        };
         let complainer = Complainer { host: host.clone(), generation: generation.id() };
         let this = Rc::new(Self {
             host,
@@ -68,10 +80,7 @@ impl Sequencer {
     }
 
     pub fn on_next_batch(self: &Rc<Self>, request: NextBatch, responder: Responder<NextBatch>) {
-        let now = self.host.runtime.now();
-        let paced_until = self.state.borrow().paced_until.max(now) + BATCH_INTERVAL;
-        self.state.borrow_mut().paced_until = paced_until;
-        let wait = paced_until - (now + BATCH_BURST);
+        let wait = self.state.borrow_mut().batch_pace.wait(self.host.runtime.now());
         if wait.is_zero() {
             return responder.send(&self.next_mark(request.proxy));
         }
@@ -90,22 +99,43 @@ impl Sequencer {
         let step = ((now - then).as_micros() as u64).min(step_max).max(1);
         let mark = Mark { number: last.number.next(), version: last.version.plus(step) };
         state.last = (mark, now);
-        state.in_flight.push_back(InFlight { mark, proxy, waiting: None });
+        state.in_flight.push_back(InFlight { mark, proxy, began: now, waiting: None });
         mark
     }
 
-    pub fn on_durable(&self, report: ReportDurable, responder: Responder<ReportDurable>) {
-        let in_flight = &mut self.state.borrow_mut().in_flight;
+    pub fn on_durable(self: &Rc<Self>, report: ReportDurable, responder: Responder<ReportDurable>) {
+        let mut state = self.state.borrow_mut();
+        let State { in_flight, watermark_pace, is_resting, .. } = &mut *state;
         let Some(batch) = in_flight.iter_mut().find(|b| b.mark.number == report.number) else {
             return;
         };
         batch.waiting = Some(responder);
+        watermark_pace.observe(self.host.runtime.now() - batch.began);
+        if !*is_resting {
+            self.advance(&mut state);
+        }
+    }
+
+    /// Takes the watermark as far as it can go.
+    fn advance(self: &Rc<Self>, state: &mut State) {
+        let State { in_flight, watermark_pace, is_resting, .. } = state;
         // Logs hear first, so that storage has a version before anyone can ask to read at it.
         let durable = in_flight.iter().take_while(|batch| batch.waiting.is_some()).count();
         if let Some(last) = durable.checked_sub(1) {
             self.watermark.set(in_flight[last].mark);
         }
         in_flight.drain(..durable).flat_map(|batch| batch.waiting).for_each(|r| r.send(&()));
+
+        let rest = watermark_pace.rest_after(durable, self.host.runtime.now());
+        *is_resting = !rest.is_zero();
+        if *is_resting {
+            probe("sequencer: rested the watermark");
+            let this = self.clone();
+            self.tasks.spawn(async move {
+                this.host.runtime.sleep(rest).await;
+                this.advance(&mut this.state.borrow_mut());
+            });
+        }
     }
 
     pub fn on_get_watermark(&self, responder: Responder<GetWatermark>) {
