@@ -1,7 +1,10 @@
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BatchNumber, BootId, CommitId, GenerationId, Mark, Mutations, RangeList, Version, Versionstamp,
+    Address, BatchNumber, BootId, CommitId, GenerationId, Mark, Mutations, RangeList, Version,
+    Versionstamp,
 };
 
 /// The transactions that passed the resolvers together.
@@ -63,6 +66,8 @@ pub enum LogError {
     Sealed,
     #[error("cannot write its disk: {0}")]
     Disk(String),
+    #[error("could not fetch a batch of the tail")]
+    Unfetched,
 }
 
 /// Ends a log's part in a generation: it takes no more batches and confirms no read version.
@@ -96,6 +101,18 @@ pub enum Memory {
 pub struct FetchBatch {
     pub generation: GenerationId,
     pub number: BatchNumber,
+}
+
+/// An [`Append`] of a batch of the last generation's tail, which the log must get for itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inherit {
+    pub generation: GenerationId,
+    pub watermark: Mark,
+    pub batch: FetchBatch,
+    /// The old logs that have it, to be asked in this order.
+    pub holders: Vec<Address>,
+    /// How long to wait for one before asking the next as well.
+    pub patience: Duration,
 }
 
 /// One entry for each committed batch of this log's team, in order. The range set is fixed for

@@ -83,6 +83,7 @@ requests! {
     64 Node     Call   log::FetchBatch => Option<log::Batch>;
     65 Node     Stream log::Subscribe => Result<Vec<log::Entry>, log::Unserved>;
     66 Node     Call   log::FindCommits => Option<log::FoundCommits>;
+    69 Node     Call   log::Inherit => Result<(), log::LogError>;
 
     70 Client   Call   storage::Get => Result<Option<crate::Value>, storage::ReadError>;
     71 Client   Call   storage::Scan => Result<storage::Rows, storage::ReadError>;

@@ -6,15 +6,16 @@
 use std::{num::NonZeroU64, time::Duration};
 
 use futures::{
-    StreamExt, TryStreamExt,
+    StreamExt, TryFutureExt, TryStreamExt,
     future::{try_join, try_join_all},
     stream::{self, FuturesUnordered},
 };
 use ledgerline_protocol::{
-    Address, BatchNumber, Generation, GenerationId, LogSet, Mark, Process, Record,
+    Address, Generation, GenerationId, LogSet, Mark, Process, Record,
+    limits::COPIES,
     messages::{
         Call,
-        log::{Append, Batch, FetchBatch, LogError, Memory, Open, Seal, Stripe, Testimony},
+        log::{FetchBatch, Inherit, LogError, Memory, Open, Seal, Stripe, Testimony},
     },
     status::RecoveryStatus,
 };
@@ -29,7 +30,7 @@ use super::{
 };
 
 const RESEAL_DELAY: Duration = Duration::from_millis(50);
-const TAIL_COPIES_AT_ONCE: usize = 16;
+const TAIL_COPIES_FOR_EACH_TEAM: usize = 16;
 /// A node that is named in an attempt gets this many times the usual patience, at most, as the
 /// attempts go on: if every disk is slow, one must succeed in the end.
 const ATTEMPT_PATIENCES_MAX: u32 = 32;
@@ -234,40 +235,27 @@ impl Controller {
     ) -> Result<(), Setback> {
         let Some(old) = old else { return Ok(()) };
         let copy = |(mark, holders): &(Mark, Vec<usize>)| {
-            let (number, holders) = (mark.number, holders.clone());
-            async move {
-                probe("controller: copied a batch of the tail");
-                let batch = self.fetch(old, number, &holders, limit).await?;
-                let append =
-                    Append { generation: new.generation, watermark: ending.watermark, batch };
-                let team = &new.teams[new.team_of(number)];
-                try_join_all(team.iter().map(|log| self.tell(log, &append, limit))).await.map(drop)
-            }
+            probe("controller: copied a batch of the tail");
+            let old_team = &old.teams[old.team_of(mark.number)];
+            let mut holders: Vec<_> =
+                holders.iter().map(|&i| old_team[i].address.clone()).collect();
+            let first = self.host.runtime.random_below(holders.len());
+            holders.rotate_left(first);
+            let inherit = Inherit {
+                generation: new.generation,
+                watermark: ending.watermark,
+                batch: FetchBatch { generation: old.generation, number: mark.number },
+                holders,
+                patience: limit / COPIES as u32,
+            };
+            let team = &new.teams[new.team_of(mark.number)];
+            try_join_all(team.iter().map(|log| self.tell(log, &inherit, limit))).map_ok(drop)
         };
         stream::iter(&ending.tail)
             .map(copy)
-            .buffer_unordered(TAIL_COPIES_AT_ONCE)
+            .buffer_unordered(TAIL_COPIES_FOR_EACH_TEAM * new.teams.len())
             .try_collect()
             .await
-    }
-
-    async fn fetch(
-        &self,
-        logs: &LogSet,
-        number: BatchNumber,
-        holders: &[usize],
-        limit: Duration,
-    ) -> Result<Batch, Setback> {
-        let team = &logs.teams[logs.team_of(number)];
-        let request = FetchBatch { generation: logs.generation, number };
-        for &holder in holders {
-            let reply = self.host.rpc.call(&team[holder].address, &request);
-            if let Ok(Ok(Some(batch))) = self.host.runtime.patiently(limit, reply).await {
-                return Ok(batch);
-            }
-        }
-        let fault = format!("did not hand over batch {number}");
-        Err(Setback::Fault(team[holders[0]].address.clone(), fault))
     }
 
     /// Sends at once, and waits for the log to have made it durable.

@@ -12,6 +12,7 @@
 
 mod archive;
 mod holding;
+mod inherit;
 pub mod segment;
 mod serve;
 mod sieve;
@@ -31,8 +32,8 @@ use ledgerline_protocol::{
     messages::{
         Request,
         log::{
-            Append, ConfirmUnsealed, FetchBatch, FindCommits, LogError, Memory, Open, Seal,
-            Subscribe, Testimony,
+            Append, ConfirmUnsealed, FetchBatch, FindCommits, Inherit, LogError, Memory, Open,
+            Seal, Subscribe, Testimony,
         },
         sequencer::FollowWatermark,
     },
@@ -75,6 +76,17 @@ pub struct Log {
 enum Waiter {
     Open(Responder<Open>),
     Append(Responder<Append>),
+    Inherit(Responder<Inherit>),
+}
+
+impl Waiter {
+    fn answer(self, reply: &Result<(), LogError>) {
+        match self {
+            Self::Open(responder) => responder.send(reply),
+            Self::Append(responder) => responder.send(reply),
+            Self::Inherit(responder) => responder.send(reply),
+        }
+    }
 }
 
 /// The batches in memory, oldest first, with their sizes.
@@ -133,7 +145,12 @@ impl Log {
         let this = self.clone();
         match incoming.tag() {
             Open::TAG => incoming.call().map(|(open, reply)| self.on_open(open, reply)),
-            Append::TAG => incoming.call().map(|(append, reply)| self.on_append(append, reply)),
+            Append::TAG => {
+                incoming.call().map(|(append, reply)| self.accept(append, Waiter::Append(reply)))
+            }
+            Inherit::TAG => {
+                incoming.call().map(|(ask, reply)| self.tasks.spawn(this.inherit(ask, reply)))
+            }
             ConfirmUnsealed::TAG => {
                 incoming.call().map(|(ConfirmUnsealed { generation }, reply)| {
                     reply.send(&self.unsealed(generation).map(drop))
@@ -180,10 +197,10 @@ impl Log {
         self.unwritten.update(|unwritten| unwritten.push((frame, Waiter::Open(reply))));
     }
 
-    fn on_append(&self, Append { generation, watermark, batch }: Append, reply: Responder<Append>) {
+    fn accept(&self, Append { generation, watermark, batch }: Append, waiter: Waiter) {
         let holding = match self.unsealed(generation) {
             Ok(holding) => holding,
-            Err(error) => return reply.send(&Err(error)),
+            Err(error) => return waiter.answer(&Err(error)),
         };
         let bytes =
             batch.mutations.packed().len() + size_of_val(&batch.commits[..]) + CACHE_OVERHEAD_BYTES;
@@ -196,7 +213,7 @@ impl Log {
         holding.raise_watermark(watermark);
         let watermark = holding.watermark.get();
         let frame = Frame { stripe: holding.stripe, watermark, batch: Some(batch) };
-        self.unwritten.update(|unwritten| unwritten.push((frame, Waiter::Append(reply))));
+        self.unwritten.update(|unwritten| unwritten.push((frame, waiter)));
     }
 
     fn seal(&self, Seal { generation, team }: Seal) -> Testimony {
@@ -262,12 +279,7 @@ impl Log {
                 holding.insert_location(batch.mark, location);
             }
         }
-        for waiter in waiters {
-            match waiter {
-                Waiter::Open(responder) => responder.send(&reply),
-                Waiter::Append(responder) => responder.send(&reply),
-            }
-        }
+        waiters.into_iter().for_each(|waiter| waiter.answer(&reply));
     }
 
     /// A disk that hangs never gives an error, so the controller would go on trying this node.
