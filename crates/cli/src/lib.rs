@@ -5,6 +5,7 @@ pub mod authority;
 pub mod commands;
 mod escape;
 mod files;
+pub mod heap;
 pub mod local;
 mod progress;
 pub mod resources;

@@ -77,16 +77,16 @@ async fn measure_idling(rig: &Rig, state: &str) -> Result<()> {
     let memory = rig.nodes().iter().map(|node| memory_of(node.pid));
     let mut memory = memory.collect::<Result<Vec<_>>>()?;
     memory.sort();
-    let ((own, resident), (own_most, _)) = (memory[memory.len() / 2], memory[memory.len() - 1]);
+    let ((resident, own), (most, _)) = (memory[memory.len() / 2], memory[memory.len() - 1]);
     println!(
         "idle, {state}: the median node takes {:.2}% of a core (target 0.5) and {} (target 30 MB), \
-         or {} with the whole program; the mean {:.2}%; the most {:.1}% and {}",
+         or {} with only its share of the program; the mean {:.2}%; the most {:.1}% and {}",
         percents[percents.len() / 2],
-        own.display().si(),
         resident.display().si(),
+        own.display().si(),
         percents.iter().sum::<f64>() / percents.len() as f64,
         percents[percents.len() - 1],
-        own_most.display().si(),
+        most.display().si(),
     );
     Ok(())
 }
@@ -96,14 +96,14 @@ fn cpu_between(before: &Status, after: &Status) -> impl Iterator<Item = Duration
     pairs.map(|(before, after)| after.report.cpu.saturating_sub(before.report.cpu))
 }
 
-/// A process's resident memory: with its share of the pages that others map too, and with all.
+/// A process's resident memory: all of it, and with only its share of pages that others map too.
 fn memory_of(pid: u32) -> Result<(ByteSize, ByteSize)> {
     let rollup = fs::read_to_string(format!("/proc/{pid}/smaps_rollup"))?;
     let field = |name| {
         let text = rollup.lines().find_map(|line| line.strip_prefix(name))?;
         text.trim_end_matches("kB").trim().parse().ok().map(ByteSize::kib)
     };
-    field("Pss:").zip(field("Rss:")).context("smaps_rollup lacks a field")
+    field("Rss:").zip(field("Pss:")).context("smaps_rollup lacks a field")
 }
 
 /// Each client has its own connections, and keeps them until all have committed.

@@ -58,6 +58,8 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> Result<()> {
         crate::resources::raise_open_files_limit();
+        // A node decides for itself, as its load changes.
+        crate::heap::use_huge_pages(!matches!(self, Self::Node(_)));
         match self {
             Self::Dev(command) => block_on(command.run()),
             Self::Status(command) => block_on(command.run()),

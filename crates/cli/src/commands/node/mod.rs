@@ -23,7 +23,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use self::{logging::LogFormat, monitor::Monitored};
 use super::{ClusterArgs, parse_address};
-use crate::{authority, resources};
+use crate::{authority, heap, resources};
 
 /// A node that runs gives up on its hand-over sooner. This is for one that is stuck starting.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -109,6 +109,7 @@ impl Node {
         if disk.list().await?.is_empty() {
             check_seeds(&Rpc::new(runtime.clone(), cluster.id), &cluster).await?;
         }
+        tokio::spawn(heap::follow_load(runtime.clone()));
         let listener = resources::bind(listen, || TcpListener::bind(listen, tls.clone())).await?;
         let engine_bytes = (settings.memory_bytes / 100 * 45) as usize;
         let engine = RocksEngine::new(self.data_dir.join("storage"), engine_bytes)?;
