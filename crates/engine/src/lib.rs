@@ -89,8 +89,8 @@ pub trait Batch: Send + Sync {
 }
 
 /// The owner has at most one `open`, `wipe`, `write` or `make_durable` under way at a time. Reads
-/// may overlap them; a scan, and the read of one key, sees all of a write or none of it. Whatever
-/// changes the disk does so in the order of the calls, even if it has been dropped.
+/// may overlap them, and see each row as it is either before or after a write that has not succeeded
+/// yet. Whatever changes the disk does so in the order of the calls, even if it has been dropped.
 pub trait Engine {
     /// Opens the store, creating it if it is missing and closing it first if it is open. This is
     /// like a crash: writes that were not made durable may be lost. Returns the metadata of the

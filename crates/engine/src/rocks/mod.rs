@@ -297,6 +297,10 @@ fn scan(
 fn write(db: &DB, batch: &dyn Batch, metadata: &[u8]) -> Result<()> {
     let mut changes = WriteBatch::with_capacity_bytes(batch.bytes() + metadata.len());
     for clear in batch.clears() {
+        if clear.end.strip_suffix(&[0]) == Some(clear.start) {
+            changes.delete(clear.start);
+            continue;
+        }
         match few_keys(db, clear.clone()) {
             Some(keys) => keys.iter().for_each(|(key, _)| changes.delete(key)),
             None => changes.delete_range(clear.start, clear.end),

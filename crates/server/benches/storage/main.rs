@@ -13,13 +13,14 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::executor::block_on;
+use futures::future::LocalBoxFuture;
 use job::{Job, Read};
 use ledgerline_engine::{Cached, Engine, Limit, Pending, RocksEngine, Rows};
 use ledgerline_protocol::limits::{VERSIONS_PER_SECOND, WINDOW_VERSIONS};
 use ledgerline_protocol::messages::log::Entry;
 use ledgerline_protocol::{KeyRange, Mark, MutationsBuilder, Version};
 use ledgerline_server::storage::parts::{
-    Bases, Manifest, Progress, Scan, SizeSample, Store, Unwritten,
+    Bases, Cache, Manifest, Progress, Scan, SizeSample, Store, Unwritten,
 };
 
 use rustix::time::{ClockId, clock_gettime};
@@ -30,11 +31,14 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const BATCHES_PER_SECOND: u64 = 1_000;
 const SAVES_PER_BATCH: u64 = 6;
+/// How many steps of a write a real event loop would find time for between two batches.
+const STEPS_IN_A_TURN: usize = 4;
 const WARM_UP_SECONDS: u64 = 20;
 
 struct Server {
     store: Store,
-    engine: std::rc::Rc<RocksEngine>,
+    engine: Cache,
+    filling: LocalBoxFuture<'static, ()>,
     writing: Option<(Unwritten, Pending<()>)>,
     freeing: Option<Box<dyn Iterator<Item = ()>>>,
     cold_reads: u64,
@@ -46,12 +50,14 @@ fn main() {
         [100, 2048, 100].map(|default| numbers.next().unwrap_or(default));
     let folder = tempfile::tempdir().expect("a temporary folder");
     let engine =
-        RocksEngine::new(folder.path(), (memory_mb << 20) / 100 * 45).expect("threads start");
+        RocksEngine::new(folder.path(), (memory_mb << 20) / 4).expect("threads start");
+    let engine = Cache::new(std::rc::Rc::new(engine), (memory_mb << 20) / 4);
+    let filling = engine.clone().keep_filling().boxed_local();
     block_on(engine.open()).expect("the engine opens");
     let manifest = Manifest { position: Mark::ORIGIN, held: [KeyRange::ALL].into_iter().collect() };
     let store = Store::new(manifest, SizeSample::new(), WINDOW_VERSIONS, (memory_mb << 20) / 4);
     let mut server =
-        Server { store, engine: engine.into(), writing: None, freeing: None, cold_reads: 0 };
+        Server { store, engine, filling, writing: None, freeing: None, cold_reads: 0 };
 
     let folders = (data_mb << 20) / job::FOLDER_BYTES;
     let mut job = Job::new(folders);
@@ -126,13 +132,13 @@ impl Server {
         let mut bases = Bases::default();
         loop {
             let cold =
-                self.store.gather(&entries, &*self.engine, &mut bases).expect("the engine works");
+                self.store.gather(&entries, &self.engine, &mut bases).expect("the engine works");
             if cold.is_empty() {
                 break;
             }
             self.cold_reads += cold.len() as u64;
             let values = wait(self.engine.get(cold.iter().map(|key| key.to_vec()).collect()));
-            bases.extend(cold.into_iter().zip(values));
+            cold.into_iter().zip(values).for_each(|(key, value)| bases.insert(key, value));
         }
         self.store.apply(&entries, &bases);
         self.persist();
@@ -140,11 +146,12 @@ impl Server {
 
     /// A real server would have seconds for each write, so this one waits after one of its own.
     fn persist(&mut self) {
+        (&mut self.filling).now_or_never();
         self.freeing.take_if(|steps| steps.next().is_none());
         let is_late = self.store.is_full()
             || self.store.applied().number.0.is_multiple_of(BATCHES_PER_SECOND);
         if let Some((unwritten, mut write)) = self.writing.take() {
-            match (&mut write).now_or_never() {
+            match (0..STEPS_IN_A_TURN).find_map(|_| (&mut write).now_or_never()) {
                 Some(result) => result.expect("the engine works"),
                 None if is_late => wait(write),
                 None => return self.writing = Some((unwritten, write)),
@@ -178,12 +185,12 @@ impl Server {
                 let (limit, mut rows) = (Limit { rows, bytes: 1 << 20 }, Rows::default());
                 let mut visit = |key: &[u8], value: &[u8]| rows.push(key, value, limit);
                 let mut scan = Scan::new(&range.start..&range.end, direction, version);
-                let mut progress = scan.run(&mut self.store.window, &*self.engine, &mut visit);
+                let mut progress = scan.run(&mut self.store.window, &self.engine, &mut visit);
                 while progress == Ok(Progress::Cold) {
                     self.cold_reads += 1;
                     let found = wait(self.engine.scan(scan.rest(), direction, limit));
                     progress =
-                        scan.resume(&mut self.store.window, &*self.engine, &found, &mut visit);
+                        scan.resume(&mut self.store.window, &self.engine, &found, &mut visit);
                 }
             }
         }

@@ -3,7 +3,7 @@
 //! ```text
 //!  logs ─▶ subscription ─▶ follow ─▶ ┌ store ───────┐ ─▶ reads, watches
 //!                                    │ held ranges  │
-//!  shard map ─▶ assignment ─▶ copy ─▶│ window       │ ─▶ persist ─▶ engine
+//!  shard map ─▶ assignment ─▶ copy ─▶│ window       │ ─▶ persist ─▶ cache ─▶ engine
 //!                                    └──────────────┘
 //! ```
 //!
@@ -14,8 +14,10 @@
 
 mod aside;
 mod assignment;
+mod cache;
 mod copy;
 mod follow;
+mod heads;
 mod persist;
 mod range_map;
 mod reads;
@@ -48,6 +50,7 @@ use ledgerline_runtime::{Disk, Signal, Tasks, probe, race};
 
 use self::aside::Aside;
 use self::assignment::Assignment;
+use self::cache::Cache;
 use self::copy::Pace;
 use self::persist::DISK_RETRY_AFTER;
 use self::request::Read;
@@ -56,6 +59,7 @@ use self::size_sample::SizeSample;
 use self::store::Manifest;
 use crate::host::Host;
 
+const CACHE_MEMORY_DIVISOR: u64 = 4;
 const WATERMARK_RETRY_AFTER: Duration = Duration::from_millis(100);
 const WATERMARK_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -90,10 +94,12 @@ impl Storage {
         let database = database.with_options(Options::system());
         let assignment = Signal::default();
         tasks.spawn(assignment::track(host.clone(), database.clone(), assignment.clone()));
+        let cache = Cache::new(engine, (host.settings.memory_bytes / CACHE_MEMORY_DIVISOR) as usize);
+        tasks.spawn(cache.clone().keep_filling());
         let storage = Rc::new(Self {
             host,
             database,
-            engine,
+            engine: Rc::new(cache),
             disk,
             assignment,
             pace: Rc::default(),
@@ -323,6 +329,7 @@ impl Storage {
 /// The parts that need no cluster, for the benchmark and the fuzzer.
 #[doc(hidden)]
 pub mod parts {
+    pub use super::cache::Cache;
     pub use super::persist::decode_manifest;
     pub use super::size_sample::SizeSample;
     pub use super::store::{Bases, Manifest, Store, Unwritten};

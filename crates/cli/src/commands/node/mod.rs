@@ -111,7 +111,7 @@ impl Node {
         }
         tokio::spawn(heap::follow_load(runtime.clone()));
         let listener = resources::bind(listen, || TcpListener::bind(listen, tls.clone())).await?;
-        let engine_bytes = (settings.memory_bytes / 100 * 45) as usize;
+        let engine_bytes = (settings.memory_bytes / 4) as usize;
         let engine = RocksEngine::new(self.data_dir.join("storage"), engine_bytes)?;
         let (handle, mut disk) = (NodeHandle::default(), Arc::new(disk) as Arc<dyn Disk>);
         if self.drills {

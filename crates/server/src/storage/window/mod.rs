@@ -17,6 +17,7 @@ mod scan;
 mod segment;
 #[cfg(test)]
 mod tests;
+mod tree;
 mod voids;
 
 use std::collections::VecDeque;
@@ -74,7 +75,7 @@ impl Window {
     pub fn put(&mut self, key: &[u8], value: Option<&[u8]>, version: Version) {
         if value.is_some()
             && let Some((end, since)) = self.gaps.cut_at(key)
-            && self.top.keys(key..&end).nth(GAP_REST_KEYS_MIN).is_some()
+            && self.top.keys(key..&end, Direction::Forward).nth(GAP_REST_KEYS_MIN).is_some()
         {
             self.gaps.insert(&key_after(key)..&end, since);
             self.limit_gaps();

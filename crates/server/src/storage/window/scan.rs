@@ -9,7 +9,8 @@ use ledgerline_engine::{Cached, Direction, Engine, Result, Rows, Visitor};
 use ledgerline_protocol::Version;
 use smallvec::SmallVec;
 
-use super::segment::{Keys, Segment};
+use super::segment::Segment;
+use super::tree::Keys;
 use super::{GAP_WASTE_MIN, Key, Window};
 
 /// A range read, which can stop to wait for the disk and then go on.
@@ -225,8 +226,9 @@ impl<'w> Merge<'_, 'w, '_> {
             self.scan.wasted += hiding;
         }
         for segment in window.segments().take(exposed) {
-            let mut cursor = Cursor { segment, keys: segment.keys(piece.clone()), head: None };
-            cursor.advance(direction, version);
+            let keys = segment.keys(piece.clone(), direction);
+            let mut cursor = Cursor { segment, keys, head: None };
+            cursor.advance(version);
             if cursor.head.is_some() {
                 self.cursors.push(cursor);
             }
@@ -253,7 +255,7 @@ impl<'w> Merge<'_, 'w, '_> {
             }
             for cursor in &mut self.cursors {
                 if cursor.head.is_some_and(|(head, _)| head == key) {
-                    cursor.advance(direction, version);
+                    cursor.advance(version);
                 }
             }
             match value {
@@ -276,13 +278,10 @@ impl<'w> Merge<'_, 'w, '_> {
 }
 
 impl Cursor<'_> {
-    fn advance(&mut self, direction: Direction, version: Version) {
+    fn advance(&mut self, version: Version) {
         let segment = self.segment;
-        let keys = &mut self.keys;
-        self.head = std::iter::from_fn(|| {
-            if direction == Direction::Forward { keys.next() } else { keys.next_back() }
-        })
-        .find_map(|(key, latest)| Some((&key[..], segment.value_at(*latest, version)?)));
+        self.head =
+            self.keys.find_map(|(key, latest)| Some((key, segment.value_at(latest, version)?)));
     }
 }
 

@@ -3,37 +3,31 @@
 //! A range clear is applied at once to the keys that the segment holds, so its only lasting job is
 //! to hide older data. For that, only the first version at which each key was cleared matters.
 
-use std::collections::btree_map::{BTreeMap, Entry};
-use std::ops::Bound::{Excluded, Included};
 use std::ops::Range;
 
-use ledgerline_engine::{Batch, Change};
+use ledgerline_engine::{Batch, Change, Direction, KEY_END};
 use ledgerline_protocol::Version;
 
-use super::Key;
+use super::tree::{Keys, Tree};
 use super::voids::Voids;
 
-/// What a key costs beyond its own bytes, in a tree whose nodes are little over half full.
-const KEY_OVERHEAD_BYTES: usize = 80;
 const VOID_OVERHEAD_BYTES: usize = 160;
 
 /// Values are packed into pages, which double in size from the first bound to the second.
 const PAGE_BYTES: Range<usize> = 1 << 10..1 << 19;
 /// Writes are kept in blocks of this many: growing one long vector would stall the event loop.
 const BLOCK_WRITES: usize = 1 << 12;
-const KEYS_FREED_IN_A_STEP: usize = 2048;
 
 #[derive(Default)]
 pub struct Segment {
     /// Each key's latest write.
-    keys: BTreeMap<Key, WriteId>,
+    keys: Tree,
     writes: Writes,
     cleared: Voids,
-    bytes: usize,
+    cleared_bytes: usize,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub struct WriteId(u32);
+type WriteId = u32;
 
 #[derive(Default)]
 struct Writes {
@@ -59,12 +53,10 @@ struct Span {
     is_padded: bool,
 }
 
-pub type Keys<'a> = std::collections::btree_map::Range<'a, Key, WriteId>;
-
 impl Segment {
     /// Roughly the memory that it takes.
     pub fn bytes(&self) -> usize {
-        self.bytes + self.writes.bytes
+        self.keys.bytes() + self.writes.bytes + self.cleared_bytes
     }
 
     pub fn cleared(&self) -> &Voids {
@@ -73,46 +65,37 @@ impl Segment {
 
     /// Sets or deletes a key. Versions must not go down.
     pub fn put(&mut self, key: &[u8], value: Option<&[u8]>, version: Version) {
-        match self.keys.entry(key.into()) {
-            Entry::Occupied(mut latest) => {
-                *latest.get_mut() = self.writes.push(Some(*latest.get()), value, version)
-            }
-            Entry::Vacant(slot) => {
-                self.bytes += key.len() + KEY_OVERHEAD_BYTES;
-                slot.insert(self.writes.push(None, value, version));
-            }
-        }
+        self.keys.update(key, |latest| self.writes.push(latest, value, version));
     }
 
     /// Adds to the end of a value that `version` itself wrote, if there is room where it lies.
     /// Returns the new length.
     pub fn extend(&mut self, key: &[u8], suffix: &[u8], version: Version) -> Option<usize> {
-        self.writes.extend(*self.keys.get(key)?, suffix, version)
+        self.writes.extend(self.keys.get(key)?, suffix, version)
     }
 
     /// Clears a non-empty range. Returns how much that was already cleared it had to walk over.
     pub fn clear(&mut self, range: Range<&[u8]>, version: Version) -> usize {
-        self.bytes += range.start.len() + range.end.len() + VOID_OVERHEAD_BYTES;
+        self.cleared_bytes += range.start.len() + range.end.len() + VOID_OVERHEAD_BYTES;
         let mut wasted = self.cleared.insert(range.clone(), version);
-        for (_, latest) in
-            self.keys.range_mut::<[u8], _>((Included(range.start), Excluded(range.end)))
-        {
-            match self.writes.get(*latest).value {
-                Some(_) => *latest = self.writes.push(Some(*latest), None, version),
-                None => wasted += 1,
+        self.keys.update_all(range, |latest| {
+            if self.writes.get(latest).value.is_some() {
+                return self.writes.push(Some(latest), None, version);
             }
-        }
+            wasted += 1;
+            latest
+        });
         wasted
     }
 
     /// The key's value or absence at `version`, or `None` if that is for older data to say.
     pub fn get(&self, key: &[u8], version: Version) -> Option<Option<&[u8]>> {
-        let written = self.keys.get(key).and_then(|latest| self.value_at(*latest, version));
+        let written = self.keys.get(key).and_then(|latest| self.value_at(latest, version));
         written.or_else(|| self.cleared.hides(key, version).then_some(None))
     }
 
-    pub fn keys(&self, range: Range<&[u8]>) -> Keys<'_> {
-        self.keys.range::<[u8], _>((Included(range.start), Excluded(range.end)))
+    pub fn keys<'a>(&'a self, range: Range<&'a [u8]>, direction: Direction) -> Keys<'a> {
+        self.keys.keys(range, direction)
     }
 
     /// What the last write at or before `version` left, of those that `latest` leads back to.
@@ -124,26 +107,25 @@ impl Segment {
     }
 
     /// The keys of `range` that were given a value at some version after `version`.
-    pub fn keys_set_after(
-        &self,
-        range: Range<&[u8]>,
+    pub fn keys_set_after<'a>(
+        &'a self,
+        range: Range<&'a [u8]>,
         version: Version,
-    ) -> impl Iterator<Item = &[u8]> {
+    ) -> impl Iterator<Item = &'a [u8]> {
         let is_set = move |latest| {
             self.writes
                 .history(latest)
                 .take_while(|write| write.version > version)
                 .any(|write| write.value.is_some())
         };
-        self.keys(range).filter(move |(_, latest)| is_set(**latest)).map(|(key, _)| &key[..])
+        let keys = self.keys(range, Direction::Forward);
+        keys.filter(move |(_, latest)| is_set(*latest)).map(|(key, _)| key)
     }
 
     /// Frees the segment in steps of about a tenth of a millisecond.
     pub fn dismantle(self) -> impl Iterator<Item = ()> {
-        let mut keys = self.keys.into_iter();
-        let keys = std::iter::from_fn(move || keys.nth(KEYS_FREED_IN_A_STEP).map(drop));
         let Writes { blocks, pages, .. } = self.writes;
-        keys.chain(blocks.into_iter().map(drop)).chain(pages.into_iter().map(drop))
+        self.keys.dismantle().chain(blocks.into_iter().map(drop)).chain(pages.into_iter().map(drop))
     }
 }
 
@@ -167,9 +149,8 @@ impl Batch for Segment {
     fn rows(&self) -> Box<dyn Iterator<Item = Change<'_>> + '_> {
         let mut clears = self.cleared.ranges().peekable();
         let rows = self
-            .keys
-            .iter()
-            .map(|(key, latest)| (&key[..], self.writes.value(self.writes.get(*latest))));
+            .keys(&[]..KEY_END, Direction::Forward)
+            .map(|(key, latest)| (key, self.writes.value(self.writes.get(latest))));
         Box::new(rows.filter(move |&(key, value)| {
             while clears.next_if(|clear| clear.end <= key).is_some() {}
             value.is_some() || clears.peek().is_none_or(|clear| key < clear.start)
@@ -179,11 +160,11 @@ impl Batch for Segment {
 
 impl Writes {
     fn get(&self, id: WriteId) -> &Write {
-        &self.blocks[id.0 as usize / BLOCK_WRITES][id.0 as usize % BLOCK_WRITES]
+        &self.blocks[id as usize / BLOCK_WRITES][id as usize % BLOCK_WRITES]
     }
 
     fn get_mut(&mut self, id: WriteId) -> &mut Write {
-        &mut self.blocks[id.0 as usize / BLOCK_WRITES][id.0 as usize % BLOCK_WRITES]
+        &mut self.blocks[id as usize / BLOCK_WRITES][id as usize % BLOCK_WRITES]
     }
 
     fn history(&self, latest: WriteId) -> impl Iterator<Item = &Write> {
@@ -215,7 +196,7 @@ impl Writes {
         self.blocks[self.count / BLOCK_WRITES].push(Write { version, value, previous });
         self.count += 1;
         self.bytes += size_of::<Write>();
-        WriteId(self.count as u32 - 1)
+        self.count as WriteId - 1
     }
 
     fn extend(&mut self, id: WriteId, suffix: &[u8], version: Version) -> Option<usize> {

@@ -1,0 +1,148 @@
+//! All the rows of one small range, packed for searching and scanning.
+
+use std::borrow::Cow;
+use std::cell::Cell;
+use std::ops::{ControlFlow, Range};
+
+use ledgerline_engine::{Direction, Visitor};
+
+use crate::storage::heads;
+use crate::storage::window::Key;
+
+pub const ROWS_MAX: usize = if cfg!(test) { 4 } else { 64 };
+pub const BYTES_MAX: usize = 64 << 10;
+/// A longer value has memory of its own, so that it is not copied when its neighbours change.
+const PACKED_VALUE_BYTES_MAX: usize = if cfg!(test) { 4 } else { 256 };
+/// What a page costs in its owner's map, and a large value in the allocator.
+const PAGE_OVERHEAD_BYTES: usize = 96;
+const VALUE_OVERHEAD_BYTES: usize = 48;
+
+/// A row on its way into a page.
+pub type Draft<'a> = (&'a [u8], Cow<'a, [u8]>);
+
+#[derive(Default)]
+pub struct Page {
+    /// Its owner knows where it begins.
+    pub end: Key,
+    /// Whether it has been read since it was last considered for eviction.
+    pub is_used: Cell<bool>,
+    shared: usize,
+    heads: Vec<u64>,
+    rows: Vec<Row>,
+    packed: Vec<u8>,
+    large: Vec<Vec<u8>>,
+    bytes: usize,
+}
+
+/// The key is followed by the value, if that is not large.
+#[derive(Clone, Copy)]
+struct Row {
+    start: u32,
+    key_bytes: u32,
+    value: Place,
+}
+
+#[derive(Clone, Copy)]
+enum Place {
+    Packed { bytes: u16 },
+    Large { index: u16 },
+}
+
+impl Page {
+    /// Takes the values out of `drafts`, which are in key order.
+    pub fn new(drafts: &mut [Draft], end: &[u8], is_used: bool) -> Self {
+        let ends = drafts.first().zip(drafts.last());
+        let shared = ends.map_or(0, |(first, last)| heads::shared(first.0, last.0));
+        let is_packed = |value: &[u8]| value.len() <= PACKED_VALUE_BYTES_MAX;
+        let packed_bytes = |(key, value): &Draft| key.len() + value.len() * is_packed(value) as usize;
+        let mut page = Self {
+            end: Key::from_slice(end),
+            is_used: Cell::new(is_used),
+            shared,
+            heads: drafts.iter().map(|(key, _)| heads::head(key, shared)).collect(),
+            rows: Vec::with_capacity(drafts.len()),
+            packed: Vec::with_capacity(drafts.iter().map(packed_bytes).sum()),
+            ..Self::default()
+        };
+        for (key, value) in drafts {
+            let start = page.packed.len() as u32;
+            page.packed.extend_from_slice(key);
+            let value = if is_packed(value) {
+                page.packed.extend_from_slice(value);
+                Place::Packed { bytes: value.len() as u16 }
+            } else {
+                page.bytes += value.len() + VALUE_OVERHEAD_BYTES;
+                page.large.push(std::mem::take(value).into_owned());
+                Place::Large { index: page.large.len() as u16 - 1 }
+            };
+            page.rows.push(Row { start, key_bytes: key.len() as u32, value });
+        }
+        page.bytes += size_of::<Self>() + PAGE_OVERHEAD_BYTES + 2 * end.len() + page.packed.len();
+        page.bytes += size_of_val(&page.heads[..]) + size_of_val(&page.rows[..]);
+        page
+    }
+
+    pub fn len(&self) -> usize {
+        self.rows.len()
+    }
+
+    /// Roughly the memory that it takes.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn search(&self, key: &[u8]) -> Result<usize, usize> {
+        heads::search(&self.packed[..self.shared], &self.heads, |index| self.key(index), key)
+    }
+
+    pub fn indexes(&self, range: Range<&[u8]>) -> Range<usize> {
+        let rank = |key| self.search(key).unwrap_or_else(|index| index);
+        rank(range.start)..rank(range.end)
+    }
+
+    pub fn key(&self, index: usize) -> &[u8] {
+        self.rows[index].key(&self.packed)
+    }
+
+    pub fn value(&self, index: usize) -> &[u8] {
+        match self.rows[index].value {
+            Place::Packed { bytes } => self.rows[index].after_key(&self.packed, bytes),
+            Place::Large { index } => &self.large[usize::from(index)],
+        }
+    }
+
+    pub fn visit(
+        &self,
+        range: Range<&[u8]>,
+        direction: Direction,
+        visit: Visitor,
+    ) -> ControlFlow<()> {
+        let visit = |index| visit(self.key(index), self.value(index));
+        match direction {
+            Direction::Forward => self.indexes(range).try_for_each(visit),
+            Direction::Reverse => self.indexes(range).rev().try_for_each(visit),
+        }
+    }
+
+    /// The rows, for the pages that replace this one.
+    pub fn drain(&mut self) -> impl Iterator<Item = Draft<'_>> {
+        let (packed, large) = (&self.packed, &mut self.large);
+        self.rows.iter().map(move |row| {
+            let value = match row.value {
+                Place::Packed { bytes } => row.after_key(packed, bytes).into(),
+                Place::Large { index } => std::mem::take(&mut large[usize::from(index)]).into(),
+            };
+            (row.key(packed), value)
+        })
+    }
+}
+
+impl Row {
+    fn key(self, packed: &[u8]) -> &[u8] {
+        &packed[self.start as usize..][..self.key_bytes as usize]
+    }
+
+    fn after_key(self, packed: &[u8], bytes: u16) -> &[u8] {
+        &packed[(self.start + self.key_bytes) as usize..][..bytes.into()]
+    }
+}

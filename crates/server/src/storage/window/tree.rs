@@ -1,0 +1,270 @@
+//! A segment's keys: a B+ tree from keys to numbers, from which nothing is ever removed.
+//!
+//! Every read and write searches two or three of these, which made the standard map the dearest
+//! thing in the cluster. Here a node is searched by its [`heads`], and holds its keys in one piece.
+
+use std::ops::Range;
+
+use ledgerline_engine::Direction;
+
+use crate::storage::heads;
+
+const FANOUT: usize = if cfg!(test) { 4 } else { 32 };
+const NODES_FREED_IN_A_STEP: usize = 128;
+
+type NodeId = u32;
+
+pub struct Tree {
+    #[expect(clippy::vec_box, reason = "growing a vector of whole nodes would stall the event loop")]
+    nodes: Vec<Box<Node>>,
+    root: NodeId,
+    /// The levels above the leaves.
+    height: usize,
+    bytes: usize,
+}
+
+/// In a leaf, each key has its number. Above, it has the child whose keys begin with it.
+#[derive(Default)]
+#[repr(C)]
+struct Node {
+    len: usize,
+    shared: usize,
+    /// The keys, in the order of their arrival.
+    bytes: Vec<u8>,
+    /// For a leaf, its neighbours. Above, `before` is the child below the first key.
+    before: Option<NodeId>,
+    after: Option<NodeId>,
+    heads: [u64; FANOUT],
+    slots: [Slot; FANOUT],
+}
+
+#[derive(Clone, Copy, Default)]
+struct Slot {
+    start: u32,
+    end: u32,
+    number: u32,
+}
+
+/// The keys of a range with their numbers, in one direction.
+pub struct Keys<'a> {
+    tree: &'a Tree,
+    direction: Direction,
+    /// A place between two keys of a leaf.
+    leaf: &'a Node,
+    index: usize,
+    bound: &'a [u8],
+}
+
+impl Default for Tree {
+    fn default() -> Self {
+        Self { nodes: vec![Box::default()], root: 0, height: 0, bytes: 0 }
+    }
+}
+
+impl Tree {
+    /// The memory that it takes, beyond that of an empty one.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn get(&self, key: &[u8]) -> Option<u32> {
+        let leaf = self.node(self.descend(key, 0));
+        leaf.search(key).ok().map(|index| leaf.slots[index].number)
+    }
+
+    /// Gives `key` the number that `next` makes of its present one.
+    pub fn update(&mut self, key: &[u8], next: impl FnOnce(Option<u32>) -> u32) {
+        let id = self.descend(key, 0);
+        let leaf = &mut self.nodes[id as usize];
+        match leaf.search(key) {
+            Ok(index) => leaf.slots[index].number = next(Some(leaf.slots[index].number)),
+            Err(index) => self.insert(id, 0, index, key, next(None)),
+        }
+    }
+
+    /// The same for each key that `range` has.
+    pub fn update_all(&mut self, range: Range<&[u8]>, mut next: impl FnMut(u32) -> u32) {
+        let mut id = Some(self.descend(range.start, 0));
+        while let Some(leaf) = id.map(|id| &mut self.nodes[id as usize]) {
+            let (first, last) = (leaf.rank(range.start), leaf.rank(range.end));
+            leaf.slots[first..last].iter_mut().for_each(|slot| slot.number = next(slot.number));
+            id = leaf.after.filter(|_| last == leaf.len);
+        }
+    }
+
+    pub fn keys<'a>(&'a self, range: Range<&'a [u8]>, direction: Direction) -> Keys<'a> {
+        let (from, bound) = match direction {
+            Direction::Forward => (range.start, range.end),
+            Direction::Reverse => (range.end, range.start),
+        };
+        let leaf = self.node(self.descend(from, 0));
+        Keys { tree: self, direction, leaf, index: leaf.rank(from), bound }
+    }
+
+    /// Frees the tree in short steps.
+    pub fn dismantle(self) -> impl Iterator<Item = ()> {
+        let mut nodes = self.nodes.into_iter();
+        std::iter::from_fn(move || nodes.nth(NODES_FREED_IN_A_STEP).map(drop))
+    }
+
+    fn node(&self, id: NodeId) -> &Node {
+        &self.nodes[id as usize]
+    }
+
+    /// The node that `key` belongs in, at `level` above the leaves.
+    fn descend(&self, key: &[u8], level: usize) -> NodeId {
+        (level..self.height).fold(self.root, |id, _| {
+            let node = self.node(id);
+            match node.search(key) {
+                Err(0) => node.before.expect("it is above the leaves"),
+                Err(next) => node.slots[next - 1].number,
+                Ok(index) => node.slots[index].number,
+            }
+        })
+    }
+
+    fn insert(&mut self, id: NodeId, level: usize, index: usize, key: &[u8], number: u32) {
+        let node = &mut self.nodes[id as usize];
+        self.bytes -= node.bytes.capacity();
+        node.insert(index, key, number);
+        self.bytes += node.bytes.capacity();
+        if node.len == FANOUT {
+            self.split(id, level);
+        }
+    }
+
+    fn split(&mut self, id: NodeId, level: usize) {
+        let (full, right_id) = (self.node(id), self.nodes.len() as NodeId);
+        let (middle, separator) = (FANOUT / 2, full.key(FANOUT / 2).to_vec());
+        let mut left = Node { before: full.before, ..full.part(0..middle) };
+        let right = if level == 0 {
+            left.after = Some(right_id);
+            Node { before: Some(id), after: full.after, ..full.part(middle..FANOUT) }
+        } else {
+            Node { before: Some(full.slots[middle].number), ..full.part(middle + 1..FANOUT) }
+        };
+        let freed = full.bytes.capacity();
+        self.bytes += size_of::<Node>() + left.bytes.capacity() + right.bytes.capacity();
+        self.bytes -= freed;
+        if let Some(next) = right.after {
+            self.nodes[next as usize].before = Some(right_id);
+        }
+        *self.nodes[id as usize] = left;
+        self.nodes.push(Box::new(right));
+
+        if level == self.height {
+            self.nodes.push(Box::new(Node { before: Some(id), ..Node::default() }));
+            (self.root, self.height) = (right_id + 1, level + 1);
+        }
+        let parent = self.descend(&separator, level + 1);
+        self.insert(parent, level + 1, self.node(parent).rank(&separator), &separator, right_id);
+    }
+}
+
+impl Node {
+    fn key(&self, index: usize) -> &[u8] {
+        &self.bytes[self.slots[index].start as usize..self.slots[index].end as usize]
+    }
+
+    fn search(&self, key: &[u8]) -> Result<usize, usize> {
+        heads::search(&self.bytes[..self.shared], &self.heads[..self.len], |at| self.key(at), key)
+    }
+
+    /// How many of its keys are below `key`.
+    fn rank(&self, key: &[u8]) -> usize {
+        self.search(key).unwrap_or_else(|index| index)
+    }
+
+    fn insert(&mut self, index: usize, key: &[u8], number: u32) {
+        if self.len == 0 {
+            self.shared = key.len();
+        } else if index == 0 || index == self.len {
+            self.share(heads::shared(&self.bytes[..self.shared], key));
+        }
+        self.heads.copy_within(index..self.len, index + 1);
+        self.slots.copy_within(index..self.len, index + 1);
+        self.set(index, key, number);
+    }
+
+    fn set(&mut self, index: usize, key: &[u8], number: u32) {
+        let start = self.bytes.len() as u32;
+        self.bytes.extend_from_slice(key);
+        self.heads[index] = heads::head(key, self.shared);
+        self.slots[index] = Slot { start, end: self.bytes.len() as u32, number };
+        self.len += 1;
+    }
+
+    fn share(&mut self, shared: usize) {
+        if std::mem::replace(&mut self.shared, shared) != shared {
+            (0..self.len).for_each(|at| self.heads[at] = heads::head(self.key(at), shared));
+        }
+    }
+
+    /// A node with some of this one's keys, and room for as many again.
+    fn part(&self, indexes: Range<usize>) -> Self {
+        let shared = heads::shared(self.key(indexes.start), self.key(indexes.end - 1));
+        let bytes: usize = indexes.clone().map(|index| self.key(index).len()).sum();
+        let mut part = Self { shared, bytes: Vec::with_capacity(bytes * 9 / 4), ..Self::default() };
+        indexes.for_each(|index| part.set(part.len, self.key(index), self.slots[index].number));
+        part
+    }
+}
+
+impl<'a> Iterator for Keys<'a> {
+    type Item = (&'a [u8], u32);
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let index = match self.direction {
+            Direction::Forward => {
+                if self.index == self.leaf.len {
+                    (self.leaf, self.index) = (self.tree.node(self.leaf.after?), 0);
+                }
+                self.index += 1;
+                Some(self.index - 1).filter(|index| self.leaf.key(*index) < self.bound)
+            }
+            Direction::Reverse => {
+                if self.index == 0 {
+                    self.leaf = self.tree.node(self.leaf.before?);
+                    self.index = self.leaf.len;
+                }
+                self.index -= 1;
+                Some(self.index).filter(|index| self.leaf.key(*index) >= self.bound)
+            }
+        }?;
+        Some((self.leaf.key(index), self.leaf.slots[index].number))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn key() -> impl Strategy<Value = Vec<u8>> {
+        vec(prop::sample::select(vec![0, 0, 0, 0, 1, 255]), 0..20)
+    }
+
+    proptest! {
+        #[test]
+        fn agrees_with_the_standard_map(steps in vec((key(), key(), key()), 0..200)) {
+            let (mut tree, mut model) = (Tree::default(), BTreeMap::new());
+            for (key, a, b) in steps {
+                tree.update(&key, |old| old.map_or(0, |old| old + 100));
+                model.entry(key).and_modify(|old| *old += 100).or_insert(0);
+                prop_assert_eq!(tree.get(&a), model.get(&a).copied());
+
+                let range = a.clone().min(b.clone())..a.max(b);
+                tree.update_all(&range.start..&range.end, |old| old + 1);
+                model.range_mut(range.clone()).for_each(|(_, old)| *old += 1);
+                let expected = model.range(range.clone()).map(|(key, n)| (&key[..], *n));
+                let keys = |direction| tree.keys(&range.start..&range.end, direction);
+                prop_assert!(keys(Direction::Forward).eq(expected.clone()));
+                prop_assert!(keys(Direction::Reverse).eq(expected.rev()));
+            }
+        }
+    }
+}
