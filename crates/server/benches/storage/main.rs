@@ -49,15 +49,13 @@ fn main() {
     let [data_mb, memory_mb, seconds] =
         [100, 2048, 100].map(|default| numbers.next().unwrap_or(default));
     let folder = tempfile::tempdir().expect("a temporary folder");
-    let engine =
-        RocksEngine::new(folder.path(), (memory_mb << 20) / 4).expect("threads start");
+    let engine = RocksEngine::new(folder.path(), (memory_mb << 20) / 4).expect("threads start");
     let engine = Cache::new(std::rc::Rc::new(engine), (memory_mb << 20) / 4);
     let filling = engine.clone().keep_filling().boxed_local();
     block_on(engine.open()).expect("the engine opens");
     let manifest = Manifest { position: Mark::ORIGIN, held: [KeyRange::ALL].into_iter().collect() };
     let store = Store::new(manifest, SizeSample::new(), WINDOW_VERSIONS, (memory_mb << 20) / 4);
-    let mut server =
-        Server { store, engine, filling, writing: None, freeing: None, cold_reads: 0 };
+    let mut server = Server { store, engine, filling, writing: None, freeing: None, cold_reads: 0 };
 
     let folders = (data_mb << 20) / job::FOLDER_BYTES;
     let mut job = Job::new(folders);

@@ -94,7 +94,8 @@ impl Storage {
         let database = database.with_options(Options::system());
         let assignment = Signal::default();
         tasks.spawn(assignment::track(host.clone(), database.clone(), assignment.clone()));
-        let cache = Cache::new(engine, (host.settings.memory_bytes / CACHE_MEMORY_DIVISOR) as usize);
+        let cache =
+            Cache::new(engine, (host.settings.memory_bytes / CACHE_MEMORY_DIVISOR) as usize);
         tasks.spawn(cache.clone().keep_filling());
         let storage = Rc::new(Self {
             host,

@@ -19,7 +19,9 @@ impl<V: Copy + Eq> RangeMap<V> {
 
     pub fn get(&self, key: &[u8]) -> Option<V> {
         let index = self.0.partition_point(|(range, _)| *range.end <= *key);
-        self.0.get(index).filter(|(range, _)| *range.begin <= *key).map(|(_, value)| *value)
+        // Comparing with an empty slice, which points nowhere, can take the processor a slow path.
+        let holds = |range: &KeyRange| range.begin.is_empty() || *range.begin <= *key;
+        self.0.get(index).filter(|(range, _)| holds(range)).map(|(_, value)| *value)
     }
 
     /// The entries that share a key with `begin..end`, uncut.

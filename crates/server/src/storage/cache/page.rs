@@ -54,7 +54,8 @@ impl Page {
         let ends = drafts.first().zip(drafts.last());
         let shared = ends.map_or(0, |(first, last)| heads::shared(first.0, last.0));
         let is_packed = |value: &[u8]| value.len() <= PACKED_VALUE_BYTES_MAX;
-        let packed_bytes = |(key, value): &Draft| key.len() + value.len() * is_packed(value) as usize;
+        let packed_bytes =
+            |(key, value): &Draft| key.len() + value.len() * is_packed(value) as usize;
         let mut page = Self {
             end: Key::from_slice(end),
             is_used: Cell::new(is_used),

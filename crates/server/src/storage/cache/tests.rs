@@ -26,11 +26,12 @@ enum Step {
 fn step() -> impl Strategy<Value = Step> {
     let key = || vec(0..4u8, 0..4);
     let value = prop::option::weighted(0.7, vec(any::<u8>(), 0..8));
-    let batch = (btree_set(key(), 0..4), btree_map(key(), value, 0..20)).prop_map(|(ends, rows)| {
-        let ends = Vec::from_iter(ends);
-        let clears = ends.as_chunks().0.iter().map(|[a, b]| a.clone()..b.clone()).collect();
-        SimpleBatch { clears, rows }
-    });
+    let batch =
+        (btree_set(key(), 0..4), btree_map(key(), value, 0..20)).prop_map(|(ends, rows)| {
+            let ends = Vec::from_iter(ends);
+            let clears = ends.as_chunks().0.iter().map(|[a, b]| a.clone()..b.clone()).collect();
+            SimpleBatch { clears, rows }
+        });
     let range = (key(), key()).prop_map(|(a, b)| a.clone().min(b.clone())..a.max(b));
     let direction = prop::sample::select(vec![Direction::Forward, Direction::Reverse]);
     prop_oneof![
@@ -85,7 +86,9 @@ impl Fixture {
                 self.rows.extend(set);
                 assert_eq!(self.stored(), self.rows, "pruning changed the write's effect");
             }
-            Step::PollFill(times) => (0..times).for_each(|_| _ = (&mut self.filling).now_or_never()),
+            Step::PollFill(times) => {
+                (0..times).for_each(|_| _ = (&mut self.filling).now_or_never())
+            }
             Step::Reopen => {
                 self.writing = None;
                 block_on(self.cache.open()).unwrap();

@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use ledgerline_engine::Direction;
 
+use super::Key;
 use crate::storage::heads;
 
 const FANOUT: usize = if cfg!(test) { 4 } else { 32 };
@@ -15,7 +16,10 @@ const NODES_FREED_IN_A_STEP: usize = 128;
 type NodeId = u32;
 
 pub struct Tree {
-    #[expect(clippy::vec_box, reason = "growing a vector of whole nodes would stall the event loop")]
+    #[expect(
+        clippy::vec_box,
+        reason = "growing a vector of whole nodes would stall the event loop"
+    )]
     nodes: Vec<Box<Node>>,
     root: NodeId,
     /// The levels above the leaves.
@@ -28,7 +32,7 @@ pub struct Tree {
 #[repr(C)]
 struct Node {
     len: usize,
-    shared: usize,
+    prefix: Key,
     /// The keys, in the order of their arrival.
     bytes: Vec<u8>,
     /// For a leaf, its neighbours. Above, `before` is the child below the first key.
@@ -167,7 +171,7 @@ impl Node {
     }
 
     fn search(&self, key: &[u8]) -> Result<usize, usize> {
-        heads::search(&self.bytes[..self.shared], &self.heads[..self.len], |at| self.key(at), key)
+        heads::search(&self.prefix, &self.heads[..self.len], |at| self.key(at), key)
     }
 
     /// How many of its keys are below `key`.
@@ -177,9 +181,9 @@ impl Node {
 
     fn insert(&mut self, index: usize, key: &[u8], number: u32) {
         if self.len == 0 {
-            self.shared = key.len();
+            self.prefix = Key::from_slice(key);
         } else if index == 0 || index == self.len {
-            self.share(heads::shared(&self.bytes[..self.shared], key));
+            self.share(heads::shared(&self.prefix, key));
         }
         self.heads.copy_within(index..self.len, index + 1);
         self.slots.copy_within(index..self.len, index + 1);
@@ -189,13 +193,14 @@ impl Node {
     fn set(&mut self, index: usize, key: &[u8], number: u32) {
         let start = self.bytes.len() as u32;
         self.bytes.extend_from_slice(key);
-        self.heads[index] = heads::head(key, self.shared);
+        self.heads[index] = heads::head(key, self.prefix.len());
         self.slots[index] = Slot { start, end: self.bytes.len() as u32, number };
         self.len += 1;
     }
 
     fn share(&mut self, shared: usize) {
-        if std::mem::replace(&mut self.shared, shared) != shared {
+        if shared < self.prefix.len() {
+            self.prefix.truncate(shared);
             (0..self.len).for_each(|at| self.heads[at] = heads::head(self.key(at), shared));
         }
     }
@@ -204,7 +209,8 @@ impl Node {
     fn part(&self, indexes: Range<usize>) -> Self {
         let shared = heads::shared(self.key(indexes.start), self.key(indexes.end - 1));
         let bytes: usize = indexes.clone().map(|index| self.key(index).len()).sum();
-        let mut part = Self { shared, bytes: Vec::with_capacity(bytes * 9 / 4), ..Self::default() };
+        let prefix = Key::from_slice(&self.key(indexes.start)[..shared]);
+        let mut part = Self { prefix, bytes: Vec::with_capacity(bytes * 9 / 4), ..Self::default() };
         indexes.for_each(|index| part.set(part.len, self.key(index), self.slots[index].number));
         part
     }
