@@ -9,6 +9,10 @@ use super::segment::{Frame, Location, Segment, SegmentName};
 
 /// Overwriting a file syncs faster than growing one, so a few spent segments are kept for reuse.
 const SPARES_MAX: usize = 2;
+/// For the same reason, a small write that grows a new file brings this share of a segment in zeros.
+const ZEROS_AHEAD_DIVISOR: u64 = 128;
+/// A write is small if that many like it fit in those zeros.
+const ZEROED_WRITES_MIN: usize = 8;
 const TRIAL_BYTES: usize = 64 << 10;
 
 pub struct Store {
@@ -19,6 +23,8 @@ pub struct Store {
     closed: Vec<Used>,
     /// The segment being written, and how far.
     active: Option<(Used, u64)>,
+    /// How far the active segment's file has been written, in this use or an earlier one.
+    filled: u64,
     spares: Vec<Rc<Segment>>,
     last_sequence: u64,
 }
@@ -80,7 +86,16 @@ impl Store {
         }
         let last_sequence = names.last().map_or(0, |name| name.sequence);
         let spares = Vec::new();
-        Ok(Self { runtime, disk, segment_bytes, closed, active: None, spares, last_sequence })
+        Ok(Self {
+            runtime,
+            disk,
+            segment_bytes,
+            closed,
+            active: None,
+            filled: 0,
+            spares,
+            last_sequence,
+        })
     }
 
     /// Makes `frames` durable with one write. With none, it only tries whether the disk works.
@@ -97,6 +112,12 @@ impl Store {
         let end = start + bytes.len() as u64;
         if frames.is_empty() {
             bytes.resize(TRIAL_BYTES, 0);
+        } else if end > self.filled {
+            let ahead = (self.segment_bytes / ZEROS_AHEAD_DIVISOR) as usize;
+            if bytes.len() * ZEROED_WRITES_MIN <= ahead {
+                bytes.resize(ahead.next_multiple_of(BLOCK_BYTES), 0);
+            }
+            self.filled = start + bytes.len() as u64;
         }
 
         let written = used.segment.file.write(start, bytes.into()).await;
@@ -114,6 +135,7 @@ impl Store {
     async fn new_segment(&mut self) -> io::Result<Rc<Segment>> {
         self.last_sequence += 1;
         let name = SegmentName { sequence: self.last_sequence, salt: self.runtime.random() };
+        self.filled = if self.spares.is_empty() { 0 } else { self.segment_bytes };
         let file = match self.spares.pop() {
             Some(spare) => {
                 self.disk.rename(&spare.name.file_name(), &name.file_name()).await?;
