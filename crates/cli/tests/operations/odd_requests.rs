@@ -68,7 +68,7 @@ async fn send_one_of_each(peer: &Peer, now: Version) {
     peer.call(&Commit {
         ordinal,
         priority,
-        holds_turn: false,
+        turn: None,
         id,
         read_version,
         reads,

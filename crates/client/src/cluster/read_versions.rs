@@ -6,7 +6,10 @@
 use std::{
     collections::VecDeque,
     pin::pin,
-    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -18,11 +21,14 @@ use futures::{
 };
 use ledgerline_protocol::{
     Version,
-    messages::proxy::{GetReadVersion, Priority},
+    messages::{
+        proxy::{GetReadVersion, Priority},
+        resolver::Turn,
+    },
 };
 use ledgerline_runtime::{Signal, race};
 
-use super::{Cluster, turns::Turn};
+use super::{Cluster, turns::Hold};
 use crate::{Error, Result, error::Setback};
 
 /// A round waits for the one before it, which makes rounds grow with the load. But it waits no
@@ -43,7 +49,7 @@ type Outcome = Result<Version, Setback>;
 pub(crate) enum ReadVersion {
     Given(Version),
     Asked(Shared<oneshot::Receiver<Outcome>>),
-    InTurn(Shared<BoxFuture<'static, (Outcome, Turn)>>),
+    InTurn(Shared<BoxFuture<'static, (Outcome, Option<Arc<Hold>>)>>),
 }
 
 impl ReadVersion {
@@ -68,8 +74,9 @@ impl ReadVersion {
         }
     }
 
-    pub fn holds_turn(&self) -> bool {
-        matches!(self, Self::InTurn(turn) if turn.peek().is_some_and(|(_, turn)| turn.is_some()))
+    pub fn turn(&self) -> Option<Turn> {
+        let Self::InTurn(called) = self else { return None };
+        Some(called.peek()?.1.as_ref()?.turn)
     }
 }
 

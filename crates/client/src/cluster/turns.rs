@@ -3,13 +3,16 @@
 //! The wait hides in the next attempt's read version. That is the later of an ordinary one, which
 //! makes it strictly serializable, and the one that comes with the turn, which makes it likely to
 //! commit. If no turn can be had, the attempt backs off and goes without.
+//!
+//! The ordinary one comes first. Under overload it can take a second, for which a transaction that
+//! already had its turn would hold up the whole line.
 
 use std::{sync::Arc, time::Duration};
 
-use futures::{FutureExt, future::try_join};
-use ledgerline_protocol::{
-    Version,
-    messages::{proxy::Priority, resolver::AwaitTurn},
+use futures::FutureExt;
+use ledgerline_protocol::messages::{
+    proxy::Priority,
+    resolver::{AwaitTurn, Turn},
 };
 use ledgerline_rpc::Replies;
 use ledgerline_runtime::{probe, race};
@@ -17,7 +20,10 @@ use ledgerline_runtime::{probe, race};
 use super::{Cluster, ReadVersion};
 
 /// Keeps the turn for as long as the attempt has its read version.
-pub(crate) type Turn = Option<Arc<Replies<Version>>>;
+pub(crate) struct Hold {
+    pub turn: Turn,
+    _stream: Replies<Turn>,
+}
 
 /// What a transaction that has lost a conflict should wait for.
 #[derive(Clone)]
@@ -32,35 +38,35 @@ impl Cluster {
     pub fn read_version_in_turn(self: &Arc<Self>, claim: Claim, priority: Priority) -> ReadVersion {
         let (this, ordinary) = (self.clone(), self.read_version_for_retry(priority));
         let version = async move {
-            let turn = this.runtime().timeout(claim.wait_max, this.turn(&claim));
-            match try_join(ordinary.outcome(), turn.map(|turn| Ok(turn.ok().flatten()))).await {
-                Ok((ordinary, Some((version, turn)))) => {
-                    (Ok(ordinary.max(version)), Some(turn.into()))
-                }
-                Ok((_, None)) => {
+            let ordinary = match ordinary.outcome().await {
+                Ok(ordinary) => ordinary,
+                refused => return (refused, None),
+            };
+            match this.runtime().timeout(claim.wait_max, this.turn(&claim)).await {
+                Ok(Some(hold)) => (Ok(ordinary.max(hold.turn.version)), Some(hold.into())),
+                _ => {
                     probe("client: went without a turn");
                     (this.read_version_for_retry(priority).outcome().await, None)
                 }
-                Err(setback) => (Err(setback), None),
             }
         };
         ReadVersion::InTurn(version.boxed().shared())
     }
 
-    async fn turn(&self, claim: &Claim) -> Option<(Version, Replies<Version>)> {
+    async fn turn(&self, claim: &Claim) -> Option<Hold> {
         let record = self.view.get()?.record.clone();
         let seats = &record.generation.as_ref()?.resolvers;
         let seat = seats.iter().rfind(|seat| seat.begin <= claim.request.ranges[0].begin)?;
         let request = AwaitTurn { ordinal: record.ordinal(), ..claim.request.clone() };
-        let mut turn = self.rpc.stream(&seat.process.address, &request);
+        let mut stream = self.rpc.stream(&seat.process.address, &request);
         let called = async {
-            let version = turn.next().await.ok();
-            if version.is_none() {
+            let turn = stream.next().await.ok();
+            if turn.is_none() {
                 self.runtime().sleep(claim.backoff).await;
             }
-            version
+            turn
         };
-        let version = race(called, self.generation_after(record.ordinal()).map(|()| None)).await?;
-        Some((version, turn))
+        let turn = race(called, self.generation_after(record.ordinal()).map(|()| None)).await?;
+        Some(Hold { turn, _stream: stream })
     }
 }

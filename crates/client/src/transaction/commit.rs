@@ -150,11 +150,10 @@ impl Sealed {
                 }
                 let build = |ordinal, id| {
                     is_sent = true;
-                    let holds_turn = version.holds_turn();
                     Commit {
                         ordinal,
                         priority,
-                        holds_turn,
+                        turn: version.turn(),
                         id,
                         read_version,
                         reads,

@@ -88,7 +88,7 @@ impl Transaction {
             !claim.request.ranges.iter().any(|old| old.intersects(&ranges[0]))
         });
         let seniority = failed.claim.map_or(version, |claim| claim.request.seniority);
-        let request = AwaitTurn { ordinal: 0, ranges, seniority, insists };
+        let request = AwaitTurn { ordinal: 0, ranges, seniority, insists, lost_with: version };
         let wait_max = TURN_WAIT_MAX.min(delay_max);
         state.attempt.claim = Some(Claim { request, backoff: delay, wait_max });
         Ok(if has_moved_on { delay } else { Duration::ZERO })

@@ -74,7 +74,7 @@ requests! {
     43 Node     Stream sequencer::FollowWatermark => crate::Mark;
 
     50 Node     Call   resolver::CheckBatch => Vec<resolver::Verdict>;
-    51 Client   Stream resolver::AwaitTurn => crate::Version;
+    51 Client   Stream resolver::AwaitTurn => resolver::Turn;
 
     60 Node     Call   log::Open => Result<(), log::LogError>;
     61 Node     Call   log::Append => Result<(), log::LogError>;

@@ -2,6 +2,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::resolver::Turn;
 use crate::{CommitId, ConflictRanges, KeyRange, Mutations, Version, Versionstamp};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -46,8 +47,8 @@ pub struct Commit {
     /// As in [`GetReadVersion`].
     pub ordinal: u64,
     pub priority: Priority,
-    /// Others are waiting in line for this one, so it goes first and waits for no batch to fill.
-    pub holds_turn: bool,
+    /// Others may be waiting in line for this one, so it goes first and waits for no batch to fill.
+    pub turn: Option<Turn>,
     pub id: CommitId,
     /// Even a blind write has one: it bounds how late the attempt can land.
     pub read_version: Version,

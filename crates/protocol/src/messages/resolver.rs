@@ -31,8 +31,8 @@ pub enum Verdict {
 }
 
 /// From a client whose transaction lost a conflict over a range that it also writes. The one reply
-/// is a committed version, and comes when it is this transaction's turn. The turn lasts until one
-/// of the ranges is written, or the client ends the stream.
+/// comes when it is this transaction's turn. The turn lasts until one of the ranges is written, or
+/// the client ends the stream.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AwaitTurn {
     /// The generation in which the client believes the node to be a resolver.
@@ -44,8 +44,18 @@ pub struct AwaitTurn {
     /// It has lost with a turn too. So during this one, transactions that have no turn and would
     /// read and write any of the ranges conflict, and must join the line.
     pub insists: bool,
+    /// The read version with which it lost last. Its age tells how long an attempt takes.
+    pub lost_with: Version,
 }
 
 impl AwaitTurn {
     pub const RANGES_MAX: usize = 64;
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Turn {
+    /// A committed version to read at.
+    pub version: Version,
+    /// Somebody else is in line already.
+    pub is_followed: bool,
 }

@@ -39,6 +39,9 @@ const BUSY_TRANSACTIONS: usize = 4;
 const BUSY_LINGER: Duration = Duration::from_millis(1);
 /// It waits that long again for every so many proxies, since each batch goes to every resolver.
 const PROXIES_FOR_EACH_LINGER: usize = 8;
+/// The next in a line commits soon after the one before it. Any batch in between would keep the
+/// logs' disks busy just then, and make the round half as long again.
+const FOLLOWER_LINGER: Duration = Duration::from_millis(2);
 /// Each batch in flight beyond these doubles that wait. Where batches are slow, they then go at even
 /// intervals, instead of all at once and then none for as long as one takes.
 const BATCHES_IN_FLIGHT_USUAL: usize = 3;
@@ -69,10 +72,13 @@ impl Proxy {
             let mark = self.host.timed(&self.host.metrics.stages.sequence, mark).await?;
             let batch = self.queue.update(|queue| queue.take_batch(batch_bytes));
             let busy = batch.len() >= BUSY_TRANSACTIONS;
+            let is_followed = batch.iter().any(|t| t.turn.is_some_and(|turn| turn.is_followed));
             self.tasks.spawn(self.clone().commit_batch(mark, batch));
 
-            if busy {
-                self.linger().await;
+            if is_followed {
+                self.linger(FOLLOWER_LINGER).await;
+            } else if busy {
+                self.linger(Duration::ZERO).await;
             }
         }
     }
@@ -85,7 +91,7 @@ impl Proxy {
         })
     }
 
-    async fn linger(&self) {
+    async fn linger(&self, least: Duration) {
         let Host { runtime, settings, .. } = &*self.host;
         let usual =
             BUSY_LINGER * self.generation.proxies.len().div_ceil(PROXIES_FOR_EACH_LINGER) as u32;
@@ -97,7 +103,7 @@ impl Proxy {
         let began = runtime.now();
         while !self.queue.read(is_due) {
             let doubled = self.queue.read(doublings);
-            let left = (began + usual * (1 << doubled)) - runtime.now();
+            let left = (began + least.max(usual * (1 << doubled))) - runtime.now();
             let sooner = |queue: &Queue| is_due(queue) || doublings(queue) < doubled;
             if left.is_zero() || runtime.timeout(left, self.queue.wait_until(sooner)).await.is_err()
             {

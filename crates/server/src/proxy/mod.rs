@@ -72,8 +72,8 @@ struct Queue {
 impl Queue {
     fn push(&mut self, transaction: Transaction, priority: Priority) {
         self.bytes += transaction.bytes();
-        self.is_urgent |= transaction.holds_turn;
-        match priority == Priority::System || transaction.holds_turn {
+        self.is_urgent |= transaction.turn.is_some();
+        match priority == Priority::System || transaction.turn.is_some() {
             true => self.transactions.push_front(transaction),
             false => self.transactions.push_back(transaction),
         }
@@ -134,7 +134,7 @@ impl Proxy {
     /// however long batches take: letting in less would not make them quicker.
     pub fn commit_wait(&self) -> Duration {
         let oldest = self.queue.read(|queue| {
-            let waiting = queue.transactions.iter().filter(|t| !t.holds_turn);
+            let waiting = queue.transactions.iter().filter(|t| t.turn.is_none());
             let is_backlog = queue.bytes > self.host.settings.batch_bytes;
             waiting.filter_map(Transaction::arrival).next().filter(|_| is_backlog)
         });

@@ -8,7 +8,7 @@ use ledgerline_protocol::{
     limits::{self, TRANSACTION_BYTES_MAX, VALUE_BYTES_MAX},
     messages::{
         proxy::{Commit, CommitOutcome},
-        resolver::Footprint,
+        resolver::{Footprint, Turn},
     },
 };
 use ledgerline_rpc::Responder;
@@ -22,7 +22,7 @@ const OVERHEAD_BYTES: usize = 256;
 pub(super) struct Transaction {
     /// The attempt and its read version. A fence has neither.
     pub attempt: Option<(CommitId, Version)>,
-    pub holds_turn: bool,
+    pub turn: Option<Turn>,
     reads: ConflictRanges,
     writes: ConflictRanges,
     mutations: Mutations,
@@ -39,11 +39,11 @@ enum Asker {
 
 impl Transaction {
     pub fn of_client(commit: Commit, responder: Responder<Commit>, now: Instant) -> Self {
-        let Commit { id, holds_turn, read_version, reads, writes, mutations, .. } = commit;
+        let Commit { id, turn, read_version, reads, writes, mutations, .. } = commit;
         let asker = Asker::Client(responder, now);
         Self {
             attempt: Some((id, read_version)),
-            holds_turn,
+            turn,
             reads,
             writes,
             mutations,
@@ -58,7 +58,7 @@ impl Transaction {
         let (sender, outcome) = oneshot::channel();
         let fence = Self {
             attempt: None,
-            holds_turn: false,
+            turn: None,
             reads: ConflictRanges::default(),
             writes: keys.iter().map(|key| ConflictRange::Key(key)).collect(),
             mutations: Mutations::default(),
@@ -122,7 +122,7 @@ impl Transaction {
         let read_version = self.attempt.map(|(_, read_version)| read_version);
         Footprint {
             read_version,
-            holds_turn: self.holds_turn,
+            holds_turn: self.turn.is_some(),
             reads: reads.finish(),
             writes: writes.finish(),
         }

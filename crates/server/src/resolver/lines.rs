@@ -46,6 +46,8 @@ struct Claim {
     insists: bool,
     /// Taken when it is called.
     call: Option<oneshot::Sender<()>>,
+    /// Dropped at the next write to any of its lines.
+    watcher: Option<oneshot::Sender<()>>,
 }
 
 /// The transaction's age, and then the order of arrival.
@@ -73,9 +75,24 @@ impl Lines {
         let lines: Vec<_> = ranges.iter().filter_map(|range| state.stand(range, rank)).collect();
         state.bytes += bytes;
         let (call, called) = oneshot::channel();
-        state.claims.insert(rank, Claim { lines, bytes, insists, call: Some(call) });
+        state.claims.insert(rank, Claim { lines, bytes, insists, call: Some(call), watcher: None });
         state.call_if_first(rank);
         Some(Place { lines: self.clone(), rank, called })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.borrow().claims.is_empty()
+    }
+
+    /// Tells the holders of the lines that `writes` fall in.
+    pub fn on_writes<'a>(&self, writes: impl Iterator<Item = ConflictRange<'a>>) {
+        let State { lines, claims, .. } = &mut *self.0.borrow_mut();
+        if lines.is_empty() {
+            return;
+        }
+        for holder in writes.filter_map(|write| holder_at(lines, write)) {
+            claims.get_mut(&holder).expect("a holder has a claim").watcher = None;
+        }
     }
 
     pub fn any_reserved(&self) -> bool {
@@ -85,15 +102,18 @@ impl Lines {
     /// Whether it is the turn of somebody who insists on having `range` to themselves.
     pub fn is_reserved(&self, range: ConflictRange<'_>) -> bool {
         let state = self.0.borrow();
-        let upto = match range {
-            ConflictRange::Key(key) => Bound::Included(key),
-            ConflictRange::Span { end, .. } => Bound::Excluded(end),
-        };
-        let nearest = state.lines.range::<[u8], _>((Bound::Unbounded, upto)).next_back();
-        let holder =
-            nearest.and_then(|(_, line)| line.holder.filter(|_| *line.end > *range.begin()));
-        holder.is_some_and(|holder| state.claims[&holder].insists)
+        holder_at(&state.lines, range).is_some_and(|holder| state.claims[&holder].insists)
     }
+}
+
+/// Whose turn it is in the last line that `range` meets.
+fn holder_at(lines: &BTreeMap<Key, Line>, range: ConflictRange<'_>) -> Option<Rank> {
+    let upto = match range {
+        ConflictRange::Key(key) => Bound::Included(key),
+        ConflictRange::Span { end, .. } => Bound::Excluded(end),
+    };
+    let (_, nearest) = lines.range::<[u8], _>((Bound::Unbounded, upto)).next_back()?;
+    nearest.holder.filter(|_| *nearest.end > *range.begin())
 }
 
 impl State {
@@ -123,7 +143,7 @@ impl State {
     }
 
     fn leave(&mut self, rank: Rank) {
-        let Claim { lines, bytes, insists, call } =
+        let Claim { lines, bytes, insists, call, .. } =
             self.claims.remove(&rank).expect("one claim a place");
         self.bytes -= bytes;
         self.insisting -= usize::from(insists && call.is_none());
@@ -138,6 +158,21 @@ impl State {
             }
         }
         next.into_iter().for_each(|rank| self.call_if_first(rank));
+    }
+}
+
+impl Place {
+    /// For one that has been called: ends when any of its lines is next written.
+    pub fn next_write(&self) -> impl Future<Output = ()> + use<> {
+        let (watcher, dropped) = oneshot::channel();
+        let claims = &mut self.lines.0.borrow_mut().claims;
+        claims.get_mut(&self.rank).expect("one claim a place").watcher = Some(watcher);
+        async { _ = dropped.await }
+    }
+
+    pub fn is_followed(&self) -> bool {
+        let State { lines, claims, .. } = &*self.lines.0.borrow();
+        claims[&self.rank].lines.iter().any(|begin| !lines[begin].waiting.is_empty())
     }
 }
 
@@ -174,6 +209,17 @@ mod tests {
         drop((young, elsewhere));
         let state = lines.0.borrow();
         assert_eq!((state.lines.len(), state.claims.len(), state.bytes), (0, 0, 0));
+    }
+
+    #[test]
+    fn a_holder_hears_of_writes_to_its_own_lines_only() {
+        let lines = Lines::default();
+        let (first, other, _second) =
+            (join(&lines, "b", 1), join(&lines, "d", 2), join(&lines, "b", 3));
+        assert!(first.is_followed() && !other.is_followed());
+        let written = [first.next_write(), other.next_write()];
+        lines.on_writes([b"a", b"b", b"e"].into_iter().map(|key| ConflictRange::Key(key)));
+        assert_eq!(written.map(futures::FutureExt::now_or_never), [Some(()), None]);
     }
 
     #[test]

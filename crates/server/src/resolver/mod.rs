@@ -22,12 +22,15 @@ use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
 
 pub use checker::Checker;
 use ledgerline_protocol::{
-    BatchNumber, Generation, GenerationId, messages::resolver::CheckBatch, status::ResolverReport,
+    BatchNumber, Generation, GenerationId, Mark,
+    messages::resolver::{CheckBatch, Verdict},
+    status::ResolverReport,
 };
 use ledgerline_rpc::{Peer, Responder};
 use ledgerline_runtime::{Signal, Tasks, probe};
 use lines::Lines;
 use meter::Meter;
+use turns::Horizon;
 
 use crate::host::Host;
 
@@ -39,15 +42,14 @@ pub struct Resolver {
     generation: GenerationId,
     sequencer: Peer,
     state: RefCell<State>,
-    /// Raised after each batch.
-    checked: Signal<()>,
+    horizon: Signal<Horizon>,
     lines: Lines,
     report: RefCell<ResolverReport>,
 }
 
 struct State {
-    next: BatchNumber,
-    /// Batches that overtook `next`. The sequencer bounds how many are in flight.
+    checked: Mark,
+    /// Batches that overtook the one after `checked`. The sequencer bounds how many are in flight.
     early: BTreeMap<BatchNumber, (CheckBatch, Responder<CheckBatch>)>,
     checker: Checker,
     meter: Meter,
@@ -58,7 +60,7 @@ impl Resolver {
         let opening = generation.logs.opening;
         let history_bytes_max = host.settings.memory_bytes / 5;
         let state = State {
-            next: opening.number.next(),
+            checked: opening,
             early: BTreeMap::new(),
             checker: Checker::new(
                 opening.version,
@@ -72,34 +74,37 @@ impl Resolver {
             generation: generation.id(),
             sequencer: host.rpc.peer(&generation.sequencer.address),
             state: state.into(),
-            checked: Signal::default(),
+            horizon: Signal::default(),
             lines: Lines::default(),
             report: RefCell::default(),
             host,
         });
         tasks.spawn(resolver.clone().keep_report());
+        tasks.spawn(resolver.clone().follow_watermark());
         resolver
     }
 
     pub fn on_check(&self, batch: CheckBatch, responder: Responder<CheckBatch>) {
         let state = &mut *self.state.borrow_mut();
         let number = batch.mark.number;
-        if number < state.next {
+        if number <= state.checked.number {
             return;
         }
-        if number > state.next {
+        if number > state.checked.number.next() {
             probe("resolver: a batch came early");
         }
         state.early.entry(number).or_insert((batch, responder));
-        while let Some((batch, responder)) = state.early.remove(&state.next) {
+        while let Some((batch, responder)) = state.early.remove(&state.checked.number.next()) {
             let verdicts =
                 state
                     .checker
                     .check_unless(batch.mark.version, &batch.transactions, |t| self.trespass(t));
             responder.send(&verdicts);
             state.meter.observe(&batch.transactions, &verdicts);
-            state.next = state.next.next();
-            self.checked.set(());
+            state.checked = batch.mark;
+            let judged = batch.transactions.iter().zip(&verdicts);
+            let passed = judged.filter(|(_, verdict)| **verdict == Verdict::Pass);
+            self.lines.on_writes(passed.flat_map(|(transaction, _)| transaction.writes.iter()));
         }
     }
 

@@ -8,28 +8,42 @@
 //! A wide or slow transaction can lose even with a turn, to newcomers that have never had to wait.
 //! The next time it *insists*, and those newcomers are refused instead.
 //!
+//! A slow cluster has thousands of short lines. So a batch or a watermark wakes only those whom it
+//! concerns: otherwise the lines slow the resolver, which makes more conflicts and more lines.
+//!
 //! No promise rests on any of this. A turn gives a committed version, and its holder is checked like
 //! anyone else.
 
 use std::{rc::Rc, time::Duration};
 
+use futures::channel::oneshot;
 use ledgerline_protocol::{
     ConflictRange, KeyRange, Version,
-    limits::SYSTEM_KEY_BYTES_MAX,
+    limits::{SYSTEM_KEY_BYTES_MAX, VERSIONS_PER_SECOND},
     messages::{
-        resolver::{AwaitTurn, Footprint},
+        resolver::{AwaitTurn, Footprint, Turn},
         sequencer::FollowWatermark,
     },
 };
 use ledgerline_rpc::Feed;
-use ledgerline_runtime::probe;
+use ledgerline_runtime::{Signal, probe};
 
 use super::Resolver;
 
-/// How long a slow or dead client can hold up a line.
-const TURN_MAX: Duration = Duration::from_millis(100);
-/// Blind writes may keep a range from ever being at rest. After this many, a turn begins anyway.
-const WATERMARKS_AWAITED_MAX: usize = 32;
+/// A slow or frozen client holds up a line for at most this many times what its last attempt took,
+/// within the bounds.
+const TURN_ATTEMPTS: u32 = 2;
+const TURN_BOUNDS: (Duration, Duration) = (Duration::from_millis(100), Duration::from_millis(500));
+/// Blind writes may keep a range from ever being at rest. After so many, a turn begins anyway.
+const COMMITS_AWAITED_MAX: usize = 3;
+
+/// What the resolver knows of the watermark, which it follows only while there are lines.
+#[derive(Default)]
+pub(super) struct Horizon {
+    watermark: Option<Version>,
+    /// With the least watermark that each will take.
+    waiting: Vec<(Version, oneshot::Sender<Version>)>,
+}
 
 impl Resolver {
     pub fn on_await_turn(self: &Rc<Self>, request: AwaitTurn, feed: Feed<AwaitTurn>) {
@@ -38,45 +52,65 @@ impl Resolver {
     }
 
     async fn serve_turn(&self, request: AwaitTurn, feed: &Feed<AwaitTurn>) -> Option<()> {
-        let AwaitTurn { ranges, seniority, insists, .. } = &request;
+        let AwaitTurn { ranges, seniority, insists, lost_with, .. } = &request;
         let is_odd = |range: &KeyRange| {
             range.is_empty() || range.begin.len().max(range.end.len()) > SYSTEM_KEY_BYTES_MAX + 1
         };
         if !(1..=AwaitTurn::RANGES_MAX).contains(&ranges.len()) || ranges.iter().any(is_odd) {
             return None;
         }
+        let age = self.state.borrow().checked.version.since(*lost_with);
+        let last_took = Duration::from_secs_f64(age as f64 / VERSIONS_PER_SECOND as f64);
         let mut place = self.lines.join(ranges, *seniority, *insists)?;
         (&mut place.called).await.ok()?;
         let version = self.version_at_rest(ranges).await?;
-        feed.send(&version).await.ok()?;
+        // Once a range is written, this transaction has either won or is sure to lose.
+        let written = place.next_write();
+        feed.send(&Turn { version, is_followed: place.is_followed() }).await.ok()?;
         probe("resolver: gave a turn");
 
-        // Once a range is written, this transaction has either won or is sure to lose.
-        let over = self.checked.wait_until(|_| self.written_after(ranges, version));
-        if self.host.runtime.timeout(TURN_MAX, over).await.is_err() {
+        let length = last_took.saturating_mul(TURN_ATTEMPTS).clamp(TURN_BOUNDS.0, TURN_BOUNDS.1);
+        if self.host.runtime.timeout(length, written).await.is_err() {
             probe("resolver: a turn ran out");
         }
         Some(())
     }
 
-    /// The first watermark that covers every write to `ranges` that has passed.
+    /// A watermark that covers every write to `ranges` that has passed.
     async fn version_at_rest(&self, ranges: &[KeyRange]) -> Option<Version> {
-        let request = FollowWatermark { generation: self.generation, passing: None };
-        let mut watermarks = self.sequencer.stream(&request);
-        for _ in 1..WATERMARKS_AWAITED_MAX {
-            let version = watermarks.next().await.ok()?.version;
-            if !self.written_after(ranges, version) {
-                return Some(version);
-            }
+        let mut version = watermark_from(&self.horizon, Version::default()).await?;
+        for _ in 0..COMMITS_AWAITED_MAX {
+            let Some(checked) = self.checked_if_written_after(ranges, version) else { break };
+            version = watermark_from(&self.horizon, checked).await?;
         }
-        Some(watermarks.next().await.ok()?.version)
+        Some(version)
     }
 
-    fn written_after(&self, ranges: &[KeyRange], version: Version) -> bool {
-        let checker = &mut self.state.borrow_mut().checker;
+    /// The version of the newest batch, if any of `ranges` has been written since `version`.
+    fn checked_if_written_after(&self, ranges: &[KeyRange], version: Version) -> Option<Version> {
+        let state = &mut *self.state.borrow_mut();
         let mut ranges =
             ranges.iter().flat_map(|range| ConflictRange::between(&range.begin, &range.end));
-        ranges.any(|range| checker.written_after(range, version))
+        let is_written = ranges.any(|range| state.checker.written_after(range, version));
+        is_written.then_some(state.checked.version)
+    }
+
+    pub(super) async fn follow_watermark(self: Rc<Self>) {
+        let request = FollowWatermark { generation: self.generation, passing: None };
+        loop {
+            self.horizon.wait_until(|horizon| !horizon.waiting.is_empty()).await;
+            let mut marks = self.sequencer.stream(&request);
+            while let Ok(mark) = marks.next().await
+                && !self.lines.is_empty()
+            {
+                self.horizon.update(|Horizon { watermark, waiting }| {
+                    *watermark = Some(mark.version);
+                    let reached = waiting.extract_if(.., |(least, _)| *least <= mark.version);
+                    reached.for_each(|(_, waiter)| _ = waiter.send(mark.version));
+                });
+            }
+            self.horizon.set(Horizon::default());
+        }
     }
 
     /// A range that `transaction` would take from under somebody who insists on their turn.
@@ -90,4 +124,20 @@ impl Resolver {
         probe("resolver: refused a transaction that jumped a line");
         Some(read.to_key_range())
     }
+}
+
+/// The watermark, once it has reached `least`. `None` if the sequencer is out of reach.
+async fn watermark_from(horizon: &Signal<Horizon>, least: Version) -> Option<Version> {
+    if let Some(reached) = horizon.read(|horizon| horizon.watermark.filter(|&at| at >= least)) {
+        return Some(reached);
+    }
+    let (waiter, reached) = oneshot::channel();
+    horizon.update(|Horizon { waiting, .. }| {
+        // While the watermark stalls, clients may come and go without end.
+        if waiting.len() == waiting.capacity() {
+            waiting.retain(|(_, waiter)| !waiter.is_canceled());
+        }
+        waiting.push((least, waiter));
+    });
+    reached.await.ok()
 }
