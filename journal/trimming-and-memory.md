@@ -2,18 +2,37 @@
 
 ## What a dead server pins
 
-The design would have logs compact old segments down to the ranges that lack three durable copies. We
-did not build that. A dead owner holds back the trim point until its shards have been given to others,
-which begins after 20 s, or at once if a new disk appears at its address. A server that is up but only
-loses ground is replaced in the same way, since it would pin the logs just as well.
+A dead owner holds back the trim point until its shards have been given to others, which begins after
+20 s, or at once if a new disk appears at its address. A server that is up but only loses ground is
+replaced in the same way, since it would pin the logs just as well. At first that was all, and an owner
+that could not be replaced pinned the logs until their disks were full and commits stopped.
 
-It cannot be replaced only if fewer than three machines are left that can take data. Then every shard
-lacks a third copy, so compaction would free nothing. The logs are that third copy, and we keep them:
-the cluster stops taking commits when their disks are full, rather than acknowledge what P1 does not
-cover. Adding a machine ends it.
+| option | why, or why not |
+|---|---|
+| Compact old segments down to the ranges that lack three copies, as first designed | It only postpones. With N servers the dead one has 3/N of the writes, so the logs still grow without bound, and with three they grow as fast as ever. That is the likeliest case, since larger clusters have somewhere to repair to |
+| Compact them by key too | Bounded by the data, but it is a second storage engine inside the log, and one that helps only if the dead disk returns |
+| Trim anyway when the disks run low | Acknowledges commits that end up with two copies, without anybody having agreed to that |
+| **Stand-ins** | Built |
 
-Compaction would still help in two cases, in which the logs now keep everything: during a long repair,
-and while all three owners of some shard are down.
+What decided it: *nothing commits without logs on three machines*. So whenever the logs are growing, there is
+a third machine with a working disk, and only its class kept the shards off it. Nodes of the pipeline
+class now run a storage server that is normally empty. Repair uses one only for a shard that has lost an
+owner and that no other server could take even once its present copies are done. The team counts as unfit,
+so the ordinary repair hands the shard back. That is a better third copy than the log was. A log has no
+base to be replayed on, so it saves nothing unless the dead machine returns; a stand-in is whole.
+
+A stand-in fills at most half of its free space. The logs stay pinned until the *last* shard is repaired, so
+one that filled its disk and still did not finish would only have stopped commits sooner.
+
+What is left is a cluster with no room for three copies of its data. There the logs stay pinned, `status`
+says so from the start, and in the end commits stop. `declare-lost` takes the dead owner out of the map,
+provided that another has the shard, and so frees the logs: the operator has said that the disk they would
+be replayed on is gone. Compaction by range would buy N/3 times as long in that case and in a long
+repair, and is still not built.
+
+`sim/src/dead_owner.rs` stages both cases. In the first it waits for the trim and then destroys the other two
+owners too, so that the stand-ins have the only copy. Three mutants (`shards-no-stand-in`,
+`shards-trim-past-irreplaceable`, `shards-lost-owner-pins`) each remove one rule.
 
 ## Memory
 

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Address, BatchNumber, Configuration, Key, KeyRange, Machine, Mark, NodeId, Process, Version,
+    shard_map::Replica,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -29,7 +30,7 @@ pub enum NodeClass {
     Any,
     /// Holds shards, and takes pipeline roles only when nobody else can.
     Storage,
-    /// Is first in line for pipeline roles, and holds no shards.
+    /// Is first in line for pipeline roles, and holds shards only when nobody else can.
     Pipeline,
 }
 
@@ -110,7 +111,11 @@ pub struct Distribution {
     /// The committed trim point: logs may forget every batch up to here.
     pub trim: BatchNumber,
     /// The storage servers that the map names, as owners or destinations.
-    pub servers_in_use: Vec<crate::shard_map::Replica>,
+    pub servers_in_use: Vec<Replica>,
+    /// Those of them that are of the pipeline class, and hold shards for want of anyone better.
+    pub stand_ins: Vec<Replica>,
+    /// Those that have failed, and that nobody can replace. The logs keep all that these have missed.
+    pub irreplaceable: Vec<Replica>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

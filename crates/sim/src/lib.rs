@@ -12,11 +12,13 @@
 //! - `scale`: another story, for clusters of up to a thousand nodes.
 //! - `incidents`: short staged stories, as tests.
 //! - `bad_blocks`: one in which all replicas are damaged at once.
+//! - `dead_owner`: one in which a storage server dies, and no other can take its place.
 
 mod audit;
 mod bad_blocks;
 mod clients;
 mod cluster;
+mod dead_owner;
 mod faults;
 mod ghost;
 #[cfg(test)]
@@ -34,6 +36,7 @@ mod workloads;
 mod world;
 
 pub use bad_blocks::run_with_bad_blocks;
+pub use dead_owner::run_with_dead_owner;
 pub use run::{Report, run_seed, scenario_of};
 pub use scale::run_at_scale;
 pub use sweep::{Summary, sweep};

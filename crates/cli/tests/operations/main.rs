@@ -5,6 +5,7 @@ mod certificates;
 mod client;
 mod commands;
 mod damage;
+mod dead_owner;
 mod hostile_port;
 mod monitoring;
 mod odd_requests;

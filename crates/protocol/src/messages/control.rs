@@ -145,4 +145,6 @@ pub struct Membership {
     pub nodes: Vec<NodeStatus>,
     /// How long this controller has been listening. Nodes not listed were silent for all of it.
     pub listening_for: Duration,
+    /// The machines that an operator has declared lost, and that have been silent ever since.
+    pub lost: Vec<Machine>,
 }

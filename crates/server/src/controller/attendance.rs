@@ -31,6 +31,7 @@ impl Controller {
     pub fn on_heartbeat(self: &Rc<Self>, heartbeat: Heartbeat, responder: Responder<Heartbeat>) {
         let Heartbeat { edition, hold, .. } = heartbeat;
         let address = heartbeat.info.process.address.clone();
+        self.silent_since_lost.borrow_mut().remove(&heartbeat.info.process.machine);
         let now = self.host.runtime.now();
         if self.roster.update(|roster| roster.hear(heartbeat, now)) {
             self.stir();

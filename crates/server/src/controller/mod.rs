@@ -71,6 +71,8 @@ pub struct Controller {
     changes: RefCell<VecDeque<(Configure, Responder<Configure>)>>,
     /// Every machine that was declared lost during this term.
     lost: RefCell<BTreeSet<Machine>>,
+    /// A new machine may take the name of a lost one, and must not be written off with it.
+    silent_since_lost: RefCell<BTreeSet<Machine>>,
     false_alarms: Cell<u32>,
     distribution: RefCell<Option<Distribution>>,
     trim: Cell<BatchNumber>,
@@ -125,6 +127,7 @@ impl Controller {
             complaint: Cell::default(),
             changes: RefCell::default(),
             lost: RefCell::default(),
+            silent_since_lost: RefCell::default(),
             false_alarms: Cell::default(),
             distribution: RefCell::default(),
             trim: Cell::new(orders.trim),
@@ -169,7 +172,16 @@ impl Controller {
         if self.view.read(|view| view.distributor.as_ref().is_some_and(|it| it.boot == from)) {
             self.distribution.replace(distribution);
         }
-        Membership { nodes: self.nodes(), listening_for: self.host.runtime.now() - self.elected }
+        let lost = self.silent_since_lost.borrow().iter().cloned().collect();
+        Membership {
+            nodes: self.nodes(),
+            listening_for: self.host.runtime.now() - self.elected,
+            lost,
+        }
+    }
+
+    pub fn on_declared_lost(&self, machine: Machine) {
+        self.silent_since_lost.borrow_mut().insert(machine);
     }
 
     fn record(&self) -> Arc<Record> {

@@ -6,7 +6,7 @@ use ledgerline_protocol::{
     Address, Machine, Process, Record, View,
     limits::COPIES,
     shard_map::Replica,
-    status::{Distribution, NodeClass, NodeStatus, Role, Status},
+    status::{Distribution, NodeStatus, Role, Status},
 };
 
 use super::{
@@ -121,7 +121,7 @@ fn failures_survivable(roster: &Roster, record: &Record, distribution: &Distribu
         roster.up().filter(|m| fit(m)).map(|m| &m.process().machine).collect::<BTreeSet<_>>().len()
     };
     let log_machines = machines(|member| member.report.disk_error.is_none());
-    let stores = machines(|member| member.info.class != NodeClass::Pipeline);
+    let stores = machines(|member| member.report.storage.is_some());
 
     // The distributor may not have heard of the latest failures yet.
     let down = distribution.servers_in_use.iter().filter(|server| !is_serving(roster, server));

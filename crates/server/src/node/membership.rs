@@ -9,7 +9,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use ledgerline_protocol::{
     Address, Record,
     messages::control::{FindController, Heartbeat, HeartbeatReply, Learn, Sighting},
-    status::NodeReport,
+    status::{NodeClass, NodeReport},
 };
 use ledgerline_rpc::RpcError;
 use ledgerline_runtime::race;
@@ -161,14 +161,18 @@ impl Node {
 
     pub(super) fn report(&self) -> NodeReport {
         let pipeline = self.pipeline.get();
-        let storage = self.storage.as_ref().map(|storage| storage.report());
+        let storage = Some(self.storage.report()).filter(|report| {
+            self.host.info.class != NodeClass::Pipeline
+                || report.holds_shards
+                || report.is_rebuilding
+        });
         let sequenced = pipeline.sequencer.as_ref().map(|sequencer| sequencer.watermark());
         let applied = storage.as_ref().map(|storage| storage.applied);
         NodeReport {
             cpu: self.host.runtime.usage().cpu,
             busy: self.busy(),
             disk_free_bytes: self.disk.free_bytes(),
-            disk_error: self.log.disk_error().or_else(|| self.storage.as_ref()?.disk_error()),
+            disk_error: self.log.disk_error().or_else(|| self.storage.disk_error()),
             voting: self.coordinator.voting(),
             watermark: self.log.watermark().max(sequenced.max(applied).unwrap_or_default()),
             commit_wait: pipeline

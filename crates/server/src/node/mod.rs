@@ -117,7 +117,7 @@ struct Node {
     controller: Signal<Option<Rc<Controller>>>,
     pipeline: Signal<Rc<Pipeline>>,
     log: Rc<Log>,
-    storage: Option<Rc<Storage>>,
+    storage: Rc<Storage>,
     /// The usage at the start of this interval, and how busy the one before was.
     load: Cell<(Instant, Usage, f32)>,
 }
@@ -140,9 +140,8 @@ pub async fn run(
 
     Tasks::run(async |tasks| {
         let database = Database::attach(host.rpc.clone(), host.view.clone());
-        let storage = (class != NodeClass::Pipeline).then(|| {
-            Storage::start(host.clone(), tasks.clone(), database.clone(), engine, disk.clone())
-        });
+        let storage =
+            Storage::start(host.clone(), tasks.clone(), database.clone(), engine, disk.clone());
         let node = Rc::new(Node {
             coordinator: Coordinator::start(host.clone(), tasks.clone(), &*disk).await?,
             controller: Signal::default(),

@@ -49,7 +49,7 @@ impl Node {
         let report = self.report();
         let mut queues = self.log.queues().to_vec();
         queues.extend(self.pipeline.get().proxy.iter().flat_map(|proxy| proxy.queues()));
-        queues.extend(self.storage.iter().filter_map(|storage| storage.queues()).flatten());
+        queues.extend(self.storage.queues().into_iter().flatten());
         Observation {
             unready: self.unready(&report),
             generation: self.host.record().map_or(0, |record| record.ordinal()),
@@ -70,7 +70,7 @@ impl Node {
             (self.host.controller.read(Option::is_none), "it is not in touch with a controller"),
             (report.disk_error.is_some(), "it cannot write its disk"),
             (is_coordinator && report.voting.is_none(), "its coordinator is catching up"),
-            (self.storage.as_ref().is_some_and(|s| s.is_behind()), "its storage is catching up"),
+            (self.storage.is_behind(), "its storage is catching up"),
         ];
         troubles.into_iter().find_map(|(applies, reason)| applies.then_some(reason))
     }

@@ -24,7 +24,10 @@ use super::{Node, pipeline::Pipeline};
 impl Node {
     pub(super) fn route(self: &Rc<Self>, incoming: Incoming) -> Option<()> {
         match incoming.tag() {
-            70.. => self.storage.as_ref().map(|storage| storage.handle(incoming)),
+            70.. => {
+                self.storage.handle(incoming);
+                Some(())
+            }
             60..70 => {
                 self.log.handle(incoming);
                 Some(())
@@ -141,6 +144,7 @@ impl Node {
                 });
             }),
             DeclareLost::TAG => incoming.call().map(|(DeclareLost(machine), reply)| {
+                self.controller.get().inspect(|it| it.on_declared_lost(machine.clone()));
                 if !host.lost.read(|lost| lost.contains(&machine)) {
                     tracing::warn!(%machine, "an operator has declared a machine lost");
                     host.lost.update(|lost| lost.push(machine));

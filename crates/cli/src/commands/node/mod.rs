@@ -75,7 +75,7 @@ enum Class {
     Any,
     /// Holds data, and takes pipeline roles only when no other node can
     Storage,
-    /// Is first in line for logs, proxies and resolvers, and holds no shards
+    /// Is first in line for logs, proxies and resolvers, and holds data only when no other node can
     Pipeline,
 }
 

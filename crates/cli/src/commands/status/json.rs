@@ -1,6 +1,9 @@
 //! Scripts depend on these names: add to them, but change none.
 
-use ledgerline_protocol::status::{NodeStatus, RecoveryStatus, Status};
+use ledgerline_protocol::{
+    shard_map::Replica,
+    status::{NodeStatus, RecoveryStatus, Status},
+};
 use serde_json::{Value, json};
 
 use crate::escape::Escaped;
@@ -21,11 +24,17 @@ pub fn status(status: &Status) -> Value {
         "shards_moving": map.map_or(0, |map| map.shards_moving),
         "moved_bytes_per_second": map.map_or(0, |map| map.moved_bytes_per_second),
         "copies_min": map.map(|map| map.copies_min),
+        "stand_ins": map.map_or(Vec::new(), |map| addresses(&map.stand_ins)),
+        "irreplaceable": map.map_or(Vec::new(), |map| addresses(&map.irreplaceable)),
         "configuration": status.configuration,
         "safe_to_remove": status.safe_to_remove,
         "nodes": heard.chain(unheard).collect::<Value>(),
         "recoveries": status.recoveries.iter().map(recovery).collect::<Value>(),
     })
+}
+
+fn addresses(servers: &[Replica]) -> Vec<&str> {
+    servers.iter().map(|server| server.address.as_str()).collect()
 }
 
 fn node(status: &Status, node: &NodeStatus) -> Value {

@@ -10,7 +10,8 @@ use bytesize::ByteSize;
 use ledgerline_protocol::{
     KeyRange, key_after,
     limits::COPIES,
-    status::{NodeStatus, Status},
+    shard_map::Replica,
+    status::{Distribution, NodeStatus, Status},
 };
 
 use super::{is_excluded, is_healthy, is_lagging, is_rebuilding, lag};
@@ -187,6 +188,7 @@ impl Report<'_> {
         if self.0.distribution.as_ref().is_some_and(|map| (map.copies_min as usize) < COPIES) {
             steps.push("Some data has too few copies: stop no machine until it has three.".into());
         }
+        steps.extend(self.0.distribution.iter().flat_map(steps_for_want_of_room));
         let machines = self.0.nodes.iter().filter(|node| !is_excluded(self.0, node));
         if machines.map(|node| &node.info.process.machine).collect::<BTreeSet<_>>().len() < 5 {
             steps.push("Add machines: it takes five to keep committing after losing two.".into());
@@ -238,6 +240,24 @@ impl Report<'_> {
         };
         self.0.nodes.iter().filter(|node| !is_excluded(self.0, node)).filter_map(step).collect()
     }
+}
+
+fn steps_for_want_of_room(map: &Distribution) -> impl Iterator<Item = String> {
+    let irreplaceable = map.irreplaceable.iter().map(|Replica { address, machine, .. }| {
+        format!(
+            "No machine has room to replace {address}, so the logs keep all that it has missed, \
+             and commits will STOP when their disks are full. Bring it back, or add a machine. \
+             If it is gone for good, `ledgerline declare-lost {machine}` frees the logs, and \
+             leaves its data with fewer than three copies."
+        )
+    });
+    let stand_ins = map.stand_ins.iter().map(|Replica { address, .. }| {
+        format!(
+            "{address} is meant for the commit pipeline, but holds data until another machine can \
+             take it. If this lasts, add a machine for storage."
+        )
+    });
+    irreplaceable.chain(stand_ins)
 }
 
 fn roles(node: &NodeStatus) -> String {

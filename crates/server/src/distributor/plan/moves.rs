@@ -13,6 +13,7 @@ use ledgerline_runtime::probe;
 use super::{
     Planner,
     map::{Entry, Flow, includes},
+    roster::Server,
 };
 
 /// A team is formed only if each newcomer to it is in fewer than this many. That bounds the teams
@@ -109,12 +110,19 @@ impl Planner {
     pub(super) fn has_room(&self, node: NodeId, bytes: u64, urgency: Urgency) -> bool {
         let server = self.roster.server(node);
         let inbound = self.map.shares().get(&node).map_or(Flow::default(), |share| share.inbound);
-        let spare = server.disk_free_bytes.saturating_sub(self.settings.disk_reserve_bytes);
         let is_trusted = urgency == Urgency::Repair || server.takes_a_share();
         server.is_eligible()
             && is_trusted
             && self.is_within(inbound, 1, urgency)
-            && inbound.bytes + bytes < spare
+            && inbound.bytes + bytes < self.spare_bytes(server)
+    }
+
+    /// A stand-in is probably a log too, and the logs grow until the last shard has been repaired.
+    /// So it keeps as much room free as its shards take.
+    pub(super) fn spare_bytes(&self, server: &Server) -> u64 {
+        let shards = self.map.load_of(server.replica.node).bytes;
+        let for_logs = if server.is_stand_in() { shards } else { 0 };
+        server.disk_free_bytes.saturating_sub(self.settings.disk_reserve_bytes + for_logs)
     }
 
     /// The last few places are kept for teams with one newcomer, the cheapest to form.

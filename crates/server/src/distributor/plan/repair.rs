@@ -2,6 +2,13 @@
 //!
 //! It works from the index of teams: a lost server spoils a dozen of them, each with other
 //! survivors to copy from, and they take turns so that all of those sources are busy at once.
+//!
+//! A failed owner pins the logs until it is replaced, so a shard that no storage server can take
+//! goes to a *stand-in*: a node of the pipeline class. There always is a machine for the third
+//! copy, since nothing commits without logs on three. A team with a stand-in counts as unfit, and
+//! so gives the shard back as soon as it can.
+
+use std::collections::BTreeSet;
 
 use ledgerline_protocol::{
     Key, SYSTEM_BEGIN,
@@ -22,6 +29,18 @@ use super::{
 const DESTINATION_PATIENCE_DIVISOR: u32 = 4;
 /// A move that takes this multiple of an owner's time is given other destinations.
 const MOVE_PATIENCE_FACTOR: u32 = 30;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    Storage,
+    StandIn,
+}
+
+impl Kind {
+    fn fits(self, server: &Server) -> bool {
+        server.is_stand_in() == (self == Self::StandIn)
+    }
+}
 
 impl Planner {
     /// Says whether repairs have a claim on the cluster's capacity for moves.
@@ -59,7 +78,10 @@ impl Planner {
         team.len() == COPIES
             && team.iter().enumerate().all(|(index, member)| {
                 let server = self.roster.server(member.node);
-                server.is_staying() && server.replica == *member && is_apart(&team[..index], member)
+                server.is_staying()
+                    && !server.is_stand_in()
+                    && server.replica == *member
+                    && is_apart(&team[..index], member)
             })
     }
 
@@ -82,7 +104,12 @@ impl Planner {
         }
         let readdressed = self.readdress(begin);
         let team = self.best_team(self.map.entry(begin));
-        self.send(begin, team) || readdressed
+        let is_short = team.len() < COPIES.min(self.map.entry(begin).shard.owners.len());
+        let sent = self.send(begin, team);
+        if sent && is_short {
+            probe("distributor: wrote off an owner that was declared lost");
+        }
+        sent || readdressed
     }
 
     fn readdress(&mut self, begin: &Key) -> bool {
@@ -100,8 +127,8 @@ impl Planner {
         changed
     }
 
-    /// The best of those that have the shard, made up to three with recruits, or failing that with
-    /// the owners that should have gone.
+    /// The best of the storage servers that have the shard, made up to three with recruits, or
+    /// failing that with stand-ins, or failing that with the owners that should have gone.
     fn best_team(&self, entry: &Entry) -> Vec<Replica> {
         let shard = &entry.shard;
         let mut ranked: Vec<&Replica> = shard.assignees().collect();
@@ -110,30 +137,72 @@ impl Planner {
             (is_idle, !includes(entry.target(), assignee.node))
         });
         let mut team = Vec::new();
-        for &assignee in &ranked {
-            if team.len() < COPIES && self.may_keep(assignee, entry) && is_apart(&team, assignee) {
-                team.push(assignee.clone());
+        for kind in [Kind::Storage, Kind::StandIn] {
+            for &assignee in ranked.iter().filter(|it| kind.fits(self.roster.server(it.node))) {
+                if team.len() < COPIES
+                    && self.may_keep(assignee, entry)
+                    && is_apart(&team, assignee)
+                {
+                    team.push(assignee.clone());
+                }
+            }
+            while team.len() < COPIES
+                && self.can_leave(entry, Urgency::Repair)
+                && (kind == Kind::Storage || self.needs_stand_in(&team, entry))
+                && let Some(recruit) = self.recruit(kind, &team, entry)
+            {
+                team.push(recruit);
             }
         }
-        while team.len() < COPIES
-            && self.can_leave(entry, Urgency::Repair)
-            && let Some(recruit) = self.recruit(&team, entry)
-        {
-            team.push(recruit);
-        }
+        // The logs are no copy without the disk that they would be replayed on.
+        let has_survivor = team.iter().any(|member| self.holds(member, shard));
+        let is_written_off =
+            |owner: &Replica| has_survivor && self.roster.server(owner.node).is_lost();
         for owner in ranked.into_iter().filter(|assignee| includes(&shard.owners, assignee.node)) {
-            if team.len() < COPIES && !includes(&team, owner.node) {
+            if team.len() < COPIES && !includes(&team, owner.node) && !is_written_off(owner) {
                 team.push(owner.clone());
             }
         }
         team
     }
 
+    fn needs_stand_in(&self, team: &[Replica], entry: &Entry) -> bool {
+        let owners = entry.shard.owners.iter().map(|owner| self.roster.server(owner.node));
+        owners.filter(|owner| !owner.has_failed()).count() < COPIES
+            && !self.could_join(Kind::Storage, team, entry)
+    }
+
+    /// Whether some server could join `team` in the end, however busy it is now.
+    fn could_join(&self, kind: Kind, team: &[Replica], entry: &Entry) -> bool {
+        self.roster.servers().any(|server| {
+            kind.fits(server)
+                && server.is_staying()
+                && is_apart(team, &server.replica)
+                && entry.load.bytes < self.spare_bytes(server)
+        })
+    }
+
+    /// The failed owners that nobody can replace, for want of a machine or of room on one.
+    pub(super) fn irreplaceable(&self) -> BTreeSet<Replica> {
+        let mut irreplaceable = BTreeSet::new();
+        for team in self.unfit_teams() {
+            let Some(begin) = self.first_at_rest(team) else { continue };
+            let has_failed = |member: &Replica| self.roster.server(member.node).has_failed();
+            let (failed, rest): (Vec<_>, Vec<_>) = team.iter().cloned().partition(has_failed);
+            let could_join = |kind| self.could_join(kind, &rest, self.map.entry(&begin));
+            if !failed.is_empty() && !could_join(Kind::Storage) && !could_join(Kind::StandIn) {
+                irreplaceable.extend(failed);
+            }
+        }
+        irreplaceable
+    }
+
     /// The emptiest server that could join `team`, within the limit on teams if that is possible.
-    fn recruit(&self, team: &[Replica], entry: &Entry) -> Option<Replica> {
+    fn recruit(&self, kind: Kind, team: &[Replica], entry: &Entry) -> Option<Replica> {
         let is_free = |server: &&Server| {
             let Replica { node, .. } = server.replica;
-            self.has_room(node, entry.load.bytes, Urgency::Repair)
+            kind.fits(server)
+                && self.has_room(node, entry.load.bytes, Urgency::Repair)
                 && is_apart(team, &server.replica)
                 && !is_assigned(&entry.shard, &server.replica)
         };
@@ -147,6 +216,9 @@ impl Planner {
             let shards = share.map_or(0, |share| share.shards.len());
             (!has_team && !self.may_join_new_team(node, 1), self.map.load_of(node).bytes, shards)
         });
+        if kind == Kind::StandIn && best.is_some() {
+            probe("distributor: called on a stand-in");
+        }
         best.map(|server| server.replica.clone())
     }
 }

@@ -191,6 +191,7 @@ impl Planner {
             self.holds(owner, &host.shard)
                 && (is_there || self.has_room(owner.node, mover.load.bytes, Urgency::Routine))
         });
+        let is_welcome = is_welcome && self.is_fit(&host.shard.owners);
         let may_go = !is_awaited && is_welcome && self.can_leave(mover, Urgency::Routine);
         may_go.then_some((mover, host))
     }

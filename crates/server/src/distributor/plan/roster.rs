@@ -28,8 +28,12 @@ pub struct Server {
     up: bool,
     /// Whether it answered the last inventory, if there has been one.
     answering: Option<bool>,
-    /// Another disk has taken its address, or it has stopped being a storage server.
+    /// Another disk has taken its address, or it is lost.
     gone: bool,
+    /// An operator has said that it will never be back.
+    lost: bool,
+    /// Of the pipeline class, and so given shards only when no other server can take them.
+    is_stand_in: bool,
     excluded: bool,
     /// How many versions its durable mark was behind the cluster's when it last moved.
     lag: u64,
@@ -58,6 +62,8 @@ impl Server {
             up: false,
             answering: None,
             gone: false,
+            lost: false,
+            is_stand_in: false,
             excluded: false,
             lag: u64::MAX,
             progressed_at: Version(0),
@@ -76,7 +82,19 @@ impl Server {
         self.troubled_since.is_none()
     }
 
-    /// Worth leaving data on.
+    pub fn has_failed(&self) -> bool {
+        self.failed
+    }
+
+    pub fn is_lost(&self) -> bool {
+        self.lost
+    }
+
+    pub fn is_stand_in(&self) -> bool {
+        self.is_stand_in
+    }
+
+    /// Worth leaving data on, though a stand-in only until there is a better place.
     pub fn is_staying(&self) -> bool {
         !self.failed && !self.excluded
     }
@@ -88,7 +106,7 @@ impl Server {
 
     /// Due an equal part of the load.
     pub fn takes_a_share(&self) -> bool {
-        self.is_staying() && self.probation_ends.is_none()
+        self.is_staying() && !self.is_stand_in && self.probation_ends.is_none()
     }
 
     pub fn troubled_for(&self, now: Instant) -> Duration {
@@ -118,8 +136,9 @@ impl Server {
 
     fn on_status(&mut self, status: &NodeStatus, now: Instant) {
         self.replica = replica_of(status);
-        self.gone = status.info.class == NodeClass::Pipeline;
-        self.up = !self.gone && status.down_for.is_none() && status.report.disk_error.is_none();
+        self.gone = false;
+        self.is_stand_in = status.info.class == NodeClass::Pipeline;
+        self.up = status.down_for.is_none() && status.report.disk_error.is_none();
         self.disk_free_bytes = status.report.disk_free_bytes;
         if let Some(silence) = status.down_for {
             self.on_silence(silence, now);
@@ -168,7 +187,7 @@ impl Roster {
             if status.down_for < latest.down_for {
                 *latest = status;
             }
-            if status.info.class != NodeClass::Pipeline && status.down_for.is_none() {
+            if status.down_for.is_none() {
                 self.enlist(&replica_of(status), now);
             }
         }
@@ -182,6 +201,8 @@ impl Roster {
                 server.gone = taken(&server.replica);
                 server.on_silence(membership.listening_for, now);
             }
+            server.lost = !server.up && membership.lost.contains(&server.replica.machine);
+            server.gone |= server.lost;
             server.excluded = excluded.contains(&server.replica.machine);
         }
     }

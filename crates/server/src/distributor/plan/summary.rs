@@ -59,7 +59,8 @@ impl Planner {
 
         let in_use: BTreeSet<NodeId> =
             self.map.shares().keys().chain(&self.committed.servers).copied().collect();
-        let in_use = in_use.into_iter().map(|node| self.roster.server(node).replica.clone());
+        let in_use = in_use.iter().map(|&node| self.roster.server(node));
+        let stand_ins = in_use.clone().filter(|server| server.is_stand_in() && server.is_staying());
         Distribution {
             shards: self.map.len() as u64,
             shards_moving: (waiting + others.count()) as u64,
@@ -67,7 +68,9 @@ impl Planner {
             copies_min: copies_min.unwrap_or(0).min(COPIES) as u32,
             durable: self.durable_on_owners(),
             trim: self.committed.trim,
-            servers_in_use: in_use.collect(),
+            servers_in_use: in_use.map(|server| server.replica.clone()).collect(),
+            stand_ins: stand_ins.map(|server| server.replica.clone()).collect(),
+            irreplaceable: self.irreplaceable().into_iter().collect(),
         }
     }
 

@@ -2,7 +2,8 @@
 //!
 //! Every owner and every destination holds it back, a dead one too. While a dead owner is in the
 //! map its shards have only two durable copies, and the logs are the third of all that is new.
-//! It stops counting when its shards have been given to others, which repair sees to.
+//! It stops counting when its shards have been given to others, which repair sees to, or when an
+//! operator has declared it lost.
 
 use std::collections::VecDeque;
 

@@ -207,11 +207,84 @@ fn with_nobody_to_replace_a_dead_owner_the_logs_stay_its_copy() {
     model.kill(2);
     model.run(60);
     assert_eq!(model.summary().copies_min, 2);
+    assert_eq!(model.summary().irreplaceable, [model::replica(2)]);
     assert!(model.trim().0 <= died_at);
     model.add_server();
     model.run(40);
     assert_healthy(&mut model);
     assert!(model.trim().0 > died_at);
+}
+
+fn add_pipeline_node(model: &mut Model) -> usize {
+    model.add_server();
+    model.servers.last_mut().unwrap().class = NodeClass::Pipeline;
+    model.servers.len() - 1
+}
+
+#[test]
+fn a_pipeline_node_stands_in_for_want_of_a_machine_or_of_room() {
+    for servers in [3, 4] {
+        let mut model = settled(servers);
+        let stand_in = add_pipeline_node(&mut model);
+        model.servers.iter_mut().take(servers).for_each(|server| server.disk_free_bytes = 0);
+        let died_at = model.tick;
+        model.kill(2);
+        model.run(60);
+        let summary = model.summary();
+        assert_eq!((summary.copies_min, summary.stand_ins), (3, vec![model::replica(stand_in)]));
+        assert!(model.trim().0 > died_at);
+        assert_at_rest(&mut model);
+        model.add_server();
+        model.run(30);
+        assert_healthy(&mut model);
+        assert!(!is_in_use(&mut model, stand_in));
+    }
+}
+
+#[test]
+fn no_pipeline_node_stands_in_for_storage_that_is_only_busy() {
+    let mut model = settled(4);
+    let pipeline = add_pipeline_node(&mut model);
+    model.kill(2);
+    for _ in 0..400 {
+        model.step();
+        assert!(!is_in_use(&mut model, pipeline));
+        assert_eq!(model.summary().irreplaceable, []);
+    }
+    assert_healthy(&mut model);
+}
+
+#[test]
+fn a_stand_in_keeps_room_for_its_log() {
+    let mut model = settled(3);
+    let stand_in = add_pipeline_node(&mut model);
+    model.servers[stand_in].disk_free_bytes = Settings::default().disk_reserve_bytes + 100 * MB;
+    model.kill(2);
+    model.run(60);
+    assert!(model.totals(|cell| cell.bytes)[stand_in] <= 100 * MB);
+    assert_eq!(model.summary().irreplaceable, [model::replica(2)]);
+}
+
+#[test]
+fn an_owner_that_is_declared_lost_pins_nothing() {
+    let mut model = settled(3);
+    let died_at = model.tick;
+    model.kill(2);
+    model.lost.push(model::replica(2).machine);
+    model.run(40);
+    assert!(model.summary().copies_min == 2 && model.trim().0 > died_at);
+    model.add_server();
+    model.run(30);
+    assert_healthy(&mut model);
+}
+
+#[test]
+fn the_last_owners_are_never_written_off() {
+    let mut model = settled(4);
+    (0..3).for_each(|index| model.kill(index));
+    model.lost.extend((0..3).map(|index| model::replica(index).machine));
+    model.run(40);
+    assert!(model.shards().iter().all(|shard| !shard.owners.is_empty()));
 }
 
 #[test]
@@ -341,7 +414,7 @@ fn a_large_map_is_managed_in_small_edits() {
     let mut nodes: Vec<_> =
         (0..SERVERS).map(|index| model::status(&model::replica(index), model::mark(1))).collect();
     nodes[500].info.id = NodeId(5000);
-    let membership = Membership { nodes, listening_for: Default::default() };
+    let membership = Membership { nodes, listening_for: Default::default(), lost: Vec::new() };
     planner.on_membership(&membership, &[], now);
     for node in membership.nodes.iter().map(|status| status.info.id) {
         let (stamp, durable) = (Some(1), model::mark(1));

@@ -38,6 +38,7 @@ enum Copy {
 pub struct Server {
     pub replica: Replica,
     pub class: NodeClass,
+    pub disk_free_bytes: u64,
     pub down_since: Option<u64>,
     /// It does not notice that its stamp has changed.
     pub deaf: bool,
@@ -53,6 +54,7 @@ pub struct Model {
     pub servers: Vec<Server>,
     pub cells: Vec<Cell>,
     pub excluded: Vec<Machine>,
+    pub lost: Vec<Machine>,
     /// Also the number of the last batch.
     pub tick: u64,
     /// Edits that changed more than the trim point.
@@ -78,9 +80,18 @@ impl Model {
     pub fn new(servers: usize) -> Self {
         let planner = Planner::new(&Settings::default(), 0, BatchNumber(0), Instant::default());
         let (cells, stored) = (vec![Cell::default(); CELLS + 1], BTreeMap::new());
-        let (excluded, tick, edits, revision) = Default::default();
-        let mut model =
-            Self { planner, servers: Vec::new(), cells, excluded, tick, edits, stored, revision };
+        let (excluded, lost, tick, edits, revision) = Default::default();
+        let mut model = Self {
+            planner,
+            servers: Vec::new(),
+            cells,
+            excluded,
+            lost,
+            tick,
+            edits,
+            stored,
+            revision,
+        };
         (0..servers).for_each(|_| model.add_server());
         model.servers[..3].iter_mut().for_each(|server| server.copies.fill(Copy::DoneAt(0)));
         let founders: Vec<_> = model.servers[..3].iter().map(|of| of.replica.clone()).collect();
@@ -93,6 +104,7 @@ impl Model {
         self.servers.push(Server {
             replica: replica(self.servers.len()),
             class: NodeClass::Any,
+            disk_free_bytes: 1 << 50,
             down_since: None,
             deaf: false,
             stuck_at: None,
@@ -182,9 +194,11 @@ impl Model {
             let down_for = server.down_since.map(|since| TICK * (self.tick - since) as u32);
             let mut status = status(&server.replica, mark(self.tick));
             status.info.class = server.class;
+            status.report.disk_free_bytes = server.disk_free_bytes;
             NodeStatus { down_for, ..status }
         };
-        Membership { nodes: self.servers.iter().map(status).collect(), listening_for: self.now().0 }
+        let nodes = self.servers.iter().map(status).collect();
+        Membership { nodes, listening_for: self.now().0, lost: self.lost.clone() }
     }
 
     fn serve(&mut self, index: usize) -> Option<Holdings> {
@@ -290,9 +304,10 @@ impl Model {
             assert!(has_copy(owner), "made an owner of a server without a usable copy");
             assert!(server(owner).unwrap().stamp >= old.moving.as_ref().map(|moving| moving.id));
         }
-        if old.owners.iter().any(|owner| !is_among(&shard.owners, owner)) {
-            let copies = shard.owners.iter().filter(|owner| has_copy(owner)).count();
-            assert!(copies >= 3, "dropped an owner that was needed");
+        let copies = shard.owners.iter().filter(|owner| has_copy(owner)).count();
+        for dropped in old.owners.iter().filter(|owner| !is_among(&shard.owners, owner)) {
+            let needed = if self.lost.contains(&dropped.machine) { 1 } else { 3 };
+            assert!(copies >= needed, "dropped an owner that was needed");
         }
     }
 }
