@@ -3,7 +3,8 @@ use std::{io, sync::Arc};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 
-/// A write of whole blocks is the cheapest, and takes no room in the system's cache.
+/// A write of whole blocks is the cheapest, and takes no room in the system's cache. It is not even
+/// copied if its address in memory is a multiple of this too.
 pub const BLOCK_BYTES: usize = 4096;
 
 /// One flat folder. Whatever an operation has done is durable when it succeeds. One that is
@@ -15,7 +16,7 @@ pub trait Disk: Send + Sync {
     fn open(&self, name: &str) -> BoxFuture<'static, io::Result<Arc<dyn File>>>;
     /// Atomic, and replaces any file named `to`. Open files stay usable.
     fn rename(&self, from: &str, to: &str) -> BoxFuture<'static, io::Result<()>>;
-    /// Open files stay readable.
+    /// Whoever has the file open may find it cut short. Takes its time, to spare the device.
     fn remove(&self, name: &str) -> BoxFuture<'static, io::Result<()>>;
     /// May be a moment old. Never blocks for long.
     fn free_bytes(&self) -> u64;

@@ -7,6 +7,7 @@
 
 mod options;
 mod pool;
+mod shredder;
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -19,6 +20,7 @@ use parking_lot::RwLock;
 use rust_rocksdb::{DB, ErrorKind, ReadOptions, ReadTier, WriteBatch, WriteOptions};
 
 use self::pool::Pool;
+use self::shredder::Shredder;
 use crate::{
     Batch, Cached, Direction, Engine, EngineError, KEY_END, Limit, Pending, Result, Rows, Visitor,
 };
@@ -196,6 +198,7 @@ impl Store {
             .filter(|folder| folder.is_dir())
             .try_for_each(sync_folder)?;
         let mut options = options::options(self.memory_bytes);
+        options.add_event_listener(Shredder::start()?);
         if self.name == ASIDE {
             // A compaction that met a bad block would stop all writes.
             options.set_disable_auto_compactions(true);

@@ -4,9 +4,10 @@
 use std::{
     fs::{self, OpenOptions, TryLockError},
     io,
-    os::unix::fs::{FileExt, OpenOptionsExt},
+    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::Arc,
+    time::Instant,
 };
 
 use bytes::Bytes;
@@ -19,6 +20,9 @@ use rustix::{
 };
 
 use crate::{BLOCK_BYTES, Disk, File};
+
+const SHRED_BYTES: u64 = 1 << 20;
+const SHRED_REST_FACTOR: u32 = 3;
 
 /// A folder that no other process has open in this way.
 pub struct Folder(Arc<Locked>);
@@ -68,6 +72,19 @@ fn create_durably(path: &Path) -> io::Result<()> {
     fs::File::open(parent)?.sync_all()
 }
 
+/// A file system that discards what it frees can keep the device from all other work meanwhile. So
+/// this frees a deleted file in steps, and rests in proportion to how long each took.
+fn shred(file: fs::File) -> io::Result<()> {
+    let metadata = file.metadata()?;
+    let steps = if metadata.nlink() == 0 { metadata.len().div_ceil(SHRED_BYTES) } else { 0 };
+    for step in (0..steps).rev() {
+        let began = Instant::now();
+        file.set_len(step * SHRED_BYTES)?;
+        std::thread::sleep(began.elapsed() * SHRED_REST_FACTOR);
+    }
+    Ok(())
+}
+
 impl Disk for Folder {
     fn list(&self) -> BoxFuture<'static, io::Result<Vec<String>>> {
         let path = self.0.path.clone();
@@ -106,8 +123,15 @@ impl Disk for Folder {
     }
 
     fn remove(&self, name: &str) -> BoxFuture<'static, io::Result<()>> {
-        let path = self.0.path.join(name);
-        self.change(move || fs::remove_file(path))
+        let (path, folder) = (self.0.path.join(name), self.0.clone());
+        blocking(move || {
+            let file = OpenOptions::new().write(true).open(&path);
+            fs::remove_file(path)?;
+            folder.handle.sync_all()?;
+            // Whatever goes wrong, closing the file frees the rest.
+            _ = file.and_then(shred);
+            Ok(())
+        })
     }
 
     fn free_bytes(&self) -> u64 {
@@ -177,6 +201,9 @@ impl File for OpenFile {
 
 /// A direct write must come from memory that begins on a block.
 fn write_aligned(file: &fs::File, bytes: &[u8], offset: u64) -> io::Result<()> {
+    if bytes.as_ptr().addr().is_multiple_of(BLOCK_BYTES) {
+        return file.write_all_at(bytes, offset);
+    }
     let mut buffer: Vec<u8> = Vec::with_capacity(bytes.len() + BLOCK_BYTES);
     let start = buffer.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
     buffer.resize(start, 0);
