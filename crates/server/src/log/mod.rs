@@ -12,6 +12,7 @@
 
 mod archive;
 mod holding;
+mod index;
 mod inherit;
 pub mod segment;
 mod serve;
@@ -43,7 +44,8 @@ use ledgerline_runtime::{Disk, Signal, Tasks, probe, race};
 
 use self::{
     holding::Holding,
-    segment::Frame,
+    index::{Index, Listing},
+    segment::{Frame, Location, Segment},
     store::{Store, Wanted},
 };
 use crate::host::Host;
@@ -247,15 +249,19 @@ impl Log {
         let Host { runtime, settings, .. } = &*self.host;
         loop {
             let mut holdings = BTreeMap::new();
-            let visit = |Frame { stripe, watermark, batch }, location| {
-                let holding = holdings.entry(stripe.generation);
-                let holding = holding.or_insert_with(|| Holding::new(stripe, Memory::FromDisk));
-                holding.raise_watermark(watermark);
-                batch.inspect(|batch| holding.insert_location(batch.mark, location));
+            let visit = |segment: &Rc<Segment>, index: &Index| {
+                for &Listing { stripe, watermark, ref batches } in index.listings() {
+                    let holding = holdings.entry(stripe.generation);
+                    let holding = holding.or_insert_with(|| Holding::new(stripe, Memory::FromDisk));
+                    holding.raise_watermark(watermark);
+                    for &(mark, offset, len) in batches {
+                        let segment = segment.clone();
+                        holding.insert_location(mark, Location { segment, offset, len });
+                    }
+                }
             };
             let disk = self.disk.clone();
-            let opened =
-                Store::open(runtime.clone(), disk, settings.log_segment_bytes, visit).await;
+            let opened = Store::open(runtime.clone(), disk, settings, visit).await;
             self.set_disk_error(opened.as_ref().err());
             if let Ok(store) = opened {
                 self.holdings.replace(holdings);
@@ -335,11 +341,16 @@ impl Log {
             }
             true
         });
-        for name in store.trim(|generation| wanted(&record, generation, trim)) {
-            probe("log: removed a segment");
-            let removed = self.disk.remove(&name);
-            // A file that stays behind is found and trimmed again after a restart.
-            self.tasks.spawn(async move { _ = removed.await });
+        let surplus = store.trim(|generation| wanted(&record, generation, trim));
+        if !surplus.is_empty() {
+            let disk = self.disk.clone();
+            self.tasks.spawn(async move {
+                for name in surplus {
+                    probe("log: removed a segment");
+                    // A file that stays behind is found and trimmed again after a restart.
+                    _ = disk.remove(&name).await;
+                }
+            });
         }
     }
 

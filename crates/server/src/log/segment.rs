@@ -11,6 +11,8 @@
 //! | 8 | checksum of the body |
 //! | … | body: a [`Frame`] |
 //!
+//! Before its frames, a segment may have the [`Index`] of the one before, laid out likewise under `LIdx`.
+//!
 //! Numbers are little-endian. Checksums are salted with the segment's salt and the frame's offset,
 //! so that neither a user's value nor what a reused file held before can pass for a frame.
 //!
@@ -25,14 +27,16 @@ use ledgerline_protocol::{
     Mark, codec,
     messages::log::{Batch, Stripe},
 };
-use ledgerline_runtime::File;
-use serde::{Deserialize, Serialize};
+use ledgerline_runtime::{BLOCK_BYTES, File};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use super::index::Index;
 
 const PREFIX: &str = "log-";
 const FORMAT: &str = "v1";
 const MAGIC: &[u8; 4] = b"LLog";
+const INDEX_MAGIC: &[u8; 4] = b"LIdx";
 const HEADER_BYTES: usize = 20;
-const SCAN_READ_BYTES: usize = 4 << 20;
 
 /// Says all that a restarted log needs, so that no frame depends on another.
 #[derive(Serialize, Deserialize)]
@@ -43,7 +47,7 @@ pub struct Frame {
     pub batch: Option<Rc<Batch>>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SegmentName {
     pub sequence: u64,
     pub salt: u64,
@@ -97,33 +101,75 @@ impl Location {
     }
 }
 
-impl Segment {
-    /// Appends `frame` to `out`, whose first byte will be written at `start`.
-    pub fn encode(self: &Rc<Self>, frame: &Frame, start: u64, out: &mut Vec<u8>) -> Location {
-        let at = out.len();
-        let offset = start + at as u64;
-        let salt = self.name.salt ^ offset;
-        out.extend([0; HEADER_BYTES]);
-        codec::encode_into(frame, out);
-        let (space, body) = out[at..].split_at_mut(HEADER_BYTES);
-        space.copy_from_slice(&header(body, salt));
-        Location { segment: self.clone(), offset, len: out.len() - at }
+/// The bytes for one write, which begin on a block in memory as they will in the file.
+pub struct Write {
+    start: u64,
+    buffer: Vec<u8>,
+    /// How much of `buffer` only serves to align the rest.
+    skipped: usize,
+}
+
+impl Write {
+    pub fn new(start: u64, bytes_expected: usize) -> Self {
+        let mut buffer: Vec<u8> = Vec::with_capacity(bytes_expected + 3 * BLOCK_BYTES);
+        let skipped = buffer.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
+        buffer.resize(skipped, 0);
+        Self { start, buffer, skipped }
     }
 
-    /// Hands every intact frame to `visit`.
-    pub async fn scan(self: &Rc<Self>, mut visit: impl FnMut(Frame, Location)) -> io::Result<()> {
-        let mut content = Vec::new();
-        loop {
-            let chunk: Bytes = self.file.read(content.len() as u64, SCAN_READ_BYTES).await?;
-            content.extend_from_slice(&chunk);
-            if chunk.len() < SCAN_READ_BYTES {
-                break;
-            }
+    pub fn end(&self) -> u64 {
+        self.start + (self.buffer.len() - self.skipped) as u64
+    }
+
+    /// Adds zeros, up to at least `bytes` in all, and to the end of a block.
+    pub fn pad_to(&mut self, bytes: usize) {
+        let len = (self.buffer.len() - self.skipped).max(bytes).next_multiple_of(BLOCK_BYTES);
+        self.buffer.resize(self.skipped + len, 0);
+    }
+
+    pub fn into_bytes(self) -> Bytes {
+        Bytes::from(self.buffer).slice(self.skipped..)
+    }
+
+    fn push(&mut self, magic: &[u8; 4], body: &impl Serialize, segment_salt: u64) {
+        let (at, salt) = (self.buffer.len(), segment_salt ^ self.end());
+        self.buffer.extend([0; HEADER_BYTES]);
+        codec::encode_into(body, &mut self.buffer);
+        let (space, body) = self.buffer[at..].split_at_mut(HEADER_BYTES);
+        space.copy_from_slice(&header(body, salt));
+        space[..magic.len()].copy_from_slice(magic);
+    }
+}
+
+impl Segment {
+    pub fn encode(self: &Rc<Self>, frame: &Frame, write: &mut Write) -> Location {
+        let offset = write.end();
+        write.push(MAGIC, frame, self.name.salt);
+        Location { segment: self.clone(), offset, len: (write.end() - offset) as usize }
+    }
+
+    pub fn encode_index(&self, predecessors: &Index, write: &mut Write) {
+        assert_eq!(write.end(), 0, "an index comes first");
+        write.push(INDEX_MAGIC, predecessors, self.name.salt);
+    }
+
+    pub async fn predecessors_index(&self) -> io::Result<Option<Index>> {
+        let mut bytes = self.file.read(0, BLOCK_BYTES).await?;
+        let len = body_len(&bytes, self.name.salt).filter(|_| bytes.starts_with(INDEX_MAGIC));
+        let Some(len) = len else { return Ok(None) };
+        if HEADER_BYTES + len > bytes.len() {
+            bytes = self.file.read(0, HEADER_BYTES + len).await?;
         }
+        Ok(decode(&bytes, self.name.salt).map(|(index, _)| index))
+    }
+
+    /// Reads it all, and lists the frames that are intact.
+    pub async fn scan(self: &Rc<Self>) -> io::Result<Index> {
+        let (content, mut index) = (self.file.read(0, usize::MAX).await?, Index::new(self.name));
         for (frame, offset, len) in frames(&content, self.name.salt) {
-            visit(frame, Location { segment: self.clone(), offset, len });
+            index.note(&frame, &Location { segment: self.clone(), offset, len });
         }
-        Ok(())
+        Ok(index)
     }
 }
 
@@ -159,15 +205,17 @@ pub fn header(body: &[u8], salt: u64) -> [u8; HEADER_BYTES] {
     header
 }
 
-fn decode(bytes: &[u8], salt: u64) -> Option<(Frame, usize)> {
+fn body_len(bytes: &[u8], salt: u64) -> Option<usize> {
     let mut header = bytes.get(MAGIC.len()..HEADER_BYTES)?;
-    let (len, len_checksum) = (header.get_u32_le(), header.get_u32_le());
-    if codec::salted_checksum(salt, &len.to_le_bytes()) as u32 != len_checksum {
+    let (len, checksum) = (header.get_u32_le(), header.get_u32_le());
+    (codec::salted_checksum(salt, &len.to_le_bytes()) as u32 == checksum).then_some(len as usize)
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8], salt: u64) -> Option<(T, usize)> {
+    let len = body_len(bytes, salt)?;
+    let (header, body) = bytes.get(..HEADER_BYTES + len)?.split_at(HEADER_BYTES);
+    if header[12..] != codec::salted_checksum(salt, body).to_le_bytes() {
         return None;
     }
-    let body = bytes.get(HEADER_BYTES..HEADER_BYTES + len as usize)?;
-    if codec::salted_checksum(salt, body) != header.get_u64_le() {
-        return None;
-    }
-    Some((codec::decode(body).ok()?, HEADER_BYTES + body.len()))
+    Some((codec::decode(body).ok()?, HEADER_BYTES + len))
 }

@@ -1,44 +1,60 @@
 //! The segments of one node, which all its generations share: a recovery creates no file.
 
-use std::{collections::BTreeMap, io, rc::Rc, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    io,
+    rc::Rc,
+    sync::Arc,
+};
 
+use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_protocol::{BatchNumber, GenerationId};
-use ledgerline_runtime::{BLOCK_BYTES, Disk, Runtime};
+use ledgerline_runtime::{Disk, Runtime, probe};
 
-use super::segment::{Frame, Location, Segment, SegmentName};
+use super::{
+    index::Index,
+    segment::{Frame, Location, Segment, SegmentName, Write},
+};
+use crate::Settings;
 
-/// Overwriting a file syncs faster than growing one, so a few spent segments are kept for reuse.
-const SPARES_MAX: usize = 2;
+/// Overwriting a file syncs faster than growing one, and removing one disturbs the whole device. So
+/// spent segments are kept for reuse: this many, and this share of those in use.
+const SPARES_MIN: usize = 2;
+const SPARES_DIVISOR: usize = 4;
 /// For the same reason, a small write that grows a new file brings this share of a segment in zeros.
 const ZEROS_AHEAD_DIVISOR: u64 = 128;
 /// A write is small if that many like it fit in those zeros.
 const ZEROED_WRITES_MIN: usize = 8;
 const TRIAL_BYTES: usize = 64 << 10;
+const OPENED_AT_ONCE: usize = 16;
 
 pub struct Store {
     runtime: Runtime,
     disk: Arc<dyn Disk>,
     segment_bytes: u64,
+    reserve_bytes: u64,
     /// No longer written to, oldest first.
-    closed: Vec<Used>,
-    /// The segment being written, and how far.
-    active: Option<(Used, u64)>,
-    /// How far the active segment's file has been written, in this use or an earlier one.
-    filled: u64,
-    spares: Vec<Rc<Segment>>,
+    closed: Vec<Closed>,
+    active: Option<Active>,
+    /// Of the segment that was closed last. The next one begins with it.
+    unwritten_index: Option<Index>,
+    /// Oldest first, and taken in that order, because each holds the index of the one before.
+    spares: VecDeque<Rc<Segment>>,
     last_sequence: u64,
 }
 
-struct Used {
+struct Active {
     segment: Rc<Segment>,
-    extents: BTreeMap<GenerationId, Extent>,
+    index: Index,
+    end: u64,
+    /// How far its file has been written, in this use or an earlier one.
+    filled: u64,
 }
 
-/// What one segment durably holds of one generation.
-#[derive(Clone, Copy, Default)]
-struct Extent {
-    last: BatchNumber,
-    watermark: BatchNumber,
+struct Closed {
+    segment: Rc<Segment>,
+    /// Its last batch of each generation.
+    lasts: BTreeMap<GenerationId, BatchNumber>,
 }
 
 /// Which batches of a generation are still wanted.
@@ -52,113 +68,134 @@ pub enum Wanted {
     AboveAndTestimony(BatchNumber),
 }
 
-impl Used {
-    fn note(&mut self, frame: &Frame) {
-        let extent = self.extents.entry(frame.stripe.generation).or_default();
-        let number = frame.batch.as_ref().map(|batch| batch.mark.number);
-        extent.last = extent.last.max(number.unwrap_or_default());
-        extent.watermark = extent.watermark.max(frame.watermark.number);
-    }
-}
-
 impl Store {
-    /// Hands every intact frame on the disk to `visit`.
+    /// Hands every segment on the disk to `visit`, oldest first, with its index.
     pub async fn open(
         runtime: Runtime,
         disk: Arc<dyn Disk>,
-        segment_bytes: u64,
-        mut visit: impl FnMut(Frame, Location),
+        settings: &Settings,
+        mut visit: impl FnMut(&Rc<Segment>, &Index),
     ) -> io::Result<Self> {
         let names = disk.list().await?;
         let names = names.iter().filter_map(|name| SegmentName::parse(name));
         let mut names = names.collect::<io::Result<Vec<_>>>()?;
         names.sort();
-        let mut closed = Vec::new();
-        for &name in &names {
-            let segment = Rc::new(Segment { name, file: disk.open(&name.file_name()).await? });
-            let mut used = Used { segment: segment.clone(), extents: BTreeMap::new() };
-            let note = |frame, location| {
-                used.note(&frame);
-                visit(frame, location);
-            };
-            segment.scan(note).await?;
-            closed.push(used);
-        }
-        let last_sequence = names.last().map_or(0, |name| name.sequence);
-        let spares = Vec::new();
-        Ok(Self {
+        let mut store = Self {
             runtime,
-            disk,
-            segment_bytes,
-            closed,
+            disk: disk.clone(),
+            segment_bytes: settings.log_segment_bytes,
+            reserve_bytes: settings.disk_reserve_bytes,
+            closed: Vec::new(),
             active: None,
-            filled: 0,
-            spares,
-            last_sequence,
-        })
+            unwritten_index: None,
+            spares: VecDeque::new(),
+            last_sequence: names.last().map_or(0, |name| name.sequence),
+        };
+        let open = async |name: SegmentName| {
+            let segment = Rc::new(Segment { name, file: disk.open(&name.file_name()).await? });
+            io::Result::Ok((segment.predecessors_index().await?, segment))
+        };
+        let mut opened = stream::iter(names).map(open).buffered(OPENED_AT_ONCE).fuse();
+        let mut next = opened.try_next().await?;
+        while let Some((_, segment)) = next {
+            next = opened.try_next().await?;
+            let index = next.as_mut().and_then(|(index, _)| index.take());
+            let index = match index.filter(|index| index.segment == segment.name) {
+                Some(index) => {
+                    probe("log: trusted a segment's index");
+                    index
+                }
+                None => segment.scan().await?,
+            };
+            visit(&segment, &index);
+            store.close(segment, index);
+        }
+        Ok(store)
     }
 
     /// Makes `frames` durable with one write. With none, it only tries whether the disk works.
     pub async fn append(&mut self, frames: &[Frame]) -> io::Result<Vec<Location>> {
-        let (mut used, start) = match self.active.take() {
+        let mut active = match self.active.take() {
             Some(active) => active,
-            None => (Used { segment: self.new_segment().await?, extents: BTreeMap::new() }, 0),
+            None => self.new_segment().await?,
         };
+        let start = active.end;
         let payloads = frames.iter().flat_map(|frame| &frame.batch);
         let estimate = payloads.map(|b| b.mutations.packed().len() + 20 * b.commits.len() + 128);
-        let mut bytes = Vec::with_capacity(estimate.sum::<usize>() + BLOCK_BYTES);
-        let locations = frames.iter().map(|f| used.segment.encode(f, start, &mut bytes)).collect();
-        bytes.resize(bytes.len().next_multiple_of(BLOCK_BYTES), 0);
-        let end = start + bytes.len() as u64;
-        if frames.is_empty() {
-            bytes.resize(TRIAL_BYTES, 0);
-        } else if end > self.filled {
-            let ahead = (self.segment_bytes / ZEROS_AHEAD_DIVISOR) as usize;
-            if bytes.len() * ZEROED_WRITES_MIN <= ahead {
-                bytes.resize(ahead.next_multiple_of(BLOCK_BYTES), 0);
-            }
-            self.filled = start + bytes.len() as u64;
+        let mut write = Write::new(start, estimate.sum());
+        if let Some(index) = self.unwritten_index.take() {
+            active.segment.encode_index(&index, &mut write);
         }
+        let locations: Vec<_> =
+            frames.iter().map(|f| active.segment.encode(f, &mut write)).collect();
+        write.pad_to(0);
+        active.end = write.end();
+        let zeros = (self.segment_bytes / ZEROS_AHEAD_DIVISOR) as usize;
+        if frames.is_empty() {
+            write.pad_to(TRIAL_BYTES);
+        } else if active.end > active.filled
+            && (active.end - start) as usize * ZEROED_WRITES_MIN <= zeros
+            && self.has_space_to_spare()
+        {
+            write.pad_to(zeros);
+        }
+        active.filled = active.filled.max(write.end());
 
-        let written = used.segment.file.write(start, bytes.into()).await;
+        let written = active.segment.file.write(start, write.into_bytes()).await;
         if written.is_ok() {
-            frames.iter().for_each(|frame| used.note(frame));
+            frames.iter().zip(&locations).for_each(|(frame, at)| active.index.note(frame, at));
         }
         // After a failed sync, nobody knows what the rest of the file holds.
-        match written.is_ok() && end < self.segment_bytes {
-            true => self.active = Some((used, end)),
-            false => self.closed.push(used),
+        match written.is_ok() && active.end < self.segment_bytes {
+            true => self.active = Some(active),
+            false => self.close(active.segment, active.index),
         }
         written.map(|()| locations)
     }
 
-    async fn new_segment(&mut self) -> io::Result<Rc<Segment>> {
+    fn has_space_to_spare(&self) -> bool {
+        self.disk.free_bytes() > 2 * self.reserve_bytes
+    }
+
+    fn close(&mut self, segment: Rc<Segment>, index: Index) {
+        let lasts = index.listings().map(|of| (of.stripe.generation, of.last())).collect();
+        self.closed.push(Closed { segment, lasts });
+        self.unwritten_index = Some(index);
+    }
+
+    async fn new_segment(&mut self) -> io::Result<Active> {
         self.last_sequence += 1;
         let name = SegmentName { sequence: self.last_sequence, salt: self.runtime.random() };
-        self.filled = if self.spares.is_empty() { 0 } else { self.segment_bytes };
-        let file = match self.spares.pop() {
+        let (file, filled) = match self.spares.pop_front() {
             Some(spare) => {
                 self.disk.rename(&spare.name.file_name(), &name.file_name()).await?;
-                spare.file.clone()
+                (spare.file.clone(), self.segment_bytes)
             }
-            None => self.disk.create(&name.file_name()).await?,
+            None => (self.disk.create(&name.file_name()).await?, 0),
         };
-        Ok(Rc::new(Segment { name, file }))
+        Ok(Active {
+            segment: Rc::new(Segment { name, file }),
+            index: Index::new(name),
+            end: 0,
+            filled,
+        })
     }
 
     /// Gives up the segments that hold nothing wanted, and returns the files to remove.
     pub fn trim(&mut self, wanted: impl Fn(GenerationId) -> Wanted) -> Vec<String> {
-        let active = self.active.as_ref().map(|(used, _)| &used.extents);
-        let is_spent = |(generation, extent): (&GenerationId, &Extent)| match wanted(*generation) {
-            Wanted::None => true,
-            Wanted::Above(trim) => extent.last <= trim,
-            Wanted::AboveAndTestimony(trim) => active
-                .and_then(|extents| extents.get(generation))
-                .is_some_and(|newest| extent.last <= trim.min(newest.watermark)),
-        };
-        let spent = self.closed.extract_if(.., |used| used.extents.iter().all(is_spent));
-        self.spares.extend(spent.map(|used| used.segment));
-        let kept = if self.active.is_some() { SPARES_MAX } else { 0 };
+        let active = self.active.as_ref();
+        let is_spent =
+            |(&generation, &last): (&GenerationId, &BatchNumber)| match wanted(generation) {
+                Wanted::None => true,
+                Wanted::Above(trim) => last <= trim,
+                Wanted::AboveAndTestimony(trim) => active
+                    .and_then(|active| active.index.listing(generation))
+                    .is_some_and(|newest| last <= trim.min(newest.watermark.number)),
+            };
+        let spent = self.closed.extract_if(.., |closed| closed.lasts.iter().all(is_spent));
+        self.spares.extend(spent.map(|closed| closed.segment));
+        let extra = if self.has_space_to_spare() { self.closed.len() / SPARES_DIVISOR } else { 0 };
+        let kept = active.map_or(0, |_| SPARES_MIN + extra);
         let surplus = self.spares.len().saturating_sub(kept);
         self.spares.drain(..surplus).map(|segment| segment.name.file_name()).collect()
     }

@@ -1,0 +1,61 @@
+//! What a segment holds, and where: all that a restart needs to know of it.
+//!
+//! Half a minute of commits can be gigabytes, and nothing commits until the logs have told what
+//! they have. So each segment begins with the index of the one before, which costs no write of its
+//! own. An index is only a short cut. A segment without one is scanned, and a frame that has been
+//! damaged since is found out when it is read.
+
+use ledgerline_protocol::{BatchNumber, GenerationId, Mark, messages::log::Stripe};
+use serde::{Deserialize, Serialize};
+
+use super::segment::{Frame, Location, SegmentName};
+
+#[derive(Serialize, Deserialize)]
+pub struct Index {
+    pub segment: SegmentName,
+    listings: Vec<Listing>,
+}
+
+/// The frames of one generation.
+#[derive(Serialize, Deserialize)]
+pub struct Listing {
+    pub stripe: Stripe,
+    /// The highest in any of them.
+    pub watermark: Mark,
+    /// In order of number, each with its frame's offset and length.
+    pub batches: Vec<(Mark, u64, usize)>,
+}
+
+impl Index {
+    pub fn new(segment: SegmentName) -> Self {
+        Self { segment, listings: Vec::new() }
+    }
+
+    pub fn listings(&self) -> impl Iterator<Item = &Listing> {
+        self.listings.iter()
+    }
+
+    pub fn listing(&self, generation: GenerationId) -> Option<&Listing> {
+        self.listings.iter().find(|listing| listing.stripe.generation == generation)
+    }
+
+    pub fn note(&mut self, &Frame { stripe, watermark, ref batch }: &Frame, at: &Location) {
+        let place = self.listings.iter().rposition(|listing| listing.stripe == stripe);
+        let place = place.unwrap_or_else(|| {
+            self.listings.push(Listing { stripe, watermark, batches: Vec::new() });
+            self.listings.len() - 1
+        });
+        let listing = &mut self.listings[place];
+        listing.watermark = listing.watermark.max(watermark);
+        if let Some(batch) = batch {
+            let before = listing.batches.partition_point(|(mark, ..)| *mark <= batch.mark);
+            listing.batches.insert(before, (batch.mark, at.offset, at.len));
+        }
+    }
+}
+
+impl Listing {
+    pub fn last(&self) -> BatchNumber {
+        self.batches.last().map_or(BatchNumber(0), |(mark, ..)| mark.number)
+    }
+}
