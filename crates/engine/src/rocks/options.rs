@@ -34,6 +34,8 @@ pub(super) fn options(memory_bytes: usize) -> Options {
     options.set_writable_file_max_buffer_size(WRITEBACK_BYTES);
     options.set_bytes_per_sync(WRITEBACK_BYTES);
     options.set_strict_bytes_per_sync(true);
+    // Each file would reserve 70 MB and free what it had not used, in one large discard.
+    options.set_allow_fallocate(false);
     // The logs hold whatever is unflushed, and the event loop must never delete a file.
     options.set_avoid_flush_during_shutdown(true);
     options.set_avoid_unnecessary_blocking_io(true);
