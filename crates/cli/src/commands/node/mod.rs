@@ -109,7 +109,7 @@ impl Node {
         if disk.list().await?.is_empty() {
             check_seeds(&Rpc::new(runtime.clone(), cluster.id), &cluster).await?;
         }
-        tokio::spawn(heap::follow_load(runtime.clone()));
+        tokio::spawn(heap::follow_load(runtime.clone(), self.memory.as_u64()));
         let listener = resources::bind(listen, || TcpListener::bind(listen, tls.clone())).await?;
         let engine_bytes = (settings.memory_bytes / 4) as usize;
         let engine = RocksEngine::new(self.data_dir.join("storage"), engine_bytes)?;
