@@ -15,6 +15,14 @@ pub struct Rows {
 }
 
 impl Rows {
+    pub fn len(&self) -> usize {
+        self.ends.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.ends.is_empty()
+    }
+
     pub fn iter(&self) -> impl ExactSizeIterator<Item = (&[u8], &[u8])> {
         let mut start = 0;
         self.ends.iter().map(move |&(key_end, value_end)| {
@@ -22,6 +30,16 @@ impl Rows {
             start = value_end;
             row
         })
+    }
+
+    /// All the keys and values, one after another.
+    pub fn data(&self) -> &[u8] {
+        &self.data
+    }
+
+    pub fn last_key(&self) -> Option<&[u8]> {
+        let ((key_end, _), before) = self.ends.split_last()?;
+        Some(&self.data[before.last().map_or(0, |(_, value_end)| *value_end)..*key_end])
     }
 
     /// Whether the scan stopped at its limit, so that the range may hold more.
@@ -44,6 +62,7 @@ impl Rows {
     }
 
     /// Adds a row, and says whether `limit` allows another.
+    #[inline]
     pub fn push(&mut self, key: &[u8], value: &[u8], limit: Limit) -> ControlFlow<()> {
         self.data.extend_from_slice(key);
         let key_end = self.data.len();

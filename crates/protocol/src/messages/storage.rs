@@ -1,6 +1,8 @@
 use std::num::NonZeroU64;
 
-use serde::{Deserialize, Serialize};
+use bytes::Bytes;
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{Key, KeyRange, Mark, NodeId, Value, Version, shard_map::Revision};
 
@@ -34,12 +36,34 @@ pub struct Scan {
     pub is_copy: bool,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// Travels as the lengths of its keys and values, then all their bytes in one run, then `more`.
+/// So they are copied at once, into one allocation that lives as long as any of them.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Rows {
     /// In the order of the scan.
     pub rows: Vec<(Key, Value)>,
     /// The scan stopped at a limit, so more may follow the last row. Never set without a row.
     pub more: bool,
+}
+
+impl Serialize for Rows {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let rows: Vec<_> = self.rows.iter().map(|(key, value)| [&key[..], value]).collect();
+        let lengths: Vec<_> = rows.iter().map(|row| row.map(<[u8]>::len)).collect();
+        (lengths, Bytes::from(rows.as_flattened().concat()), self.more).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Rows {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (lengths, mut all, more): (Vec<[u32; 2]>, Bytes, _) =
+            Deserialize::deserialize(deserializer)?;
+        if lengths.as_flattened().iter().copied().map(u64::from).sum::<u64>() != all.len() as u64 {
+            return Err(D::Error::custom("the rows' lengths do not add up"));
+        }
+        let rows = lengths.iter().map(|row| row.map(|bytes| all.split_to(bytes as usize)).into());
+        Ok(Self { rows: rows.collect(), more })
+    }
 }
 
 /// One reply, with a version at or above `version` at which the key's value is not `value`.

@@ -181,14 +181,12 @@ impl Server {
             }
             Read::Scan(range, direction, rows) => {
                 let (limit, mut rows) = (Limit { rows, bytes: 1 << 20 }, Rows::default());
-                let mut visit = |key: &[u8], value: &[u8]| rows.push(key, value, limit);
-                let mut scan = Scan::new(&range.start..&range.end, direction, version);
-                let mut progress = scan.run(&mut self.store.window, &self.engine, &mut visit);
+                let mut scan = Scan::new(&range.start..&range.end, direction, version, limit);
+                let mut progress = scan.run(&mut self.store.window, &self.engine, &mut rows);
                 while progress == Ok(Progress::Cold) {
                     self.cold_reads += 1;
                     let found = wait(self.engine.scan(scan.rest(), direction, limit));
-                    progress =
-                        scan.resume(&mut self.store.window, &self.engine, &found, &mut visit);
+                    progress = scan.resume(&mut self.store.window, &self.engine, &found, &mut rows);
                 }
             }
         }

@@ -164,15 +164,12 @@ impl Server {
                     rows: SCAN_ROWS_MAX.min(rows_max as usize),
                     bytes: SCAN_BYTES_MAX.min(bytes_max as usize),
                 };
-                self.scan(Scan::new(&range.begin..&range.end, direction, version), limit, read);
+                self.scan(Scan::new(&range.begin..&range.end, direction, version, limit), read);
             }
             Read::Digest(Digest { version, ref range }, _) => {
                 let limit = Limit { rows: SCAN_ROWS_MAX, bytes: SCAN_BYTES_MAX };
-                self.scan(
-                    Scan::new(&range.begin..&range.end, Direction::Forward, version),
-                    limit,
-                    read,
-                );
+                let range = &range.begin[..]..&range.end;
+                self.scan(Scan::new(range, Direction::Forward, version, limit), read);
             }
         }
     }
@@ -256,13 +253,13 @@ impl Server {
         }
     }
 
-    fn scan(self: &Rc<Self>, mut scan: Scan, limit: Limit, read: Read) {
+    fn scan(self: &Rc<Self>, mut scan: Scan, read: Read) {
         let mut rows = self.waiting.rows.borrow_mut();
         rows.clear();
         let window = &mut self.store.borrow_mut().window;
-        match scan.run(window, &*self.engine, &mut |key, value| rows.push(key, value, limit)) {
-            Ok(Progress::Cold) if self.reserve_cold(cold_bytes(limit)) => {
-                self.tasks.spawn(self.clone().scan_cold(scan, limit, rows.clone(), read));
+        match scan.run(window, &*self.engine, &mut rows) {
+            Ok(Progress::Cold) if self.reserve_cold(cold_bytes(scan.limit())) => {
+                self.tasks.spawn(self.clone().scan_cold(scan, rows.clone(), read));
             }
             Ok(Progress::Cold) => read.refuse(ReadError::Overloaded),
             Ok(_) => read.finish(&rows),
@@ -270,14 +267,14 @@ impl Server {
         }
     }
 
-    async fn scan_cold(self: Rc<Self>, mut scan: Scan, limit: Limit, mut rows: Rows, read: Read) {
+    async fn scan_cold(self: Rc<Self>, mut scan: Scan, mut rows: Rows, read: Read) {
         let outcome = loop {
-            match self.scan_once(&mut scan, limit, &mut rows, &read).await {
+            match self.scan_once(&mut scan, &mut rows, &read).await {
                 Ok(Progress::Cold) => {}
                 outcome => break outcome,
             }
         };
-        self.release_cold(cold_bytes(limit));
+        self.release_cold(cold_bytes(scan.limit()));
         match outcome {
             Ok(_) => read.finish(&rows),
             Err(error) => read.refuse(error),
@@ -287,12 +284,11 @@ impl Server {
     async fn scan_once(
         &self,
         scan: &mut Scan,
-        limit: Limit,
         rows: &mut Rows,
         read: &Read,
     ) -> Result<Progress, ReadError> {
         let retired = self.store.borrow().window.retired();
-        let fetched = self.engine.scan(scan.rest(), scan.direction(), rows.rest_of(limit));
+        let fetched = self.engine.scan(scan.rest(), scan.direction(), rows.rest_of(scan.limit()));
         let fetched = self.host.timed(&self.host.metrics.stages.read_cold, fetched).await;
         let fetched = fetched.map_err(|error| self.on_read_error(error))?;
         self.admit(read)?;
@@ -301,9 +297,7 @@ impl Server {
             probe("storage: a segment retired during a cold scan");
             return Ok(Progress::Cold);
         }
-        let progress = scan.resume(window, &*self.engine, &fetched, &mut |key, value| {
-            rows.push(key, value, limit)
-        });
+        let progress = scan.resume(window, &*self.engine, &fetched, rows);
         progress.map_err(|error| self.on_read_error(error))
     }
 

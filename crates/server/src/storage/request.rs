@@ -45,11 +45,11 @@ impl Read {
         match self {
             Self::Get(..) => unreachable!("not a range read"),
             Self::Scan(_, responder) => {
-                responder.send_as(&Ok::<_, ReadError>((RawRows(rows), rows.is_limited())))
+                responder.send_as(&Ok::<_, ReadError>((packed(rows), rows.is_limited())))
             }
-            Self::Part(..) if rows.iter().len() == 0 => self.refuse(ReadError::NotHere),
+            Self::Part(..) if rows.is_empty() => self.refuse(ReadError::NotHere),
             Self::Part(_, responder) => {
-                responder.send_as(&Ok::<_, ReadError>((RawRows(rows), true)))
+                responder.send_as(&Ok::<_, ReadError>((packed(rows), true)))
             }
             Self::Digest(request, responder) => responder.send(&Ok(digest(request.range, rows))),
         }
@@ -57,12 +57,12 @@ impl Read {
 }
 
 fn digest(range: KeyRange, rows: &Rows) -> Digested {
-    let last = rows.iter().last().filter(|_| rows.is_limited());
+    let last = rows.last_key().filter(|_| rows.is_limited());
     Digested {
-        end: last.map_or(range.end, |(key, _)| key_after(key)),
-        rows: rows.iter().len() as u64,
-        bytes: rows.iter().map(|(key, value)| (key.len() + value.len()) as u64).sum(),
-        checksum: codec::checksum(&codec::encode(&RawRows(rows))),
+        end: last.map_or(range.end, key_after),
+        rows: rows.len() as u64,
+        bytes: rows.data().len() as u64,
+        checksum: codec::checksum(&codec::encode(&packed(rows))),
     }
 }
 
@@ -75,11 +75,15 @@ impl Serialize for Raw<'_> {
     }
 }
 
-/// Encodes as a vector of keys and values does.
-struct RawRows<'a>(&'a Rows);
+/// Encodes as the rows of a scan's reply do.
+fn packed(rows: &Rows) -> impl Serialize {
+    (Lengths(rows), Raw(rows.data()))
+}
 
-impl Serialize for RawRows<'_> {
+struct Lengths<'a>(&'a Rows);
+
+impl Serialize for Lengths<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_seq(self.0.iter().map(|(key, value)| (Raw(key), Raw(value))))
+        serializer.collect_seq(self.0.iter().map(|(key, value)| [key.len(), value.len()]))
     }
 }

@@ -61,8 +61,8 @@ pub async fn absorb(pages: &RefCell<Pages>, whole: Arc<dyn Batch>) -> Pruned {
 /// A range for each key of `range`, if they are few and all known.
 fn few_keys(pages: &Pages, range: Range<&[u8]>) -> Option<Vec<Range<Key>>> {
     let mut keys = Vec::new();
-    for (_, page) in pages.run(range.clone(), Direction::Forward).take(CLEARED_KEYS_MAX) {
-        let indexes = page.indexes(range.clone());
+    for (begin, page) in pages.run(range.clone(), Direction::Forward).take(CLEARED_KEYS_MAX) {
+        let indexes = page.indexes(begin, range.clone());
         if keys.len() + indexes.len() > CLEARED_KEYS_MAX {
             return None;
         }
@@ -81,7 +81,7 @@ fn clear_first_page(pages: &mut Pages, range: Range<&[u8]>) -> Key {
     let Some((begin, page)) = pages.at(range.start) else {
         return Key::from_slice(pages.next_begin(range.start));
     };
-    let (begin, end, indexes) = (begin.clone(), page.end.clone(), page.indexes(range));
+    let (begin, end, indexes) = (begin.clone(), page.end.clone(), page.indexes(begin, range));
     if !indexes.is_empty() {
         pages.remove(&begin, indexes);
     }

@@ -118,7 +118,7 @@ impl Shared {
             probe("storage: a write spoiled a fill of the cache");
             return Ok(());
         }
-        let last = |rows: &Rows| rows.iter().last().map(|(key, _)| Key::from_slice(key));
+        let last = |rows: &Rows| rows.last_key().map(Key::from_slice);
         let begin = last(&below).filter(|_| below.is_limited()).unwrap_or(hole.start);
         let end = last(&above).filter(|_| above.is_limited());
         let end = end.map_or(hole.end, |last| Key::from_slice(&key_after(&last)));
@@ -190,7 +190,7 @@ impl Engine for Cache {
         let mut range: Range<&[u8]> = range;
         for (begin, page) in pages.run(range.clone(), direction) {
             page.is_used.set(true);
-            if page.visit(range.clone(), direction, visit).is_break() {
+            if page.visit(begin, range.clone(), direction, visit).is_break() {
                 return Ok(Cached::Hit(()));
             }
             match direction {

@@ -96,9 +96,11 @@ impl Page {
         heads::search(&self.packed[..self.shared], &self.heads, |index| self.key(index), key)
     }
 
-    pub fn indexes(&self, range: Range<&[u8]>) -> Range<usize> {
+    /// The rows of `range`, in a page that has its start at `begin`.
+    pub fn indexes(&self, begin: &[u8], range: Range<&[u8]>) -> Range<usize> {
         let rank = |key| self.search(key).unwrap_or_else(|index| index);
-        rank(range.start)..rank(range.end)
+        let first = if range.start <= begin { 0 } else { rank(range.start) };
+        first..if range.end >= &self.end[..] { self.len() } else { rank(range.end) }
     }
 
     pub fn key(&self, index: usize) -> &[u8] {
@@ -114,14 +116,15 @@ impl Page {
 
     pub fn visit(
         &self,
+        begin: &[u8],
         range: Range<&[u8]>,
         direction: Direction,
         visit: Visitor,
     ) -> ControlFlow<()> {
         let visit = |index| visit(self.key(index), self.value(index));
         match direction {
-            Direction::Forward => self.indexes(range).try_for_each(visit),
-            Direction::Reverse => self.indexes(range).rev().try_for_each(visit),
+            Direction::Forward => self.indexes(begin, range).try_for_each(visit),
+            Direction::Reverse => self.indexes(begin, range).rev().try_for_each(visit),
         }
     }
 

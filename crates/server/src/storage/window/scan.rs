@@ -5,7 +5,7 @@
 
 use std::ops::{ControlFlow, Range};
 
-use ledgerline_engine::{Cached, Direction, Engine, Result, Rows, Visitor};
+use ledgerline_engine::{Cached, Direction, Engine, Limit, Result, Rows, Visitor};
 use ledgerline_protocol::Version;
 use smallvec::SmallVec;
 
@@ -15,8 +15,10 @@ use super::{GAP_WASTE_MIN, Key, Window};
 
 /// A range read, which can stop to wait for the disk and then go on.
 pub struct Scan {
-    /// What lies beyond the last row visited.
+    /// What is left to scan, unless there are more rows than have been `passed`.
     rest: Range<Key>,
+    passed: usize,
+    limit: Limit,
     direction: Direction,
     version: Version,
     /// Dead entries passed since the last row.
@@ -29,7 +31,7 @@ pub struct Scan {
 pub enum Progress {
     /// The range holds nothing more.
     Exhausted,
-    /// The visitor had enough.
+    /// The rows have reached the limit.
     Stopped,
     /// Scan the engine over [`Scan::rest`], and give the rows to [`Scan::resume`].
     Cold,
@@ -39,9 +41,11 @@ pub enum Progress {
 type Base<'a> = &'a mut dyn FnMut(Range<&[u8]>, Visitor) -> Result<Cached<()>>;
 
 impl Scan {
-    pub fn new(range: Range<&[u8]>, direction: Direction, version: Version) -> Self {
+    pub fn new(range: Range<&[u8]>, direction: Direction, version: Version, limit: Limit) -> Self {
         Self {
             rest: Key::from_slice(range.start)..Key::from_slice(range.end),
+            passed: 0,
+            limit,
             direction,
             version,
             wasted: 0,
@@ -53,68 +57,69 @@ impl Scan {
         self.direction
     }
 
+    pub fn limit(&self) -> Limit {
+        self.limit
+    }
+
     pub fn rest(&self) -> Range<&[u8]> {
         &self.rest.start[..]..&self.rest.end[..]
     }
 
-    /// Goes as far as it can without waiting.
+    /// Goes as far as it can without waiting. `rows` has all that it has found so far.
     pub fn run(
         &mut self,
         window: &mut Window,
         engine: &dyn Engine,
-        visit: Visitor,
+        rows: &mut Rows,
     ) -> Result<Progress> {
         let direction = self.direction;
-        self.run_over(
-            window,
-            &mut |range, visit| engine.scan_cached(range, direction, visit),
-            visit,
-        )
+        self.run_over(window, &mut |range, visit| engine.scan_cached(range, direction, visit), rows)
     }
 
-    /// Like [`Scan::run`], starting with `rows` that the engine found in [`Scan::rest`].
+    /// Like [`Scan::run`], starting with what the engine `fetched` in [`Scan::rest`].
     pub fn resume(
         &mut self,
         window: &mut Window,
         engine: &dyn Engine,
-        rows: &Rows,
-        visit: Visitor,
+        fetched: &Rows,
+        rows: &mut Rows,
     ) -> Result<Progress> {
         let direction = self.direction;
         let whole = self.rest.clone();
-        let last = rows.iter().last().filter(|_| rows.is_limited()).map(|(key, _)| key);
+        let last = fetched.last_key().filter(|_| fetched.is_limited());
         match (last, direction) {
             (Some(last), Direction::Forward) => set_to_successor(&mut self.rest.end, last),
             (Some(last), Direction::Reverse) => self.rest.start = last.into(),
             (None, _) => {}
         }
         let covered = self.rest.clone();
-        let mut rows = rows.iter().peekable();
+        let mut fetched = fetched.iter().peekable();
         let base: Base = &mut |range, visit| {
             let is_passed = |key: &[u8]| {
                 if direction == Direction::Forward { key < range.start } else { key >= range.end }
             };
-            while rows.next_if(|(key, _)| is_passed(key)).is_some() {}
-            while rows
+            while fetched.next_if(|(key, _)| is_passed(key)).is_some() {}
+            while fetched
                 .next_if(|(key, _)| range.contains(key))
                 .is_some_and(|(key, value)| visit(key, value).is_continue())
             {}
             Ok(Cached::Hit(()))
         };
-        let progress = self.run_over(window, base, visit)?;
+        let progress = self.run_over(window, base, rows)?;
         if progress == Progress::Stopped {
             return Ok(progress);
         }
+        self.passed = rows.len();
         self.rest = match direction {
             Direction::Forward => covered.end..whole.end,
             Direction::Reverse => whole.start..covered.start,
         };
-        self.run(window, engine, visit)
+        self.run(window, engine, rows)
     }
 
-    fn run_over(&mut self, window: &mut Window, base: Base, visit: Visitor) -> Result<Progress> {
+    fn run_over(&mut self, window: &mut Window, base: Base, rows: &mut Rows) -> Result<Progress> {
         let whole = self.rest.clone();
-        let progress = self.run_pieces(window, &whole.start..&whole.end, base, visit)?;
+        let progress = self.run_pieces(window, &whole.start..&whole.end, base, rows)?;
         if let Some(gap) = self.gap.take().filter(|gap| gap.start < gap.end) {
             window.learn_gap(&gap.start..&gap.end, self.version);
         }
@@ -126,16 +131,17 @@ impl Scan {
         window: &'a Window,
         mut ahead: Range<&'a [u8]>,
         base: Base,
-        visit: Visitor,
+        rows: &mut Rows,
     ) -> Result<Progress> {
         while ahead.start < ahead.end {
-            let mut merge = Merge { scan: self, cursors: SmallVec::new(), visit, stopped: false };
+            let mut merge = Merge { scan: self, cursors: SmallVec::new(), rows, stopped: false };
             let (piece, reaches_engine) = merge.open(window, ahead.clone());
             if reaches_engine
                 && base(piece.clone(), &mut |key, value| merge.on_engine_row(key, value))?
                     == Cached::Cold
             {
                 drop(merge);
+                self.pass(rows);
                 // Leave out of the slow read what is known to be hidden.
                 match self.direction {
                     Direction::Forward if &self.rest.start[..] < piece.start => {
@@ -157,13 +163,14 @@ impl Scan {
                 Direction::Reverse => ahead.end = piece.start,
             }
         }
-        self.note_gap(None);
+        self.note_gap(rows, None);
         Ok(Progress::Exhausted)
     }
 
-    /// Moves past a row.
-    fn pass(&mut self, key: &[u8]) {
-        self.note_gap(Some(key));
+    /// Moves past the rows found. Doing so for each would cost as much as finding it.
+    fn pass(&mut self, rows: &Rows) {
+        let is_new = std::mem::replace(&mut self.passed, rows.len()) < rows.len();
+        let Some(key) = rows.last_key().filter(|_| is_new) else { return };
         match self.direction {
             Direction::Forward => set_to_successor(&mut self.rest.start, key),
             Direction::Reverse => set_to(&mut self.rest.end, key),
@@ -171,10 +178,11 @@ impl Scan {
     }
 
     /// Notes that nothing lies between the last row and the `next`, if that was costly to find out.
-    fn note_gap(&mut self, next: Option<&[u8]>) {
+    fn note_gap(&mut self, rows: &Rows, next: Option<&[u8]>) {
         if std::mem::take(&mut self.wasted) < GAP_WASTE_MIN || self.gap.is_some() {
             return;
         }
+        self.pass(rows);
         let gap = self.gap.insert(self.rest.clone());
         match (next, self.direction) {
             (Some(next), Direction::Forward) => set_to(&mut gap.end, next),
@@ -185,11 +193,11 @@ impl Scan {
 }
 
 /// The scan of one piece.
-struct Merge<'s, 'w, 'v> {
+struct Merge<'s, 'w> {
     scan: &'s mut Scan,
     /// Newest segment first.
     cursors: SmallVec<[Cursor<'w>; 4]>,
-    visit: Visitor<'v>,
+    rows: &'s mut Rows,
     stopped: bool,
 }
 
@@ -200,7 +208,7 @@ struct Cursor<'w> {
     head: Option<(&'w [u8], Option<&'w [u8]>)>,
 }
 
-impl<'w> Merge<'_, 'w, '_> {
+impl<'w> Merge<'_, 'w> {
     /// Starts on the first piece of `range`. Returns it, and whether the engine shows through.
     fn open(&mut self, window: &'w Window, range: Range<&'w [u8]>) -> (Range<&'w [u8]>, bool) {
         let (direction, version) = (self.scan.direction, self.scan.version);
@@ -237,7 +245,8 @@ impl<'w> Merge<'_, 'w, '_> {
     }
 
     fn on_engine_row(&mut self, key: &[u8], value: &[u8]) -> ControlFlow<()> {
-        if self.emit_until(Some(key))? { ControlFlow::Continue(()) } else { self.emit(key, value) }
+        let is_decided = !self.cursors.is_empty() && self.emit_until(Some(key))?;
+        if is_decided { ControlFlow::Continue(()) } else { self.emit(key, value) }
     }
 
     /// Emits the segments' rows up to and including `last`, and says whether they decided `last`.
@@ -270,8 +279,10 @@ impl<'w> Merge<'_, 'w, '_> {
     }
 
     fn emit(&mut self, key: &[u8], value: &[u8]) -> ControlFlow<()> {
-        self.scan.pass(key);
-        let flow = (self.visit)(key, value);
+        if self.scan.wasted > 0 {
+            self.scan.note_gap(self.rows, Some(key));
+        }
+        let flow = self.rows.push(key, value, self.scan.limit);
         self.stopped = flow.is_break();
         flow
     }

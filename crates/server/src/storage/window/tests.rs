@@ -2,12 +2,11 @@
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::ControlFlow;
 use std::rc::Rc;
 
 use futures::executor::block_on;
 use futures::future::LocalBoxFuture;
-use ledgerline_engine::{Engine, Limit, ModelDisk, Operation, Timing};
+use ledgerline_engine::{Engine, Limit, ModelDisk, Operation, Rows, Timing};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -127,18 +126,15 @@ impl Fixture {
         rows: usize,
         version: usize,
     ) {
-        let mut found = Vec::new();
-        let mut visit = |key: &[u8], value: &[u8]| {
-            found.push((key.to_vec(), value.to_vec()));
-            if found.len() == rows { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-        };
-        let mut scan = Scan::new(&range.start..&range.end, direction, Version(version as u64));
-        let mut progress = scan.run(&mut self.window, &*self.engine, &mut visit).unwrap();
+        let (mut found, limit) = (Rows::default(), Limit { rows, bytes: usize::MAX });
+        let mut scan =
+            Scan::new(&range.start..&range.end, direction, Version(version as u64), limit);
+        let mut progress = scan.run(&mut self.window, &*self.engine, &mut found).unwrap();
         while progress == Progress::Cold {
             let fetched =
                 block_on(self.engine.scan(scan.rest(), direction, Limit { rows: 3, bytes: 100 }))
                     .unwrap();
-            progress = scan.resume(&mut self.window, &*self.engine, &fetched, &mut visit).unwrap();
+            progress = scan.resume(&mut self.window, &*self.engine, &fetched, &mut found).unwrap();
         }
         let mut expected: Vec<_> = self.history[version]
             .clone()
@@ -149,6 +145,7 @@ impl Fixture {
             expected.reverse();
         }
         expected.truncate(rows);
+        let found = Vec::from_iter(found.iter().map(|(key, value)| (key.to_vec(), value.to_vec())));
         assert_eq!(found, expected);
         assert_eq!(progress == Progress::Stopped, found.len() == rows);
     }
