@@ -1,14 +1,43 @@
-//! Kills and freezes each role's node, and pairs of nodes, and measures the pause.
+//! Kills, freezes and cuts off each role's machine, and pairs of machines, and measures the pause.
 
-use std::time::Duration;
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Result, ensure};
 use ledgerline_cli::local::{Plan, Signal};
-use ledgerline_protocol::status::Role::{self, *};
+use ledgerline_protocol::status::{
+    NodeClass,
+    Role::{self, *},
+    Status,
+};
+use tokio::time::{sleep, timeout};
 
-use crate::{job::Job, rig::Rig};
+use self::Fault::*;
+use crate::{
+    job::Job,
+    network::{Cut, Host, Network},
+    rig::Rig,
+};
 
-const TARGETS: &[&[Role]] = &[
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Fault {
+    Kill,
+    Freeze,
+    /// Each victim is cut off from everybody, clients too.
+    Isolate,
+    /// All that a victim sends is lost.
+    Mute,
+    /// All that is sent to a victim is lost.
+    Deafen,
+    /// The victims are cut off from the other machines, but not from each other or from clients.
+    Split,
+    /// Two victims cannot reach each other, and all else works.
+    Sever,
+}
+
+const EVERY_ROLE: &[&[Role]] = &[
     &[Log],
     &[Sequencer],
     &[Proxy],
@@ -23,65 +52,213 @@ const TARGETS: &[&[Role]] = &[
     &[Proxy, Log],
     &[Storage, Storage],
 ];
-/// How long a node stays away, and how long clients are watched after it is back.
-const OUTAGE: Duration = Duration::from_secs(3);
-const RETURN: Duration = Duration::from_secs(1);
+const SINGLES: &[&[Role]] = &[&[Log], &[Proxy], &[Controller], &[Storage]];
+const PAIRS: &[&[Role]] = &[&[Log, Log], &[Proxy, Log], &[Controller, Proxy], &[Controller, Log]];
+const LINKS: &[&[Role]] =
+    &[&[Proxy, Log], &[Controller, Proxy], &[Controller, Log], &[Log, Storage]];
+const CASES: &[(Fault, &[&[Role]])] = &[
+    (Kill, EVERY_ROLE),
+    (Freeze, EVERY_ROLE),
+    (Isolate, SINGLES),
+    (Isolate, PAIRS),
+    (Mute, SINGLES),
+    (Deafen, SINGLES),
+    (Split, &[&[Proxy], &[Storage], &[Proxy, Log], &[Controller, Proxy]]),
+    (Sever, LINKS),
+];
 
-pub async fn run(nodes: usize, bytes: u64, rate: f64) -> Result<()> {
-    let pipeline_nodes = ledgerline_server::pipeline_nodes_wanted(nodes);
-    let mut rig = Rig::start(|plan| Plan { nodes, pipeline_nodes, ..plan }).await?;
-    let job = Job::load(&rig, bytes).await?;
-    rig.settle().await;
+/// Clients are watched from this long before a fault, and so much longer than its aftermath.
+const MARGIN: Duration = Duration::from_millis(250);
+/// How long they are watched after the fault has ended: at least, and while roles move back.
+const RETURN: Duration = Duration::from_secs(1);
+const RETURN_MAX: Duration = Duration::from_secs(8);
+/// The p99 is back when it stays under twice what it was without faults, or the main job's limit.
+const P99_LIMIT: Duration = Duration::from_millis(25);
+const P99_WINDOW: Duration = Duration::from_millis(250);
+
+pub struct Layout {
+    pub nodes: usize,
+    pub pipeline_nodes: Option<usize>,
+    pub nodes_per_machine: usize,
+}
+
+struct Case {
+    name: String,
+    fault: Fault,
+    roles: &'static [Role],
+}
+
+pub async fn run(
+    layout: Layout,
+    bytes: u64,
+    rate: f64,
+    length: Duration,
+    is_wanted: impl Fn(&str) -> bool,
+) -> Result<()> {
+    let cases: Vec<_> = all_cases().filter(|case| is_wanted(&case.name)).collect();
+    ensure!(!cases.is_empty(), "no case has such a name");
+    let mut stage = Stage::build(layout, cases.iter().any(|case| case.fault > Freeze)).await?;
+    let job = Job::load(&stage.rig, bytes).await?;
+    stage.rig.settle().await;
     let scenario = async {
-        job.saves_for(5).await;
-        println!("without faults: {}", job.saves_for(5).await);
-        for (signal, name, target) in [(Signal::KILL, "kill", 150), (Signal::STOP, "freeze", 1000)]
-        {
-            let (mut gap, mut slowest) = (Duration::ZERO, Duration::ZERO);
-            for roles in TARGETS {
-                let victims = victims(&rig, roles).await;
-                let (saves, outcome) = job.saves_during(outage(&mut rig, &victims, signal)).await;
-                outcome?;
-                println!("{name} {:24} gap {:>6.0?}, {saves}", format!("{roles:?}"), saves.gap);
-                ensure!(saves.failed == 0, "errors reached the application");
-                (gap, slowest) = (gap.max(saves.gap), slowest.max(saves.slowest));
-            }
+        job.saves_for(3).await;
+        let calm = job.saves_for(3).await;
+        let p99_limit = P99_LIMIT.max(2 * calm.p99);
+        println!("without faults: {calm}. The p99 counts as back under {p99_limit:.0?}");
+        println!("{:31}     gap  slowest  p99 back  roles back  recoveries  saves/s", "");
+        let mut worst = BTreeMap::<Fault, (Duration, Duration)>::new();
+        for case in &cases {
+            let (gap, slowest) = stage.measure(&job, case, length, p99_limit).await?;
+            let worst = worst.entry(case.fault).or_default();
+            *worst = (worst.0.max(gap), worst.1.max(slowest));
+        }
+        for (fault, (gap, slowest)) in worst {
+            let target = if fault == Kill { 150 } else { 1000 };
             println!(
-                "{name}: longest gap {gap:.0?} (target {target} ms), \
-                 slowest save {slowest:.0?} (target {} ms)",
+                "{fault:?}: longest gap {gap:.0?} (target {target} ms), \
+                 slowest save {} ms (target {} ms)",
+                slowest.as_millis(),
                 3 * target
             );
         }
         Ok(())
     };
     job.during(rate, scenario).await?;
-    rig.settle().await;
-    rig.check().await
+    stage.rig.settle().await;
+    stage.rig.check().await
 }
 
-/// A different node for each role, once the cluster is at full strength.
-async fn victims(rig: &Rig, roles: &[Role]) -> Vec<usize> {
-    let nodes = rig.wait_for_full_strength().await.nodes;
-    let mut victims = Vec::new();
-    for role in roles {
-        let holders = nodes.iter().filter(|node| node.roles.contains(role));
-        let fresh = holders.filter(|node| !victims.contains(&rig.index_of(node)));
-        let plainest = fresh.min_by_key(|node| node.roles.len());
-        victims.extend(plainest.map(|node| rig.index_of(node)));
+fn all_cases() -> impl Iterator<Item = Case> {
+    CASES.iter().flat_map(|&(fault, targets)| {
+        targets.iter().map(move |&roles| {
+            let names: Vec<_> = roles.iter().map(|role| format!("{role:?}")).collect();
+            Case { name: format!("{fault:?}-{}.", names.join("+")).to_lowercase(), fault, roles }
+        })
+    })
+}
+
+struct Stage {
+    rig: Rig,
+    network: Option<Network>,
+}
+
+impl Stage {
+    async fn build(layout: Layout, needs_network: bool) -> Result<Self> {
+        let Layout { nodes, pipeline_nodes, nodes_per_machine } = layout;
+        let machines = nodes.div_ceil(nodes_per_machine);
+        let network = needs_network.then(|| Network::build(machines)).transpose()?;
+        let rig = Rig::start(|plan| Plan {
+            nodes,
+            pipeline_nodes: pipeline_nodes
+                .unwrap_or(ledgerline_server::pipeline_nodes_wanted(nodes)),
+            nodes_per_machine: Some(nodes_per_machine),
+            namespaces: network.iter().flat_map(Network::namespaces).collect(),
+            node_arguments: network.iter().map(|_| "--insecure".into()).collect(),
+            ..plan
+        });
+        Ok(Self { rig: rig.await?, network })
     }
-    victims
-}
 
-async fn outage(rig: &mut Rig, victims: &[usize], signal: Signal) -> Result<()> {
-    tokio::time::sleep(Duration::from_millis(200)).await;
-    victims.iter().for_each(|&victim| rig.node(victim).signal(signal));
-    tokio::time::sleep(OUTAGE).await;
-    for &victim in victims {
-        match signal {
-            Signal::KILL => rig.restart(victim).await?,
-            _ => rig.node(victim).signal(Signal::CONT),
+    /// Prints one case's row, and returns its longest gap and its slowest save.
+    async fn measure(
+        &mut self,
+        job: &Job,
+        case: &Case,
+        length: Duration,
+        p99_limit: Duration,
+    ) -> Result<(Duration, Duration)> {
+        let before = self.rig.wait_for_full_strength().await;
+        let victims = self.victims(&before, case.roles);
+        let outage = async {
+            sleep(MARGIN).await;
+            self.strike(case.fault, &victims)?;
+            sleep(length).await;
+            self.undo(case.fault, &victims).await?;
+            let undone = Instant::now();
+            let is_back = |now: &Status| roles_beside_storage(now) <= roles_beside_storage(&before);
+            let back = timeout(RETURN_MAX, self.rig.wait_for(is_back)).await;
+            let back = back.map_or("never".into(), |_| seconds(undone.elapsed()));
+            sleep(RETURN.saturating_sub(undone.elapsed()).max(2 * MARGIN)).await;
+            anyhow::Ok(back)
+        };
+        let (felt, roles_back) = job.felt_during(outage).await;
+        let (saves, after) = (felt.saves(), self.rig.status().await);
+        println!(
+            "{:31} {:>4} ms {:>5} ms {:>9} {:>11} {:>11} {:>8.0}",
+            case.name,
+            saves.gap.as_millis(),
+            saves.slowest.as_millis(),
+            seconds(felt.unsettled_for(p99_limit, P99_WINDOW).saturating_sub(MARGIN)),
+            roles_back?,
+            after.generation - before.generation,
+            saves.per_second,
+        );
+        ensure!(saves.failed == 0, "errors reached the application");
+        Ok((saves.gap, saves.slowest))
+    }
+
+    /// A different machine for each role, as far as there are any.
+    fn victims(&self, status: &Status, roles: &[Role]) -> Vec<usize> {
+        let machine = |node| self.rig.plan().machine_number(self.rig.index_of(node));
+        let mut victims = Vec::new();
+        for role in roles {
+            let holders = status.nodes.iter().filter(|node| node.roles.contains(role));
+            let fresh = holders.filter(|node| !victims.contains(&machine(node)));
+            victims.extend(fresh.min_by_key(|node| node.roles.len()).map(machine));
         }
+        victims
     }
-    tokio::time::sleep(RETURN).await;
-    Ok(())
+
+    fn nodes_on(&self, machines: &[usize]) -> Vec<usize> {
+        let plan = self.rig.plan();
+        (0..plan.nodes).filter(|&node| machines.contains(&plan.machine_number(node))).collect()
+    }
+
+    fn strike(&mut self, fault: Fault, victims: &[usize]) -> Result<()> {
+        if let Some(network) = self.network.as_ref().filter(|_| fault > Freeze) {
+            let links = network.hosts().flat_map(|from| network.hosts().map(move |to| (from, to)));
+            let cuts: Vec<_> = links.filter(|&link| is_cut(fault, victims, link)).collect();
+            return network.cut(&cuts);
+        }
+        let signal = if fault == Kill { Signal::KILL } else { Signal::STOP };
+        self.nodes_on(victims).into_iter().for_each(|node| self.rig.node(node).signal(signal));
+        Ok(())
+    }
+
+    async fn undo(&mut self, fault: Fault, victims: &[usize]) -> Result<()> {
+        if let Some(network) = self.network.as_ref().filter(|_| fault > Freeze) {
+            return network.cut(&[]);
+        }
+        for node in self.nodes_on(victims) {
+            match fault {
+                Kill => self.rig.restart(node).await?,
+                _ => self.rig.node(node).signal(Signal::CONT),
+            }
+        }
+        Ok(())
+    }
+}
+
+fn is_cut(fault: Fault, victims: &[usize], (from, to): Cut) -> bool {
+    let is_victim = |host| matches!(host, Host::Machine(machine) if victims.contains(&machine));
+    let (is_sender, is_receiver) = (is_victim(from), is_victim(to));
+    match fault {
+        Kill | Freeze => false,
+        Isolate => is_sender || is_receiver,
+        Mute => is_sender,
+        Deafen => is_receiver,
+        Split => is_sender != is_receiver && from != Host::Clients && to != Host::Clients,
+        Sever => is_sender && is_receiver,
+    }
+}
+
+/// How many nodes have both shards and a part in the commit pipeline.
+fn roles_beside_storage(status: &Status) -> usize {
+    let in_pipeline = |role: &Role| matches!(role, Log | Proxy | Resolver | Sequencer);
+    let stores = status.nodes.iter().filter(|node| node.info.class != NodeClass::Pipeline);
+    stores.filter(|node| node.roles.iter().any(in_pipeline)).count()
+}
+
+fn seconds(duration: Duration) -> String {
+    format!("{:.2} s", duration.as_secs_f64())
 }

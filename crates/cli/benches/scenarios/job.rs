@@ -29,6 +29,8 @@ pub struct Job<W = Quillbox> {
 /// The transactions that finished in some span of time.
 pub struct Felt {
     kinds: &'static [Kind],
+    /// The kind that stands for saves, unless all do.
+    counted: Option<usize>,
     samples: Vec<Sample>,
     span: Duration,
 }
@@ -124,13 +126,13 @@ impl<W: Workload + 'static> Job<W> {
         take();
         let began = Instant::now();
         let outcome = work.await;
-        (Felt { kinds: self.workload.kinds(), span: began.elapsed(), samples: take() }, outcome)
+        let (kinds, counted) = (self.workload.kinds(), self.workload.counted().map(|(k, _)| k));
+        (Felt { kinds, counted, span: began.elapsed(), samples: take() }, outcome)
     }
 
     pub async fn saves_during<T>(&self, work: impl Future<Output = T>) -> (Saves, T) {
         let (felt, outcome) = self.felt_during(work).await;
-        let counted = self.workload.counted().map(|(kind, _)| kind);
-        (felt.summary(|kind| counted.is_none_or(|counted| counted == kind)), outcome)
+        (felt.saves(), outcome)
     }
 
     pub async fn saves_for(&self, seconds: u64) -> Saves {
@@ -176,6 +178,28 @@ impl<W> Drop for Job<W> {
 impl Felt {
     pub fn of_all(&self) -> Saves {
         self.summary(|_| true)
+    }
+
+    pub fn saves(&self) -> Saves {
+        self.summary(|kind| self.is_save(kind))
+    }
+
+    /// The end of the last `window` in which the saves' p99 was above `limit`, from the start.
+    pub fn unsettled_for(&self, limit: Duration, window: Duration) -> Duration {
+        let saves = self.samples.iter().filter(|sample| self.is_save(sample.kind));
+        let start = self.samples.iter().map(|sample| sample.finished).min().unwrap_or_default();
+        let mut windows = std::collections::BTreeMap::<u32, (usize, usize)>::new();
+        for save in saves {
+            let number = (save.finished - start).div_duration_f64(window) as u32;
+            let (all, slow) = windows.entry(number).or_default();
+            (*all, *slow) = (*all + 1, *slow + usize::from(save.latency > limit));
+        }
+        let last = windows.into_iter().rfind(|(_, (all, slow))| 100 * slow > *all);
+        last.map_or(Duration::ZERO, |(number, _)| window * (number + 1))
+    }
+
+    fn is_save(&self, kind: usize) -> bool {
+        self.counted.is_none_or(|counted| counted == kind)
     }
 
     pub fn of_kind(&self, name: &str) -> Saves {

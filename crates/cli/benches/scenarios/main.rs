@@ -3,7 +3,8 @@
 //!     cargo bench -p ledgerline-cli --bench scenarios -- --help
 //!
 //! Each prints its figures beside their targets. A wrong answer, or replicas that differ, end it
-//! with an error. Data goes in a temporary folder, which `TMPDIR` chooses.
+//! with an error. Data goes in a temporary folder, which `TMPDIR` chooses. To compare with another
+//! build, name its `ledgerline` in `LEDGERLINE_PROGRAM`.
 #![allow(clippy::disallowed_methods, reason = "this runs on the real clock")]
 
 mod crowd;
@@ -15,10 +16,12 @@ mod lag;
 mod large_map;
 mod memory;
 mod moves;
+mod network;
 mod overload;
 mod rig;
 mod rolling;
 mod spread;
+mod starvation;
 
 use std::time::Duration;
 
@@ -28,8 +31,10 @@ use clap::{Parser, ValueEnum};
 
 #[derive(Clone, Copy, ValueEnum)]
 enum Scenario {
-    /// The pause when each role, and each two nodes, are killed or frozen under load
+    /// The pause when each role, and each two nodes, are killed, frozen or cut off under load
     Failover,
+    /// Nodes that get little of a processor: one or all, steadily or in spells
+    Starvation,
     /// The pause when each node in turn is stopped cleanly and started again, with TLS
     Rolling,
     /// How soon a new cluster spreads a bulk load, and whether it then leaves the data alone
@@ -67,10 +72,19 @@ struct Arguments {
     /// The size of the cluster, where the scenario leaves it open [default: 16 for failover, rolling, spread and crowd, else 5]
     #[arg(long)]
     nodes: Option<usize>,
+    /// In failover and starvation, only the cases whose names hold one of these
+    #[arg(long, value_delimiter = ',')]
+    cases: Vec<String>,
+    /// In failover, how many nodes hold no shards [default: as many as the roles need]
+    #[arg(long)]
+    pipeline_nodes: Option<usize>,
+    /// In failover, how many nodes fail together
+    #[arg(long, default_value = "1")]
+    nodes_per_machine: usize,
     /// How long the memory scenario keeps its server down
     #[arg(long, default_value = "5min")]
     outage: humantime::Duration,
-    /// How long the trouble lasts [default: 10s for hot, 1min for lag, 5min for overload]
+    /// How long the trouble lasts [default: 3s for failover, 10s for hot, 20s for starvation, 1min for lag, 5min for overload]
     #[arg(long)]
     length: Option<humantime::Duration>,
     /// In overload, how much work applications keep waiting before they shed the rest
@@ -86,8 +100,10 @@ struct Arguments {
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
-    let Arguments { scenario, data, rate, nodes, outage, length, backlog, visit, .. } =
-        Arguments::parse();
+    let arguments = Arguments::parse();
+    let Arguments { scenario, data, rate, nodes, outage, length, backlog, .. } = arguments;
+    let Arguments { cases, pipeline_nodes, nodes_per_machine, visit, .. } = arguments;
+    let is_wanted = |name: &str| cases.is_empty() || cases.iter().any(|part| name.contains(part));
     if let Some(cluster_file) = visit {
         return crowd::visit(&cluster_file).await;
     }
@@ -96,7 +112,13 @@ async fn main() -> Result<()> {
     let length = |seconds| length.map_or(Duration::from_secs(seconds), Into::into);
     let bytes = |megabytes| data.unwrap_or(ByteSize::mb(megabytes)).as_u64();
     match scenario {
-        Scenario::Failover => failover::run(nodes, bytes(325), rate).await,
+        Scenario::Failover => {
+            let layout = failover::Layout { nodes, pipeline_nodes, nodes_per_machine };
+            failover::run(layout, bytes(325), rate, length(3), is_wanted).await
+        }
+        Scenario::Starvation => {
+            starvation::run(few_nodes, bytes(100), rate, length(20), is_wanted).await
+        }
         Scenario::Rolling => rolling::run(nodes, bytes(325), rate).await,
         Scenario::Spread => spread::run(nodes, bytes(325), rate).await,
         Scenario::Growth => growth::run(bytes(325), rate).await,

@@ -24,7 +24,9 @@ pub struct Rig {
 impl Rig {
     pub async fn start(shape: impl FnOnce(Plan) -> Plan) -> Result<Self> {
         let dir = tempfile::tempdir()?;
-        let plan = Plan::for_test(env!("CARGO_BIN_EXE_ledgerline"), dir.path());
+        let program = std::env::var_os("LEDGERLINE_PROGRAM");
+        let program = program.unwrap_or(env!("CARGO_BIN_EXE_ledgerline").into());
+        let plan = Plan::for_test(program, dir.path());
         let plan = shape(Plan { memory_bytes: Some(1 << 30), ..plan });
         Ok(Self { cluster: LocalCluster::start(plan).await?, _dir: dir })
     }

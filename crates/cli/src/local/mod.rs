@@ -15,7 +15,7 @@ use ledgerline_runtime::{
     real::{self, CERTIFICATE_FILE, Tls},
 };
 pub use node::LocalNode;
-pub use plan::Plan;
+pub use plan::{Namespace, Plan};
 pub use rustix::process::Signal;
 use tokio::time::{sleep, timeout};
 
@@ -53,7 +53,7 @@ impl LocalCluster {
         let lock = lock(&plan)?;
         plan.check()?;
         // Were a port another cluster's, its node would be mistaken for ours.
-        for index in 0..plan.nodes {
+        for index in (0..plan.nodes).filter(|&index| plan.namespace(index).is_none()) {
             let address = plan.address(index).as_str().parse()?;
             resources::bind(address, || std::net::TcpListener::bind(address)).await?;
         }

@@ -16,14 +16,19 @@ const SEEDS_MAX: usize = 9;
 const NODE_MEMORY_BYTES_MIN: u64 = 64 << 20;
 const NODE_MEMORY_BYTES_MAX: u64 = 2 << 30;
 
-/// What a local cluster looks like. Each node counts as a machine of its own.
+/// What a local cluster looks like.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Plan {
     /// The `ledgerline` binary.
     pub program: PathBuf,
     pub dir: PathBuf,
     pub nodes: usize,
+    /// How many nodes in a row count as one machine, if more than one.
+    pub nodes_per_machine: Option<usize>,
     pub host: Ipv4Addr,
+    /// For each machine, a network to use instead of `host`.
+    #[serde(default)]
+    pub namespaces: Vec<Namespace>,
     pub base_port: u16,
     /// The first port for the nodes' metrics, if they are to serve them.
     pub metrics_base_port: Option<u16>,
@@ -36,13 +41,22 @@ pub struct Plan {
     pub node_arguments: Vec<String>,
 }
 
+/// A network namespace that somebody else has made, so that a machine can be cut off.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Namespace {
+    pub path: PathBuf,
+    pub host: Ipv4Addr,
+}
+
 impl Plan {
     pub fn new(program: impl Into<PathBuf>, dir: impl Into<PathBuf>) -> Self {
         Self {
             program: program.into(),
             dir: dir.into(),
             nodes: 5,
+            nodes_per_machine: None,
             host: Ipv4Addr::LOCALHOST,
+            namespaces: Vec::new(),
             base_port: 4500,
             metrics_base_port: None,
             pipeline_nodes: 0,
@@ -91,7 +105,16 @@ impl Plan {
     }
 
     pub fn address(&self, index: usize) -> Address {
-        Address::new(format!("{}:{}", self.host, usize::from(self.base_port) + index))
+        let host = self.namespace(index).map_or(self.host, |namespace| namespace.host);
+        Address::new(format!("{host}:{}", usize::from(self.base_port) + index))
+    }
+
+    pub(super) fn namespace(&self, index: usize) -> Option<&Namespace> {
+        self.namespaces.get(self.machine_number(index))
+    }
+
+    pub fn machine_number(&self, index: usize) -> usize {
+        index / self.nodes_per_machine.unwrap_or(1)
     }
 
     pub fn metrics_address(&self, index: usize) -> Option<String> {
@@ -99,7 +122,7 @@ impl Plan {
     }
 
     pub fn machine(&self, index: usize) -> Machine {
-        Machine::new(format!("node-{index}"))
+        Machine::new(format!("node-{}", self.machine_number(index)))
     }
 
     pub fn data_dir(&self, index: usize) -> PathBuf {
@@ -124,7 +147,8 @@ impl Plan {
     }
 
     pub(super) fn seeds(&self) -> Vec<Address> {
-        (0..self.nodes.min(SEEDS_MAX)).map(|index| self.address(index)).collect()
+        let firsts = (0..self.nodes).step_by(self.nodes_per_machine.unwrap_or(1));
+        firsts.take(SEEDS_MAX).map(|index| self.address(index)).collect()
     }
 
     /// The command that starts a node, program first.
@@ -141,8 +165,11 @@ impl Plan {
             ("--certificate", self.tls.then(|| text(self.certificate(Trust::Node)))),
         ];
         let flags = flags.into_iter().filter_map(|(flag, value)| Some([flag.into(), value?]));
-        let command = [text(self.program.clone()), "node".into()];
-        command.into_iter().chain(flags.flatten()).chain(self.node_arguments.clone()).collect()
+        let enter = self.namespace(index).into_iter().flat_map(|namespace| {
+            ["nsenter".into(), format!("--net={}", namespace.path.display())]
+        });
+        let command = enter.chain([text(self.program.clone()), "node".into()]);
+        command.chain(flags.flatten()).chain(self.node_arguments.clone()).collect()
     }
 
     fn node_memory_bytes(&self) -> u64 {
