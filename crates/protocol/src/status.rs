@@ -48,6 +48,8 @@ pub struct NodeReport {
     pub cpu: Duration,
     /// The share of the last fifth of a second for which the node's event loop was busy, from 0 to 1.
     pub busy: f32,
+    /// The share of the last second or two for which it wanted to run and was not let, from 0 to 1.
+    pub starved: f32,
     pub disk_free_bytes: u64,
     /// Why the disk cannot be written now, if it cannot.
     pub disk_error: Option<String>,

@@ -1,4 +1,4 @@
-use std::{sync::Arc, time::Duration};
+use std::{cell::Cell, sync::Arc, time::Duration};
 
 use ledgerline_protocol::{
     Address, GenerationId, Machine, Record, View,
@@ -27,6 +27,8 @@ pub struct Host {
     pub controller: Signal<Option<Address>>,
     /// The machines that an operator has declared lost since this generation began.
     pub lost: Signal<Vec<Machine>>,
+    /// As in [`ledgerline_protocol::status::NodeReport::starved`].
+    pub starved: Cell<f32>,
     /// Zero except in drills.
     pub storage_lag: Signal<Duration>,
 }

@@ -92,6 +92,8 @@ pub struct Orders {
     pub hold: Duration,
     /// How much silence beyond what is expected counts as a failure.
     pub patience: Duration,
+    /// How many needless recoveries there have been lately, for the next controller to know.
+    pub false_alarms: u32,
     /// Logs may forget every batch up to here.
     pub trim: BatchNumber,
     pub admission: Admission,
@@ -129,6 +131,10 @@ pub struct Complain {
     /// Commits go on, so a recovery is worth it only if it can do without the accused.
     pub merely_slow: bool,
 }
+
+/// To any node: whether all of these nodes answer it, within the patience.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reach(pub Vec<Address>);
 
 /// To the controller, from the distributor, a few times a second.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -61,6 +61,7 @@ requests! {
     8  Node     Call   control::Heartbeat => control::HeartbeatReply;
     9  Node     Call   control::Complain => ();
     10 Node     Call   control::ReportDistribution => control::Membership;
+    11 Node     Call   control::Reach => bool;
 
     20 Node     Call   coordinator::Consult => coordinator::Consulted;
 

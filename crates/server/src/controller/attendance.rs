@@ -11,9 +11,9 @@ use ledgerline_protocol::{
     messages::control::{Heartbeat, HeartbeatReply, Identify, Orders},
 };
 use ledgerline_rpc::Responder;
-use ledgerline_runtime::{Signal, probe, race};
+use ledgerline_runtime::{Signal, race};
 
-use super::{Controller, roster::Health};
+use super::{Controller, probation::Charge, roster::Health};
 
 const HOLD: Duration = Duration::from_millis(100);
 /// In a cluster this large, nodes that no commit waits for are heard from less often.
@@ -21,8 +21,6 @@ const LARGE_CLUSTER_NODES: usize = 64;
 const HOLD_LONG: Duration = Duration::from_secs(1);
 /// The last controller has already been given up by the coordinators, so it gets little patience.
 const PREDECESSOR_TIMEOUT: Duration = Duration::from_millis(30);
-/// A node that is accused of silence, but is well this long after, was only slow.
-const VERDICT_DELAY: Duration = Duration::from_millis(1500);
 const FALSE_ALARMS_TOLERATED: u32 = 2;
 const FALSE_ALARM_LASTS: Duration = Duration::from_secs(60);
 const PATIENCE_DOUBLINGS_MAX: u32 = 4;
@@ -51,18 +49,20 @@ impl Controller {
                 let patience = orders.patience;
                 responder.send(&HeartbeatReply { view: view.ok(), orders });
                 _ = this.host.runtime.patiently(patience, std::future::pending::<()>()).await;
-                "has gone silent"
+                ("has gone silent", Charge::Stuck)
             };
             let closed = async {
                 disconnected.wait_until(|closed| *closed).await;
-                "has closed its connection"
+                ("has closed its connection", Charge::Suspect)
             };
             let next = async {
                 beats.wait_until(|beats| *beats > beat).await;
                 None
             };
-            if let Some(how) = race(next, async { Some(race(closed, silent).await) }).await {
-                this.mark_down(&address, how);
+            if let Some((how, charge)) =
+                race(next, async { Some(race(closed, silent).await) }).await
+            {
+                this.mark_down(&address, how, charge);
             }
         });
     }
@@ -80,12 +80,17 @@ impl Controller {
             false => (HOLD_LONG, self.patience() + HOLD_LONG),
         };
         let admission = self.throttle.borrow().admission.clone();
-        Orders { hold, patience, trim: self.trim.get(), admission }
+        let false_alarms = self.false_alarms.get();
+        Orders { hold, patience, false_alarms, trim: self.trim.get(), admission }
     }
 
-    fn mark_down(&self, address: &Address, how: &str) {
+    fn mark_down(&self, address: &Address, how: &str, charge: Charge) {
         tracing::warn!(node = %address, "a node {how}");
-        self.roster.update(|roster| roster.mark_down(address, self.host.runtime.now()));
+        let now = self.host.runtime.now();
+        self.roster.update(|roster| {
+            roster.mark_down(address, now);
+            roster.charge(address, charge, now);
+        });
         self.stir();
     }
 
@@ -94,7 +99,8 @@ impl Controller {
         let Process { address, .. } = &process;
         let limit = match Some(address) == predecessor.as_ref() {
             true => PREDECESSOR_TIMEOUT,
-            false => self.patience(),
+            // It may have failed along with the predecessor, and so have had one patience already.
+            false => self.patience() / 2,
         };
         let identity =
             self.host.runtime.patiently(limit, self.host.rpc.call(address, &Identify)).await;
@@ -103,7 +109,7 @@ impl Controller {
             _ = self.host.runtime.patiently(limit, std::future::pending::<()>()).await;
         }
         if self.roster.read(|roster| roster.health(&process)) == Health::Unheard {
-            self.mark_down(address, "does not answer the new controller");
+            self.mark_down(address, "does not answer the new controller", Charge::Suspect);
         }
     }
 
@@ -113,31 +119,15 @@ impl Controller {
         self.host.settings.patience * (1 << doublings.min(PATIENCE_DOUBLINGS_MAX))
     }
 
-    /// Finds out later whether a recovery on account of `accused` was needless.
-    pub(super) fn review(self: &Rc<Self>, accused: Process) {
-        let this = self.clone();
-        self.tasks.spawn(async move {
-            this.host.runtime.sleep(VERDICT_DELAY.max(2 * this.patience())).await;
-            if this.roster.read(|roster| roster.health(&accused)) == Health::Up {
-                probe("controller: a false alarm");
-                this.false_alarm().await;
-            }
-        });
-    }
-
     /// A cluster so slow that it keeps losing controllers must grow patient too.
-    pub(super) fn inherit_patience(self: &Rc<Self>, patience: Duration) {
-        let doublings =
-            (patience.div_duration_f32(self.host.settings.patience) as u32).max(1).ilog2();
-        if doublings > 0 {
-            for _ in 0..FALSE_ALARMS_TOLERATED + doublings {
-                let this = self.clone();
-                self.tasks.spawn(async move { this.false_alarm().await });
-            }
+    pub(super) fn inherit_false_alarms(self: &Rc<Self>, count: u32) {
+        for _ in 0..count.min(FALSE_ALARMS_TOLERATED + PATIENCE_DOUBLINGS_MAX) {
+            let this = self.clone();
+            self.tasks.spawn(async move { this.false_alarm().await });
         }
     }
 
-    async fn false_alarm(&self) {
+    pub(super) async fn false_alarm(&self) {
         self.false_alarms.update(|count| count + 1);
         self.host.runtime.sleep(FALSE_ALARM_LASTS).await;
         self.false_alarms.update(|count| count - 1);

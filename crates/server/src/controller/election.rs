@@ -8,11 +8,15 @@ use ledgerline_protocol::{
     messages::coordinator::{Consulted, Question},
 };
 
-use super::quorum::{Deposed, Quorum};
+use super::{
+    quorum::{Deposed, Quorum},
+    roster::STARVED,
+};
 use crate::host::Host;
 
 /// Coordinators stand one after another, so that the first usually wins unopposed.
 const STAGGER: Duration = Duration::from_millis(8);
+const HANDICAP_OF_THE_STARVED: Duration = Duration::from_millis(200);
 const RETRY_DELAY: Duration = Duration::from_millis(40);
 const TIMEOUT_MIN: Duration = Duration::from_millis(600);
 pub const TIMEOUT_MAX: Duration = Duration::from_secs(10);
@@ -25,8 +29,10 @@ pub async fn win(host: &Host, mut highest: Ballot) -> (Ballot, Arc<Record>) {
         host.controller.wait_until(Option::is_none).await;
         let place = host.wait_for_record(|record| place_in_line(host, record)).await;
         let before = own_promise(host).await;
-        if place > 0 {
-            host.runtime.sleep(STAGGER * place).await;
+        let handicap = HANDICAP_OF_THE_STARVED * u32::from(host.starved.get() > STARVED);
+        let delay = STAGGER * place + handicap;
+        if !delay.is_zero() {
+            host.runtime.sleep(delay).await;
         }
         // A promise made meanwhile means that somebody else is standing.
         if let Some(promised) = own_promise(host).await.filter(|now| Some(*now) == before)

@@ -9,6 +9,7 @@ mod attendance;
 mod election;
 pub mod ending;
 mod placement;
+mod probation;
 mod quorum;
 mod recovery;
 mod roster;
@@ -17,6 +18,7 @@ mod status;
 pub mod tally;
 #[cfg(test)]
 mod tests;
+mod trial;
 mod upkeep;
 
 use std::{
@@ -42,7 +44,7 @@ use self::{
     attendance::Beats,
     placement::Placement,
     quorum::{Deposed, Quorum},
-    roster::{Health, Member, Roster},
+    roster::{Health, Member, Roster, STARVED},
 };
 use crate::host::Host;
 
@@ -141,7 +143,8 @@ impl Controller {
         for process in this.key_processes(&record) {
             this.tasks.spawn(this.clone().call_roll(process, predecessor.clone()));
         }
-        this.inherit_patience(orders.patience);
+        this.tasks.spawn(this.clone().hold_trials());
+        this.inherit_false_alarms(orders.false_alarms);
         this
     }
 
@@ -189,8 +192,8 @@ impl Controller {
     }
 
     fn placement(&self, record: &Record) -> Option<Placement> {
-        let now = self.host.runtime.now();
-        self.roster.read(|roster| Placement::choose(roster, record, self.host.address(), now))
+        let (own, patience, now) = (self.host.address(), self.patience(), self.host.runtime.now());
+        self.roster.read(|roster| Placement::choose(roster, record, own, patience, now))
     }
 
     fn key_processes(&self, record: &Record) -> BTreeSet<Process> {
@@ -236,7 +239,9 @@ impl Controller {
                 self.waiting_for.replace(Some("three machines to be coordinators".into()));
                 self.rest(&mut seen).await;
             } else if !depleted && let Some(cause) = self.cause_to_recover(&record) {
-                cause.accused.into_iter().for_each(|accused| self.review(accused));
+                if let Some(accused) = cause.accused {
+                    self.review(accused, cause.accuser);
+                }
                 self.recover(cause.reason).await.map_err(deposed)?;
             } else if self
                 .roster
@@ -347,6 +352,11 @@ impl Controller {
             < self.host.lost.read(|lost| coordinators.quorum(lost).1)
         {
             Some("it has lost touch with most coordinators")
+        } else if self.host.starved.get() > STARVED
+            && members().filter(|m| roster.is_thriving(m.process())).count()
+                >= coordinators.majority()
+        {
+            Some("it is starved of processor time")
         } else {
             None
         }

@@ -1,6 +1,9 @@
 //! Which nodes get which roles. Pure functions of the roster.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use ledgerline_protocol::{
     Address, Generation, Key, LogTeam, Machine, Process, Record, ResolverSeat, limits::COPIES,
@@ -9,9 +12,13 @@ use ledgerline_protocol::{
 use ledgerline_runtime::Instant;
 
 use super::{
-    roster::{BLAME_OF_A_FAULT, Member, Roster},
+    probation::BLAME_OF_A_FAULT,
+    roster::{Member, Roster},
     shape::Shape,
 };
+
+/// A node that is busy for more of its time with the proxy would not bear shards as well.
+const FRONT_LOAD_HEAVY: f32 = 0.25;
 
 #[derive(Clone, Debug)]
 pub struct Placement {
@@ -26,10 +33,11 @@ pub struct Placement {
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Flaws {
     pub unwelcome: usize,
-    full_logs: usize,
+    pub full_logs: usize,
     misshapen: usize,
     misclassed: usize,
     crowded: usize,
+    beside_shards: usize,
 }
 
 impl Placement {
@@ -43,6 +51,7 @@ impl Placement {
         roster: &Roster,
         record: &Record,
         controller: &Address,
+        patience: Duration,
         now: Instant,
     ) -> Option<Self> {
         let configuration = &record.configuration;
@@ -51,24 +60,27 @@ impl Placement {
         let mut casting = Casting::new(roster, controller, &incumbents);
         // With a margin, so that a log that made way for being full is not soon called back.
         let is_cramped = |m: &Member| m.report.disk_free_bytes < 2 * roster.disk_reserve_bytes;
-        let suspects = roster.suspect_machines(now);
-        let blame = |member: &Member| {
-            let Process { address, machine, .. } = member.process();
-            let shared = if suspects.contains(machine) { BLAME_OF_A_FAULT } else { 0 };
-            roster.blame_of(address, now).max(shared)
-        };
+        let blame = |member: &Member| roster.probations.blame_of(&member.process().address);
         let rank = |member: &Member, roles: usize| {
             let unwelcome = member.is_unwelcome(configuration);
             let class = member.info.class;
-            let unfit = (unwelcome, is_cramped(member), blame(member));
+            let unfit =
+                (unwelcome, is_cramped(member), member.is_overdue(patience, now), blame(member));
             (unfit, class == NodeClass::Storage, roles, class == NodeClass::Any)
         };
 
         let shape = Shape::wanted(roster, record);
+        // With one proxy, its sequencer and resolver are best on the same node: no hop at all.
+        let together = shape.proxies == 1;
+        // Logs have the first choice, for their disks, unless that node has much more to do.
+        let early = (together && has_heavy_front(roster, record))
+            .then(|| casting.cast(1, rank, |_| true))
+            .flatten();
         // Fewer teams are better than one that cannot work.
         let is_spare = |member: &Member| {
             !member.is_unwelcome(configuration)
                 && !is_cramped(member)
+                && !member.is_overdue(patience, now)
                 && blame(member) < BLAME_OF_A_FAULT
         };
         let mut teams: Vec<LogTeam> = Vec::new();
@@ -87,9 +99,7 @@ impl Placement {
             }
         }
 
-        let proxies = casting.cast(shape.proxies, rank, |_| true)?;
-        // With one proxy, its sequencer and resolver are best on the same node: no hop at all.
-        let together = shape.proxies == 1;
+        let proxies = early.or_else(|| casting.cast(shape.proxies, rank, |_| true))?;
         let resolvers = match together && shape.resolvers == 1 {
             true => proxies.clone(),
             false => casting.cast(shape.resolvers, rank, |_| true)?,
@@ -128,12 +138,29 @@ impl Placement {
                 + shape.teams.abs_diff(self.teams.len()),
             misclassed: members().filter(|member| member.info.class == NodeClass::Storage).count(),
             crowded: roles.values().map(|count| count - 1).sum(),
+            beside_shards: members().filter(|member| member.info.class == NodeClass::Any).count(),
         }
+    }
+
+    /// Every process with a role.
+    pub fn processes(&self) -> BTreeSet<&Process> {
+        let resolvers = self.resolvers.iter().map(|seat| &seat.process);
+        let logs = self.teams.iter().flatten();
+        logs.chain(&self.proxies).chain(resolvers).chain([&self.sequencer]).collect()
     }
 
     pub fn has_log_at(&self, address: &Address) -> bool {
         self.teams.iter().flatten().any(|log| log.address == *address)
     }
+}
+
+/// Whether the proxy's node, with its sequencer and resolver, has more to do than a log.
+fn has_heavy_front(roster: &Roster, record: &Record) -> bool {
+    let load = |process: &Process| roster.get(&process.address).map_or(0.0, |m| m.recent_load);
+    record.generation.as_ref().is_some_and(|generation| {
+        let logs = generation.logs.teams.iter().flatten().map(load);
+        load(&generation.proxies[0]) > logs.fold(1.0, f32::min).max(FRONT_LOAD_HEAVY)
+    })
 }
 
 /// The nodes that are up, each with the number of roles that it has been given so far.
@@ -147,6 +174,7 @@ impl<'a> Casting<'a> {
     fn new(roster: &'a Roster, controller: &Address, incumbents: &BTreeSet<&Process>) -> Self {
         let mut members: Vec<_> = roster.up().collect();
         let is_controller = |member: &Member| member.process().address == *controller;
+        members.sort_by(|a, b| a.recent_load.total_cmp(&b.recent_load));
         members.sort_by_key(|m| (is_controller(m), !incumbents.contains(m.process())));
         let mut seen = BTreeMap::<_, usize>::new();
         let place = |member: &'a Member| {

@@ -25,8 +25,8 @@ use super::{
     Controller,
     ending::{self, Ending, Testimonies},
     placement::{self, Placement},
+    probation::Charge,
     quorum::Deposed,
-    roster::BLAME_OF_A_FAULT,
 };
 
 const RESEAL_DELAY: Duration = Duration::from_millis(50);
@@ -87,7 +87,7 @@ impl Controller {
                     tracing::warn!(%node, fault, "an attempt to recover has failed");
                     self.waiting_for.replace(Some(format!("a recovery, but {node} {fault}")));
                     let now = self.host.runtime.now();
-                    self.roster.update(|roster| roster.blame(&node, BLAME_OF_A_FAULT, now));
+                    self.roster.update(|roster| roster.charge(&node, Charge::Stuck, now));
                     self.host.runtime.sleep(ATTEMPT_DELAY * patiences).await;
                     patiences = ATTEMPT_PATIENCES_MAX.min(patiences * 2);
                 }

@@ -6,26 +6,27 @@ use std::{
 };
 
 use ledgerline_protocol::{
-    Address, Configuration, Machine, Mark, Process,
+    Address, Configuration, Mark, Process,
     messages::control::Heartbeat,
     status::{NodeInfo, NodeReport},
 };
 use ledgerline_runtime::Instant;
 
-/// How long a fault counts against a node when roles are placed.
-const BLAME_LASTS: Duration = Duration::from_secs(60);
-/// How long the other nodes of its machine share it. They may be dead too, and not found out yet.
-const SUSPICION_LASTS: Duration = Duration::from_secs(5);
+use super::probation::{Charge, Probations};
+
 const LOAD_PERIOD: Duration = Duration::from_secs(30);
-/// What a node gets for failing. One that accuses another gets half, in case it is at fault itself.
-pub const BLAME_OF_A_FAULT: u32 = 2;
+/// A node's recent load is averaged over about this long, so a pause in commits hardly shows in it.
+const LOAD_RECENT: Duration = Duration::from_secs(3);
+/// A node is starved if it is kept from running for more of its time, and fed below the other share.
+pub const STARVED: f32 = 0.25;
+const FED: f32 = 0.05;
 
 #[derive(Default)]
 pub struct Roster {
     members: BTreeMap<Address, Member>,
     /// Not heard from, and found dead when asked.
     absent: BTreeSet<Address>,
-    blame: BTreeMap<Address, (u32, Instant)>,
+    pub probations: Probations,
     /// When a node last came or went.
     pub last_change: Instant,
     /// A log with less than this free stops all but clears and system transactions.
@@ -37,8 +38,12 @@ pub struct Member {
     pub report: NodeReport,
     pub leaving: bool,
     pub heard: Instant,
+    /// The longest that its last heartbeat was held.
+    hold: Duration,
     pub down_since: Option<Instant>,
     pub load: LoadAverage,
+    /// How busy it has been in the last few seconds, whatever the generation.
+    pub recent_load: f32,
 }
 
 /// How busy a node has been, over the last whole period in this generation.
@@ -77,6 +82,15 @@ impl Member {
         self.down_since.is_none()
     }
 
+    /// It has not been given up yet, but may be soon.
+    pub fn is_overdue(&self, patience: Duration, now: Instant) -> bool {
+        now - self.heard > self.hold + patience / 3
+    }
+
+    pub fn is_starved(&self) -> bool {
+        self.report.starved > STARVED
+    }
+
     pub fn process(&self) -> &Process {
         &self.info.process
     }
@@ -97,12 +111,20 @@ impl Roster {
 
     /// Takes in a heartbeat, and says whether it brought news that somebody should act on.
     pub fn hear(&mut self, heartbeat: Heartbeat, now: Instant) -> bool {
-        let Heartbeat { info, report, leaving, .. } = heartbeat;
+        let Heartbeat { info, report, leaving, hold, .. } = heartbeat;
         let address = info.process.address.clone();
         let old = self.members.get(&address).filter(|old| old.is_up() && old.info == info);
         let mut load = old.map(|old| old.load).unwrap_or_default();
         load.add(report.busy, now);
-        let new = Member { info, report, leaving, heard: now, down_since: None, load };
+        let recent_load = old.map_or(report.busy, |old| {
+            let weight = (now - old.heard).div_duration_f32(LOAD_RECENT).min(1.0);
+            old.recent_load + (report.busy - old.recent_load) * weight
+        });
+        let new =
+            Member { info, report, leaving, heard: now, hold, down_since: None, load, recent_load };
+        if new.is_starved() {
+            self.probations.charge(&address, Charge::Starved, now);
+        }
         if old.is_none() {
             self.last_change = now;
         }
@@ -146,25 +168,26 @@ impl Roster {
         }
     }
 
-    pub fn blame(&mut self, address: &Address, weight: u32, now: Instant) {
-        let total = self.blame_of(address, now) + weight;
-        self.blame.insert(address.clone(), (total, now));
+    /// The machine's other nodes are suspected too. They may be in the same trouble, undiscovered.
+    pub fn charge(&mut self, address: &Address, charge: Charge, now: Instant) {
+        self.probations.charge(address, charge, now);
+        let Some(machine) = self.members.get(address).map(|m| &m.process().machine) else { return };
+        for (other, member) in &self.members {
+            if member.process().machine == *machine && other != address && charge > Charge::Accuser
+            {
+                self.probations.charge(other, Charge::Suspect, now);
+            }
+        }
     }
 
-    pub fn blame_of(&self, address: &Address, now: Instant) -> u32 {
-        let recent = self.blame.get(address).filter(|(_, when)| now - *when < BLAME_LASTS);
-        recent.map_or(0, |(weight, _)| *weight)
+    pub fn is_trusted(&self, process: &Process) -> bool {
+        self.probations.blame_of(&process.address) == 0
     }
 
-    /// The machines on which a node has just gone down, or been found at fault.
-    pub fn suspect_machines(&self, now: Instant) -> BTreeSet<&Machine> {
-        let is_trouble = |member: &&Member| {
-            let blame = self.blame.get(&member.process().address);
-            let fault = blame.filter(|(weight, _)| *weight >= BLAME_OF_A_FAULT);
-            let last = member.down_since.max(fault.map(|(_, when)| *when));
-            last.is_some_and(|when| now - when < SUSPICION_LASTS)
-        };
-        self.members().filter(is_trouble).map(|member| &member.process().machine).collect()
+    /// Whether the process could relieve a starved one. When all starve, some merely show it later.
+    pub fn is_thriving(&self, process: &Process) -> bool {
+        self.is_trusted(process)
+            && self.get(&process.address).is_some_and(|m| m.report.starved < FED)
     }
 
     pub fn highest_watermark(&self) -> Mark {

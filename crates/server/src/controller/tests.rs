@@ -13,7 +13,10 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::Instant;
 
-use super::{ending, placement::Placement, roster::Roster, shape::Shape, upkeep::configured};
+use super::{
+    ending, placement::Placement, probation::Charge, roster::Roster, shape::Shape,
+    upkeep::configured,
+};
 
 fn process(node: u64, machine: u64) -> Process {
     let (address, machine) = (format!("n{node:02}:1"), format!("m{machine}"));
@@ -91,7 +94,11 @@ fn record(configuration: Configuration) -> Record {
 }
 
 fn place(roster: &Roster, configuration: Configuration) -> Option<Placement> {
-    Placement::choose(roster, &record(configuration), &process(0, 0).address, Instant::default())
+    place_at(roster, &record(configuration), Instant::default())
+}
+
+fn place_at(roster: &Roster, record: &Record, now: Instant) -> Option<Placement> {
+    Placement::choose(roster, record, &process(0, 0).address, Duration::from_millis(400), now)
 }
 
 #[test]
@@ -111,8 +118,35 @@ fn every_team_spans_three_machines_and_no_log_is_in_two() {
 fn a_blamed_node_is_avoided() {
     let mut roster = roster(5, 5);
     let log = place(&roster, Configuration::default()).unwrap().teams[0][0].address.clone();
-    roster.blame(&log, 2, Instant::default());
+    roster.charge(&log, Charge::Stuck, Instant::default());
     assert!(!place(&roster, Configuration::default()).unwrap().has_log_at(&log));
+}
+
+#[test]
+fn a_node_that_is_falling_silent_is_avoided_before_it_is_given_up() {
+    let (mut roster, now) = (roster(5, 5), Instant(Duration::from_millis(300)));
+    let log = place(&roster, Configuration::default()).unwrap().teams[0][0].clone();
+    for other in (0..5).map(|node| process(node, node)).filter(|other| *other != log) {
+        roster.hear(heartbeat(other, NodeClass::Any), now);
+    }
+    let placement = place_at(&roster, &record(Configuration::default()), now).unwrap();
+    assert!(!placement.processes().contains(&log));
+}
+
+#[test]
+fn roles_go_to_the_idlest_storage_node_and_come_back_from_it() {
+    let (mut roster, record) = (Roster::default(), record(Configuration::default()));
+    for node in 0..8 {
+        let class = if node < 4 { NodeClass::Pipeline } else { NodeClass::Any };
+        let mut heartbeat = heartbeat(process(node, node), class);
+        heartbeat.report.busy = if node == 6 { 0.3 } else { 0.6 };
+        roster.hear(heartbeat, Instant::default());
+    }
+    let whole = place_at(&roster, &record, Instant::default()).unwrap();
+    roster.charge(&process(1, 1).address, Charge::Stuck, Instant::default());
+    let makeshift = place_at(&roster, &record, Instant::default()).unwrap();
+    assert!(makeshift.processes().contains(&process(6, 6)));
+    assert!(whole.flaws(&roster, &record) < makeshift.flaws(&roster, &record));
 }
 
 #[test]

@@ -3,14 +3,16 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use ledgerline_protocol::{
-    Configuration, Coordinators, Generation, Process, Record, limits::COPIES,
+    Address, Configuration, Coordinators, Generation, Process, Record, limits::COPIES,
     messages::control::Configure, status::NodeClass,
 };
+use ledgerline_runtime::probe;
 
 use super::{
     Controller,
     placement::Placement,
-    roster::{BLAME_OF_A_FAULT, Health, Member, Roster},
+    probation::Charge,
+    roster::{Health, Member, Roster},
 };
 
 /// A cluster that is starting or growing is left to settle before its roles are tidied.
@@ -25,19 +27,23 @@ pub struct Cause {
     pub reason: String,
     /// Set if this rests on a timeout, and so may be a false alarm.
     pub accused: Option<Process>,
+    pub accuser: Option<Address>,
+}
+
+impl Cause {
+    fn certain(reason: impl Into<String>) -> Self {
+        Self { reason: reason.into(), accused: None, accuser: None }
+    }
 }
 
 impl Controller {
     pub(super) fn cause_to_recover(&self, record: &Record) -> Option<Cause> {
         let Some(generation) = &record.generation else {
-            return Some(Cause { reason: "the cluster is new".into(), accused: None });
+            return Some(Cause::certain("the cluster is new"));
         };
         let failure = self.roster.read(|roster| failure(roster, generation));
         let complaint = self.complaint(record, generation, failure.is_none());
-        failure.or(complaint).or_else(|| {
-            let reason = self.improvement(record, generation)?.into();
-            Some(Cause { reason, accused: None })
-        })
+        failure.or(complaint).or_else(|| self.improvement(record, generation).map(Cause::certain))
     }
 
     fn complaint(&self, record: &Record, generation: &Generation, heed: bool) -> Option<Cause> {
@@ -45,10 +51,11 @@ impl Controller {
             self.complaint.take().filter(|c| heed && c.generation == generation.id())?;
         let now = self.host.runtime.now();
         // A broken link is avoided by doing without either end.
-        self.roster.update(|roster| {
-            roster.blame(&complaint.accused, BLAME_OF_A_FAULT, now);
-            if !complaint.merely_slow {
-                roster.blame(&complaint.accuser, BLAME_OF_A_FAULT / 2, now);
+        self.roster.update(|roster| match complaint.merely_slow {
+            true => roster.charge(&complaint.accused, Charge::Slow, now),
+            false => {
+                roster.charge(&complaint.accused, Charge::Stuck, now);
+                roster.charge(&complaint.accuser, Charge::Accuser, now);
             }
         });
         if complaint.merely_slow && self.placement(record)?.has_log_at(&complaint.accused) {
@@ -58,6 +65,7 @@ impl Controller {
         Some(Cause {
             reason: format!("{} {}", complaint.accused, complaint.offence),
             accused: accused.filter(|_| !complaint.merely_slow).cloned(),
+            accuser: Some(complaint.accuser),
         })
     }
 
@@ -67,11 +75,19 @@ impl Controller {
             if generation.processes().any(|process| roster.health(process) != Health::Up) {
                 return None;
             }
-            let old = Placement::of(generation).flaws(roster, record);
-            let new = better.flaws(roster, record);
+            let current = Placement::of(generation);
+            let (old, new) = (current.flaws(roster, record), better.flaws(roster, record));
+            let (before, after) = (current.processes(), better.processes());
+            let is_risky = after.difference(&before).any(|process| !roster.is_trusted(process));
+            let is_starved = |p: &&Process| roster.get(&p.address).is_some_and(Member::is_starved);
             if new.unwelcome < old.unwelcome {
                 Some("a node with a role is leaving or excluded")
-            } else if now - roster.last_change < SETTLE {
+            } else if before.iter().any(is_starved) && after.iter().all(|p| roster.is_thriving(p)) {
+                probe("controller: moving roles off a starved node");
+                Some("a node with a role is starved of processor time")
+            } else if now - roster.last_change < SETTLE
+                || is_risky && new.full_logs >= old.full_logs
+            {
                 None
             } else if new < old {
                 Some("the roles can be placed better")
@@ -137,14 +153,11 @@ impl Controller {
 fn failure(roster: &Roster, generation: &Generation) -> Option<Cause> {
     if let Some(gone) = generation.processes().find(|p| roster.health(p) == Health::Gone) {
         let reason = format!("{} is down or has restarted", gone.address);
-        return Some(Cause { reason, accused: Some(gone.clone()) });
+        return Some(Cause { reason, accused: Some(gone.clone()), accuser: None });
     }
     generation.logs.teams.iter().flatten().find_map(|log| {
         let error = roster.get(&log.address)?.report.disk_error.as_ref()?;
-        Some(Cause {
-            reason: format!("{} cannot use its disk: {error}", log.address),
-            accused: None,
-        })
+        Some(Cause::certain(format!("{} cannot use its disk: {error}", log.address)))
     })
 }
 

@@ -5,16 +5,19 @@
 
 use std::{collections::BTreeSet, rc::Rc, sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use ledgerline_protocol::{
     Address, Record,
-    messages::control::{FindController, Heartbeat, HeartbeatReply, Learn, Sighting},
+    messages::control::{
+        FindController, Heartbeat, HeartbeatReply, Identify, Learn, Reach, Sighting,
+    },
     status::{NodeClass, NodeReport},
 };
 use ledgerline_rpc::RpcError;
 use ledgerline_runtime::race;
 
 use super::Node;
+use crate::host::Host;
 
 /// How long a node that is not the controller keeps a seeker waiting, in case it becomes it.
 const SIGHTING_HOLD: Duration = Duration::from_secs(1);
@@ -131,6 +134,12 @@ impl Node {
         }
     }
 
+    pub(super) async fn on_reach(&self, Reach(others): Reach) -> bool {
+        let Host { rpc, runtime, orders, .. } = &*self.host;
+        let answers = try_join_all(others.iter().map(|other| rpc.call(other, &Identify)));
+        matches!(runtime.timeout(orders.read(|orders| orders.patience), answers).await, Ok(Ok(_)))
+    }
+
     /// Ends when the controller fails or falls silent.
     async fn follow(&self, controller: &Address) {
         let (host, peer) = (&self.host, self.host.rpc.peer(controller));
@@ -171,6 +180,7 @@ impl Node {
         NodeReport {
             cpu: self.host.runtime.usage().cpu,
             busy: self.busy(),
+            starved: self.host.starved.get(),
             disk_free_bytes: self.disk.free_bytes(),
             disk_error: self.log.disk_error().or_else(|| self.storage.disk_error()),
             voting: self.coordinator.voting(),

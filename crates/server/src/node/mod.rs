@@ -5,6 +5,7 @@ mod membership;
 mod observation;
 mod pipeline;
 mod router;
+mod starvation;
 
 use std::{cell::Cell, io, rc::Rc, sync::Arc, time::Duration};
 
@@ -162,6 +163,7 @@ pub async fn run(
         });
         tasks.spawn(node.clone().accept(listener));
         tasks.spawn(node.clone().stay_member());
+        tasks.spawn(starvation::watch(node.host.clone()));
         tasks.spawn(node.clone().keep_seeds_informed());
         tasks.spawn(node.clone().follow_generations());
         tasks.spawn(node.clone().distribute_when_named(database));
@@ -202,6 +204,7 @@ fn new_host(rpc: Rpc, info: NodeInfo, settings: Settings, storage_lag: Signal<Du
     let orders = Orders {
         hold: Duration::ZERO,
         patience: settings.patience,
+        false_alarms: 0,
         trim: BatchNumber(0),
         admission: Admission::default(),
     };
@@ -215,6 +218,7 @@ fn new_host(rpc: Rpc, info: NodeInfo, settings: Settings, storage_lag: Signal<Du
         orders: Signal::new(orders),
         controller: Signal::default(),
         lost: Signal::default(),
+        starved: Cell::default(),
         storage_lag,
     }
 }

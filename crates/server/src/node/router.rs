@@ -9,7 +9,7 @@ use ledgerline_protocol::{
         Request,
         control::{
             Complain, Configure, DeclareLost, FindController, FollowView, GetStatus, Heartbeat,
-            Identify, Identity, Learn, ReportDistribution,
+            Identify, Identity, Learn, Reach, ReportDistribution,
         },
         coordinator::Consult,
         proxy::{Abort, Commit, CommitOutcome, GetReadVersion, Refusal, ResolveCommits},
@@ -131,6 +131,9 @@ impl Node {
             }),
             FindController::TAG => incoming.call().map(|(ask, reply)| {
                 self.tasks.spawn(async move { reply.send(&this.on_find_controller(ask).await) })
+            }),
+            Reach::TAG => incoming.call().map(|(ask, reply)| {
+                self.tasks.spawn(async move { reply.send(&this.on_reach(ask).await) })
             }),
             Identify::TAG => incoming.call().map(|(Identify, reply)| {
                 reply.send(&Identity { info: host.info.clone(), record: host.record() })

@@ -1,0 +1,70 @@
+//! Noticing that this process is kept from running: by a quota, other programs, or its host.
+//!
+//! Stalls that are each shorter than the patience pass every failure detector, and can still take
+//! most of a role's time. The node itself sees them, as timers that ring late although it was not
+//! working. One stall alone, however long, is no starvation: the controller knows of that.
+
+use std::{collections::VecDeque, rc::Rc, time::Duration};
+
+use crate::host::Host;
+
+/// Timers are late by less than this on any busy machine.
+const STALL_MIN: Duration = Duration::from_millis(15);
+const NAPS_REMEMBERED: usize = 20;
+const NAP_LONGEST_MIN: Duration = Duration::from_millis(100);
+
+pub async fn watch(host: Rc<Host>) {
+    let (runtime, mut naps) = (&host.runtime, Naps::default());
+    loop {
+        // Of no fixed length, or they would keep step with a quota's period and never be late.
+        let longest = host.orders.read(|orders| orders.hold).max(NAP_LONGEST_MIN);
+        let nap = longest.mul_f64(0.1 + 0.9 * runtime.random_fraction());
+        let (start, cpu) = (runtime.now(), runtime.usage().cpu);
+        runtime.sleep(nap).await;
+        let (late, worked) = (runtime.now() - (start + nap), runtime.usage().cpu - cpu);
+        naps.add(nap, late.saturating_sub(worked));
+        host.starved.set(naps.share_stalled());
+    }
+}
+
+/// The last few, each with the stall that followed it.
+#[derive(Default)]
+struct Naps(VecDeque<(Duration, Duration)>);
+
+impl Naps {
+    fn add(&mut self, nap: Duration, stall: Duration) {
+        if self.0.len() == NAPS_REMEMBERED {
+            self.0.pop_front();
+        }
+        self.0.push_back((nap, if stall < STALL_MIN { Duration::ZERO } else { stall }));
+    }
+
+    fn share_stalled(&self) -> f32 {
+        let stalls = self.0.iter().map(|&(_, stall)| stall);
+        let stalled = stalls.clone().sum::<Duration>() - stalls.max().unwrap_or_default();
+        let napped: Duration = self.0.iter().map(|&(nap, _)| nap).sum();
+        // A few naps prove little.
+        stalled.div_duration_f32(stalled + napped.max(Duration::from_secs(1)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn share_after(stalls: impl IntoIterator<Item = u64>) -> f32 {
+        let mut naps = Naps::default();
+        for stall in stalls {
+            naps.add(Duration::from_millis(50), Duration::from_millis(stall));
+        }
+        naps.share_stalled()
+    }
+
+    #[test]
+    fn only_repeated_and_recent_stalls_count() {
+        assert_eq!(share_after([0, 0, 60_000, 0]), 0.0);
+        assert_eq!(share_after([10; 30]), 0.0);
+        assert!(share_after([50; 30]) > 0.45);
+        assert_eq!(share_after([50; 30].into_iter().chain([0; 20])), 0.0);
+    }
+}
