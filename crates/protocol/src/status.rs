@@ -48,8 +48,7 @@ pub struct NodeReport {
     pub cpu: Duration,
     /// The share of the last fifth of a second for which the node's event loop was busy, from 0 to 1.
     pub busy: f32,
-    /// The share of the last second or two for which it wanted to run and was not let, from 0 to 1.
-    pub starved: f32,
+    pub starvation: Starvation,
     pub disk_free_bytes: u64,
     /// Why the disk cannot be written now, if it cannot.
     pub disk_error: Option<String>,
@@ -61,6 +60,25 @@ pub struct NodeReport {
     pub commit_wait: Duration,
     pub storage: Option<StorageReport>,
     pub resolver: Option<ResolverReport>,
+}
+
+/// How much a node is kept from running.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Starvation {
+    /// Of the last second or two, from 0 to 1.
+    pub share: f32,
+    /// The longest stall of late, if the node has been starved of late.
+    pub stall: Duration,
+}
+
+impl Starvation {
+    pub fn is_severe(&self) -> bool {
+        self.share > 0.25
+    }
+
+    pub fn is_negligible(&self) -> bool {
+        self.share < 0.05
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use ledgerline_protocol::{
         control::Orders,
         coordinator::{Consult, Question},
     },
-    status::NodeInfo,
+    status::{NodeInfo, Starvation},
 };
 use ledgerline_rpc::Rpc;
 use ledgerline_runtime::{Runtime, Signal};
@@ -27,8 +27,7 @@ pub struct Host {
     pub controller: Signal<Option<Address>>,
     /// The machines that an operator has declared lost since this generation began.
     pub lost: Signal<Vec<Machine>>,
-    /// As in [`ledgerline_protocol::status::NodeReport::starved`].
-    pub starved: Cell<f32>,
+    pub starvation: Cell<Starvation>,
     /// Zero except in drills.
     pub storage_lag: Signal<Duration>,
 }

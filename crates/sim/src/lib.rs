@@ -13,12 +13,14 @@
 //! - `incidents`: short staged stories, as tests.
 //! - `bad_blocks`: one in which all replicas are damaged at once.
 //! - `dead_owner`: one in which a storage server dies, and no other can take its place.
+//! - `famine`: one in which machines are starved of processor time for minutes.
 
 mod audit;
 mod bad_blocks;
 mod clients;
 mod cluster;
 mod dead_owner;
+mod famine;
 mod faults;
 mod ghost;
 #[cfg(test)]
@@ -37,6 +39,7 @@ mod world;
 
 pub use bad_blocks::run_with_bad_blocks;
 pub use dead_owner::run_with_dead_owner;
+pub use famine::run_with_famine;
 pub use run::{Report, run_seed, scenario_of};
 pub use scale::run_at_scale;
 pub use sweep::{Summary, sweep};

@@ -4,7 +4,7 @@ use std::{
     time::{SystemTime, UNIX_EPOCH},
 };
 
-use ledgerline_sim::{run_at_scale, run_seed, run_with_bad_blocks, run_with_dead_owner, sweep};
+use ledgerline_sim::{run_at_scale, run_seed, run_with_bad_blocks, run_with_dead_owner, run_with_famine, sweep};
 
 const SEEDS_PER_CORE: u64 = 100;
 
@@ -53,6 +53,13 @@ fn a_different_bad_block_on_every_node_loses_nothing() {
 fn a_dead_owner_without_a_successor_does_not_pin_the_logs() {
     for seed in 0..15 {
         assert_eq!(run_with_dead_owner(seed).violation, None, "seed {seed}");
+    }
+}
+
+#[test]
+fn starved_machines_cause_no_loop_of_recoveries() {
+    for seed in 0..30 {
+        assert_eq!(run_with_famine(seed).violation, None, "seed {seed}");
     }
 }
 

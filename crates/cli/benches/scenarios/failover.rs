@@ -67,11 +67,11 @@ const CASES: &[(Fault, &[&[Role]])] = &[
     (Sever, LINKS),
 ];
 
-/// Clients are watched from this long before a fault, and so much longer than its aftermath.
+/// Clients are watched from this long before a fault, and at least twice this after roles are back.
 const MARGIN: Duration = Duration::from_millis(250);
 /// How long they are watched after the fault has ended: at least, and while roles move back.
 const RETURN: Duration = Duration::from_secs(1);
-const RETURN_MAX: Duration = Duration::from_secs(8);
+const RETURN_MAX: Duration = Duration::from_secs(3);
 /// The p99 is back when it stays under twice what it was without faults, or the main job's limit.
 const P99_LIMIT: Duration = Duration::from_millis(25);
 const P99_WINDOW: Duration = Duration::from_millis(250);
@@ -103,6 +103,7 @@ pub async fn run(
     let scenario = async {
         job.saves_for(3).await;
         let calm = job.saves_for(3).await;
+        stage.roles_beside_storage = roles_beside_storage(&stage.rig.status().await);
         let p99_limit = P99_LIMIT.max(2 * calm.p99);
         println!("without faults: {calm}. The p99 counts as back under {p99_limit:.0?}");
         println!("{:31}     gap  slowest  p99 back  roles back  recoveries  saves/s", "");
@@ -140,6 +141,8 @@ fn all_cases() -> impl Iterator<Item = Case> {
 struct Stage {
     rig: Rig,
     network: Option<Network>,
+    /// When all is well.
+    roles_beside_storage: usize,
 }
 
 impl Stage {
@@ -156,7 +159,7 @@ impl Stage {
             node_arguments: network.iter().map(|_| "--insecure".into()).collect(),
             ..plan
         });
-        Ok(Self { rig: rig.await?, network })
+        Ok(Self { rig: rig.await?, network, roles_beside_storage: 0 })
     }
 
     /// Prints one case's row, and returns its longest gap and its slowest save.
@@ -167,30 +170,30 @@ impl Stage {
         length: Duration,
         p99_limit: Duration,
     ) -> Result<(Duration, Duration)> {
-        let before = self.rig.wait_for_full_strength().await;
-        let victims = self.victims(&before, case.roles);
+        self.rig.wait_for_full_strength().await;
         let outage = async {
             sleep(MARGIN).await;
+            let before = self.rig.status().await;
+            let victims = self.victims(&before, case.roles);
             self.strike(case.fault, &victims)?;
             sleep(length).await;
             self.undo(case.fault, &victims).await?;
             let undone = Instant::now();
-            let is_back = |now: &Status| roles_beside_storage(now) <= roles_beside_storage(&before);
+            let is_back = |now: &Status| roles_beside_storage(now) <= self.roles_beside_storage;
             let back = timeout(RETURN_MAX, self.rig.wait_for(is_back)).await;
-            let back = back.map_or("never".into(), |_| seconds(undone.elapsed()));
+            let back = back.map_or("later".into(), |_| seconds(undone.elapsed()));
             sleep(RETURN.saturating_sub(undone.elapsed()).max(2 * MARGIN)).await;
-            anyhow::Ok(back)
+            anyhow::Ok((back, self.rig.status().await.generation - before.generation))
         };
-        let (felt, roles_back) = job.felt_during(outage).await;
-        let (saves, after) = (felt.saves(), self.rig.status().await);
+        let (felt, outcome) = job.felt_during(outage).await;
+        let (saves, (roles_back, recoveries)) = (felt.saves(), outcome?);
         println!(
             "{:31} {:>4} ms {:>5} ms {:>9} {:>11} {:>11} {:>8.0}",
             case.name,
             saves.gap.as_millis(),
             saves.slowest.as_millis(),
             seconds(felt.unsettled_for(p99_limit, P99_WINDOW).saturating_sub(MARGIN)),
-            roles_back?,
-            after.generation - before.generation,
+            roles_back, recoveries,
             saves.per_second,
         );
         ensure!(saves.failed == 0, "errors reached the application");

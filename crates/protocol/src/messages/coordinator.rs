@@ -22,6 +22,8 @@ pub enum Question {
     /// Change nothing. Confirms that an earlier vote came from this boot, and lets a restarted
     /// coordinator catch up.
     Inspect,
+    /// The same, from one that thinks of standing for controller.
+    Canvass,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

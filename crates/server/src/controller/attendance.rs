@@ -1,4 +1,4 @@
-//! Heartbeats, and how much silence to put up with.
+//! Heartbeats.
 //!
 //! A node always has one heartbeat waiting here. It is answered when the view changes or after a
 //! short hold, and the node sends the next at once. So news travels without polling, a closed socket
@@ -7,7 +7,7 @@
 use std::{rc::Rc, time::Duration};
 
 use ledgerline_protocol::{
-    Address, Process, View,
+    Address, Process, Record, View,
     messages::control::{Heartbeat, HeartbeatReply, Identify, Orders},
 };
 use ledgerline_rpc::Responder;
@@ -21,9 +21,6 @@ const LARGE_CLUSTER_NODES: usize = 64;
 const HOLD_LONG: Duration = Duration::from_secs(1);
 /// The last controller has already been given up by the coordinators, so it gets little patience.
 const PREDECESSOR_TIMEOUT: Duration = Duration::from_millis(30);
-const FALSE_ALARMS_TOLERATED: u32 = 2;
-const FALSE_ALARM_LASTS: Duration = Duration::from_secs(60);
-const PATIENCE_DOUBLINGS_MAX: u32 = 4;
 
 impl Controller {
     pub fn on_heartbeat(self: &Rc<Self>, heartbeat: Heartbeat, responder: Responder<Heartbeat>) {
@@ -80,7 +77,7 @@ impl Controller {
             false => (HOLD_LONG, self.patience() + HOLD_LONG),
         };
         let admission = self.throttle.borrow().admission.clone();
-        let false_alarms = self.false_alarms.get();
+        let false_alarms = self.patience.borrow().false_alarms;
         Orders { hold, patience, false_alarms, trim: self.trim.get(), admission }
     }
 
@@ -113,24 +110,19 @@ impl Controller {
         }
     }
 
-    /// Doubles with each recent false alarm beyond the first few.
     pub(super) fn patience(&self) -> Duration {
-        let doublings = self.false_alarms.get().saturating_sub(FALSE_ALARMS_TOLERATED);
-        self.host.settings.patience * (1 << doublings.min(PATIENCE_DOUBLINGS_MAX))
+        self.patience.borrow().current()
     }
 
-    /// A cluster so slow that it keeps losing controllers must grow patient too.
-    pub(super) fn inherit_false_alarms(self: &Rc<Self>, count: u32) {
-        for _ in 0..count.min(FALSE_ALARMS_TOLERATED + PATIENCE_DOUBLINGS_MAX) {
-            let this = self.clone();
-            self.tasks.spawn(async move { this.false_alarm().await });
+    pub(super) fn adapt_patience(&self, record: &Record) {
+        let pipeline = record.generation.iter().flat_map(|generation| generation.processes());
+        let needed = pipeline.map(|process| &process.address).chain([self.host.address()]);
+        let stall = self.roster.read(|roster| {
+            needed.filter_map(|node| Some(roster.get(node)?.report.starvation.stall)).max()
+        });
+        if let Some(stall) = stall {
+            self.patience.borrow_mut().adapt(stall, self.host.runtime.now());
         }
-    }
-
-    pub(super) async fn false_alarm(&self) {
-        self.false_alarms.update(|count| count + 1);
-        self.host.runtime.sleep(FALSE_ALARM_LASTS).await;
-        self.false_alarms.update(|count| count - 1);
     }
 }
 

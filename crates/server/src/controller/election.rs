@@ -3,15 +3,14 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures::{StreamExt, stream::FuturesUnordered};
 use ledgerline_protocol::{
     Ballot, Record,
     messages::coordinator::{Consulted, Question},
 };
+use ledgerline_runtime::race;
 
-use super::{
-    quorum::{Deposed, Quorum},
-    roster::STARVED,
-};
+use super::quorum::{Deposed, Quorum};
 use crate::host::Host;
 
 /// Coordinators stand one after another, so that the first usually wins unopposed.
@@ -29,7 +28,11 @@ pub async fn win(host: &Host, mut highest: Ballot) -> (Ballot, Arc<Record>) {
         host.controller.wait_until(Option::is_none).await;
         let place = host.wait_for_record(|record| place_in_line(host, record)).await;
         let before = own_promise(host).await;
-        let handicap = HANDICAP_OF_THE_STARVED * u32::from(host.starved.get() > STARVED);
+        if !has_support(host).await {
+            host.runtime.sleep(RETRY_DELAY).await;
+            continue;
+        }
+        let handicap = HANDICAP_OF_THE_STARVED * u32::from(host.starvation.get().is_severe());
         let delay = STAGGER * place + handicap;
         if !delay.is_zero() {
             host.runtime.sleep(delay).await;
@@ -59,6 +62,35 @@ pub async fn win(host: &Host, mut highest: Ballot) -> (Ballot, Arc<Record>) {
         let delay = RETRY_DELAY.max(timeout - TIMEOUT_MIN);
         host.runtime.sleep(delay.mul_f64(0.5 + host.runtime.random_fraction())).await;
     }
+}
+
+/// Whether enough coordinators lack a controller too. One that is merely cut off must not stand:
+/// its promise to itself would depose the controller when it came back.
+async fn has_support(host: &Host) -> bool {
+    let Some(known) = host.record() else { return false };
+    let (voters, mut needed) = known.coordinators.quorum(&host.lost.get());
+    let canvass = host.consult(known.clone(), Question::Canvass);
+    let ask = |voter: usize| host.rpc.call(&known.coordinators.members[voter].address, &canvass);
+    let mut replies: FuturesUnordered<_> = voters.into_iter().map(ask).collect();
+    let count = async {
+        while needed > 0 {
+            match replies.next().await {
+                Some(Ok(Consulted::Answer(_))) => needed -= 1,
+                Some(Ok(Consulted::Superseded(newer))) => {
+                    host.learn(newer);
+                    return false;
+                }
+                Some(Ok(Consulted::Loyal)) | None => return false,
+                Some(Err(_)) => {}
+            }
+        }
+        true
+    };
+    let needless = async {
+        host.controller.wait_until(Option::is_some).await;
+        false
+    };
+    host.runtime.timeout(TIMEOUT_MAX, race(needless, count)).await.unwrap_or(false)
 }
 
 /// `None` if this node is no coordinator.

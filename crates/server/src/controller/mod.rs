@@ -8,6 +8,7 @@ mod admission;
 mod attendance;
 mod election;
 pub mod ending;
+mod patience;
 mod placement;
 mod probation;
 mod quorum;
@@ -42,9 +43,10 @@ pub use self::shape::pipeline_nodes_wanted;
 use self::{
     admission::Throttle,
     attendance::Beats,
+    patience::Patience,
     placement::Placement,
     quorum::{Deposed, Quorum},
-    roster::{Health, Member, Roster, STARVED},
+    roster::{Health, Member, Roster},
 };
 use crate::host::Host;
 
@@ -75,7 +77,7 @@ pub struct Controller {
     lost: RefCell<BTreeSet<Machine>>,
     /// A new machine may take the name of a lost one, and must not be written off with it.
     silent_since_lost: RefCell<BTreeSet<Machine>>,
-    false_alarms: Cell<u32>,
+    patience: RefCell<Patience>,
     distribution: RefCell<Option<Distribution>>,
     trim: Cell<BatchNumber>,
     throttle: RefCell<Throttle>,
@@ -130,7 +132,7 @@ impl Controller {
             changes: RefCell::default(),
             lost: RefCell::default(),
             silent_since_lost: RefCell::default(),
-            false_alarms: Cell::default(),
+            patience: Patience::inherit(host.settings.patience, &orders, now).into(),
             distribution: RefCell::default(),
             trim: Cell::new(orders.trim),
             throttle: RefCell::default(),
@@ -144,7 +146,6 @@ impl Controller {
             this.tasks.spawn(this.clone().call_roll(process, predecessor.clone()));
         }
         this.tasks.spawn(this.clone().hold_trials());
-        this.inherit_false_alarms(orders.false_alarms);
         this
     }
 
@@ -317,6 +318,7 @@ impl Controller {
             {
                 return why.into();
             }
+            self.adapt_patience(&view.record);
             self.lost.borrow_mut().extend(self.host.lost.get());
             let (hinted, throttle) = self.roster.read(|roster| {
                 let throttle = admission::assess(
@@ -352,7 +354,7 @@ impl Controller {
             < self.host.lost.read(|lost| coordinators.quorum(lost).1)
         {
             Some("it has lost touch with most coordinators")
-        } else if self.host.starved.get() > STARVED
+        } else if self.host.starvation.get().is_severe()
             && members().filter(|m| roster.is_thriving(m.process())).count()
                 >= coordinators.majority()
         {

@@ -16,7 +16,7 @@ const TERM_SHORT: Duration = Duration::from_secs(2);
 const TERM_LONG: Duration = Duration::from_secs(15);
 const DOUBLINGS_MAX: u32 = 5;
 /// One doubling is forgotten for each time this long, or its last term, that a node stays well.
-const RELAPSE_WITHIN: Duration = Duration::from_secs(10);
+const RELAPSE_WITHIN: Duration = Duration::from_secs(20);
 
 /// The graver compares greater.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -115,7 +115,7 @@ mod tests {
     fn terms_double_for_a_node_that_soon_fails_again() {
         assert_eq!(terms(Charge::Stuck, 1), [2, 4, 8, 16]);
         assert_eq!(terms(Charge::Slow, 12), [15, 30, 60, 120]);
-        assert_eq!(terms(Charge::Stuck, 12), [2; 4]);
+        assert_eq!(terms(Charge::Stuck, 25), [2; 4]);
         assert_eq!(terms(Charge::Suspect, 1), [2; 4]);
     }
 }

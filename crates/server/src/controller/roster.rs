@@ -17,9 +17,6 @@ use super::probation::{Charge, Probations};
 const LOAD_PERIOD: Duration = Duration::from_secs(30);
 /// A node's recent load is averaged over about this long, so a pause in commits hardly shows in it.
 const LOAD_RECENT: Duration = Duration::from_secs(3);
-/// A node is starved if it is kept from running for more of its time, and fed below the other share.
-pub const STARVED: f32 = 0.25;
-const FED: f32 = 0.05;
 
 #[derive(Default)]
 pub struct Roster {
@@ -88,7 +85,7 @@ impl Member {
     }
 
     pub fn is_starved(&self) -> bool {
-        self.report.starved > STARVED
+        self.report.starvation.is_severe()
     }
 
     pub fn process(&self) -> &Process {
@@ -187,7 +184,7 @@ impl Roster {
     /// Whether the process could relieve a starved one. When all starve, some merely show it later.
     pub fn is_thriving(&self, process: &Process) -> bool {
         self.is_trusted(process)
-            && self.get(&process.address).is_some_and(|m| m.report.starved < FED)
+            && self.get(&process.address).is_some_and(|m| m.report.starvation.is_negligible())
     }
 
     pub fn highest_watermark(&self) -> Mark {

@@ -19,8 +19,6 @@ use super::{
 const TRIALS_EVERY: Duration = Duration::from_millis(250);
 const TRIALS_AT_ONCE: usize = 16;
 const RETRIAL_AFTER: Duration = Duration::from_secs(1);
-/// A node that is accused of silence, but is well within this time, was only slow.
-const VERDICT_WITHIN: Duration = Duration::from_millis(1500);
 
 impl Controller {
     /// Ends the probations of the nodes that are well again.
@@ -70,35 +68,34 @@ impl Controller {
         let pipeline = pipeline.chain(next.iter().flat_map(|next| next.processes()));
         let peers: BTreeSet<_> = pipeline.map(|process| &process.address).chain(others).collect();
 
-        let reach = |from: &Address, to: Vec<Address>| {
-            let reply = self.host.rpc.call(from, &Reach(to));
-            async { (reply.await == Ok(true)).then_some(()).ok_or(()) }
-        };
-        let outward = reach(node, peers.iter().copied().cloned().collect());
-        let inward = peers.iter().map(|peer| reach(peer, vec![node.clone()]));
+        let outward = self.reach(node, peers.iter().copied().cloned().collect());
+        let inward = peers.iter().map(|peer| self.reach(peer, vec![node.clone()]));
         let all = try_join_all(inward.chain([outward]));
         matches!(self.host.runtime.timeout(self.patience(), all).await, Ok(Ok(_)))
+    }
+
+    async fn reach(&self, from: &Address, to: Vec<Address>) -> Result<(), ()> {
+        (self.host.rpc.call(from, &Reach(to)).await == Ok(true)).then_some(()).ok_or(())
     }
 
     /// Finds out whether a recovery on account of `accused` was needless.
     pub(super) fn review(self: &Rc<Self>, accused: Process, accuser: Option<Address>) {
         let this = self.clone();
+        let limit = self.patience.borrow_mut().note_alarm(self.host.runtime.now());
         self.tasks.spawn(async move {
-            let runtime = &this.host.runtime;
+            let (runtime, node) = (&this.host.runtime, &accused.address);
             let cleared = async {
-                loop {
+                this.roster.wait_until(|roster| roster.health(&accused) == Health::Up).await;
+                while let Some(accuser) = &accuser
+                    && this.reach(accuser, vec![node.clone()]).await.is_err()
+                {
                     runtime.sleep(TRIALS_EVERY).await;
-                    this.roster.wait_until(|roster| roster.health(&accused) == Health::Up).await;
-                    if this.try_links(&accused.address, accuser.as_slice()).await {
-                        return;
-                    }
                 }
             };
-            if runtime.timeout(VERDICT_WITHIN.max(2 * this.patience()), cleared).await.is_ok() {
+            if runtime.patiently(limit, cleared).await.is_ok() {
                 probe("controller: a false alarm");
-                let now = runtime.now();
-                this.roster.update(|it| it.probations.charge(&accused.address, Charge::Slow, now));
-                this.false_alarm().await;
+                this.roster.update(|it| it.probations.charge(node, Charge::Slow, runtime.now()));
+                this.patience.borrow_mut().note_false_alarm(runtime.now());
             }
         });
     }

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use ledgerline_protocol::{
     Address, Configuration, Coordinators, Generation, Process, Record, limits::COPIES,
-    messages::control::Configure, status::NodeClass,
+    messages::control::{Complain, Configure}, status::NodeClass,
 };
 use ledgerline_runtime::probe;
 
@@ -50,12 +50,19 @@ impl Controller {
         let complaint =
             self.complaint.take().filter(|c| heed && c.generation == generation.id())?;
         let now = self.host.runtime.now();
-        // A broken link is avoided by doing without either end.
-        self.roster.update(|roster| match complaint.merely_slow {
-            true => roster.charge(&complaint.accused, Charge::Slow, now),
-            false => {
-                roster.charge(&complaint.accused, Charge::Stuck, now);
-                roster.charge(&complaint.accuser, Charge::Accuser, now);
+        self.roster.update(|roster| {
+            let is_overdue =
+                |node| roster.get(node).is_some_and(|it| it.is_overdue(self.patience(), now));
+            let Complain { accuser, accused, .. } = &complaint;
+            match (is_overdue(accuser), is_overdue(accused)) {
+                _ if complaint.merely_slow => roster.charge(accused, Charge::Slow, now),
+                (false, true) => roster.charge(accused, Charge::Stuck, now),
+                (true, false) => roster.charge(accuser, Charge::Stuck, now),
+                // A broken link is avoided by doing without either end.
+                _ => {
+                    roster.charge(accused, Charge::Stuck, now);
+                    roster.charge(accuser, Charge::Accuser, now);
+                }
             }
         });
         if complaint.merely_slow && self.placement(record)?.has_log_at(&complaint.accused) {

@@ -65,7 +65,7 @@ impl Acceptor {
                     *accepted = proposal.clone();
                 }
             }
-            Question::Accept(_) | Question::Inspect => {}
+            Question::Accept(_) | Question::Inspect | Question::Canvass => {}
         }
         let (promised, accepted) = (*promised, accepted.clone());
         Answer { boot: self.boot, caught_up: self.caught_up, promised, accepted }

@@ -74,7 +74,7 @@ impl Coordinator {
 
     async fn consult(&self, Consult { known, question, asker }: Consult) -> Option<Consulted> {
         self.host.learn(known.clone());
-        if let Question::Prepare(_) = question {
+        if let Question::Prepare(_) | Question::Canvass = question {
             let leaderless = self.host.controller.wait_until(Option::is_none);
             if self.host.runtime.timeout(LOYALTY_WAIT, leaderless).await.is_err() {
                 return Some(Consulted::Loyal);

@@ -180,7 +180,7 @@ impl Node {
         NodeReport {
             cpu: self.host.runtime.usage().cpu,
             busy: self.busy(),
-            starved: self.host.starved.get(),
+            starvation: self.host.starvation.get(),
             disk_free_bytes: self.disk.free_bytes(),
             disk_error: self.log.disk_error().or_else(|| self.storage.disk_error()),
             voting: self.coordinator.voting(),

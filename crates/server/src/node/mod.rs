@@ -218,7 +218,7 @@ fn new_host(rpc: Rpc, info: NodeInfo, settings: Settings, storage_lag: Signal<Du
         orders: Signal::new(orders),
         controller: Signal::default(),
         lost: Signal::default(),
-        starved: Cell::default(),
+        starvation: Cell::default(),
         storage_lag,
     }
 }

@@ -6,15 +6,22 @@
 
 use std::{collections::VecDeque, rc::Rc, time::Duration};
 
+use ledgerline_protocol::status::Starvation;
+use ledgerline_runtime::Instant;
+
 use crate::host::Host;
 
 /// Timers are late by less than this on any busy machine.
 const STALL_MIN: Duration = Duration::from_millis(15);
 const NAPS_REMEMBERED: usize = 20;
 const NAP_LONGEST_MIN: Duration = Duration::from_millis(100);
+const STALLS_REMEMBERED_FOR: Duration = Duration::from_secs(15);
+/// With each nap, so a stall counts half after some twenty seconds of running.
+const STALL_FADING: f32 = 0.998;
 
 pub async fn watch(host: Rc<Host>) {
     let (runtime, mut naps) = (&host.runtime, Naps::default());
+    let mut starved_until = Instant::default();
     loop {
         // Of no fixed length, or they would keep step with a quota's period and never be late.
         let longest = host.orders.read(|orders| orders.hold).max(NAP_LONGEST_MIN);
@@ -23,7 +30,15 @@ pub async fn watch(host: Rc<Host>) {
         runtime.sleep(nap).await;
         let (late, worked) = (runtime.now() - (start + nap), runtime.usage().cpu - cpu);
         naps.add(nap, late.saturating_sub(worked));
-        host.starved.set(naps.share_stalled());
+        let mut starvation = Starvation { share: naps.share_stalled(), ..host.starvation.get() };
+        if starvation.is_severe() {
+            starved_until = runtime.now() + STALLS_REMEMBERED_FOR;
+        }
+        starvation.stall = match runtime.now() < starved_until {
+            true => naps.longest_stall().max(starvation.stall.mul_f32(STALL_FADING)),
+            false => Duration::ZERO,
+        };
+        host.starvation.set(starvation);
     }
 }
 
@@ -39,9 +54,13 @@ impl Naps {
         self.0.push_back((nap, if stall < STALL_MIN { Duration::ZERO } else { stall }));
     }
 
+    fn longest_stall(&self) -> Duration {
+        self.0.iter().map(|&(_, stall)| stall).max().unwrap_or_default()
+    }
+
     fn share_stalled(&self) -> f32 {
-        let stalls = self.0.iter().map(|&(_, stall)| stall);
-        let stalled = stalls.clone().sum::<Duration>() - stalls.max().unwrap_or_default();
+        let stalled =
+            self.0.iter().map(|&(_, stall)| stall).sum::<Duration>() - self.longest_stall();
         let napped: Duration = self.0.iter().map(|&(nap, _)| nap).sum();
         // A few naps prove little.
         stalled.div_duration_f32(stalled + napped.max(Duration::from_secs(1)))

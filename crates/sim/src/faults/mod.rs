@@ -24,6 +24,7 @@ enum Fault {
     PowerCut,
     Blackout,
     Pause,
+    Starvation,
     Isolation,
     Split,
     Exile,
@@ -51,11 +52,12 @@ enum Fault {
 }
 
 /// Each with its usual weight.
-const FAULTS: [(Fault, usize); 28] = [
+const FAULTS: [(Fault, usize); 29] = [
     (Fault::Crash, 8),
     (Fault::PowerCut, 4),
     (Fault::Blackout, 2),
     (Fault::Pause, 4),
+    (Fault::Starvation, 2),
     (Fault::Isolation, 4),
     (Fault::Split, 3),
     (Fault::Exile, 2),
@@ -190,6 +192,7 @@ impl Storm {
             Fault::PowerCut => self.cut_power(&victims).await,
             Fault::Blackout => self.cut_power(&self.cluster.machines()).await,
             Fault::Pause => self.pause(&victims).await,
+            Fault::Starvation => self.starve(&victims).await,
             Fault::Isolation => self.isolate(&victims).await,
             Fault::Split => self.split(&victims).await,
             Fault::Exile => self.exile_proxy().await,

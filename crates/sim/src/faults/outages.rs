@@ -4,10 +4,12 @@ use std::rc::Rc;
 
 use futures::future::join_all;
 use ledgerline_protocol::Generation;
+use ledgerline_runtime::race;
 
 use super::Storm;
 use crate::{
     cluster::Machine,
+    famine::Diet,
     world::{DiskTrouble, Link, MachineId, Process},
 };
 
@@ -33,6 +35,18 @@ impl Storm {
     pub(super) async fn pause(&self, victims: &[Rc<Machine>]) {
         let processes = self.nodes_of(victims).into_iter().filter_map(|node| node.process());
         join_all(processes.map(|process| self.pause_process(process))).await;
+    }
+
+    pub(super) async fn starve(&self, victims: &[Rc<Machine>]) {
+        let (diet, everybody) = (Diet::draw(&self.dice), self.cluster.machines());
+        let victims = if self.dice.chance(0.3) { &everybody } else { victims };
+        let famines = victims.iter().map(async |machine| {
+            let processes = machine.processes();
+            let famine =
+                async { match diet.impose(&self.cluster, &self.dice, &processes).await {} };
+            race(self.spell(), famine).await;
+        });
+        join_all(famines).await;
     }
 
     async fn pause_process(&self, process: Process) {

@@ -1,0 +1,115 @@
+//! A staged run in which machines get little of a processor for minutes, with the shipped settings.
+//! Failure detection misfires at first. It must adapt, and commits must go on.
+
+use std::{cell::Cell, convert::Infallible, rc::Rc, time::Duration};
+
+use futures::future::select_all;
+use ledgerline_protocol::status::NodeClass;
+use ledgerline_runtime::race;
+
+use crate::{
+    Report,
+    cluster::Cluster,
+    model::History,
+    run::run,
+    scenario::Scenario,
+    story::Story,
+    world::{Dice, Process},
+};
+
+const TIME_TO_ADAPT: Duration = Duration::from_secs(60);
+const TIME_WATCHED: Duration = Duration::from_secs(180);
+/// One in twenty seconds.
+const RECOVERIES_MAX: u64 = 9;
+/// Any number is right while they get the cluster away from long stalls, to this many commits:
+/// half of what it does when all is well.
+const COMMITS_THAT_JUSTIFY: u32 = 900;
+const COMMITS_MIN: u32 = 5;
+const COMMIT_EVERY: Duration = Duration::from_millis(100);
+
+/// A process is stopped and let run by turns, for about so long each.
+#[derive(Clone, Copy, Debug)]
+pub struct Diet {
+    stopped: Duration,
+    running: Duration,
+}
+
+impl Diet {
+    pub fn draw(dice: &Dice) -> Self {
+        let stopped = dice.millis(30.0, 2000.0);
+        Self { stopped, running: stopped.mul_f64(dice.magnitude(0.1, 10.0)) }
+    }
+
+    /// Goes on until dropped.
+    pub async fn impose(self, cluster: &Cluster, dice: &Dice, victims: &[Process]) -> Infallible {
+        let about = |mean: Duration| cluster.sleep(mean.mul_f64(0.2 + 1.6 * dice.fraction()));
+        loop {
+            about(self.running).await;
+            let _stopped = Stopped::new(victims);
+            about(self.stopped).await;
+        }
+    }
+}
+
+struct Stopped<'a>(&'a [Process]);
+
+impl<'a> Stopped<'a> {
+    fn new(processes: &'a [Process]) -> Self {
+        processes.iter().for_each(Process::pause);
+        Self(processes)
+    }
+}
+
+impl Drop for Stopped<'_> {
+    fn drop(&mut self) {
+        self.0.iter().for_each(Process::resume);
+    }
+}
+
+pub fn run_with_famine(seed: u64) -> Report {
+    let dice = Dice::new(seed);
+    let mut scenario = Scenario::calm(dice.pick(&[3, 5, 5, 8]));
+    if scenario.machines.len() == 8 {
+        scenario.machines[..4].fill(vec![NodeClass::Pipeline]);
+    }
+    run(seed, scenario, move |cluster, history| tell(cluster, history, dice))
+}
+
+async fn tell(cluster: Rc<Cluster>, history: History, dice: Dice) -> Result<(), String> {
+    let story = Story::found(cluster.clone(), history).await?;
+    story.heal().await?;
+    let victims = dice.sample(cluster.machines(), dice.pick(&[1, 2, usize::MAX, usize::MAX]));
+    let victims: Vec<_> = victims.iter().map(|machine| machine.processes()).collect();
+    let diet = Diet::draw(&dice);
+    tracing::info!(?diet, victims = victims.len(), "FAMINE");
+    let famine = async {
+        let diets = victims.iter().map(|victim| Box::pin(diet.impose(&cluster, &dice, victim)));
+        match select_all(diets).await.0 {}
+    };
+    let commits = Cell::new(0);
+    let work = async {
+        loop {
+            story.commit().await;
+            commits.update(|commits| commits + 1);
+            cluster.sleep(COMMIT_EVERY).await;
+        }
+    };
+    let generation = || story.operator.database.view().get().map_or(0, |v| v.record.ordinal());
+    let watch = async {
+        cluster.sleep(TIME_TO_ADAPT).await;
+        let before = generation();
+        commits.set(0);
+        cluster.sleep(TIME_WATCHED).await;
+        generation() - before
+    };
+    let (recoveries, commits) = (race(watch, race(famine, work)).await, commits.get());
+    tracing::info!(recoveries, commits, "FAMINE over");
+    if recoveries > RECOVERIES_MAX && commits < COMMITS_THAT_JUSTIFY || commits < COMMITS_MIN {
+        return Err(format!(
+            "progress: {recoveries} recoveries and {commits} commits in {TIME_WATCHED:?}, \
+             with {} machines on {diet:?}",
+            victims.len()
+        ));
+    }
+    story.conclude(&[]).await
+}
