@@ -4,7 +4,9 @@ use std::{
     time::{SystemTime, UNIX_EPOCH},
 };
 
-use ledgerline_sim::{run_at_scale, run_seed, run_with_bad_blocks, run_with_dead_owner, run_with_famine, sweep};
+use ledgerline_sim::{
+    run_at_scale, run_seed, run_with_bad_blocks, run_with_dead_owner, run_with_famine, sweep,
+};
 
 const SEEDS_PER_CORE: u64 = 100;
 

@@ -193,7 +193,8 @@ impl Stage {
             saves.gap.as_millis(),
             saves.slowest.as_millis(),
             seconds(felt.unsettled_for(p99_limit, P99_WINDOW).saturating_sub(MARGIN)),
-            roles_back, recoveries,
+            roles_back,
+            recoveries,
             saves.per_second,
         );
         ensure!(saves.failed == 0, "errors reached the application");

@@ -3,8 +3,10 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use ledgerline_protocol::{
-    Address, Configuration, Coordinators, Generation, Process, Record, limits::COPIES,
-    messages::control::{Complain, Configure}, status::NodeClass,
+    Address, Configuration, Coordinators, Generation, Process, Record,
+    limits::COPIES,
+    messages::control::{Complain, Configure},
+    status::NodeClass,
 };
 use ledgerline_runtime::probe;
 
