@@ -8,12 +8,22 @@ const LATE_FACTOR: u32 = 3;
 const LATE_MARGIN: Duration = Duration::from_millis(5);
 const STREAK_TIME: Duration = Duration::from_millis(800);
 const STREAK_BATCHES: u32 = 6;
+/// A streak outlasts this much in which the log is not late: a teammate's hiccup must not clear it.
+const DOUBT_MAX: Duration = Duration::from_millis(200);
+/// But it must be late with one batch in this many.
+const LATE_SHARE_DIVISOR: u32 = 2;
 
 /// Finds a log that is much slower than its team, batch after batch, and so slows every commit.
 #[derive(Default)]
 pub(super) struct Laggards {
-    /// Since when, and for how many batches, each has been late without a break.
-    streaks: BTreeMap<Address, (Instant, u32)>,
+    streaks: BTreeMap<Address, Streak>,
+}
+
+struct Streak {
+    since: Instant,
+    last_late: Instant,
+    late_batches: u32,
+    batches: u32,
 }
 
 impl Laggards {
@@ -24,19 +34,53 @@ impl Laggards {
         now: Instant,
     ) -> Option<&'a Address> {
         let &[.., (_, usual), (last, slowest)] = times else { return None };
-        let late = slowest > usual * LATE_FACTOR + LATE_MARGIN;
-        for (log, _) in times.iter().filter(|(log, _)| !late || *log != last) {
-            self.streaks.remove(log);
+        let is_late = slowest > usual * LATE_FACTOR + LATE_MARGIN;
+        for &(log, _) in times.iter().filter(|&&(log, _)| !is_late || log != last) {
+            if self.streaks.get_mut(log).is_some_and(|streak| !streak.outlasts_a_good_batch(now)) {
+                self.streaks.remove(log);
+            }
         }
-        if !late {
+        if !is_late {
             return None;
         }
-        let (since, batches) = self.streaks.entry(last.clone()).or_insert((now, 0));
-        *batches += 1;
-        if *batches < STREAK_BATCHES || now - *since < STREAK_TIME {
+        let begun = Streak { since: now, last_late: now, late_batches: 0, batches: 0 };
+        let streak = self.streaks.entry(last.clone()).or_insert(begun);
+        streak.last_late = now;
+        streak.late_batches += 1;
+        streak.batches += 1;
+        if streak.late_batches < STREAK_BATCHES || now - streak.since < STREAK_TIME {
             return None;
         }
         self.streaks.remove(last);
         Some(last)
+    }
+}
+
+impl Streak {
+    fn outlasts_a_good_batch(&mut self, now: Instant) -> bool {
+        self.batches += 1;
+        now - self.last_late <= DOUBT_MAX && self.batches <= self.late_batches * LATE_SHARE_DIVISOR
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// After how many batches, 10 ms apart, a log that is late as `pattern` says is accused.
+    fn accused_after(pattern: &str) -> Option<usize> {
+        let (logs, mut laggards) = (["a", "b", "c"].map(Address::new), Laggards::default());
+        (0..1000).zip(pattern.chars().cycle()).position(|(batch, mark)| {
+            let millis = [1, 1, if mark == 'L' { 30 } else { 2 }];
+            let times: Vec<_> = logs.iter().zip(millis.map(Duration::from_millis)).collect();
+            laggards.observe(&times, Instant(Duration::from_millis(10) * batch)).is_some()
+        })
+    }
+
+    #[test]
+    fn a_log_that_is_mostly_late_is_accused_and_one_with_hiccups_is_not() {
+        assert_eq!(accused_after("L"), Some(80));
+        assert_eq!(accused_after("LLLLLLL..."), Some(80));
+        assert_eq!(accused_after("LLLLL......"), None);
     }
 }
