@@ -1,8 +1,10 @@
 //! Small values that name things, wrapped so that they cannot be swapped.
 
-use std::{fmt, sync::Arc};
+use std::{fmt, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
+
+use crate::limits::VERSIONS_PER_SECOND;
 
 macro_rules! number {
     ($(#[$doc:meta])* $name:ident, $format:literal) => {
@@ -95,6 +97,11 @@ impl Version {
     /// How far this is ahead of `earlier`, or zero if it is not.
     pub fn since(self, earlier: Self) -> u64 {
         self.0.saturating_sub(earlier.0)
+    }
+
+    /// Likewise, as the time that it stands for.
+    pub fn time_since(self, earlier: Self) -> Duration {
+        Duration::from_secs_f64(self.since(earlier) as f64 / VERSIONS_PER_SECOND as f64)
     }
 }
 

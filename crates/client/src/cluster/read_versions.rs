@@ -40,6 +40,8 @@ const ROUNDS_IN_FLIGHT_MAX: usize = 8;
 const READS_IN_FLIGHT_MAX: usize = 512;
 const HOLD_BACK_MAX: Duration = Duration::from_millis(100);
 const HOLD_BACK_TICK: Duration = Duration::from_millis(1);
+/// A round's transactions all read at once, and others queue behind them. So batch work trickles.
+const BATCH_ROUND_TRANSACTIONS_MAX: u32 = 8;
 const HEDGE: Duration = Duration::from_millis(20);
 
 type Outcome = Result<Version, Setback>;
@@ -115,8 +117,12 @@ impl Round {
         ReadVersion::Asked(self.receiver.clone())
     }
 
-    fn is_full(&self) -> bool {
-        self.transactions >= GetReadVersion::TRANSACTIONS_MAX
+    fn is_full(&self, priority: Priority) -> bool {
+        self.transactions
+            >= match priority {
+                Priority::Batch => BATCH_ROUND_TRANSACTIONS_MAX,
+                _ => GetReadVersion::TRANSACTIONS_MAX,
+            }
     }
 
     fn is_abandoned(&self) -> bool {
@@ -128,7 +134,7 @@ impl Cluster {
     /// A version at or above that of every commit acknowledged before this call.
     pub fn read_version(&self, priority: Priority) -> ReadVersion {
         self.read_versions.unsent[priority as usize].update(|rounds| {
-            if rounds.back().is_none_or(Round::is_full) {
+            if rounds.back().is_none_or(|round| round.is_full(priority)) {
                 while rounds.pop_front_if(|round| round.is_abandoned()).is_some() {}
                 let (sender, receiver) = oneshot::channel();
                 rounds.push_back(Round { transactions: 0, sender, receiver: receiver.shared() });

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use ledgerline_protocol::{
     Address, Record, Version,
-    limits::{COPIES, VERSIONS_PER_SECOND},
+    limits::COPIES,
     messages::control::{Admission, Space},
 };
 use ledgerline_runtime::Instant;
@@ -111,8 +111,8 @@ fn storage_strain<'a>(
     now: Instant,
 ) -> Option<Strain<'a>> {
     let storage = member.report.storage.as_ref().filter(|storage| storage.holds_shards)?;
-    let lag = watermark.since(storage.applied.version) as f64 / VERSIONS_PER_SECOND as f64;
-    let lag = Duration::from_secs_f64(lag).saturating_sub(now - member.heard + LAG_NEGLIGIBLE);
+    let lag = watermark.time_since(storage.applied.version);
+    let lag = lag.saturating_sub(now - member.heard + LAG_NEGLIGIBLE);
     let (low, high) = FULLNESS_SHARES;
     let fullness = ((storage.window_fullness - low) / (high - low)).clamp(0.0, 1.0);
     let refusals = BACKLOG_WHEN_REFUSING_READS * u32::from(storage.is_refusing_reads);

@@ -4,10 +4,16 @@
 //! so they are refused only when memory or disk runs out. But everything behind a large commit waits
 //! for it, in the proxy, the logs and storage, so large ones are spaced out while others are about.
 
-use std::{cell::Cell, collections::VecDeque, convert::Infallible, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    collections::VecDeque,
+    convert::Infallible,
+    time::Duration,
+};
 
 use ledgerline_protocol::{
     Trust,
+    limits::TRANSACTION_BYTES_MAX,
     messages::{
         control::Space,
         proxy::{Abort, Commit, CommitOutcome, GetReadVersion, Priority, Refusal},
@@ -17,7 +23,9 @@ use ledgerline_rpc::Responder;
 use ledgerline_runtime::{Instant, Signal, probe, race};
 
 use super::{
-    Proxy, refused,
+    Proxy,
+    drag::Drag,
+    refused,
     transaction::{Transaction, validate},
     valve::{self, Valve},
 };
@@ -32,6 +40,10 @@ const LARGE_DIVISOR: usize = 4;
 /// After a large commit, the others get this many times as long as it took, up to the limit.
 const REST_FACTOR: u32 = 5;
 const REST_MAX: Duration = Duration::from_secs(1);
+/// Beyond this size, a commit holds the others up for tens of milliseconds. They then get a far longer
+/// rest, so that few of them meet one. Even after the largest, the next is not too old when it ends.
+const STALLING_BYTES: usize = 2_000_000;
+const REST_FOR_A_MEGABYTE: Duration = Duration::from_millis(500);
 /// Others are about for this long after the last small commit.
 const COMPANY_LASTS: Duration = Duration::from_millis(200);
 
@@ -41,12 +53,18 @@ pub(super) struct Lobby {
     valves: Signal<[Valve<Responder<GetReadVersion>>; 2]>,
     large: Signal<VecDeque<Transaction>>,
     company_until: Cell<Instant>,
+    drag: RefCell<Drag>,
 }
 
 impl Lobby {
     pub fn new(now: Instant) -> Self {
         let valves = Signal::new([Priority::Batch, Priority::Normal].map(|p| Valve::new(p, now)));
-        Self { valves, large: Signal::default(), company_until: now.into() }
+        Self {
+            valves,
+            large: Signal::default(),
+            company_until: now.into(),
+            drag: Drag::new(now).into(),
+        }
     }
 
     pub fn readers(&self) -> usize {
@@ -118,6 +136,18 @@ impl Proxy {
         }
     }
 
+    /// An age is how far the watermark has moved since the read version, so an idle spell adds nothing.
+    pub(super) fn observe_ages(&self, batch: &[Transaction]) {
+        let watermark = self.watermark.get().version;
+        let normal =
+            batch.iter().filter(|t| t.priority == Priority::Normal && t.arrival().is_some());
+        let mut ages: Vec<_> =
+            normal.filter_map(|t| Some(watermark.time_since(t.attempt?.1))).collect();
+        let is_natural = !self.host.orders.read(|orders| orders.admission.is_crowded)
+            && !self.lobby.valves.read(|[batch, _]| batch.is_taking_slack());
+        self.lobby.drag.borrow_mut().observe(&mut ages, is_natural, self.host.runtime.now());
+    }
+
     /// Lets in those who wait, as their time comes.
     pub(super) async fn keep_door(&self) -> Infallible {
         race(self.tend_valves(), self.space_out_large_commits()).await
@@ -144,9 +174,10 @@ impl Proxy {
     fn open_valves(&self) {
         let (now, admission) =
             (self.host.runtime.now(), self.host.orders.read(|o| o.admission.clone()));
+        let drag = self.lobby.drag.borrow().get(now);
         self.lobby.valves.update(|valves| {
             for valve in valves {
-                while let Some((transactions, reader)) = valve.pop(now, &admission) {
+                while let Some((transactions, reader)) = valve.pop(now, &admission, drag) {
                     self.admit_reader(transactions, reader);
                 }
             }
@@ -164,14 +195,25 @@ impl Proxy {
             self.lobby.large.wait_until(|large| !large.is_empty()).await;
             let mut transaction = self.lobby.large.update(VecDeque::pop_front).expect("not empty");
             probe("proxy: spaced out a large commit");
-            let (began, answered) = (runtime.now(), transaction.answered());
+            let (began, bytes, commits) =
+                (runtime.now(), transaction.bytes(), transaction.commits());
             self.queue.update(|queue| queue.push(transaction, Priority::Normal));
-            answered.await;
+            let stalling_bytes = if commits.await {
+                bytes.min(TRANSACTION_BYTES_MAX).saturating_sub(STALLING_BYTES)
+            } else {
+                0
+            };
             let rest = match self.host.orders.read(|orders| orders.admission.backlog.is_zero()) {
-                true => (runtime.now() - began) * REST_FACTOR,
+                true => ((runtime.now() - began) * REST_FACTOR).min(REST_MAX),
                 false => REST_MAX,
             };
-            runtime.sleep(rest.min(REST_MAX)).await;
+            let end =
+                runtime.now() + rest.max(REST_FOR_A_MEGABYTE.mul_f64(stalling_bytes as f64 / 1e6));
+            while let left = end.min(self.lobby.company_until.get()) - runtime.now()
+                && !left.is_zero()
+            {
+                runtime.sleep(left).await;
+            }
         }
     }
 }

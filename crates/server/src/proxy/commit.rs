@@ -71,6 +71,7 @@ impl Proxy {
             let mark = self.expect(&self.sequencer, "sequencer", 1.0, mark);
             let mark = self.host.timed(&self.host.metrics.stages.sequence, mark).await?;
             let batch = self.queue.update(|queue| queue.take_batch(batch_bytes));
+            self.observe_ages(&batch);
             let busy = batch.len() >= BUSY_TRANSACTIONS;
             let is_followed = batch.iter().any(|t| t.turn.is_some_and(|turn| turn.is_followed));
             self.tasks.spawn(self.clone().commit_batch(mark, batch));

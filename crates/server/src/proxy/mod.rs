@@ -10,6 +10,7 @@
 
 mod admission;
 mod commit;
+mod drag;
 mod laggard;
 mod read_version;
 mod resolve;

@@ -7,7 +7,7 @@ use ledgerline_protocol::{
     Version, Versionstamp,
     limits::{self, TRANSACTION_BYTES_MAX, VALUE_BYTES_MAX},
     messages::{
-        proxy::{Commit, CommitOutcome},
+        proxy::{Commit, CommitOutcome, Priority},
         resolver::{Footprint, Turn},
     },
 };
@@ -22,13 +22,14 @@ const OVERHEAD_BYTES: usize = 256;
 pub(super) struct Transaction {
     /// The attempt and its read version. A fence has neither.
     pub attempt: Option<(CommitId, Version)>,
+    pub priority: Priority,
     pub turn: Option<Turn>,
     reads: ConflictRanges,
     writes: ConflictRanges,
     mutations: Mutations,
     asker: Asker,
-    /// Dropped with the answer.
-    watcher: Option<oneshot::Sender<()>>,
+    /// Is told whether it committed.
+    watcher: Option<oneshot::Sender<bool>>,
 }
 
 enum Asker {
@@ -39,10 +40,11 @@ enum Asker {
 
 impl Transaction {
     pub fn of_client(commit: Commit, responder: Responder<Commit>, now: Instant) -> Self {
-        let Commit { id, turn, read_version, reads, writes, mutations, .. } = commit;
+        let Commit { id, priority, turn, read_version, reads, writes, mutations, .. } = commit;
         let asker = Asker::Client(responder, now);
         Self {
             attempt: Some((id, read_version)),
+            priority,
             turn,
             reads,
             writes,
@@ -58,6 +60,7 @@ impl Transaction {
         let (sender, outcome) = oneshot::channel();
         let fence = Self {
             attempt: None,
+            priority: Priority::System,
             turn: None,
             reads: ConflictRanges::default(),
             writes: keys.iter().map(|key| ConflictRange::Key(key)).collect(),
@@ -86,13 +89,16 @@ impl Transaction {
         }
     }
 
-    pub fn answered(&mut self) -> impl Future<Output = ()> + use<> {
-        let (watcher, dropped) = oneshot::channel();
+    pub fn commits(&mut self) -> impl Future<Output = bool> + use<> {
+        let (watcher, told) = oneshot::channel();
         self.watcher = Some(watcher);
-        async { _ = dropped.await }
+        async { told.await == Ok(true) }
     }
 
     pub fn answer(self, host: &Host, outcome: CommitOutcome) {
+        _ = self
+            .watcher
+            .map(|watcher| watcher.send(matches!(outcome, CommitOutcome::Committed(_))));
         match self.asker {
             Asker::Client(responder, arrival) => {
                 host.metrics.commits.count(&outcome);

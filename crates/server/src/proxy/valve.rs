@@ -2,7 +2,10 @@
 //!
 //! Slowing a transaction before it has its read version wastes no work and ages no snapshot. Nobody
 //! knows the cluster's capacity, which changes with the work, so the limit is steered by the
-//! controller's [`Admission`]. That news is about 0.3 s old, so every step is a small one.
+//! controller's [`Admission`]. That news is about 0.3 s old, so every step is a small one. Between
+//! steps, the proxy's own measure of [`super::drag`] trims the limit, which keeps queues short and
+//! steady. Long ones would cost no throughput, but a hot range gets one commit for each pass through
+//! them, and would fall behind for as long as an overload lasts.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -16,8 +19,14 @@ const RATE_MIN: f64 = 50.0;
 const BACKLOG_WANTED: Duration = Duration::from_millis(40);
 /// Any more is worked off in about this time. Much less, and the limit would oscillate.
 const DRAIN_TIME: Duration = Duration::from_millis(800);
+/// The same two for drag, which is known at once, and how far it may move the limit.
+const DRAG_WANTED: Duration = Duration::from_millis(15);
+const DRAG_DRAIN_TIME: Duration = Duration::from_millis(100);
+const DRAG_TRIM: (f64, f64) = (0.1, 1.2);
+/// Batch work gives way at this much.
+const DRAG_FELT: Duration = Duration::from_millis(2);
 /// How much of its way to the rate just seen the estimate of capacity goes in one step.
-const SMOOTHING: f64 = 0.05;
+const SMOOTHING: f64 = 0.1;
 const SMOOTHING_WHILE_OPEN: f64 = 0.3;
 /// A step of the estimate while there is room. For normal work, each in a row is that much larger.
 const RAISE: f64 = 1.1;
@@ -37,6 +46,8 @@ pub struct Valve<T> {
     limit: Option<f64>,
     /// The rate that the cluster is thought to bear.
     capacity: f64,
+    /// What it bore when the valve was last open. After a stall, the estimate starts from half of that.
+    capacity_when_open: f64,
     raises_in_a_row: i32,
     /// May go below zero, so that a large request need not wait for more than its turn.
     credit: f64,
@@ -51,6 +62,14 @@ struct Period {
     began: Instant,
     started: f64,
     any_waited: bool,
+    drag_min: Duration,
+    drag_max: Duration,
+}
+
+impl Period {
+    fn new(began: Instant, drag: Duration) -> Self {
+        Self { began, started: 0.0, any_waited: false, drag_min: drag, drag_max: drag }
+    }
 }
 
 impl<T> Valve<T> {
@@ -60,17 +79,23 @@ impl<T> Valve<T> {
             priority,
             limit,
             capacity: limit.unwrap_or(0.0),
+            capacity_when_open: 0.0,
             raises_in_a_row: 0,
             credit: 0.0,
             credited: now,
             waiting: VecDeque::new(),
             waiting_transactions: 0,
-            period: Period { began: now, started: 0.0, any_waited: false },
+            period: Period::new(now, Duration::ZERO),
         }
     }
 
     pub fn waiting(&self) -> usize {
         self.waiting.len()
+    }
+
+    /// Whether it holds some back, and yet lets in clearly more than the least.
+    pub fn is_taking_slack(&self) -> bool {
+        !self.waiting.is_empty() && self.limit.is_some_and(|limit| limit > 4.0 * RATE_MIN)
     }
 
     /// Queues a request on behalf of so many transactions, or gives it back.
@@ -85,12 +110,18 @@ impl<T> Valve<T> {
     }
 
     /// The next request that may go now.
-    pub fn pop(&mut self, now: Instant, admission: &Admission) -> Option<(u32, T)> {
+    pub fn pop(&mut self, now: Instant, admission: &Admission, drag: Duration) -> Option<(u32, T)> {
+        let heeds_drag = admission.is_crowded || self.priority == Priority::Batch;
+        let drag = if heeds_drag { drag } else { Duration::ZERO };
+        self.period.drag_min = self.period.drag_min.min(drag);
+        self.period.drag_max = self.period.drag_max.max(drag);
         if now - self.period.began >= STEER_INTERVAL {
-            self.steer(now, admission);
+            self.steer(now, admission, drag);
         }
+        let trim = easing(drag, DRAG_WANTED, DRAG_DRAIN_TIME).clamp(DRAG_TRIM.0, DRAG_TRIM.1);
         let elapsed = now - std::mem::replace(&mut self.credited, now);
         self.credit = self.limit.map_or(0.0, |limit| {
+            let limit = (limit * trim).max(RATE_MIN);
             (self.credit + limit * elapsed.as_secs_f64()).min(limit * BURST.as_secs_f64())
         });
         if self.credit < 0.0 {
@@ -109,47 +140,55 @@ impl<T> Valve<T> {
         self.waiting.drain(..).map(|(_, request)| request)
     }
 
-    fn steer(&mut self, now: Instant, admission: &Admission) {
-        let next = Period { began: now, started: 0.0, any_waited: false };
-        let Period { began, started, any_waited } = std::mem::replace(&mut self.period, next);
-        let rate = started / (now - began).as_secs_f64();
+    fn steer(&mut self, now: Instant, admission: &Admission, drag: Duration) {
+        let period = std::mem::replace(&mut self.period, Period::new(now, drag));
+        let rate = period.started / (now - period.began).as_secs_f64();
+        let is_felt = admission.is_crowded || drag > DRAG_FELT;
         let limit = match self.priority {
-            Priority::Batch => Some(self.steer_batch(rate, any_waited, admission.is_crowded)),
-            _ => self.steer_normal(rate, any_waited, admission.backlog),
+            Priority::Batch => Some(self.steer_batch(rate, period.any_waited, is_felt)),
+            _ => self.steer_normal(rate, &period, admission.backlog),
         };
         self.capacity = self.capacity.max(RATE_MIN);
         self.limit = limit.map(|limit| limit.max(RATE_MIN));
     }
 
     /// The backlog sets how far the limit is from the capacity, and the capacity follows the rate.
-    fn steer_normal(&mut self, rate: f64, any_waited: bool, backlog: Duration) -> Option<f64> {
+    fn steer_normal(&mut self, rate: f64, period: &Period, backlog: Duration) -> Option<f64> {
         let raises_before = std::mem::take(&mut self.raises_in_a_row);
-        if backlog < BACKLOG_WANTED && !any_waited {
+        if backlog.max(period.drag_min) < BACKLOG_WANTED && !period.any_waited {
             self.capacity += (rate - self.capacity) * SMOOTHING_WHILE_OPEN;
+            self.capacity_when_open = self.capacity;
             return None;
-        } else if backlog < BACKLOG_WANTED / 3 {
+        } else if backlog < BACKLOG_WANTED / 3 && period.drag_max < DRAG_WANTED {
             self.raises_in_a_row = raises_before + 1;
             // The first few are made before the news of the very first has come back.
             self.capacity *= RAISE.powi((raises_before - 3).clamp(1, RAISES_COMPOUNDED_MAX));
+            if self.capacity < self.capacity_when_open / 2.0 {
+                self.capacity_when_open /= 2.0;
+                self.capacity = self.capacity_when_open;
+            }
         } else {
             probe("proxy: slowed transactions for a backlog");
             self.capacity += (rate - self.capacity) * SMOOTHING;
         }
-        let excess = backlog.as_secs_f64() - BACKLOG_WANTED.as_secs_f64();
-        Some(self.capacity * (1.0 - excess / DRAIN_TIME.as_secs_f64()).max(0.1))
+        Some(self.capacity * easing(backlog, BACKLOG_WANTED, DRAIN_TIME).max(0.1))
     }
 
     /// Batch work gives way before any backlog forms, so that normal work does not feel it.
-    fn steer_batch(&mut self, rate: f64, any_waited: bool, is_crowded: bool) -> f64 {
-        if is_crowded {
-            self.capacity *= YIELD;
-        } else if any_waited {
-            self.capacity *= RAISE;
-        } else {
-            self.capacity = self.capacity.min((2.0 * rate).max(BATCH_RATE_FIRST));
-        }
+    fn steer_batch(&mut self, rate: f64, any_waited: bool, is_felt: bool) -> f64 {
+        let raised = self.capacity * RAISE + RATE_MIN;
+        self.capacity = match (is_felt, any_waited) {
+            (true, _) => self.capacity * YIELD,
+            (false, true) => raised,
+            (false, false) => raised.min((2.0 * rate).max(BATCH_RATE_FIRST)),
+        };
         self.capacity
     }
+}
+
+/// The share of the capacity at which a backlog comes to what is `wanted` in about `time`.
+fn easing(backlog: Duration, wanted: Duration, time: Duration) -> f64 {
+    1.0 - (backlog.as_secs_f64() - wanted.as_secs_f64()) / time.as_secs_f64()
 }
 
 #[cfg(test)]
@@ -164,13 +203,21 @@ mod tests {
         now: Instant,
         backlog: f64,
         news: VecDeque<Admission>,
+        /// Whether there are commits, whose drag shows the backlog at once.
+        has_drag: bool,
     }
 
     impl Plant {
-        fn new() -> Self {
+        fn new(has_drag: bool) -> Self {
             let now = Instant::default();
             let valves = [Priority::Batch, Priority::Normal].map(|p| Valve::new(p, now));
-            Self { valves, now, backlog: 0.0, news: vec![Admission::default(); 300].into() }
+            Self {
+                valves,
+                now,
+                backlog: 0.0,
+                news: vec![Admission::default(); 300].into(),
+                has_drag,
+            }
         }
 
         /// Offers batch and normal work, as multiples of the capacity. Returns the share of the
@@ -180,11 +227,12 @@ mod tests {
             for _ in 0..seconds * 1000 {
                 self.now = self.now + Duration::from_millis(1);
                 let admission = self.news.pop_front().unwrap();
+                let drag = Duration::from_secs_f64(self.backlog) * u32::from(self.has_drag);
                 for (index, valve) in self.valves.iter_mut().enumerate() {
                     for _ in 0..(offered[index] * CAPACITY / 1000.0) as u32 {
                         _ = valve.push(1, 1);
                     }
-                    while valve.pop(self.now, &admission).is_some() {
+                    while valve.pop(self.now, &admission, drag).is_some() {
                         self.backlog += 1.0 / CAPACITY;
                         shares[index] += 1.0 / CAPACITY / f64::from(seconds);
                     }
@@ -201,7 +249,7 @@ mod tests {
 
     #[test]
     fn overload_is_met_with_full_use_and_a_short_backlog_and_leaves_no_trace() {
-        let mut plant = Plant::new();
+        let mut plant = Plant::new(false);
         plant.run(5, [0.0, 0.5]);
         let (_, first_backlog) = plant.run(10, [0.0, 3.0]);
         let ([_, share], backlog) = plant.run(30, [0.0, 3.0]);
@@ -211,8 +259,17 @@ mod tests {
     }
 
     #[test]
+    fn drag_keeps_the_backlog_shorter_still() {
+        let mut plant = Plant::new(true);
+        plant.run(5, [0.0, 0.5]);
+        plant.run(10, [0.0, 3.0]);
+        let ([_, share], backlog) = plant.run(30, [0.0, 3.0]);
+        assert!(share > 0.99 && backlog < 0.03, "{share} {backlog}");
+    }
+
+    #[test]
     fn batch_work_takes_what_is_left_and_no_more() {
-        let mut plant = Plant::new();
+        let mut plant = Plant::new(false);
         plant.run(10, [3.0, 0.5]);
         let ([batch, normal], backlog) = plant.run(30, [3.0, 0.5]);
         assert!(batch > 0.25 && normal > 0.49 && backlog < 0.1, "{batch} {normal} {backlog}");

@@ -19,7 +19,7 @@ use std::{rc::Rc, time::Duration};
 use futures::channel::oneshot;
 use ledgerline_protocol::{
     ConflictRange, KeyRange, Version,
-    limits::{SYSTEM_KEY_BYTES_MAX, VERSIONS_PER_SECOND},
+    limits::SYSTEM_KEY_BYTES_MAX,
     messages::{
         resolver::{AwaitTurn, Footprint, Turn},
         sequencer::FollowWatermark,
@@ -59,8 +59,7 @@ impl Resolver {
         if !(1..=AwaitTurn::RANGES_MAX).contains(&ranges.len()) || ranges.iter().any(is_odd) {
             return None;
         }
-        let age = self.state.borrow().checked.version.since(*lost_with);
-        let last_took = Duration::from_secs_f64(age as f64 / VERSIONS_PER_SECOND as f64);
+        let last_took = self.state.borrow().checked.version.time_since(*lost_with);
         let mut place = self.lines.join(ranges, *seniority, *insists)?;
         (&mut place.called).await.ok()?;
         let version = self.version_at_rest(ranges).await?;
