@@ -8,7 +8,7 @@ use std::{
     cell::RefCell,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::SeqCst},
+        atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
 
@@ -18,7 +18,7 @@ use ledgerline_layers::{
 };
 use rand::{Rng, rngs::SmallRng};
 
-use crate::{Call, Kind, Workload};
+use crate::{Call, Kind, Workload, workload::Tally};
 
 const OTHER: usize = 0;
 const HOT: usize = 1;
@@ -46,30 +46,34 @@ pub enum Style {
 pub struct Hot {
     space: Subspace,
     style: Style,
-    share: f64,
+    /// The bits of an `f64`.
+    share: AtomicU64,
     /// The first is the hot one.
-    counters: Vec<Bounds>,
+    counters: Vec<Tally>,
     /// Each hot transaction in flight holds a clone.
     ticket: Arc<()>,
-}
-
-#[derive(Default)]
-struct Bounds {
-    acknowledged: AtomicU64,
-    possible: AtomicU64,
 }
 
 impl Hot {
     /// `share` of the transactions are hot, and the rest spread over `counters`.
     pub fn new(seed: u64, style: Style, share: f64, counters: usize) -> Self {
-        let counters = (0..=counters).map(|_| Bounds::default()).collect();
+        let counters = (0..=counters).map(|_| Tally::default()).collect();
         Self {
             space: Subspace::from(("hot", seed)),
             style,
-            share,
+            share: share.to_bits().into(),
             counters,
             ticket: Arc::default(),
         }
+    }
+
+    /// Changes the share in the middle of a closed loop.
+    pub fn set_share(&self, share: f64) {
+        self.share.store(share.to_bits(), Relaxed);
+    }
+
+    fn share(&self) -> f64 {
+        f64::from_bits(self.share.load(Relaxed))
     }
 
     fn style_of(&self, counter: usize) -> Style {
@@ -90,20 +94,12 @@ impl Hot {
                 transaction.clear(self.space.pack(&(counter, newest.saturating_sub(PAGE_ROWS))));
             }
         }
-        let bounds = &self.counters[counter];
-        bounds.possible.fetch_add(1, SeqCst);
-        let outcome = transaction.commit().await;
-        match &outcome {
-            Ok(_) => _ = bounds.acknowledged.fetch_add(1, SeqCst),
-            Err(error) if error.may_have_committed() => {}
-            Err(_) => _ = bounds.possible.fetch_sub(1, SeqCst),
-        }
-        outcome.map(drop)
+        self.counters[counter].commit(transaction).await
     }
 
     /// Must be the transaction's first read, unless nobody is writing any more.
     async fn read(&self, transaction: &impl Transaction, counter: usize) -> Result<u64> {
-        let least = self.counters[counter].acknowledged.load(SeqCst);
+        let least = self.counters[counter].acknowledged();
         let value = match self.style_of(counter) {
             Style::Page => self.read_page(transaction, counter).await?,
             _ => {
@@ -112,9 +108,7 @@ impl Hot {
                 u64::from_le_bytes(value.map_err(|_| Error::Inconsistent("bad counter".into()))?)
             }
         };
-        let allowed = least..=self.counters[counter].possible.load(SeqCst);
-        ensure!(allowed.contains(&value), "counter {counter} is {value}, outside {allowed:?}");
-        Ok(value)
+        self.counters[counter].check(least, value)
     }
 
     async fn read_page(&self, transaction: &impl Transaction, counter: usize) -> Result<u64> {
@@ -137,7 +131,7 @@ impl Workload for Hot {
     }
 
     fn counted(&self) -> Option<(usize, f64)> {
-        Some((OTHER, 1.0 - self.share))
+        Some((OTHER, 1.0 - self.share()))
     }
 
     fn space(&self) -> &Subspace {
@@ -162,7 +156,7 @@ impl Workload for Hot {
         call: &mut Call<'_, impl Store>,
         random: &RefCell<SmallRng>,
     ) -> Result<()> {
-        if !random.borrow_mut().random_bool(self.share) {
+        if !random.borrow_mut().random_bool(self.share()) {
             let counter = random.borrow_mut().random_range(1..self.counters.len());
             return call.run(OTHER, async |tx| self.increment(tx, counter).await).await;
         }

@@ -9,6 +9,7 @@
 
 pub mod churn;
 pub mod hot;
+pub mod large;
 pub mod mix;
 pub mod quillbox;
 mod worker;

@@ -4,7 +4,7 @@ use std::{
     time::Duration,
 };
 
-use ledgerline_layers::{Result, Store, ensure, tuple::Subspace};
+use ledgerline_layers::{Result, Store, Transaction, ensure, tuple::Subspace};
 use ledgerline_protocol::Version;
 use ledgerline_runtime::Runtime;
 use rand::rngs::SmallRng;
@@ -127,6 +127,37 @@ impl Floor {
         let floor = self.0;
         ensure!(read >= floor, "stale read version {read:?}: {floor:?} was already acknowledged");
         Ok(read)
+    }
+}
+
+/// The bounds on a count that each commit raises by one.
+#[derive(Default)]
+pub(crate) struct Tally {
+    acknowledged: AtomicU64,
+    possible: AtomicU64,
+}
+
+impl Tally {
+    pub fn acknowledged(&self) -> u64 {
+        self.acknowledged.load(Ordering::SeqCst)
+    }
+
+    /// `least` is what had been acknowledged before the attempt that read `count` began.
+    pub fn check(&self, least: u64, count: u64) -> Result<u64> {
+        let allowed = least..=self.possible.load(Ordering::SeqCst);
+        ensure!(allowed.contains(&count), "a count is {count}, outside {allowed:?}");
+        Ok(count)
+    }
+
+    pub async fn commit(&self, transaction: &impl Transaction) -> Result<()> {
+        self.possible.fetch_add(1, Ordering::SeqCst);
+        let outcome = transaction.commit().await;
+        match &outcome {
+            Ok(_) => _ = self.acknowledged.fetch_add(1, Ordering::SeqCst),
+            Err(error) if error.may_have_committed() => {}
+            Err(_) => _ = self.possible.fetch_sub(1, Ordering::SeqCst),
+        }
+        outcome.map(drop)
     }
 }
 

@@ -13,6 +13,7 @@ use ledgerline_workloads::{
     Error, Pace, Plan, Result, Worker, Workload,
     churn::Churn,
     hot::{self, Hot},
+    large::Large,
     mix::{self, Mix},
     quillbox::{Quillbox, Shape},
 };
@@ -101,6 +102,11 @@ async fn churn_tells_a_good_store_from_a_bad_one() {
     check(|| Churn::new(1, 2, 10), &ALL_BUGS).await;
 }
 
+#[tokio::test]
+async fn large_tells_a_good_store_from_a_bad_one() {
+    check(|| Large::new(1, 1000, 20), &ALL_BUGS).await;
+}
+
 /// Its writes do not depend on its reads, so it cannot see conflicts being ignored.
 #[tokio::test]
 async fn mix_tells_a_good_store_from_a_bad_one() {
@@ -118,6 +124,7 @@ async fn an_unbroken_run_of_bad_commits_is_noticed_too() {
         let mut verdicts = vec![
             verdict(Quillbox::new(1, Shape::small(3)), &[bug]).await,
             verdict(Churn::new(1, 2, 10), &[bug]).await,
+            verdict(Large::new(1, 1000, 20), &[bug]).await,
         ];
         for style in [hot::Style::Counter, hot::Style::Page, hot::Style::Add] {
             verdicts.push(verdict(Hot::new(1, style, 0.5, 5), &[bug]).await);

@@ -17,12 +17,13 @@ use anyhow::{Result, bail};
 use bytesize::ByteSize;
 use clap::{Args, Subcommand, ValueEnum};
 use crew::Crew;
-use ledgerline_client::Database;
+use ledgerline_client::{Database, Priority};
 use ledgerline_runtime::real;
 use ledgerline_workloads::{
     Workload,
     churn::Churn,
     hot::{self, Hot},
+    large::Large,
     mix::{self, Mix},
     quillbox::{self, Quillbox},
 };
@@ -62,6 +63,17 @@ enum Job {
     Queue {
         #[arg(long, default_value = "16")]
         queues: NonZeroUsize,
+        #[command(flatten)]
+        options: Options,
+    },
+    /// Very large transactions, to run beside another workload [default: one client]
+    Large {
+        /// The size of each transaction
+        #[arg(long, default_value = "10MB")]
+        size: ByteSize,
+        /// The size of each value in it
+        #[arg(long, default_value = "100KB")]
+        value: ByteSize,
         #[command(flatten)]
         options: Options,
     },
@@ -135,6 +147,9 @@ struct Options {
     /// Threads, each with its own event loop and client [default: a quarter of the cores, at most 8]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
+    /// Run at batch priority, which yields to other work
+    #[arg(long, conflicts_with = "client_lib")]
+    batch: bool,
     /// Run through this implementation of FoundationDB's C API, in place of the Rust client
     #[arg(long, value_name = "PATH")]
     client_lib: Option<PathBuf>,
@@ -177,6 +192,13 @@ impl Bench {
             Job::Queue { queues, options } => {
                 options.run("queue", seed, Churn::new(seed, queues.get(), 1000)).await
             }
+            Job::Large { size, value, mut options } => {
+                if options.rate.is_empty() && options.clients.is_empty() {
+                    options.clients.push(NonZeroUsize::MIN);
+                }
+                let large = Large::new(seed, size.as_u64() as usize, value.as_u64() as usize);
+                options.run("large", seed, large).await
+            }
             Job::Mix { style, keys, options } => {
                 let style = match style {
                     MixStyle::NinetyTen => mix::Style::NinetyTen,
@@ -218,7 +240,11 @@ impl Options {
         let threads = self.threads.map_or((cores / 4).clamp(1, 8), usize::from);
         let Some(path) = &self.client_lib else {
             let (file, tls) = self.cluster.load()?;
-            let connect = move |_| Ok(Database::connect(real::runtime(tls.clone()), &file));
+            let priority = if self.batch { Priority::Batch } else { Priority::Normal };
+            let options = ledgerline_client::Options { priority, ..Default::default() };
+            let connect = move |_| {
+                Ok(Database::connect(real::runtime(tls.clone()), &file).with_options(options))
+            };
             return Crew::start(workload, threads, connect).await;
         };
         let copies = self.network_threads.map_or(threads, usize::from).min(threads);
