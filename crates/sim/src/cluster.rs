@@ -230,6 +230,10 @@ impl Machine {
 }
 
 impl Node {
+    pub fn handle(&self) -> Option<NodeHandle> {
+        self.running.borrow().as_ref().map(|(_, handle)| handle.clone())
+    }
+
     pub fn process(&self) -> Option<Process> {
         self.running.borrow().as_ref().map(|(process, _)| process.clone())
     }

@@ -1,6 +1,6 @@
 //! Faults that cost time, but no data.
 
-use std::rc::Rc;
+use std::{rc::Rc, time::Duration};
 
 use futures::future::join_all;
 use ledgerline_protocol::Generation;
@@ -184,6 +184,17 @@ impl Storm {
             .for_each(|process| process.set_clock_rate(self.dice.magnitude(0.05, 10.0)));
         self.spell().await;
         processes.iter().for_each(|process| process.set_clock_rate(1.0));
+    }
+
+    /// Storage runs behind the logs, by more or less than the version window, and still answers.
+    pub(super) async fn hold_storage_back(&self, victims: &[Rc<Machine>]) {
+        let everywhere = self.cluster.machines();
+        let victims = if self.dice.chance(0.2) { &everywhere } else { victims };
+        let handles: Vec<_> = self.nodes_of(victims).iter().filter_map(|n| n.handle()).collect();
+        let lag = self.dice.millis(10.0, 8000.0);
+        handles.iter().for_each(|handle| handle.hold_storage_back(lag));
+        self.spell().await;
+        handles.iter().for_each(|handle| handle.hold_storage_back(Duration::ZERO));
     }
 
     pub(super) async fn slow_disks(&self, victims: &[Rc<Machine>]) {

@@ -1,6 +1,7 @@
 //! What clients do while things break around them. A workload knows nothing of faults.
 
 mod bulk;
+mod flood;
 mod increments;
 mod jobs;
 mod operations;
@@ -14,6 +15,8 @@ use ledgerline_client::{Database, Error, ErrorKind, Options, Result};
 use ledgerline_runtime::{Signal, race};
 use ledgerline_workloads::{
     churn::Churn,
+    hot::{self, Hot},
+    large::Large,
     quillbox::{Quillbox, Shape},
 };
 
@@ -34,6 +37,14 @@ pub enum Workload {
     Increments {
         counters: usize,
     },
+    /// The same, very many at once.
+    Flood {
+        counters: usize,
+    },
+    /// A hot counter or index page among bystanders.
+    Hot(hot::Style),
+    /// Transactions that are larger than a batch.
+    Large,
     Bulk,
     Watches,
     Snoop(Mix),
@@ -66,6 +77,8 @@ impl Workload {
         let increments = Self::Increments { counters: dice.pick(&[1, 1, 4, 30]) };
         let quillbox = Self::Quillbox { users: dice.within(1..=3) };
         let queues = Self::Queues { queues: dice.within(1..=3) };
+        let flood = Self::Flood { counters: dice.pick(&[1, 4, 99]) };
+        let hot = Self::Hot(dice.pick(&[hot::Style::Counter, hot::Style::Page, hot::Style::Add]));
         dice.pick_weighted(&[
             (operations, 12),
             (increments, 4),
@@ -73,6 +86,9 @@ impl Workload {
             (Self::Stubborn, 3),
             (quillbox, 1),
             (queues, 1),
+            (flood, 1),
+            (hot, 1),
+            (Self::Large, 1),
         ])
     }
 
@@ -81,7 +97,14 @@ impl Workload {
         while worker.rest(&mut hurried).await {
             match &self {
                 Self::Operations(mix) => operations::transact(&worker, mix).await,
-                Self::Increments { counters } => increments::increment(&worker, *counters).await,
+                Self::Increments { counters } => {
+                    increments::increment(&worker, *counters, Options::default()).await
+                }
+                Self::Flood { counters } => flood::flood(&worker, *counters).await,
+                Self::Hot(style) => {
+                    jobs::run(&worker, Hot::new(worker.dice.u64(), *style, 0.5, 20)).await
+                }
+                Self::Large => jobs::run(&worker, Large::new(worker.dice.u64(), 12_000, 200)).await,
                 Self::Bulk => bulk::change_all(&worker).await,
                 Self::Snoop(mix) => snoop::snoop(&worker, mix).await,
                 Self::Stubborn => stubborn::commit(&worker).await,

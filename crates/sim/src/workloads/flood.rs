@@ -1,0 +1,18 @@
+//! Far more transactions at once than the cluster is used to, at any priority. They fill the
+//! proxies' valves and the resolvers' lines, and must all finish.
+
+use futures::future::join_all;
+use ledgerline_client::{Options, Priority};
+
+use super::{Worker, increments};
+
+pub async fn flood(worker: &Worker, counters: usize) {
+    let dice = &worker.dice;
+    let priority = dice.pick(&[Priority::Batch, Priority::Normal, Priority::Normal]);
+    let options = Options { priority, ..Options::default() };
+    let transactions = dice.magnitude(10.0, 150.0) as u32;
+    join_all((0..transactions).map(|_| increments::increment(worker, counters, options))).await;
+    // On average it does little more than any other worker, which keeps runs cheap.
+    let rest = worker.cluster.sleep(worker.cluster.scenario.pace * transactions / 2);
+    ledgerline_runtime::race(rest, worker.closing.wait_until(|&closing| closing)).await;
+}
