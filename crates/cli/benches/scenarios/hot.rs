@@ -19,6 +19,7 @@ const COUNTERS: usize = 100_000;
 const CLIENTS: Pace = Pace::Closed { clients: 500 };
 /// Long enough for the line at the hot range to form.
 const WARM_UP: u64 = 2;
+const SPELL: Duration = Duration::from_millis(500);
 
 /// `rate` counts the bystanders of the open loop. A thirtieth of it must be too much for one key.
 pub async fn run(nodes: usize, rate: f64, length: Duration) -> Result<()> {
@@ -59,14 +60,24 @@ pub async fn run(nodes: usize, rate: f64, length: Duration) -> Result<()> {
         );
     }
 
-    // The difference sought is less than a cluster drifts by, so the runs alternate.
-    let mut totals = [0.0; 2];
-    for with_adds in [false, true, true, false] {
-        let share = if with_adds { SHARE } else { 0.0 };
-        let [bystanders, adds] = measure(Style::Add, share, CLIENTS).await?;
-        totals[usize::from(with_adds)] += (bystanders.per_second + adds.per_second) / 2.0;
-    }
-    let [calm, troubled] = totals;
+    atomic_add(&rig, length).await
+}
+
+/// The difference sought is less than a cluster drifts by in seconds, so adds come and go quickly.
+async fn atomic_add(rig: &Rig, length: Duration) -> Result<()> {
+    let job = Job::of(rig, Hot::new(rand::random(), Style::Add, SHARE, COUNTERS));
+    let spells = 4 * (length.div_duration_f64(SPELL) as usize).max(1);
+    let alternate = async {
+        job.saves_for(WARM_UP).await;
+        let mut totals = [0.0; 2];
+        for with_adds in [false, true, true, false].into_iter().cycle().take(spells) {
+            job.workload.set_share(if with_adds { SHARE } else { 0.0 });
+            let felt = job.felt_during(tokio::time::sleep(SPELL)).await.0;
+            totals[usize::from(with_adds)] += felt.of_all().per_second / (spells / 2) as f64;
+        }
+        Ok(totals)
+    };
+    let [calm, troubled] = job.audited(CLIENTS, alternate).await?;
     println!("atomic add: {:.1}% of {calm:.0} commits/s (target 95%)", 100.0 * troubled / calm);
     Ok(())
 }

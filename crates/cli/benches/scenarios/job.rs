@@ -21,7 +21,7 @@ use crate::rig::Rig;
 const WORKERS: usize = 6;
 
 pub struct Job<W = Quillbox> {
-    workload: Arc<W>,
+    pub workload: Arc<W>,
     cluster_file: std::path::PathBuf,
     driving: Arc<Mutex<Vec<Arc<Progress>>>>,
 }
@@ -90,7 +90,11 @@ impl<W: Workload + 'static> Job<W> {
         scenario: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let outcome = self.drive(pace, scenario).await?;
-        self.on_every_worker(Step::Audit).await.map(|()| outcome)
+        self.audit().await.map(|()| outcome)
+    }
+
+    pub async fn audit(&self) -> Result<()> {
+        self.on_every_worker(Step::Audit).await
     }
 
     /// Keeps up `pace` for as long as `scenario` takes.

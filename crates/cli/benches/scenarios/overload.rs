@@ -7,7 +7,8 @@ use futures::future::join_all;
 use ledgerline_cli::local::Plan;
 use ledgerline_client::{Database, Options, Priority, Scan};
 use ledgerline_workloads::{
-    Burst, Pace,
+    Burst, Pace, Workload,
+    large::Large,
     mix::{Mix, Style},
 };
 use tokio::{task, time::sleep};
@@ -21,6 +22,9 @@ use crate::{
 const SECOND: Duration = Duration::from_secs(1);
 const CALM: Duration = Duration::from_secs(4);
 const TROUBLE: Duration = Duration::from_secs(8);
+/// Long enough for several large transactions, however far apart they are let in.
+const GLUT: Duration = Duration::from_secs(20);
+const LARGE_BYTES: usize = 10_000_000;
 /// Each save comes with two other transactions.
 const TRANSACTIONS_PER_SAVE: f64 = 3.0;
 
@@ -121,11 +125,19 @@ pub async fn neighbours(nodes: usize, bytes: u64) -> Result<()> {
                 .await?;
         }
         for value_bytes in [100_000, 100] {
+            let large = Job::of(&rig, Large::new(rand::random(), LARGE_BYTES, value_bytes));
+            let glut = async {
+                let watch = async { Ok(large.saves_during(sleep(GLUT)).await.0) };
+                let done = large.drive(Pace::Closed { clients: 1 }, watch).await?;
+                Ok(format!("one committed every {:.1} s", done.per_second.recip()))
+            };
             let trouble = format!("10 MB transactions of {value_bytes} B values");
-            beside(&trouble, std::pin::pin!(on_own_thread(&rig, move |db| glut(db, value_bytes))))
-                .await?;
+            beside(&trouble, std::pin::pin!(glut)).await?;
+            large.audit().await?;
         }
-        beside("a client that stops reading", std::pin::pin!(on_own_thread(&rig, go_deaf))).await
+        let rows = mix.workload.space().bytes().to_vec();
+        let deaf = on_own_thread(&rig, |database| go_deaf(database, rows));
+        beside("a client that stops reading", std::pin::pin!(deaf)).await
     };
     job.audited(Pace::Open { rate: top / 2.0, in_flight_max: 10_000, burst: None }, scenario)
         .await?;
@@ -144,27 +156,10 @@ async fn on_own_thread<F: Future<Output = Result<String>>>(
     task::spawn_blocking(run).await?
 }
 
-/// Commits the largest transactions there can be, one after another.
-async fn glut(database: Database, value_bytes: usize) -> Result<String> {
-    const KEY_BYTES: usize = 12;
-    let value: Vec<u8> = (0..value_bytes).map(|_| rand::random()).collect();
-    let (began, mut commits) = (Instant::now(), 0);
-    while began.elapsed() < TROUBLE {
-        let fill = async |tx: ledgerline_client::Transaction| {
-            let rows = 9_900_000 / (value_bytes + 3 * KEY_BYTES);
-            (0..rows).for_each(|row| tx.set(format!("glut{row:08}"), &value));
-            Ok(())
-        };
-        database.run(fill).await?;
-        commits += 1;
-    }
-    Ok(format!("{commits} of them committed"))
-}
-
 /// Asks for a gigabyte, and then stops its whole event loop.
-async fn go_deaf(database: Database) -> Result<String> {
+async fn go_deaf(database: Database, prefix: Vec<u8>) -> Result<String> {
     let tx = database.begin();
-    let scan = || tx.snapshot().get_range(Scan::prefix("glut").bytes_target(200_000));
+    let scan = || tx.snapshot().get_range(Scan::prefix(&prefix).bytes_target(200_000));
     scan().await?;
     let scans = tokio::spawn(join_all((0..5000).map(|_| scan())));
     sleep(Duration::from_millis(2)).await;
