@@ -53,7 +53,7 @@ enum Fault {
 }
 
 /// Each with its usual weight.
-const FAULTS: [(Fault, usize); 29] = [
+const FAULTS: [(Fault, usize); 30] = [
     (Fault::Crash, 8),
     (Fault::PowerCut, 4),
     (Fault::Blackout, 2),
