@@ -58,3 +58,5 @@ I had expected the file system's journal to be behind slow syncs, and planned to
 ahead of time. The last column says otherwise: a sync waits for whatever else the *device* has not flushed,
 however the log writes. The cure had to be in how storage writes. Reusing segments is worth a third, and we do. Direct
 writes gain little time, but they keep 30 seconds of log out of the page cache, so we use those too (ca18ed8).
+
+It later turned out that deleting files stalls the device too: see [log-disk.md](log-disk.md).

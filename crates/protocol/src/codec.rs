@@ -1,6 +1,7 @@
 //! One encoding for the wire and the disk: postcard, with xxh3 checksums.
 
 use serde::{Serialize, de::DeserializeOwned};
+use twox_hash::XxHash3_64;
 
 /// Peers that differ in this refuse each other. Raise it with any change to a message.
 pub const PROTOCOL_VERSION: u32 = 2;
@@ -34,12 +35,12 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
 }
 
 pub fn checksum(bytes: &[u8]) -> u64 {
-    xxhash_rust::xxh3::xxh3_64(bytes)
+    XxHash3_64::oneshot(bytes)
 }
 
 /// A checksum that only matches under the same `salt`.
 pub fn salted_checksum(salt: u64, bytes: &[u8]) -> u64 {
-    xxhash_rust::xxh3::xxh3_64_with_seed(bytes, salt)
+    XxHash3_64::oneshot_with_seed(salt, bytes)
 }
 
 /// Encodes a small value for the disk: a format byte, the value, and a checksum of both.

@@ -9,7 +9,7 @@ pub struct Dice(Arc<Mutex<fastrand::Rng>>);
 impl Dice {
     pub fn new(seed: u64) -> Self {
         // Hashed, so that neighbouring seeds have nothing in common.
-        let seed = xxhash_rust::xxh3::xxh3_64(&seed.to_le_bytes());
+        let seed = ledgerline_protocol::codec::checksum(&seed.to_le_bytes());
         Self(Arc::new(Mutex::new(fastrand::Rng::with_seed(seed))))
     }
 

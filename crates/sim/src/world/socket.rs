@@ -230,7 +230,7 @@ impl AsyncWrite for End {
             if links.dice.chance(SHORT_WRITE_CHANCE) {
                 len = links.dice.within(1..=len);
             }
-            timeline.witness(xxhash_rust::xxh3::xxh3_64(&offered[..len]));
+            timeline.witness(ledgerline_protocol::codec::checksum(&offered[..len]));
             out.bytes += len;
             out.send(Content::Data { bytes: offered[..len].to_vec(), read: 0 }, timeline, links);
             Poll::Ready(Ok(len))
