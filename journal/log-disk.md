@@ -68,6 +68,7 @@ four or more. The slowest of three logs that each write 4 KB at once, every 5 ms
 | a thread: `O_DSYNC` | 0.59 | No gain. It might be one on a device with forced unit access |
 | on the event loop itself | 0.51 | A slow disk would stop the node |
 | Linux AIO with `O_DSYNC`, submitted by the event loop | 0.46 | Likewise: submitting blocks when the file grows, or its time stamp must be journalled |
+| AIO submitted by a thread, and completed to the event loop | 0.08 to 0.10 less than the first, in two later runs | Needs `unsafe`, and makes *every* sync wait for that one kernel worker. With a busy thread on its core, p90 was 5 ms |
 | a thread, flushing through another file to skip the inode's time stamp | 0.50 | Durable only on some file systems |
 
 Nor does reserving a segment with `fallocate` help: 0.32 ms for 4 KB, against 0.24 for growing the file and 0.15 for overwriting it.

@@ -32,7 +32,8 @@ repair, and is still not built.
 
 `sim/src/dead_owner.rs` stages both cases. In the first it waits for the trim and then destroys the other two
 owners too, so that the stand-ins have the only copy. Three mutants (`shards-no-stand-in`,
-`shards-trim-past-irreplaceable`, `shards-lost-owner-pins`) each remove one rule.
+`shards-trim-past-irreplaceable`, `shards-lost-owner-pins`) each remove one rule, and the planner's unit tests catch all
+three. Random storms seldom go so far: 26 seeds in 2,000 called on a stand-in. 400 seeds of the staged story passed (e456e39).
 
 ## Memory
 

@@ -303,7 +303,10 @@ impl Disk for Mount {
 
     fn remove(&self, name: &str) -> BoxFuture<'static, io::Result<()>> {
         let name = name.to_owned();
-        self.begin(move |state, how| state.change(how, |files| files.remove(&name).map(drop)))
+        let remove = move |files: &mut BTreeMap<_, Contents>| {
+            files.remove(&name).map(|file| file.lock().clear())
+        };
+        self.begin(move |state, how| state.change(how, remove))
     }
 
     fn free_bytes(&self) -> u64 {
