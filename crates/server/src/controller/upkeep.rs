@@ -21,7 +21,7 @@ use super::{
 const SETTLE: Duration = Duration::from_secs(1);
 const ROLES_MAX: u32 = 256;
 /// Resolvers' ranges are cut anew when the busiest has this much work, and nearly all there is
-/// or three times its share.
+/// or twice its share.
 const RESOLVER_BUSY_RANGES_PER_SECOND: u64 = 300_000;
 const RECUT_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -175,7 +175,7 @@ fn resolvers_are_lopsided(roster: &Roster, generation: &Generation) -> bool {
     let reports = generation.resolvers.iter().filter_map(|seat| report(&seat.process));
     let work: Vec<_> = reports.map(|report| report.ranges_per_second).collect();
     let (busiest, total) = (work.iter().max().copied().unwrap_or(0), work.iter().sum::<u64>());
-    let share_max = (3.0 / work.len() as f64).min(0.85);
+    let share_max = (2.0 / work.len() as f64).min(0.85);
     work.len() > 1
         && busiest > RESOLVER_BUSY_RANGES_PER_SECOND
         && busiest as f64 > total as f64 * share_max

@@ -8,7 +8,7 @@ use ledgerline_protocol::{
     status::ResolverReport,
 };
 
-const QUANTILES: usize = 7;
+const QUANTILES: usize = 15;
 const SAMPLES_MAX: usize = 512;
 const HOT_RANGES_REPORTED: usize = 5;
 /// A range with more than this share of the conflicts is sure to be noticed.
