@@ -153,7 +153,8 @@ async fn a_client_certificate_is_good_for_transactions_and_nothing_else() {
     let configure = client.rpc().call(&node, &Configure::Proxies(Some(1))).await;
     assert!(matches!(configure, Err(RpcError::Refused(_))), "{configure:?}");
     for database in [&client, &operator] {
-        let as_node = database.rpc().call(&node, &FindController { record: None }).await;
+        let as_node =
+            database.rpc().call(&node, &FindController { revision: None, record: None }).await;
         assert!(matches!(as_node, Err(RpcError::Refused(_))), "{as_node:?}");
     }
 

@@ -52,15 +52,21 @@ pub enum Configure {
 }
 
 /// To any node, from one that has no controller. Answered as soon as it is the controller itself
-/// or knows a newer record, and otherwise after a while.
+/// or their records differ, and otherwise after a while.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindController {
+    /// Of the asker's record.
+    pub revision: Option<u64>,
+    /// Only once a [`Sighting`] has shown the need: all nodes ask at once, and records can be large.
     pub record: Option<Arc<Record>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Sighting {
+    /// Only if it is newer than the asker's.
     pub record: Option<Arc<Record>>,
+    /// The asker's is the newer.
+    pub is_behind: bool,
     pub is_controller: bool,
 }
 

@@ -8,7 +8,7 @@ use ledgerline_protocol::{
     Ballot, Record,
     messages::coordinator::{Consulted, Question},
 };
-use ledgerline_runtime::race;
+use ledgerline_runtime::{Instant, Runtime, race};
 
 use super::quorum::{Deposed, Quorum};
 use crate::host::Host;
@@ -20,9 +20,44 @@ const RETRY_DELAY: Duration = Duration::from_millis(40);
 const TIMEOUT_MIN: Duration = Duration::from_millis(600);
 pub const TIMEOUT_MAX: Duration = Duration::from_secs(10);
 
+/// Contests that follow each other within this time count as one row.
+const CONTEST_REMEMBERED: Duration = Duration::from_secs(2);
+const CONTESTS_COUNTED_MAX: u32 = 5;
+
+/// The elections in a row that this node has won, or lost to a rival.
+///
+/// After each, every node comes to the winner at once. With many nodes or slow ones, the other
+/// coordinators may wait so long in that crowd that they stand again, so they must learn to wait.
+#[derive(Default)]
+pub struct Contests {
+    count: u32,
+    last: Instant,
+}
+
+impl Contests {
+    fn note(&mut self, now: Instant) {
+        *self = Self { count: CONTESTS_COUNTED_MAX.min(self.recent(now) + 1), last: now };
+    }
+
+    fn recent(&self, now: Instant) -> u32 {
+        if now - self.last < CONTEST_REMEMBERED { self.count } else { 0 }
+    }
+
+    async fn hold_back(&self, runtime: &Runtime) {
+        if let Some(doublings) = self.recent(runtime.now()).checked_sub(1) {
+            let delay = RETRY_DELAY * (1 << doublings);
+            runtime.sleep(delay.mul_f64(0.5 + runtime.random_fraction())).await;
+        }
+    }
+}
+
 /// Ends when this node has been elected, with its ballot and the chosen record. The ballot is above
 /// `highest`, that of its last term: two proposals must never share a ballot and a revision.
-pub async fn win(host: &Host, mut highest: Ballot) -> (Ballot, Arc<Record>) {
+pub async fn win(
+    host: &Host,
+    mut highest: Ballot,
+    contests: &mut Contests,
+) -> (Ballot, Arc<Record>) {
     let mut timeout = TIMEOUT_MIN;
     loop {
         host.controller.wait_until(Option::is_none).await;
@@ -37,6 +72,7 @@ pub async fn win(host: &Host, mut highest: Ballot) -> (Ballot, Arc<Record>) {
         if !delay.is_zero() {
             host.runtime.sleep(delay).await;
         }
+        contests.hold_back(&host.runtime).await;
         // A promise made meanwhile means that somebody else is standing.
         if let Some(promised) = own_promise(host).await.filter(|now| Some(*now) == before)
             && let Some(known) = host.record()
@@ -50,10 +86,14 @@ pub async fn win(host: &Host, mut highest: Ballot) -> (Ballot, Arc<Record>) {
                     host.learn(record.clone());
                     // A record that names new coordinators closes the register that it came from.
                     if record.coordinators.epoch == known.coordinators.epoch {
+                        contests.note(host.runtime.now());
                         return (ballot, record);
                     }
                 }
-                Err(Deposed::Outbid(higher)) => highest = higher,
+                Err(Deposed::Outbid(higher)) => {
+                    contests.note(host.runtime.now());
+                    highest = higher;
+                }
                 Err(Deposed::TimedOut) => timeout = TIMEOUT_MAX.min(timeout * 2),
                 Err(Deposed::Rebuffed | Deposed::NoMajority) => {}
             }

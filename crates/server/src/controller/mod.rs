@@ -89,14 +89,15 @@ pub struct Controller {
 /// Stands for election whenever there is no controller. `office` holds the controller while this
 /// node is it. Ends once the node is `leaving` and has handed over what it can.
 pub async fn run(host: Rc<Host>, office: Signal<Option<Rc<Controller>>>, leaving: Signal<bool>) {
-    let mut last_ballot = Ballot::default();
+    let (mut last_ballot, mut contests) = (Ballot::default(), election::Contests::default());
     loop {
         let left = async {
             leaving.wait_until(|leaving| *leaving).await;
             None
         };
         let Some((ballot, record)) =
-            race(left, async { Some(election::win(&host, last_ballot).await) }).await
+            race(left, async { Some(election::win(&host, last_ballot, &mut contests).await) })
+                .await
         else {
             return;
         };

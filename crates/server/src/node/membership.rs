@@ -1,7 +1,7 @@
 //! Finding the controller and staying in touch with it.
 //!
 //! A node believes only a controller's own word that it is one, so a dead controller is never
-//! passed around. Chosen records are facts, and travel with every question and answer.
+//! passed around. Chosen records are facts, and whichever of two nodes has the newer passes it on.
 
 use std::{collections::BTreeSet, rc::Rc, sync::Arc, time::Duration};
 
@@ -97,13 +97,16 @@ impl Node {
     }
 
     async fn ask_until_found(&self, address: &Address) -> Address {
-        let mut warned = false;
+        let (mut warned, mut needs_record) = (false, false);
         loop {
-            match self.host.rpc.call(address, &FindController { record: self.host.record() }).await
-            {
-                Ok(Sighting { record, is_controller }) => {
+            let record = self.host.record();
+            let revision = record.as_ref().map(|record| record.revision);
+            let request = FindController { revision, record: record.filter(|_| needs_record) };
+            match self.host.rpc.call(address, &request).await {
+                Ok(Sighting { record, is_behind, is_controller }) => {
+                    needs_record = is_behind;
                     record.into_iter().for_each(|record| self.host.learn(record));
-                    if is_controller {
+                    if is_controller && !is_behind {
                         return address.clone();
                     }
                 }
@@ -120,16 +123,19 @@ impl Node {
 
     pub(super) async fn on_find_controller(
         &self,
-        FindController { record }: FindController,
+        FindController { revision: theirs, record }: FindController,
     ) -> Sighting {
-        let theirs = record.as_ref().map(|record| record.revision);
-        record.into_iter().for_each(|record| self.host.learn(record));
-        let newer = |record: &Arc<Record>| (Some(record.revision) > theirs).then_some(());
-        let news =
-            race(self.controller.wait_until(Option::is_some), self.host.wait_for_record(newer));
-        _ = self.host.runtime.timeout(SIGHTING_HOLD, news).await;
+        let was_given_one = record.map(|record| self.host.learn(record)).is_some();
+        let is_behind = || !was_given_one && self.host.record().map(|own| own.revision) < theirs;
+        let newer = |record: &Arc<Record>| (Some(record.revision) > theirs).then(|| record.clone());
+        if !is_behind() {
+            let learned = async { _ = self.host.wait_for_record(newer).await };
+            let news = race(self.controller.wait_until(Option::is_some), learned);
+            _ = self.host.runtime.timeout(SIGHTING_HOLD, news).await;
+        }
         Sighting {
-            record: self.host.record(),
+            record: self.host.record().as_ref().and_then(newer),
+            is_behind: is_behind(),
             is_controller: self.controller.read(Option::is_some),
         }
     }

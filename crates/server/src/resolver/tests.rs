@@ -150,6 +150,7 @@ fn the_report_has_rates_quantiles_and_the_hottest_range() {
     let report = meter.take_report(Duration::from_secs(2));
     assert_eq!((report.transactions_per_second, report.conflicts_per_second), (4100, 50));
     assert_eq!(report.hot_ranges, [(hot[0].clone(), 50)]);
-    let median = u64::from_be_bytes(report.quantiles[report.quantiles.len() / 2][..].try_into().unwrap());
+    let median =
+        u64::from_be_bytes(report.quantiles[report.quantiles.len() / 2][..].try_into().unwrap());
     assert!((3500..4700).contains(&median), "{median}");
 }
