@@ -1,50 +1,26 @@
-//! A batch's way: number, resolvers, logs, watermark, answers.
+//! A batch's way, once it has its number: resolvers, logs, watermark, answers.
 //!
 //! A transaction that a resolver refuses never reaches a log, so no recovery can revive it. One
 //! that has been sent to a log is answered only from the watermark or from the chosen end of this
 //! proxy's own generation.
 
-use std::{convert::Infallible, rc::Rc, time::Duration};
+use std::{rc::Rc, time::Duration};
 
 use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use ledgerline_protocol::{
     Mark, MutationsBuilder, Versionstamp,
     messages::{
-        control::Space,
         log::{Append, Batch, LogError},
         proxy::{Abort, CommitOutcome, Refusal},
         resolver::{CheckBatch, Verdict},
-        sequencer::{NextBatch, ReportDurable},
+        sequencer::ReportDurable,
     },
 };
 use ledgerline_rpc::{PendingReply, RpcError};
 use ledgerline_runtime::{probe, race};
 
-use super::{Failed, Proxy, Queue, refused, shares::Share, transaction::Transaction};
-use crate::host::Host;
+use super::{Failed, Proxy, refused, shares::Share, transaction::Transaction};
 
-/// An idle cluster still commits, to keep versions moving and to notice faults.
-const IDLE_BATCH_INTERVAL: Duration = Duration::from_millis(100);
-/// Each takes a block in the logs, so they are fewer when disks are nearly full. Any fewer, and
-/// storage would take its log for a slow one.
-const IDLE_BATCH_INTERVAL_SPARING: Duration = Duration::from_millis(250);
-/// These bound the tail that a recovery must copy: in batches, and in bytes as so many full ones.
-const BATCHES_IN_FLIGHT_MAX: usize = 8;
-const FULL_BATCHES_IN_FLIGHT_MAX: usize = 4;
-/// A versionstamp's index has 16 bits.
-const BATCH_TRANSACTIONS_MAX: usize = 1 << 15;
-/// After a batch this large the proxy is busy, and waits a moment to fill the next: a batch costs
-/// the cluster as much as a few transactions, however few it holds.
-const BUSY_TRANSACTIONS: usize = 4;
-const BUSY_LINGER: Duration = Duration::from_millis(1);
-/// It waits that long again for every so many proxies, since each batch goes to every resolver.
-const PROXIES_FOR_EACH_LINGER: usize = 8;
-/// The next in a line commits soon after the one before it. Any batch in between would keep the
-/// logs' disks busy just then, and make the round half as long again.
-const FOLLOWER_LINGER: Duration = Duration::from_millis(2);
-/// Each batch in flight beyond these doubles that wait. Where batches are slow, they then go at even
-/// intervals, instead of all at once and then none for as long as one takes.
-const BATCHES_IN_FLIGHT_USUAL: usize = 3;
 /// How long a failed proxy waits to learn its generation's end before it answers "unknown".
 const END_TIMEOUT: Duration = Duration::from_secs(5);
 /// A resolver may be waiting for another proxy's batch, so it gets longer than the others.
@@ -53,67 +29,8 @@ const RESOLVER_PATIENCES: f32 = 1.5;
 const WHOLE_TEAM_PATIENCES: f32 = 3.0;
 
 impl Proxy {
-    pub(super) async fn form_batches(self: &Rc<Self>) -> Result<Infallible, Failed> {
-        let keeps_time = self.generation.proxies[0] == self.host.info.process;
-        let request = NextBatch { generation: self.id(), proxy: self.host.address().clone() };
-        let batch_bytes = self.host.settings.batch_bytes;
-        loop {
-            let wanted = self.queue.wait_until(|queue| !queue.transactions.is_empty());
-            match keeps_time {
-                true => _ = self.host.runtime.timeout(self.idle_interval(), wanted).await,
-                false => wanted.await,
-            }
-            self.queue.wait_until(|queue| queue.has_room_in_flight(batch_bytes)).await;
-
-            // Commits that arrive during this call may join: nothing above the mark can have been
-            // acknowledged or read before this batch is durable.
-            let mark = self.sequencer.call(&request);
-            let mark = self.expect(&self.sequencer, "sequencer", 1.0, mark);
-            let mark = self.host.timed(&self.host.metrics.stages.sequence, mark).await?;
-            let batch = self.queue.update(|queue| queue.take_batch(batch_bytes));
-            self.observe_ages(&batch);
-            let busy = batch.len() >= BUSY_TRANSACTIONS;
-            let is_followed = batch.iter().any(|t| t.turn.is_some_and(|turn| turn.is_followed));
-            self.tasks.spawn(self.clone().commit_batch(mark, batch));
-
-            if is_followed {
-                self.linger(FOLLOWER_LINGER).await;
-            } else if busy {
-                self.linger(Duration::ZERO).await;
-            }
-        }
-    }
-
-    fn idle_interval(&self) -> Duration {
-        self.host.orders.read(|orders| match orders.admission.space {
-            Space::Enough => IDLE_BATCH_INTERVAL,
-            // The sequencer complains after a few patiences without a batch.
-            _ => orders.patience.clamp(IDLE_BATCH_INTERVAL, IDLE_BATCH_INTERVAL_SPARING),
-        })
-    }
-
-    async fn linger(&self, least: Duration) {
-        let Host { runtime, settings, .. } = &*self.host;
-        let usual =
-            BUSY_LINGER * self.generation.proxies.len().div_ceil(PROXIES_FOR_EACH_LINGER) as u32;
-        let doublings =
-            |queue: &Queue| queue.batches_in_flight.saturating_sub(BATCHES_IN_FLIGHT_USUAL);
-        // Slow batches breed conflicts, whose turns must not then breed more batches.
-        let is_due =
-            |q: &Queue| q.bytes >= settings.batch_bytes || q.is_urgent && doublings(q) == 0;
-        let began = runtime.now();
-        while !self.queue.read(is_due) {
-            let doubled = self.queue.read(doublings);
-            let left = (began + least.max(usual * (1 << doubled))) - runtime.now();
-            let sooner = |queue: &Queue| is_due(queue) || doublings(queue) < doubled;
-            if left.is_zero() || runtime.timeout(left, self.queue.wait_until(sooner)).await.is_err()
-            {
-                return;
-            }
-        }
-    }
-
-    async fn commit_batch(self: Rc<Self>, mark: Mark, transactions: Vec<Transaction>) {
+    pub(super) async fn commit_batch(self: Rc<Self>, mark: Mark, transactions: Vec<Transaction>) {
+        let began = self.host.runtime.now();
         let bytes: usize = transactions.iter().map(Transaction::bytes).sum();
         let checked =
             self.host.timed(&self.host.metrics.stages.resolve, self.check(mark, &transactions));
@@ -141,10 +58,7 @@ impl Proxy {
                 .into_iter()
                 .for_each(|t| t.answer(&self.host, refused(Refusal::Unavailable))),
         }
-        self.queue.update(|queue| {
-            queue.batches_in_flight -= 1;
-            queue.bytes_in_flight -= bytes;
-        });
+        self.queue.update(|queue| queue.land(bytes, self.host.runtime.now() - began));
     }
 
     async fn unless_over<T>(
@@ -242,29 +156,6 @@ impl Proxy {
             false => "proxy: a batch died with its generation",
         });
         Some(survived)
-    }
-}
-
-impl Queue {
-    fn has_room_in_flight(&self, batch_bytes: usize) -> bool {
-        let bytes_max = FULL_BATCHES_IN_FLIGHT_MAX * batch_bytes;
-        self.batches_in_flight < BATCHES_IN_FLIGHT_MAX && self.bytes_in_flight < bytes_max
-    }
-
-    fn take_batch(&mut self, bytes_max: usize) -> Vec<Transaction> {
-        let (mut batch, mut bytes) = (Vec::new(), 0);
-        while bytes < bytes_max
-            && batch.len() < BATCH_TRANSACTIONS_MAX
-            && let Some(transaction) = self.transactions.pop_front()
-        {
-            bytes += transaction.bytes();
-            batch.push(transaction);
-        }
-        self.bytes -= bytes;
-        self.is_urgent = false;
-        self.batches_in_flight += 1;
-        self.bytes_in_flight += bytes;
-        batch
     }
 }
 

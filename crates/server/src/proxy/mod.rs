@@ -1,14 +1,15 @@
 //! The proxy: the clients' door to one generation's pipeline.
 //!
-//! It hands out read versions ([`read_version`]), gathers commits into batches and sees each
-//! through the resolvers and logs ([`commit`]), and finds out what became of commits whose answer
-//! was lost ([`resolve`]). Under load, [`admission`] decides who waits.
+//! It hands out read versions ([`read_version`]), gathers commits into batches ([`batching`]) and
+//! sees each through the resolvers and logs ([`commit`]), and finds out what became of commits whose
+//! answer was lost ([`resolve`]). Under load, [`admission`] decides who waits.
 //!
 //! A proxy never retries. The first thing that goes wrong *fails* it: it complains to the
 //! controller, refuses new work, and waits for the next generation, whose record tells which of its
 //! batches survived.
 
 mod admission;
+mod batching;
 mod commit;
 mod drag;
 mod laggard;
@@ -68,6 +69,8 @@ struct Queue {
     is_urgent: bool,
     batches_in_flight: usize,
     bytes_in_flight: usize,
+    /// How long the last two batches took.
+    batch_times: [Duration; 2],
 }
 
 impl Queue {
