@@ -226,3 +226,11 @@ handed over by then, so only the exit status suffered. A node now leaves by `_ex
 It failed once with an I/O error on opening, while `ledgerline-faults` was starting. A new mount namespace copies the
 test's mount and keeps the shut-down file system alive, so mounting it again gives the same dead one. Starting any
 namespace during the test fails it 3 times in 3; alone it passed 12 times in 12. The test is unchanged: don't run the two at once.
+
+## A storage server waited for ever for an entry that only silent logs might have
+
+Two machines of three came back under other names with old disks, and were declared lost. The third log said that it lacked
+the entry that one of them needed, but a server gave up only once all three members had failed together, and a connection to
+a machine that is gone stays silent for seconds at a time. Its shards stayed at two copies (seed 891140901 at 94374ab, which was
+never on main). Our first fix, to count a failed member like one that lacks the entry, changed nothing. Now refusals are counted,
+whatever the others do.

@@ -26,8 +26,9 @@ const HEDGE_UNPROMPTED_AFTER: Duration = Duration::from_millis(300);
 const SLOWNESS_MAX: Duration = Duration::from_millis(500);
 /// The pause after every member of a team has failed.
 const RETRY_AFTER: Duration = Duration::from_millis(50);
-/// A log also lacks an entry while it cannot read its disk, so we ask for five seconds or more.
-const VAIN_ROUNDS_MAX: u32 = 100;
+/// A log also lacks an entry while it cannot read its disk, and another may be out of reach for a
+/// while. So many refusals take about five seconds or more.
+const REFUSALS_MAX: u32 = 300;
 /// Entries are handed over in groups of about this size, between which reads get their turn.
 const GROUP_BYTES: usize = 128 << 10;
 const GROUP_ENTRIES_MAX: usize = 1024;
@@ -36,8 +37,8 @@ const GROUP_ENTRIES_MAX: usize = 1024;
 pub enum Gap {
     /// The logs no longer reach back to it.
     Trimmed,
-    /// Every member of its team has lost it. That can happen to an entry that all of storage had
-    /// made durable, and that a server needs again because its disk has gone back in time.
+    /// The members of its team have lost it, or are gone. That can happen to an entry that all of
+    /// storage had made durable, and that a server needs again because its disk has gone back in time.
     Lost,
 }
 
@@ -67,9 +68,8 @@ struct Lane {
     /// The members that have failed since the last entry, and whether any said it was trimmed.
     failed: [bool; COPIES],
     trimmed: bool,
-    /// Those of the failed that said they lack the entry, and how many times in a row all have.
-    lacking: [bool; COPIES],
-    vain_rounds: u32,
+    /// How often since then a member has answered that it does not have the entry.
+    refusals: u32,
     slowness: Duration,
 }
 
@@ -136,14 +136,15 @@ impl<'a> Subscription<'a> {
             };
             match race(poll_fn(|cx| lane.poll_entries(cx, number).map(Some)), overdue).await {
                 Some(true) => break,
+                // A member that is gone for good may never fail: it is only silent.
+                _ if lane.refusals >= REFUSALS_MAX => {
+                    return Err(if lane.trimmed { Gap::Trimmed } else { Gap::Lost });
+                }
                 None => self.ask_another(team),
                 Some(false) if lane.failed.contains(&false) => self.ask_another(team),
                 // Only when no member can serve us, because the answer costs us all our data.
                 Some(false) if lane.trimmed => return Err(Gap::Trimmed),
-                Some(false) if lane.vain_rounds == VAIN_ROUNDS_MAX => return Err(Gap::Lost),
                 Some(false) => {
-                    let all_lack_it = std::mem::take(&mut lane.lacking) == [true; COPIES];
-                    lane.vain_rounds = if all_lack_it { lane.vain_rounds + 1 } else { 0 };
                     lane.failed = Default::default();
                     runtime.sleep(RETRY_AFTER).await;
                     self.ask_another(team);
@@ -203,7 +204,7 @@ impl Lane {
                     probe("storage: a log failed its subscriber");
                     self.failed[*member] = true;
                     self.trimmed |= matches!(failure, Ok(Err(Unserved::Trimmed)));
-                    self.lacking[*member] = matches!(failure, Ok(Err(Unserved::Missing)));
+                    self.refusals += u32::from(matches!(failure, Ok(Err(_))));
                     self.streams.remove(index);
                     // With a stream still open, the hedging timer paces the retries.
                     if self.streams.is_empty() {
