@@ -83,14 +83,14 @@ impl FDBFuture {
         Arc::new(Self { state: Mutex::new(state), ready: Condvar::new() })
     }
 
-    /// Runs `work` on the network thread.
+    /// Runs `work` here until it has to wait, and then on the network thread.
     pub fn spawn(
         on_cancel: OnCancel,
         work: impl Future<Output = Result<Answer>> + Send + 'static,
     ) -> Result<Arc<Self>> {
         let future = Arc::new(Self::default());
         let promise = Promise(future.clone());
-        Network::get()?.tokio.spawn(async move {
+        Network::get()?.tasks.start(async move {
             let mut work = pin!(AssertUnwindSafe(work).catch_unwind());
             let cancelled = poll_fn(|cx| promise.poll_cancelled(cx.waker()));
             match select(&mut work, cancelled).await {
@@ -221,6 +221,7 @@ mod tests {
         let broken = FDBFuture::spawn(OnCancel::Abandon, async { panic!("a bug") }).unwrap();
         let endless = FDBFuture::spawn(OnCancel::Abandon, std::future::pending()).unwrap();
         let last = FDBFuture::spawn(OnCancel::Abandon, async {
+            ledgerline_runtime::yield_now().await;
             network.stop();
             Ok(Answer::Nothing)
         });

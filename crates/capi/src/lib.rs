@@ -22,4 +22,5 @@ mod pacing;
 mod range;
 mod settings;
 mod special_keys;
+mod tasks;
 mod transaction;

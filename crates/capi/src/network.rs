@@ -7,13 +7,14 @@ use std::{
     sync::OnceLock,
 };
 
+use ledgerline_runtime::real;
 use parking_lot::Mutex;
 use tokio::{
     runtime::{Builder, Handle, Runtime},
     sync::SetOnce,
 };
 
-use crate::error::{Code, Result};
+use crate::{error::{Code, Result}, pacing, tasks::Tasks};
 
 pub const API_VERSIONS: RangeInclusive<c_int> = 610..=730;
 
@@ -44,6 +45,7 @@ pub fn is_current_thread() -> bool {
 
 pub struct Network {
     pub tokio: Handle,
+    pub tasks: Tasks,
     /// Waits here for the thread that will run it.
     event_loop: Mutex<Option<Runtime>>,
     stopped: SetOnce<()>,
@@ -64,11 +66,12 @@ impl Network {
         api_version()?;
         let runtime = Builder::new_current_thread()
             .enable_all()
-            .on_thread_park(crate::pacing::gather)
+            .on_thread_park(pacing::gather)
             .build()
             .map_err(|_| Code::PLATFORM)?;
         let network = Self {
             tokio: runtime.handle().clone(),
+            tasks: Tasks::new(),
             event_loop: Mutex::new(Some(runtime)),
             stopped: SetOnce::new(),
             hooks: Mutex::default(),
@@ -80,12 +83,15 @@ impl Network {
         NETWORK.get().ok_or(Code::NETWORK_NOT_SET_UP)
     }
 
-    pub fn run(&self) -> Result<()> {
+    pub fn run(&'static self) -> Result<()> {
         let event_loop = self.event_loop.lock().take().ok_or(Code::NETWORK_ALREADY_RUN)?;
         block_sigpipe();
         IS_NETWORK_THREAD.set(true);
+        event_loop.spawn(tokio::task::unconstrained(self.tasks.run()));
+        event_loop.spawn(async { pacing::keep_vigil(real::runtime(None)).await });
         event_loop.block_on(self.stopped.wait());
-        // Drops every task, which cancels its future: nobody is left waiting.
+        // Dropping a task cancels its future: nobody is left waiting.
+        self.tasks.stop();
         event_loop.shutdown_background();
         IS_NETWORK_THREAD.set(false);
         let hooks = std::mem::take(&mut *self.hooks.lock());

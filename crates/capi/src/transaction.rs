@@ -20,7 +20,6 @@ use crate::{
     future::{FDBFuture, OnCancel},
     network::Network,
     options::{self, TransactionOption},
-    pacing::Waiting,
     range::RangeRead,
     settings::Settings,
     special_keys::{self, is_special},
@@ -179,22 +178,15 @@ impl Session {
         Ok(())
     }
 
-    /// Starts `work`, which fails if the attempt ends first. If it need not wait, as in a read of the
-    /// transaction's own write or a read-only commit, the network thread never hears of it.
+    /// Starts `work`, which fails if the attempt ends first.
     fn start(
         &self,
         on_cancel: OnCancel,
-        mut work: impl Future<Output = Result<Answer>> + Send + Unpin + 'static,
+        work: impl Future<Output = Result<Answer>> + Send + 'static,
     ) -> Started {
         Network::get()?.check_running()?;
-        if let Some(outcome) = (&mut work).now_or_never() {
-            return Ok(FDBFuture::ready(outcome));
-        }
         let attempt = self.attempt.clone();
-        FDBFuture::spawn(on_cancel, async move {
-            let _waiting = Waiting::begin();
-            race(work, attempt.ended().map(Err)).await
-        })
+        FDBFuture::spawn(on_cancel, async move { race(work, attempt.ended().map(Err)).await })
     }
 
     /// Starts `work`, which a successful commit sets free of the transaction.

@@ -113,6 +113,12 @@ impl Peer {
         &self.0.address
     }
 
+    /// Whether a request sent now would leave in one write with others.
+    pub fn has_unsent(&self) -> bool {
+        let connection = self.0.connection.lock();
+        connection.as_ref().is_some_and(|connection| connection.outbox.queued_bytes() > 0)
+    }
+
     /// Sends the request now, whether or not the reply is ever awaited.
     pub fn call<R: messages::Call>(&self, request: &R) -> PendingReply<R::Reply> {
         let (connection, id) = self.send(Kind::Call, request);

@@ -4,6 +4,7 @@
 
 mod disk;
 mod network;
+mod pacer;
 mod probe;
 #[cfg(feature = "real")]
 pub mod real;
@@ -17,6 +18,7 @@ pub use disk::{BLOCK_BYTES, Disk, File};
 use futures::future::BoxFuture;
 use ledgerline_protocol::Address;
 pub use network::{Accepted, Listener, Socket};
+pub use pacer::Pacer;
 pub use probe::{probe, set_probe_sink};
 pub use signal::Signal;
 pub use tasks::{Scope, Tasks};
@@ -26,6 +28,14 @@ pub use time::{Instant, TimedOut, race, yield_now};
 pub trait Environment: Send + Sync + 'static {
     fn now(&self) -> Instant;
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
+    /// A sleep that ends on time however short it is, and may cost more than an ordinary one.
+    fn rest(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.sleep(duration)
+    }
+    /// Keeps the event loop from sleeping until this is dropped or ends, which it does by `limit`.
+    fn stay_awake(&self, _limit: Duration) -> BoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
     /// Runs `task` until it ends or the process does. May be called from any thread.
     fn spawn(&self, task: BoxFuture<'static, ()>);
     fn random(&self) -> u64;
@@ -60,6 +70,16 @@ impl Runtime {
         self.0.sleep(duration)
     }
 
+    /// A sleep that is short, is nearly always seen through, and must not overrun.
+    pub fn rest(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.0.rest(duration)
+    }
+
+    /// Keeps the event loop from sleeping until this is dropped or ends, which it does by `limit`.
+    pub fn stay_awake(&self, limit: Duration) -> BoxFuture<'static, ()> {
+        self.0.stay_awake(limit)
+    }
+
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         self.0.spawn(Box::pin(task));
     }
@@ -85,4 +105,9 @@ impl Runtime {
     pub fn usage(&self) -> Usage {
         self.0.usage()
     }
+}
+
+pub fn knob(name: &str, default: u64) -> u64 {
+    static ALL: std::sync::LazyLock<Vec<(String, u64)>> = std::sync::LazyLock::new(|| std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("K_")?.to_string(), v.parse().ok()?))).collect());
+    ALL.iter().find(|(k, _)| k == name).map_or(default, |(_, v)| *v)
 }

@@ -5,7 +5,6 @@
 
 use std::{
     collections::VecDeque,
-    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -26,7 +25,7 @@ use ledgerline_protocol::{
         resolver::Turn,
     },
 };
-use ledgerline_runtime::{Signal, race};
+use ledgerline_runtime::{Instant, Pacer, Signal, knob, race};
 
 use super::{Cluster, turns::Hold};
 use crate::{Error, Result, error::Setback};
@@ -107,12 +106,14 @@ impl Drop for ReadInFlight<'_> {
 
 struct Round {
     transactions: u32,
+    last_joined: Instant,
     sender: oneshot::Sender<Outcome>,
     receiver: Shared<oneshot::Receiver<Outcome>>,
 }
 
 impl Round {
-    fn join(&mut self) -> ReadVersion {
+    fn join(&mut self, now: Instant) -> ReadVersion {
+        self.last_joined = now;
         self.transactions += 1;
         ReadVersion::Asked(self.receiver.clone())
     }
@@ -133,22 +134,24 @@ impl Round {
 impl Cluster {
     /// A version at or above that of every commit acknowledged before this call.
     pub fn read_version(&self, priority: Priority) -> ReadVersion {
+        let now = self.runtime().now();
         self.read_versions.unsent[priority as usize].update(|rounds| {
             if rounds.back().is_none_or(|round| round.is_full(priority)) {
                 while rounds.pop_front_if(|round| round.is_abandoned()).is_some() {}
                 let (sender, receiver) = oneshot::channel();
-                rounds.push_back(Round { transactions: 0, sender, receiver: receiver.shared() });
+                rounds.push_back(Round { transactions: 0, last_joined: now, sender, receiver: receiver.shared() });
             }
-            rounds.back_mut().expect("one was just added").join()
+            rounds.back_mut().expect("one was just added").join(now)
         })
     }
 
     /// Likewise, for a transaction that has waited behind all the others once already.
     pub fn read_version_for_retry(&self, priority: Priority) -> ReadVersion {
+        let now = self.runtime().now();
         let joined = self.read_versions.unsent[priority as usize].update(|rounds| {
             let has_room =
                 |round: &&mut Round| round.transactions < 2 * GetReadVersion::TRANSACTIONS_MAX;
-            rounds.iter_mut().find(has_room).map(Round::join)
+            rounds.iter_mut().find(has_room).map(|round| round.join(now))
         });
         joined.unwrap_or_else(|| self.read_version(priority))
     }
@@ -156,22 +159,26 @@ impl Cluster {
     pub(super) async fn serve_rounds(&self, priority: Priority) {
         let unsent = &self.read_versions.unsent[priority as usize];
         let mut in_flight = FuturesUnordered::new();
+        let mut pacer = Pacer::new(Duration::from_micros(knob("CREST", 1000)));
         loop {
-            let mut ready = pin!(async {
+            let ready = async {
                 unsent.wait_until(|rounds| !rounds.is_empty()).await;
                 self.hold_back(priority).await;
-            });
-            while race(ready.as_mut().map(|()| false), one_ends(&mut in_flight).map(|()| true))
-                .await
-            {}
+            };
+            beside(&mut in_flight, ready).await;
+            let (round, is_backlog) = unsent.update(|all| (all.pop_front(), !all.is_empty()));
+            let round = round.expect("only this loop takes the last round");
+            let now = self.runtime().now();
+            let rest = pacer.on_round(round.transactions as usize, round.last_joined, now);
+            in_flight.push(self.serve(priority, round));
+
             if in_flight.len() >= ROUNDS_IN_FLIGHT_MAX {
                 one_ends(&mut in_flight).await;
-            } else if !in_flight.is_empty() {
-                _ = self.runtime().timeout(GATHERING_MAX, one_ends(&mut in_flight)).await;
+            } else if self.runtime().timeout(GATHERING_MAX, one_ends(&mut in_flight)).await.is_ok()
+                && let Some(rest) = rest.filter(|_| !is_backlog && in_flight.is_empty())
+            {
+                self.runtime().rest(rest).await;
             }
-            in_flight.extend(
-                unsent.update(VecDeque::pop_front).map(|round| self.serve(priority, round)),
-            );
         }
     }
 
@@ -194,6 +201,15 @@ impl Cluster {
         let request = |ordinal| GetReadVersion { ordinal, priority, transactions };
         _ = sender.send(self.ask_proxies(HEDGE, request).await);
     }
+}
+
+/// Keeps `rounds` going until `wait` ends.
+async fn beside(rounds: &mut FuturesUnordered<impl Future<Output = ()>>, wait: impl Future<Output = ()>) {
+    race(wait, async {
+        rounds.count().await;
+        pending().await
+    })
+    .await
 }
 
 async fn one_ends(rounds: &mut FuturesUnordered<impl Future<Output = ()>>) {

@@ -53,6 +53,7 @@ impl Server {
         let halvings =
             (now - health.last_tried).as_millis() as u64 / LATENCY_HALF_LIFE.as_millis() as u64;
         let believed = (health.latency.as_nanos() as u64 + 1) >> halvings.min(63);
+        let believed = if self.peer.has_unsent() { believed / ledgerline_runtime::knob("JOIN", 1) } else { believed };
         Standing {
             is_suspect: health.overdue > 0 || now < health.shunned_until,
             cost: believed * u64::from(IN_FLIGHT_TO_DOUBLE + health.in_flight),

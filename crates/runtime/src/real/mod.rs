@@ -1,9 +1,11 @@
 //! The real world: the machine's clock and randomness, TCP with or without TLS, and a folder.
 #![allow(clippy::disallowed_methods, reason = "this is where the real clock is read")]
 
+mod alarm;
 mod folder;
 mod tcp;
 mod tls;
+mod vigil;
 
 use std::{io, time::Duration};
 
@@ -15,6 +17,7 @@ pub use tcp::{TcpListener, connect};
 pub use tls::{CERTIFICATE_FILE, CERTIFICATE_VARIABLE, Tls, certificate_name};
 use tokio::runtime::Handle;
 
+use self::{alarm::Alarms, vigil::Ration};
 use crate::{Environment, Instant, Runtime, Socket, Usage};
 
 /// A runtime whose tasks, timers and sockets live on the current tokio runtime, whichever thread
@@ -24,13 +27,15 @@ use crate::{Environment, Instant, Runtime, Socket, Usage};
 ///
 /// Outside a tokio runtime.
 pub fn runtime(tls: Option<Tls>) -> Runtime {
-    Runtime::new(Real { tokio: Handle::current(), start: std::time::Instant::now(), tls })
+    Runtime::new(Real { tokio: Handle::current(), start: std::time::Instant::now(), tls, alarms: Alarms::default(), ration: Ration::new() })
 }
 
 struct Real {
     tokio: Handle,
     start: std::time::Instant,
     tls: Option<Tls>,
+    alarms: Alarms,
+    ration: Ration,
 }
 
 impl Environment for Real {
@@ -41,6 +46,15 @@ impl Environment for Real {
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
         let _inside = self.tokio.enter();
         Box::pin(tokio::time::sleep(duration))
+    }
+
+    fn rest(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        let _inside = self.tokio.enter();
+        self.alarms.sleep(duration).unwrap_or_else(|_| self.sleep(duration))
+    }
+
+    fn stay_awake(&self, limit: Duration) -> BoxFuture<'static, ()> {
+        self.ration.stay_awake(limit)
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {

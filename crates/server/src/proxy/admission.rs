@@ -184,8 +184,8 @@ impl Proxy {
         });
     }
 
-    fn admit_reader(&self, transactions: u32, reader: Responder<GetReadVersion>) {
-        self.starting.update(|starting| starting.saturating_add(transactions));
+    fn admit_reader(&self, _transactions: u32, reader: Responder<GetReadVersion>) {
+        self.last_reader_came.set(self.host.runtime.now());
         self.readers.update(|readers| readers.push(reader));
     }
 

@@ -32,7 +32,7 @@ use ledgerline_protocol::{
     messages::proxy::{Abort, CommitOutcome, GetReadVersion, Priority, Refusal},
 };
 use ledgerline_rpc::{Peer, Responder};
-use ledgerline_runtime::{Signal, Tasks, race};
+use ledgerline_runtime::{Instant, Signal, Tasks, race};
 
 pub use self::transaction::validate;
 use self::{admission::Lobby, laggard::Laggards, shares::Seats, transaction::Transaction};
@@ -53,8 +53,7 @@ pub struct Proxy {
     watermark: Cell<Mark>,
     lobby: Lobby,
     readers: Signal<Vec<Responder<GetReadVersion>>>,
-    /// How many transactions the readers that are not in a round yet stand for.
-    starting: Cell<u32>,
+    last_reader_came: Cell<Instant>,
     queue: Signal<Queue>,
     last_commit_wait: Cell<Duration>,
     laggards: RefCell<Laggards>,
@@ -103,7 +102,7 @@ impl Proxy {
             watermark: generation.logs.opening.into(),
             lobby: Lobby::new(host.runtime.now()),
             readers: Signal::default(),
-            starting: Cell::default(),
+            last_reader_came: Cell::default(),
             queue: Signal::default(),
             last_commit_wait: Cell::default(),
             laggards: RefCell::default(),

@@ -13,32 +13,32 @@ use ledgerline_protocol::{
     messages::{log::ConfirmUnsealed, sequencer::GetWatermark},
 };
 
-use super::{Failed, Proxy, commit::log_result};
+use ledgerline_runtime::{Pacer, knob, race};
 
-/// A round that serves this many transactions shows a busy cluster, and the next is held back.
-/// Rounds cost the same however many they serve, and transactions that start together also share
-/// their messages to storage.
-const BUSY_TRANSACTIONS: u32 = 3;
-const BUSY_INTERVAL: Duration = Duration::from_millis(1);
+use super::{Failed, Proxy, commit::log_result};
 
 impl Proxy {
     /// Runs one round at a time, so the more requests there are, the more each round serves.
     pub(super) async fn serve_read_versions(&self) -> Result<Infallible, Failed> {
+        let runtime = &self.host.runtime;
+        let mut pacer = Pacer::new(Duration::from_micros(knob("PREST", 1300)));
         loop {
             self.readers.wait_until(|readers| !readers.is_empty()).await;
             // They stay in the list meanwhile, so that a proxy that fails can tell them.
             let asked = self.readers.read(Vec::len);
-            let (start, transactions) = (self.host.runtime.now(), self.starting.take());
+            let rest = pacer.on_round(asked, self.last_reader_came.get(), runtime.now());
             let metrics = &self.host.metrics;
-            let watermark =
-                self.host.timed(&metrics.stages.read_version, self.confirmed_watermark()).await?;
+            let round = self.host.timed(&metrics.stages.read_version, self.confirmed_watermark());
+            let watermark = race(round, async {
+                if rest.is_none() && knob("PSPIN", 0) > 0 { runtime.stay_awake(Duration::from_micros(knob("PSPIN", 0))).await; }
+                std::future::pending().await
+            }).await?;
             metrics.read_versions.add(asked);
             let served: Vec<_> = self.readers.update(|readers| readers.drain(..asked).collect());
             served.into_iter().for_each(|reader| reader.send(&Ok(watermark.version)));
 
-            let rest = (start + BUSY_INTERVAL) - self.host.runtime.now();
-            if transactions >= BUSY_TRANSACTIONS && !rest.is_zero() {
-                self.host.runtime.sleep(rest).await;
+            if let Some(rest) = rest {
+                runtime.rest(rest).await;
             }
         }
     }

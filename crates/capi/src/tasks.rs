@@ -1,0 +1,107 @@
+//! The tasks behind futures.
+//!
+//! A task runs on its caller's thread until it first has to wait, and from then on the network
+//! thread. So a call wakes that thread only if it has something to send: one that joins a round of
+//! read versions, or reads the transaction's own write, wakes nobody.
+
+use std::{
+    pin::pin,
+    task::{Poll, Waker},
+};
+
+use async_task::Runnable;
+use futures::future::poll_fn;
+use parking_lot::Mutex;
+use slab::Slab;
+
+use crate::pacing::Waiting;
+
+pub struct Tasks {
+    ready: Mutex<Ready>,
+    /// Every task that has had to wait, so that none is left waiting when the network stops.
+    /// `None` from then on.
+    unfinished: Mutex<Option<Slab<Waker>>>,
+}
+
+#[derive(Default)]
+struct Ready {
+    tasks: Vec<Runnable>,
+    runner: Option<Waker>,
+    is_stopped: bool,
+}
+
+/// A task's place among the unfinished.
+struct Entry {
+    tasks: &'static Tasks,
+    key: usize,
+    _waiting: Waiting,
+}
+
+impl Tasks {
+    pub fn new() -> Self {
+        Self { ready: Mutex::default(), unfinished: Mutex::new(Some(Slab::new())) }
+    }
+
+    pub fn start(&'static self, work: impl Future<Output = ()> + Send + 'static) {
+        let task = async move {
+            let (mut work, mut entry) = (pin!(work), None);
+            poll_fn(|cx| {
+                if work.as_mut().poll(cx).is_ready() {
+                    return Poll::Ready(());
+                }
+                entry = entry.take().or_else(|| self.enter(cx.waker()));
+                if entry.is_some() { Poll::Pending } else { Poll::Ready(()) }
+            })
+            .await;
+        };
+        let (runnable, handle) = async_task::spawn(task, |runnable| self.schedule(runnable));
+        handle.detach();
+        runnable.run();
+    }
+
+    fn enter(&'static self, task: &Waker) -> Option<Entry> {
+        let key = self.unfinished.lock().as_mut()?.insert(task.clone());
+        Some(Entry { tasks: self, key, _waiting: Waiting::begin() })
+    }
+
+    fn schedule(&self, task: Runnable) {
+        let mut ready = self.ready.lock();
+        if ready.is_stopped {
+            drop(ready);
+            return;
+        }
+        ready.tasks.push(task);
+        let runner = ready.runner.take();
+        drop(ready);
+        runner.into_iter().for_each(Waker::wake);
+    }
+
+    /// For the network thread. It never ends.
+    pub async fn run(&self) {
+        let mut running = Vec::new();
+        poll_fn(|cx| {
+            let mut ready = self.ready.lock();
+            std::mem::swap(&mut ready.tasks, &mut running);
+            ready.runner = Some(cx.waker().clone());
+            drop(ready);
+            running.drain(..).for_each(|task| _ = task.run());
+            Poll::Pending
+        })
+        .await
+    }
+
+    /// Drops every task, once [`Self::run`] is no longer polled. They are gathered first, because
+    /// to drop one may wake another under a lock that dropping that one would take.
+    pub fn stop(&self) {
+        let unfinished = self.unfinished.lock().take();
+        unfinished.into_iter().flatten().for_each(|(_, task)| task.wake());
+        let stopped = Ready { is_stopped: true, ..Ready::default() };
+        let _gathered = std::mem::replace(&mut *self.ready.lock(), stopped);
+    }
+}
+
+impl Drop for Entry {
+    fn drop(&mut self) {
+        let _waker = self.tasks.unfinished.lock().as_mut().map(|all| all.remove(self.key));
+    }
+}
