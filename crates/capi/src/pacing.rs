@@ -26,7 +26,7 @@ impl Waiting {
         if others == 0 && LONE.load(Relaxed) == 0 {
             STIRRED.notify_one();
         }
-        LONE.store(if others >= 8 { 64 } else { LONE.load(Relaxed).saturating_sub(1) }, Relaxed);
+        LONE.store(if others >= 3 { 32 } else { LONE.load(Relaxed).saturating_sub(1) }, Relaxed);
         Self(Instant::now())
     }
 }

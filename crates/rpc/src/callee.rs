@@ -39,6 +39,8 @@ const REQUESTS_IN_A_ROW_MAX: usize = 128;
 const UNCOUNTED_FRAME_BYTES_MAX: usize = 32 << 10;
 /// Likewise, the replies that one caller has not read yet.
 const UNCOUNTED_UNSENT_BYTES_MAX: usize = 256 << 10;
+/// A ping cannot overtake a large frame, so while one arrives, pongs go unasked this often.
+const LARGE_FRAME_PONG: Duration = Duration::from_millis(100);
 const HELLO_BYTES_MAX: usize = 256;
 const SILENCE_TICK: Duration = Duration::from_secs(10);
 const SILENT_TICKS_MAX: u32 = 6;
@@ -178,10 +180,16 @@ impl Session {
     ) -> io::Result<()> {
         let (_, frame_bytes) = reader.unfinished();
         let claim = self.claim(runtime, intake, frame_bytes);
+        let mut last_pong = runtime.now();
         while let (arrived_bytes, _) = reader.unfinished()
             && arrived_bytes < frame_bytes
         {
-            claim.grow_to(arrived_bytes, runtime.now());
+            let now = runtime.now();
+            claim.grow_to(arrived_bytes, now);
+            if now - last_pong >= LARGE_FRAME_PONG {
+                last_pong = now;
+                self.outbox.push(Header::new(Kind::Pong, 0), &());
+            }
             self.fill(reader).await?;
         }
         Ok(())
@@ -241,7 +249,7 @@ impl Session {
                 self.update_window(id, |w| w.unconsumed_bytes -= bytes.min(w.unconsumed_bytes));
             }
             Kind::Cancel => self.update_window(id, |window| window.closed = true),
-            Kind::Ping => _ = self.outbox.push(Header::new(Kind::Pong, 0), &()),
+            Kind::Ping => _ = self.outbox.push(Header::new(Kind::Pong, id), &()),
             _ => return Err(frame::invalid("a callee's frame from a caller")),
         }
         Ok(())

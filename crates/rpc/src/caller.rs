@@ -4,7 +4,7 @@ use std::{
     collections::{BTreeMap, VecDeque},
     io,
     panic::{AssertUnwindSafe, resume_unwind},
-    sync::Arc,
+    sync::{Arc, atomic::{AtomicU64, Ordering::Relaxed}},
     task::Waker,
     time::Duration,
 };
@@ -84,7 +84,7 @@ impl Rpc {
         let mut peers = self.peers.lock();
         let peer = peers.entry(address.clone()).or_insert_with(|| {
             let (address, dialer) = (address.clone(), self.dialer.clone());
-            Peer(Arc::new(PeerState { address, dialer, connection: Mutex::new(None) }))
+            Peer(Arc::new(PeerState { address, dialer, connection: Mutex::new(None), signs_of_life: AtomicU64::new(0) }))
         });
         peer.clone()
     }
@@ -106,6 +106,7 @@ struct PeerState {
     address: Address,
     dialer: Arc<Dialer>,
     connection: Mutex<Option<Arc<Connection>>>,
+    signs_of_life: AtomicU64,
 }
 
 impl Peer {
@@ -113,10 +114,21 @@ impl Peer {
         &self.0.address
     }
 
-    /// Whether a request sent now would leave in one write with others.
-    pub fn has_unsent(&self) -> bool {
-        let connection = self.0.connection.lock();
-        connection.as_ref().is_some_and(|connection| connection.outbox.queued_bytes() > 0)
+    /// How much waits for the next write, which a request sent now would share.
+    pub fn unsent_bytes(&self) -> usize {
+        self.0.connection.lock().as_ref().map_or(0, |connection| connection.outbox.queued_bytes())
+    }
+
+    /// Grows whenever anything arrives from the peer.
+    pub fn signs_of_life(&self) -> u64 {
+        self.0.signs_of_life.load(Relaxed)
+    }
+
+    /// Answered by the peer's event loop, whatever its roles are doing.
+    pub fn ping(&self) -> PendingReply<()> {
+        let (connection, id) = self.open_slot();
+        connection.outbox.push(Header::new(Kind::Ping, id), &());
+        PendingReply::new(connection, id)
     }
 
     /// Sends the request now, whether or not the reply is ever awaited.
@@ -154,8 +166,7 @@ impl Peer {
         let hello = Hello { protocol: codec::PROTOCOL_VERSION, cluster: self.0.dialer.cluster };
         connection.outbox.push(Header::new(Kind::Hello, 0), &hello);
         drop(current);
-        let run = connection.clone().run(self.0.dialer.clone(), self.0.address.clone());
-        self.0.dialer.runtime.spawn(run);
+        self.0.dialer.runtime.spawn(connection.clone().run(self.0.clone()));
         (connection, id)
     }
 }
@@ -235,16 +246,17 @@ impl Connection {
         waker.inspect(|waker| waker.wake_by_ref());
     }
 
-    async fn run(self: Arc<Self>, dialer: Arc<Dialer>, address: Address) {
-        let ending = AssertUnwindSafe(self.converse(&dialer, &address)).catch_unwind().await;
+    async fn run(self: Arc<Self>, peer: Arc<PeerState>) {
+        let ending = AssertUnwindSafe(self.converse(&peer)).catch_unwind().await;
         // Even after a panic, or the open calls would wait for ever.
         let failure = ending.as_ref().map_or(RpcError::Lost, RpcError::clone);
-        tracing::trace!(%address, %failure, "connection closed");
+        tracing::trace!(address = %peer.address, %failure, "connection closed");
         self.close(failure);
         ending.unwrap_or_else(|panic| resume_unwind(panic));
     }
 
-    async fn converse(&self, dialer: &Dialer, address: &Address) -> RpcError {
+    async fn converse(&self, peer: &PeerState) -> RpcError {
+        let PeerState { dialer, address, signs_of_life, .. } = peer;
         match dialer.dial(address).await {
             Ok(socket) => {
                 let (reader, writer) = tokio::io::split(socket);
@@ -252,7 +264,7 @@ impl Connection {
                     self.outbox.drain_into(writer).await;
                     RpcError::Lost
                 };
-                let read = async { self.read(reader).await.unwrap_or(RpcError::Lost) };
+                let read = async { self.read(reader, signs_of_life).await.unwrap_or(RpcError::Lost) };
                 race(race(read, write), self.keep_alive(&dialer.runtime)).await
             }
             // That is how a failed handshake shows.
@@ -274,19 +286,19 @@ impl Connection {
     }
 
     /// Ends with the callee's refusal of the connection, or with the socket's error.
-    async fn read(&self, socket: impl AsyncRead + Unpin) -> io::Result<RpcError> {
+    async fn read(&self, socket: impl AsyncRead + Unpin, signs_of_life: &AtomicU64) -> io::Result<RpcError> {
         let mut reader = FrameReader::new(socket);
         let refusal = |body: &[u8]| RpcError::Refused(codec::decode(body).unwrap_or_default());
         loop {
             reader.fill().await?;
             self.calls.lock().silent_ticks = 0;
+            signs_of_life.fetch_add(1, Relaxed);
             while let Some((Header { kind, id, .. }, body)) = reader.next(FRAME_BYTES_MAX)? {
                 match kind {
-                    Kind::Reply => self.deliver(id, |slot| slot.push(body)),
+                    Kind::Reply | Kind::Pong => self.deliver(id, |slot| slot.push(body)),
                     Kind::End => self.deliver(id, |slot| slot.end = Some(RpcError::Lost)),
                     Kind::Refuse if id == 0 => return Ok(refusal(&body)),
                     Kind::Refuse => self.deliver(id, |slot| slot.end = Some(refusal(&body))),
-                    Kind::Pong => {}
                     _ => return Err(frame::invalid("a caller's frame from a callee")),
                 }
             }

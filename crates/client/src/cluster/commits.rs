@@ -59,9 +59,9 @@ impl Cluster {
         let _errand = Errand::begin(proxy, self.runtime().now());
 
         let superseded = async {
-            self.generation_after(proxies.ordinal).await;
+            self.proxy_lost(proxies.ordinal, proxy).await;
             self.runtime().sleep(OLD_PROXY_PATIENCE).await;
-            probe("client: a commit's proxy stayed silent after a recovery");
+            probe("client: a commit's proxy stayed silent");
             None
         };
         let outcome = match race((&mut answer).map(Some), superseded).await {

@@ -4,10 +4,12 @@
 
 mod commits;
 mod hedge;
+mod links;
 mod locations;
 mod proxies;
 mod read_versions;
 mod server;
+mod shortcut;
 mod storage;
 mod turns;
 mod views;
@@ -56,6 +58,7 @@ impl Cluster {
             self.follow_views(seeds).boxed(),
             self.adopt_views().boxed(),
             self.resolve_doubts().boxed(),
+            self.watch_links().boxed(),
         ];
         self.serve_requests_and(loops).await;
     }

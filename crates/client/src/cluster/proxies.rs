@@ -9,7 +9,7 @@ use std::{
 };
 
 use ledgerline_protocol::{
-    View,
+    Address, View,
     messages::{Call, proxy::Refusal},
 };
 use ledgerline_runtime::{probe, race};
@@ -18,6 +18,7 @@ use super::{
     Cluster,
     hedge::{Patience, Reply},
     server::Server,
+    shortcut::Shortcut,
 };
 use crate::{Error, Result, backoff::Backoff, error::Setback};
 
@@ -27,22 +28,51 @@ const LAST_HOPE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Pipeline {
-    proxies: Option<Arc<Proxies>>,
+    pub proxies: Option<Arc<Proxies>>,
     /// Why the cluster will not talk to this client, if it will not.
     refusal: Option<String>,
     is_broken: bool,
 }
 
+/// One generation's proxies, as long as the same ones are within reach.
 pub(super) struct Proxies {
     pub ordinal: u64,
+    ways: Arc<Ways>,
+    /// Those to ask.
     servers: Vec<Arc<Server>>,
     last_to_answer: AtomicUsize,
 }
 
+/// The ways into one generation's pipeline.
+struct Ways {
+    proxies: Vec<Arc<Server>>,
+    /// Other nodes, which pass requests on.
+    relays: Vec<Arc<Server>>,
+    shortcut: Option<Shortcut>,
+}
+
 impl Proxies {
+    fn new(ordinal: u64, ways: Arc<Ways>) -> Arc<Self> {
+        let within_reach = |servers: &Vec<Arc<Server>>| {
+            let servers: Vec<_> = servers.iter().filter(|s| !s.is_cut_off()).cloned().collect();
+            (!servers.is_empty()).then_some(servers)
+        };
+        let servers = within_reach(&ways.proxies).or_else(|| within_reach(&ways.relays));
+        let servers = servers.unwrap_or_else(|| ways.proxies.clone());
+        Arc::new(Self { ordinal, ways, servers, last_to_answer: AtomicUsize::new(0) })
+    }
+
     /// A commit cannot be hedged, so it goes to the proxy that was last seen to be well.
     pub fn for_commit(&self) -> &Arc<Server> {
         &self.servers[self.last_to_answer.load(Relaxed)]
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Arc<Server>> {
+        self.ways.proxies.iter().chain(&self.ways.relays)
+    }
+
+    pub fn shortcut(&self) -> Option<&Shortcut> {
+        self.ways.shortcut.as_ref()
     }
 }
 
@@ -53,13 +83,35 @@ impl Cluster {
         if self.pipeline.read(|pipeline| pipeline.ordinal() >= ordinal) {
             return;
         }
-        let peers = generation.proxies.iter().map(|proxy| self.rpc.peer(&proxy.address));
-        let mut servers: Vec<_> = peers.map(Server::new).collect();
+        let proxies = || generation.proxies.iter().map(|proxy| &proxy.address);
+        let relays = view.record.coordinators.addresses().filter(|a| proxies().all(|p| p != *a));
+        let ways = Ways {
+            proxies: self.servers_at(proxies()),
+            relays: self.servers_at(relays),
+            shortcut: Shortcut::new(&self.rpc, generation),
+        };
+        self.pipeline.update(|pipeline| pipeline.proxies = Some(Proxies::new(ordinal, ways.into())));
+    }
+
+    fn servers_at<'a>(&self, addresses: impl Iterator<Item = &'a Address>) -> Vec<Arc<Server>> {
+        let mut servers: Vec<_> = addresses.map(|at| Server::new(self.rpc.peer(at))).collect();
         // Ties go to the first, and all clients must not start with the same one.
         let first = self.runtime().random_below(servers.len());
         servers.rotate_left(first);
-        let proxies = Proxies { ordinal, servers, last_to_answer: AtomicUsize::new(0) };
-        self.pipeline.update(|pipeline| pipeline.proxies = Some(Arc::new(proxies)));
+        servers
+    }
+
+    /// Call it when a proxy or a relay has been cut off, or has come back.
+    pub(super) fn reroute(&self) {
+        self.pipeline.update(|Pipeline { proxies, .. }| {
+            *proxies = proxies.take().map(|old| Proxies::new(old.ordinal, old.ways.clone()));
+        });
+    }
+
+    pub(super) fn note_quiet(&self, is_quiet: bool) {
+        self.pipeline.read(|pipeline| {
+            pipeline.proxies.iter().flat_map(|p| p.shortcut()).for_each(|s| s.set_quiet(is_quiet))
+        });
     }
 
     pub(super) fn set_refusal(&self, refusal: Option<String>) {
@@ -85,9 +137,12 @@ impl Cluster {
 
     /// Also ends if the client is broken, since it would then never hear of one.
     pub(super) async fn generation_after(&self, ordinal: u64) {
-        self.pipeline
-            .wait_until(|pipeline| pipeline.ordinal() > ordinal || pipeline.is_broken)
-            .await;
+        self.pipeline.wait_until(|pipeline| pipeline.is_past(ordinal)).await;
+    }
+
+    /// Ends when an answer from `proxy`, of generation `ordinal`, can no longer be counted on.
+    pub(super) async fn proxy_lost(&self, ordinal: u64, proxy: &Server) {
+        self.pipeline.wait_until(|pipeline| pipeline.is_past(ordinal) || proxy.is_cut_off()).await;
     }
 
     /// Asks until some proxy of some generation answers, or says that it is overloaded.
@@ -114,8 +169,10 @@ impl Cluster {
                 answer
             };
             let superseded = async {
-                self.generation_after(proxies.ordinal).await;
-                probe("client: asked again in a new generation");
+                let is_current = |current: &Arc<Proxies>| Arc::ptr_eq(current, &proxies);
+                let has_changed = |p: &Pipeline| p.is_broken || !p.proxies.iter().any(is_current);
+                self.pipeline.wait_until(has_changed).await;
+                probe("client: asked again in a new generation, or by another way");
                 None
             };
             if let Some((answer, index)) = race(ask, superseded).await {
@@ -129,6 +186,10 @@ impl Cluster {
 impl Pipeline {
     fn ordinal(&self) -> u64 {
         self.proxies.as_ref().map_or(0, |proxies| proxies.ordinal)
+    }
+
+    fn is_past(&self, ordinal: u64) -> bool {
+        self.ordinal() > ordinal || self.is_broken
     }
 
     fn check_welcome(&self) -> Result<()> {

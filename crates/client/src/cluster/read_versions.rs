@@ -198,8 +198,19 @@ impl Cluster {
 
     async fn serve(&self, priority: Priority, round: Round) {
         let Round { transactions, sender, .. } = round;
-        let request = |ordinal| GetReadVersion { ordinal, priority, transactions };
-        _ = sender.send(self.ask_proxies(HEDGE, request).await);
+        _ = sender.send(self.fetch_read_version(priority, transactions).await);
+    }
+
+    async fn fetch_read_version(&self, priority: Priority, transactions: u32) -> Outcome {
+        if (priority, transactions) == (Priority::Normal, 1)
+            && let Some(version) = self.read_version_by_shortcut().await
+        {
+            return Ok(version);
+        }
+        let request = |ordinal| GetReadVersion { ordinal, priority, transactions, confirming: None };
+        let granted = self.ask_proxies(HEDGE, request).await?;
+        self.note_quiet(granted.is_quiet);
+        Ok(granted.version)
     }
 }
 

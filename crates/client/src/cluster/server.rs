@@ -1,7 +1,8 @@
 //! What a client has learned of one server from its own requests, and which server to ask next.
 
-use std::{sync::Arc, time::Duration};
+use std::{sync::Arc, task::{Poll, Waker}, time::Duration};
 
+use futures::future::poll_fn;
 use ledgerline_rpc::Peer;
 use ledgerline_runtime::Instant;
 use parking_lot::Mutex;
@@ -33,6 +34,9 @@ struct Health {
     overdue: u32,
     shunned_until: Instant,
     failures_in_a_row: u32,
+    is_cut_off: bool,
+    /// Waits for the next request.
+    watcher: Option<Waker>,
 }
 
 /// Lower is better.
@@ -53,12 +57,34 @@ impl Server {
         let halvings =
             (now - health.last_tried).as_millis() as u64 / LATENCY_HALF_LIFE.as_millis() as u64;
         let believed = (health.latency.as_nanos() as u64 + 1) >> halvings.min(63);
-        let believed = if self.peer.has_unsent() { believed / ledgerline_runtime::knob("JOIN", 1) } else { believed };
+        let believed = if self.peer.unsent_bytes() > 0 { believed / ledgerline_runtime::knob("JOIN", 1) } else { believed };
         Standing {
             is_suspect: health.overdue > 0 || now < health.shunned_until,
             cost: believed * u64::from(IN_FLIGHT_TO_DOUBLE + health.in_flight),
             latency: health.latency,
         }
+    }
+
+    pub fn is_cut_off(&self) -> bool {
+        self.health.lock().is_cut_off
+    }
+
+    pub fn set_cut_off(&self, is_cut_off: bool) {
+        self.health.lock().is_cut_off = is_cut_off;
+    }
+
+    /// Ends at once if a request is in flight, or else with the next. For one task at a time.
+    pub async fn in_use(&self) {
+        let last_tried = self.health.lock().last_tried;
+        poll_fn(|cx| {
+            let mut health = self.health.lock();
+            if health.in_flight > 0 || health.last_tried != last_tried {
+                return Poll::Ready(());
+            }
+            health.watcher = Some(cx.waker().clone());
+            Poll::Pending
+        })
+        .await
     }
 
     /// Puts the server last in line for a while, which doubles as long as it keeps failing.
@@ -85,6 +111,9 @@ impl Errand {
         let mut health = server.health.lock();
         health.in_flight += 1;
         health.last_tried = now;
+        let watcher = health.watcher.take();
+        drop(health);
+        watcher.into_iter().for_each(Waker::wake);
         Self { server: server.clone(), sent: now, is_overdue: false, answered: None }
     }
 

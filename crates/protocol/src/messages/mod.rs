@@ -65,7 +65,7 @@ requests! {
 
     20 Node     Call   coordinator::Consult => coordinator::Consulted;
 
-    30 Client   Call   proxy::GetReadVersion => Result<crate::Version, proxy::Refusal>;
+    30 Client   Call   proxy::GetReadVersion => Result<proxy::Granted, proxy::Refusal>;
     31 Client   Call   proxy::Commit => proxy::CommitOutcome;
     32 Client   Call   proxy::ResolveCommits => Result<Vec<proxy::Resolution>, proxy::Refusal>;
 
@@ -79,7 +79,7 @@ requests! {
 
     60 Node     Call   log::Open => Result<(), log::LogError>;
     61 Node     Call   log::Append => Result<(), log::LogError>;
-    62 Node     Call   log::ConfirmUnsealed => Result<(), log::LogError>;
+    62 Client   Call   log::ConfirmUnsealed => Result<(), log::LogError>;
     63 Node     Call   log::Seal => log::Testimony;
     64 Node     Call   log::FetchBatch => Option<log::Batch>;
     65 Node     Stream log::Subscribe => Result<Vec<log::Entry>, log::Unserved>;

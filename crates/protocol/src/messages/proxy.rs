@@ -3,7 +3,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::resolver::Turn;
-use crate::{CommitId, ConflictRanges, KeyRange, Mutations, Version, Versionstamp};
+use crate::{CommitId, ConflictRanges, GenerationId, KeyRange, Mutations, Version, Versionstamp};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Priority {
@@ -34,11 +34,21 @@ pub struct GetReadVersion {
     pub priority: Priority,
     /// How many transactions will share the answer.
     pub transactions: u32,
+    /// The client is itself asking a team of this generation's logs whether they are sealed, and
+    /// will use the version only if none is.
+    pub confirming: Option<GenerationId>,
 }
 
 impl GetReadVersion {
     /// Transactions are admitted a request at a time, so requests must stay small.
     pub const TRANSACTIONS_MAX: u32 = 128;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Granted {
+    pub version: Version,
+    /// So few transactions begin that the logs can afford to confirm each by itself.
+    pub is_quiet: bool,
 }
 
 /// One attempt to commit. It must never be sent twice.

@@ -42,8 +42,6 @@ impl Ration {
             while vigil.began.elapsed() < limit {
                 // Looks at the sockets, after all else that is ready has run.
                 tokio::task::yield_now().await;
-                // Whoever is to answer may be waiting for this very core.
-                if crate::knob("YIELD", 1) == 1 { std::thread::yield_now(); }
             }
         })
     }

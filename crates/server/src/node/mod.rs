@@ -4,6 +4,7 @@ mod diagnosis;
 mod membership;
 mod observation;
 mod pipeline;
+mod relay;
 mod router;
 mod starvation;
 

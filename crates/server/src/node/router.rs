@@ -12,14 +12,15 @@ use ledgerline_protocol::{
             Identify, Identity, Learn, Reach, ReportDistribution,
         },
         coordinator::Consult,
-        proxy::{Abort, Commit, CommitOutcome, GetReadVersion, Refusal, ResolveCommits},
+        proxy::{Commit, GetReadVersion, ResolveCommits},
         resolver::{AwaitTurn, CheckBatch},
         sequencer::{FollowWatermark, GetWatermark, NextBatch, ReportDurable},
     },
 };
-use ledgerline_rpc::{Feed, Incoming};
+use ledgerline_rpc::{Feed, Incoming, Responder};
 
-use super::{Node, pipeline::Pipeline};
+use super::{Node, pipeline::Pipeline, relay::Relayable};
+use crate::proxy::Proxy;
 
 impl Node {
     pub(super) fn route(self: &Rc<Self>, incoming: Incoming) -> Option<()> {
@@ -73,30 +74,33 @@ impl Node {
         }
     }
 
-    /// A client is always told when nothing was done, which spares it having to find out.
-    fn route_to_proxy(&self, incoming: Incoming) -> Option<()> {
-        const NO_PROXY: Refusal = Refusal::Unavailable;
+    fn route_to_proxy(self: &Rc<Self>, incoming: Incoming) -> Option<()> {
         match incoming.tag() {
             GetReadVersion::TAG => incoming.call().map(|(ask, reply): (GetReadVersion, _)| {
-                self.with_pipeline(ask.ordinal, |pipeline| match &pipeline.proxy {
-                    Some(proxy) => proxy.on_get_read_version(ask, reply),
-                    None => reply.send(&Err(NO_PROXY)),
-                })
+                self.ask_proxy(ask.ordinal, ask, reply, |p, ask, r| p.on_get_read_version(ask, r))
             }),
             Commit::TAG => incoming.call().map(|(commit, reply): (Commit, _)| {
-                self.with_pipeline(commit.ordinal, |pipeline| match &pipeline.proxy {
-                    Some(proxy) => proxy.on_commit(commit, reply),
-                    None => reply.send(&CommitOutcome::NotCommitted(Abort::Refused(NO_PROXY))),
-                })
+                self.ask_proxy(commit.ordinal, commit, reply, |p, commit, r| p.on_commit(commit, r))
             }),
             ResolveCommits::TAG => incoming.call().map(|(ask, reply): (ResolveCommits, _)| {
-                self.with_pipeline(ask.ordinal, |pipeline| match &pipeline.proxy {
-                    Some(proxy) => proxy.on_resolve(ask, reply),
-                    None => reply.send(&Err(NO_PROXY)),
-                })
+                self.ask_proxy(ask.ordinal, ask, reply, Proxy::on_resolve)
             }),
             _ => None,
         }
+    }
+
+    fn ask_proxy<R: Relayable>(
+        self: &Rc<Self>,
+        ordinal: u64,
+        request: R,
+        reply: Responder<R>,
+        handle: fn(&Rc<Proxy>, R, Responder<R>),
+    ) {
+        let this = self.clone();
+        self.with_pipeline(ordinal, move |pipeline| match &pipeline.proxy {
+            Some(proxy) => handle(proxy, request, reply),
+            None => this.relay(ordinal, request, reply),
+        })
     }
 
     fn route_to_controller(&self, incoming: Incoming) -> Option<()> {

@@ -25,6 +25,7 @@ use ledgerline_runtime::{Instant, Signal, probe, race};
 use super::{
     Proxy,
     drag::Drag,
+    read_version::Reader,
     refused,
     transaction::{Transaction, validate},
     valve::{self, Valve},
@@ -50,7 +51,7 @@ const COMPANY_LASTS: Duration = Duration::from_millis(200);
 /// Those who have not been let in yet.
 pub(super) struct Lobby {
     /// For batch and for normal priority.
-    valves: Signal<[Valve<Responder<GetReadVersion>>; 2]>,
+    valves: Signal<[Valve<Reader>; 2]>,
     large: Signal<VecDeque<Transaction>>,
     company_until: Cell<Instant>,
     drag: RefCell<Drag>,
@@ -76,15 +77,16 @@ impl Proxy {
     pub fn on_get_read_version(&self, request: GetReadVersion, reply: Responder<GetReadVersion>) {
         let priority = permitted(request.priority, reply.trust());
         let transactions = request.transactions.clamp(1, GetReadVersion::TRANSACTIONS_MAX);
+        let reader = Reader { reply, is_confirming: request.confirming == Some(self.id()) };
         if self.failed.get() {
-            return reply.send(&Err(Refusal::Unavailable));
+            return reader.reply.send(&Err(Refusal::Unavailable));
         } else if priority == Priority::System {
-            return self.admit_reader(transactions, reply);
+            return self.admit_reader(transactions, reader);
         }
-        match self.lobby.valves.update(|valves| valves[priority as usize].push(transactions, reply))
+        match self.lobby.valves.update(|valves| valves[priority as usize].push(transactions, reader))
         {
             Ok(()) => self.open_valves(),
-            Err(reply) => {
+            Err(Reader { reply, .. }) => {
                 reply.send(&Err(Refusal::Overloaded { retry_after: valve::WAIT_MAX / 2 }))
             }
         }
@@ -157,7 +159,7 @@ impl Proxy {
     pub(super) fn clear_lobby(&self) {
         let readers: Vec<_> =
             self.lobby.valves.update(|v| v.iter_mut().flat_map(Valve::drain).collect());
-        readers.into_iter().for_each(|reader| reader.send(&Err(Refusal::Unavailable)));
+        readers.into_iter().for_each(|reader| reader.reply.send(&Err(Refusal::Unavailable)));
         for transaction in self.lobby.large.update(std::mem::take) {
             transaction.answer(&self.host, refused(Refusal::Unavailable));
         }
@@ -182,11 +184,6 @@ impl Proxy {
                 }
             }
         });
-    }
-
-    fn admit_reader(&self, _transactions: u32, reader: Responder<GetReadVersion>) {
-        self.last_reader_came.set(self.host.runtime.now());
-        self.readers.update(|readers| readers.push(reader));
     }
 
     async fn space_out_large_commits(&self) -> Infallible {
@@ -218,6 +215,6 @@ impl Proxy {
     }
 }
 
-fn permitted(priority: Priority, trust: Trust) -> Priority {
+pub fn permitted(priority: Priority, trust: Trust) -> Priority {
     if trust == Trust::Client { priority.min(Priority::Normal) } else { priority }
 }

@@ -29,13 +29,13 @@ use std::{
 
 use ledgerline_protocol::{
     Generation, GenerationId, Mark,
-    messages::proxy::{Abort, CommitOutcome, GetReadVersion, Priority, Refusal},
+    messages::proxy::{Abort, CommitOutcome, Priority, Refusal},
 };
-use ledgerline_rpc::{Peer, Responder};
-use ledgerline_runtime::{Instant, Signal, Tasks, race};
+use ledgerline_rpc::Peer;
+use ledgerline_runtime::{Signal, Tasks, race};
 
-pub use self::transaction::validate;
-use self::{admission::Lobby, laggard::Laggards, shares::Seats, transaction::Transaction};
+pub use self::{admission::permitted, transaction::validate};
+use self::{admission::Lobby, laggard::Laggards, read_version::{Arrivals, Reader}, shares::Seats, transaction::Transaction};
 use crate::{complaint::Complainer, host::Host};
 
 pub struct Proxy {
@@ -52,8 +52,8 @@ pub struct Proxy {
     /// The highest that the sequencer has told this proxy of.
     watermark: Cell<Mark>,
     lobby: Lobby,
-    readers: Signal<Vec<Responder<GetReadVersion>>>,
-    last_reader_came: Cell<Instant>,
+    readers: Signal<Vec<Reader>>,
+    arrivals: Cell<Arrivals>,
     queue: Signal<Queue>,
     last_commit_wait: Cell<Duration>,
     laggards: RefCell<Laggards>,
@@ -102,7 +102,7 @@ impl Proxy {
             watermark: generation.logs.opening.into(),
             lobby: Lobby::new(host.runtime.now()),
             readers: Signal::default(),
-            last_reader_came: Cell::default(),
+            arrivals: Cell::default(),
             queue: Signal::default(),
             last_commit_wait: Cell::default(),
             laggards: RefCell::default(),
@@ -125,7 +125,7 @@ impl Proxy {
         self.failed.set(true);
         self.clear_lobby();
         for reader in self.readers.update(std::mem::take) {
-            reader.send(&Err(Refusal::Unavailable));
+            reader.reply.send(&Err(Refusal::Unavailable));
         }
         for transaction in self.queue.update(|queue| std::mem::take(&mut queue.transactions)) {
             transaction.answer(&self.host, refused(Refusal::Unavailable));

@@ -4,38 +4,77 @@
 //! over behind its back. A recovery seals at least one log of every team first, so one team whose
 //! logs are all unsealed rules that out. Both facts must date from after the client asked: a request
 //! never joins a round that is under way, and no watermark is ever cached.
+//!
+//! While the proxy is quiet, clients ask the logs themselves, which saves them a round trip.
 
 use std::{convert::Infallible, time::Duration};
 
 use futures::future::{try_join, try_join_all};
 use ledgerline_protocol::{
     Mark,
-    messages::{log::ConfirmUnsealed, sequencer::GetWatermark},
+    messages::{
+        log::ConfirmUnsealed,
+        proxy::{GetReadVersion, Granted},
+        sequencer::GetWatermark,
+    },
 };
-
-use ledgerline_runtime::{Pacer, knob, race};
+use ledgerline_rpc::Responder;
+use ledgerline_runtime::{Instant, Pacer, knob, race};
 
 use super::{Failed, Proxy, commit::log_result};
 
+/// A proxy is quiet while transactions begin this far apart on average, give or take a burst.
+const QUIET_GAP: Duration = Duration::from_millis(1);
+const QUIET_BURST: Duration = Duration::from_millis(20);
+/// It is quiet again this soon after the load has gone.
+const QUIET_AFTER_MAX: Duration = Duration::from_millis(200);
+
+pub(super) struct Reader {
+    pub reply: Responder<GetReadVersion>,
+    /// It asks this generation's logs itself.
+    pub is_confirming: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Arrivals {
+    last: Instant,
+    /// When the transactions so far would have begun at a quiet pace.
+    due: Instant,
+}
+
 impl Proxy {
+    pub(super) fn admit_reader(&self, transactions: u32, reader: Reader) {
+        let now = self.host.runtime.now();
+        let due = self.arrivals.get().due.max(now) + QUIET_GAP * transactions;
+        self.arrivals.set(Arrivals { last: now, due: due.min(now + QUIET_AFTER_MAX) });
+        self.readers.update(|readers| readers.push(reader));
+    }
+
     /// Runs one round at a time, so the more requests there are, the more each round serves.
     pub(super) async fn serve_read_versions(&self) -> Result<Infallible, Failed> {
-        let runtime = &self.host.runtime;
+        let (runtime, metrics) = (&self.host.runtime, &self.host.metrics);
         let mut pacer = Pacer::new(Duration::from_micros(knob("PREST", 1300)));
         loop {
             self.readers.wait_until(|readers| !readers.is_empty()).await;
             // They stay in the list meanwhile, so that a proxy that fails can tell them.
             let asked = self.readers.read(Vec::len);
-            let rest = pacer.on_round(asked, self.last_reader_came.get(), runtime.now());
-            let metrics = &self.host.metrics;
-            let round = self.host.timed(&metrics.stages.read_version, self.confirmed_watermark());
-            let watermark = race(round, async {
+            let (arrivals, now) = (self.arrivals.get(), runtime.now());
+            let is_quiet = arrivals.due - now < QUIET_BURST && knob("QUIET", 1) == 1;
+            let rest = pacer.on_round(asked, arrivals.last, now).filter(|_| !is_quiet);
+            let round = async {
+                match self.readers.read(|readers| readers.iter().all(|r| r.is_confirming)) {
+                    true => self.unconfirmed_watermark().await,
+                    false => self.confirmed_watermark().await,
+                }
+            };
+            let round = race(round, async {
                 if rest.is_none() && knob("PSPIN", 0) > 0 { runtime.stay_awake(Duration::from_micros(knob("PSPIN", 0))).await; }
                 std::future::pending().await
-            }).await?;
+            });
+            let Mark { version, .. } = self.host.timed(&metrics.stages.read_version, round).await?;
             metrics.read_versions.add(asked);
             let served: Vec<_> = self.readers.update(|readers| readers.drain(..asked).collect());
-            served.into_iter().for_each(|reader| reader.send(&Ok(watermark.version)));
+            served.into_iter().for_each(|r| r.reply.send(&Ok(Granted { version, is_quiet })));
 
             if let Some(rest) = rest {
                 runtime.rest(rest).await;
@@ -50,8 +89,11 @@ impl Proxy {
             self.expect(log, "log", 1.0, log_result(log.call(&ConfirmUnsealed { generation })))
         });
         let unsealed = try_join_all(unsealed);
-        let watermark = self.sequencer.call(&GetWatermark { generation });
-        let watermark = self.expect(&self.sequencer, "sequencer", 1.0, watermark);
-        Ok(try_join(watermark, unsealed).await?.0)
+        Ok(try_join(self.unconfirmed_watermark(), unsealed).await?.0)
+    }
+
+    async fn unconfirmed_watermark(&self) -> Result<Mark, Failed> {
+        let watermark = self.sequencer.call(&GetWatermark { generation: self.id() });
+        self.expect(&self.sequencer, "sequencer", 1.0, watermark).await
     }
 }

@@ -1,0 +1,57 @@
+//! Noticing that a proxy, which the cluster finds well, cannot be reached from here.
+//!
+//! A slow answer proves nothing, since commits and read versions may be queued on purpose. So a
+//! proxy that has been asked something and says nothing at all is pinged, and only if that fails is
+//! it *cut off*. Requests then go to the other proxies or, failing those, through a relay, and its
+//! commits are in doubt. A wrong verdict costs those a retry, and ends with the first sign of life.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use ledgerline_runtime::{probe, race};
+
+use super::{Cluster, server::Server};
+
+const SILENCE_BEFORE_PING: Duration = Duration::from_millis(100);
+/// A ping may take this long, and a few of the server's usual latencies.
+const PING_PATIENCE: Duration = Duration::from_millis(250);
+const PING_LATENCIES: u32 = 4;
+const REDIAL_DELAY: Duration = Duration::from_millis(200);
+
+impl Cluster {
+    pub(super) async fn watch_links(&self) {
+        loop {
+            let proxies = self.pipeline.wait_for(|pipeline| pipeline.proxies.clone()).await;
+            let watches = join_all(proxies.all().map(|server| self.watch_link(server)));
+            race(self.generation_after(proxies.ordinal), async { _ = watches.await }).await;
+        }
+    }
+
+    async fn watch_link(&self, server: &Server) {
+        loop {
+            server.in_use().await;
+            if self.is_heard(server).await {
+                continue;
+            }
+            probe("client: was cut off from a proxy");
+            server.set_cut_off(true);
+            self.reroute();
+            while server.peer.ping().await.is_err() {
+                self.runtime().sleep(REDIAL_DELAY).await;
+            }
+            server.set_cut_off(false);
+            self.reroute();
+        }
+    }
+
+    async fn is_heard(&self, server: &Server) -> bool {
+        let (runtime, peer) = (self.runtime(), &server.peer);
+        let before = peer.signs_of_life();
+        runtime.sleep(SILENCE_BEFORE_PING).await;
+        if peer.signs_of_life() == before {
+            let patience = PING_PATIENCE + server.standing(runtime.now()).latency * PING_LATENCIES;
+            _ = runtime.patiently(patience, peer.ping()).await;
+        }
+        peer.signs_of_life() != before
+    }
+}

@@ -1,0 +1,85 @@
+//! Passing on the requests of a client that cannot reach the proxies itself.
+//!
+//! A proxy trusts a relay as a node, so the relay holds each request to its caller's own rights.
+
+use ledgerline_protocol::messages::{
+    Call,
+    proxy::{Abort, Commit, CommitOutcome, GetReadVersion, Refusal, ResolveCommits},
+};
+use ledgerline_rpc::{Peer, Responder, RpcError};
+use ledgerline_runtime::probe;
+
+use super::Node;
+use crate::proxy::{permitted, validate};
+
+/// With this much waiting to be sent to the proxy, a relay takes no more.
+const UNSENT_BYTES_MAX: usize = 4 << 20;
+
+/// A request for a proxy.
+pub(super) trait Relayable: Call {
+    /// The answer when nothing was done.
+    const UNAVAILABLE: Self::Reply;
+
+    /// The request as a node may send it on behalf of this caller, or the answer if it may not.
+    fn vetted(self, caller: &Responder<Self>) -> Result<Self, Self::Reply>;
+}
+
+impl Relayable for GetReadVersion {
+    const UNAVAILABLE: Self::Reply = Err(Refusal::Unavailable);
+
+    fn vetted(self, caller: &Responder<Self>) -> Result<Self, Self::Reply> {
+        Ok(Self { priority: permitted(self.priority, caller.trust()), ..self })
+    }
+}
+
+impl Relayable for Commit {
+    const UNAVAILABLE: Self::Reply =
+        CommitOutcome::NotCommitted(Abort::Refused(Refusal::Unavailable));
+
+    fn vetted(self, caller: &Responder<Self>) -> Result<Self, Self::Reply> {
+        validate(&self, caller.trust())
+            .map_err(|reason| CommitOutcome::NotCommitted(Abort::Invalid(reason)))?;
+        Ok(Self { priority: permitted(self.priority, caller.trust()), ..self })
+    }
+}
+
+impl Relayable for ResolveCommits {
+    const UNAVAILABLE: Self::Reply = Err(Refusal::Unavailable);
+
+    fn vetted(self, _: &Responder<Self>) -> Result<Self, Self::Reply> {
+        Ok(self)
+    }
+}
+
+impl Node {
+    /// A client is always told when nothing was done, which spares it having to find out.
+    pub(super) fn relay<R: Relayable>(&self, ordinal: u64, request: R, reply: Responder<R>) {
+        let Some(proxy) = self.proxy_to_relay_to(ordinal) else {
+            return reply.send(&R::UNAVAILABLE);
+        };
+        let answer = match request.vetted(&reply) {
+            Ok(request) => proxy.call(&request),
+            Err(refusal) => return reply.send(&refusal),
+        };
+        probe("node: relayed a request to a proxy");
+        self.tasks.spawn(async move {
+            match answer.await {
+                Ok(answer) => reply.send(&answer),
+                Err(RpcError::NotSent(_) | RpcError::Refused(_)) => reply.send(&R::UNAVAILABLE),
+                Err(RpcError::Lost) => drop(reply),
+            }
+        });
+    }
+
+    /// Only a client that knows the current generation can have meant this node as a relay. A
+    /// proxy that has restarted is none, so no request goes round in a circle.
+    fn proxy_to_relay_to(&self, ordinal: u64) -> Option<Peer> {
+        let record = self.host.record().filter(|record| record.ordinal() == ordinal)?;
+        let proxies = &record.generation.as_ref()?.proxies;
+        if proxies.iter().any(|proxy| proxy.address == *self.host.address()) {
+            return None;
+        }
+        let proxy = proxies.get(self.host.runtime.random_below(proxies.len()))?;
+        Some(self.host.rpc.peer(&proxy.address)).filter(|peer| peer.unsent_bytes() < UNSENT_BYTES_MAX)
+    }
+}
