@@ -4,7 +4,7 @@
 //! of its pending futures, and a commit waits for the reads before it. Rust programs get the first
 //! by dropping futures, and do without the second.
 
-use ledgerline_runtime::{Instant, Runtime, race};
+use ledgerline_runtime::{Instant, Runtime};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use tokio::sync::Notify;
@@ -67,22 +67,23 @@ impl Attempt {
         }
     }
 
-    pub async fn ended(&self) -> Code {
+    pub async fn ended(self: Arc<Self>) -> Code {
         loop {
             let changed = self.changed.notified();
             match self.check() {
                 Err(reason) => return reason,
                 Ok(None) => changed.await,
                 Ok(Some(deadline)) => {
-                    race(changed, self.runtime.sleep(deadline - self.runtime.now())).await
+                    let limit = deadline - self.runtime.now();
+                    _ = Box::pin(self.runtime.timeout(limit, changed)).await;
                 }
             }
         }
     }
 
     /// For what outlives a transaction that commits: watches and the versionstamp.
-    pub async fn ended_uncommitted(&self) -> Code {
-        let reason = self.ended().await;
+    pub async fn ended_uncommitted(self: Arc<Self>) -> Code {
+        let reason = self.clone().ended().await;
         if self.state.lock().committed {
             std::future::pending().await
         }

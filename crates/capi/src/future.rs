@@ -12,16 +12,14 @@ use std::{
     cell::Cell,
     ffi::c_void,
     panic::AssertUnwindSafe,
-    pin::pin,
+    pin::Pin,
     sync::Arc,
-    task::{Poll, Waker},
+    task::{Context, Poll, Waker},
 };
 
-use futures::{
-    FutureExt,
-    future::{Either, poll_fn, select},
-};
+use futures::FutureExt;
 use parking_lot::{Condvar, Mutex};
+use pin_project_lite::pin_project;
 use smallvec::SmallVec;
 
 use crate::{
@@ -89,19 +87,9 @@ impl FDBFuture {
         work: impl Future<Output = Result<Answer>> + Send + 'static,
     ) -> Result<Arc<Self>> {
         let future = Arc::new(Self::default());
-        let promise = Promise(future.clone());
-        Network::get()?.tasks.start(async move {
-            let mut work = pin!(AssertUnwindSafe(work).catch_unwind());
-            let cancelled = poll_fn(|cx| promise.poll_cancelled(cx.waker()));
-            match select(&mut work, cancelled).await {
-                Either::Left((outcome, _)) => promise.keep(outcome.unwrap_or(Err(Code::INTERNAL))),
-                Either::Right(_) if on_cancel == OnCancel::Finish => {
-                    drop(promise);
-                    _ = work.await;
-                }
-                Either::Right(_) => {}
-            }
-        });
+        let promise = Some(Promise(future.clone()));
+        let work = AssertUnwindSafe(work).catch_unwind();
+        Network::get()?.tasks.start(Keeping { work, promise, on_cancel });
         Ok(future)
     }
 
@@ -176,6 +164,35 @@ impl FDBFuture {
 impl State {
     fn answer(&self) -> Result<&Answer> {
         self.outcome.as_ref().ok_or(Code::NOT_READY)?.as_ref().map_err(|code| *code)
+    }
+}
+
+pin_project! {
+    /// The task behind a future. The caller's thread writes it and the network thread reads it, so
+    /// each byte counts, and an `async` block would hold `work` twice.
+    struct Keeping<F> {
+        #[pin]
+        work: F,
+        // `None` once the future has been cancelled.
+        promise: Option<Promise>,
+        on_cancel: OnCancel,
+    }
+}
+
+impl<F: Future<Output = std::thread::Result<Result<Answer>>>> Future for Keeping<F> {
+    type Output = ();
+
+    fn poll(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<()> {
+        let this = self.project();
+        if let Poll::Ready(outcome) = this.work.poll(cx) {
+            this.promise.take().inspect(|p| p.keep(outcome.unwrap_or(Err(Code::INTERNAL))));
+            return Poll::Ready(());
+        }
+        this.promise.take_if(|promise| promise.poll_cancelled(cx.waker()).is_ready());
+        match (this.promise, this.on_cancel) {
+            (None, OnCancel::Abandon) => Poll::Ready(()),
+            _ => Poll::Pending,
+        }
     }
 }
 

@@ -5,13 +5,14 @@
 //! read versions, or reads the transaction's own write, wakes nobody.
 
 use std::{
-    pin::pin,
-    task::{Poll, Waker},
+    pin::Pin,
+    task::{Context, Poll, Waker},
 };
 
 use async_task::Runnable;
 use futures::future::poll_fn;
 use parking_lot::Mutex;
+use pin_project_lite::pin_project;
 use slab::Slab;
 
 use crate::pacing::Waiting;
@@ -30,6 +31,15 @@ struct Ready {
     is_stopped: bool,
 }
 
+pin_project! {
+    struct Task<F> {
+        #[pin]
+        work: F,
+        tasks: &'static Tasks,
+        entry: Option<Entry>,
+    }
+}
+
 /// A task's place among the unfinished.
 struct Entry {
     tasks: &'static Tasks,
@@ -43,17 +53,7 @@ impl Tasks {
     }
 
     pub fn start(&'static self, work: impl Future<Output = ()> + Send + 'static) {
-        let task = async move {
-            let (mut work, mut entry) = (pin!(work), None);
-            poll_fn(|cx| {
-                if work.as_mut().poll(cx).is_ready() {
-                    return Poll::Ready(());
-                }
-                entry = entry.take().or_else(|| self.enter(cx.waker()));
-                if entry.is_some() { Poll::Pending } else { Poll::Ready(()) }
-            })
-            .await;
-        };
+        let task = Task { work, tasks: self, entry: None };
         let (runnable, handle) = async_task::spawn(task, |runnable| self.schedule(runnable));
         handle.detach();
         runnable.run();
@@ -97,6 +97,21 @@ impl Tasks {
         unfinished.into_iter().flatten().for_each(|(_, task)| task.wake());
         let stopped = Ready { is_stopped: true, ..Ready::default() };
         let _gathered = std::mem::replace(&mut *self.ready.lock(), stopped);
+    }
+}
+
+impl<F: Future<Output = ()>> Future for Task<F> {
+    type Output = ();
+
+    fn poll(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<()> {
+        let this = self.project();
+        if this.work.poll(cx).is_ready() {
+            return Poll::Ready(());
+        }
+        if this.entry.is_none() {
+            *this.entry = this.tasks.enter(cx.waker());
+        }
+        if this.entry.is_some() { Poll::Pending } else { Poll::Ready(()) }
     }
 }
 

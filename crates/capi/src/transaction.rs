@@ -185,8 +185,7 @@ impl Session {
         work: impl Future<Output = Result<Answer>> + Send + 'static,
     ) -> Started {
         Network::get()?.check_running()?;
-        let attempt = self.attempt.clone();
-        FDBFuture::spawn(on_cancel, async move { race(work, attempt.ended().map(Err)).await })
+        FDBFuture::spawn(on_cancel, race(work, self.attempt.clone().ended().map(Err)))
     }
 
     /// Starts `work`, which a successful commit sets free of the transaction.
@@ -194,9 +193,8 @@ impl Session {
         &self,
         work: impl Future<Output = Result<Answer>> + Send + 'static,
     ) -> Started {
-        let attempt = self.attempt.clone();
-        let work = async move { race(work, attempt.ended_uncommitted().map(Err)).await };
-        FDBFuture::spawn(OnCancel::Abandon, work)
+        let ended = self.attempt.clone().ended_uncommitted();
+        FDBFuture::spawn(OnCancel::Abandon, race(work, ended.map(Err)))
     }
 
     /// A read runs to its end even if its future is cancelled, so that its conflict range is exact.

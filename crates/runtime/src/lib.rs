@@ -22,7 +22,7 @@ pub use pacer::Pacer;
 pub use probe::{probe, set_probe_sink};
 pub use signal::Signal;
 pub use tasks::{Scope, Tasks};
-pub use time::{Instant, TimedOut, race, yield_now};
+pub use time::{Instant, Race, TimedOut, race, yield_now};
 
 /// The world as one process sees it. Use it through [`Runtime`].
 pub trait Environment: Send + Sync + 'static {

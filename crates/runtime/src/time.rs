@@ -1,11 +1,12 @@
 use std::{
     ops::{Add, Sub},
-    pin::pin,
-    task::Poll,
+    pin::Pin,
+    task::{Context, Poll, ready},
     time::Duration,
 };
 
-use futures::future::{Either, poll_fn, select};
+use futures::{FutureExt, future::poll_fn};
+use pin_project_lite::pin_project;
 
 use crate::Runtime;
 
@@ -36,16 +37,15 @@ pub struct TimedOut;
 
 impl Runtime {
     /// Gives up on `work` after `limit`. Work that is ready at once costs no timer.
-    pub async fn timeout<T>(
+    pub fn timeout<F: Future>(
         &self,
         limit: Duration,
-        work: impl Future<Output = T>,
-    ) -> Result<T, TimedOut> {
-        race(async { Ok(work.await) }, async {
+        work: F,
+    ) -> impl Future<Output = Result<F::Output, TimedOut>> {
+        race(work.map(Ok), async move {
             self.sleep(limit).await;
             Err(TimedOut)
         })
-        .await
     }
 
     /// Like [`Self::timeout`], for deciding that *another* process has failed. It waits in several
@@ -67,9 +67,41 @@ impl Runtime {
 }
 
 /// The result of whichever ends first. If both are ready, `first` wins.
-pub async fn race<T>(first: impl Future<Output = T>, second: impl Future<Output = T>) -> T {
-    match select(pin!(first), pin!(second)).await {
-        Either::Left((output, _)) | Either::Right((output, _)) => output,
+pub fn race<T, A: Future<Output = T>, B: Future<Output = T>>(first: A, second: B) -> Race<A, B> {
+    Race { racers: Some(Racers { first, second }) }
+}
+
+pin_project! {
+    /// Written by hand because an `async fn` keeps room for its arguments twice, and races nest.
+    #[must_use]
+    pub struct Race<A, B> {
+        // Dropped at the finish.
+        #[pin]
+        racers: Option<Racers<A, B>>,
+    }
+}
+
+pin_project! {
+    struct Racers<A, B> {
+        #[pin]
+        first: A,
+        #[pin]
+        second: B,
+    }
+}
+
+impl<T, A: Future<Output = T>, B: Future<Output = T>> Future for Race<A, B> {
+    type Output = T;
+
+    fn poll(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<T> {
+        let mut slot = self.project().racers;
+        let racers = slot.as_mut().as_pin_mut().expect("polled after its end").project();
+        let output = match racers.first.poll(cx) {
+            Poll::Ready(output) => output,
+            Poll::Pending => ready!(racers.second.poll(cx)),
+        };
+        slot.set(None);
+        Poll::Ready(output)
     }
 }
 

@@ -86,7 +86,7 @@ impl Lens {
                         bytes: if rows_wasted == 0 { page.bytes_left } else { usize::MAX },
                     };
                     let version = self.version.clone().get().await?;
-                    let stored = cluster.scan(version, &range, wanted).await?;
+                    let stored = Box::pin(cluster.scan(version, &range, wanted)).await?;
                     let fetched = stored.rows.len();
                     let rows =
                         self.merge(stored.rows, cursor.up_to(&stored.reached), cursor.reverse);

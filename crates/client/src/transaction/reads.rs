@@ -221,7 +221,10 @@ pub(super) async fn value_of(
 ) -> Result<Option<Value>> {
     let stored = match &effect {
         Some(effect) if effect.is_settled() => None,
-        _ => cluster.get(version.get().await?, key).await?,
+        _ => {
+            let version = version.get().await?;
+            Box::pin(cluster.get(version, key)).await?
+        }
     };
     Ok(match effect {
         Some(effect) => effect.over(stored),
