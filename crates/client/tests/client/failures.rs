@@ -8,6 +8,7 @@ use ledgerline_protocol::{
     ClusterId,
     messages::{
         Request,
+        log::ConfirmUnsealed,
         proxy::{Abort, Commit, GetReadVersion, Refusal, ResolveCommits},
         storage,
     },
@@ -74,6 +75,52 @@ async fn a_recovery_ends_the_wait_for_frozen_proxies() {
     let (outcome, pause) = timed(futures::future::join(committing, reading)).await;
     assert_eq!(outcome, (Ok(()), 1));
     assert!(pause < millis(50), "{pause:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_is_cut_off_from_its_proxies_goes_round_and_comes_back() {
+    for proxies in [&[3][..], &[3, 4]] {
+        let (cluster, db) = stage([]);
+        cluster.recover(proxies);
+        increment(&db).await.unwrap();
+        let proxy = last_to_get::<Commit>(&cluster);
+        let tx = db.begin();
+        tx.read_version().await.unwrap();
+        tx.add("counter", 1);
+        cluster.set_health(proxy, Health::CutOff);
+        let (outcomes, pause) = timed(futures::future::join(tx.commit(), increment(&db))).await;
+        assert_eq!(outcomes, (Err(Error::Interrupted), Ok(())));
+        assert!(pause < millis(550), "{pause:?}");
+
+        for _ in 0..100 {
+            let (outcome, pause) = timed(increment(&db)).await;
+            assert_eq!((outcome, pause < millis(10)), (Ok(()), true), "{pause:?}");
+            sleep(millis(100)).await;
+        }
+        cluster.set_health(proxy, Health::Well);
+        sleep(millis(300)).await;
+        increment(&db).await.unwrap();
+        assert!(proxies.contains(&last_to_get::<Commit>(&cluster)));
+        assert_eq!(counter(&db).await, 103, "the commit that was held up must not land late");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_of_a_quiet_proxy_asks_the_logs_itself_and_heeds_each() {
+    let (cluster, db) = stage([]);
+    for (is_quiet, confirmations) in [(false, 0), (true, 3), (false, 0), (true, 3)] {
+        cluster.world.update(|world| world.is_quiet = is_quiet);
+        counter(&db).await;
+        cluster.take_count::<ConfirmUnsealed>();
+        counter(&db).await;
+        assert_eq!(cluster.take_count::<ConfirmUnsealed>(), confirmations);
+    }
+    for log in 0..3 {
+        cluster.world.update(|world| world.sealed = Some(log));
+        assert!(tokio::time::timeout(millis(5000), db.begin().read_version()).await.is_err());
+        cluster.world.update(|world| world.sealed = None);
+        counter(&db).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,7 +1,7 @@
 //! Five nodes that answer a client's requests from one shared map, and misbehave on demand.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     io,
     sync::{
         Arc,
@@ -10,10 +10,10 @@ use std::{
     time::Duration,
 };
 
-use futures::future::{BoxFuture, ready};
+use futures::{FutureExt, future::{BoxFuture, ready}};
 use ledgerline_client::Database;
 use ledgerline_protocol::{
-    messages::{Call, Request, control::FollowView, proxy::*, storage::*},
+    messages::{Call, Request, control::FollowView, log::{ConfirmUnsealed, LogError}, proxy::*, storage::*},
     shard_map::{Replica, Shard, shard_key},
     *,
 };
@@ -34,6 +34,8 @@ pub enum Health {
     Frozen,
     Dead,
     Behind,
+    /// Well, but nothing passes between it and the client.
+    CutOff,
 }
 
 /// What happens to one commit.
@@ -51,12 +53,16 @@ pub struct World {
     pub health: [Health; NODES],
     pub mishaps: VecDeque<Mishap>,
     pub logs_are_trimmed: bool,
+    pub is_quiet: bool,
+    /// The log that a recovery has sealed. Nodes 0 to 2 are the logs.
+    pub sealed: Option<usize>,
     /// The tag of every request so far, and the node that got it.
     pub requests: Vec<(u8, usize)>,
     pub connections: usize,
     /// The data at each version.
     history: Vec<Data>,
     written: Vec<(Version, ConflictRanges)>,
+    received: BTreeSet<CommitId>,
     outcomes: BTreeMap<CommitId, Resolution>,
     /// Each shard's first key and owners. Nodes 0 to 2 hold the system keys.
     shards: Vec<(Key, [usize; 3])>,
@@ -133,9 +139,16 @@ impl StandIn {
         match incoming.tag() {
             FollowView::TAG => self.follow_view(node, incoming).await,
             Watch::TAG => self.watch(node, incoming).await,
+            ConfirmUnsealed::TAG => {
+                let confirm = |world: &mut World, ConfirmUnsealed { generation }| {
+                    let is_sealed = world.sealed == Some(node) || generation.ordinal < world.ordinal;
+                    if is_sealed { Err(LogError::Sealed) } else { Ok(()) }
+                };
+                self.answer(incoming, confirm).await;
+            }
             Commit::TAG => self.commit(incoming).await,
             GetReadVersion::TAG => {
-                self.answer(incoming, |w, _: GetReadVersion| Ok(w.version())).await
+                self.answer(incoming, World::grant).await
             }
             ResolveCommits::TAG => self.answer(incoming, World::resolve).await,
             Scan::TAG => self.answer(incoming, |world, scan| world.scan(node, scan)).await,
@@ -251,7 +264,10 @@ impl World {
     }
 
     fn commit(&mut self, commit: &Commit) -> CommitOutcome {
-        assert!(!self.outcomes.contains_key(&commit.id), "an attempt was sent twice");
+        assert!(self.received.insert(commit.id), "an attempt was sent twice");
+        if self.outcomes.contains_key(&commit.id) {
+            return CommitOutcome::NotCommitted(Abort::Conflict(KeyRange::single(&commit.id.fence_key())));
+        }
         let later = self.written.iter().filter(|(version, _)| *version > commit.read_version);
         let is_read = |range: &ConflictRange| commit.reads.iter().any(|r| r.intersects(*range));
         if let Some(range) = later.flat_map(|(_, ranges)| ranges.iter()).find(is_read) {
@@ -264,6 +280,15 @@ impl World {
         self.written.push((stamp.version, commit.writes.clone()));
         self.outcomes.insert(commit.id, Resolution::Committed(stamp));
         CommitOutcome::Committed(stamp)
+    }
+
+    /// Any node answers, as a proxy or as a relay.
+    fn grant(&mut self, request: GetReadVersion) -> Result<Granted, Refusal> {
+        let is_deposed = self.sealed.is_some() && request.confirming.is_none();
+        if is_deposed || self.proxies.iter().all(|&proxy| self.health[proxy] == Health::Dead) {
+            return Err(Refusal::Unavailable);
+        }
+        Ok(Granted { version: self.version(), is_quiet: self.is_quiet })
     }
 
     fn resolve(&mut self, request: ResolveCommits) -> Result<Vec<Resolution>, Refusal> {
@@ -280,7 +305,7 @@ impl World {
             predecessor: None,
             first: BatchNumber(1),
             opening: Mark::ORIGIN,
-            teams: Vec::new(),
+            teams: vec![[0, 1, 2].map(process)],
         };
         let proxies = self.proxies.iter().copied().map(process).collect();
         let record = Record {
@@ -359,7 +384,11 @@ impl Environment for StandIn {
             this.world.update(|world| world.connections += 1);
             let intake = ledgerline_rpc::Intake::new(usize::MAX);
             let serving = serve(&runtime, CLUSTER, &intake, accepted, handle);
-            race(this.world.wait_until(is_dead), serving).await;
+            let mut serving = std::pin::pin!(race(this.world.wait_until(is_dead), serving));
+            let is_cut_off = |world: &World| world.health[node] == Health::CutOff;
+            while race(this.world.wait_until(is_cut_off).map(|()| true), (&mut serving).map(|()| false)).await {
+                this.world.wait_until(|world| !is_cut_off(world)).await;
+            }
             this.world.update(|world| world.connections -= 1);
         });
         Box::pin(ready(Ok(Box::new(ours) as _)))
