@@ -7,7 +7,6 @@ use std::{
     sync::OnceLock,
 };
 
-use ledgerline_runtime::real;
 use parking_lot::Mutex;
 use tokio::{
     runtime::{Builder, Handle, Runtime},
@@ -66,7 +65,7 @@ impl Network {
         api_version()?;
         let runtime = Builder::new_current_thread()
             .enable_all()
-            .on_thread_park(pacing::gather)
+            .on_thread_park(pacing::nap)
             .build()
             .map_err(|_| Code::PLATFORM)?;
         let network = Self {
@@ -88,7 +87,7 @@ impl Network {
         block_sigpipe();
         IS_NETWORK_THREAD.set(true);
         event_loop.spawn(tokio::task::unconstrained(self.tasks.run()));
-        event_loop.spawn(async { pacing::keep_vigil(real::runtime(None)).await });
+        event_loop.spawn(pacing::keep_vigils());
         event_loop.block_on(self.stopped.wait());
         // Dropping a task cancels its future: nobody is left waiting.
         self.tasks.stop();

@@ -1,4 +1,11 @@
-//! When the network thread sleeps.
+//! When the network thread sleeps. Waking it costs more than most of what it then does.
+//!
+//! Under heavy load it *naps* before it listens again, so that one wake-up and one system call
+//! serve all the calls and replies that came meanwhile.
+//!
+//! A program that waits for one thing at a time has the opposite problem: each step of its chain of
+//! reads wakes this thread twice. For such a program the thread keeps a *vigil*: after an answer it
+//! polls for the next call, and if that comes, for its answer. Vigils are rationed.
 #![allow(clippy::disallowed_methods, reason = "never simulated")]
 
 use std::{
@@ -6,60 +13,81 @@ use std::{
     time::{Duration, Instant},
 };
 
-use ledgerline_runtime::{Runtime, knob, race};
+use ledgerline_runtime::knob;
 use tokio::sync::Notify;
 
-/// The kernel overshoots a sleep by about this much.
-const NAP_MIN: Duration = Duration::from_micros(50);
+/// A program waits for one thing at a time if this many futures have not waited at once...
+const SEVERAL: u32 = 4;
+/// ...within this many calls.
+const CALLS_REMEMBERED: u32 = 32;
+const VIGIL_FOR_A_CALL: Duration = Duration::from_micros(60);
+const VIGIL_FOR_AN_ANSWER: Duration = Duration::from_micros(150);
+/// Vigils take at most one part in this many of the time.
+const VIGIL_SHARE_DIVISOR: u32 = 10;
+/// How far they may run ahead of that share.
+const VIGIL_BURST: Duration = Duration::from_millis(50);
 
 static WAITING: AtomicU32 = AtomicU32::new(0);
-static USUAL_WAIT_NANOS: AtomicU32 = AtomicU32::new(0);
-static LONE: AtomicU32 = AtomicU32::new(0);
-static STIRRED: Notify = Notify::const_new();
+/// Counts down the calls since several futures last waited at once.
+static CALLS_UNTIL_ALONE: AtomicU32 = AtomicU32::new(0);
+static ANSWERED_ALONE: Notify = Notify::const_new();
 
 /// Counts a future as waiting.
-pub struct Waiting(Instant);
+pub struct Waiting(());
 
 impl Waiting {
     pub fn begin() -> Self {
-        let others = WAITING.fetch_add(1, Relaxed);
-        if others == 0 && LONE.load(Relaxed) == 0 {
-            STIRRED.notify_one();
-        }
-        LONE.store(if others >= 3 { 32 } else { LONE.load(Relaxed).saturating_sub(1) }, Relaxed);
-        Self(Instant::now())
+        let calls = match WAITING.fetch_add(1, Relaxed) + 1 {
+            SEVERAL.. => CALLS_REMEMBERED,
+            _ => CALLS_UNTIL_ALONE.load(Relaxed).saturating_sub(1),
+        };
+        CALLS_UNTIL_ALONE.store(calls, Relaxed);
+        Self(())
     }
 }
 
 impl Drop for Waiting {
     fn drop(&mut self) {
-        if WAITING.fetch_sub(1, Relaxed) == 1 && LONE.load(Relaxed) == 0 {
-            STIRRED.notify_one();
+        if WAITING.fetch_sub(1, Relaxed) == 1 && CALLS_UNTIL_ALONE.load(Relaxed) == 0 {
+            ANSWERED_ALONE.notify_one();
         }
-        // One very long wait, as in a recovery, says nothing of the next.
-        let wait = self.0.elapsed().min(Duration::from_millis(6)).as_nanos() as u32;
-        USUAL_WAIT_NANOS.store((USUAL_WAIT_NANOS.load(Relaxed) * 63 + wait) / 64, Relaxed);
-    }
-}
-
-pub async fn keep_vigil(runtime: Runtime) {
-    loop {
-        let limit = if WAITING.load(Relaxed) == 0 { knob("AFTER", 0) } else { knob("SPIN", 0) };
-        race(STIRRED.notified(), async {
-            if limit > 0 {
-                runtime.stay_awake(Duration::from_micros(limit)).await;
-            }
-            std::future::pending().await
-        })
-        .await;
     }
 }
 
 /// For the network thread to call when it has run out of work.
-pub fn gather() {
-    let usual_wait = Duration::from_nanos(USUAL_WAIT_NANOS.load(Relaxed).into());
-    let nap = (usual_wait / 6).min(Duration::from_micros(knob("NAP", 500)));
-    if WAITING.load(Relaxed) >= knob("NAPMIN", 8) as u32 && nap > NAP_MIN {
-        std::thread::sleep(nap - NAP_MIN);
+pub fn nap() {
+    if WAITING.load(Relaxed) >= knob("NAPMIN", 32) as u32 && knob("NAP", 0) > 0 {
+        std::thread::sleep(Duration::from_micros(knob("NAP", 0)));
     }
+}
+
+/// A task for the network thread. It never ends.
+pub async fn keep_vigils() {
+    // With one core, polling would only keep the program from making its call.
+    let has_spare_core = std::thread::available_parallelism().is_ok_and(|cores| cores.get() > 1);
+    let mut earned_by = Instant::now();
+    loop {
+        ANSWERED_ALONE.notified().await;
+        let began = Instant::now();
+        if has_spare_core && earned_by < began + VIGIL_BURST {
+            if poll_until(VIGIL_FOR_A_CALL, |waiting| waiting > 0).await {
+                poll_until(VIGIL_FOR_AN_ANSWER, |waiting| waiting == 0).await;
+            }
+            let spent = began.elapsed().min(VIGIL_FOR_A_CALL + VIGIL_FOR_AN_ANSWER);
+            earned_by = earned_by.max(began) + spent * VIGIL_SHARE_DIVISOR;
+        }
+    }
+}
+
+/// Says whether the number of waiting futures came to pass `test` in time.
+async fn poll_until(limit: Duration, test: fn(u32) -> bool) -> bool {
+    let began = Instant::now();
+    while !test(WAITING.load(Relaxed)) {
+        if began.elapsed() >= limit {
+            return false;
+        }
+        // This looks at the sockets. To yield the core itself can lose it for milliseconds.
+        tokio::task::yield_now().await;
+    }
+    true
 }

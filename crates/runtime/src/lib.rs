@@ -32,10 +32,6 @@ pub trait Environment: Send + Sync + 'static {
     fn rest(&self, duration: Duration) -> BoxFuture<'static, ()> {
         self.sleep(duration)
     }
-    /// Keeps the event loop from sleeping until this is dropped or ends, which it does by `limit`.
-    fn stay_awake(&self, _limit: Duration) -> BoxFuture<'static, ()> {
-        Box::pin(async {})
-    }
     /// Runs `task` until it ends or the process does. May be called from any thread.
     fn spawn(&self, task: BoxFuture<'static, ()>);
     fn random(&self) -> u64;
@@ -73,11 +69,6 @@ impl Runtime {
     /// A sleep that is short, is nearly always seen through, and must not overrun.
     pub fn rest(&self, duration: Duration) -> BoxFuture<'static, ()> {
         self.0.rest(duration)
-    }
-
-    /// Keeps the event loop from sleeping until this is dropped or ends, which it does by `limit`.
-    pub fn stay_awake(&self, limit: Duration) -> BoxFuture<'static, ()> {
-        self.0.stay_awake(limit)
     }
 
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {

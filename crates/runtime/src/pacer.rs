@@ -17,23 +17,25 @@ const RETRY_AFTER: Duration = Duration::from_millis(200);
 
 pub struct Pacer {
     rest: Duration,
+    /// The least size of a round that is worth a rest.
+    crowd: usize,
     /// Zero while rounds follow each other at once.
     credit: u32,
     retry_at: Instant,
 }
 
 impl Pacer {
-    pub fn new(rest: Duration) -> Self {
-        Self { rest, credit: 0, retry_at: Instant::default() }
+    pub fn new(rest: Duration, crowd: usize) -> Self {
+        Self { rest, crowd, credit: 0, retry_at: Instant::default() }
     }
 
     /// Notes a round that begins `now`, and returns how long to rest after it, if at all.
     pub fn on_round(&mut self, size: usize, last_joined: Instant, now: Instant) -> Option<Duration> {
-        let is_shared = size > 1;
+        let is_crowded = size >= self.crowd;
         match self.credit {
-            0 if is_shared && now >= self.retry_at => self.credit = CREDIT_FIRST,
+            0 if is_crowded && now >= self.retry_at => self.credit = CREDIT_FIRST,
             0 => {}
-            _ if is_shared && now - last_joined < self.rest / 2 => {
+            _ if is_crowded && now - last_joined < self.rest / 2 => {
                 self.credit = CREDIT_MAX.min(self.credit + 1);
             }
             _ => (self.credit, self.retry_at) = (self.credit - 1, now + RETRY_AFTER),
@@ -50,7 +52,7 @@ mod tests {
 
     /// How many of 1,000 rounds, one each millisecond, are followed by a rest.
     fn rests(size: usize, last_waited: Duration) -> usize {
-        let mut pacer = Pacer::new(REST);
+        let mut pacer = Pacer::new(REST, 2);
         let joins = (0..1000).map(|round| Instant(REST * round));
         joins.filter_map(|joined| pacer.on_round(size, joined, joined + last_waited)).count()
     }

@@ -159,7 +159,7 @@ impl Cluster {
     pub(super) async fn serve_rounds(&self, priority: Priority) {
         let unsent = &self.read_versions.unsent[priority as usize];
         let mut in_flight = FuturesUnordered::new();
-        let mut pacer = Pacer::new(Duration::from_micros(knob("CREST", 1000)));
+        let mut pacer = Pacer::new(Duration::from_micros(knob("CREST", 2000)), 3);
         loop {
             let ready = async {
                 unsent.wait_until(|rounds| !rounds.is_empty()).await;

@@ -83,10 +83,10 @@ async fn a_client_that_is_cut_off_from_its_proxies_goes_round_and_comes_back() {
         let (cluster, db) = stage([]);
         cluster.recover(proxies);
         increment(&db).await.unwrap();
-        let proxy = last_to_get::<Commit>(&cluster);
         let tx = db.begin();
         tx.read_version().await.unwrap();
         tx.add("counter", 1);
+        let proxy = last_to_get::<GetReadVersion>(&cluster);
         cluster.set_health(proxy, Health::CutOff);
         let (outcomes, pause) = timed(futures::future::join(tx.commit(), increment(&db))).await;
         assert_eq!(outcomes, (Err(Error::Interrupted), Ok(())));
@@ -181,9 +181,7 @@ async fn transactions_share_read_versions_but_never_one_that_is_under_way() {
     writer.read_version().await.unwrap();
     cluster.take_count::<GetReadVersion>();
     let early = db.begin().read_version();
-    while cluster.take_count::<GetReadVersion>() == 0 {
-        tokio::task::yield_now().await;
-    }
+    cluster.world.wait_until(|w| w.requests.iter().any(|(tag, _)| *tag == GetReadVersion::TAG)).await;
     writer.set("a", "1");
     let committed = writer.commit().await.unwrap().unwrap().version;
     let late = db.begin().read_version();

@@ -5,7 +5,6 @@ mod alarm;
 mod folder;
 mod tcp;
 mod tls;
-mod vigil;
 
 use std::{io, time::Duration};
 
@@ -17,7 +16,7 @@ pub use tcp::{TcpListener, connect};
 pub use tls::{CERTIFICATE_FILE, CERTIFICATE_VARIABLE, Tls, certificate_name};
 use tokio::runtime::Handle;
 
-use self::{alarm::Alarms, vigil::Ration};
+use self::alarm::Alarms;
 use crate::{Environment, Instant, Runtime, Socket, Usage};
 
 /// A runtime whose tasks, timers and sockets live on the current tokio runtime, whichever thread
@@ -27,7 +26,7 @@ use crate::{Environment, Instant, Runtime, Socket, Usage};
 ///
 /// Outside a tokio runtime.
 pub fn runtime(tls: Option<Tls>) -> Runtime {
-    Runtime::new(Real { tokio: Handle::current(), start: std::time::Instant::now(), tls, alarms: Alarms::default(), ration: Ration::new() })
+    Runtime::new(Real { tokio: Handle::current(), start: std::time::Instant::now(), tls, alarms: Alarms::default() })
 }
 
 struct Real {
@@ -35,7 +34,6 @@ struct Real {
     start: std::time::Instant,
     tls: Option<Tls>,
     alarms: Alarms,
-    ration: Ration,
 }
 
 impl Environment for Real {
@@ -51,10 +49,6 @@ impl Environment for Real {
     fn rest(&self, duration: Duration) -> BoxFuture<'static, ()> {
         let _inside = self.tokio.enter();
         self.alarms.sleep(duration).unwrap_or_else(|_| self.sleep(duration))
-    }
-
-    fn stay_awake(&self, limit: Duration) -> BoxFuture<'static, ()> {
-        self.ration.stay_awake(limit)
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {

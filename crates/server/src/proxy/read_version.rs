@@ -19,7 +19,7 @@ use ledgerline_protocol::{
     },
 };
 use ledgerline_rpc::Responder;
-use ledgerline_runtime::{Instant, Pacer, knob, race};
+use ledgerline_runtime::{Instant, Pacer, knob};
 
 use super::{Failed, Proxy, commit::log_result};
 
@@ -53,13 +53,13 @@ impl Proxy {
     /// Runs one round at a time, so the more requests there are, the more each round serves.
     pub(super) async fn serve_read_versions(&self) -> Result<Infallible, Failed> {
         let (runtime, metrics) = (&self.host.runtime, &self.host.metrics);
-        let mut pacer = Pacer::new(Duration::from_micros(knob("PREST", 1300)));
+        let mut pacer = Pacer::new(Duration::from_micros(knob("PREST", 2300)), 2);
         loop {
             self.readers.wait_until(|readers| !readers.is_empty()).await;
             // They stay in the list meanwhile, so that a proxy that fails can tell them.
             let asked = self.readers.read(Vec::len);
             let (arrivals, now) = (self.arrivals.get(), runtime.now());
-            let is_quiet = arrivals.due - now < QUIET_BURST && knob("QUIET", 1) == 1;
+            let is_quiet = arrivals.due - now < QUIET_BURST;
             let rest = pacer.on_round(asked, arrivals.last, now).filter(|_| !is_quiet);
             let round = async {
                 match self.readers.read(|readers| readers.iter().all(|r| r.is_confirming)) {
@@ -67,10 +67,6 @@ impl Proxy {
                     false => self.confirmed_watermark().await,
                 }
             };
-            let round = race(round, async {
-                if rest.is_none() && knob("PSPIN", 0) > 0 { runtime.stay_awake(Duration::from_micros(knob("PSPIN", 0))).await; }
-                std::future::pending().await
-            });
             let Mark { version, .. } = self.host.timed(&metrics.stages.read_version, round).await?;
             metrics.read_versions.add(asked);
             let served: Vec<_> = self.readers.update(|readers| readers.drain(..asked).collect());
