@@ -13,7 +13,11 @@ use tokio::{
     sync::SetOnce,
 };
 
-use crate::{error::{Code, Result}, pacing, tasks::Tasks};
+use crate::{
+    error::{Code, Result},
+    tasks::Tasks,
+    vigil,
+};
 
 pub const API_VERSIONS: RangeInclusive<c_int> = 610..=730;
 
@@ -63,11 +67,8 @@ unsafe impl Send for Hook {}
 impl Network {
     pub fn set_up() -> Result<()> {
         api_version()?;
-        let runtime = Builder::new_current_thread()
-            .enable_all()
-            .on_thread_park(pacing::nap)
-            .build()
-            .map_err(|_| Code::PLATFORM)?;
+        let runtime =
+            Builder::new_current_thread().enable_all().build().map_err(|_| Code::PLATFORM)?;
         let network = Self {
             tokio: runtime.handle().clone(),
             tasks: Tasks::new(),
@@ -87,7 +88,7 @@ impl Network {
         block_sigpipe();
         IS_NETWORK_THREAD.set(true);
         event_loop.spawn(tokio::task::unconstrained(self.tasks.run()));
-        event_loop.spawn(pacing::keep_vigils());
+        event_loop.spawn(vigil::keep_vigils());
         event_loop.block_on(self.stopped.wait());
         // Dropping a task cancels its future: nobody is left waiting.
         self.tasks.stop();

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use pin_project_lite::pin_project;
 use slab::Slab;
 
-use crate::pacing::Waiting;
+use crate::vigil::Waiting;
 
 pub struct Tasks {
     ready: Mutex<Ready>,

@@ -4,7 +4,10 @@ use std::{
     collections::{BTreeMap, VecDeque},
     io,
     panic::{AssertUnwindSafe, resume_unwind},
-    sync::{Arc, atomic::{AtomicU64, Ordering::Relaxed}},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     task::Waker,
     time::Duration,
 };
@@ -84,7 +87,12 @@ impl Rpc {
         let mut peers = self.peers.lock();
         let peer = peers.entry(address.clone()).or_insert_with(|| {
             let (address, dialer) = (address.clone(), self.dialer.clone());
-            Peer(Arc::new(PeerState { address, dialer, connection: Mutex::new(None), signs_of_life: AtomicU64::new(0) }))
+            Peer(Arc::new(PeerState {
+                address,
+                dialer,
+                connection: Mutex::new(None),
+                signs_of_life: AtomicU64::new(0),
+            }))
         });
         peer.clone()
     }
@@ -264,7 +272,8 @@ impl Connection {
                     self.outbox.drain_into(writer).await;
                     RpcError::Lost
                 };
-                let read = async { self.read(reader, signs_of_life).await.unwrap_or(RpcError::Lost) };
+                let read =
+                    async { self.read(reader, signs_of_life).await.unwrap_or(RpcError::Lost) };
                 race(race(read, write), self.keep_alive(&dialer.runtime)).await
             }
             // That is how a failed handshake shows.
@@ -286,7 +295,11 @@ impl Connection {
     }
 
     /// Ends with the callee's refusal of the connection, or with the socket's error.
-    async fn read(&self, socket: impl AsyncRead + Unpin, signs_of_life: &AtomicU64) -> io::Result<RpcError> {
+    async fn read(
+        &self,
+        socket: impl AsyncRead + Unpin,
+        signs_of_life: &AtomicU64,
+    ) -> io::Result<RpcError> {
         let mut reader = FrameReader::new(socket);
         let refusal = |body: &[u8]| RpcError::Refused(codec::decode(body).unwrap_or_default());
         loop {

@@ -30,7 +30,12 @@ impl Pacer {
     }
 
     /// Notes a round that begins `now`, and returns how long to rest after it, if at all.
-    pub fn on_round(&mut self, size: usize, last_joined: Instant, now: Instant) -> Option<Duration> {
+    pub fn on_round(
+        &mut self,
+        size: usize,
+        last_joined: Instant,
+        now: Instant,
+    ) -> Option<Duration> {
         let is_crowded = size >= self.crowd;
         match self.credit {
             0 if is_crowded && now >= self.retry_at => self.credit = CREDIT_FIRST,

@@ -90,7 +90,8 @@ impl Cluster {
             relays: self.servers_at(relays),
             shortcut: Shortcut::new(&self.rpc, generation),
         };
-        self.pipeline.update(|pipeline| pipeline.proxies = Some(Proxies::new(ordinal, ways.into())));
+        self.pipeline
+            .update(|pipeline| pipeline.proxies = Some(Proxies::new(ordinal, ways.into())));
     }
 
     fn servers_at<'a>(&self, addresses: impl Iterator<Item = &'a Address>) -> Vec<Arc<Server>> {

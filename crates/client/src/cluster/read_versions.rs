@@ -2,6 +2,9 @@
 //!
 //! A transaction joins only a round whose request has not been sent. A round that is under way may
 //! already have its version, from before a commit that the transaction's caller has heard of.
+//!
+//! Rounds also set the beat of a busy client. Transactions that start together read together, so
+//! they share their wake-ups and system calls, here and on the storage servers.
 
 use std::{
     collections::VecDeque,
@@ -25,7 +28,7 @@ use ledgerline_protocol::{
         resolver::Turn,
     },
 };
-use ledgerline_runtime::{Instant, Pacer, Signal, knob, race};
+use ledgerline_runtime::{Instant, Pacer, Signal, race};
 
 use super::{Cluster, turns::Hold};
 use crate::{Error, Result, error::Setback};
@@ -33,6 +36,7 @@ use crate::{Error, Result, error::Setback};
 /// A round waits for the one before it, which makes rounds grow with the load. But it waits no
 /// longer than this, or a distant cluster would cost two round trips.
 const GATHERING_MAX: Duration = Duration::from_millis(3);
+const CROWD_TRANSACTIONS: usize = 3;
 const ROUNDS_IN_FLIGHT_MAX: usize = 8;
 /// With this many reads unanswered, more transactions would only queue behind them and grow old.
 /// They wait here instead, but not for ever, since those reads may all be for one dead shard.
@@ -139,7 +143,12 @@ impl Cluster {
             if rounds.back().is_none_or(|round| round.is_full(priority)) {
                 while rounds.pop_front_if(|round| round.is_abandoned()).is_some() {}
                 let (sender, receiver) = oneshot::channel();
-                rounds.push_back(Round { transactions: 0, last_joined: now, sender, receiver: receiver.shared() });
+                rounds.push_back(Round {
+                    transactions: 0,
+                    last_joined: now,
+                    sender,
+                    receiver: receiver.shared(),
+                });
             }
             rounds.back_mut().expect("one was just added").join(now)
         })
@@ -159,7 +168,7 @@ impl Cluster {
     pub(super) async fn serve_rounds(&self, priority: Priority) {
         let unsent = &self.read_versions.unsent[priority as usize];
         let mut in_flight = FuturesUnordered::new();
-        let mut pacer = Pacer::new(Duration::from_micros(knob("CREST", 2000)), 3);
+        let mut pacer = Pacer::new(GetReadVersion::REST, CROWD_TRANSACTIONS);
         loop {
             let ready = async {
                 unsent.wait_until(|rounds| !rounds.is_empty()).await;
@@ -207,7 +216,8 @@ impl Cluster {
         {
             return Ok(version);
         }
-        let request = |ordinal| GetReadVersion { ordinal, priority, transactions, confirming: None };
+        let request =
+            |ordinal| GetReadVersion { ordinal, priority, transactions, confirming: None };
         let granted = self.ask_proxies(HEDGE, request).await?;
         self.note_quiet(granted.is_quiet);
         Ok(granted.version)
@@ -215,7 +225,10 @@ impl Cluster {
 }
 
 /// Keeps `rounds` going until `wait` ends.
-async fn beside(rounds: &mut FuturesUnordered<impl Future<Output = ()>>, wait: impl Future<Output = ()>) {
+async fn beside(
+    rounds: &mut FuturesUnordered<impl Future<Output = ()>>,
+    wait: impl Future<Output = ()>,
+) {
     race(wait, async {
         rounds.count().await;
         pending().await

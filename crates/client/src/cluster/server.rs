@@ -1,6 +1,10 @@
 //! What a client has learned of one server from its own requests, and which server to ask next.
 
-use std::{sync::Arc, task::{Poll, Waker}, time::Duration};
+use std::{
+    sync::Arc,
+    task::{Poll, Waker},
+    time::Duration,
+};
 
 use futures::future::poll_fn;
 use ledgerline_rpc::Peer;
@@ -15,6 +19,8 @@ const LATENCY_SAMPLE_MAX: Duration = Duration::from_millis(200);
 /// This many requests in flight double a server's cost. It is high so that a burst of requests
 /// stays together: a message costs a server much less than a system call does.
 const IN_FLIGHT_TO_DOUBLE: u32 = 16;
+/// A server costs this many times as much if no other request is about to leave for it.
+const OWN_WRITE_FACTOR: u64 = 4;
 const SHUN_FIRST: Duration = Duration::from_millis(10);
 const SHUN_DOUBLINGS_MAX: u32 = 6;
 
@@ -53,11 +59,12 @@ impl Server {
     }
 
     pub fn standing(&self, now: Instant) -> Standing {
+        let shares_a_write = self.peer.unsent_bytes() > 0;
         let health = self.health.lock();
         let halvings =
             (now - health.last_tried).as_millis() as u64 / LATENCY_HALF_LIFE.as_millis() as u64;
         let believed = (health.latency.as_nanos() as u64 + 1) >> halvings.min(63);
-        let believed = if self.peer.unsent_bytes() > 0 { believed / ledgerline_runtime::knob("JOIN", 1) } else { believed };
+        let believed = believed * if shares_a_write { 1 } else { OWN_WRITE_FACTOR };
         Standing {
             is_suspect: health.overdue > 0 || now < health.shunned_until,
             cost: believed * u64::from(IN_FLIGHT_TO_DOUBLE + health.in_flight),

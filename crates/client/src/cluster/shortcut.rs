@@ -64,7 +64,8 @@ impl Shortcut {
             transactions: 1,
             confirming: Some(generation),
         });
-        let confirmations = self.team.each_ref().map(|log| log.call(&ConfirmUnsealed { generation }));
+        let confirmations =
+            self.team.each_ref().map(|log| log.call(&ConfirmUnsealed { generation }));
         for unsealed in confirmations {
             unsealed.await.ok()?.ok()?;
         }

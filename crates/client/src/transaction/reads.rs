@@ -223,6 +223,7 @@ pub(super) async fn value_of(
         Some(effect) if effect.is_settled() => None,
         _ => {
             let version = version.get().await?;
+            // Boxed only now, and so by the thread that will use it, which keeps its memory warm.
             Box::pin(cluster.get(version, key)).await?
         }
     };

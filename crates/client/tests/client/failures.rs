@@ -181,7 +181,10 @@ async fn transactions_share_read_versions_but_never_one_that_is_under_way() {
     writer.read_version().await.unwrap();
     cluster.take_count::<GetReadVersion>();
     let early = db.begin().read_version();
-    cluster.world.wait_until(|w| w.requests.iter().any(|(tag, _)| *tag == GetReadVersion::TAG)).await;
+    cluster
+        .world
+        .wait_until(|w| w.requests.iter().any(|(tag, _)| *tag == GetReadVersion::TAG))
+        .await;
     writer.set("a", "1");
     let committed = writer.commit().await.unwrap().unwrap().version;
     let late = db.begin().read_version();

@@ -10,10 +10,19 @@ use std::{
     time::Duration,
 };
 
-use futures::{FutureExt, future::{BoxFuture, ready}};
+use futures::{
+    FutureExt,
+    future::{BoxFuture, ready},
+};
 use ledgerline_client::Database;
 use ledgerline_protocol::{
-    messages::{Call, Request, control::FollowView, log::{ConfirmUnsealed, LogError}, proxy::*, storage::*},
+    messages::{
+        Call, Request,
+        control::FollowView,
+        log::{ConfirmUnsealed, LogError},
+        proxy::*,
+        storage::*,
+    },
     shard_map::{Replica, Shard, shard_key},
     *,
 };
@@ -141,15 +150,14 @@ impl StandIn {
             Watch::TAG => self.watch(node, incoming).await,
             ConfirmUnsealed::TAG => {
                 let confirm = |world: &mut World, ConfirmUnsealed { generation }| {
-                    let is_sealed = world.sealed == Some(node) || generation.ordinal < world.ordinal;
+                    let is_sealed =
+                        world.sealed == Some(node) || generation.ordinal < world.ordinal;
                     if is_sealed { Err(LogError::Sealed) } else { Ok(()) }
                 };
                 self.answer(incoming, confirm).await;
             }
             Commit::TAG => self.commit(incoming).await,
-            GetReadVersion::TAG => {
-                self.answer(incoming, World::grant).await
-            }
+            GetReadVersion::TAG => self.answer(incoming, World::grant).await,
             ResolveCommits::TAG => self.answer(incoming, World::resolve).await,
             Scan::TAG => self.answer(incoming, |world, scan| world.scan(node, scan)).await,
             Get::TAG => {
@@ -266,7 +274,9 @@ impl World {
     fn commit(&mut self, commit: &Commit) -> CommitOutcome {
         assert!(self.received.insert(commit.id), "an attempt was sent twice");
         if self.outcomes.contains_key(&commit.id) {
-            return CommitOutcome::NotCommitted(Abort::Conflict(KeyRange::single(&commit.id.fence_key())));
+            return CommitOutcome::NotCommitted(Abort::Conflict(KeyRange::single(
+                &commit.id.fence_key(),
+            )));
         }
         let later = self.written.iter().filter(|(version, _)| *version > commit.read_version);
         let is_read = |range: &ConflictRange| commit.reads.iter().any(|r| r.intersects(*range));
@@ -386,7 +396,12 @@ impl Environment for StandIn {
             let serving = serve(&runtime, CLUSTER, &intake, accepted, handle);
             let mut serving = std::pin::pin!(race(this.world.wait_until(is_dead), serving));
             let is_cut_off = |world: &World| world.health[node] == Health::CutOff;
-            while race(this.world.wait_until(is_cut_off).map(|()| true), (&mut serving).map(|()| false)).await {
+            while race(
+                this.world.wait_until(is_cut_off).map(|()| true),
+                (&mut serving).map(|()| false),
+            )
+            .await
+            {
                 this.world.wait_until(|world| !is_cut_off(world)).await;
             }
             this.world.update(|world| world.connections -= 1);

@@ -20,7 +20,8 @@ impl Alarms {
         let spare = self.0.lock().pop();
         let timer = spare.map_or_else(new_timer, Ok)?;
         // Zero would disarm it.
-        let it_value = duration.max(Duration::from_nanos(1)).try_into().map_err(io::Error::other)?;
+        let it_value =
+            duration.max(Duration::from_nanos(1)).try_into().map_err(io::Error::other)?;
         let once = Itimerspec { it_value, it_interval: Timespec::default() };
         // Setting the timer forgets its last expiry, so it never needs to be read.
         timerfd_settime(&timer, TimerfdTimerFlags::empty(), &once)?;

@@ -20,13 +20,18 @@ use self::alarm::Alarms;
 use crate::{Environment, Instant, Runtime, Socket, Usage};
 
 /// A runtime whose tasks, timers and sockets live on the current tokio runtime, whichever thread
-/// uses it later. Its sleeps end on whole milliseconds.
+/// uses it later. Its sleeps, unlike its rests, end on whole milliseconds.
 ///
 /// # Panics
 ///
 /// Outside a tokio runtime.
 pub fn runtime(tls: Option<Tls>) -> Runtime {
-    Runtime::new(Real { tokio: Handle::current(), start: std::time::Instant::now(), tls, alarms: Alarms::default() })
+    Runtime::new(Real {
+        tokio: Handle::current(),
+        start: std::time::Instant::now(),
+        tls,
+        alarms: Alarms::default(),
+    })
 }
 
 struct Real {

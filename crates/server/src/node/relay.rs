@@ -80,6 +80,7 @@ impl Node {
             return None;
         }
         let proxy = proxies.get(self.host.runtime.random_below(proxies.len()))?;
-        Some(self.host.rpc.peer(&proxy.address)).filter(|peer| peer.unsent_bytes() < UNSENT_BYTES_MAX)
+        Some(self.host.rpc.peer(&proxy.address))
+            .filter(|peer| peer.unsent_bytes() < UNSENT_BYTES_MAX)
     }
 }

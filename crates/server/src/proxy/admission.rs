@@ -83,7 +83,10 @@ impl Proxy {
         } else if priority == Priority::System {
             return self.admit_reader(transactions, reader);
         }
-        match self.lobby.valves.update(|valves| valves[priority as usize].push(transactions, reader))
+        match self
+            .lobby
+            .valves
+            .update(|valves| valves[priority as usize].push(transactions, reader))
         {
             Ok(()) => self.open_valves(),
             Err(Reader { reply, .. }) => {

@@ -34,8 +34,14 @@ use ledgerline_protocol::{
 use ledgerline_rpc::Peer;
 use ledgerline_runtime::{Signal, Tasks, race};
 
+use self::{
+    admission::Lobby,
+    laggard::Laggards,
+    read_version::{Arrivals, Reader},
+    shares::Seats,
+    transaction::Transaction,
+};
 pub use self::{admission::permitted, transaction::validate};
-use self::{admission::Lobby, laggard::Laggards, read_version::{Arrivals, Reader}, shares::Seats, transaction::Transaction};
 use crate::{complaint::Complainer, host::Host};
 
 pub struct Proxy {

@@ -19,10 +19,14 @@ use ledgerline_protocol::{
     },
 };
 use ledgerline_rpc::Responder;
-use ledgerline_runtime::{Instant, Pacer, knob};
+use ledgerline_runtime::{Instant, Pacer};
 
 use super::{Failed, Proxy, commit::log_result};
 
+/// A busy proxy rests a little longer than its clients do, so that they all make the next round,
+/// and then wake each storage server once between them.
+const REST_MARGIN: Duration = Duration::from_micros(300);
+const CROWD_REQUESTS: usize = 2;
 /// A proxy is quiet while transactions begin this far apart on average, give or take a burst.
 const QUIET_GAP: Duration = Duration::from_millis(1);
 const QUIET_BURST: Duration = Duration::from_millis(20);
@@ -53,7 +57,7 @@ impl Proxy {
     /// Runs one round at a time, so the more requests there are, the more each round serves.
     pub(super) async fn serve_read_versions(&self) -> Result<Infallible, Failed> {
         let (runtime, metrics) = (&self.host.runtime, &self.host.metrics);
-        let mut pacer = Pacer::new(Duration::from_micros(knob("PREST", 2300)), 2);
+        let mut pacer = Pacer::new(GetReadVersion::REST + REST_MARGIN, CROWD_REQUESTS);
         loop {
             self.readers.wait_until(|readers| !readers.is_empty()).await;
             // They stay in the list meanwhile, so that a proxy that fails can tell them.
@@ -61,8 +65,9 @@ impl Proxy {
             let (arrivals, now) = (self.arrivals.get(), runtime.now());
             let is_quiet = arrivals.due - now < QUIET_BURST;
             let rest = pacer.on_round(asked, arrivals.last, now).filter(|_| !is_quiet);
+            let all_confirm = self.readers.read(|readers| readers.iter().all(|r| r.is_confirming));
             let round = async {
-                match self.readers.read(|readers| readers.iter().all(|r| r.is_confirming)) {
+                match all_confirm {
                     true => self.unconfirmed_watermark().await,
                     false => self.confirmed_watermark().await,
                 }

@@ -1,11 +1,8 @@
-//! When the network thread sleeps. Waking it costs more than most of what it then does.
+//! Keeping the network thread awake for a program that waits for one thing at a time.
 //!
-//! Under heavy load it *naps* before it listens again, so that one wake-up and one system call
-//! serve all the calls and replies that came meanwhile.
-//!
-//! A program that waits for one thing at a time has the opposite problem: each step of its chain of
-//! reads wakes this thread twice. For such a program the thread keeps a *vigil*: after an answer it
-//! polls for the next call, and if that comes, for its answer. Vigils are rationed.
+//! Each step in a chain of reads would wake this thread twice, which takes a third of the step's
+//! time. So after an answer the thread polls for the next call, and if that comes, for its answer.
+//! Polling burns processor time, so it is rationed, and a program with several futures gets none.
 #![allow(clippy::disallowed_methods, reason = "never simulated")]
 
 use std::{
@@ -13,7 +10,6 @@ use std::{
     time::{Duration, Instant},
 };
 
-use ledgerline_runtime::knob;
 use tokio::sync::Notify;
 
 /// A program waits for one thing at a time if this many futures have not waited at once...
@@ -51,13 +47,6 @@ impl Drop for Waiting {
         if WAITING.fetch_sub(1, Relaxed) == 1 && CALLS_UNTIL_ALONE.load(Relaxed) == 0 {
             ANSWERED_ALONE.notify_one();
         }
-    }
-}
-
-/// For the network thread to call when it has run out of work.
-pub fn nap() {
-    if WAITING.load(Relaxed) >= knob("NAPMIN", 32) as u32 && knob("NAP", 0) > 0 {
-        std::thread::sleep(Duration::from_micros(knob("NAP", 0)));
     }
 }
 
