@@ -206,6 +206,19 @@ pub(crate) struct Calls {
     pub failure: Option<RpcError>,
     last_id: u64,
     silent_ticks: u32,
+    /// Nothing has arrived since the last request, even if its caller has given up. Such a
+    /// connection may be deep in TCP's back-off, and of no use long after the network has healed.
+    is_owed: bool,
+}
+
+impl Calls {
+    fn is_in_use(&self) -> bool {
+        self.is_owed || !self.slots.is_empty()
+    }
+
+    fn on_heard(&mut self) {
+        (self.silent_ticks, self.is_owed) = (0, false);
+    }
 }
 
 /// What has arrived for one call or stream.
@@ -237,9 +250,10 @@ impl Connection {
         if calls.failure.is_some() {
             return None;
         }
-        if calls.slots.is_empty() {
+        if !calls.is_in_use() {
             calls.silent_ticks = 0;
         }
+        calls.is_owed = true;
         calls.last_id += 1;
         let id = calls.last_id;
         calls.slots.insert(id, Slot::default());
@@ -304,7 +318,7 @@ impl Connection {
         let refusal = |body: &[u8]| RpcError::Refused(codec::decode(body).unwrap_or_default());
         loop {
             reader.fill().await?;
-            self.calls.lock().silent_ticks = 0;
+            self.calls.lock().on_heard();
             signs_of_life.fetch_add(1, Relaxed);
             while let Some((Header { kind, id, .. }, body)) = reader.next(FRAME_BYTES_MAX)? {
                 match kind {
@@ -325,7 +339,7 @@ impl Connection {
             runtime.sleep(KEEPALIVE_TICK).await;
             let mut calls = self.calls.lock();
             calls.silent_ticks += 1;
-            let in_use = !calls.slots.is_empty();
+            let in_use = calls.is_in_use();
             if calls.silent_ticks > if in_use { SILENT_TICKS_MAX } else { IDLE_TICKS_MAX } {
                 calls.failure = Some(RpcError::Lost);
                 return RpcError::Lost;
