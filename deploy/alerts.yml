@@ -24,6 +24,20 @@ groups:
         annotations:
           summary: The cluster can survive only one more failure, and is not healing by itself.
 
+      - alert: LedgerlineLogsPinned
+        expr: max by (job) (ledgerline_cluster_irreplaceable) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: No machine has room to replace a dead one. The logs will grow until commits stop. See `ledgerline status`.
+
+      - alert: LedgerlineStandIns
+        expr: max by (job) (ledgerline_cluster_stand_ins) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: Nodes that are meant for the commit pipeline hold data. Add a machine for storage.
+
       - alert: LedgerlineNodeDown
         expr: up{job="ledgerline"} == 0 or ledgerline_ready == 0
         for: 5m

@@ -29,7 +29,7 @@ device was doing whenever a log's write or sync took over 5 ms:
 | slowest request of the busiest kinds | 41 ms | 5 ms |
 | such waits behind discards, in all | 0.98 s | 0.21 s |
 | behind writes | 0.01 s | 0.11 s |
-| with the device mostly free | 0.22 s | 1.35 s (see below) |
+| with the device mostly free | 0.22 s | 1.35 s (mostly the tracing: see below) |
 
 There were three sources of large discards.
 
@@ -50,10 +50,22 @@ Five nodes at 3,000 saves a second for 40 s, one run each:
 | a52771f | 17.7 | 35.6 | 9.3 to 35.4 | 32 ms |
 | 32a1280 | 12.5 | 19.4 | 8.8 to 9.7 | 18 ms |
 
-**What is left** is syncs of 4 to 10 ms during which the device is idle. A flush that overlaps another is sent on by a kernel
-worker on the one core that takes the disk's interrupts, and those were the flushes that left late. The kernel does
-not preempt itself, and in the second trace that core was busy with other people's work. On the servers' own cores, threads hardly ever waited
-for a millisecond. We cannot cure that from here, and it needs two logs on one disk.
+And the main job, on sixteen nodes at 22,000 saves a second for 45 s, without tracing, one run each. The later build
+also has other changes, to storage above all, so only the counts of syncs are this work's alone:
+
+| | one log's syncs over 5 ms, of 21,000 | over 10 ms | over 1 ms | save p99, ms | p99.9 |
+|---|---|---|---|---|---|
+| a52771f | 155 | 43 | 3,719 | 22.9 | 48.6 |
+| 2d0357b | 26 | 2 | 5,823 | 13.0 | 18.5 |
+
+The price shows in the third column: small discards cost the device twice as much for each megabyte, and are always there.
+
+**A wrong guess.** The traces also had syncs of 4 to 10 ms, about one a second, during which the device was idle. A flush that
+overlaps another is sent on by a kernel worker on the one core that takes the disk's interrupts, and we blamed other work on that
+core. But they stayed when we left it free, and most went when we stopped tracing.
+
+**What is left.** Once in a traced run of 90 s, a discard of 1 MB took 67 ms, and everything waited behind it. That is
+the host's doing, and only a store that never frees a block would be safe from it. That run had a p99 of 16.0 ms and a p99.9 of 48.
 
 A file system with a journal gathers its discards until the next commit, so it may join our steps up again. We could not measure that.
 
@@ -68,7 +80,7 @@ four or more. The slowest of three logs that each write 4 KB at once, every 5 ms
 | a thread: `O_DSYNC` | 0.59 | No gain. It might be one on a device with forced unit access |
 | on the event loop itself | 0.51 | A slow disk would stop the node |
 | Linux AIO with `O_DSYNC`, submitted by the event loop | 0.46 | Likewise: submitting blocks when the file grows, or its time stamp must be journalled |
-| AIO submitted by a thread, and completed to the event loop | 0.08 to 0.10 less than the first, in two later runs | Needs `unsafe`, and makes *every* sync wait for that one kernel worker. With a busy thread on its core, p90 was 5 ms |
+| AIO submitted by a thread, and completed to the event loop | 0.08 to 0.10 less than the first, in two later runs | Needs `unsafe`, and makes *every* sync wait for a kernel worker on one core. With a busy thread on its core, p90 was 5 ms |
 | a thread, flushing through another file to skip the inode's time stamp | 0.50 | Durable only on some file systems |
 
 Nor does reserving a segment with `fallocate` help: 0.32 ms for 4 KB, against 0.24 for growing the file and 0.15 for overwriting it.
@@ -94,4 +106,7 @@ Reads wait for storage to replay up to ten seconds of commits.
 Three logs take 50 µs a save, a sixth of the cluster's. A profile has no large part: sending 16%, receiving and waiting 15%,
 writing and syncing 20%, sieving about 14%, copying 9%, checksums 5%. Writes are now built in aligned memory, which saves one copy of five.
 Checksums come from `twox-hash`, which picks AVX2 at run time and gives the same values: 6.3 µs for 128 KB, against 11.3.
-Neither change is large enough to show in a cluster's figures.
+Neither change shows in a cluster's figures: 0.96 and 1.10 cores before, 1.05 to 1.23 after.
+
+The sieve could skip a key that begins like the one before, as far as that decided anything. In a microbenchmark with 34 ranges,
+a mutation then took 23 ns instead of 26 when twenty in a row lay together, and 162 instead of 109 when none did. Not kept.

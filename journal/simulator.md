@@ -64,6 +64,7 @@ well behaved to ask the awkward question. Each led to an addition:
 |---|---|---|
 | read-before-snapshot | clients ask a shard's old owners about old versions | `snoop` asks every node, at any recent version |
 | unknown-no-fence | no commit ever arrived after its client had resolved it | requests that arrive after their caller saw a reset |
+| shards-trim-past-irreplaceable (added later) | unit test | `a_stand_in_keeps_room_for_its_log` |
 | unknown-expired-is-no | clients resolved within the logs' retention | clients that hear nothing for seconds |
 | recovery-restart-unseals | a deposed proxy met some other error first | `ghost` asks the logs of past generations |
 | recovery-other-generations-end | clients stop listening to a deposed proxy | `stubborn` waits for it; a proxy that misses several generations |
@@ -104,6 +105,8 @@ So read what a failure says. Seed numbers change with every change to the code.
 | shards-chunk-version-not-durable | seed 33 | P2, a wrong scan |
 | shards-dead-server-pins | seed 22 | it never heals |
 | shards-drop-on-old-map | seed 194 | it never heals |
+| shards-lost-owner-pins (added later) | unit test | `an_owner_that_is_declared_lost_pins_nothing` |
+| shards-no-stand-in (added later) | unit test | `a_pipeline_node_stands_in_for_want_of_a_machine_or_of_room` |
 | shards-owner-below-trim | unit test | `a_copy_from_before_the_trim_point_makes_no_owner` |
 | shards-slice-not-durable (added later, run by hand at ba457f4) | seed 28 | P1, a wrong value |
 | shards-trim-ignores-destinations * | unit test | the same |

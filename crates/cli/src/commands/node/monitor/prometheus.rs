@@ -102,6 +102,12 @@ impl Page {
                 ("shards", "Shards in the map.", map.shards),
                 ("shards_moving", "Shards being moved, or waiting to be.", map.shards_moving),
                 ("copies_min", "The fewest live copies of any shard.", map.copies_min.into()),
+                ("stand_ins", "Pipeline nodes that hold shards.", map.stand_ins.len() as u64),
+                (
+                    "irreplaceable",
+                    "Failed servers that pin the logs for want of room.",
+                    map.irreplaceable.len() as u64,
+                ),
             ]
         });
         for (name, help, value) in gauges.into_iter().chain(of_map) {
