@@ -77,3 +77,17 @@ A future that is ready from the start runs its callback inside `fdb_future_set_c
 chain of callbacks then recurses, which it hardly ever does on FoundationDB, where a new future is nearly always
 pending. We saw this by reading, and a chain of 200,000 reads of an own write confirmed it by overflowing the stack.
 At a depth of 16 the chain now moves to the network thread.
+
+## The naps are gone, and futures are small
+
+A rest between rounds of read versions saves the same CPU as the naps did, for less latency: see
+[read-versions.md](read-versions.md). Two more changes came from a flat profile whose cost was cache misses, at 200 ns each.
+
+- Each future was polled once on the caller's thread and then *spawned*, which woke the network thread even if the future
+  only joined a round. Now the first poll has the task's real waker (8234417), and only sending wakes anybody.
+- One `get` wrote 4,700 bytes of futures on the caller's thread, for the network thread to read and free. Most were copies:
+  an `async fn` keeps room for its arguments twice, and `race` and `timeout` nested four deep. With `race` written by hand, and the
+  part that talks to storage boxed by the thread that runs it, 750 are left (0921639).
+
+I expected more of the second than the 2 to 6% that it gave at 667 saves a second. At that rate 45% is in the kernel, and most
+of that is sleeping and waking.

@@ -77,3 +77,22 @@ A stale location is harmless, so entries never expire, and are looked up again o
 read. One background loop does all lookups and brings 64 neighbours from each side. In the staged test, 1,000
 concurrent reads of 1,000 cold shards cost at most 40 scans of the map. Lookups use a fresh read version, not
 the transaction's: an old snapshot of the map would name the old owners for as long as the transaction lives.
+
+## Replicas that share a write
+
+With twelve storage servers, the reads of one round scattered over nearly all of them. Now a replica costs four times as much
+unless another request is already waiting to be written to it (eb4c298). Client CPU at 13,000 saves a second went from 0.24 or 0.25 ms
+a save to 0.23. The servers' CPU varied too much between steps to show a difference.
+
+## A link that breaks between a client and its proxy
+
+The cluster sees nothing wrong, so there is no recovery. Commits waited the 4 to 5 s until the connection was given up,
+and where there was only one proxy, which is any cluster under about 28 nodes, nothing worked until the link healed.
+
+- **A timeout on commits** was not built. Admission queues them on purpose, and fencing a queued commit adds load when there is too much.
+- **A ping** tells a slow proxy from an unreachable one: after 100 ms with no byte from it, and 250 ms more, it is cut off, and its
+  commits are resolved like any others in doubt. A ping cannot overtake a large commit on a slow link, so a node sends pongs unasked while one arrives.
+- **Relays.** With no proxy in reach, the client asks a coordinator, which passes the request on. A proxy trusts it as a node, so it
+  holds each request to its caller's own rights first. Asking for a recovery instead would let one client's bad link stop everybody.
+
+In the staged test the pause is under 550 ms of virtual time, once, and the commit that was held up does not land when the link heals.

@@ -27,6 +27,7 @@ already did. Under light load neither waits. (Timers end on whole milliseconds, 
 | 2 ms | 2 ms | 6.4 | 8.7 | 9.2 | 20 |
 
 We took 1 ms (1658f88): 22% less CPU for the whole cluster, most of it saved in storage, for 1.4 ms of median.
+Clients have since taken over most of this waiting: see [read-versions.md](read-versions.md).
 
 ## Should pipeline nodes hold shards too?
 
