@@ -30,6 +30,10 @@ provided that another has the shard, and so frees the logs: the operator has sai
 be replayed on is gone. Compaction by range would buy N/3 times as long in that case and in a long
 repair, and is still not built.
 
+On real processes (0111098, data in memory), with three pipeline nodes and three for storage at 5,000 saves a second, we killed one
+of the latter. Every shard had three copies again within 25 s, of which 20 are the wait for it to return. Each log peaked at 1 GB and
+then stayed at 0.68. Save p99 was 36 ms during the copy, and 10 before and after.
+
 `sim/src/dead_owner.rs` stages both cases. In the first it waits for the trim and then destroys the other two
 owners too, so that the stand-ins have the only copy. Three mutants (`shards-no-stand-in`,
 `shards-trim-past-irreplaceable`, `shards-lost-owner-pins`) each remove one rule, and the planner's unit tests catch all
