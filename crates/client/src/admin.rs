@@ -8,7 +8,7 @@ use ledgerline_protocol::{
     limits::COPIES,
     messages::{
         Call,
-        control::{Configure, DeclareLost, FollowView, GetStatus, Identify, Learn},
+        control::{Configure, DeclareLost, FollowView, GetStatus, Identify, Learn, Seek},
     },
     status::Status,
 };
@@ -95,12 +95,36 @@ pub async fn configure(
     outcome.unwrap_or(Err(AdminError::NoController))
 }
 
+/// Any sign that `machine` still runs, in words. One that is cut off from the controller may well
+/// be in touch with us, or with some other node.
+pub async fn sign_of_life(rpc: &Rpc, cluster: &ClusterFile, machine: &Machine) -> Option<String> {
+    let seek = Seek(machine.clone());
+    let ask = async |node: Address| {
+        let (identity, sees) = futures::join!(call(rpc, &node, &Identify), call(rpc, &node, &seek));
+        match identity.is_ok_and(|identity| identity.info.process.machine == *machine) {
+            true => Some(format!("it answers at {node}")),
+            false => (sees == Ok(true)).then(|| format!("{node} can reach it")),
+        }
+    };
+    join_all(known_nodes(rpc, cluster).await.into_iter().map(ask))
+        .await
+        .into_iter()
+        .flatten()
+        .next()
+}
+
 /// Tells every node that can be reached to stop waiting for `machine`. Returns how many were told.
+/// They take the caller's word, so look for a [`sign_of_life`] first.
 pub async fn declare_lost(
     rpc: &Rpc,
     cluster: &ClusterFile,
     machine: Machine,
 ) -> Result<usize, AdminError> {
+    let (nodes, request) = (known_nodes(rpc, cluster).await, DeclareLost(machine));
+    any_success(join_all(nodes.iter().map(|node| call(rpc, node, &request))).await)
+}
+
+async fn known_nodes(rpc: &Rpc, cluster: &ClusterFile) -> BTreeSet<Address> {
     let mut nodes: BTreeSet<Address> = cluster.seeds.iter().cloned().collect();
     let (view, status) = futures::join!(newest_view(rpc, cluster), status(rpc, cluster));
     if let Ok(View { record, controller, .. }) = view {
@@ -109,8 +133,7 @@ pub async fn declare_lost(
         nodes.extend(processes.map(|process| process.address.clone()).chain(controller));
     }
     nodes.extend(status.into_iter().flat_map(|s| s.nodes).map(|node| node.info.process.address));
-    let request = DeclareLost(machine);
-    any_success(join_all(nodes.iter().map(|node| call(rpc, node, &request))).await)
+    nodes
 }
 
 async fn newest_view(rpc: &Rpc, cluster: &ClusterFile) -> Result<View, AdminError> {

@@ -1,6 +1,6 @@
 //! The one small record that the coordinators keep, and the view of it that everybody follows.
 
-use std::{fmt, sync::Arc};
+use std::{collections::BTreeSet, fmt, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
@@ -55,6 +55,13 @@ impl Record {
     pub fn end_of(&self, generation: GenerationId) -> Option<Mark> {
         let successor = self.log_sets().find(|logs| logs.predecessor == Some(generation));
         successor.map(|logs| logs.opening)
+    }
+
+    /// Of the coordinators and of the logs, past or present, on `machine`.
+    pub fn addresses_on(&self, machine: &Machine) -> BTreeSet<&Address> {
+        let logs = self.log_sets().flat_map(|logs| logs.teams.iter().flatten());
+        let there = logs.chain(&self.coordinators.members).filter(|it| it.machine == *machine);
+        there.map(|process| &process.address).collect()
     }
 
     /// Zero before the first generation.

@@ -13,7 +13,7 @@ use crate::{
     run::run,
     scenario::Scenario,
     story::Story,
-    world::DiskTrouble,
+    world::{DiskTrouble, Link},
 };
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -61,6 +61,67 @@ fn survivors_start_no_generation_even_if_its_recovery_had_begun() {
         let after = view.wait_for(|view| view.clone().filter(|view| is_newer(view))).await;
         assert!(after.record.coordinators.epoch > before.record.coordinators.epoch);
         story.commit().await;
+    });
+}
+
+#[test]
+fn a_machine_shows_life_while_anybody_can_reach_it() {
+    stage(Scenario::calm(4), async |cluster, story| {
+        let (machines, operator) = (cluster.machines(), &story.operator);
+        let cut_from = |from| {
+            let link = Link { from, to: machines[3].id };
+            cluster.network.cut(&[link, link.reversed()]);
+        };
+        let file = cluster.file();
+        let sign = || admin::sign_of_life(operator.database.rpc(), &file, &machines[3].name);
+        machines[..2].iter().for_each(|machine| cut_from(machine.id));
+        assert!(sign().await.is_some());
+        cut_from(operator.machine);
+        assert!(sign().await.unwrap().contains("can reach it"));
+        cut_from(machines[2].id);
+        assert_eq!(sign().await, None);
+    });
+}
+
+#[test]
+fn a_coordinator_that_was_cut_off_does_not_depose_the_controller() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        let view = || story.operator.database.view().get().unwrap();
+        let before = view();
+        let mut machines = cluster.machines();
+        machines.sort_by_key(|m| Some(&m.nodes[0].address) == before.controller.as_ref());
+        let links = machines[1..].iter().map(|to| Link { from: machines[0].id, to: to.id });
+        let links: Vec<_> = links.flat_map(|link| [link, link.reversed()]).collect();
+        cluster.network.cut(&links);
+        cluster.sleep(3 * SECOND).await;
+        cluster.network.mend(&links);
+        cluster.sleep(5 * SECOND).await;
+        assert_eq!(view().edition.0, before.edition.0);
+    });
+}
+
+#[test]
+fn roles_come_back_to_a_pipeline_machine_but_not_across_a_broken_link() {
+    let mut scenario = Scenario::calm(8);
+    scenario.machines[..4].fill(vec![NodeClass::Pipeline]);
+    stage(scenario, async |cluster, story| {
+        let roles = || {
+            let record = story.operator.database.view().get().unwrap().record.clone();
+            let processes = record.generation.iter().flat_map(|it| it.processes());
+            processes.map(|it| cluster.machine_at(&it.address).unwrap().id).collect::<Vec<_>>()
+        };
+        let before = roles();
+        let link = Link { from: before[0], to: before[before.len() - 1] };
+        let links = [link, link.reversed()];
+        cluster.network.cut(&links);
+        cluster.sleep(10 * SECOND).await;
+        let settled = generation(story);
+        cluster.sleep(30 * SECOND).await;
+        assert_eq!(generation(story), settled);
+        assert!(roles().iter().any(|machine| !before.contains(machine)));
+        cluster.network.mend(&links);
+        cluster.sleep(8 * SECOND).await;
+        assert!(roles().iter().all(|machine| before.contains(machine)));
     });
 }
 

@@ -9,13 +9,18 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use clap::Args;
+use futures::future::join_all;
 use ledgerline_client::admin::{self, AdminError};
 use ledgerline_protocol::{
-    Machine,
+    Address, Machine,
     messages::control::Configure,
     status::{NodeStatus, Status},
 };
-use tokio::time::sleep;
+use tokio::{
+    io::AsyncReadExt,
+    net::TcpStream,
+    time::{sleep, timeout},
+};
 
 use super::{Cluster, ClusterArgs};
 use crate::progress::Progress;
@@ -223,11 +228,34 @@ impl DeclareLost {
         if !self.yes && io::stdin().is_terminal() {
             confirm(&machine)?;
         }
+        let signs = futures::join!(
+            admin::sign_of_life(cluster.database.rpc(), &cluster.file, &machine),
+            sign_of_freeze(&cluster, &machine),
+        );
+        if let Some(sign) = signs.0.or(signs.1) {
+            bail!(
+                "{machine} is still running: {sign}. Stop it for good first, or mend its network"
+            );
+        }
         let told =
             admin::declare_lost(cluster.database.rpc(), &cluster.file, machine.clone()).await?;
         println!("Told {told} nodes that {machine} is lost. Erase its data before it joins again.");
         Ok(())
     }
+}
+
+/// A frozen process answers nobody, but its kernel still takes connections for it.
+async fn sign_of_freeze(cluster: &Cluster, machine: &Machine) -> Option<String> {
+    const LIMIT: Duration = Duration::from_secs(2);
+    let is_mute = async |address: &Address| {
+        let connecting = timeout(LIMIT, TcpStream::connect(address.as_str()));
+        let mut stream = connecting.await.ok()?.ok()?;
+        let silence = timeout(LIMIT, stream.read_u8()).await.err();
+        silence.map(|_| format!("it takes connections at {address}, although it says nothing"))
+    };
+    let record = cluster.database.view().get()?.record.clone();
+    let signs = join_all(record.addresses_on(machine).into_iter().map(is_mute)).await;
+    signs.into_iter().flatten().next()
 }
 
 fn confirm(machine: &Machine) -> Result<()> {

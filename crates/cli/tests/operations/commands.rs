@@ -168,6 +168,17 @@ async fn an_excluded_machine_is_drained_unless_the_cluster_needs_it() {
 }
 
 #[tokio::test]
+async fn a_frozen_machine_cannot_be_declared_lost() {
+    let mut fixture = Fixture::start(|plan| plan.nodes = 5).await;
+    let declare = ["declare-lost", "--yes", "node-4"];
+    fixture.cluster.node(4).signal(Signal::STOP);
+    eventually(fixture.cluster.wait_for(|s| s.available && s.failures_survivable == 1)).await;
+    fixture.run(&declare).await.fails_with(&["still running"]);
+    fixture.cluster.node(4).kill();
+    assert!(fixture.run(&declare).await.output().contains("is lost"));
+}
+
+#[tokio::test]
 async fn nodes_restart_in_turn_without_an_error_or_a_lost_commit() {
     let Fixture { cluster, _dir } = &mut Fixture::start(|plan| plan.nodes = 5).await;
     let database = cluster.database().clone();

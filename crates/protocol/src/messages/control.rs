@@ -41,6 +41,10 @@ pub struct Learn(pub Arc<Record>);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeclareLost(pub Machine);
 
+/// To any node: whether it can reach a node that the record places on this machine.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Seek(pub Machine);
+
 /// To the controller, which answers once the change is chosen, or with its reason to refuse.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Configure {

@@ -62,6 +62,7 @@ requests! {
     9  Node     Call   control::Complain => ();
     10 Node     Call   control::ReportDistribution => control::Membership;
     11 Node     Call   control::Reach => bool;
+    12 Operator Call   control::Seek => bool;
 
     20 Node     Call   coordinator::Consult => coordinator::Consulted;
 

@@ -1,4 +1,5 @@
-//! Status from a node that is not the controller, and above all when there is none.
+//! Status from a node that is not the controller, and above all when there is none,
+//! and what a node can tell an operator who is about to declare a machine lost.
 
 use std::time::Duration;
 
@@ -6,7 +7,7 @@ use futures::future::join_all;
 use ledgerline_protocol::{
     Process, Record,
     messages::{
-        control::GetStatus,
+        control::{GetStatus, Identify, Seek},
         coordinator::{Consulted, Question},
     },
     status::{NodeStatus, Role, Status},
@@ -16,6 +17,7 @@ use super::Node;
 use crate::advice::start_or_declare_lost;
 
 const TIMEOUT: Duration = Duration::from_millis(700);
+const SEEK_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Node {
     pub(super) async fn status(&self, GetStatus { forwarded }: GetStatus) -> Status {
@@ -39,6 +41,17 @@ impl Node {
             }
         }
         status
+    }
+
+    /// Only at addresses that the record names, so that nobody can make a node dial strangers.
+    pub(super) async fn on_seek(&self, Seek(machine): Seek) -> bool {
+        let Some(record) = self.host.record() else { return false };
+        let is_there = async |address| {
+            let identity = self.host.rpc.call(address, &Identify);
+            let identity = self.host.runtime.timeout(SEEK_TIMEOUT, identity).await;
+            matches!(identity, Ok(Ok(it)) if it.info.process.machine == machine)
+        };
+        join_all(record.addresses_on(&machine).into_iter().map(is_there)).await.contains(&true)
     }
 
     /// Asks the coordinators why there is no controller.

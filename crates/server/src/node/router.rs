@@ -9,7 +9,7 @@ use ledgerline_protocol::{
         Request,
         control::{
             Complain, Configure, DeclareLost, FindController, FollowView, GetStatus, Heartbeat,
-            Identify, Identity, Learn, Reach, ReportDistribution,
+            Identify, Identity, Learn, Reach, ReportDistribution, Seek,
         },
         coordinator::Consult,
         proxy::{Commit, GetReadVersion, ResolveCommits},
@@ -138,6 +138,9 @@ impl Node {
             }),
             Reach::TAG => incoming.call().map(|(ask, reply)| {
                 self.tasks.spawn(async move { reply.send(&this.on_reach(ask).await) })
+            }),
+            Seek::TAG => incoming.call().map(|(ask, reply)| {
+                self.tasks.spawn(async move { reply.send(&this.on_seek(ask).await) })
             }),
             Identify::TAG => incoming.call().map(|(Identify, reply)| {
                 reply.send(&Identity { info: host.info.clone(), record: host.record() })
