@@ -52,6 +52,8 @@ pub struct NodeReport {
     pub disk_free_bytes: u64,
     /// Why the disk cannot be written now, if it cannot.
     pub disk_error: Option<String>,
+    /// Its log is still reading the disk, and would keep a recovery waiting.
+    pub is_loading: bool,
     /// If the node is a coordinator that may vote: in which epoch, and what it has promised.
     pub voting: Option<(u64, crate::Ballot)>,
     /// The highest watermark that the node has seen.

@@ -7,7 +7,7 @@
 use std::{rc::Rc, time::Duration};
 
 use ledgerline_protocol::{
-    Address, Process, Record, View,
+    Address, Machine, Process, Record, View,
     messages::control::{Heartbeat, HeartbeatReply, Identify, Orders},
 };
 use ledgerline_rpc::Responder;
@@ -19,7 +19,8 @@ const HOLD: Duration = Duration::from_millis(100);
 /// In a cluster this large, nodes that no commit waits for are heard from less often.
 const LARGE_CLUSTER_NODES: usize = 64;
 const HOLD_LONG: Duration = Duration::from_secs(1);
-/// The last controller has already been given up by the coordinators, so it gets little patience.
+/// The last controller has already been given up by the coordinators, so its machine gets little
+/// patience.
 const PREDECESSOR_TIMEOUT: Duration = Duration::from_millis(30);
 
 impl Controller {
@@ -92,9 +93,9 @@ impl Controller {
     }
 
     /// A new controller cannot wait for heartbeats that will never come, so it asks.
-    pub(super) async fn call_roll(self: Rc<Self>, process: Process, predecessor: Option<Address>) {
-        let Process { address, .. } = &process;
-        let limit = match Some(address) == predecessor.as_ref() {
+    pub(super) async fn call_roll(self: Rc<Self>, process: Process, suspect: Option<Machine>) {
+        let Process { address, machine, .. } = &process;
+        let limit = match Some(machine) == suspect.as_ref() {
             true => PREDECESSOR_TIMEOUT,
             // It may have failed along with the predecessor, and so have had one patience already.
             false => self.patience() / 2,

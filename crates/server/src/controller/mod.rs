@@ -142,9 +142,13 @@ impl Controller {
             recoveries: RefCell::default(),
             host,
         });
-        let predecessor = inherited.controller.clone().filter(|old| old != this.host.address());
+        let mut coordinators = record.coordinators.members.iter();
+        let predecessor =
+            coordinators.find(|it| Some(&it.address) == inherited.controller.as_ref());
+        let suspect = predecessor.map(|it| it.machine.clone());
+        let suspect = suspect.filter(|machine| *machine != this.host.info.process.machine);
         for process in this.key_processes(&record) {
-            this.tasks.spawn(this.clone().call_roll(process, predecessor.clone()));
+            this.tasks.spawn(this.clone().call_roll(process, suspect.clone()));
         }
         this.tasks.spawn(this.clone().hold_trials());
         this

@@ -40,6 +40,15 @@ pub struct Flaws {
     beside_shards: usize,
 }
 
+/// What speaks against giving a node a role, worst first.
+#[derive(Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Doubts {
+    is_unwelcome: bool,
+    is_cramped: bool,
+    is_absent: bool,
+    blame: u32,
+}
+
 impl Placement {
     pub fn of(generation: &Generation) -> Self {
         let Generation { sequencer, proxies, resolvers, logs } = generation.clone();
@@ -54,19 +63,19 @@ impl Placement {
         patience: Duration,
         now: Instant,
     ) -> Option<Self> {
-        let configuration = &record.configuration;
         let incumbents = record.generation.iter().flat_map(Generation::processes);
         let incumbents: BTreeSet<_> = incumbents.collect();
         let mut casting = Casting::new(roster, controller, &incumbents);
-        // With a margin, so that a log that made way for being full is not soon called back.
-        let is_cramped = |m: &Member| m.report.disk_free_bytes < 2 * roster.disk_reserve_bytes;
-        let blame = |member: &Member| roster.probations.blame_of(&member.process().address);
+        let doubts = |member: &Member| Doubts {
+            is_unwelcome: member.is_unwelcome(&record.configuration),
+            // With a margin, so that a log that made way for being full is not soon called back.
+            is_cramped: member.report.disk_free_bytes < 2 * roster.disk_reserve_bytes,
+            is_absent: member.is_overdue(patience, now) || member.report.is_loading,
+            blame: roster.probations.blame_of(&member.process().address),
+        };
         let rank = |member: &Member, roles: usize| {
-            let unwelcome = member.is_unwelcome(configuration);
             let class = member.info.class;
-            let unfit =
-                (unwelcome, is_cramped(member), member.is_overdue(patience, now), blame(member));
-            (unfit, class == NodeClass::Storage, roles, class == NodeClass::Any)
+            (doubts(member), class == NodeClass::Storage, roles, class == NodeClass::Any)
         };
 
         let shape = Shape::wanted(roster, record);
@@ -78,10 +87,7 @@ impl Placement {
             .flatten();
         // Fewer teams are better than one that cannot work.
         let is_spare = |member: &Member| {
-            !member.is_unwelcome(configuration)
-                && !is_cramped(member)
-                && !member.is_overdue(patience, now)
-                && blame(member) < BLAME_OF_A_FAULT
+            doubts(member) < Doubts { blame: BLAME_OF_A_FAULT, ..Doubts::default() }
         };
         let mut teams: Vec<LogTeam> = Vec::new();
         while teams.len() < shape.teams {

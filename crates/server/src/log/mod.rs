@@ -121,6 +121,10 @@ impl Log {
         self.disk_error.borrow().clone()
     }
 
+    pub fn is_loading(&self) -> bool {
+        !self.loaded.get()
+    }
+
     pub fn queues(&self) -> [(&'static str, usize); 2] {
         let cached = self.cache.borrow().bytes;
         [("log_unwritten_batches", self.unwritten.read(Vec::len)), ("log_cached_bytes", cached)]

@@ -189,6 +189,7 @@ impl Node {
             starvation: self.host.starvation.get(),
             disk_free_bytes: self.disk.free_bytes(),
             disk_error: self.log.disk_error().or_else(|| self.storage.disk_error()),
+            is_loading: self.log.is_loading(),
             voting: self.coordinator.voting(),
             watermark: self.log.watermark().max(sequenced.max(applied).unwrap_or_default()),
             commit_wait: pipeline
