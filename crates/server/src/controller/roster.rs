@@ -177,8 +177,10 @@ impl Roster {
         }
     }
 
+    /// Whether it is worth a recovery to give the process a role.
     pub fn is_trusted(&self, process: &Process) -> bool {
         self.probations.blame_of(&process.address) == 0
+            && self.get(&process.address).is_some_and(|it| it.report.starvation.stall.is_zero())
     }
 
     /// Whether the process could relieve a starved one. When all starve, some merely show it later.

@@ -15,7 +15,7 @@ use crate::host::Host;
 const STALL_MIN: Duration = Duration::from_millis(15);
 const NAPS_REMEMBERED: usize = 20;
 const NAP_LONGEST_MIN: Duration = Duration::from_millis(100);
-const STALLS_REMEMBERED_FOR: Duration = Duration::from_secs(15);
+const STALLS_REMEMBERED_FOR: Duration = Duration::from_secs(30);
 /// With each nap, so a stall counts half after some twenty seconds of running.
 const STALL_FADING: f32 = 0.998;
 
