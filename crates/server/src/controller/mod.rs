@@ -254,6 +254,8 @@ impl Controller {
                 .read(|r| r.get(self.host.address()).is_some_and(|own| own.leaving))
             {
                 return Err("this node is leaving".into());
+            } else if self.should_make_way(&record) {
+                return Err("it is starved of processor time".into());
             } else if let Some((change, responder)) = change() {
                 responder.send(&self.configure(&record, change).await.map_err(deposed)?);
             } else if let Some(next) = self.without_trimmed(&record) {
@@ -359,11 +361,6 @@ impl Controller {
             < self.host.lost.read(|lost| coordinators.quorum(lost).1)
         {
             Some("it has lost touch with most coordinators")
-        } else if self.host.starvation.get().is_severe()
-            && members().filter(|m| roster.is_thriving(m.process())).count()
-                >= coordinators.majority()
-        {
-            Some("it is starved of processor time")
         } else {
             None
         }

@@ -7,6 +7,7 @@ use std::{
 
 use ledgerline_protocol::{
     Address, Configuration, Mark, Process,
+    limits::COPIES,
     messages::control::Heartbeat,
     status::{NodeInfo, NodeReport},
 };
@@ -149,7 +150,7 @@ impl Roster {
         self.members.get(address)
     }
 
-    pub fn members(&self) -> impl ExactSizeIterator<Item = &Member> {
+    pub fn members(&self) -> impl ExactSizeIterator<Item = &Member> + Clone {
         self.members.values()
     }
 
@@ -187,6 +188,13 @@ impl Roster {
     pub fn is_thriving(&self, process: &Process) -> bool {
         self.is_trusted(process)
             && self.get(&process.address).is_some_and(|m| m.report.starvation.is_negligible())
+    }
+
+    /// Whether so many machines have been starved of late that the rest are likely to be next.
+    pub fn is_famine(&self) -> bool {
+        let starved = self.members().filter(|member| !member.report.starvation.stall.is_zero());
+        let machines: BTreeSet<_> = starved.clone().map(|it| &it.process().machine).collect();
+        machines.len() >= COPIES && 4 * starved.count() >= self.members.len()
     }
 
     pub fn highest_watermark(&self) -> Mark {

@@ -24,6 +24,8 @@ const ROLES_MAX: u32 = 256;
 /// or twice its share.
 const RESOLVER_BUSY_RANGES_PER_SECOND: u64 = 300_000;
 const RECUT_INTERVAL: Duration = Duration::from_secs(10);
+/// In a famine, roles would otherwise chase whichever nodes are well at the moment.
+const FAMINE_MOVE_INTERVAL: Duration = Duration::from_secs(60);
 
 pub struct Cause {
     pub reason: String,
@@ -67,7 +69,9 @@ impl Controller {
                 }
             }
         });
-        if complaint.merely_slow && self.placement(record)?.has_log_at(&complaint.accused) {
+        if complaint.merely_slow
+            && (self.must_sit_still() || self.placement(record)?.has_log_at(&complaint.accused))
+        {
             return None;
         }
         let accused = generation.processes().find(|process| process.address == complaint.accused);
@@ -80,6 +84,7 @@ impl Controller {
 
     fn improvement(&self, record: &Record, generation: &Generation) -> Option<&'static str> {
         let (better, now) = (self.placement(record)?, self.host.runtime.now());
+        let must_sit_still = self.must_sit_still();
         self.roster.read(|roster| {
             if generation.processes().any(|process| roster.health(process) != Health::Up) {
                 return None;
@@ -91,6 +96,8 @@ impl Controller {
             let is_starved = |p: &&Process| roster.get(&p.address).is_some_and(Member::is_starved);
             if new.unwelcome < old.unwelcome {
                 Some("a node with a role is leaving or excluded")
+            } else if must_sit_still && new.full_logs >= old.full_logs {
+                None
             } else if before.iter().any(is_starved) && after.iter().all(|p| roster.is_thriving(p)) {
                 probe("controller: moving roles off a starved node");
                 Some("a node with a role is starved of processor time")
@@ -108,6 +115,22 @@ impl Controller {
                     .then_some("one resolver has most of the work")
             }
         })
+    }
+
+    fn must_sit_still(&self) -> bool {
+        self.host.runtime.now() - self.last_recovery.get() < FAMINE_MOVE_INTERVAL
+            && self.roster.read(Roster::is_famine)
+    }
+
+    /// Whether this controller is starved, and a coordinator that is not would take over.
+    pub(super) fn should_make_way(&self, record: &Record) -> bool {
+        self.host.starvation.get().is_severe()
+            && !self.must_sit_still()
+            && self.roster.read(|roster| {
+                let members = record.coordinators.members.iter();
+                let thriving = members.filter(|member| roster.is_thriving(member));
+                thriving.count() >= record.coordinators.majority()
+            })
     }
 
     /// Forgets the retired logs whose batches are all trimmed.
