@@ -11,9 +11,6 @@ const MIB: usize = 1 << 20;
 const UNCACHE_AGGRESSIVENESS: u32 = 300;
 const WRITEBACK_BYTES: u64 = 256 << 10;
 
-/// RocksDB's `kFlushAndCompaction`, which the bindings don't name.
-const PREPOPULATE_ON_FLUSH_AND_COMPACTION: i32 = 2;
-
 /// Options that keep the block cache and the memtables within about `memory_bytes`.
 pub(super) fn options(memory_bytes: usize) -> Options {
     let memtable_bytes = (memory_bytes / 8).clamp(MIB, 256 * MIB);
@@ -48,8 +45,6 @@ pub(super) fn options(memory_bytes: usize) -> Options {
 fn table_options(cache_bytes: usize) -> BlockBasedOptions {
     let mut table = BlockBasedOptions::default();
     table.set_block_cache(&Cache::new_hyper_clock_cache(cache_bytes.max(MIB), 0));
-    // Otherwise each compaction would turn hot rows cold, at a trip to another thread apiece.
-    table.set_prepopulate_block_cache(PREPOPULATE_ON_FLUSH_AND_COMPACTION);
     table.set_bloom_filter(10.0, false);
     table.set_data_block_index_type(DataBlockIndexType::BinaryAndHash);
     // Indexes and filters grow with the data, so they must count against the budget.
