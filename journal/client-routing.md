@@ -96,3 +96,7 @@ and where there was only one proxy, which is any cluster under about 28 nodes, n
   holds each request to its caller's own rights first. Asking for a recovery instead would let one client's bad link stop everybody.
 
 In the staged test the pause is under 550 ms of virtual time, once, and the commit that was held up does not land when the link heals.
+
+On real sockets, with one client's packets to the proxy's port dropped for 7 s at 1,000 saves a second, the longest gap in commits
+was 452 ms. But a few saves still took 3.9 s: the pause bred conflicts, and their losers waited for turns at the resolver, behind
+the same broken link. Resolvers' links are now watched too, and a loser who is cut off backs off instead.

@@ -5,8 +5,11 @@ use std::{fs, io::ErrorKind, sync::Arc};
 use ledgerline_cli::authority::{Authority, DAY};
 use ledgerline_client::{Database, Options};
 use ledgerline_protocol::{
-    Address, ClusterFile, Trust,
-    messages::control::{Configure, FindController},
+    Address, ClusterFile, CommitId, Mutation, MutationKind, Trust,
+    messages::{
+        control::{Configure, FindController},
+        proxy::{Abort, Commit, CommitOutcome, Priority},
+    },
 };
 use ledgerline_rpc::RpcError;
 use ledgerline_runtime::{
@@ -148,6 +151,29 @@ async fn a_client_certificate_is_good_for_transactions_and_nothing_else() {
     };
     write_system_key(&client).await.unwrap_err();
     write_system_key(&operator).await.unwrap();
+
+    // One of these is the proxy, and the others relay to it as nodes.
+    for node in 0..plan.nodes {
+        let ordinal = operator.view().get().unwrap().record.ordinal();
+        let commit = Commit {
+            ordinal,
+            priority: Priority::System,
+            turn: None,
+            id: CommitId { client: 1, attempt: node as u64 },
+            read_version: operator.begin().read_version().await.unwrap(),
+            reads: Default::default(),
+            writes: Default::default(),
+            mutations: [Mutation::new(MutationKind::Set, b"\xff/test", b"y")].into_iter().collect(),
+        };
+        let outcome = client.rpc().call(&plan.address(node), &commit).await;
+        assert!(
+            matches!(
+                outcome,
+                Ok(CommitOutcome::NotCommitted(Abort::Invalid(_) | Abort::Refused(_)))
+            ),
+            "{outcome:?}"
+        );
+    }
 
     let node = plan.address(0);
     let configure = client.rpc().call(&node, &Configure::Proxies(Some(1))).await;

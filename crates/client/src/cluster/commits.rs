@@ -59,7 +59,7 @@ impl Cluster {
         let _errand = Errand::begin(proxy, self.runtime().now());
 
         let superseded = async {
-            self.proxy_lost(proxies.ordinal, proxy).await;
+            self.server_lost(proxies.ordinal, proxy).await;
             self.runtime().sleep(OLD_PROXY_PATIENCE).await;
             probe("client: a commit's proxy stayed silent");
             None

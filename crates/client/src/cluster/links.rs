@@ -4,6 +4,7 @@
 //! proxy that has been asked something and says nothing at all is pinged, and only if that fails is
 //! it *cut off*. Requests then go to the other proxies or, failing those, through a relay, and its
 //! commits are in doubt. A wrong verdict costs those a retry, and ends with the first sign of life.
+//! Relays, and resolvers that are asked for turns, are watched in the same way.
 
 use std::time::Duration;
 
@@ -33,7 +34,7 @@ impl Cluster {
             if self.is_heard(server).await {
                 continue;
             }
-            probe("client: was cut off from a proxy");
+            probe("client: was cut off from a part of the pipeline");
             server.set_cut_off(true);
             self.reroute();
             while server.peer.ping().await.is_err() {

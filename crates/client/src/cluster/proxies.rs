@@ -9,7 +9,7 @@ use std::{
 };
 
 use ledgerline_protocol::{
-    Address, View,
+    Address, Key, View,
     messages::{Call, proxy::Refusal},
 };
 use ledgerline_runtime::{probe, race};
@@ -48,6 +48,8 @@ struct Ways {
     proxies: Vec<Arc<Server>>,
     /// Other nodes, which pass requests on.
     relays: Vec<Arc<Server>>,
+    /// Each with its first key. A client asks them only for turns.
+    resolvers: Vec<(Key, Arc<Server>)>,
     shortcut: Option<Shortcut>,
 }
 
@@ -68,7 +70,12 @@ impl Proxies {
     }
 
     pub fn all(&self) -> impl Iterator<Item = &Arc<Server>> {
-        self.ways.proxies.iter().chain(&self.ways.relays)
+        let Ways { proxies, relays, resolvers, .. } = &*self.ways;
+        proxies.iter().chain(relays).chain(resolvers.iter().map(|(_, resolver)| resolver))
+    }
+
+    pub fn resolver_for(&self, key: &Key) -> Option<&Arc<Server>> {
+        self.ways.resolvers.iter().rfind(|(begin, _)| begin <= key).map(|(_, resolver)| resolver)
     }
 
     pub fn shortcut(&self) -> Option<&Shortcut> {
@@ -88,6 +95,9 @@ impl Cluster {
         let ways = Ways {
             proxies: self.servers_at(proxies()),
             relays: self.servers_at(relays),
+            resolvers: (generation.resolvers.iter())
+                .map(|seat| (seat.begin.clone(), Server::new(self.rpc.peer(&seat.process.address))))
+                .collect(),
             shortcut: Shortcut::new(&self.rpc, generation),
         };
         self.pipeline
@@ -102,7 +112,7 @@ impl Cluster {
         servers
     }
 
-    /// Call it when a proxy or a relay has been cut off, or has come back.
+    /// Call it when a server has been cut off, or has come back.
     pub(super) fn reroute(&self) {
         self.pipeline.update(|Pipeline { proxies, .. }| {
             *proxies = proxies.take().map(|old| Proxies::new(old.ordinal, old.ways.clone()));
@@ -141,9 +151,9 @@ impl Cluster {
         self.pipeline.wait_until(|pipeline| pipeline.is_past(ordinal)).await;
     }
 
-    /// Ends when an answer from `proxy`, of generation `ordinal`, can no longer be counted on.
-    pub(super) async fn proxy_lost(&self, ordinal: u64, proxy: &Server) {
-        self.pipeline.wait_until(|pipeline| pipeline.is_past(ordinal) || proxy.is_cut_off()).await;
+    /// Ends when an answer from `server`, of generation `ordinal`, can no longer be counted on.
+    pub(super) async fn server_lost(&self, ordinal: u64, server: &Server) {
+        self.pipeline.wait_until(|pipeline| pipeline.is_past(ordinal) || server.is_cut_off()).await;
     }
 
     /// Asks until some proxy of some generation answers, or says that it is overloaded.

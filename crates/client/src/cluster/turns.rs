@@ -17,7 +17,7 @@ use ledgerline_protocol::messages::{
 use ledgerline_rpc::Replies;
 use ledgerline_runtime::{probe, race};
 
-use super::{Cluster, ReadVersion};
+use super::{Cluster, ReadVersion, server::Errand};
 
 /// Keeps the turn for as long as the attempt has its read version.
 pub(crate) struct Hold {
@@ -54,11 +54,16 @@ impl Cluster {
     }
 
     async fn turn(&self, claim: &Claim) -> Option<Hold> {
-        let record = self.view.get()?.record.clone();
-        let seats = &record.generation.as_ref()?.resolvers;
-        let seat = seats.iter().rfind(|seat| seat.begin <= claim.request.ranges[0].begin)?;
-        let request = AwaitTurn { ordinal: record.ordinal(), ..claim.request.clone() };
-        let mut stream = self.rpc.stream(&seat.process.address, &request);
+        let proxies = self.proxies().await.ok()?;
+        let resolver = proxies.resolver_for(&claim.request.ranges[0].begin)?;
+        if resolver.is_cut_off() {
+            self.runtime().sleep(claim.backoff).await;
+            return None;
+        }
+        let request = AwaitTurn { ordinal: proxies.ordinal, ..claim.request.clone() };
+        let mut stream = resolver.peer.stream(&request);
+        // Has the link watched.
+        let _errand = Errand::begin(resolver, self.runtime().now());
         let called = async {
             let turn = stream.next().await.ok();
             if turn.is_none() {
@@ -66,7 +71,7 @@ impl Cluster {
             }
             turn
         };
-        let turn = race(called, self.generation_after(record.ordinal()).map(|()| None)).await?;
+        let turn = race(called, self.server_lost(proxies.ordinal, resolver).map(|()| None)).await?;
         Some(Hold { turn, _stream: stream })
     }
 }
