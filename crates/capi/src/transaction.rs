@@ -23,6 +23,7 @@ use crate::{
     range::RangeRead,
     settings::Settings,
     special_keys::{self, is_special},
+    vigil,
 };
 
 pub type Started = Result<Arc<FDBFuture>>;
@@ -103,6 +104,7 @@ impl Session {
             attempt.mark_committed();
             Ok(Answer::Nothing)
         };
+        vigil::skip_next();
         self.start(OnCancel::Abandon, commit.boxed())
     }
 

@@ -16,10 +16,10 @@ use tokio::sync::Notify;
 const SEVERAL: u32 = 4;
 /// ...within this many calls.
 const CALLS_REMEMBERED: u32 = 32;
-const VIGIL_FOR_A_CALL: Duration = Duration::from_micros(60);
-const VIGIL_FOR_AN_ANSWER: Duration = Duration::from_micros(150);
+const VIGIL_FOR_A_CALL: Duration = Duration::from_micros(100);
+const VIGIL_FOR_AN_ANSWER: Duration = Duration::from_micros(250);
 /// Vigils take at most one part in this many of the time.
-const VIGIL_SHARE_DIVISOR: u32 = 10;
+const VIGIL_SHARE_DIVISOR: u32 = 6;
 /// How far they may run ahead of that share.
 const VIGIL_BURST: Duration = Duration::from_millis(50);
 
@@ -50,6 +50,11 @@ impl Drop for Waiting {
     }
 }
 
+/// Call it before a commit starts. That takes too long to poll for, and ends a chain.
+pub fn skip_next() {
+    CALLS_UNTIL_ALONE.fetch_max(2, Relaxed);
+}
+
 /// A task for the network thread. It never ends.
 pub async fn keep_vigils() {
     // With one core, polling would only keep the program from making its call.
@@ -72,7 +77,7 @@ pub async fn keep_vigils() {
 async fn poll_until(limit: Duration, test: fn(u32) -> bool) -> bool {
     let began = Instant::now();
     while !test(WAITING.load(Relaxed)) {
-        if began.elapsed() >= limit {
+        if began.elapsed() >= limit || CALLS_UNTIL_ALONE.load(Relaxed) > 0 {
             return false;
         }
         // This looks at the sockets. To yield the core itself can lose it for milliseconds.
