@@ -234,3 +234,11 @@ the entry that one of them needed, but a server gave up only once all three memb
 a machine that is gone stays silent for seconds at a time. Its shards stayed at two copies (seed 891140901 at 94374ab, which was
 never on main). Our first fix, to count a failed member like one that lacks the entry, changed nothing. Now refusals are counted,
 whatever the others do.
+
+## A blank log in an outage made a sound storage server give up its store
+
+Found in review, in the first 300 seeds after the fix above (seed 7000154 at 2383b49). While no recovery is possible, a log that has
+come back blank refuses the next entry, which does not exist yet, and the count of refusals ran out. The server then stopped
+following while it asked whether others serve its shards. If they did once the outage was over, it set a whole store aside. If it
+had the only copy, reads waited for the question's timeout of a minute. It now goes on following meanwhile, and gives up only if
+the entry has still not come five seconds after the others have answered.

@@ -13,7 +13,7 @@ use crate::{
     run::run,
     scenario::Scenario,
     story::Story,
-    world::{DiskTrouble, Link},
+    world::{DiskImage, DiskTrouble, Link},
 };
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -215,4 +215,22 @@ fn copies_of_one_folder_do_not_found_a_cluster_together() {
         story.conclude(&[]).await
     });
     assert_eq!(report.violation, None);
+}
+
+#[test]
+fn a_blank_log_in_an_outage_costs_no_other_server_its_store() {
+    let report = run(1, Scenario::calm(3), async |cluster, history| {
+        let story = Story::found(cluster.clone(), history).await?;
+        story.heal().await?;
+        let nodes = cluster.nodes();
+        nodes[1..].iter().for_each(|node| cluster.take_down(node));
+        nodes[1].drive.borrow_mut().restore(&DiskImage::default());
+        cluster.bring_up(&nodes[1]);
+        cluster.sleep(20 * SECOND).await;
+        cluster.bring_up(&nodes[2]);
+        story.conclude(&[]).await
+    });
+    assert_eq!(report.violation, None);
+    assert!(report.probes.contains_key("storage: its logs seem to have lost an entry"));
+    assert!(!report.probes.contains_key("storage: gave up on an entry that its logs had lost"));
 }

@@ -8,7 +8,7 @@ use ledgerline_client::Database;
 use ledgerline_engine::EngineError;
 use ledgerline_protocol::messages::log::Entry;
 use ledgerline_protocol::{BatchNumber, Record, Version};
-use ledgerline_runtime::{probe, race, yield_now};
+use ledgerline_runtime::{Signal, probe, race, yield_now};
 
 use super::server::{Ending, Server};
 use super::store::Bases;
@@ -17,6 +17,7 @@ use super::subscription::{Gap, Subscription};
 use crate::host::Host;
 
 const INQUIRY_TIMEOUT: Duration = Duration::from_secs(60);
+const LAST_CHANCE: Duration = Duration::from_secs(5);
 const READ_RETRY_AFTER: Duration = Duration::from_millis(100);
 /// Cold reads go to the engine in groups, which its threads work on side by side.
 const COLD_KEYS_IN_A_GROUP: usize = 8;
@@ -26,6 +27,12 @@ const BYTES_IN_A_ROW_MAX: usize = 128 << 10;
 
 impl Server {
     pub async fn follow(self: &Rc<Self>, database: &Database) -> Ending {
+        let lost_after = Signal::default();
+        race(self.follow_logs(&lost_after), self.give_up_on_lost_entry(&lost_after, database)).await
+    }
+
+    /// Goes on asking for an entry that seems lost, and only notes the batch before it.
+    async fn follow_logs(self: &Rc<Self>, lost_after: &Signal<Option<BatchNumber>>) -> Ending {
         loop {
             let record = self
                 .host
@@ -44,11 +51,32 @@ impl Server {
             // `outdated` is asked first, so no entry is applied that was filtered by other ranges.
             match race(outdated, self.consume(subscription)).await {
                 Err(Gap::Trimmed) => return Ending::Trimmed,
-                Err(Gap::Lost) if self.others_serve_all(database).await => {
+                Err(Gap::Lost) => {
+                    probe("storage: its logs seem to have lost an entry");
+                    lost_after.set(Some(self.store.borrow().applied().number));
+                }
+                Ok(()) => {}
+            }
+        }
+    }
+
+    /// In an outage, a blank log refuses an entry that does not exist yet, or that a dead log has.
+    /// So an entry counts as lost only if it still does not come once the others are serving.
+    async fn give_up_on_lost_entry(
+        &self,
+        lost_after: &Signal<Option<BatchNumber>>,
+        database: &Database,
+    ) -> Ending {
+        loop {
+            let last = lost_after.wait_for(Option::clone).await;
+            lost_after.set(None);
+            let is_stuck = || self.store.borrow().applied().number == last;
+            if is_stuck() && self.others_serve_all(database).await {
+                self.host.runtime.sleep(LAST_CHANCE).await;
+                if is_stuck() {
                     probe("storage: gave up on an entry that its logs had lost");
                     return Ending::Trimmed;
                 }
-                Ok(()) | Err(Gap::Lost) => {}
             }
         }
     }
