@@ -242,3 +242,12 @@ come back blank refuses the next entry, which does not exist yet, and the count 
 following while it asked whether others serve its shards. If they did once the outage was over, it set a whole store aside. If it
 had the only copy, reads waited for the question's timeout of a minute. It now goes on following meanwhile, and gives up only if
 the entry has still not come five seconds after the others have answered.
+
+## `ledgerline check` no longer read the disks
+
+Found in review. Digests were answered from the new pages in memory, so while a server's data fitted there, the check that is
+meant to find bad blocks read none. A damaged server without room also took two such digests as proof that it could discard its
+own copy. A digest now always goes to the engine.
+
+The cache had blinded the simulator in the same way: in 300 seeds it evicted a page in 3. A seed now draws the cache's size, which
+is nothing in a third of them, and the audit compares every replica's digest with the model as well as its scan.

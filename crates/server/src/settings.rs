@@ -6,8 +6,10 @@ use ledgerline_protocol::limits::{VERSIONS_PER_SECOND, WINDOW_VERSIONS};
 /// the others to reach in seconds what takes production hours.
 #[derive(Clone, Debug)]
 pub struct Settings {
-    /// What the roles may count on. Storage's engine gets 45%, its window 25%, and the log 10%.
+    /// What the roles may count on. Storage's engine, cache and window get 25% each, and the log 10%.
     pub memory_bytes: u64,
+    /// Keeps storage's cache below its share.
+    pub cache_bytes_max: u64,
     /// How much history resolvers and storage keep.
     pub window_versions: u64,
     /// How much history logs keep even when storage has no more need of it, so that clients can
@@ -30,6 +32,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             memory_bytes: 2 << 30,
+            cache_bytes_max: u64::MAX,
             window_versions: WINDOW_VERSIONS,
             log_retention_versions: 30 * VERSIONS_PER_SECOND,
             log_segment_bytes: 32 << 20,

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_client::{Database, Options, Scan};
 use ledgerline_protocol::{
-    Address, Key, KeyRange, key_after,
+    Address, Key, KeyRange, codec, key_after,
     limits::COPIES,
     messages::storage,
     shard_map::{Replica, SHARDS, Shard},
@@ -76,8 +76,38 @@ async fn check_shard(
         if let Some(difference) = difference(&rows, expected) {
             return Err(format!("P6: in {address}'s copy of {range}, {difference}"));
         }
+        match is_on_disk(database, address, range.clone(), expected).await {
+            Ok(true) => {}
+            Ok(false) => return Err(format!("P6: {address} has other rows of {range} on disk")),
+            Err(why) => return Ok(Some(format!("{address} cannot read {range} from disk: {why}"))),
+        }
     }
     Ok(None)
+}
+
+/// A scan may be answered from the cache, and a digest never is.
+async fn is_on_disk(
+    database: &Database,
+    replica: &Address,
+    mut range: KeyRange,
+    mut expected: &[Row],
+) -> Result<bool, String> {
+    while !range.is_empty() {
+        let version = database.run(|transaction| transaction.read_version()).await;
+        let version = version.map_err(|error| error.to_string())?;
+        let digest =
+            database.rpc().call(replica, &storage::Digest { version, range: range.clone() });
+        let digest = digest.await.map_err(|error| error.to_string())?;
+        let digest = digest.map_err(|error| format!("{error:?}"))?;
+        let (rows, rest) =
+            expected.split_at(expected.partition_point(|(key, _)| *key < digest.end));
+        let rows = storage::Rows { rows: rows.to_vec(), more: false };
+        if digest.checksum != codec::checksum(&codec::encode(&rows)) {
+            return Ok(false);
+        }
+        (range.begin, expected) = (digest.end, rest);
+    }
+    Ok(true)
 }
 
 async fn read_replica(

@@ -22,8 +22,13 @@ const ROWS: usize = 200;
 const ROWS_PER_NODE: usize = 10;
 const PATIENCE: Duration = Duration::from_secs(60);
 
+/// With an even `seed` there is no cache, so the first read meets the damage.
 pub fn run_with_bad_blocks(seed: u64) -> Report {
-    run(seed, scenario_of(seed), move |cluster, history| tell(cluster, history, Dice::new(seed)))
+    let mut scenario = scenario_of(seed);
+    if seed.is_multiple_of(2) {
+        scenario.settings.cache_bytes_max = 0;
+    }
+    run(seed, scenario, move |cluster, history| tell(cluster, history, Dice::new(seed)))
 }
 
 fn key(row: usize) -> String {

@@ -3,7 +3,8 @@
 use std::{rc::Rc, time::Duration};
 
 use futures::future::join_all;
-use ledgerline_client::{Database, Options, Transaction, admin};
+use ledgerline_client::{Database, Options, Transaction, admin, check};
+use ledgerline_engine::Fault;
 use ledgerline_protocol::{
     Trust, View, limits::VALUE_BYTES_MAX, messages::control::Configure, status::NodeClass,
 };
@@ -233,4 +234,17 @@ fn a_blank_log_in_an_outage_costs_no_other_server_its_store() {
     assert_eq!(report.violation, None);
     assert!(report.probes.contains_key("storage: its logs seem to have lost an entry"));
     assert!(!report.probes.contains_key("storage: gave up on an entry that its logs had lost"));
+}
+
+#[test]
+fn a_check_finds_a_bad_block_under_rows_that_are_in_memory() {
+    stage(Scenario::calm(3), async |cluster, story| {
+        story.commit().await;
+        cluster.sleep(15 * SECOND).await;
+        let node = &cluster.nodes()[0];
+        node.drive.borrow().corrupt_engine(Fault::CorruptRange("p".into().."q".into()));
+        check::check(&story.operator.database, |_| {}).await.unwrap();
+        cluster.sleep(20 * SECOND).await;
+        assert!(!node.drive.borrow().is_corrupt());
+    });
 }

@@ -76,7 +76,7 @@ impl Scenario {
         // Short runs get to be busy, and long ones still end soon.
         let transactions = dice.magnitude(100.0, 1500.0);
         let workers = clients.iter().map(Vec::len).sum::<usize>() as f64;
-        Self {
+        let mut scenario = Self {
             seeds: dice.within(COPIES..=machines.len()),
             machines,
             settings,
@@ -85,7 +85,11 @@ impl Scenario {
             pace: weather.duration.mul_f64(workers / transactions),
             weather,
             siege: dice.chance(0.2),
-        }
+        };
+        // A run's data is small, and a cache that holds it all hides the engine.
+        scenario.settings.cache_bytes_max =
+            dice.pick(&[0, 0, 1 << 10, 4 << 10, 32 << 10, u64::MAX]);
+        scenario
     }
 }
 
@@ -116,6 +120,7 @@ fn draw_settings(dice: &Dice) -> Settings {
         patience: dice.pick(&[Duration::from_millis(100), shipped.patience]),
         shard_bytes_max: dice.pick(&[4 << 10, 16 << 10, 64 << 10, shipped.shard_bytes_max]),
         replace_after: dice.millis(500.0, 8000.0),
+        ..shipped
     }
 }
 

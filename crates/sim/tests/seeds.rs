@@ -46,7 +46,7 @@ fn seventy_nodes_form_work_and_lose_a_log() {
 
 #[test]
 fn a_different_bad_block_on_every_node_loses_nothing() {
-    for seed in 0..30 {
+    for seed in 0..60 {
         assert_eq!(run_with_bad_blocks(seed).violation, None, "seed {seed}");
     }
 }

@@ -109,7 +109,8 @@ pub struct Measurement {
     pub cuts: Vec<Key>,
 }
 
-/// A checksum of the first rows of a range, the same on every replica that is right.
+/// A checksum of the first rows of a range, the same on every replica that is right. It vouches for
+/// the replica's disk, so it is never answered from the pages in memory.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Digest {
     pub version: Version,
@@ -122,6 +123,7 @@ pub struct Digested {
     pub end: Key,
     pub rows: u64,
     pub bytes: u64,
+    /// Of those rows, encoded as [`Rows`] without `more`.
     pub checksum: u64,
 }
 

@@ -94,8 +94,8 @@ impl Storage {
         let database = database.with_options(Options::system());
         let assignment = Signal::default();
         tasks.spawn(assignment::track(host.clone(), database.clone(), assignment.clone()));
-        let cache =
-            Cache::new(engine, (host.settings.memory_bytes / CACHE_MEMORY_DIVISOR) as usize);
+        let share = host.settings.memory_bytes / CACHE_MEMORY_DIVISOR;
+        let cache = Cache::new(engine, share.min(host.settings.cache_bytes_max) as usize);
         tasks.spawn(cache.clone().keep_filling());
         let storage = Rc::new(Self {
             host,

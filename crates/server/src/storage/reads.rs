@@ -169,7 +169,8 @@ impl Server {
             Read::Digest(Digest { version, ref range }, _) => {
                 let limit = Limit { rows: SCAN_ROWS_MAX, bytes: SCAN_BYTES_MAX };
                 let range = &range.begin[..]..&range.end;
-                self.scan(Scan::new(range, Direction::Forward, version, limit), read);
+                let scan = Scan::new(range, Direction::Forward, version, limit);
+                self.scan(scan.skipping_caches(), read);
             }
         }
     }

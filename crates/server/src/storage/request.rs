@@ -62,7 +62,7 @@ fn digest(range: KeyRange, rows: &Rows) -> Digested {
         end: last.map_or(range.end, key_after),
         rows: rows.len() as u64,
         bytes: rows.data().len() as u64,
-        checksum: codec::checksum(&codec::encode(&packed(rows))),
+        checksum: codec::checksum(&codec::encode(&(packed(rows), false))),
     }
 }
 

@@ -21,6 +21,7 @@ pub struct Scan {
     limit: Limit,
     direction: Direction,
     version: Version,
+    skips_caches: bool,
     /// Dead entries passed since the last row.
     wasted: usize,
     /// The first stretch found empty at a high cost.
@@ -48,9 +49,15 @@ impl Scan {
             limit,
             direction,
             version,
+            skips_caches: false,
             wasted: 0,
             gap: None,
         }
+    }
+
+    /// Makes every read of the engine a cold one, which no page in memory can answer.
+    pub fn skipping_caches(self) -> Self {
+        Self { skips_caches: true, ..self }
     }
 
     pub fn direction(&self) -> Direction {
@@ -72,8 +79,12 @@ impl Scan {
         engine: &dyn Engine,
         rows: &mut Rows,
     ) -> Result<Progress> {
-        let direction = self.direction;
-        self.run_over(window, &mut |range, visit| engine.scan_cached(range, direction, visit), rows)
+        let Self { direction, skips_caches, .. } = *self;
+        let base: Base = &mut |range, visit| match skips_caches {
+            true => Ok(Cached::Cold),
+            false => engine.scan_cached(range, direction, visit),
+        };
+        self.run_over(window, base, rows)
     }
 
     /// Like [`Scan::run`], starting with what the engine `fetched` in [`Scan::rest`].

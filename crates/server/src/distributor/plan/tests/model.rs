@@ -305,8 +305,10 @@ impl Model {
             assert!(server(owner).unwrap().stamp >= old.moving.as_ref().map(|moving| moving.id));
         }
         let copies = shard.owners.iter().filter(|owner| has_copy(owner)).count();
+        let is_lost = |owner: &Replica| self.lost.contains(&owner.machine);
+        let survivors = old.owners.iter().filter(|old| !is_lost(old) && has_copy(old)).count();
         for dropped in old.owners.iter().filter(|owner| !is_among(&shard.owners, owner)) {
-            let needed = if self.lost.contains(&dropped.machine) { 1 } else { 3 };
+            let needed = if is_lost(dropped) { survivors.max(1) } else { 3 };
             assert!(copies >= needed, "dropped an owner that was needed");
         }
     }
