@@ -17,7 +17,12 @@ const IDLE_BATCH_INTERVAL: Duration = Duration::from_millis(100);
 const IDLE_BATCH_INTERVAL_SPARING: Duration = Duration::from_millis(250);
 /// These bound the tail that a recovery must copy: in batches, and in bytes as so many full ones.
 const BATCHES_IN_FLIGHT_MAX: usize = 8;
-const FULL_BATCHES_IN_FLIGHT_MAX: usize = 4;
+const FULL_BATCHES_IN_FLIGHT: usize = 4;
+/// Where batches take longer than this, as on a slow network, those bytes would limit the rate. So
+/// they grow with the time, up to a full batch for every place.
+const QUICK_BATCH_MAX: Duration = Duration::from_millis(15);
+/// A batch's usual time is averaged over about this many.
+const SMOOTHING: u32 = 16;
 /// A versionstamp's index has 16 bits.
 const BATCH_TRANSACTIONS_MAX: usize = 1 << 15;
 /// After a batch this large the proxy is busy, and waits a moment to fill the next: a batch costs
@@ -119,7 +124,9 @@ impl Proxy {
 
 impl Queue {
     fn has_room_in_flight(&self, batch_bytes: usize) -> bool {
-        let bytes_max = FULL_BATCHES_IN_FLIGHT_MAX * batch_bytes;
+        let stretch = self.usual_batch_time.div_duration_f32(QUICK_BATCH_MAX).max(1.0);
+        let full_batches = (FULL_BATCHES_IN_FLIGHT as f32 * stretch) as usize;
+        let bytes_max = full_batches.min(BATCHES_IN_FLIGHT_MAX) * batch_bytes;
         self.batches_in_flight < BATCHES_IN_FLIGHT_MAX && self.bytes_in_flight < bytes_max
     }
 
@@ -144,5 +151,8 @@ impl Queue {
         self.batches_in_flight -= 1;
         self.bytes_in_flight -= bytes;
         self.batch_times = [self.batch_times[1], time];
+        // One stall, or one very large commit, must not make room for a longer tail.
+        let sample = self.batch_times[0].min(time).min(4 * QUICK_BATCH_MAX);
+        self.usual_batch_time = (self.usual_batch_time * (SMOOTHING - 1) + sample) / SMOOTHING;
     }
 }

@@ -76,6 +76,7 @@ struct Queue {
     bytes_in_flight: usize,
     /// How long the last two batches took.
     batch_times: [Duration; 2],
+    usual_batch_time: Duration,
 }
 
 impl Queue {
