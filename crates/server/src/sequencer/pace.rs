@@ -9,7 +9,7 @@ const BATCH_INTERVAL: Duration = Duration::from_micros(200);
 /// How far either may run ahead of its pace.
 const BURST: Duration = Duration::from_millis(2);
 /// A storage server gets at most one message from the logs in this time.
-const DELIVERY_INTERVAL: Duration = Duration::from_micros(500);
+const DELIVERY_INTERVAL: Duration = Duration::from_millis(1);
 /// Where batches are slow, the network or the nodes are crowded, and a longer rest is both needed and
 /// little felt. So a rest may be this share of a batch's time, up to the limit.
 const REST_DIVISOR: u32 = 2;
@@ -93,9 +93,9 @@ mod tests {
     fn the_watermark_rests_only_where_that_saves_messages() {
         let (quick, slow) = (Duration::from_millis(2), Duration::from_millis(100));
         assert_eq!(second(1, 5000, slow), (5000, Duration::ZERO));
-        assert_eq!(second(10, 1000, quick), (1000, Duration::ZERO));
+        assert_eq!(second(10, 800, quick), (800, Duration::ZERO));
         let (messages, longest) = second(10, 5000, quick);
-        assert!(messages < 2100 && longest <= Duration::from_millis(5), "{messages} {longest:?}");
+        assert!(messages < 1100 && longest <= Duration::from_millis(10), "{messages} {longest:?}");
         let (messages, longest) = second(10, 5000, slow);
         assert!(messages < 550 && longest <= SLOW_REST_MAX, "{messages} {longest:?}");
     }
