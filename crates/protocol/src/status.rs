@@ -109,6 +109,7 @@ pub struct StorageReport {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ResolverReport {
+    /// Each counts at only one of the resolvers that it visits.
     pub transactions_per_second: u64,
     /// An estimate of the conflict ranges checked, which is a resolver's work.
     pub ranges_per_second: u64,

@@ -105,6 +105,14 @@ impl Placement {
             }
         }
 
+        // A cluster that needs several proxies would be held back by a node with two roles.
+        let rank = |member: &Member, roles: usize| {
+            let (doubts, is_storage, roles, is_any) = rank(member, roles);
+            (doubts, if together { 0 } else { roles }, is_storage, roles, is_any)
+        };
+        // A proxy sends every byte three times, so two are too many for one machine's network.
+        casting.sort(rank);
+        casting.spread();
         let proxies = early.or_else(|| casting.cast(shape.proxies, rank, |_| true))?;
         let resolvers = match together && shape.resolvers == 1 {
             true => proxies.clone(),
@@ -172,25 +180,41 @@ fn has_heavy_front(roster: &Roster, record: &Record) -> bool {
 /// The nodes that are up, each with the number of roles that it has been given so far.
 struct Casting<'a> {
     candidates: Vec<(&'a Member, usize)>,
+    controller: &'a Address,
 }
 
 impl<'a> Casting<'a> {
-    /// Lines the nodes up in the order that decides among equals. Each machine's first node comes
-    /// before any machine's second, so that logs, which are cast first, share no disk or network card.
-    fn new(roster: &'a Roster, controller: &Address, incumbents: &BTreeSet<&Process>) -> Self {
+    /// Lines the nodes up in the order that decides among equals.
+    fn new(roster: &'a Roster, controller: &'a Address, incumbents: &BTreeSet<&Process>) -> Self {
         let mut members: Vec<_> = roster.up().collect();
-        let is_controller = |member: &Member| member.process().address == *controller;
         members.sort_by(|a, b| a.recent_load.total_cmp(&b.recent_load));
-        members.sort_by_key(|m| (is_controller(m), !incumbents.contains(m.process())));
+        members.sort_by_key(|m| {
+            (m.process().address == *controller, !incumbents.contains(m.process()))
+        });
+        let mut this = Self {
+            candidates: members.into_iter().map(|member| (member, 0)).collect(),
+            controller,
+        };
+        this.spread();
+        this
+    }
+
+    /// Puts each machine's first node before any machine's second, so that the next roles to be
+    /// cast share no disk or network card.
+    fn spread(&mut self) {
         let mut seen = BTreeMap::<_, usize>::new();
-        let place = |member: &'a Member| {
+        let place = |(member, roles): (&'a Member, usize)| {
             let nth = seen.entry((&member.process().machine, member.info.class as u8)).or_default();
             *nth += 1;
-            (member, *nth)
+            ((member.process().address == *self.controller, *nth), (member, roles))
         };
-        let mut placed: Vec<_> = members.into_iter().map(place).collect();
-        placed.sort_by_key(|&(member, nth)| (is_controller(member), nth));
-        Self { candidates: placed.into_iter().map(|(member, _)| (member, 0)).collect() }
+        let mut placed: Vec<_> = self.candidates.iter().copied().map(place).collect();
+        placed.sort_by_key(|&(place, _)| place);
+        self.candidates = placed.into_iter().map(|(_, candidate)| candidate).collect();
+    }
+
+    fn sort<K: Ord>(&mut self, rank: impl Fn(&Member, usize) -> K) {
+        self.candidates.sort_by_cached_key(|(member, roles)| rank(member, *roles));
     }
 
     /// Gives one more role to the best `count` nodes that `suits` accepts, asking it in rank order.
@@ -200,7 +224,7 @@ impl<'a> Casting<'a> {
         rank: impl Fn(&Member, usize) -> K,
         mut suits: impl FnMut(&Member) -> bool,
     ) -> Option<Vec<Process>> {
-        self.candidates.sort_by_cached_key(|(member, roles)| rank(member, *roles));
+        self.sort(rank);
         let suited = self.candidates.iter_mut().filter(|(member, _)| suits(member));
         let chosen: Vec<_> = suited.take(count).collect();
         let give = |(member, roles): &mut (&Member, usize)| {

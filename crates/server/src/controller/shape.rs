@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use ledgerline_protocol::{Process, Record, limits::COPIES, status::NodeClass};
+use ledgerline_protocol::{Generation, Process, Record, limits::COPIES, status::NodeClass};
 
 use super::roster::{Member, Roster};
 
@@ -31,12 +31,24 @@ impl Shape {
         Self { proxies: count(14, 24), resolvers: count(44, 8), teams: count(28, 16) }
     }
 
+    /// As [`Self::for_size`], but a cluster keeps what it has until a quarter of its nodes are gone.
+    /// A failure must not take a proxy away as well, just when there is a backlog to clear.
+    fn following(generation: &Generation, nodes: usize) -> Self {
+        let (least, most) = (Self::for_size(nodes), Self::for_size(nodes + nodes / 3));
+        Self {
+            proxies: generation.proxies.len().clamp(least.proxies, most.proxies),
+            resolvers: generation.resolvers.len().clamp(least.resolvers, most.resolvers),
+            teams: generation.logs.teams.len().clamp(least.teams, most.teams),
+        }
+    }
+
     pub fn wanted(roster: &Roster, record: &Record) -> Self {
         let configuration = &record.configuration;
         let welcome = || roster.up().filter(|member| !member.is_unwelcome(configuration));
         let nodes = welcome().count();
         let mut shape = Self::for_size(nodes);
         if let Some(generation) = &record.generation {
+            shape = Self::following(generation, nodes);
             let employed: BTreeSet<_> = generation.processes().collect();
             let idle = welcome().filter(|m| is_dedicated(m) && !employed.contains(m.process()));
             let mut load = Load { roster, idle: idle.count() };

@@ -183,3 +183,29 @@ fn proxies_follow_the_load_while_dedicated_nodes_are_idle() {
     assert_eq!(proxies_after(3, 8, 0.5), 3);
     assert_eq!(proxies_after(3, 8, 0.1), 1);
 }
+
+#[test]
+fn a_cluster_that_loses_two_machines_keeps_its_proxies() {
+    let Placement { sequencer, proxies, resolvers, teams } =
+        place(&roster(30, 15), Configuration::default()).unwrap();
+    let logs = LogSet { teams, ..logs(1) };
+    let generation = Some(Generation { sequencer, proxies, resolvers, logs });
+    let record = Record { generation, ..record(Configuration::default()) };
+    let proxies_with = |nodes| Shape::wanted(&roster(nodes, 15), &record).proxies;
+    assert_eq!([30, 26, 20].map(proxies_with), [2, 2, 1]);
+}
+
+#[test]
+fn a_large_cluster_short_of_pipeline_nodes_borrows_storage_nodes() {
+    for blamed in 0..4 {
+        let mut roster = Roster::default();
+        for node in 0..28 {
+            let class = if node < 4 { NodeClass::Pipeline } else { NodeClass::Storage };
+            roster.hear(heartbeat(process(node + 2, node / 2), class), Instant::default());
+        }
+        roster.charge(&process(blamed + 2, 0).address, Charge::Stuck, Instant::default());
+        let placement = place(&roster, Configuration::default()).unwrap();
+        assert_ne!(placement.proxies[0].machine, placement.proxies[1].machine);
+        assert_eq!(placement.processes().len(), 6, "three logs, two proxies and a resolver");
+    }
+}

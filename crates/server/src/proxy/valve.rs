@@ -49,6 +49,7 @@ pub struct Valve<T> {
     /// What it bore when the valve was last open. After a stall, the estimate starts from half of that.
     capacity_when_open: f64,
     raises_in_a_row: i32,
+    steps: f64,
     /// May go below zero, so that a large request need not wait for more than its turn.
     credit: f64,
     credited: Instant,
@@ -81,6 +82,7 @@ impl<T> Valve<T> {
             capacity: limit.unwrap_or(0.0),
             capacity_when_open: 0.0,
             raises_in_a_row: 0,
+            steps: 0.0,
             credit: 0.0,
             credited: now,
             waiting: VecDeque::new(),
@@ -155,8 +157,11 @@ impl<T> Valve<T> {
     /// The backlog sets how far the limit is from the capacity, and the capacity follows the rate.
     fn steer_normal(&mut self, rate: f64, period: &Period, backlog: Duration) -> Option<f64> {
         let raises_before = std::mem::take(&mut self.raises_in_a_row);
+        // A new generation's valve often meets a backlog at once, and must not start from nothing.
+        self.steps += 1.0;
+        let first_steps = self.steps.recip();
         if backlog.max(period.drag_min) < BACKLOG_WANTED && !period.any_waited {
-            self.capacity += (rate - self.capacity) * SMOOTHING_WHILE_OPEN;
+            self.capacity += (rate - self.capacity) * SMOOTHING_WHILE_OPEN.max(first_steps);
             self.capacity_when_open = self.capacity;
             return None;
         } else if backlog < BACKLOG_WANTED / 3 && period.drag_max < DRAG_WANTED {
@@ -169,7 +174,7 @@ impl<T> Valve<T> {
             }
         } else {
             probe("proxy: slowed transactions for a backlog");
-            self.capacity += (rate - self.capacity) * SMOOTHING;
+            self.capacity += (rate - self.capacity) * SMOOTHING.max(first_steps);
         }
         Some(self.capacity * easing(backlog, BACKLOG_WANTED, DRAIN_TIME).max(0.1))
     }

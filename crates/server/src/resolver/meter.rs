@@ -20,6 +20,8 @@ pub struct Meter {
     /// The first key of this resolver's seat.
     seat_begin: Key,
     transactions: u64,
+    /// Those of them that read their fence key here, which each attempt does at one resolver.
+    attempts: u64,
     ranges: u64,
     conflicts: u64,
     /// A key from every `stride`th transaction. The stride doubles whenever there are too many.
@@ -34,6 +36,7 @@ impl Meter {
         Self {
             seat_begin,
             transactions: 0,
+            attempts: 0,
             ranges: 0,
             conflicts: 0,
             samples: Vec::new(),
@@ -48,6 +51,8 @@ impl Meter {
                 continue;
             }
             self.transactions += 1;
+            let last_read = transaction.reads.iter().last();
+            self.attempts += u64::from(last_read.is_some_and(|read| read.begin() >= KEYSPACE_END));
             if self.transactions.is_multiple_of(self.stride) {
                 self.sample(transaction);
             }
@@ -68,7 +73,7 @@ impl Meter {
         hot_ranges.sort_by_key(|(_, count)| std::cmp::Reverse(*count));
         hot_ranges.truncate(HOT_RANGES_REPORTED);
         ResolverReport {
-            transactions_per_second: rate(period.transactions),
+            transactions_per_second: rate(period.attempts),
             ranges_per_second: rate(period.ranges),
             conflicts_per_second: rate(period.conflicts),
             quantiles: (1..=QUANTILES).filter_map(nth).collect(),

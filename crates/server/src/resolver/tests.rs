@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    ConflictRange, ConflictRanges, Key, KeyRange, Version,
+    CommitId, ConflictRange, ConflictRanges, Key, KeyRange, Version,
     messages::resolver::{Footprint, Verdict},
 };
 use proptest::{collection::vec, prelude::*};
@@ -137,13 +137,15 @@ fn memory_is_flat_under_a_moving_queue_and_a_hot_key_and_is_freed_afterwards() {
 #[test]
 fn the_report_has_rates_quantiles_and_the_hottest_range() {
     let hot = [KeyRange::single(b"hot")];
+    let fence = KeyRange::single(&CommitId { client: 1, attempt: 1 }.fence_key());
+    let update =
+        |n, key: &KeyRange| footprint(n, &[key.clone(), fence.clone()], std::slice::from_ref(key));
     let mut checker = Checker::new(Version(0), 10_000, u64::MAX);
     let mut meter = Meter::new(Key::new());
     for n in 1..=8000u64 {
-        let own = [KeyRange::single(&n.to_be_bytes())];
-        let mut batch = vec![footprint(n - 1, &own, &own)];
+        let mut batch = vec![update(n - 1, &KeyRange::single(&n.to_be_bytes()))];
         if n % 80 == 0 {
-            batch.extend([footprint(n - 1, &hot, &hot), footprint(n - 1, &hot, &hot)]);
+            batch.extend([update(n - 1, &hot[0]), update(n - 1, &hot[0])]);
         }
         meter.observe(&batch, &checker.check(Version(n), &batch));
     }

@@ -73,7 +73,7 @@ pub struct Node {
 enum Class {
     /// Any role
     Any,
-    /// Holds data, and takes pipeline roles only when no other node can
+    /// Holds data, and takes pipeline roles only when the others are too few
     Storage,
     /// Is first in line for logs, proxies and resolvers, and holds data only when no other node can
     Pipeline,

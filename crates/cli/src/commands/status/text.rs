@@ -94,7 +94,7 @@ impl Report<'_> {
         let storage = self.up().filter_map(|node| node.report.storage.as_ref());
         format!(
             "{} commits/s, {} conflicts/s, {} reads/s, {}/s written with copies",
-            resolvers.clone().map(|one| one.transactions_per_second).max().unwrap_or(0),
+            resolvers.clone().map(|one| one.transactions_per_second).sum::<u64>(),
             resolvers.map(|one| one.conflicts_per_second).sum::<u64>(),
             storage.clone().map(|one| one.reads_per_second).sum::<u64>(),
             ByteSize(storage.map(|one| one.written_bytes_per_second).sum()),
