@@ -58,6 +58,16 @@ pub(crate) enum ReadVersion {
 }
 
 impl ReadVersion {
+    /// For anything but a read from storage: see [`super::turns`].
+    pub async fn get_committed(self) -> Result<Version> {
+        if let Self::InTurn(called) = &self
+            && let (_, Some(hold)) = called.clone().await
+        {
+            hold.reached().await?;
+        }
+        self.get().await
+    }
+
     pub async fn get(self) -> Result<Version> {
         self.outcome().await.map_err(|setback| setback.error)
     }

@@ -141,7 +141,7 @@ impl Sealed {
         let (mut is_sent, mut watched) = (false, None);
         let outcome = ticket
             .in_time(pin!(async {
-                let read_version = version.clone().get().await?;
+                let read_version = version.clone().get_committed().await?;
                 watched = Some((read_version, watched_values(&ticket, &version, &watches).await?));
                 // An attempt that was abandoned meanwhile must not land behind its successor's back.
                 ticket.with_attempt(|_| {})?;

@@ -128,7 +128,7 @@ impl Transaction {
         let state = &mut *self.state();
         let ticket = self.ticket(state);
         let version = state.attempt.read_version(self.database().cluster(), &state.options);
-        Box::pin(async move { ticket?.in_time(pin!(version.get())).await })
+        Box::pin(async move { ticket?.in_time(pin!(version.get_committed())).await })
     }
 
     /// Reads at `version`, which must be from the last five seconds, instead of at the newest.

@@ -30,7 +30,7 @@ pub enum Verdict {
     TooOld,
 }
 
-/// From a client whose transaction lost a conflict over a range that it also writes. The one reply
+/// From a client whose transaction lost a conflict over a range that it also writes. The first reply
 /// comes when it is this transaction's turn. The turn lasts until one of the ranges is written, or
 /// the client ends the stream.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -54,8 +54,10 @@ impl AwaitTurn {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Turn {
-    /// A committed version to read at.
+    /// The version to read at.
     pub version: Version,
+    /// If not, storage will have the version in a moment, and a second reply says when it does.
+    pub is_committed: bool,
     /// Somebody else is in line already.
     pub is_followed: bool,
 }

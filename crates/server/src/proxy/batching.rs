@@ -62,7 +62,7 @@ impl Proxy {
             let batch = self.queue.update(|queue| queue.take_batch(batch_bytes));
             self.observe_ages(&batch);
             let (is_empty, busy) = (batch.is_empty(), batch.len() >= BUSY_TRANSACTIONS);
-            let is_followed = batch.iter().any(|t| t.turn.is_some_and(|turn| turn.is_followed));
+            let is_followed = batch.iter().any(Transaction::is_followed);
             self.tasks.spawn(self.clone().commit_batch(mark, batch));
 
             if is_followed {

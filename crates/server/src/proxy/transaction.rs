@@ -76,6 +76,11 @@ impl Transaction {
         OVERHEAD_BYTES + packed.iter().map(|bytes| bytes.len()).sum::<usize>()
     }
 
+    /// Whether the next in its line will commit as soon as it can read this one.
+    pub fn is_followed(&self) -> bool {
+        self.turn.is_some_and(|turn| turn.is_followed)
+    }
+
     pub fn only_clears(&self) -> bool {
         let clears = |kind| matches!(kind, MutationKind::Clear | MutationKind::ClearRange);
         self.mutations.iter().all(|mutation| clears(mutation.kind))

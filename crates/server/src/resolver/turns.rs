@@ -3,7 +3,8 @@
 //! One range admits one read-modify-write for each round of read and commit. If all the losers try
 //! again together, all but one lose again. So they wait in a line, and each is sent a read version
 //! at the moment when the write before it commits. The resolver sees that write pass, a whole disk
-//! sync earlier, so the next in line is ready by then.
+//! sync earlier, so the next in line is ready by then. Where the line is long and commits are quick, it
+//! is sent the version *early*, so that its reads are waiting at storage when the version arrives.
 //!
 //! A wide or slow transaction can lose even with a turn, to newcomers that have never had to wait.
 //! The next time it *insists*, and those newcomers are refused instead.
@@ -11,8 +12,8 @@
 //! A slow cluster has thousands of short lines. So a batch or a watermark wakes only those whom it
 //! concerns: otherwise the lines slow the resolver, which makes more conflicts and more lines.
 //!
-//! No promise rests on any of this. A turn gives a committed version, and its holder is checked like
-//! anyone else.
+//! No promise rests on any of this. A turn gives only a number: storage answers for it once it has
+//! been committed, and the holder is checked like anyone else. The client's `turns` has the rest.
 
 use std::{rc::Rc, time::Duration};
 
@@ -34,6 +35,8 @@ use super::Resolver;
 /// within the bounds.
 const TURN_ATTEMPTS: u32 = 2;
 const TURN_BOUNDS: (Duration, Duration) = (Duration::from_millis(100), Duration::from_millis(500));
+/// A turn comes early if the watermark is this close. Reads that wait longer are hedged.
+const EARLY_MAX: Duration = Duration::from_millis(3);
 /// Blind writes may keep a range from ever being at rest. After so many, a turn begins anyway.
 const COMMITS_AWAITED_MAX: usize = 3;
 
@@ -62,11 +65,23 @@ impl Resolver {
         let last_took = self.state.borrow().checked.version.time_since(*lost_with);
         let mut place = self.lines.join(ranges, *seniority, *insists)?;
         (&mut place.called).await.ok()?;
-        let version = self.version_at_rest(ranges).await?;
+        let watermark = watermark_from(&self.horizon, Version::default()).await?;
+        let is_near = |checked: &Version| checked.time_since(watermark) <= EARLY_MAX;
+        let (version, is_committed) = match self.checked_if_written_after(ranges, watermark) {
+            None => (watermark, true),
+            Some(checked) if is_near(&checked) && place.is_followed() => (checked, false),
+            Some(checked) => (self.version_at_rest(ranges, checked).await?, true),
+        };
         // Once a range is written, this transaction has either won or is sure to lose.
         let written = place.next_write();
-        feed.send(&Turn { version, is_followed: place.is_followed() }).await.ok()?;
+        let turn = Turn { version, is_committed, is_followed: place.is_followed() };
+        feed.send(&turn).await.ok()?;
         probe("resolver: gave a turn");
+        if !is_committed {
+            probe("resolver: gave a turn early");
+            watermark_from(&self.horizon, version).await?;
+            feed.send(&Turn { is_committed: true, ..turn }).await.ok()?;
+        }
 
         let length = last_took.saturating_mul(TURN_ATTEMPTS).clamp(TURN_BOUNDS.0, TURN_BOUNDS.1);
         if self.host.runtime.timeout(length, written).await.is_err() {
@@ -76,9 +91,9 @@ impl Resolver {
     }
 
     /// A watermark that covers every write to `ranges` that has passed.
-    async fn version_at_rest(&self, ranges: &[KeyRange]) -> Option<Version> {
-        let mut version = watermark_from(&self.horizon, Version::default()).await?;
-        for _ in 0..COMMITS_AWAITED_MAX {
+    async fn version_at_rest(&self, ranges: &[KeyRange], least: Version) -> Option<Version> {
+        let mut version = watermark_from(&self.horizon, least).await?;
+        for _ in 1..COMMITS_AWAITED_MAX {
             let Some(checked) = self.checked_if_written_after(ranges, version) else { break };
             version = watermark_from(&self.horizon, checked).await?;
         }
