@@ -27,8 +27,6 @@ const END_TIMEOUT: Duration = Duration::from_secs(5);
 const RESOLVER_PATIENCES: f32 = 1.5;
 /// When no log of a team answers, the cause is most likely shared, and a recovery no cure.
 const WHOLE_TEAM_PATIENCES: f32 = 3.0;
-/// How long answers wait for the next in a line. Timers add up to a millisecond.
-const FOLLOWER_HEAD_START: Duration = Duration::from_micros(500);
 
 impl Proxy {
     pub(super) async fn commit_batch(self: Rc<Self>, mark: Mark, transactions: Vec<Transaction>) {
@@ -43,9 +41,6 @@ impl Proxy {
                     Ok(()) => Some(true),
                     Err(Failed) => self.survived(mark).await,
                 };
-                if transactions.iter().any(Transaction::is_followed) {
-                    self.let_follower_pass(mark).await;
-                }
                 // Losers too are answered only now, so that their retry sees what beat them.
                 for ((stamp, transaction), abort) in stamps(mark).zip(transactions).zip(aborts) {
                     transaction.answer(
@@ -64,15 +59,6 @@ impl Proxy {
                 .for_each(|t| t.answer(&self.host, refused(Refusal::Unavailable))),
         }
         self.queue.update(|queue| queue.land(bytes, self.host.runtime.now() - began));
-    }
-
-    /// Answers stir up every thread on the follower's way, so they wait until its batch is with the
-    /// logs. Of several proxies, none can expect to be the one that it comes to.
-    async fn let_follower_pass(&self, mark: Mark) {
-        let passed = self.last_appended.wait_until(|last| *last > mark);
-        if self.generation.proxies.len() == 1 {
-            _ = self.host.runtime.timeout(FOLLOWER_HEAD_START, passed).await;
-        }
     }
 
     async fn unless_over<T>(
@@ -145,7 +131,6 @@ impl Proxy {
         let mut replies: FuturesUnordered<_> = (team.iter().map(|log| (log, log.call(&append))))
             .map(|(log, reply)| async move { (log, log_result(reply).await) })
             .collect();
-        self.last_appended.update(|last| *last = append.batch.mark.max(*last));
         let mut times = Vec::with_capacity(team.len());
         while let Some(&suspect) = silent.first() {
             let patiences = if times.is_empty() { WHOLE_TEAM_PATIENCES } else { 1.0 };

@@ -57,8 +57,6 @@ pub struct Proxy {
     failed: Signal<bool>,
     /// The highest that the sequencer has told this proxy of.
     watermark: Cell<Mark>,
-    /// The highest that this proxy has sent to logs.
-    last_appended: Signal<Mark>,
     lobby: Lobby,
     readers: Signal<Vec<Reader>>,
     arrivals: Cell<Arrivals>,
@@ -109,7 +107,6 @@ impl Proxy {
             log_teams: teams.map(|team| team.iter().map(peer).collect()).collect(),
             failed: Signal::new(false),
             watermark: generation.logs.opening.into(),
-            last_appended: Signal::default(),
             lobby: Lobby::new(host.runtime.now()),
             readers: Signal::default(),
             arrivals: Cell::default(),
