@@ -19,12 +19,15 @@ const RATE_MIN: f64 = 50.0;
 const BACKLOG_WANTED: Duration = Duration::from_millis(40);
 /// Any more is worked off in about this time. Much less, and the limit would oscillate.
 const DRAIN_TIME: Duration = Duration::from_millis(800);
-/// The same two for drag, which is known at once, and how far it may move the limit.
+/// The same two for drag, which is known at once.
 const DRAG_WANTED: Duration = Duration::from_millis(15);
 const DRAG_DRAIN_TIME: Duration = Duration::from_millis(100);
-const DRAG_TRIM: (f64, f64) = (0.1, 1.2);
-/// Batch work gives way at this much.
+/// Batch work eases off at the first drag, and gives way for longer once normal work would feel it.
+const BATCH_DRAG_WANTED: Duration = Duration::from_micros(700);
+const BATCH_DRAG_DRAIN_TIME: Duration = Duration::from_millis(3);
 const DRAG_FELT: Duration = Duration::from_millis(2);
+/// The least share of the limit that any backlog or drag leaves.
+const EASING_MIN: f64 = 0.1;
 /// How much of its way to the rate just seen the estimate of capacity goes in one step.
 const SMOOTHING: f64 = 0.1;
 const SMOOTHING_WHILE_OPEN: f64 = 0.3;
@@ -120,7 +123,10 @@ impl<T> Valve<T> {
         if now - self.period.began >= STEER_INTERVAL {
             self.steer(now, admission, drag);
         }
-        let trim = easing(drag, DRAG_WANTED, DRAG_DRAIN_TIME).clamp(DRAG_TRIM.0, DRAG_TRIM.1);
+        let trim = match self.priority {
+            Priority::Batch => easing(drag, BATCH_DRAG_WANTED, BATCH_DRAG_DRAIN_TIME).min(1.0),
+            _ => easing(drag, DRAG_WANTED, DRAG_DRAIN_TIME),
+        };
         let elapsed = now - std::mem::replace(&mut self.credited, now);
         self.credit = self.limit.map_or(0.0, |limit| {
             let limit = (limit * trim).max(RATE_MIN);
@@ -176,7 +182,7 @@ impl<T> Valve<T> {
             probe("proxy: slowed transactions for a backlog");
             self.capacity += (rate - self.capacity) * SMOOTHING.max(first_steps);
         }
-        Some(self.capacity * easing(backlog, BACKLOG_WANTED, DRAIN_TIME).max(0.1))
+        Some(self.capacity * easing(backlog, BACKLOG_WANTED, DRAIN_TIME))
     }
 
     /// Batch work gives way before any backlog forms, so that normal work does not feel it.
@@ -193,7 +199,7 @@ impl<T> Valve<T> {
 
 /// The share of the capacity at which a backlog comes to what is `wanted` in about `time`.
 fn easing(backlog: Duration, wanted: Duration, time: Duration) -> f64 {
-    1.0 - (backlog.as_secs_f64() - wanted.as_secs_f64()) / time.as_secs_f64()
+    EASING_MIN.max(1.0 - (backlog.as_secs_f64() - wanted.as_secs_f64()) / time.as_secs_f64())
 }
 
 #[cfg(test)]
