@@ -38,9 +38,12 @@ const REACH_RETRY: Backoff = Backoff::from_millis(2, 100);
 /// Keeps the turn for as long as the attempt has its read version.
 pub(crate) struct Hold {
     pub turn: Turn,
-    /// Ends once the turn's version is committed. The turn lasts while the stream is kept.
-    reached: Shared<BoxFuture<'static, (Result<()>, Arc<Replies<Turn>>)>>,
+    /// Ends once the turn's version is committed.
+    reached: Shared<BoxFuture<'static, (Result<()>, Stream)>>,
 }
+
+/// The turn lasts while this is kept.
+type Stream = Arc<Replies<Turn>>;
 
 impl Hold {
     pub(super) async fn reached(&self) -> Result<()> {
@@ -86,7 +89,7 @@ impl Cluster {
         let request = AwaitTurn { ordinal: proxies.ordinal, ..claim.request.clone() };
         let mut stream = resolver.peer.stream(&request);
         // Has the link watched.
-        let _errand = Errand::begin(resolver, self.runtime().now());
+        let errand = Errand::begin(resolver, self.runtime().now());
         let called = async {
             let turn = stream.next().await.ok();
             if turn.is_none() {
@@ -100,6 +103,7 @@ impl Cluster {
             let lost = this.server_lost(ordinal, &resolver).map(|()| false);
             let is_told =
                 turn.is_committed || race(stream.next().map(|word| word.is_ok()), lost).await;
+            drop(errand);
             let reached = if is_told { Ok(()) } else { this.reach(turn.version, priority).await };
             (reached, Arc::new(stream))
         };
