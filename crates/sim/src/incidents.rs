@@ -248,3 +248,29 @@ fn a_check_finds_a_bad_block_under_rows_that_are_in_memory() {
         assert!(!node.drive.borrow().is_corrupt());
     });
 }
+
+#[test]
+fn a_server_that_needs_an_entry_which_all_logs_have_lost_copies_afresh() {
+    let mut scenario = Scenario::calm(8);
+    scenario.machines[..5].fill(vec![NodeClass::Pipeline]);
+    scenario.settings.replace_after = 10 * PATIENCE;
+    let report = run(1, scenario, async |cluster, history| {
+        let story = Story::found(cluster.clone(), history).await?;
+        story.heal().await?;
+        cluster.sleep(15 * SECOND).await;
+        let absent = &cluster.nodes()[7];
+        cluster.take_down(absent);
+        let record = story.operator.database.view().get().unwrap().record.clone();
+        for log in &record.generation.as_ref().unwrap().logs.teams[0] {
+            cluster.sleep(15 * SECOND).await;
+            let node = &cluster.machine_at(&log.address).unwrap().nodes[0];
+            cluster.take_down(node);
+            node.drive.borrow_mut().restore(&DiskImage::default());
+            cluster.bring_up(node);
+        }
+        cluster.bring_up(absent);
+        story.conclude(&[]).await
+    });
+    assert_eq!(report.violation, None);
+    assert!(report.probes.contains_key("storage: gave up on an entry that its logs had lost"));
+}

@@ -16,8 +16,6 @@ use crate::{
 };
 
 const KINDS: [Kind; 1] = [Kind::write("large").unjudged()];
-/// A little more than a row's key takes. It counts three times against the limit on a transaction.
-const KEY_BYTES: usize = 22;
 const AUDIT_BYTES: usize = 1 << 20;
 
 pub struct Large {
@@ -31,13 +29,10 @@ impl Large {
     /// Each transaction counts for nearly `bytes`.
     pub fn new(seed: u64, bytes: usize, value_bytes: usize) -> Self {
         let value_bytes = value_bytes.max(size_of::<u64>());
-        let rows = (bytes / (value_bytes + 3 * KEY_BYTES)).max(1);
-        Self {
-            space: Subspace::from(("large", seed)),
-            rows,
-            value_bytes,
-            editions: Tally::default(),
-        }
+        let space = Subspace::from(("large", seed));
+        // A key counts three times against the limit on a transaction.
+        let rows = (bytes / (value_bytes + 3 * space.pack(&bytes).len() + 2)).max(1);
+        Self { space, rows, value_bytes, editions: Tally::default() }
     }
 
     fn value(&self, row: usize, edition: u64) -> Vec<u8> {

@@ -124,11 +124,13 @@ pub async fn neighbours(nodes: usize, bytes: u64) -> Result<()> {
             beside(&format!("5,000 clients of {priority:?} priority"), std::pin::pin!(flood))
                 .await?;
         }
-        for value_bytes in [100_000, 100] {
-            let large = Job::of(&rig, Large::new(rand::random(), LARGE_BYTES, value_bytes));
+        // Small seeds make short keys, and so the most rows that a transaction can hold.
+        for (seed, value_bytes) in [(1, 100_000), (0, 100)] {
+            let large = Job::of(&rig, Large::new(seed, LARGE_BYTES, value_bytes));
             let glut = async {
                 let watch = async { Ok(large.saves_during(sleep(GLUT)).await.0) };
                 let done = large.drive(Pace::Closed { clients: 1 }, watch).await?;
+                ensure!(done.failed == 0 && done.per_second > 0.0, "large transactions failed");
                 Ok(format!("one committed every {:.1} s", done.per_second.recip()))
             };
             let trouble = format!("10 MB transactions of {value_bytes} B values");
