@@ -21,9 +21,6 @@ const TIME_TO_ADAPT: Duration = Duration::from_secs(60);
 const TIME_WATCHED: Duration = Duration::from_secs(180);
 /// One in twenty seconds.
 const RECOVERIES_MAX: u64 = 9;
-/// Any number is right while they get the cluster away from long stalls, to this many commits:
-/// half of what it does when all is well.
-const COMMITS_THAT_JUSTIFY: u32 = 900;
 const COMMITS_MIN: u32 = 5;
 const COMMIT_EVERY: Duration = Duration::from_millis(100);
 
@@ -104,7 +101,7 @@ async fn tell(cluster: Rc<Cluster>, history: History, dice: Dice) -> Result<(), 
     };
     let (recoveries, commits) = (race(watch, race(famine, work)).await, commits.get());
     tracing::info!(recoveries, commits, "FAMINE over");
-    if recoveries > RECOVERIES_MAX && commits < COMMITS_THAT_JUSTIFY || commits < COMMITS_MIN {
+    if recoveries > RECOVERIES_MAX || commits < COMMITS_MIN {
         return Err(format!(
             "progress: {recoveries} recoveries and {commits} commits in {TIME_WATCHED:?}, \
              with {} machines on {diet:?}",
