@@ -6,7 +6,7 @@ Figures belong to the commit and the machine named beside them.
 | about | entries |
 |---|---|
 | committing | [commit-ids](commit-ids.md), [resolver-history](resolver-history.md), [pipeline-speed](pipeline-speed.md), [log-disk](log-disk.md) |
-| recovering | [generations](generations.md), [failover](failover.md) |
+| recovering | [generations](generations.md), [failover](failover.md), [starvation](starvation.md) |
 | storing | [storage-window](storage-window.md), [storage-engine](storage-engine.md), [storage-damage](storage-damage.md), [trimming-and-memory](trimming-and-memory.md) |
 | shards | [shard-placement](shard-placement.md), [shard-moves](shard-moves.md) |
 | under strain | [hot-ranges](hot-ranges.md), [admission](admission.md), [scale](scale.md) |

@@ -251,3 +251,7 @@ own copy. A digest now always goes to the engine.
 
 The cache had blinded the simulator in the same way: in 300 seeds it evicted a page in 3. A seed now draws the cache's size, which
 is nothing in a third of them, and the audit compares every replica's digest with the model as well as its scan.
+## Starved machines made recoveries loop, and then clients
+
+Found by the simulator's famines: up to 47 recoveries in three minutes, and later a client that changed its route for ever.
+[starvation.md](starvation.md) has the causes and the fixes.

@@ -1,38 +1,77 @@
 # The pause when a machine fails
 
 The design is in [generations.md](generations.md). The targets: at 70% of the top rate, no gap in commits over
-150 ms after a kill or 1 s after a freeze, and no save slower than three times that.
+150 ms after a kill or 1 s after a freeze or a partition, and no save slower than three times that.
 
-`cargo bench -p ledgerline-cli --bench scenarios -- failover --rate 18000`: Quillbox on 16 nodes with default
-settings, on an idle 32-core VM, at bf37c7c. Each fault once; each node is away for three seconds. No error reached
-the application, and the audit passed. A role shares its node with others, so a row may hit more than it names.
+`cargo bench -p ledgerline-cli --bench scenarios -- failover --rate 18000 --cases ...`: Quillbox on 16 nodes with default
+settings, which shared 16 cores with the clients, data in memory (tmpfs), at cf41c92. That rate is 90% of the 20,000 that we
+call the top rate. Each fault once, for three seconds; the figures include the return of the machine and of its roles.
+No error reached the application, and the audits passed. A role shares its node with others, so a row may hit more than it names.
 
-| node that fails | gap after a kill | slowest save | gap after a freeze | slowest save |
-|---|---|---|---|---|
-| log | 22 ms | 80 ms | 413 ms | 556 ms |
-| sequencer | 29 | 119 | 503 | 729 |
-| proxy | 37 | 87 | 446 | 694 |
-| resolver | 24 | 69 | 536 | 929 |
-| controller | 21 | 57 | 507 | 876 |
-| coordinator | 12 | 50 | 27 | 115 |
-| storage | 47 | 72 | 26 | 227 |
-| distributor | 22 | 51 | 409 | 646 |
-| two logs | 35 | 83 | **819** | about 2 s |
-| controller and sequencer | 40 | 76 | 569 | 801 |
-| controller and log | 16 | 58 | 565 | about 1 s |
-| proxy and log | 18 | 41 | 488 | 752 |
-| two storage servers | 14 | 60 | 12 | 52 |
+| fault | cases | longest gap, ms | slowest save, ms | p99 back after, s | roles back after, s |
+|---|---|---|---|---|---|
+| kill: each role, five pairs | 13 | 62 | 149 | 0.25 | 1.1 |
+| freeze: the same | 13 | 555 | 787 | 1.5 | 1.7 |
+| isolate: one machine or two, from everybody | 8 | 555 | 776 | 1.75 | 1.8 |
+| mute: all that it sends is lost | 4 | 516 | 808 | 1.5 | 2.6 |
+| deafen: all that is sent to it is lost | 4 | 615 | 825 | 1.75 | 1.9 |
+| split: from other machines, but not from clients | 4 | 502 | 646 | 1.25 | 2.1 |
+| sever: one link | 4 | 548 | 707 | 1.5 | 1.7 |
 
-An earlier run, on 7 nodes that shared 8 cores with the clients at 4,000 saves a second (73e8515), had a longest gap of
-122 ms after a kill and 508 ms after a freeze. On a badly overloaded machine we once saw 155 ms after a kill.
+With two nodes on each machine and three pipeline machines, as in [capacity.md](../docs/capacity.md), we tried higher rates. At 26,000
+(81370ad, 11 cases) a kill cost 45 and 192 ms, and a partition 741 and 992 ms. At 32,000 (near 3cdbd19, 5 cases, six seconds each) the cores
+were saturated and the slowest save took 0.9 s without any fault. Partitions then cost 553 ms and 1.5 s, and a kill 46 ms and **1.4 s**.
 
-A recovery itself takes 3 to 15 ms, so after a freeze nearly all of the pause is the 400 ms of patience. Lowering that
-would be easy, and we did not: at saturation on a shared disk, single syncs of over 100 ms are ordinary.
+**We did not reproduce the backlog that never drained on separate machines.** Here the slowest save was never over 2.2 s, even
+before the changes below. Those machines were bound by their network, which loopback is not: see [scale.md](scale.md).
 
-Two frozen logs take two patiences. The likely reason, which we did not confirm: a complaint names only one of them, so
-the first attempt to recover can recruit the other before its heartbeat has timed out.
+## What was wrong
 
-Partitions and power cuts on separate machines are in [scale.md](scale.md).
+Before, at b7dffd8 (10 nodes on 8 cores, 8,000 saves a second), and after, at the same size or at 16 nodes:
+
+| | before | after |
+|---|---|---|
+| two logs frozen, or cut off | 816, 817 ms | 409, 408 ms |
+| controller and proxy cut off | **1,039 ms**, slowest save 2.2 s | 529-550 ms, 0.7-0.9 s |
+| roles leave the storage node after the machine is back | never | 1.1-2.6 s |
+
+**Two silent nodes took two patiences.** A complaint names one, and the recovery recruited the other, whose heartbeat had
+100 ms left to run. A node is now passed over once its heartbeat is a third of a patience late. The same test settles who is at
+fault in a complaint, so that a healthy proxy no longer loses its node for accusing a dead log.
+
+**A new controller gave the nodes a whole patience more.** Now it gives half, and its predecessor's machine 30 ms. With
+only the first of those, losing two machines with two nodes each still took 699-741 ms; with both, 411-553 ms.
+
+**Roles never came back.** Only the class `storage` counted as a bad place for one, and shards are mostly on nodes of class `any`.
+And any fault was held against a node, and against its accuser, for a minute. A shorter time alone would send roles back across
+a link that is still broken, at 400 ms a try. So a *probation* lasts 2 s, and ends with a *trial* that disturbs nobody: the node and
+the pipeline's nodes call each other. A trial cannot see a slow disk or a stall, so those get 15 s. Both double on a relapse.
+
+**Placement knew nothing of load.** A role now goes to the idlest storage node, and a busy proxy chooses before the logs do.
+Both are reasoned: we have no run that shows what they gain.
+
+**A coordinator that had been cut off deposed the controller when it came back,** because it had stood for election and
+promised itself a higher ballot. We saw it in the logs after every such case. The new controller knew no probations. A candidate
+now canvasses first, which changes nothing at any coordinator.
+
+**Connections stayed in TCP's back-off.** After a partition of 14 s, a machine got its roles back 13 s after the network healed. The
+connection to it had only abandoned calls, so it was never given up, and its next retransmission was 25 s after the cut. Now a
+connection that owes any answer is closed after 4-5 s of silence; with a first version of that, roles were back in 1.9 s. We
+decided against `TCP_USER_TIMEOUT`, which also closes connections whose reader is merely holding back.
+
+## Why the patience does not shrink
+
+A recovery takes 3 to 15 ms, so after a freeze nearly all of the pause is the 400 ms of patience. It could follow the
+longest recent delay downwards. We did not build that. Delays in calm say nothing of those in the next burst: the ten minutes below
+had a gap of 222 ms without a fault, and single syncs of over 100 ms are ordinary on a shared disk. The false alarm would come
+just as the load arrives, and all it would buy is 200 ms of a target that is met.
+
+## Declaring a live machine lost
+
+`declare-lost` refused only a machine that the controller counted as up, and it is used when there is no controller. Now it also
+calls the machine, has every node that it can reach call it, and refuses if the machine's kernel takes a connection that no process
+answers. A machine that is cut off from all of those looks exactly like a dead one. The survivors already ignore it if it
+comes back, but if an operator on its side declares *them* lost as well, nothing can fence either.
 
 ## No recovery without a fault
 

@@ -45,7 +45,7 @@ and shows a freeze to both sides after 500 ms. Broken links and hung disks betwe
 are reported by the proxy that is kept waiting.
 
 Timeouts that accuse another process are taken in three steps, so that a pause of the accuser, which
-ends only one step, accuses nobody. After more than two needless recoveries in a minute the patience doubles
-with each further one.
+ends only one step, accuses nobody. How the patience grows when nodes are only slow is in
+[starvation.md](starvation.md).
 
 These were reasoned choices; the pauses that they give are measured in [failover.md](failover.md).

@@ -60,7 +60,8 @@ fn a_dead_owner_without_a_successor_does_not_pin_the_logs() {
 
 #[test]
 fn starved_machines_cause_no_loop_of_recoveries() {
-    for seed in 0..30 {
+    // The last two once had a loop, in the controller and in the client.
+    for seed in (0..30).chain([212, 92]) {
         assert_eq!(run_with_famine(seed).violation, None, "seed {seed}");
     }
 }

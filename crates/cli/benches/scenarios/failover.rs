@@ -12,6 +12,7 @@ use ledgerline_protocol::status::{
     Role::{self, *},
     Status,
 };
+use ledgerline_workloads::Pace;
 use tokio::time::{sleep, timeout};
 
 use self::Fault::*;
@@ -67,6 +68,8 @@ const CASES: &[(Fault, &[&[Role]])] = &[
     (Sever, LINKS),
 ];
 
+/// The load, unless a rate is given.
+const SHARE_OF_SATURATION: f64 = 0.7;
 /// Clients are watched from this long before a fault, and at least twice this after roles are back.
 const MARGIN: Duration = Duration::from_millis(250);
 /// How long they are watched after the fault has ended: at least, and while roles move back.
@@ -80,6 +83,8 @@ pub struct Layout {
     pub nodes: usize,
     pub pipeline_nodes: Option<usize>,
     pub nodes_per_machine: usize,
+    /// What each machine can send in a second.
+    pub link_bytes: Option<u64>,
 }
 
 struct Case {
@@ -91,7 +96,7 @@ struct Case {
 pub async fn run(
     layout: Layout,
     bytes: u64,
-    rate: f64,
+    rate: Option<f64>,
     length: Duration,
     is_wanted: impl Fn(&str) -> bool,
 ) -> Result<()> {
@@ -100,6 +105,13 @@ pub async fn run(
     let mut stage = Stage::build(layout, cases.iter().any(|case| case.fault > Freeze)).await?;
     let job = Job::load(&stage.rig, bytes).await?;
     stage.rig.settle().await;
+    let saturate = async {
+        job.saves_for(1).await;
+        Ok(job.saves_for(3).await)
+    };
+    let top = job.drive(Pace::Closed { clients: 600 }, saturate).await?;
+    println!("at saturation, with 600 clients: {top}");
+    let rate = rate.unwrap_or(SHARE_OF_SATURATION * top.per_second);
     let scenario = async {
         job.saves_for(3).await;
         let calm = job.saves_for(3).await;
@@ -147,9 +159,13 @@ struct Stage {
 
 impl Stage {
     async fn build(layout: Layout, needs_network: bool) -> Result<Self> {
-        let Layout { nodes, pipeline_nodes, nodes_per_machine } = layout;
+        let Layout { nodes, pipeline_nodes, nodes_per_machine, link_bytes } = layout;
         let machines = nodes.div_ceil(nodes_per_machine);
-        let network = needs_network.then(|| Network::build(machines)).transpose()?;
+        let network = (needs_network || link_bytes.is_some()).then(|| Network::build(machines));
+        let network = network.transpose()?;
+        if let Some((network, bytes)) = network.as_ref().zip(link_bytes) {
+            network.limit(bytes)?;
+        }
         let rig = Rig::start(|plan| Plan {
             nodes,
             pipeline_nodes: pipeline_nodes

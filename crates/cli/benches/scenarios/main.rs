@@ -66,7 +66,7 @@ struct Arguments {
     /// How much data to load, before copies
     #[arg(long)]
     data: Option<ByteSize>,
-    /// Saves a second [default: 1500; for hot, 50000 bystanders]
+    /// Saves a second [default: 1500; for failover, 70% of saturation; for hot, 50000 bystanders]
     #[arg(long)]
     rate: Option<f64>,
     /// The size of the cluster, where the scenario leaves it open [default: 16 for failover, rolling, spread and crowd, else 5]
@@ -81,6 +81,9 @@ struct Arguments {
     /// In failover, how many nodes fail together
     #[arg(long, default_value = "1")]
     nodes_per_machine: usize,
+    /// In failover, what each machine can send in a second [default: no limit]
+    #[arg(long)]
+    link: Option<ByteSize>,
     /// How long the memory scenario keeps its server down
     #[arg(long, default_value = "5min")]
     outage: humantime::Duration,
@@ -102,7 +105,7 @@ struct Arguments {
 async fn main() -> Result<()> {
     let arguments = Arguments::parse();
     let Arguments { scenario, data, rate, nodes, outage, length, backlog, .. } = arguments;
-    let Arguments { cases, pipeline_nodes, nodes_per_machine, visit, .. } = arguments;
+    let Arguments { cases, pipeline_nodes, nodes_per_machine, link, visit, .. } = arguments;
     let is_wanted = |name: &str| cases.is_empty() || cases.iter().any(|part| name.contains(part));
     if let Some(cluster_file) = visit {
         return crowd::visit(&cluster_file).await;
@@ -113,8 +116,9 @@ async fn main() -> Result<()> {
     let bytes = |megabytes| data.unwrap_or(ByteSize::mb(megabytes)).as_u64();
     match scenario {
         Scenario::Failover => {
-            let layout = failover::Layout { nodes, pipeline_nodes, nodes_per_machine };
-            failover::run(layout, bytes(325), rate, length(3), is_wanted).await
+            let link_bytes = link.map(|link| link.as_u64());
+            let layout = failover::Layout { nodes, pipeline_nodes, nodes_per_machine, link_bytes };
+            failover::run(layout, bytes(325), arguments.rate, length(3), is_wanted).await
         }
         Scenario::Starvation => {
             starvation::run(few_nodes, bytes(100), rate, length(20), is_wanted).await

@@ -52,6 +52,16 @@ impl Network {
         self.keepers.iter().enumerate().map(namespace).collect()
     }
 
+    /// Caps what each machine can send in a second.
+    pub fn limit(&self, bytes: u64) -> Result<()> {
+        self.keepers.iter().try_for_each(|keeper| {
+            let tc = format!("nsenter --target {} --net tc", keeper.id());
+            run(&format!(
+                "{tc} qdisc add dev eth0 root tbf rate {bytes}bps burst 256kb latency 50ms"
+            ))
+        })
+    }
+
     pub fn hosts(&self) -> impl Iterator<Item = Host> {
         (0..self.keepers.len()).map(Host::Machine).chain([Host::Clients])
     }

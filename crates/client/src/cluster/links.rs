@@ -4,6 +4,7 @@
 //! proxy that has been asked something and says nothing at all is pinged, and only if that fails is
 //! it *cut off*. Requests then go to the other proxies or, failing those, through a relay, and its
 //! commits are in doubt. A wrong verdict costs those a retry, and ends with the first sign of life.
+//! It also doubles the patience, or where all machines are slow no request would get to its end.
 //! Relays, and resolvers that are asked for turns, are watched in the same way.
 
 use std::time::Duration;
@@ -17,6 +18,10 @@ const SILENCE_BEFORE_PING: Duration = Duration::from_millis(100);
 /// A ping may take this long, and a few of the server's usual latencies.
 const PING_PATIENCE: Duration = Duration::from_millis(250);
 const PING_LATENCIES: u32 = 4;
+/// A verdict was wrong if the proxy answers within so many patiences more.
+const WRONG_WITHIN_PATIENCES: u32 = 4;
+const PING_PATIENCE_MAX: Duration = Duration::from_secs(4);
+const WRONG_VERDICT_LASTS: Duration = Duration::from_secs(60);
 const REDIAL_DELAY: Duration = Duration::from_millis(200);
 
 impl Cluster {
@@ -29,28 +34,37 @@ impl Cluster {
     }
 
     async fn watch_link(&self, server: &Server) {
+        let runtime = self.runtime();
+        let (mut patience, mut last_verdict) = (PING_PATIENCE, runtime.now());
         loop {
             server.in_use().await;
-            if self.is_heard(server).await {
+            if runtime.now() - last_verdict > WRONG_VERDICT_LASTS {
+                patience = PING_PATIENCE;
+            }
+            if self.is_heard(server, patience).await {
                 continue;
             }
             probe("client: was cut off from a part of the pipeline");
+            last_verdict = runtime.now();
             server.set_cut_off(true);
             self.reroute();
             while server.peer.ping().await.is_err() {
-                self.runtime().sleep(REDIAL_DELAY).await;
+                runtime.sleep(REDIAL_DELAY).await;
+            }
+            if runtime.now() - last_verdict < patience * WRONG_WITHIN_PATIENCES {
+                patience = PING_PATIENCE_MAX.min(patience * 2);
             }
             server.set_cut_off(false);
             self.reroute();
         }
     }
 
-    async fn is_heard(&self, server: &Server) -> bool {
+    async fn is_heard(&self, server: &Server, patience: Duration) -> bool {
         let (runtime, peer) = (self.runtime(), &server.peer);
         let before = peer.signs_of_life();
         runtime.sleep(SILENCE_BEFORE_PING).await;
         if peer.signs_of_life() == before {
-            let patience = PING_PATIENCE + server.standing(runtime.now()).latency * PING_LATENCIES;
+            let patience = patience + server.standing(runtime.now()).latency * PING_LATENCIES;
             _ = runtime.patiently(patience, peer.ping()).await;
         }
         peer.signs_of_life() != before
