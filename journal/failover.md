@@ -22,8 +22,10 @@ With two nodes on each machine and three pipeline machines, as in [capacity.md](
 (81370ad, 11 cases) a kill cost 45 and 192 ms, and a partition 741 and 992 ms. At 32,000 (near 3cdbd19, 5 cases, six seconds each) the cores
 were saturated and the slowest save took 0.9 s without any fault. Partitions then cost 553 ms and 1.5 s, and a kill 46 ms and **1.4 s**.
 
-**We did not reproduce the backlog that never drained on separate machines.** Here the slowest save was never over 2.2 s, even
-before the changes below. Those machines were bound by their network, which loopback is not: see [scale.md](scale.md).
+**We did not reproduce the backlog that never drained on separate machines.** Those were bound by their network
+([scale.md](scale.md)), so we also capped each machine's link: `--nodes 30 --pipeline-nodes 6 --nodes-per-machine 2 --link 60MB`, on 8 cores,
+at 70% of its saturation of 8,300. Seven cases of five seconds, after the changes below and before b0fef2c, had gaps of at most 563 ms
+and a slowest save of 1.5 s. The code before those changes ran here only at 8,000 saves a second with no cap, where its slowest save took 2.2 s.
 
 ## What was wrong
 
