@@ -28,7 +28,7 @@ impl Shape {
     /// messages that one batch costs.
     fn for_size(nodes: usize) -> Self {
         let count = |nodes_for_each: usize, cap: usize| (nodes / nodes_for_each).clamp(1, cap);
-        Self { proxies: count(14, 24), resolvers: count(44, 8), teams: count(28, 16) }
+        Self { proxies: count(14, 24), resolvers: count(40, 8), teams: count(28, 16) }
     }
 
     /// As [`Self::for_size`], but a cluster keeps what it has until a quarter of its nodes are gone.
