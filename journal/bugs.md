@@ -255,3 +255,21 @@ is nothing in a third of them, and the audit compares every replica's digest wit
 
 Found by the simulator's famines: up to 47 recoveries in three minutes, and later a client that changed its route for ever.
 [starvation.md](starvation.md) has the causes and the fixes.
+
+## A thousand nodes elected controllers without end
+
+`crowd` on 16 cores had 260 elections in 18 s. After each, every node asked all five coordinators for the controller, with an
+8 KB record in each question and each answer. The coordinators waited in that crowd for longer than their 40 ms between tries,
+so they stood again. Now a record goes only to whoever lacks it, and the wait doubles with each contest in a row (46c102f).
+Starved of processors, the same cluster still has about two elections a second.
+
+## Losing two machines also cost a proxy
+
+Found on 15 machines, which stayed behind their load for 170 s through a run of partitions. The count of proxies followed the nodes
+that were up, so 26 of 30 meant one proxy for two. Reading the code showed three more ways to lose capacity just when it is needed:
+see [scale](scale.md#catching-up). All are fixed in b0fef2c.
+
+## Status showed half the commits
+
+It took the busiest resolver's count, which was right only while the last resolver saw every transaction for its fence key.
+Dealing those out broke it. An attempt now counts where its fence key is read, and status adds the counts up (b0fef2c).
