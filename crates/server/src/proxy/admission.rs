@@ -23,7 +23,7 @@ use ledgerline_rpc::Responder;
 use ledgerline_runtime::{Instant, Signal, probe, race};
 
 use super::{
-    Proxy,
+    Proxy, Queue,
     drag::Drag,
     read_version::Reader,
     refused,
@@ -142,12 +142,15 @@ impl Proxy {
     }
 
     /// An age is how far the watermark has moved since the read version, so an idle spell adds nothing.
+    /// Nor do slow batches: letting in less would not make a slow disk quicker.
     pub(super) fn observe_ages(&self, batch: &[Transaction]) {
-        let watermark = self.watermark.get().version;
+        let (watermark, slowness) =
+            (self.watermark.get().version, self.queue.read(Queue::slowness));
         let normal =
             batch.iter().filter(|t| t.priority == Priority::Normal && t.arrival().is_some());
-        let mut ages: Vec<_> =
-            normal.filter_map(|t| Some(watermark.time_since(t.attempt?.1))).collect();
+        let mut ages: Vec<_> = normal
+            .filter_map(|t| Some(watermark.time_since(t.attempt?.1).saturating_sub(slowness)))
+            .collect();
         let is_natural = !self.host.orders.read(|orders| orders.admission.is_crowded)
             && !self.lobby.valves.read(|[batch, _]| batch.is_taking_slack());
         self.lobby.drag.borrow_mut().observe(&mut ages, is_natural, self.host.runtime.now());

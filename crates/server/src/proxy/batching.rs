@@ -109,8 +109,7 @@ impl Proxy {
     /// If that makes batches slow, they wait until they hold as many commits as there are proxies.
     async fn gather(&self) {
         let proxies = self.generation.proxies.len();
-        let [before, last] = self.queue.read(|queue| queue.batch_times);
-        let slowness = before.min(last).saturating_sub(SLOW_BATCH);
+        let slowness = self.queue.read(Queue::slowness);
         let limit = GATHERING_MAX.min(slowness * (proxies / PROXIES_FOR_EACH_LINGER) as u32);
         if !limit.is_zero() {
             let batch_bytes = self.host.settings.batch_bytes;
@@ -123,6 +122,12 @@ impl Proxy {
 }
 
 impl Queue {
+    /// By how much the last two batches were both slow.
+    pub(super) fn slowness(&self) -> Duration {
+        let [before, last] = self.batch_times;
+        before.min(last).saturating_sub(SLOW_BATCH)
+    }
+
     fn has_room_in_flight(&self, batch_bytes: usize) -> bool {
         let stretch = self.usual_batch_time.div_duration_f32(QUICK_BATCH_MAX).max(1.0);
         let full_batches = (FULL_BATCHES_IN_FLIGHT as f32 * stretch) as usize;
