@@ -82,3 +82,56 @@ That scenario had replaced an earlier one, and had dropped its longer freezes an
 application. Both are back. Run once beside a build and other clusters, on a real disk, it had no error and passed its audit, but
 missed several figures: the slowest request with a replica behind took 57 ms, a replica that stuttered for a minute gave a p99 of
 185 ms, and the slow log took 2.8 s to replace, while the cluster was still working off the case before.
+
+A second reader found it still short of the first version and of its own claims: the freezes had no calm run to compare with, only
+saves were checked for errors there and nothing in the later cases, and any recovery passed for the slow log's replacement.
+`a38ce74` checks all that, and that the victim holds shards. The figures are printed, not asserted.
+
+One batch in which a teammate was slow too used to clear a slow log's record. We take that for the 2.8 s; now the record lasts
+while the log is late with half the batches (`73c1b50`). The valve also reopens from half of what the cluster last bore.
+With the first of those, on 8 cores and tmpfs (`--data 100MB --rate 2500 --length 10s`), all five troubles of one replica kept 99% or more,
+with a p99 of at most 1.02 times and a slowest request of 28 ms, and the slow log went in 0.9 s.
+
+## Why the overload's p99 lasted
+
+Our guess, one hot folder with a long line, was wrong. Counting in the resolver during a 20 s overload (5 nodes and the clients
+on 8 cores, tmpfs, `--backlog 500ms`) showed thousands of short lines, in which nearly every turn ran out.
+
+| | in lines | wait for a version at rest | turn | controller's backlog | goodput | p99 is normal in the |
+|---|---|---|---|---|---|---|
+| `a52771f` | 5,700 and rising | 400 to 1,150 ms | 190 to 580 ms | 0 to 560 ms | 99% | 4th second |
+| a batch wakes only the holders it concerns (`e60e16a`) | 1,100 and rising | 6 to 106 | 50 to 300 | 0 to 630 | 80% | 4th |
+| **and the valve steers by drag** (`06fa5ec`, 15 s) | **under 100** | 2 to 15 | 17 to 47 | about 0 | **104%** | **3rd**; 55 ms in the 2nd |
+
+- Every holder had its own stream of watermarks and was woken by every batch. That slowed the node with the resolver, which made
+  more conflicts, which made more holders. A retry could also hold its line while its read version waited at the valve.
+- With that gone the valve swung between shut and open, because its news is 0.3 s old. A proxy sees at once how old its commits' read
+  versions are. The excess over the usual, the *drag*, now trims the limit, aiming at 15 ms. We had rejected such a signal above,
+  since one slow client would slow everybody. It is a median, needs 160 commits a second, and counts only while a part is saturated.
+
+Not built: a second connection for holders, past the queues. A saturated event loop would still cost them a pass at each of seven hops.
+
+**On a disk that is itself saturated, the target is missed.** Two runs of 60 and 80 s, on the real disk while others were using it
+too, had a goodput of 66% and 93%, and stragglers 5 s afterwards. In the first, which was traced, appends took 35 to 50 ms even at half load,
+and drag took that for our own queue. Since then, what batches take beyond 10 ms is no drag.
+
+## Neighbours, again
+
+Quillbox at half its top rate, 8 cores, tmpfs, beside 5,000 clients of batch priority. Each row is one run.
+
+| | p99 | batch transactions a second |
+|---|---|---|
+| rounds of 8 read versions instead of 128, whose reads came as one lump | 1.43 times | 2,450 |
+| and a cut whenever drag holds the rate back | 1.02 | 700 |
+| instead, a cut if there is 2 ms of drag at a step, and a quicker rise (`06fa5ec`) | 2.2; about 1.4 | 3,100; 11,900 |
+| instead, a cut for 2.5 ms at any moment | about 1.3 | 2,900 |
+| **the third, and easing off from 0.7 ms** (`8bbb0e9`) | **about 1.15** | **14,300** |
+
+"About" is by eye, from the p99 of each second of `bench quillbox` beside `bench mix --batch`.
+
+**A 10 MB transaction still holds everybody up for 60 to 280 ms.** On an idle cluster it takes 40 ms to commit, and about 200 ms of
+processor in all: copies, checksums and fresh pages, in the event loops of the proxy, the logs and storage, one after another. No one
+of them is worth much. The cure is to send it ahead in pieces and commit it by reference, which touches recovery, trimming and shard
+copies, and is not built. We only made it rarer: beyond 2 MB, each megabyte earns the others half a second of rest. That took p99
+from 15 and 14 times to **4.5 and 6.1**, with 99% of the throughput, and the large writer from three commits a second to one in four. A p99
+that does not show it at all would need about 13 s between them.

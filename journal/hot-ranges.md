@@ -43,7 +43,7 @@ turn it has newcomers refused. The stragglers were then gone after 3 s.
 now back off (`46b0074`). In an overloaded `bench queue` that took pops from 4.7 attempts to 3.8, and the
 p99 of head reads 3 s after the overload from 27 ms to 6 ms (one run each).
 
-## Where it stands
+## The first results
 
 `cargo bench -p ledgerline-cli --bench scenarios -- hot --length 4s`, 5 nodes.
 
@@ -58,8 +58,7 @@ p99 of head reads 3 s after the overload from 27 ms to 6 ms (one run each).
 
 **The rate misses its target on a real disk.** Through the C API, one run on tmpfs gave 513 a second with 2.00
 attempts, against 907 for the Rust client just after it. A round is a dozen hops through event loops that
-are busy with the others, and a sync. Not built: giving the turn before the winner is durable, and letting
-storage park the read. It saves one hop, but hands out a version that may never be committed.
+are busy with the others, and a sync.
 
 ## Again, after the changes for scale
 
@@ -69,3 +68,57 @@ its usual value beside the counter and **1.42** beside the page. Atomic add kept
 
 Queues, ten minutes of `bench queue --rate 4000` there: the median read of the head went from 3.20 to 3.35 ms and the
 empty poll from 3.28 to 3.41. The same command had collapsed on an overloaded machine before there were turns.
+
+## Shortening the round
+
+All runs here: 5 nodes and the clients on 8 cores, one real disk, 500 clients, 3 or 4 s each, beside other people's builds and
+clusters. The same binary gave from 620 to 1,025 a second as a sync took from 0.54 to 0.31 ms, so only neighbouring runs compare.
+
+The stage metrics said that the append was two thirds of a round, and took two syncs: the holder's batch always found the logs
+writing a batch of bystanders, or of the newcomer who was about to lose.
+
+| | commit | counter | page | C API, counter |
+|---|---|---|---|---|
+| before | `a52771f` | 507 | 559 | 405 |
+| a new segment is zeroed ahead, so that a sync does not grow the file (0.42 to 0.26 ms for three at once) | `9f6a6ec` | 532 | 732 | 418 |
+| and no batch goes between one holder's and the next's | `e60e16a` | 969 | 1,025 | 445 |
+
+The C API's naps were its whole deficit. They went for other reasons (`eb4c298`). Then we put timestamps on every step, in µs from
+the holder's commit reaching the proxy:
+
+| batch | checked | at the last log | synced | at the proxy | turn sent | at the client | commit sent | at the proxy |
+|---|---|---|---|---|---|---|---|---|
+| 37 | 128 | 264 | 782 | 871 | 1,006 | 1,139 | 1,307 | 1,384 |
+
+| alternating runs | Rust | C API |
+|---|---|---|
+| the turn comes once its version is committed | 761, 760, 649 | 687, 600, 715 |
+| **it comes early, and the read waits at storage** (`ff8c4a6`) | **830, 818, 775** | **724, 642, 776** |
+
+The early version may never be committed. `client/src/cluster/turns.rs` says why reads can use it all the same, and why the bare
+number must be kept from the application and from a commit. The mutant `read-early-turn-shown` drops the first of those, and fails
+within 21 seeds. A turn comes early only if somebody is behind it and commits take under 3 ms, since a longer wait would be hedged.
+
+**A loser** (in `ff8c4a6`, removed by `096461e`). The holder seemed to be queueing behind the answers to 32 bystanders at every
+step, so we held those back until the next holder's batch was with the logs. That gave 682 and 745 against 656 and 681, and through
+the C API 609 and 611 against 616 and 662. The steps stayed at 70 to 85 µs each: that is an idle core waking up, not a queue.
+
+Not built:
+- **Letting the next in line read the winner's writes before they are durable**, as Morty does. It is the only way to fit several
+  commits in one sync, and an attempt could then see a state that never was.
+- **Polling instead of sleeping** while there is a line. We reckon on a sixth of the round, for four cores.
+- **Sending the value with the turn.** It saves a hop for one key, nothing for a scan, and makes a promise rest on the resolver.
+
+## Where it stands
+
+At about `98550a5`, on the same busy machine, `scenarios hot --length 4s` and `bench hot --clients 500 --client-lib`, one run:
+
+| | target | counter | page |
+|---|---|---|---|
+| hot commits a second | 750 | 847 | **748** |
+| through the C API | 750 | 772 | **616** |
+| attempts; p99 over p50 | 2.5; 3 | 2.00; 1.04 | 2.00; 1.19 |
+| others' throughput and p99, at 50,000 a second | 95%; 1.25 | 100%; 0.84 | 100%; 1.14 |
+
+An earlier run had a p99 of 1.26 times beside the counter. Atomic add kept 99.5% in one run and **94.2%** in the other. It is now measured in
+alternating half seconds of one run, and a profile with 30% adds shows no cost of their own, so we take the spread for noise.
