@@ -22,6 +22,9 @@ loses over a quarter of its time loses its roles, if others lose under a twentie
 | all stopped for two thirds of the time | 0, 3, 3, 2 recoveries; 30% | 1, 1, 0, 1; 40% |
 | all at the lowest priority, beside 32 busy loops | 2 recoveries; 3% | 1; 2% |
 
+A later run of all nine cases, with the finished design, was no better where all nodes starve: 2, 2, 1, 0 recoveries for the third row, and
+1, 0, 0, 0 with **22%** for the fourth. Each case with one starved node had at most one recovery, and kept 98% or more.
+
 The last row shows that goodput under starvation is mostly the processor's share, and not the recoveries' doing. That is our best
 guess for the 21% too. Five nodes and their clients on two cores, offered three times their top rate for 40 s, had no recovery.
 
