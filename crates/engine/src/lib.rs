@@ -124,6 +124,16 @@ pub trait Engine {
         visit: Visitor,
     ) -> Result<Cached<()>>;
 
+    /// A forward [`Self::scan_cached`] that pushes each row to `rows`, which some engines do faster.
+    fn copy_cached(
+        &self,
+        range: Range<&[u8]>,
+        rows: &mut Rows,
+        limit: Limit,
+    ) -> Result<Cached<()>> {
+        self.scan_cached(range, Direction::Forward, &mut |key, value| rows.push(key, value, limit))
+    }
+
     fn scan(&self, range: Range<&[u8]>, direction: Direction, limit: Limit) -> Pending<Rows>;
 
     /// Applies `batch` and replaces the metadata, atomically. After this or `make_durable` has

@@ -13,13 +13,14 @@
 //! A read that finds no page goes to the engine, and does not wait for the fill that it may cause.
 
 mod absorb;
+mod index;
 mod page;
 mod pages;
 #[cfg(test)]
 mod tests;
 
 use std::cell::{Cell, RefCell};
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -30,7 +31,7 @@ use ledgerline_engine::{
 use ledgerline_protocol::key_after;
 use ledgerline_runtime::{Signal, probe};
 
-use self::page::Draft;
+use self::page::{Draft, Page};
 use self::pages::Pages;
 use super::window::Key;
 
@@ -94,6 +95,31 @@ impl Shared {
 
     fn count_read(&self) {
         self.reads_since_fill.update(|count| count.saturating_add(1));
+    }
+
+    /// Has `read` go through the pages from the near end of `range`. If it comes to a hole and wants
+    /// more, returns the rest of the range.
+    fn read_pages<'a>(
+        &self,
+        pages: &'a Pages,
+        mut range: Range<&'a [u8]>,
+        direction: Direction,
+        mut read: impl FnMut(&[u8], &Page, Range<&[u8]>) -> ControlFlow<()>,
+    ) -> Option<Range<&'a [u8]>> {
+        self.count_read();
+        for (begin, page) in pages.run(range.clone(), direction) {
+            page.is_used.set(true);
+            read(begin, page, range.clone()).continue_value()?;
+            match direction {
+                Direction::Forward => range.start = &page.end,
+                Direction::Reverse => range.end = begin,
+            }
+        }
+        if range.is_empty() {
+            return None;
+        }
+        self.on_miss(if direction == Direction::Forward { range.start } else { range.end });
+        Some(range)
     }
 
     fn on_miss(&self, key: &[u8]) {
@@ -185,24 +211,29 @@ impl Engine for Cache {
         direction: Direction,
         visit: Visitor,
     ) -> Result<Cached<()>> {
-        self.0.count_read();
+        let read = |begin: &[u8], page: &Page, range: Range<&[u8]>| {
+            page.visit(begin, range, direction, visit)
+        };
         let pages = self.0.pages.borrow();
-        let mut range: Range<&[u8]> = range;
-        for (begin, page) in pages.run(range.clone(), direction) {
-            page.is_used.set(true);
-            if page.visit(begin, range.clone(), direction, visit).is_break() {
-                return Ok(Cached::Hit(()));
-            }
-            match direction {
-                Direction::Forward => range.start = &page.end,
-                Direction::Reverse => range.end = begin,
-            }
+        match self.0.read_pages(&pages, range, direction, read) {
+            Some(rest) => self.0.engine.scan_cached(rest, direction, visit),
+            None => Ok(Cached::Hit(())),
         }
-        if range.is_empty() {
-            return Ok(Cached::Hit(()));
+    }
+
+    fn copy_cached(
+        &self,
+        range: Range<&[u8]>,
+        rows: &mut Rows,
+        limit: Limit,
+    ) -> Result<Cached<()>> {
+        let read =
+            |begin: &[u8], page: &Page, range: Range<&[u8]>| page.copy(begin, range, rows, limit);
+        let pages = self.0.pages.borrow();
+        match self.0.read_pages(&pages, range, Direction::Forward, read) {
+            Some(rest) => self.0.engine.copy_cached(rest, rows, limit),
+            None => Ok(Cached::Hit(())),
         }
-        self.0.on_miss(if direction == Direction::Forward { range.start } else { range.end });
-        self.0.engine.scan_cached(range, direction, visit)
     }
 
     fn scan(&self, range: Range<&[u8]>, direction: Direction, limit: Limit) -> Pending<Rows> {

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::cell::Cell;
 use std::ops::{ControlFlow, Range};
 
-use ledgerline_engine::{Direction, Visitor};
+use ledgerline_engine::{Direction, Limit, Rows, Visitor};
 
 use crate::storage::heads;
 use crate::storage::window::Key;
@@ -121,11 +121,33 @@ impl Page {
         direction: Direction,
         visit: Visitor,
     ) -> ControlFlow<()> {
+        let mut indexes = self.indexes(begin, range);
         let visit = |index| visit(self.key(index), self.value(index));
         match direction {
-            Direction::Forward => self.indexes(begin, range).try_for_each(visit),
-            Direction::Reverse => self.indexes(begin, range).rev().try_for_each(visit),
+            Direction::Forward => indexes.try_for_each(visit),
+            Direction::Reverse => indexes.rev().try_for_each(visit),
         }
+    }
+
+    /// Like a forward visit that pushes each row to `rows`, but in one copy if no value is large.
+    pub fn copy(
+        &self,
+        begin: &[u8],
+        range: Range<&[u8]>,
+        rows: &mut Rows,
+        limit: Limit,
+    ) -> ControlFlow<()> {
+        if !self.large.is_empty() {
+            let push = &mut |key: &[u8], value: &[u8]| rows.push(key, value, limit);
+            return self.visit(begin, range, Direction::Forward, push);
+        }
+        let own = self.rows.get(self.indexes(begin, range)).unwrap_or_default();
+        let Some(first) = own.first() else { return ControlFlow::Continue(()) };
+        let lengths = own.iter().map(|row| match row.value {
+            Place::Packed { bytes } => (row.key_bytes as usize, bytes.into()),
+            Place::Large { .. } => unreachable!("the page has no large value"),
+        });
+        rows.push_packed(&self.packed[first.start as usize..], lengths, limit)
     }
 
     /// The rows, for the pages that replace this one.

@@ -2,13 +2,12 @@
 //!
 //! Pages are disjoint. One is never changed: it is replaced by new ones over the same range.
 
-use std::collections::BTreeMap;
-use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::ops::Range;
 
 use ledgerline_engine::{Change, Direction, KEY_END};
 use ledgerline_runtime::probe;
 
+use super::index::Index;
 use super::page::{BYTES_MAX, Draft, Page, ROWS_MAX};
 use crate::storage::window::Key;
 
@@ -17,7 +16,7 @@ const SPARED_MAX: usize = 64;
 
 pub struct Pages {
     /// By their first key.
-    map: BTreeMap<Key, Box<Page>>,
+    map: Index<Box<Page>>,
     bytes: usize,
     budget_bytes: usize,
     /// Eviction goes round the keys, and has come this far.
@@ -26,7 +25,7 @@ pub struct Pages {
 
 impl Pages {
     pub fn new(budget_bytes: usize) -> Self {
-        Self { map: BTreeMap::new(), bytes: 0, budget_bytes, hand: Key::new() }
+        Self { map: Index::default(), bytes: 0, budget_bytes, hand: Key::new() }
     }
 
     pub fn forget_all(&mut self) {
@@ -39,13 +38,13 @@ impl Pages {
 
     /// The page that holds `key`, with its first key.
     pub fn at(&self, key: &[u8]) -> Option<(&Key, &Page)> {
-        let (begin, page) = self.map.range::<[u8], _>((Unbounded, Included(key))).next_back()?;
+        let (begin, page) = self.map.up_to(key)?;
         (key < &page.end[..]).then_some((begin, page))
     }
 
     /// The page that holds the keys just below `key`.
     pub fn below(&self, key: &[u8]) -> Option<(&Key, &Page)> {
-        let (begin, page) = self.map.range::<[u8], _>((Unbounded, Excluded(key))).next_back()?;
+        let (begin, page) = self.map.before(key)?;
         (key <= &page.end[..]).then_some((begin, page))
     }
 
@@ -69,14 +68,14 @@ impl Pages {
 
     /// The hole between two pages that holds `key`, or ends at it.
     pub fn hole_touching(&self, key: &[u8]) -> Option<Range<Key>> {
-        let before = self.map.range::<[u8], _>((Unbounded, Excluded(key))).next_back();
+        let before = self.map.before(key);
         let (begin, end) = (before.map_or(&[][..], |(_, page)| &page.end), self.next_begin(key));
         (begin <= key && begin < end).then(|| Key::from_slice(begin)..Key::from_slice(end))
     }
 
     /// Where the first page at or after `key` begins.
     pub fn next_begin(&self, key: &[u8]) -> &[u8] {
-        let next = self.map.range::<[u8], _>((Included(key), Unbounded)).next();
+        let next = self.map.from(key).next();
         next.map_or(KEY_END, |(begin, _)| begin)
     }
 
@@ -143,9 +142,9 @@ impl Pages {
     fn evict(&mut self) {
         while self.bytes > self.budget_bytes {
             probe("storage: evicted a page from the cache");
-            let ahead = self.map.range::<Key, _>(&self.hand..).chain(&self.map);
-            let mut ahead = ahead.cycle().enumerate();
-            let unused = ahead.find(|(n, (_, page))| *n == SPARED_MAX || !page.is_used.take());
+            let ahead = self.map.from(&self.hand).chain(self.map.from(&[])).cycle();
+            let unused =
+                ahead.enumerate().find(|(n, (_, page))| *n == SPARED_MAX || !page.is_used.take());
             let (_, (begin, _)) = unused.expect("there is a page");
             self.hand = begin.clone();
             self.take(&self.hand.clone());
@@ -154,7 +153,7 @@ impl Pages {
 
     fn put(&mut self, begin: &[u8], page: Page) {
         self.bytes += page.bytes();
-        self.map.insert(Key::from_slice(begin), Box::new(page));
+        self.map.insert(begin, Box::new(page));
     }
 
     fn take(&mut self, begin: &[u8]) -> Box<Page> {

@@ -5,7 +5,7 @@
 
 use std::ops::{ControlFlow, Range};
 
-use ledgerline_engine::{Cached, Direction, Engine, Limit, Result, Rows, Visitor};
+use ledgerline_engine::{Cached, Direction, Engine, Limit, Result, Rows};
 use ledgerline_protocol::Version;
 use smallvec::SmallVec;
 
@@ -38,8 +38,8 @@ pub enum Progress {
     Cold,
 }
 
-/// Visits the engine's rows in a range.
-type Base<'a> = &'a mut dyn FnMut(Range<&[u8]>, Visitor) -> Result<Cached<()>>;
+/// Hands the engine's rows in a range to a merge.
+type Base<'a> = &'a mut dyn FnMut(Range<&[u8]>, &mut Merge) -> Result<Cached<()>>;
 
 impl Scan {
     pub fn new(range: Range<&[u8]>, direction: Direction, version: Version, limit: Limit) -> Self {
@@ -80,9 +80,17 @@ impl Scan {
         rows: &mut Rows,
     ) -> Result<Progress> {
         let Self { direction, skips_caches, .. } = *self;
-        let base: Base = &mut |range, visit| match skips_caches {
-            true => Ok(Cached::Cold),
-            false => engine.scan_cached(range, direction, visit),
+        let base: Base = &mut |range, merge| {
+            if skips_caches {
+                return Ok(Cached::Cold);
+            }
+            if direction == Direction::Reverse || !merge.is_transparent() {
+                let visit = &mut |key: &[u8], value: &[u8]| merge.on_engine_row(key, value);
+                return engine.scan_cached(range, direction, visit);
+            }
+            let cached = engine.copy_cached(range, merge.rows, merge.scan.limit);
+            merge.stopped = merge.rows.is_limited();
+            cached
         };
         self.run_over(window, base, rows)
     }
@@ -105,15 +113,16 @@ impl Scan {
         }
         let covered = self.rest.clone();
         let mut fetched = fetched.iter().peekable();
-        let base: Base = &mut |range, visit| {
+        let base: Base = &mut |range, merge| {
             let is_passed = |key: &[u8]| {
                 if direction == Direction::Forward { key < range.start } else { key >= range.end }
             };
             while fetched.next_if(|(key, _)| is_passed(key)).is_some() {}
             while fetched
                 .next_if(|(key, _)| range.contains(key))
-                .is_some_and(|(key, value)| visit(key, value).is_continue())
-            {}
+                .is_some_and(|(key, value)| merge.on_engine_row(key, value).is_continue())
+            {
+            }
             Ok(Cached::Hit(()))
         };
         let progress = self.run_over(window, base, rows)?;
@@ -147,10 +156,7 @@ impl Scan {
         while ahead.start < ahead.end {
             let mut merge = Merge { scan: self, cursors: SmallVec::new(), rows, stopped: false };
             let (piece, reaches_engine) = merge.open(window, ahead.clone());
-            if reaches_engine
-                && base(piece.clone(), &mut |key, value| merge.on_engine_row(key, value))?
-                    == Cached::Cold
-            {
+            if reaches_engine && base(piece.clone(), &mut merge)? == Cached::Cold {
                 drop(merge);
                 self.pass(rows);
                 // Leave out of the slow read what is known to be hidden.
@@ -253,6 +259,11 @@ impl<'w> Merge<'_, 'w> {
             }
         }
         (piece, hiding == 0)
+    }
+
+    /// Whether the engine's rows would all be emitted as they are, with nothing else to note.
+    fn is_transparent(&self) -> bool {
+        self.cursors.is_empty() && self.scan.wasted == 0
     }
 
     fn on_engine_row(&mut self, key: &[u8], value: &[u8]) -> ControlFlow<()> {
