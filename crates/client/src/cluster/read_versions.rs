@@ -36,6 +36,8 @@ use crate::{Error, Result, error::Setback};
 /// A round waits for the one before it, which makes rounds grow with the load. But it waits no
 /// longer than this, or a distant cluster would cost two round trips.
 const GATHERING_MAX: Duration = Duration::from_millis(3);
+/// How long a busy client gathers transactions after an answer, before it asks again.
+const REST: Duration = Duration::from_millis(2);
 const CROWD_TRANSACTIONS: usize = 3;
 const ROUNDS_IN_FLIGHT_MAX: usize = 8;
 /// With this many reads unanswered, more transactions would only queue behind them and grow old.
@@ -178,7 +180,7 @@ impl Cluster {
     pub(super) async fn serve_rounds(&self, priority: Priority) {
         let unsent = &self.read_versions.unsent[priority as usize];
         let mut in_flight = FuturesUnordered::new();
-        let mut pacer = Pacer::new(GetReadVersion::REST, CROWD_TRANSACTIONS);
+        let mut pacer = Pacer::new(REST, CROWD_TRANSACTIONS);
         loop {
             let ready = async {
                 unsent.wait_until(|rounds| !rounds.is_empty()).await;

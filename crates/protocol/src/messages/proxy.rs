@@ -42,8 +42,6 @@ pub struct GetReadVersion {
 impl GetReadVersion {
     /// Transactions are admitted a request at a time, so requests must stay small.
     pub const TRANSACTIONS_MAX: u32 = 128;
-    /// How long a busy client gathers transactions after an answer, before it asks again.
-    pub const REST: Duration = Duration::from_millis(2);
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -23,9 +23,8 @@ use ledgerline_runtime::{Instant, Pacer};
 
 use super::{Failed, Proxy, commit::log_result};
 
-/// A busy proxy rests a little longer than its clients do, so that they all make the next round,
-/// and then wake each storage server once between them.
-const REST_MARGIN: Duration = Duration::from_micros(300);
+/// How long a busy proxy gathers requests between rounds. Busy clients gather for longer themselves.
+const REST: Duration = Duration::from_micros(500);
 const CROWD_REQUESTS: usize = 2;
 /// A proxy is quiet while transactions begin this far apart on average, give or take a burst.
 const QUIET_GAP: Duration = Duration::from_millis(1);
@@ -57,7 +56,7 @@ impl Proxy {
     /// Runs one round at a time, so the more requests there are, the more each round serves.
     pub(super) async fn serve_read_versions(&self) -> Result<Infallible, Failed> {
         let (runtime, metrics) = (&self.host.runtime, &self.host.metrics);
-        let mut pacer = Pacer::new(GetReadVersion::REST + REST_MARGIN, CROWD_REQUESTS);
+        let mut pacer = Pacer::new(REST, CROWD_REQUESTS);
         loop {
             self.readers.wait_until(|readers| !readers.is_empty()).await;
             // They stay in the list meanwhile, so that a proxy that fails can tell them.
