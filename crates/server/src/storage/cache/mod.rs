@@ -108,6 +108,7 @@ impl Shared {
     ) -> Option<Range<&'a [u8]>> {
         self.count_read();
         for (begin, page) in pages.run(range.clone(), direction) {
+            page.warm();
             page.is_used.set(true);
             read(begin, page, range.clone()).continue_value()?;
             match direction {
@@ -193,6 +194,7 @@ impl Engine for Cache {
     fn get_cached(&self, key: &[u8], value: &mut Vec<u8>) -> Result<Cached<bool>> {
         self.0.count_read();
         if let Some((_, page)) = self.0.pages.borrow().at(key) {
+            page.warm();
             page.is_used.set(true);
             let found = page.search(key).map(|index| value.extend_from_slice(page.value(index)));
             return Ok(Cached::Hit(found.is_ok()));

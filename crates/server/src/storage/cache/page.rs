@@ -16,6 +16,7 @@ const PACKED_VALUE_BYTES_MAX: usize = if cfg!(test) { 4 } else { 256 };
 /// What a page costs in its owner's map, and a large value in the allocator.
 const PAGE_OVERHEAD_BYTES: usize = 96;
 const VALUE_OVERHEAD_BYTES: usize = 48;
+const LINE_BYTES: usize = 64;
 
 /// A row on its way into a page.
 pub type Draft<'a> = (&'a [u8], Cow<'a, [u8]>);
@@ -90,6 +91,15 @@ impl Page {
     /// Roughly the memory that it takes.
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    /// Asks for all the lines of the page's tables at once, which a search would wait for in turn.
+    pub fn warm(&self) {
+        let heads = self.heads.iter().step_by(LINE_BYTES / size_of::<u64>()).copied();
+        let rows = self.rows.iter().step_by(LINE_BYTES / size_of::<Row>());
+        let prefix = self.packed.first().copied().map(u64::from);
+        let touched = heads.chain(rows.map(|row| row.start.into())).chain(prefix);
+        std::hint::black_box(touched.fold(0, |all, part| all ^ part));
     }
 
     pub fn search(&self, key: &[u8]) -> Result<usize, usize> {
