@@ -100,3 +100,4 @@ In the staged test the pause is under 550 ms of virtual time, once, and the comm
 On real sockets, with one client's packets to the proxy's port dropped for 7 s at 1,000 saves a second, the longest gap in commits
 was 452 ms. But a few saves still took 3.9 s: the pause bred conflicts, and their losers waited for turns at the resolver, behind
 the same broken link. Resolvers' links are now watched too, and a loser who is cut off backs off instead.
+The same run then had a gap of 427 ms, and its slowest save took 727.

@@ -47,7 +47,7 @@ The last row has the best median, but its pipeline nodes used 1.5 cores at the l
 
 **That was wrong.** A run beside FoundationDB, with six threads, showed our sync at 3.7 ms against its 1.5 at only 1,000 saves a second.
 Clients that were too light to rest still sat out the proxy's rest, as before; and thousands of light clients are what Quillbox has.
-Busy clients also seemed to miss their round often. So the proxy now rests 0.5 ms. With link-time optimisation, and six threads:
+Busy clients also seemed to miss their round often. So the proxy now rests 0.5 ms (f34feea). With link-time optimisation, and six threads:
 
 | sync p50 in ms, and client ms a save | 1,000 saves/s | 4,000 | 16,000 | pipeline's cores at 4,000 |
 |---|---|---|---|---|

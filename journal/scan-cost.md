@@ -13,6 +13,8 @@ cache line after another. Copying rows one by one, through two dynamic calls eac
 
 ## Three changes
 
+The first two are 16f67fe, and the third is cd8fa6c.
+
 - **The index** has a short list of first keys, over groups that are searched by their heads.
 - **A forward scan that has nothing to merge** copies a page's rows in one piece.
 - **A page's tables are fetched at once**, before the search needs them in turn.
