@@ -46,7 +46,18 @@ expected to save a fifth.
 
 It saved nothing, and was removed. My reading is that the cost is cache misses and not comparisons: a save's
 keys share a prefix, so after its first lookup the rest find their nodes cached, whereas the table
-misses on each. A tree with smaller, prefix-compressed nodes is the next thing to try.
+misses on each.
+
+**A tree of our own** (`35abafd`) has 32 keys in a node, and compares eight bytes of each, after their shared prefix, as a number.
+I expected a third of the cost. Alone it gained nothing that we could tell from noise: the event loop took 26.3, 31.3 and 30.1 µs
+against 30.9, 28.0 and 28.5. On a cluster, searching still took about 20 µs a save on each server, and half of that was the
+*first* touch of each node. A miss costs 170 to 270 ns on this machine, and the values that stream through a server push even the
+upper levels out of its cache. We kept the tree, because it counts its memory exactly, descends once for a scan instead of twice,
+and shares its search with [the cache](storage-cache.md). What should help is to search for all of a batch's keys level by level,
+so that their misses overlap. By the profile that is worth 3% of the cluster's CPU, and we have not built it.
+
+One surprise: `memcmp` against the empty first key of the first shard took a third of all `memcmp` time in the benchmark. An empty
+slice points nowhere, and we believe that the processor takes a slow path to suppress the fault of a masked load from there.
 
 ## Stalls
 
@@ -55,7 +66,7 @@ I blamed the doubling of one long vector and the freeing of a segment, and made 
 (`38c2097`). The longest turns stayed. Most of them come while the heap grows and take 5 to 7 ms, which
 points to this virtual machine backing a fresh huge page. Without huge pages, the CPU cost rose by
 up to a quarter and the stalls were longer. `MIMALLOC_PURGE_DELAY=-1` removed most of those after the warm-up in one run
-but not in two others, and on a cluster it cost 130 MB a node and p99 was worse. This is still open.
+but not in two others, and on a cluster it cost 130 MB a node and p99 was worse. [event-loop-stalls.md](event-loop-stalls.md) has the cure.
 
 ## Queues
 

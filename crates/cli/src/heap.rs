@@ -15,48 +15,51 @@ use tokio::task::spawn_blocking;
 
 use crate::resources::resident_bytes;
 
-const LOOK_EVERY: Duration = Duration::from_secs(1);
+const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// A node works if it takes more than this share of a core.
-const WORKING: f64 = 0.1;
-/// It rests once it has not worked for so many looks.
-const LOOKS_UNTIL_REST: u32 = 3;
+const WORKING: f64 = 0.15;
+/// It stays ready for ten times as long as it has worked, since getting ready again is slow.
+const READY_FOR_EACH_LOOK: u32 = 10;
+const READY_LOOKS_MAX: u32 = 240;
+/// At rest, it gives back what it has freed once in so many looks.
+const RESTING_LOOKS: u32 = 12;
 
 /// The allocator would give nothing back even when told to, if its own delay were endless.
 const PURGE_DELAY: Duration = Duration::from_hours(24);
 /// Just under the unit in which the allocator takes on fresh memory.
 const CHUNK_BYTES: usize = 31 << 20;
 const TOUCH_EVERY_BYTES: usize = 1 << 20;
-const TOUCHES_IN_A_LOOK: u32 = 10;
+const TOUCHES_IN_A_LOOK: u32 = 2;
 /// Shares of the budget: no more is touched above the first, and all is given back above the second.
 const ROOMY: f64 = 0.6;
 const TIGHT: f64 = 0.8;
 
 pub async fn follow_load(runtime: Runtime, budget_bytes: u64) {
-    mimalloc::option_set(mi_option_purge_delay, PURGE_DELAY.as_millis() as _);
-    let (mut cpu, mut quiet_looks, mut is_growing) = (runtime.usage().cpu, 0, false);
+    keep_freed_memory();
+    let (mut cpu, mut looks_until_rest, mut is_roomy) = (runtime.usage().cpu, RESTING_LOOKS, false);
     loop {
-        if is_growing {
+        if is_roomy {
             for _ in 0..TOUCHES_IN_A_LOOK {
-                _ = tokio::join!(
-                    spawn_blocking(touch_ahead),
-                    runtime.sleep(LOOK_EVERY / TOUCHES_IN_A_LOOK)
-                );
+                let pause = runtime.sleep(LOOK_EVERY / TOUCHES_IN_A_LOOK);
+                _ = tokio::join!(spawn_blocking(touch_ahead), pause);
             }
         } else {
             runtime.sleep(LOOK_EVERY).await;
         }
         let before = std::mem::replace(&mut cpu, runtime.usage().cpu);
-        let is_working = cpu.saturating_sub(before) > LOOK_EVERY.mul_f64(WORKING);
-        quiet_looks = if is_working { 0 } else { (quiet_looks + 1) % LOOKS_UNTIL_REST };
-        let resident = is_working.then(resident_bytes).flatten().unwrap_or(budget_bytes);
-        let share = |more: usize| (resident as f64 + more as f64) / budget_bytes as f64;
-        is_growing = share(2 * CHUNK_BYTES) < ROOMY;
-        if is_working {
+        if cpu.saturating_sub(before) > LOOK_EVERY.mul_f64(WORKING) {
+            looks_until_rest = READY_LOOKS_MAX.min(looks_until_rest + READY_FOR_EACH_LOOK);
             use_huge_pages(true);
-            if share(0) > TIGHT {
+            let resident = resident_bytes().unwrap_or(budget_bytes) as f64;
+            is_roomy = resident + 2.0 * (CHUNK_BYTES as f64) < ROOMY * budget_bytes as f64;
+            if resident > TIGHT * budget_bytes as f64 {
                 _ = spawn_blocking(|| mimalloc::collect(true)).await;
             }
-        } else if quiet_looks == 0 {
+            continue;
+        }
+        (is_roomy, looks_until_rest) = (false, looks_until_rest - 1);
+        if looks_until_rest == 0 {
+            looks_until_rest = RESTING_LOOKS;
             use_huge_pages(false);
             mimalloc::collect(true);
         }
@@ -71,6 +74,10 @@ fn touch_ahead() {
             std::hint::black_box(byte.write(0));
         }
     }
+}
+
+pub fn keep_freed_memory() {
+    mimalloc::option_set(mi_option_purge_delay, PURGE_DELAY.as_millis() as _);
 }
 
 /// For memory that is touched from now on. A kernel that refuses costs only memory or speed.

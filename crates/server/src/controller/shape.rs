@@ -15,6 +15,8 @@ const LOAD_HIGH: f32 = 0.85;
 const LOAD_LOW: f32 = 0.3;
 /// What a change aims for.
 const LOAD_WANTED: f32 = 0.6;
+/// A lone proxy shares its node with the sequencer and the resolver, so it is full sooner.
+const NODES_FOR_TWO_PROXIES: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Shape {
@@ -28,7 +30,8 @@ impl Shape {
     /// messages that one batch costs.
     fn for_size(nodes: usize) -> Self {
         let count = |nodes_for_each: usize, cap: usize| (nodes / nodes_for_each).clamp(1, cap);
-        Self { proxies: count(14, 24), resolvers: count(40, 8), teams: count(28, 16) }
+        let proxies = count(14, 24).max(if nodes >= NODES_FOR_TWO_PROXIES { 2 } else { 1 });
+        Self { proxies, resolvers: count(40, 8), teams: count(28, 16) }
     }
 
     /// As [`Self::for_size`], but a cluster keeps what it has until a quarter of its nodes are gone.

@@ -192,7 +192,7 @@ fn a_cluster_that_loses_two_machines_keeps_its_proxies() {
     let generation = Some(Generation { sequencer, proxies, resolvers, logs });
     let record = Record { generation, ..record(Configuration::default()) };
     let proxies_with = |nodes| Shape::wanted(&roster(nodes, 15), &record).proxies;
-    assert_eq!([30, 26, 20].map(proxies_with), [2, 2, 1]);
+    assert_eq!([30, 26, 14, 11].map(proxies_with), [2, 2, 2, 1]);
 }
 
 #[test]

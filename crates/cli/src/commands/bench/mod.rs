@@ -175,6 +175,8 @@ struct Options {
 
 impl Bench {
     pub async fn run(self) -> Result<()> {
+        // The load generator's own stalls would count against the store.
+        crate::heap::keep_freed_memory();
         let seed = rand::random();
         match self.job {
             Job::Quillbox { size, options } => {
