@@ -10,11 +10,17 @@ const MIB: usize = 1 << 20;
 /// High enough that all the cached blocks of a deleted file make room for live ones at once.
 const UNCACHE_AGGRESSIVENESS: u32 = 300;
 const WRITEBACK_BYTES: u64 = 256 << 10;
+const READAHEAD_BYTES: usize = 512 << 10;
+/// A read from the disk costs nearly as much for a quarter of this, and the index would be four
+/// times as large.
+const BLOCK_BYTES: usize = 16 << 10;
+/// Against the usual ten, rows are rewritten less often, for a tenth more disk.
+const LEVEL_GROWTH: f64 = 6.0;
 
 /// Options that keep the block cache and the memtables within about `memory_bytes`.
 pub(super) fn options(memory_bytes: usize) -> Options {
     let memtable_bytes = (memory_bytes / 8).clamp(MIB, 256 * MIB);
-    let mut options = Options::default();
+    let mut options = compressing();
     options.create_if_missing(true);
     // The rest is for two memtables, the batch being written, and the allocator's rounding up of
     // cached blocks, which RocksDB does not count.
@@ -24,11 +30,17 @@ pub(super) fn options(memory_bytes: usize) -> Options {
     options.set_allow_concurrent_memtable_write(false);
     options.set_max_background_jobs(3);
     options.set_uncache_aggressiveness(UNCACHE_AGGRESSIVENESS);
-    // Only the last level, which holds nine tenths of the data, is worth the CPU.
-    options.set_compression_type(DBCompressionType::None);
-    options.set_bottommost_compression_type(DBCompressionType::Lz4);
+    // Every few flushes rewrite the whole first level, so it must not dwarf them.
+    let first_level_bytes = (16 * memtable_bytes).min(256 * MIB) as u64;
+    options.set_max_bytes_for_level_base(first_level_bytes);
+    options.set_max_bytes_for_level_multiplier(LEVEL_GROWTH);
+    options.set_target_file_size_base(first_level_bytes / 4);
+    // The last level's filters would crowd the indexes out of the cache, only to help reads of
+    // absent keys.
+    options.set_optimize_filters_for_hits(true);
     // A log's sync waits for whatever else is on its way to the same disk, so keep that small.
     options.set_writable_file_max_buffer_size(WRITEBACK_BYTES);
+    options.set_compaction_readahead_size(READAHEAD_BYTES);
     options.set_bytes_per_sync(WRITEBACK_BYTES);
     options.set_strict_bytes_per_sync(true);
     // Each file would reserve 70 MB and free what it had not used, in one large discard.
@@ -42,9 +54,20 @@ pub(super) fn options(memory_bytes: usize) -> Options {
     options
 }
 
+/// Compactions compress for as long as that saves space. All levels but the flushed files are
+/// treated alike, because only then can a file move down without being rewritten.
+fn compressing() -> Options {
+    let mut options = Options::default()
+        .get_options_from_string("compression_opts={auto_skip=true}")
+        .expect("RocksDB has this option, though its C interface has no setter");
+    options.set_compression_per_level(&[DBCompressionType::None, DBCompressionType::Lz4]);
+    options
+}
+
 fn table_options(cache_bytes: usize) -> BlockBasedOptions {
     let mut table = BlockBasedOptions::default();
     table.set_block_cache(&Cache::new_hyper_clock_cache(cache_bytes.max(MIB), 0));
+    table.set_block_size(BLOCK_BYTES);
     table.set_bloom_filter(10.0, false);
     table.set_data_block_index_type(DataBlockIndexType::BinaryAndHash);
     // Indexes and filters grow with the data, so they must count against the budget.
