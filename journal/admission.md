@@ -106,14 +106,23 @@ on 8 cores, tmpfs, `--backlog 500ms`) showed thousands of short lines, in which 
 - Every holder had its own stream of watermarks and was woken by every batch. That slowed the node with the resolver, which made
   more conflicts, which made more holders. A retry could also hold its line while its read version waited at the valve.
 - With that gone the valve swung between shut and open, because its news is 0.3 s old. A proxy sees at once how old its commits' read
-  versions are. The excess over the usual, the *drag*, now trims the limit, aiming at 15 ms. We had rejected such a signal above,
+  versions are. The excess over the usual, the *drag*, now trims the limit, at first aiming at 15 ms. We had rejected such a signal above,
   since one slow client would slow everybody. It is a median, needs 160 commits a second, and counts only while a part is saturated.
 
 Not built: a second connection for holders, past the queues. A saturated event loop would still cost them a pass at each of seven hops.
 
 **On a disk that is itself saturated, the target is missed.** Two runs of 60 and 80 s, on the real disk while others were using it
 too, had a goodput of 66% and 93%, and stragglers 5 s afterwards. In the first, which was traced, appends took 35 to 50 ms even at half load,
-and drag took that for our own queue. Since then, what batches take beyond 10 ms is no drag.
+and drag took that for our own queue. Since then, what batches take beyond 20 ms is no drag. That has not been tried on such a disk.
+
+Longer runs showed lines still growing, slowly. On tmpfs again, for 70 s, one run each:
+
+| drag wanted; batches are slow from | goodput | p99 in the 2nd second afterwards | in the 3rd |
+|---|---|---|---|
+| 15 ms; 10 ms | 98% | 50 s, from saves of the overload | 13 ms |
+| **8 ms; 20 ms** | 119% (its top rate came out low) | **205 ms**, and none was left from the overload | 14 ms |
+
+The full five minutes have not been run since.
 
 ## Neighbours, again
 

@@ -45,6 +45,8 @@ const REST_MAX: Duration = Duration::from_secs(1);
 /// rest, so that few of them meet one. Even after the largest, the next is not too old when it ends.
 const STALLING_BYTES: usize = 2_000_000;
 const REST_FOR_A_MEGABYTE: Duration = Duration::from_millis(500);
+/// Saturated event loops alone can make batches this much too slow.
+const SLOWNESS_OF_LOAD: Duration = Duration::from_millis(10);
 /// Others are about for this long after the last small commit.
 const COMPANY_LASTS: Duration = Duration::from_millis(200);
 
@@ -144,8 +146,10 @@ impl Proxy {
     /// An age is how far the watermark has moved since the read version, so an idle spell adds nothing.
     /// Nor do slow batches: letting in less would not make a slow disk quicker.
     pub(super) fn observe_ages(&self, batch: &[Transaction]) {
-        let (watermark, slowness) =
-            (self.watermark.get().version, self.queue.read(Queue::slowness));
+        let (watermark, slowness) = (
+            self.watermark.get().version,
+            self.queue.read(Queue::slowness).saturating_sub(SLOWNESS_OF_LOAD),
+        );
         let normal =
             batch.iter().filter(|t| t.priority == Priority::Normal && t.arrival().is_some());
         let mut ages: Vec<_> = normal

@@ -20,7 +20,7 @@ const BACKLOG_WANTED: Duration = Duration::from_millis(40);
 /// Any more is worked off in about this time. Much less, and the limit would oscillate.
 const DRAIN_TIME: Duration = Duration::from_millis(800);
 /// The same two for drag, which is known at once.
-const DRAG_WANTED: Duration = Duration::from_millis(15);
+const DRAG_WANTED: Duration = Duration::from_millis(8);
 const DRAG_DRAIN_TIME: Duration = Duration::from_millis(100);
 /// Batch work eases off at the first drag, and gives way for longer once normal work would feel it.
 const BATCH_DRAG_WANTED: Duration = Duration::from_micros(700);
