@@ -45,6 +45,57 @@ which every compaction rewrites. They do cut cold reads by 40%, because keys and
 try them again where the disk is the limit. Universal compaction is a tenth cheaper but can need twice the disk.
 We keep plain levels.
 
+## Data beyond memory, on a real disk
+
+Four nodes with `--memory 480MiB` on four cores, in a cgroup of 2 GiB, with 3.6 GB of Quillbox before copies and 200 clients.
+A memtable is then 7 MB and the block cache 28 MB. Compaction took half of all CPU, and we made 1,300 saves a second.
+Options were varied through a temporary override. Each row is one run, and other work shared the disk.
+
+| | load, s | GB written in it | compaction CPU-s, load + job | saves a second: first 12 s | last 11 s | all 35 s |
+|---|---|---|---|---|---|---|
+| before: 4 KB blocks, first level up to 256 MB, growth 10 | 87 | 62 | 145 + 56 | 1,310 | 1,670 | 1,490 |
+| 16 KB blocks, partitioned indexes and filters, first level 32 MB | 142 | 84 | 236 + 44 | 490 | 2,350 | 1,580 |
+| 16 KB blocks, no filters in the last level, levels as before | 122 | 81 | 183 + 39 | 1,480 | 2,750 | 2,210 |
+| **that, with first level 112 MB, growth 6, readahead 512 KB** | 130 | 83 | 196 + 27 | 2,390 | 3,450 | **3,040** |
+| the same again, as committed (01adc25) | 125 | 83 | 175 + 26 | 2,030 | 3,070 | 2,680 |
+
+All but the first row also stop trying LZ4 where it saves nothing. Half a minute after the load, compaction is now 11 to 14% of
+the CPU (it was 40%), and threads that read from the disk are 48%. So the next gain is in cold reads.
+
+**The load got slower.** Its time follows the bytes written, at 600 to 700 MB/s in every row, and RocksDB stalled no write in the three
+runs that we checked. Compaction now does more of its work during the load (1.0 GB of debt a node at the end, against 2.6), in smaller
+and so less efficient merges: each byte is written 6.7 times, against 5.2. We think that cheaper compaction simply takes more of the
+disk, but did not prove it. CPU for compaction over load and job together did not fall.
+
+**A wrong guess.** We took the load to be in key order, as the microbenchmark's is, and blamed the rows at `\xff\xff` for making
+every flushed file overlap the rest. The real load is scattered, so nothing could have moved down unwritten. For a load of 1,200 MB
+that is in order, on a memory-backed disk, compaction took 9.7 CPU-s before, takes 6.1 now, and would take 2.7 if files were cut
+wherever the first byte of the key changes. But with random keys that cut would make 256 files, and as many syncs, in every
+compaction, and the C interface offers no other. Not kept.
+
+The other options were tried in the microbenchmark, at 3,000 saves a second and on a memory-backed disk, which halves the cost
+of a byte. Here 1,100 MB was loaded out of order, with a block cache of 9 MB. Runs are short, so unpaid debt blurs the figures
+for compaction.
+
+| | load: compaction CPU-s | MB written | µs a save: event loop | readers | compaction | total |
+|---|---|---|---|---|---|---|
+| before | 8.8 | 4,570 | 138 | 210 | 52 | 415 |
+| 16 KB blocks | 7.0 | 4,510 | 133 | 144 | 47 | 339 |
+| that, with partitioned indexes and filters | 7.8 | 4,630 | 146 | 165 | 44 | 369 |
+| 8 KB, partitioned, no last filters, 8 files in level 0 | 5.7 | 3,710 | 154 | 172 | 36 | 376 |
+| 16 KB, no last filters, first level 128 MB, growth 5 | 7.7 | 4,750 | 138 | 149 | 25 | 325 |
+| 8 KB, partitioned, blob files over 512 B, collecting the oldest 5% | 5.4 | 1,480 | 135 | 129 | 28 | 306 |
+
+- **Partitions** cost a tenth while the whole indexes fit in the cache, and without the last level's filters they do. The price of
+  that is a block read for each absent key.
+- **Universal compaction**, in another set, cost 37 µs against 43 for levels that grow by 5, and needs room for a second copy.
+- **Blob files** write a third of the bytes, so they are the likeliest cure for the slow load. But they had a fifth more on disk
+  and growing, a cold scan would read each large value separately, and the shredder does not know them. Not tried on a cluster.
+- **Not tried:** direct I/O, and another split of memory.
+
+Data in memory got cheaper too: 22.6 µs a save against 24.2 and 24.7 with 100 MB, and 70 and 72 against 78 and 82 with 800 MB,
+both with a budget of 2 GB.
+
 ## Smooth writes
 
 A log's sync waits behind other writes to its disk, so files are written back in strict steps of
