@@ -121,9 +121,23 @@ impl Fixture {
             found.reverse();
         }
         assert!(found.is_sorted_by(|a, b| a.0 < b.0));
+        // In the other direction, what a write has half done may come from the other source.
+        if direction == Direction::Forward || self.writing.is_none() {
+            self.check_copies(&range, &found);
+        }
         found.retain(|(key, _)| !is_hidden(key));
         let expected = self.rows.range(range).filter(|(key, _)| !is_hidden(key));
         assert_eq!(found, Vec::from_iter(expected.map(|(k, v)| (k.clone(), v.clone()))));
+    }
+
+    fn check_copies(&self, range: &Range<Vec<u8>>, visited: &[(Vec<u8>, Vec<u8>)]) {
+        for (rows, bytes) in [(usize::MAX, usize::MAX), (5, usize::MAX), (usize::MAX, 20)] {
+            let limit = Limit { rows, bytes };
+            let (mut copied, mut pushed) = (Rows::default(), Rows::default());
+            self.cache.copy_cached(&range.start..&range.end, &mut copied, limit).unwrap();
+            _ = visited.iter().try_for_each(|(key, value)| pushed.push(key, value, limit));
+            assert_eq!(copied, pushed);
+        }
     }
 }
 
