@@ -125,6 +125,26 @@ fn a_right_history_passes() {
 }
 
 #[test]
+fn a_reader_that_never_learns_its_version_is_misled() {
+    let reading = |reads: Vec<Read>| {
+        |story: &mut Story| {
+            let (id, outcome) = (AttemptId(99, 0), Outcome::Retried);
+            story.attempts.push(Attempt {
+                id,
+                outcome,
+                read_version: None,
+                ..attempt(2, reads, vec![])
+            });
+        }
+    };
+    expect(&[], reading(vec![get(2, Some(B)), get(61, Some(A))]));
+    // Overwritten before it began, never committed, and two states at once.
+    expect(&[Promise::Snapshots], reading(vec![get(2, Some(A))]));
+    expect(&[Promise::Snapshots], reading(vec![get(60, Some(A))]));
+    expect(&[Promise::Snapshots], reading(vec![get(61, None), get(WATCHED, Some(A))]));
+}
+
+#[test]
 fn an_acknowledged_commit_is_lost() {
     expect(&[Promise::Durability], |story| _ = story.receipts.remove(1));
     expect(&[Promise::Durability], |story| story.attempts[3].outcome = Outcome::ReadOnly);

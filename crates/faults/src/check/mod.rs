@@ -102,10 +102,12 @@ pub fn check(events: &[Event]) -> Report {
         }
     }
     let commits = fates::settle(&history, &mut report);
-    order::check(&history, &commits, &mut report);
+    let frontier = order::Frontier::new(&history, &commits);
+    order::check(&history, &commits, &frontier, &mut report);
     liveness::check_demands(&history, &mut report);
     if history.audited {
         replay::check(&history, &commits, &mut report);
+        replay::check_without_versions(&history, &commits, &frontier, &mut report);
         liveness::check_watches(&history, &commits, &mut report);
     } else {
         report.violate(

@@ -15,10 +15,11 @@ struct Sighting {
 }
 
 /// The sightings that went further than all before them, in order of time.
-struct Frontier(Vec<Sighting>);
+pub(super) struct Frontier(Vec<Sighting>);
 
 impl Frontier {
-    fn new(mut sightings: Vec<Sighting>) -> Frontier {
+    pub(super) fn new(history: &History, commits: &[Commit]) -> Frontier {
+        let mut sightings = sightings(history, commits);
         sightings.sort_by_key(|sighting| sighting.at);
         sightings.dedup_by(|later, kept| later.stamp <= kept.stamp);
         Frontier(sightings)
@@ -27,10 +28,19 @@ impl Frontier {
     fn before(&self, time: Micros) -> Option<Sighting> {
         self.0[..self.0.partition_point(|sighting| sighting.at < time)].last().copied()
     }
+
+    /// The last commit that a transaction must see, if it begins at this time.
+    pub(super) fn owed_at(&self, time: Micros) -> Option<Stamp> {
+        self.before(time).map(|sighting| sighting.stamp)
+    }
 }
 
-pub(super) fn check(history: &History, commits: &[Commit], report: &mut Report) {
-    let frontier = Frontier::new(sightings(history, commits));
+pub(super) fn check(
+    history: &History,
+    commits: &[Commit],
+    frontier: &Frontier,
+    report: &mut Report,
+) {
     for attempt in &history.attempts {
         if let (Some(read), Some(seen)) = (attempt.read_version, frontier.before(attempt.began))
             && read.version < seen.stamp.0

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use super::order::Frontier;
 use super::{Commit, History, OLD, Report};
 use crate::history::{
     Attempt, AttemptId, Key, Promise, Query, Read, ReadVersion, Stamp, Value, Write,
@@ -41,9 +42,46 @@ pub(super) fn check(history: &History, commits: &[Commit], report: &mut Report) 
     commits.for_each(|commit| model.commit(commit, report));
 }
 
+/// An attempt that reads first may fail before it learns its version. What it read must still be
+/// one state of the store, and none older than it was owed.
+pub(super) fn check_without_versions(
+    history: &History,
+    commits: &[Commit],
+    frontier: &Frontier,
+    report: &mut Report,
+) {
+    let mut readers = history.attempts.clone();
+    readers.retain(|attempt| attempt.read_version.is_none() && !attempt.reads.is_empty());
+    readers.sort_by_key(|attempt| attempt.began);
+    let mut readers = readers.into_iter().peekable();
+
+    let (mut model, mut unexplained) = (Model::default(), Vec::new());
+    for commit in [None].into_iter().chain(commits.iter().map(Some)) {
+        commit.inspect(|commit| model.apply(commit));
+        let reached = commit.map(|commit| commit.stamp);
+        while let Some(reader) = readers.next_if(|reader| frontier.owed_at(reader.began) <= reached)
+        {
+            report.count("attempts compared without a version");
+            unexplained.push(reader);
+        }
+        unexplained
+            .retain(|reader| reader.reads.iter().any(|read| read.rows != model.answer(read.query)));
+    }
+    for Attempt { id, reads, .. } in unexplained {
+        report.violate(
+            Promise::Snapshots,
+            format!("{id} read what the store has not held since it began: {reads:?}"),
+        );
+    }
+}
+
 impl Model {
     fn commit(&mut self, commit: &Commit, report: &mut Report) {
         self.check_conflicts(commit, report);
+        self.apply(commit);
+    }
+
+    fn apply(&mut self, commit: &Commit) {
         for write in &commit.attempt.writes {
             match *write {
                 Write::Set(key, value) => self.put(commit, key, Some(value), None),

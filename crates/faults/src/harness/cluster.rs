@@ -16,7 +16,7 @@ use super::network::Network;
 use super::sandbox::{self, run};
 
 /// Small shards and quick replacement, so that data is always on the move.
-const TUNING: &str = "--memory 512MiB --shard-size 1MiB --replace-after 4s";
+const TUNING: &str = "--shard-size 1MiB --replace-after 4s";
 pub const DISK_RESERVE_BYTES: u64 = 64 << 20;
 
 #[derive(Debug, Deserialize)]
@@ -24,6 +24,8 @@ pub struct Status {
     pub available: bool,
     pub failures_survivable: usize,
     pub nodes: Vec<NodeStatus>,
+    #[serde(default)]
+    pub stand_ins: Vec<serde_json::Value>,
     #[serde(default)]
     pub waiting_for: serde_json::Value,
     #[serde(default)]
@@ -41,10 +43,25 @@ pub struct NodeStatus {
 pub struct Shape {
     pub machines: usize,
     pub nodes_per_machine: usize,
+    /// So many of the machines, the last ones, are of the `pipeline` class.
+    pub pipeline_machines: usize,
+    pub memory_mib: u32,
+}
+
+impl Shape {
+    pub fn storage_machines(self) -> usize {
+        self.machines.saturating_sub(self.pipeline_machines)
+    }
+
+    /// One more host on the network, which runs no node: for clients that see another part of it than the rest.
+    pub fn outpost(self) -> usize {
+        self.machines
+    }
 }
 
 pub struct Cluster {
     pub file: PathBuf,
+    pub shape: Shape,
     pub machines: Vec<Machine>,
     pub network: Option<Network>,
     binary: PathBuf,
@@ -62,7 +79,7 @@ impl Cluster {
         fs::create_dir_all(&disks)?;
         let mut network = None;
         if sandbox::is_entered() {
-            network = Network::build(shape.machines)
+            network = Network::build(shape.machines + 1)
                 .inspect_err(|error| println!("No network faults: {error}"))
                 .ok();
             sandbox::run_line("ip link set lo up")?;
@@ -70,7 +87,7 @@ impl Cluster {
             run(Command::new("mount").args(["-t", "tmpfs", "tmpfs"]).arg(&disks))?;
         }
         let mut cluster =
-            Cluster { file, machines: Vec::new(), network, binary: binary.into(), disks };
+            Cluster { file, shape, machines: Vec::new(), network, binary: binary.into(), disks };
         for index in 0..shape.machines {
             let machine = cluster.plan_machine(index, shape, folder, node_arguments)?;
             cluster.machines.push(machine);
@@ -117,6 +134,10 @@ impl Cluster {
             argv.extend(["--data-dir".into(), text(&disk.data().join(number.to_string()))]);
             argv.extend(["--address".into(), address.clone()]);
             argv.extend(["--disk-reserve".into(), DISK_RESERVE_BYTES.to_string()]);
+            argv.extend(["--memory".into(), format!("{}MiB", shape.memory_mib)]);
+            if index >= shape.storage_machines() {
+                argv.extend(["--class".into(), "pipeline".into()]);
+            }
             argv.extend(TUNING.split(' ').map(String::from).chain(node_arguments.iter().cloned()));
             nodes.push(Node::new(address, folder.join(format!("{name}-{number}.log")), argv));
         }

@@ -14,7 +14,7 @@ use rustix::process::Signal;
 use super::cluster::{Cluster, DISK_RESERVE_BYTES};
 use super::network::{Cut, Host};
 use super::rig::Rig;
-use super::staged;
+use super::{losses, quiet, staged};
 use crate::history::Promise;
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
@@ -31,6 +31,10 @@ pub enum Fault {
     OneWayPartition,
     /// Break one link between two machines
     PartialPartition,
+    /// Cut only the clients off, from the proxies' machines
+    ClientPartition,
+    /// With the load stopped, depose a pipeline that lone clients can still reach
+    QuietDeposal,
     /// One or two machines come back with empty disks
     EmptyDisks,
     /// One or two machines come back with old disks
@@ -47,6 +51,10 @@ pub enum Fault {
     PowerCut,
     /// All machines stop, one never returns, and the operator declares it lost
     DeclareLost,
+    /// Try to declare a machine lost that is running or frozen
+    DeclareLiving,
+    /// Destroy a storage machine, wait until others have its data, and destroy more
+    Replace,
     /// With a machine down, destroy as many more as status says can be lost
     TakeStatusAtItsWord,
     /// Restart a machine gently, exclude one, or change the numbers of roles
@@ -64,7 +72,9 @@ impl Fault {
     pub fn lacks(self, cluster: &Cluster) -> Option<&'static str> {
         use Fault::*;
         match self {
-            Partition | OneWayPartition | PartialPartition if cluster.network.is_none() => {
+            Partition | OneWayPartition | PartialPartition | ClientPartition | QuietDeposal
+                if cluster.network.is_none() =>
+            {
                 Some("root, ip and nft")
             }
             FullDisks | LowDisks | PowerLoss | PowerCut
@@ -85,6 +95,7 @@ impl Fault {
             Fault::Partition => partition(rig, &victims)?,
             Fault::OneWayPartition => partition_one_way(rig, &victims)?,
             Fault::PartialPartition => break_link(rig)?,
+            Fault::ClientPartition => cut_clients_off(rig)?,
             Fault::EmptyDisks => rig.destroy(&victims)?,
             Fault::OldDisks => old_disks(rig, &victims)?,
             Fault::PowerLoss => rig.cut_power(&victims)?,
@@ -92,8 +103,11 @@ impl Fault {
             Fault::FlippedBits => return flip_bits(rig, &victims),
             Fault::FullDisks => return fill_disks(rig, victims),
             Fault::LowDisks => return low_disks(rig),
-            Fault::DeclareLost => return declare_lost(rig, victims[0]),
-            Fault::TakeStatusAtItsWord => return take_status_at_its_word(rig, victims[0]),
+            Fault::DeclareLost => return losses::declare_lost(rig, victims[0]),
+            Fault::DeclareLiving => return losses::declare_living(rig, victims[0]),
+            Fault::Replace => return losses::replace(rig),
+            Fault::QuietDeposal => return quiet::deposal(rig),
+            Fault::TakeStatusAtItsWord => return losses::take_status_at_its_word(rig, victims[0]),
             Fault::Operate => return operate(rig, victims[0]),
             Fault::Storm => return storm(rig, &victims),
             Fault::OldLogs => return staged::old_logs(rig),
@@ -128,11 +142,11 @@ fn from_to(from: &[Host], to: &[Host]) -> Vec<Cut> {
     from.iter().flat_map(|&from| to.iter().map(move |&to| (from, to))).collect()
 }
 
-fn between(these: &[Host], those: &[Host]) -> Vec<Cut> {
+pub fn between(these: &[Host], those: &[Host]) -> Vec<Cut> {
     [from_to(these, those), from_to(those, these)].concat()
 }
 
-fn hosts(machines: &[usize]) -> Vec<Host> {
+pub fn hosts(machines: &[usize]) -> Vec<Host> {
     machines.iter().copied().map(Host::Machine).collect()
 }
 
@@ -154,6 +168,34 @@ fn partition_one_way(rig: &mut Rig, victims: &[usize]) -> Result<()> {
 fn break_link(rig: &mut Rig) -> Result<()> {
     let ends = hosts(&rig.victims(2));
     rig.cut(format!("break the link between {ends:?}"), &between(&ends[..1], &ends[1..]))
+}
+
+/// The cluster sees nothing wrong, so the clients must find another way by themselves.
+fn cut_clients_off(rig: &mut Rig) -> Result<()> {
+    let mut victims = rig.holders("proxy");
+    victims.dedup();
+    victims.shuffle(&mut rig.rng);
+    victims.truncate(2);
+    let (proxies, clients) = (hosts(&victims), [Host::Clients]);
+    let cuts = match rig.rng.random_range(0..4) {
+        0 => from_to(&proxies, &clients),
+        1 => from_to(&clients, &proxies),
+        _ => between(&proxies, &clients),
+    };
+    rig.cut(format!("cut only {cuts:?}"), &cuts)?;
+    rig.demand_service(Promise::Progress, "to clients that are cut off from their proxy")?;
+
+    // Whichever machine passes their commits on now dies with some of them in hand.
+    let mut machines = rig.all();
+    machines.retain(|machine| !victims.contains(machine));
+    machines.shuffle(&mut rig.rng);
+    machines.truncate(rig.rng.random_range(0..5));
+    for machine in machines {
+        sleep(Duration::from_millis(rig.rng.random_range(0..1500)));
+        rig.kill(&[machine]);
+        rig.revive(&[machine])?;
+    }
+    Ok(())
 }
 
 fn old_disks(rig: &mut Rig, victims: &[usize]) -> Result<()> {
@@ -222,60 +264,6 @@ fn low_disks(rig: &mut Rig) -> Result<()> {
     rig.demand_reads("with little room on any disk")?;
     rig.note("make room".into());
     rig.cluster.machines.iter().try_for_each(|machine| machine.disk.make_room())
-}
-
-fn declare_lost(rig: &mut Rig, victim: usize) -> Result<()> {
-    let (mut survivors, lost) = (rig.all(), &rig.cluster.machines[victim]);
-    let name = lost.name.clone();
-    rig.kill(&survivors);
-    rig.destroy(&[victim])?;
-    survivors.retain(|&machine| machine != victim);
-    rig.revive(&survivors)?;
-
-    // The cluster either does without that machine, or names it.
-    let mut said = String::new();
-    for _ in 0..60 {
-        sleep(Duration::from_millis(500));
-        let Some(status) = rig.cluster.status() else { continue };
-        said = status.waiting_for.to_string();
-        if status.available {
-            return rig.demand_service(Promise::Progress, "without a machine that it did not need");
-        }
-        if said.contains(&name) {
-            sleep(Duration::from_secs(2));
-            if let Err(error) = rig.command(&["declare-lost", "--yes", &name]) {
-                rig.note(format!("{error}"));
-            }
-            return rig.demand_service(Promise::Progress, "after declare-lost");
-        }
-    }
-    rig.complain(Promise::Healing, format!("status does not name {name}, but waits for {said}"));
-    Ok(())
-}
-
-fn take_status_at_its_word(rig: &mut Rig, first: usize) -> Result<()> {
-    rig.destroy(&[first])?;
-    rig.demand_service(Promise::Progress, "with one machine destroyed")?;
-    // Status may take a moment to notice. After that it is asked at any stage of the repair.
-    sleep(Duration::from_millis(rig.rng.random_range(2000..9000)));
-    let Some(status) = rig.cluster.status() else {
-        rig.complain(
-            Promise::FailuresSurvivable,
-            "status gave no answer with one machine down".into(),
-        );
-        return Ok(());
-    };
-    let claim = status.failures_survivable;
-    rig.note(format!("status says that {claim} more can be lost"));
-    rig.status = Some(status);
-    let mut victims = rig.victims((claim + 1).min(rig.all().len()));
-    victims.retain(|&victim| victim != first);
-    victims.truncate(claim);
-    rig.destroy(&victims)?;
-    rig.demand_service(
-        Promise::FailuresSurvivable,
-        &format!("after losing the {claim} that status allowed"),
-    )
 }
 
 fn operate(rig: &mut Rig, victim: usize) -> Result<()> {

@@ -5,8 +5,10 @@
 mod cluster;
 mod disk;
 mod faults;
+mod losses;
 mod machine;
 mod network;
+mod quiet;
 mod rig;
 pub mod sandbox;
 mod staged;
@@ -49,6 +51,12 @@ pub struct Settings {
     /// [default: 1, or for a third of seeds 2]
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..=16))]
     nodes_per_machine: Option<u8>,
+    /// How many of the machines are of the pipeline class, and hold shards only as stand-ins
+    #[arg(long, default_value_t = 0)]
+    pipeline_machines: usize,
+    /// Each node's memory, in MiB. With 32 and many --keys, the data does not fit in it
+    #[arg(long, default_value_t = 512)]
+    memory_mib: u32,
     /// A new folder for the history, the nodes' logs and, if a promise is broken, their data
     /// [default: ledgerline-faults-SEED among the temporary files]
     #[arg(long)]
@@ -72,7 +80,10 @@ pub fn run(settings: &Settings, runtime: &Handle) -> Result<Report> {
             .nodes_per_machine
             .unwrap_or(1 + u8::from(rng.random_ratio(1, 3)))
             .into(),
+        pipeline_machines: settings.pipeline_machines,
+        memory_mib: settings.memory_mib,
     };
+    ensure!(shape.storage_machines() >= 3, "three machines must be left for storage");
     let binary =
         settings.binary.clone().unwrap_or(std::env::current_exe()?.with_file_name("ledgerline"));
     ensure!(binary.exists(), "{} is missing: run `cargo build --release`", binary.display());

@@ -1,9 +1,12 @@
 //! A network namespace for each machine. Ours holds the clients, routes between the machines, and drops packets.
 
 use std::fmt::Write;
+use std::fs::File;
+use std::os::fd::AsFd;
 use std::process::Command;
 
 use anyhow::Result;
+use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 
 use super::sandbox::{run, run_line};
 
@@ -44,6 +47,12 @@ impl Network {
     /// The words to put before a command, to run it on a machine's host.
     pub fn enter(machine: usize) -> [String; 2] {
         ["nsenter".into(), format!("--net=/run/netns/machine{machine}")]
+    }
+
+    /// Moves this thread, and those that it starts, to a machine's host.
+    pub fn move_to(machine: usize) -> Result<()> {
+        let namespace = File::open(format!("/run/netns/machine{machine}"))?;
+        Ok(move_into_link_name_space(namespace.as_fd(), Some(LinkNameSpaceType::Network))?)
     }
 
     /// Replaces all earlier cuts, at one instant.

@@ -226,6 +226,21 @@ impl Rig<'_> {
         Err(Stuck.into())
     }
 
+    /// Waits until the shards have been `moved` somewhere, and leaves the dead machines dead.
+    pub fn await_status(&mut self, moved: &str, is_so: impl Fn(&Status) -> bool) -> Result<()> {
+        let began = Instant::now();
+        while began.elapsed() < HEALING_PATIENCE {
+            if self.cluster.status().is_some_and(|status| status.available && is_so(&status)) {
+                self.note(format!("the shards were {moved}"));
+                return Ok(());
+            }
+            sleep(Duration::from_millis(200));
+        }
+        let status = self.cluster.status_text();
+        self.complain(Promise::Healing, format!("the shards were never {moved}: {status}"));
+        Err(Stuck.into())
+    }
+
     fn is_whole(&self, status: &Status) -> bool {
         let is_up = |address| status.nodes.iter().any(|node| node.up && &node.address == address);
         let all_up = self.cluster.nodes().all(|node| is_up(&node.address));

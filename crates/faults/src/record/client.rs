@@ -109,9 +109,8 @@ impl Client {
         plan: &Plan,
         attempt: &Mutex<Attempt>,
     ) -> Result<(), Error> {
-        if !plan.queries.is_empty() {
-            let version = transaction.read_version().await?.0;
-            attempt.lock().read_version = Some(ReadVersion { version, received: self.tape.now() });
+        if !plan.queries.is_empty() && !plan.reads_first {
+            self.learn_version(transaction, attempt).await?;
         }
         pause(plan.pause_before_reads).await;
         let reads = plan.queries.iter().map(|&(query, snapshot)| async move {
@@ -120,6 +119,9 @@ impl Client {
             Ok(())
         });
         join_all(reads).await.into_iter().collect::<Result<(), Error>>()?;
+        if plan.reads_first {
+            self.learn_version(transaction, attempt).await?;
+        }
         pause(plan.pause_before_commit).await;
 
         let mut attempt = attempt.lock();
@@ -129,6 +131,16 @@ impl Client {
         }
         attempt.writes = plan.writes.clone();
         attempt.sent = Some(self.tape.now());
+        Ok(())
+    }
+
+    async fn learn_version(
+        &self,
+        transaction: &Transaction,
+        attempt: &Mutex<Attempt>,
+    ) -> Result<(), Error> {
+        let version = transaction.read_version().await?.0;
+        attempt.lock().read_version = Some(ReadVersion { version, received: self.tape.now() });
         Ok(())
     }
 

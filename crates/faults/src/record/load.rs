@@ -17,6 +17,10 @@ use super::plan::Plan;
 use crate::history::{Event, Key, Outcome, Value, Watch, WatchEnd, Write};
 
 const SLOW_CLIENTS: u64 = 24;
+const CONTENDERS: u64 = 12;
+/// The contenders all start together, this often, and each commits a few times.
+const CONTEST_PERIOD: Duration = Duration::from_millis(200);
+const COMMITS_PER_CONTEST: usize = 3;
 const WATCHERS: u64 = 4;
 /// A watcher with this many unanswered watches makes no more.
 const WATCHES_MAX: usize = 200;
@@ -25,18 +29,22 @@ const WATCH_GRACE: Duration = Duration::from_secs(60);
 
 pub struct Load {
     stopping: Arc<AtomicBool>,
+    /// While this is set, no client begins a transaction.
+    pub hushed: Arc<AtomicBool>,
     tasks: JoinSet<()>,
 }
 
 impl Load {
     pub fn start(clients: &[Client], settings: Settings, seed: u64) -> Load {
         let (stopping, mut tasks) = (Arc::new(AtomicBool::new(false)), JoinSet::new());
+        let hushed = Arc::new(AtomicBool::new(false));
         let mut seeds = SmallRng::seed_from_u64(seed);
         let mut user = |index: u64| User {
             client: clients[index as usize % clients.len()].clone(),
             rng: SmallRng::from_rng(&mut seeds),
             settings,
             stopping: stopping.clone(),
+            hushed: hushed.clone(),
         };
         for index in 0..settings.clients {
             tasks.spawn(user(index).transact());
@@ -48,7 +56,10 @@ impl Load {
         for index in 0..WATCHERS {
             tasks.spawn(user(index).watch(user(index + 1).client, unused_key.clone()));
         }
-        Load { stopping, tasks }
+        for index in 0..CONTENDERS {
+            tasks.spawn(user(index).contend());
+        }
+        Load { stopping, hushed, tasks }
     }
 
     pub async fn stop(self) {
@@ -62,10 +73,15 @@ struct User {
     rng: SmallRng,
     settings: Settings,
     stopping: Arc<AtomicBool>,
+    hushed: Arc<AtomicBool>,
 }
 
 impl User {
-    fn is_running(&self) -> bool {
+    /// Waits out a hush.
+    async fn may_go_on(&self) -> bool {
+        while self.hushed.load(Ordering::Relaxed) {
+            sleep(Duration::from_millis(50)).await;
+        }
         !self.stopping.load(Ordering::Relaxed)
     }
 
@@ -75,7 +91,7 @@ impl User {
         sleep(period.mul_f64(self.rng.random())).await;
         let mut ticks = interval(period.max(Duration::from_micros(1)));
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
-        while self.is_running() {
+        while self.may_go_on().await {
             ticks.tick().await;
             let plan = Plan::random(&mut self.rng, self.settings.keys);
             if self.rng.random() {
@@ -86,8 +102,20 @@ impl User {
         }
     }
 
+    async fn contend(mut self) {
+        let period = CONTEST_PERIOD.as_micros() as u64;
+        while self.may_go_on().await {
+            sleep(Duration::from_micros(period - self.client.tape.now() % period)).await;
+            for _ in 0..COMMITS_PER_CONTEST {
+                self.client
+                    .in_retry_loop(&Plan::contended(&mut self.rng, self.settings.keys))
+                    .await;
+            }
+        }
+    }
+
     async fn dawdle(mut self) {
-        while self.is_running() {
+        while self.may_go_on().await {
             self.client.once(&Plan::slow(&mut self.rng, self.settings.keys)).await;
             sleep(Duration::from_millis(10)).await;
         }
@@ -96,7 +124,7 @@ impl User {
     /// Watches one fresh key after another, and has `writer` change each a little later.
     async fn watch(mut self, writer: Client, unused_key: Arc<AtomicU32>) {
         let mut watches = JoinSet::new();
-        while self.is_running() {
+        while self.may_go_on().await {
             while watches.try_join_next().is_some() {}
             let key = unused_key.fetch_add(1, Ordering::Relaxed);
             let armed = if watches.len() < WATCHES_MAX { self.arm(key).await.ok() } else { None };

@@ -7,6 +7,7 @@
 mod client;
 mod codec;
 mod load;
+mod lone;
 mod plan;
 
 use std::fs::File;
@@ -29,6 +30,7 @@ use tokio::time::{sleep, timeout};
 use self::client::{Client, Prepared};
 use self::codec::Space;
 use self::load::Load;
+pub use self::lone::Lone;
 use self::plan::Plan;
 use crate::history::{Demand, Event, Key, Micros, Outcome, Promise, Query, Write};
 
@@ -150,6 +152,17 @@ impl Recorder {
             needs_commit,
         }));
         !served.contains(&false)
+    }
+
+    /// Holds the load back, or lets it go on.
+    pub fn hush(&self, hushed: bool) {
+        self.load.hushed.store(hushed, Ordering::Relaxed);
+    }
+
+    /// Returns once a commit has succeeded, or patience has run out.
+    pub async fn await_commit(&self) {
+        insist(&self.clients[0], Plan::new(Vec::new(), vec![Write::Add(0, 1)]), self.patience)
+            .await;
     }
 
     /// Gets many small transactions ready to commit all at once.

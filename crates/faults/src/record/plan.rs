@@ -24,6 +24,8 @@ pub struct Plan {
     pub queries: Vec<(Query, bool)>,
     pub writes: Vec<Write>,
     pub timeout: Duration,
+    /// Asks for the read version only after the reads, so that they need not wait for it.
+    pub reads_first: bool,
 }
 
 impl Plan {
@@ -35,6 +37,7 @@ impl Plan {
             queries,
             writes,
             timeout: TIMEOUT,
+            reads_first: false,
         }
     }
 
@@ -59,6 +62,15 @@ impl Plan {
         let millis = [2, 10, 100, 1000, 1000, 1000, 3000, 3000, 10_000, 10_000].choose(rng);
         plan.timeout = Duration::from_millis(*millis.expect("not empty"));
         plan
+    }
+
+    /// Reads and rewrites one or both of two keys, which lie far apart.
+    pub fn contended(rng: &mut impl Rng, keys: Key) -> Plan {
+        let (near, far) = (2 % keys, (keys / 16 * 8 + 2) % keys);
+        let hot: &[Key] = if rng.random_ratio(1, 4) { &[near, far] } else { &[near] };
+        let queries = hot.iter().map(|&key| (Query::Get(key), false)).collect();
+        let writes = hot.iter().map(|&key| write_to(rng, key)).collect();
+        Plan { reads_first: rng.random_ratio(3, 4), ..Plan::new(queries, writes) }
     }
 
     /// A transaction that lives through recoveries and moves, and often past five seconds.

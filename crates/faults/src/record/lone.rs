@@ -1,0 +1,35 @@
+//! A client with a connection of its own, which runs one small transaction after another.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use ledgerline_client::Database;
+
+use super::Tape;
+use super::client::Client;
+use super::plan::Plan;
+use crate::history::{Outcome, Query, Write};
+
+/// Short, so that a client that is refused keeps trying.
+const TIMEOUT: Duration = Duration::from_millis(300);
+
+pub struct Lone(Client);
+
+impl Lone {
+    /// It connects from wherever this thread and its runtime are.
+    pub fn connect(cluster: &Path, tape: Arc<Tape>) -> Result<Lone> {
+        Ok(Lone(Client { database: Database::open(cluster)?, tape }))
+    }
+
+    /// Reads a counter, or adds to it. Returns whether that succeeded.
+    pub async fn transact(&self, writes: bool) -> bool {
+        let plan = match writes {
+            true => Plan::new(Vec::new(), vec![Write::Add(0, 1)]),
+            false => Plan::new(vec![(Query::Get(0), false)], Vec::new()),
+        };
+        let outcome = self.0.once(&Plan { timeout: TIMEOUT, ..plan }).await;
+        matches!(outcome, Outcome::Committed(_) | Outcome::ReadOnly)
+    }
+}
