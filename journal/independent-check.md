@@ -36,6 +36,25 @@ that does nothing, with `--seed 9 --faults kill,power-cut`.
 | all | Stuck after the first power cut: the nodes had forgotten their cluster |
 | only for log files | 62 acknowledged commits lost, and six more promises broken in consequence |
 
+## New mechanisms need new loads
+
+Later the system learnt several shortcuts, and by their descriptions the check could not have reached them:
+
+| mechanism | why the check missed it | what it has now |
+|---|---|---|
+| A lone client confirms its read version by itself | Only under 1,000 transactions a second; and all clients shared one host, so all saw the same network | `quiet-deposal`, with clients on a host of their own |
+| A turn on a hot key comes before the commit is durable | Every attempt asked for its version before reading, which waits for just that | Twelve contenders that read first, and a check for reads that never learn their version |
+| Requests are relayed to a proxy | Clients lost a machine only when the cluster lost it too, or by chance in a storm | `client-partition` |
+| The page cache | 16 MB of data, and 512 MiB for each node | `--memory-mib` |
+| Stand-ins, and the new rules of `declare-lost` | No machine had the pipeline class | `--pipeline-machines`, `replace`, `declare-living` |
+
+We then built servers and clients with the simulator's mutants, unread, and ran each for 50 s:
+
+| mutant | faults | verdict |
+|---|---|---|
+| `read-shortcut-unconfirmed` | `quiet-deposal` | `RealTimeOrder` broken in both runs, 282 and 351 times |
+| `read-early-turn-shown` | `kill,mid-recovery` | `RealTimeOrder` broken 248 times, first within a second |
+
 ## Staying within the promises
 
 A false alarm costs as much as a bug, so no fault may lose synced data on three machines. Two traps:
