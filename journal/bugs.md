@@ -273,3 +273,11 @@ see [scale](scale.md#catching-up). All are fixed in b0fef2c.
 
 It took the busiest resolver's count, which was right only while the last resolver saw every transaction for its fence key.
 Dealing those out broke it. An attempt now counts where its fence key is read, and status adds the counts up (b0fef2c).
+
+## A node that came back from a partition was taken for dead again
+
+Seen twice on separate machines: a few seconds after its roles had returned, it had "closed its connection", which cost two more
+recoveries. By our reading, TCP had at last delivered a heartbeat on a connection that the node had given up, and then its end. That
+heartbeat displaced the live one. Heartbeats now say when they were sent, and one that was overtaken is ignored.
+
+In the same run, a log on a slow disk was replaced by the other node on that disk. A machine's nodes now share a charge of slowness.

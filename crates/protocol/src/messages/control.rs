@@ -78,6 +78,8 @@ pub struct Sighting {
 /// the other's silence for failure.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Heartbeat {
+    /// By the sender's clock. One that a partition held up may arrive after later ones.
+    pub sent: Duration,
     pub info: NodeInfo,
     pub report: NodeReport,
     /// The edition of the last view that this node got from a controller.

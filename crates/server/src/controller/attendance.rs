@@ -7,11 +7,11 @@
 use std::{rc::Rc, time::Duration};
 
 use ledgerline_protocol::{
-    Address, Machine, Process, Record, View,
+    Address, BootId, Machine, Process, Record, View,
     messages::control::{Heartbeat, HeartbeatReply, Identify, Orders},
 };
 use ledgerline_rpc::Responder;
-use ledgerline_runtime::{Signal, race};
+use ledgerline_runtime::{probe, race};
 
 use super::{Controller, probation::Charge, roster::Health};
 
@@ -28,14 +28,19 @@ impl Controller {
         let Heartbeat { edition, hold, .. } = heartbeat;
         let address = heartbeat.info.process.address.clone();
         self.silent_since_lost.borrow_mut().remove(&heartbeat.info.process.machine);
+        let beats = self.beats.borrow_mut().entry(address.clone()).or_default().clone();
+        let (boot, sent) = (heartbeat.info.process.boot, heartbeat.sent);
+        // Its connection has been given up, and the closing must not be taken for a death.
+        if beats.read(|beats| beats.last.is_some_and(|last| last.0 == boot && last.1 > sent)) {
+            return probe("controller: ignored an overtaken heartbeat");
+        }
         let now = self.host.runtime.now();
         if self.roster.update(|roster| roster.hear(heartbeat, now)) {
             self.stir();
         }
-        let beats = self.beats.borrow_mut().entry(address.clone()).or_default().clone();
         let beat = beats.update(|beats| {
-            *beats += 1;
-            *beats
+            *beats = Beats { count: beats.count + 1, last: Some((boot, sent)) };
+            beats.count
         });
         let this = self.clone();
         self.tasks.spawn(async move {
@@ -54,7 +59,7 @@ impl Controller {
                 ("has closed its connection", Charge::Suspect)
             };
             let next = async {
-                beats.wait_until(|beats| *beats > beat).await;
+                beats.wait_until(|beats| beats.count > beat).await;
                 None
             };
             if let Some((how, charge)) =
@@ -127,5 +132,10 @@ impl Controller {
     }
 }
 
-/// Counts one node's heartbeats.
-pub(super) type Beats = Signal<u64>;
+/// One node's heartbeats.
+#[derive(Default)]
+pub(super) struct Beats {
+    count: u64,
+    /// Who sent the latest, and when.
+    last: Option<(BootId, Duration)>,
+}

@@ -68,7 +68,7 @@ pub struct Controller {
     elected: Instant,
     view: Signal<Rc<View>>,
     roster: Signal<Roster>,
-    beats: RefCell<BTreeMap<Address, Beats>>,
+    beats: RefCell<BTreeMap<Address, Signal<Beats>>>,
     /// Counts events that call for a fresh look.
     news: Signal<u64>,
     complaint: Cell<Option<Complain>>,

@@ -173,7 +173,9 @@ impl Roster {
         for (other, member) in &self.members {
             if member.process().machine == *machine && other != address && charge > Charge::Accuser
             {
-                self.probations.charge(other, Charge::Suspect, now);
+                // No trial can see a slow disk, and they most likely share it.
+                let shared = if charge == Charge::Slow { charge } else { Charge::Suspect };
+                self.probations.charge(other, shared, now);
             }
         }
     }

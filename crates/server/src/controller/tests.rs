@@ -76,7 +76,7 @@ fn the_end_is_the_first_gap_in_any_team() {
 fn heartbeat(process: Process, class: NodeClass) -> Heartbeat {
     let info = NodeInfo { id: NodeId(process.boot.0), process, class };
     let (report, edition, hold) = Default::default();
-    Heartbeat { info, report, edition, hold, leaving: false }
+    Heartbeat { sent: Duration::ZERO, info, report, edition, hold, leaving: false }
 }
 
 fn roster(nodes: u64, machines: u64) -> Roster {

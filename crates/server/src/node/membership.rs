@@ -154,7 +154,14 @@ impl Node {
             let leaving = self.leaving.get();
             let (info, report) = (host.info.clone(), self.report());
             let (hold, patience) = host.orders.read(|orders| (orders.hold, orders.patience));
-            let reply = peer.call(&Heartbeat { info, report, edition, hold, leaving });
+            let reply = peer.call(&Heartbeat {
+                sent: host.runtime.now().0,
+                info,
+                report,
+                edition,
+                hold,
+                leaving,
+            });
             let limit = hold + patience;
             let Ok(Ok(HeartbeatReply { view, orders })) =
                 host.runtime.patiently(limit, reply).await
