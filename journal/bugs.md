@@ -183,7 +183,7 @@ also tries the pipeline's nodes and the map's holders, so a hang there would hav
 now be gone too.
 ## One bad block on each replica lost a whole shard
 
-Found by reading, and reproduced in the simulator (`sim/src/bad_blocks.rs`, seed 0: no copy was left) and
+Found by reading, and reproduced in the simulator (`sim/src/staged/bad_blocks.rs`, seed 0: no copy was left) and
 with flipped bits in real files (`cli/tests/operations/damage.rs`). A server wiped its engine at the first
 bad checksum, without knowing that any other copy was whole. It now sets the store aside, serves what is
 intact, and discards it only when it is no longer needed: see [storage-damage.md](storage-damage.md).

@@ -34,7 +34,7 @@ On real processes (0111098, data in memory), with three pipeline nodes and three
 of the latter. Every shard had three copies again within 25 s, of which 20 are the wait for it to return. Each log peaked at 1 GB and
 then stayed at 0.68. Save p99 was 36 ms during the copy, and 10 before and after.
 
-`sim/src/dead_owner.rs` stages both cases. In the first it waits for the trim and then destroys the other two
+`sim/src/staged/dead_owner.rs` stages both cases. In the first it waits for the trim and then destroys the other two
 owners too, so that the stand-ins have the only copy. Three mutants (`shards-no-stand-in`,
 `shards-trim-past-irreplaceable`, `shards-lost-owner-pins`) each remove one rule, and the planner's unit tests catch all
 three. Random storms seldom go so far: 26 seeds in 2,000 called on a stand-in. 400 seeds of the staged story passed (e456e39).

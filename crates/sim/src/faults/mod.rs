@@ -6,6 +6,7 @@
 
 mod aim;
 mod damage;
+mod diet;
 mod outages;
 mod siege;
 mod upkeep;
@@ -15,6 +16,7 @@ use std::{cell::Cell, rc::Rc, time::Duration};
 use futures::{StreamExt, stream::FuturesUnordered};
 use ledgerline_runtime::race;
 
+pub use self::diet::Diet;
 use self::{aim::Victims, damage::Damage};
 use crate::{clients::Client, cluster::Cluster, operator::Operator, probes, world::Dice};
 

@@ -6,10 +6,9 @@ use futures::future::join_all;
 use ledgerline_protocol::Generation;
 use ledgerline_runtime::race;
 
-use super::Storm;
+use super::{Diet, Storm};
 use crate::{
     cluster::Machine,
-    famine::Diet,
     world::{DiskTrouble, Link, MachineId, Process},
 };
 
@@ -188,8 +187,8 @@ impl Storm {
 
     /// Storage runs behind the logs, by more or less than the version window, and still answers.
     pub(super) async fn hold_storage_back(&self, victims: &[Rc<Machine>]) {
-        let everywhere = self.cluster.machines();
-        let victims = if self.dice.chance(0.2) { &everywhere } else { victims };
+        let everybody = self.cluster.machines();
+        let victims = if self.dice.chance(0.2) { &everybody } else { victims };
         let handles: Vec<_> = self.nodes_of(victims).iter().filter_map(|n| n.handle()).collect();
         let lag = self.dice.millis(10.0, 8000.0);
         handles.iter().for_each(|handle| handle.hold_storage_back(lag));
@@ -202,8 +201,8 @@ impl Storm {
     }
 
     pub(super) async fn fill_disks(&self, victims: &[Rc<Machine>]) {
-        let everywhere = self.cluster.machines();
-        let victims = if self.dice.chance(0.2) { &everywhere } else { victims };
+        let everybody = self.cluster.machines();
+        let victims = if self.dice.chance(0.2) { &everybody } else { victims };
         self.trouble_disks(victims, DiskTrouble::Full(self.dice.pick(&[0, 0, 20_000]))).await;
     }
 

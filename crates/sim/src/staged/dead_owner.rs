@@ -1,6 +1,6 @@
-//! A staged run in which only three machines are meant for data, and one of them dies. The logs must
-//! not be pinned for ever, and yet no commit may be left with fewer than three copies unless an
-//! operator has said so.
+//! A staged run in which only three machines are meant for data, and one of them dies. The logs
+//! must not be pinned for ever, and yet no commit may be left with fewer than three copies unless
+//! an operator has said so.
 
 use std::{rc::Rc, time::Duration};
 

@@ -1,4 +1,4 @@
-//! Staged stories, for what random storms reach too seldom or do not judge.
+//! Short staged stories, each a test.
 
 use std::{rc::Rc, time::Duration};
 

@@ -1,20 +1,15 @@
 //! A staged run in which machines get little of a processor for minutes, with the shipped settings.
 //! Failure detection misfires at first. It must adapt, and commits must go on.
 
-use std::{cell::Cell, convert::Infallible, rc::Rc, time::Duration};
+use std::{cell::Cell, rc::Rc, time::Duration};
 
 use futures::future::select_all;
 use ledgerline_protocol::status::NodeClass;
 use ledgerline_runtime::race;
 
 use crate::{
-    Report,
-    cluster::Cluster,
-    model::History,
-    run::run,
-    scenario::Scenario,
-    story::Story,
-    world::{Dice, Process},
+    Report, cluster::Cluster, faults::Diet, model::History, run::run, scenario::Scenario,
+    story::Story, world::Dice,
 };
 
 const TIME_TO_ADAPT: Duration = Duration::from_secs(60);
@@ -23,45 +18,6 @@ const TIME_WATCHED: Duration = Duration::from_secs(180);
 const RECOVERIES_MAX: u64 = 9;
 const COMMITS_MIN: u32 = 5;
 const COMMIT_EVERY: Duration = Duration::from_millis(100);
-
-/// A process is stopped and let run by turns, for about so long each.
-#[derive(Clone, Copy, Debug)]
-pub struct Diet {
-    stopped: Duration,
-    running: Duration,
-}
-
-impl Diet {
-    pub fn draw(dice: &Dice) -> Self {
-        let stopped = dice.millis(30.0, 2000.0);
-        Self { stopped, running: stopped.mul_f64(dice.magnitude(0.1, 10.0)) }
-    }
-
-    /// Goes on until dropped.
-    pub async fn impose(self, cluster: &Cluster, dice: &Dice, victims: &[Process]) -> Infallible {
-        let about = |mean: Duration| cluster.sleep(mean.mul_f64(0.2 + 1.6 * dice.fraction()));
-        loop {
-            about(self.running).await;
-            let _stopped = Stopped::new(victims);
-            about(self.stopped).await;
-        }
-    }
-}
-
-struct Stopped<'a>(&'a [Process]);
-
-impl<'a> Stopped<'a> {
-    fn new(processes: &'a [Process]) -> Self {
-        processes.iter().for_each(Process::pause);
-        Self(processes)
-    }
-}
-
-impl Drop for Stopped<'_> {
-    fn drop(&mut self) {
-        self.0.iter().for_each(Process::resume);
-    }
-}
 
 pub fn run_with_famine(seed: u64) -> Report {
     let dice = Dice::new(seed);

@@ -1,0 +1,19 @@
+//! Stories with a plot, for what random storms reach too seldom or do not judge.
+//!
+//! - `bad_blocks`: all replicas are damaged at once.
+//! - `dead_owner`: a storage server dies, and no other can take its place.
+//! - `famine`: machines are starved of processor time for minutes.
+//! - `scale`: a cluster of up to a thousand nodes forms, works and loses a log.
+//! - `incidents`: many short ones, as tests.
+
+mod bad_blocks;
+mod dead_owner;
+mod famine;
+#[cfg(test)]
+mod incidents;
+mod scale;
+
+pub use bad_blocks::run_with_bad_blocks;
+pub use dead_owner::run_with_dead_owner;
+pub use famine::run_with_famine;
+pub use scale::run_at_scale;
