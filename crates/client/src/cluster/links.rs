@@ -4,7 +4,8 @@
 //! proxy that has been asked something and says nothing at all is pinged, and only if that fails is
 //! it *cut off*. Requests then go to the other proxies or, failing those, through a relay, and its
 //! commits are in doubt. A wrong verdict costs those a retry, and ends with the first sign of life.
-//! It also doubles the patience, or where all machines are slow no request would get to its end.
+//! It also doubles the patience: otherwise, where all machines are slow, no request would finish.
+//!
 //! Relays, and resolvers that are asked for turns, are watched in the same way.
 
 use std::time::Duration;
@@ -28,7 +29,7 @@ impl Cluster {
     pub(super) async fn watch_links(&self) {
         loop {
             let proxies = self.pipeline.wait_for(|pipeline| pipeline.proxies.clone()).await;
-            let watches = join_all(proxies.all().map(|server| self.watch_link(server)));
+            let watches = join_all(proxies.watched().map(|server| self.watch_link(server)));
             race(self.generation_after(proxies.ordinal), async { _ = watches.await }).await;
         }
     }

@@ -1,6 +1,12 @@
 //! The cluster as one client sees it: where the servers are, which of them are well, and what to
 //! do when they fail. It hides every failure that it can, and knows nothing of what a transaction
 //! means.
+//!
+//! - `views` follows the cluster's record, and `locations` its shard map.
+//! - `server` keeps what is known of each server, and `hedge` asks a second if the first is slow.
+//! - `proxies` holds the ways into the pipeline, and `links` finds out which of them are cut.
+//! - `read_versions`, with its `shortcut` and `turns`, begins a transaction. `storage` serves its
+//!   reads, and `commits` ends it.
 
 mod commits;
 mod hedge;

@@ -1,4 +1,7 @@
-//! The current generation's proxies, and questions that any of them may be asked twice.
+//! The ways into the current generation's pipeline, and questions that may be asked twice.
+//!
+//! Requests go to the proxies that are within reach or, if [`super::links`] finds none, to
+//! *relays*: coordinators that pass them on.
 
 use std::{
     sync::{
@@ -22,7 +25,7 @@ use super::{
 };
 use crate::{Error, Result, backoff::Backoff, error::Setback};
 
-/// A new generation ends the wait early, so this matters only if the proxies come back by themselves.
+/// A new generation ends the wait early, so this matters only if the same proxies come back.
 const RETRY: Backoff = Backoff::from_millis(10, 200);
 const LAST_HOPE: Duration = Duration::from_secs(2);
 
@@ -38,7 +41,7 @@ pub(super) struct Pipeline {
 pub(super) struct Proxies {
     pub ordinal: u64,
     ways: Arc<Ways>,
-    /// Those to ask.
+    /// Those to ask: proxies, or else relays.
     servers: Vec<Arc<Server>>,
     last_to_answer: AtomicUsize,
 }
@@ -69,7 +72,8 @@ impl Proxies {
         &self.servers[self.last_to_answer.load(Relaxed)]
     }
 
-    pub fn all(&self) -> impl Iterator<Item = &Arc<Server>> {
+    /// Every server whose link is watched.
+    pub fn watched(&self) -> impl Iterator<Item = &Arc<Server>> {
         let Ways { proxies, relays, resolvers, .. } = &*self.ways;
         proxies.iter().chain(relays).chain(resolvers.iter().map(|(_, resolver)| resolver))
     }
@@ -116,12 +120,6 @@ impl Cluster {
     pub(super) fn reroute(&self) {
         self.pipeline.update(|Pipeline { proxies, .. }| {
             *proxies = proxies.take().map(|old| Proxies::new(old.ordinal, old.ways.clone()));
-        });
-    }
-
-    pub(super) fn note_quiet(&self, is_quiet: bool) {
-        self.pipeline.read(|pipeline| {
-            pipeline.proxies.iter().flat_map(|p| p.shortcut()).for_each(|s| s.set_quiet(is_quiet))
         });
     }
 

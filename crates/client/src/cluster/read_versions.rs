@@ -38,6 +38,7 @@ use crate::{Error, Result, error::Setback};
 const GATHERING_MAX: Duration = Duration::from_millis(3);
 /// How long a busy client gathers transactions after an answer, before it asks again.
 const REST: Duration = Duration::from_millis(2);
+/// It counts as busy if its rounds hold about this many.
 const CROWD_TRANSACTIONS: usize = 3;
 const ROUNDS_IN_FLIGHT_MAX: usize = 8;
 /// With this many reads unanswered, more transactions would only queue behind them and grow old.
@@ -60,7 +61,8 @@ pub(crate) enum ReadVersion {
 }
 
 impl ReadVersion {
-    /// For anything but a read from storage: see [`super::turns`].
+    /// Also waits until the version is committed, which only an early turn's may not be. Anything
+    /// but a read from storage needs that: see [`super::turns`].
     pub async fn get_committed(self) -> Result<Version> {
         if let Self::InTurn(called) = &self
             && let (_, Some(hold)) = called.clone().await

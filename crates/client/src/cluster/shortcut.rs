@@ -76,6 +76,15 @@ impl Shortcut {
 }
 
 impl Cluster {
+    /// Opens or closes the shortcut, by what a proxy has just said of itself.
+    pub(super) fn note_quiet(&self, is_quiet: bool) {
+        self.pipeline.read(|pipeline| {
+            if let Some(shortcut) = pipeline.proxies.as_ref().and_then(|it| it.shortcut()) {
+                shortcut.set_quiet(is_quiet);
+            }
+        });
+    }
+
     /// For one transaction of normal priority. `None` if the shortcut is closed, or fails.
     pub(super) async fn read_version_by_shortcut(&self) -> Option<Version> {
         let (runtime, proxies) = (self.runtime(), self.proxies().await.ok()?);

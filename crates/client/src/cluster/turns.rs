@@ -7,12 +7,12 @@
 //! The ordinary one comes first. Under overload it can take a second, for which a transaction that
 //! already had its turn would hold up the whole line.
 //!
-//! A turn may bring a version that is not committed yet, and that a recovery may pass over. Reads
-//! can use it all the same: storage answers only once it has applied every commit up to it, and no
-//! later commit can then fall below it. So an answer is a final snapshot, and no transaction that
-//! begins afterwards gets an older one. But the bare number must stay here until the cluster has
-//! reached it. The application could else get an older read version next, and a commit in doubt
-//! could not be fenced.
+//! An *early* turn brings a version that is not committed yet, and that a recovery may pass over.
+//! Reads can use it all the same: storage answers only once it has applied every commit up to it,
+//! and no later commit can then fall below it. So an answer is a final snapshot, and no transaction
+//! that begins afterwards gets an older one. But the bare number must stay here until the cluster
+//! has reached it. Otherwise the application could get an older read version next, and a commit in
+//! doubt could not be fenced.
 
 use std::{sync::Arc, time::Duration};
 
@@ -88,7 +88,7 @@ impl Cluster {
         }
         let request = AwaitTurn { ordinal: proxies.ordinal, ..claim.request.clone() };
         let mut stream = resolver.peer.stream(&request);
-        // Has the link watched.
+        // A link is watched only while a request is out on it.
         let errand = Errand::begin(resolver, self.runtime().now());
         let called = async {
             let turn = stream.next().await.ok();
@@ -110,7 +110,7 @@ impl Cluster {
         Some(Hold { turn, reached: reached.boxed().shared() })
     }
 
-    /// Even an idle cluster's versions rise, so this ends.
+    /// Waits until read versions have reached `version`. Even an idle cluster's rise, so this ends.
     async fn reach(&self, version: Version, priority: Priority) -> Result<()> {
         probe("client: lost the resolver of an early turn");
         let mut backoff = REACH_RETRY;

@@ -86,13 +86,13 @@ impl Cluster {
     /// Ends well if the node is no coordinator, and should make way for one.
     async fn follow(&self, node: &Address, sources: &Mutex<Sources>) -> Result<(), RpcError> {
         // Other nodes may share a machine, and so all be cut off by one or two failures.
-        let stand_in = async {
+        let make_way = async {
             let is_outsider = |view: &Arc<View>| !is_coordinator(view, node);
             self.view.wait_until(|view| view.as_ref().is_some_and(is_outsider)).await;
             self.runtime().sleep(GRUDGE).await;
             Ok(())
         };
-        race(stand_in, self.take_views(node, sources)).await
+        race(make_way, self.take_views(node, sources)).await
     }
 
     async fn take_views(&self, node: &Address, sources: &Mutex<Sources>) -> Result<(), RpcError> {

@@ -6,7 +6,7 @@ use ledgerline_client::{
 };
 use ledgerline_protocol::{ClusterId, METADATA_VERSION_KEY, messages::proxy::Commit};
 
-use crate::stand_in::{Health, StandIn};
+use crate::fake_cluster::{FakeCluster, Health};
 
 const BARE_STAMP: [u8; 14] = [0; 14];
 
@@ -19,7 +19,7 @@ async fn commit(db: &Database, write: impl FnOnce(&Transaction)) -> Result<()> {
 
 #[tokio::test(start_paused = true)]
 async fn a_bad_write_fails_its_transaction_with_an_error_of_its_own() {
-    let cluster = StandIn::new();
+    let cluster = FakeCluster::new();
     let db = cluster.connect();
     let check = async |write: fn(&Transaction), expected| {
         assert_eq!(commit(&db, write).await, Err(expected));
@@ -46,7 +46,7 @@ async fn a_bad_write_fails_its_transaction_with_an_error_of_its_own() {
 
 #[tokio::test(start_paused = true)]
 async fn keys_that_cannot_exist_can_be_read_cleared_and_used_as_bounds() {
-    let db = StandIn::new().connect();
+    let db = FakeCluster::new().connect();
     let (longest, too_long) = ([b'k'; 10_000], vec![b'k'; 70_000]);
     commit(&db, |tx| tx.set(longest, "1")).await.unwrap();
     let tx = db.begin();
@@ -59,7 +59,7 @@ async fn keys_that_cannot_exist_can_be_read_cleared_and_used_as_bounds() {
 
 #[tokio::test(start_paused = true)]
 async fn a_bad_read_fails_alone() {
-    let tx = StandIn::new().connect().begin();
+    let tx = FakeCluster::new().connect().begin();
     assert_eq!(tx.get(b"\xff").await, Err(Error::SystemKey));
     assert_eq!(tx.get_range(KeyRange::ALL).await, Err(Error::SystemKey));
     assert_eq!(tx.get_key(KeySelector::last_less_than(b"\xff\0")).await, Err(Error::SystemKey));
@@ -83,7 +83,7 @@ async fn a_bad_read_fails_alone() {
 
 #[tokio::test(start_paused = true)]
 async fn a_read_that_is_unfinished_at_the_commit_still_conflicts() {
-    let db = StandIn::new().connect();
+    let db = FakeCluster::new().connect();
     let tx = db.begin();
     tx.read_version().await.unwrap();
     let neglected = tx.get_range(Scan::prefix("i").limit(1));
@@ -98,7 +98,7 @@ async fn a_read_that_is_unfinished_at_the_commit_still_conflicts() {
 #[tokio::test(start_paused = true)]
 async fn options_turn_off_read_your_writes_and_limit_retries() {
     let options = Options { read_your_writes: false, retry_limit: Some(2), ..Options::default() };
-    let db = StandIn::new().connect().with_options(options);
+    let db = FakeCluster::new().connect().with_options(options);
     let mut runs = 0;
     let outcome = db.try_run(|tx| {
         runs += 1;
@@ -116,7 +116,7 @@ async fn options_turn_off_read_your_writes_and_limit_retries() {
 
 #[tokio::test(start_paused = true)]
 async fn another_cluster_refuses_instead_of_keeping_us_waiting() {
-    let cluster = StandIn::new();
+    let cluster = FakeCluster::new();
     cluster.set_health(0, Health::Dead);
     let db = cluster.connect_to(ClusterId(8), 0..5);
     assert!(matches!(db.run(|tx| tx.get("a")).await, Err(Error::Refused(_))));

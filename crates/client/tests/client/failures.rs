@@ -15,7 +15,7 @@ use ledgerline_protocol::{
 };
 use tokio::time::{Instant, sleep};
 
-use crate::stand_in::{CLUSTER, Health, Mishap, StandIn};
+use crate::fake_cluster::{CLUSTER, FakeCluster, Health, Mishap};
 
 const fn millis(count: u64) -> Duration {
     Duration::from_millis(count)
@@ -39,13 +39,13 @@ async fn timed<T>(work: impl Future<Output = T>) -> (T, Duration) {
     (work.await, start.elapsed())
 }
 
-fn stage(mishaps: impl IntoIterator<Item = Mishap>) -> (StandIn, Database) {
-    let cluster = StandIn::new();
+fn stage(mishaps: impl IntoIterator<Item = Mishap>) -> (FakeCluster, Database) {
+    let cluster = FakeCluster::new();
     cluster.world.update(|world| world.mishaps.extend(mishaps));
     (cluster.clone(), cluster.connect())
 }
 
-fn last_to_get<R: Request>(cluster: &StandIn) -> usize {
+fn last_to_get<R: Request>(cluster: &FakeCluster) -> usize {
     cluster.world.read(|world| world.requests.iter().rfind(|(tag, _)| *tag == R::TAG).unwrap().1)
 }
 
@@ -294,7 +294,7 @@ async fn a_watch_outlasts_moves_and_failures_and_fires_only_on_a_change() {
 
 #[tokio::test(start_paused = true)]
 async fn an_old_cluster_file_serves_while_one_seed_lives_and_after_it_dies() {
-    let cluster = StandIn::new();
+    let cluster = FakeCluster::new();
     cluster.set_health(0, Health::Dead);
     let db = cluster.connect_to(ClusterId(7), [0, 4]);
     increment(&db).await.unwrap();
@@ -316,7 +316,7 @@ async fn background_work_ends_with_the_last_handle() {
 
 #[tokio::test(start_paused = true)]
 async fn a_panic_in_the_background_fails_requests_rather_than_hang_them() {
-    let cluster = StandIn::new();
+    let cluster = FakeCluster::new();
     let db = cluster.connect();
     increment(&db).await.unwrap();
     cluster.world.update(|world| world.mishaps.push_back(Mishap::Silence));
@@ -342,7 +342,7 @@ async fn a_panic_in_the_background_fails_requests_rather_than_hang_them() {
 
 #[tokio::test(start_paused = true)]
 async fn a_panic_in_a_connection_costs_only_that_connection() {
-    let cluster = StandIn::new();
+    let cluster = FakeCluster::new();
     cluster.dial_panics.store(true, Relaxed);
     let db = cluster.connect_to(CLUSTER, [0]);
     tokio::time::timeout(millis(60_000), increment(&db)).await.unwrap().unwrap();

@@ -11,7 +11,7 @@ use ledgerline_client::{
 use ledgerline_protocol::{Mutation, SYSTEM_BEGIN};
 use proptest::{collection::vec, option, prelude::*, sample::select};
 
-use crate::stand_in::{Data, StandIn, apply};
+use crate::fake_cluster::{Data, FakeCluster, apply};
 
 /// With zero among them, keys are often each other's immediate neighbours.
 const LETTERS: [u8; 4] = [0, b'a', b'b', b'c'];
@@ -179,7 +179,7 @@ fn start(tx: &Transaction, read: &Read) -> BoxFuture<'static, Result<Found, Erro
 }
 
 async fn check(stored: Vec<(Key, Value)>, steps: Vec<Step>) {
-    let cluster = StandIn::new();
+    let cluster = FakeCluster::new();
     cluster.place(&[(b"", [0, 1, 2]), (b"a\0", [2, 3, 4]), (b"b", [0, 3, 4]), (b"bb", [1, 2, 3])]);
     let tx = cluster.connect().begin();
     stored.iter().for_each(|(key, value)| tx.set(key, value));

@@ -80,7 +80,7 @@ pub struct World {
 }
 
 #[derive(Clone)]
-pub struct StandIn {
+pub struct FakeCluster {
     pub world: Signal<World>,
     start: tokio::time::Instant,
     draws: Arc<AtomicU64>,
@@ -89,7 +89,7 @@ pub struct StandIn {
     pub dial_panics: Arc<AtomicBool>,
 }
 
-impl StandIn {
+impl FakeCluster {
     pub fn new() -> Self {
         let world = World {
             history: vec![Data::new()],
@@ -361,7 +361,7 @@ fn replica(node: usize) -> Replica {
     Replica { node: NodeId(node as u64), address: address(node), machine: process(node).machine }
 }
 
-impl Environment for StandIn {
+impl Environment for FakeCluster {
     fn now(&self) -> Instant {
         Instant(self.start.elapsed())
     }
