@@ -1,4 +1,4 @@
-//! Keeping the network thread awake for a program that waits for one thing at a time.
+//! A *vigil* keeps the network thread awake for a program that waits for one thing at a time.
 //!
 //! Each step in a chain of reads would wake this thread twice, which takes a third of the step's
 //! time. So after an answer the thread polls for the next call, and if that comes, for its answer.
@@ -12,9 +12,9 @@ use std::{
 
 use tokio::sync::Notify;
 
-/// A program waits for one thing at a time if this many futures have not waited at once...
+/// A program waits for one thing at a time unless this many futures have waited at once...
 const SEVERAL: u32 = 4;
-/// ...within this many calls.
+/// ...within the last so many calls.
 const CALLS_REMEMBERED: u32 = 32;
 const VIGIL_FOR_A_CALL: Duration = Duration::from_micros(100);
 const VIGIL_FOR_AN_ANSWER: Duration = Duration::from_micros(250);

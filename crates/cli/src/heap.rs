@@ -3,9 +3,9 @@
 //! Huge pages save a busy node up to a quarter of its CPU. An idle one has a few megabytes in use,
 //! spread over its threads' heaps, and huge pages would round those up to three times as much.
 //!
-//! In a virtual machine, the first touch of a huge page can take 7 ms, and giving pages back longer.
-//! The event loop must do neither. So a working node keeps what it frees, unless it is near its
-//! budget, and another thread touches the memory that the allocator will hand out next.
+//! In a virtual machine, the first touch of a huge page can take 7 ms, and giving pages back
+//! longer. The event loop must do neither. So a working node keeps what it frees, unless it is near
+//! its budget, and another thread touches the memory that the allocator will hand out next.
 
 use std::time::Duration;
 
@@ -30,10 +30,12 @@ const PURGE_DELAY: Duration = Duration::from_hours(24);
 const CHUNK_BYTES: usize = 31 << 20;
 const TOUCH_EVERY_BYTES: usize = 1 << 20;
 const TOUCHES_IN_A_LOOK: u32 = 2;
-/// Shares of the budget: no more is touched above the first, and all is given back above the second.
+/// Above this share of the budget, nothing is touched ahead.
 const ROOMY: f64 = 0.6;
+/// Above this share, even a working node gives back what it has freed.
 const TIGHT: f64 = 0.8;
 
+/// A task for a node's event loop. It never ends.
 pub async fn follow_load(runtime: Runtime, budget_bytes: u64) {
     keep_freed_memory();
     let (mut cpu, mut looks_until_rest, mut is_roomy) = (runtime.usage().cpu, RESTING_LOOKS, false);
@@ -76,6 +78,7 @@ fn touch_ahead() {
     }
 }
 
+/// From now on, the allocator gives memory back only when told to.
 pub fn keep_freed_memory() {
     mimalloc::option_set(mi_option_purge_delay, PURGE_DELAY.as_millis() as _);
 }

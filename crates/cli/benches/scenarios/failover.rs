@@ -38,6 +38,12 @@ enum Fault {
     Sever,
 }
 
+impl Fault {
+    fn is_partition(self) -> bool {
+        !matches!(self, Kill | Freeze)
+    }
+}
+
 const EVERY_ROLE: &[&[Role]] = &[
     &[Log],
     &[Sequencer],
@@ -88,6 +94,7 @@ pub struct Layout {
 }
 
 struct Case {
+    /// Ends in a full stop, so that `--cases kill-log.` does not pick `kill-log+log.` as well.
     name: String,
     fault: Fault,
     roles: &'static [Role],
@@ -102,7 +109,8 @@ pub async fn run(
 ) -> Result<()> {
     let cases: Vec<_> = all_cases().filter(|case| is_wanted(&case.name)).collect();
     ensure!(!cases.is_empty(), "no case has such a name");
-    let mut stage = Stage::build(layout, cases.iter().any(|case| case.fault > Freeze)).await?;
+    let mut stage =
+        Stage::build(layout, cases.iter().any(|case| case.fault.is_partition())).await?;
     let job = Job::load(&stage.rig, bytes).await?;
     stage.rig.settle().await;
     let saturate = async {
@@ -235,7 +243,7 @@ impl Stage {
     }
 
     fn strike(&mut self, fault: Fault, victims: &[usize]) -> Result<()> {
-        if let Some(network) = self.network.as_ref().filter(|_| fault > Freeze) {
+        if let Some(network) = self.network.as_ref().filter(|_| fault.is_partition()) {
             let links = network.hosts().flat_map(|from| network.hosts().map(move |to| (from, to)));
             let cuts: Vec<_> = links.filter(|&link| is_cut(fault, victims, link)).collect();
             return network.cut(&cuts);
@@ -246,7 +254,7 @@ impl Stage {
     }
 
     async fn undo(&mut self, fault: Fault, victims: &[usize]) -> Result<()> {
-        if let Some(network) = self.network.as_ref().filter(|_| fault > Freeze) {
+        if let Some(network) = self.network.as_ref().filter(|_| fault.is_partition()) {
             return network.cut(&[]);
         }
         for node in self.nodes_on(victims) {

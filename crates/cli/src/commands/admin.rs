@@ -1,26 +1,16 @@
-//! The commands that change a cluster, all of which need an operator's certificate.
+//! The commands that found and reshape a cluster, all of which need an operator's certificate.
 
 use std::{
     collections::BTreeSet,
-    io::{self, IsTerminal},
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::Args;
-use futures::future::join_all;
 use ledgerline_client::admin::{self, AdminError};
-use ledgerline_protocol::{
-    Address, Machine,
-    messages::control::Configure,
-    status::{NodeStatus, Status},
-};
-use tokio::{
-    io::AsyncReadExt,
-    net::TcpStream,
-    time::{sleep, timeout},
-};
+use ledgerline_protocol::{Machine, messages::control::Configure, status::Status};
+use tokio::time::sleep;
 
 use super::{Cluster, ClusterArgs};
 use crate::progress::Progress;
@@ -201,76 +191,6 @@ impl ConfigureCounts {
     }
 }
 
-#[derive(Args)]
-pub struct DeclareLost {
-    #[command(flatten)]
-    cluster: ClusterArgs,
-    /// The machine that `ledgerline status` says the cluster is waiting for
-    machine: String,
-    /// Do not ask for confirmation
-    #[arg(long, short)]
-    yes: bool,
-}
-
-impl DeclareLost {
-    pub async fn run(self) -> Result<()> {
-        let cluster = self.cluster.connect()?;
-        let status = cluster.status().await?;
-        let machine = find_machine(&status, &self.machine)
-            .or_else(|| find_in_record(&cluster, &self.machine))
-            .with_context(|| unknown_machine(&self.machine))?;
-        let is_up =
-            |node: &NodeStatus| node.info.process.machine == machine && node.down_for.is_none();
-        ensure!(
-            !status.nodes.iter().any(is_up),
-            "{machine} is up: to take it out of the cluster, use `ledgerline exclude`"
-        );
-        if !self.yes && io::stdin().is_terminal() {
-            confirm(&machine)?;
-        }
-        let signs = futures::join!(
-            admin::sign_of_life(cluster.database.rpc(), &cluster.file, &machine),
-            sign_of_freeze(&cluster, &machine),
-        );
-        if let Some(sign) = signs.0.or(signs.1) {
-            bail!(
-                "{machine} is still running: {sign}. Stop it for good first, or mend its network"
-            );
-        }
-        let told =
-            admin::declare_lost(cluster.database.rpc(), &cluster.file, machine.clone()).await?;
-        println!("Told {told} nodes that {machine} is lost. Erase its data before it joins again.");
-        Ok(())
-    }
-}
-
-/// A frozen process answers nobody, but its kernel still takes connections for it.
-async fn sign_of_freeze(cluster: &Cluster, machine: &Machine) -> Option<String> {
-    const LIMIT: Duration = Duration::from_secs(2);
-    let is_mute = async |address: &Address| {
-        let connecting = timeout(LIMIT, TcpStream::connect(address.as_str()));
-        let mut stream = connecting.await.ok()?.ok()?;
-        let silence = timeout(LIMIT, stream.read_u8()).await.err();
-        silence.map(|_| format!("it takes connections at {address}, although it says nothing"))
-    };
-    let record = cluster.database.view().get()?.record.clone();
-    let signs = join_all(record.addresses_on(machine).into_iter().map(is_mute)).await;
-    signs.into_iter().flatten().next()
-}
-
-fn confirm(machine: &Machine) -> Result<()> {
-    eprint!(
-        "Do this only if {machine} has stopped, and will never run again with its data.\n\
-         Type its name to go on: "
-    );
-    let mut answer = String::new();
-    io::stdin().read_line(&mut answer)?;
-    if answer.trim() != machine.as_str() {
-        bail!("nothing was declared");
-    }
-    Ok(())
-}
-
 async fn configure(cluster: &Cluster, change: Configure) -> Result<()> {
     Ok(admin::configure(cluster.database.rpc(), &cluster.file, change).await?)
 }
@@ -280,7 +200,7 @@ fn find_machines(status: &Status, names: &[String]) -> Result<Vec<Machine>> {
     Ok(names.iter().map(find).collect::<Result<BTreeSet<_>>>()?.into_iter().collect())
 }
 
-fn find_machine(status: &Status, name: &str) -> Option<Machine> {
+pub(super) fn find_machine(status: &Status, name: &str) -> Option<Machine> {
     let heard = status.nodes.iter().map(|node| &node.info.process);
     let heard = heard.map(|process| (&process.machine, process.address.as_str()));
     let in_map = status.distribution.iter().flat_map(|map| &map.servers_in_use);
@@ -292,16 +212,7 @@ fn find_machine(status: &Status, name: &str) -> Option<Machine> {
         .map(|m| m.0.clone())
 }
 
-/// A machine that did not return from a power cut is known only from the record.
-fn find_in_record(cluster: &Cluster, name: &str) -> Option<Machine> {
-    let record = cluster.database.view().get()?.record.clone();
-    let logs = record.log_sets().flat_map(|logs| logs.teams.iter().flatten());
-    let mut processes = record.coordinators.members.iter().chain(logs);
-    let found = processes.find(|p| p.machine.as_str() == name || p.address.as_str() == name);
-    found.map(|process| process.machine.clone())
-}
-
-fn unknown_machine(name: &str) -> String {
+pub(super) fn unknown_machine(name: &str) -> String {
     format!("the cluster knows no machine called {name}: `ledgerline status` lists them")
 }
 

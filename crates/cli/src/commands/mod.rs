@@ -3,6 +3,7 @@
 mod admin;
 mod bench;
 mod check;
+mod declare_lost;
 mod dev;
 mod node;
 mod prepare;
@@ -52,7 +53,7 @@ pub enum Command {
     /// Show or override the numbers of proxies, resolvers and log teams
     Configure(admin::ConfigureCounts),
     /// Let a cluster stop waiting for a machine whose disks are gone for good
-    DeclareLost(admin::DeclareLost),
+    DeclareLost(declare_lost::DeclareLost),
 }
 
 impl Command {

@@ -1,0 +1,98 @@
+//! `ledgerline declare-lost`. The cluster takes the operator's word, and a wrong word can split it
+//! in two, so the command first looks for any sign that the machine still runs.
+
+use std::{
+    io::{self, IsTerminal},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use futures::future::join_all;
+use ledgerline_client::admin;
+use ledgerline_protocol::{Address, Machine, status::NodeStatus};
+use tokio::{io::AsyncReadExt, net::TcpStream, time::timeout};
+
+use super::{
+    Cluster, ClusterArgs,
+    admin::{find_machine, unknown_machine},
+};
+
+#[derive(Args)]
+pub struct DeclareLost {
+    #[command(flatten)]
+    cluster: ClusterArgs,
+    /// The machine that `ledgerline status` says the cluster is waiting for
+    machine: String,
+    /// Do not ask for confirmation
+    #[arg(long, short)]
+    yes: bool,
+}
+
+impl DeclareLost {
+    pub async fn run(self) -> Result<()> {
+        let cluster = self.cluster.connect()?;
+        let status = cluster.status().await?;
+        let machine = find_machine(&status, &self.machine)
+            .or_else(|| find_in_record(&cluster, &self.machine))
+            .with_context(|| unknown_machine(&self.machine))?;
+        let is_up =
+            |node: &NodeStatus| node.info.process.machine == machine && node.down_for.is_none();
+        ensure!(
+            !status.nodes.iter().any(is_up),
+            "{machine} is up: to take it out of the cluster, use `ledgerline exclude`"
+        );
+        if !self.yes && io::stdin().is_terminal() {
+            confirm(&machine)?;
+        }
+        let (life, freeze) = futures::join!(
+            admin::sign_of_life(cluster.database.rpc(), &cluster.file, &machine),
+            sign_of_freeze(&cluster, &machine),
+        );
+        if let Some(sign) = life.or(freeze) {
+            bail!(
+                "{machine} is still running: {sign}. Stop it for good first, or mend its network"
+            );
+        }
+        let told =
+            admin::declare_lost(cluster.database.rpc(), &cluster.file, machine.clone()).await?;
+        println!("Told {told} nodes that {machine} is lost. Erase its data before it joins again.");
+        Ok(())
+    }
+}
+
+/// A frozen process answers nobody, but its kernel still takes connections for it.
+async fn sign_of_freeze(cluster: &Cluster, machine: &Machine) -> Option<String> {
+    const LIMIT: Duration = Duration::from_secs(2);
+    let is_mute = async |address: &Address| {
+        let connecting = timeout(LIMIT, TcpStream::connect(address.as_str()));
+        let mut stream = connecting.await.ok()?.ok()?;
+        let silence = timeout(LIMIT, stream.read_u8()).await.err();
+        silence.map(|_| format!("it takes connections at {address}, although it says nothing"))
+    };
+    let record = cluster.database.view().get()?.record.clone();
+    let signs = join_all(record.addresses_on(machine).into_iter().map(is_mute)).await;
+    signs.into_iter().flatten().next()
+}
+
+fn confirm(machine: &Machine) -> Result<()> {
+    eprint!(
+        "Do this only if {machine} has stopped, and will never run again with its data.\n\
+         Type its name to go on: "
+    );
+    let mut answer = String::new();
+    io::stdin().read_line(&mut answer)?;
+    if answer.trim() != machine.as_str() {
+        bail!("nothing was declared");
+    }
+    Ok(())
+}
+
+/// A machine that did not return from a power cut is known only from the record.
+fn find_in_record(cluster: &Cluster, name: &str) -> Option<Machine> {
+    let record = cluster.database.view().get()?.record.clone();
+    let logs = record.log_sets().flat_map(|logs| logs.teams.iter().flatten());
+    let mut processes = record.coordinators.members.iter().chain(logs);
+    let found = processes.find(|p| p.machine.as_str() == name || p.address.as_str() == name);
+    found.map(|process| process.machine.clone())
+}
