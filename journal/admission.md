@@ -40,13 +40,14 @@ at saturation, for five minutes, on 5 nodes of 1 GiB. A quiet machine with a rea
 | p50 in the first second afterwards | normal in 2 s | 16 ms, and 12 ms in the next |
 | p99 afterwards | normal in 2 s | **missed**: still minutes after 4 s |
 
-That p99 belongs to saves that began during the overload and were still being retried, at 4 attempts a save
+(The explanation that follows was wrong: see [below](#why-the-overloads-p99-lasted).) That p99 belongs to saves that began during the overload and were still being retried, at 4 attempts a save
 over all. We take them to be those of the hottest shared folders: a hot range gets one round for each 100 ms or
 so under overload, falls behind all the while, and must then work off its own line (see hot-ranges.md).
 
 The same scenario once ran at ordinary priority on a machine with a load average near 100, on which other runs
 had the higher priority. It got 21% of the rate measured at its start, and 9 recoveries. The processor time that it
 was given was not recorded, so this shows only that a starved machine still trips failure detection.
+[starvation.md](starvation.md) has what we did about it.
 
 ## Neighbours
 

@@ -1,4 +1,4 @@
-# Bugs that the simulator and the fault runs found
+# Bugs that the simulator, the fault runs and reviews found
 
 Each entry gives the symptom, the cause and the fix. A seed replays a bug only at the commit named.
 
@@ -231,9 +231,9 @@ namespace during the test fails it 3 times in 3; alone it passed 12 times in 12.
 
 Two machines of three came back under other names with old disks, and were declared lost. The third log said that it lacked
 the entry that one of them needed, but a server gave up only once all three members had failed together, and a connection to
-a machine that is gone stays silent for seconds at a time. Its shards stayed at two copies (seed 891140901 at 94374ab, which was
-never on main). Our first fix, to count a failed member like one that lacks the entry, changed nothing. Now refusals are counted,
-whatever the others do.
+a machine that is gone stays silent for seconds at a time. Its shards stayed at two copies (seed 891140901, on a branch that became
+a38ce74, where it need not replay). Our first fix, to count a failed member like one that lacks the entry, changed nothing. Now refusals are counted,
+whatever the others do (2383b49).
 
 ## A blank log in an outage made a sound storage server give up its store
 
@@ -251,6 +251,7 @@ own copy. A digest now always goes to the engine.
 
 The cache had blinded the simulator in the same way: in 300 seeds it evicted a page in 3. A seed now draws the cache's size, which
 is nothing in a third of them, and the audit compares every replica's digest with the model as well as its scan.
+
 ## Starved machines made recoveries loop, and then clients
 
 Found by the simulator's famines: up to 47 recoveries in three minutes, and later a client that changed its route for ever.
@@ -280,4 +281,20 @@ Seen twice on separate machines: a few seconds after its roles had returned, it 
 recoveries. By our reading, TCP had at last delivered a heartbeat on a connection that the node had given up, and then its end. That
 heartbeat displaced the live one. Heartbeats now say when they were sent, and one that was overtaken is ignored.
 
-In the same run, a log on a slow disk was replaced by the other node on that disk. A machine's nodes now share a charge of slowness.
+In the same run, a log on a slow disk was replaced by the other node on that disk. A machine's nodes now share a charge of slowness
+(both 6c4bda1).
+
+## Others, told where they were found
+
+| symptom | cause | fix | told in |
+|---|---|---|---|
+| A dead owner that nobody could replace filled the logs' disks | Its shards had nowhere to go, so nothing was trimmed | Stand-ins (e456e39) | [trimming-and-memory](trimming-and-memory.md) |
+| A client that could not reach the only proxy did nothing until the link healed | The cluster saw no fault | Pings and relays (ce36391) | [client-routing](client-routing.md) |
+| Behind such a link, a few saves still took 3.9 s | They waited for turns at a resolver that was out of reach | Its link is watched too (10cd917, 98550a5) | the same |
+| Roles came back 13 s after a partition had healed | A connection with only abandoned calls sat in TCP's back-off | It is closed if it owes any answer (3e4755b) | [failover](failover.md) |
+| Roles never came back from a storage node | Only the class `storage` counted as a bad place | Probation, and a trial (abe18ea) | the same |
+| A coordinator that had been cut off deposed the controller | It had promised itself a higher ballot | Candidates canvass first (6cae75b) | the same |
+| `declare-lost` took a machine that was running | It asked only the controller, and is used when there is none | It looks for signs of life (99f0209) | the same |
+| A node that had just started was made a log, and did not answer | It was still reading its old segments | Such a node is not recruited (3cdbd19) | [scale](scale.md) |
+| Lines of turns grew all through an overload | Every batch woke every holder, and a retry held its line while it waited for admission | Neither does now (e60e16a) | [admission](admission.md) |
+| Commits stalled for tens of milliseconds | Deleting a large file stopped the disk | Files shrink in steps (d975b6e, 32a1280) | [log-disk](log-disk.md) |

@@ -63,7 +63,7 @@ against one cluster, each with one thread and its own data. They share the noise
 |---|---|---|---|
 | as before | 0.41 | 6.9 | 0.20 |
 | link-time optimisation (kept, as the `dist` profile) | 0.34 | 6.8 | 0.18 |
-| a nap of a sixth of the usual wait, at most 0.5 ms (kept) | 0.33 | 7.9 | 0.18 |
+| a nap of a sixth of the usual wait, at most 0.5 ms (kept, until the last section) | 0.33 | 7.9 | 0.18 |
 | a third, at most 1 ms | 0.32 | 9.0 | 0.17 |
 
 What was wrong with the first nap was that everybody paid for it. This one is taken only while eight futures or more

@@ -55,7 +55,8 @@ The left half used one client thread and 10 MB of data, the right half two threa
 - **Read versions.** A round leaves when the one before it is back, or after a few milliseconds. Always
   waiting for a timer tick saves about a quarter of the CPU at the low rate, but a sync's median went from
   0.86 to 1.54 ms. We kept the latency: an idle server has CPU to spare, and rounds grow by themselves under
-  load. It may be worth trying again at the top rate on a quiet machine.
+  load. It may be worth trying again at the top rate on a quiet machine. (A busy client does now rest between
+  rounds: see [read-versions.md](read-versions.md).)
 - **Timers.** We guessed that a timer for each read would be dear, and built a table of coarse alarms that
   one timer sweeps. The guess was wrong. No difference shows above, and in profiles at 5,000 saves a second,
   timers and clock took 2.1% of the client's CPU with the table and 3.7% without. That does not pay for a
@@ -87,7 +88,7 @@ a save to 0.23. The servers' CPU varied too much between steps to show a differe
 ## A link that breaks between a client and its proxy
 
 The cluster sees nothing wrong, so there is no recovery. Commits waited the 4 to 5 s until the connection was given up,
-and where there was only one proxy, which is any cluster under about 28 nodes, nothing worked until the link healed.
+and where there was only one proxy, which then was any cluster under 28 nodes, nothing worked until the link healed.
 
 - **A timeout on commits** was not built. Admission queues them on purpose, and fencing a queued commit adds load when there is too much.
 - **A ping** tells a slow proxy from an unreachable one: after 100 ms with no byte from it, and 250 ms more, it is cut off, and its

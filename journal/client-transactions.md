@@ -15,7 +15,8 @@ An `async fn get` would look at the writes when first polled, which is too late.
 plain function that does its bookkeeping under the transaction's lock and returns a boxed future. That
 costs one allocation a read, of 1.8 KB for a get and 2.5 KB for a range. Allocation and copying are about
 a tenth of the benchmark client's profile; we left that, as the client is far inside its CPU target
-(see [client-routing.md](client-routing.md)).
+(see [client-routing.md](client-routing.md)). The C API was not, so the futures were
+[shrunk later](c-api-threads.md#the-naps-are-gone-and-futures-are-small).
 
 A range read needs the writes *as they were at the call*, for as long as it runs. Options:
 

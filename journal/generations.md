@@ -12,7 +12,8 @@ each old generation's tail. Writing down what a subscriber would have to do show
 place to look (old logs, tail holders, new logs), and a fourth when a tail holder fails in turn.
 
 Instead, numbers run on across generations, and the tail is appended to the new logs as their first
-batches, by the same message that proxies use. The old generation is cut at the watermark. A position
+batches, by the same message that proxies use. (At first the controller carried it over. Since 25eb957 each
+new log fetches its part from the old ones.) The old generation is cut at the watermark. A position
 is then just a number, the record maps it to one set of logs, and a failure during the next recovery
 is no special case. Racing controllers are told apart by a random attempt number in the generation's
 id, where the first design had the ballot: one controller may make several attempts under one ballot.
@@ -41,7 +42,7 @@ then wiping five long-retired seeds would create a second cluster with the same 
 
 A node keeps one heartbeat parked at the controller, which answers it after 100 ms or as soon as the
 view changes. That one mechanism spreads the view, shows a killed process at once by its closed socket,
-and shows a freeze to both sides after 500 ms. Broken links and hung disks between healthy-looking nodes
+and shows a freeze to both sides after the patience, now 400 ms. Broken links and hung disks between healthy-looking nodes
 are reported by the proxy that is kept waiting.
 
 Timeouts that accuse another process are taken in three steps, so that a pause of the accuser, which

@@ -25,8 +25,8 @@ Back-off rewards newcomers, so some wait for many seconds. Delays were the start
 save attempts. But they must guess how long a round takes, timers are good to a millisecond, which is a
 whole round, and whoever loses with a turn goes to the back.
 
-The line needs no clock. The resolver sees the winning write pass, waits until it is committed, and sends
-the next client that version, which also saves the client's round for a read version. The retry still
+The line needs no clock. The resolver sees the winning write pass, waits until it is committed
+([no longer always](#shortening-the-round)), and sends the next client that version, which also saves the client's round for a read version. The retry still
 takes an ordinary read version as it begins to wait, and uses the later of the two, so no promise rests on
 the line. Only transactions that also write the range join one: mere readers of a key that changed have no
 reason to go one by one.

@@ -46,3 +46,4 @@ without a controller after 70 s. We guessed that nodes seeking a cluster not yet
 the seeds, and now start fifty at a time and found after the first wave (4459a23). That was not the
 whole story: 1,000 on six cores failed again, and 330 on two committed, then lost the controller and
 did not get one back while we watched. Idling alone takes about 70% of the processors in both.
+One cause of endless elections was [found later](bugs.md#a-thousand-nodes-elected-controllers-without-end).

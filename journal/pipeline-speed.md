@@ -44,6 +44,9 @@ Before the pacing, two proxies and a separate sequencer (20 nodes) cost 11 to 12
 `dev` now keeps the pipeline's nodes apart from ten nodes up. One proxy carried 36,000 saves a second, so
 there is one for each 14 nodes, and a team of logs for each 24.
 
+That has since changed. Once storage was cheaper, a second proxy did pay, from 16 nodes up
+([event-loop-stalls.md](event-loop-stalls.md#the-front-node)), and there is now a team for each 28.
+
 ## The log's writes
 
 A 64 KB write and sync, a thousand times, on the same kind of disk:
@@ -60,4 +63,5 @@ ahead of time. The last column says otherwise: a sync waits for whatever else th
 however the log writes. The cure had to be in how storage writes. Reusing segments is worth a third, and we do. Direct
 writes gain little time, but they keep 30 seconds of log out of the page cache, so we use those too (ca18ed8).
 
-It later turned out that deleting files stalls the device too: see [log-disk.md](log-disk.md).
+It later turned out that deleting files stalls the device too: see [log-disk.md](log-disk.md). And we do now zero a little
+ahead in a new segment, for another reason: [small syncs are quicker](hot-ranges.md#shortening-the-round) if the file does not grow.

@@ -64,7 +64,6 @@ well behaved to ask the awkward question. Each led to an addition:
 |---|---|---|
 | read-before-snapshot | clients ask a shard's old owners about old versions | `snoop` asks every node, at any recent version |
 | unknown-no-fence | no commit ever arrived after its client had resolved it | requests that arrive after their caller saw a reset |
-| shards-trim-past-irreplaceable (added later) | unit test | `a_stand_in_keeps_room_for_its_log` |
 | unknown-expired-is-no | clients resolved within the logs' retention | clients that hear nothing for seconds |
 | recovery-restart-unseals | a deposed proxy met some other error first | `ghost` asks the logs of past generations |
 | recovery-other-generations-end | clients stop listening to a deposed proxy | `stubborn` waits for it; a proxy that misses several generations |
@@ -110,10 +109,15 @@ So read what a failure says. Seed numbers change with every change to the code.
 | shards-owner-below-trim | unit test | `a_copy_from_before_the_trim_point_makes_no_owner` |
 | shards-slice-not-durable (added later, run by hand at ba457f4) | seed 28 | P1, a wrong value |
 | shards-trim-ignores-destinations * | unit test | the same |
+| shards-trim-past-irreplaceable (added later) | unit test | `a_stand_in_keeps_room_for_its_log` |
 | unknown-expired-is-no | seed 119 | P4, a refused commit took effect |
 | unknown-no-fence | seed 247 | P4, a refused commit took effect |
 
-Five are out of the simulator's reach in 3,000 seeds. Three blank logs are beyond P1, so it never makes
+Four more came later. `read-early-turn-shown` fails within 21 seeds ([hot-ranges.md](hot-ranges.md)), and the
+[check from outside](independent-check.md) catches both it and `read-shortcut-unconfirmed`. The others,
+`cache-fill-races-write` and `cache-prunes-unknown-deletes`, remove rules of [the cache](storage-cache.md).
+
+Of the first set, five are out of the simulator's reach in 3,000 seeds. Three blank logs are beyond P1, so it never makes
 them. The two rules of the coordinators need a restart inside one round of voting, or a stale quorum at
 just the wrong moment, which is what the model check is for. The two rules of the trim point seem to cover
 for each other.
@@ -127,7 +131,9 @@ for each other.
 - The tests' slice is 100 seeds a core. Some bugs here showed in one seed of 4,000, so run a sweep after
   any change to recovery or shards.
 
-## The last sweep
+## A sweep of 100,000
 
 At 0e0618d, seeds 3,000,000 to 3,100,799 all passed, as had 36,000 others on the same code. One rare path,
 a storage server giving up on an entry that all three of its logs have lost, ran in only two of the twelve slices of 8,400.
+That path later turned out to hide a bug, and is now staged ([bugs.md](bugs.md)). The sweep is older than the cache, the
+shortcut, early turns and stand-ins, and says nothing of those.

@@ -22,13 +22,14 @@ on a shared machine, once each; differences under about 3 µs are noise.
 - **Ingesting** skips the memtable, but the file arrives cold, and it holds the hottest keys. Warming it
   brings the total level. Small batches would still need the memtable, so it would be a second path for no gain.
 - **Skipping deletes.** Most index entries are born and deleted within one segment, so their tombstones
-  hide nothing. Asking the filters first costs what it saves.
-- **16 KB blocks** gained nothing when tried again (42.8 against 42.3 and 42.9).
+  hide nothing. Asking the filters first costs what it saves. [The cache of pages](storage-cache.md) now does it for nothing.
+- **16 KB blocks** gained nothing when tried again (42.8 against 42.3 and 42.9). They did with data beyond
+  memory, below, and are now what we use.
 
 ## Data five times the memory: 1,300 MB, with a budget of 256 MB
 
 The page cache was not limited, so this shows CPU and how often a read leaves the event loop, and no
-real I/O. All rows are without compression, and cache only flushed blocks; doing both as we ship it cost 144
+real I/O. All rows are without compression, and cache only flushed blocks; doing both as we then shipped it cost 144
 against 131 in another pair.
 
 | | readers | compaction | total | cold reads a save |
