@@ -89,21 +89,7 @@ impl Placement {
         let is_spare = |member: &Member| {
             doubts(member) < Doubts { blame: BLAME_OF_A_FAULT, ..Doubts::default() }
         };
-        let mut teams: Vec<LogTeam> = Vec::new();
-        while teams.len() < shape.teams {
-            let mut machines = BTreeSet::new();
-            let team = casting.cast(COPIES, rank, |member| {
-                member.report.disk_error.is_none()
-                    && !teams.iter().flatten().any(|log| log == member.process())
-                    && (teams.is_empty() || is_spare(member))
-                    && machines.insert(member.process().machine.clone())
-            });
-            match team.and_then(|team| team.try_into().ok()) {
-                Some(team) => teams.push(team),
-                None if teams.is_empty() => return None,
-                None => break,
-            }
-        }
+        let teams = casting.cast_teams(shape.teams, rank, is_spare)?;
 
         // A cluster that needs several proxies would be held back by a node with two roles.
         let rank = |member: &Member, roles: usize| {
@@ -232,6 +218,31 @@ impl<'a> Casting<'a> {
             member.process().clone()
         };
         (chosen.len() == count).then(|| chosen.into_iter().map(give).collect())
+    }
+
+    /// From one to `count` teams of logs. All but the first take only nodes that `is_spare` accepts.
+    fn cast_teams<K: Ord>(
+        &mut self,
+        count: usize,
+        rank: impl Fn(&Member, usize) -> K,
+        is_spare: impl Fn(&Member) -> bool,
+    ) -> Option<Vec<LogTeam>> {
+        let mut teams: Vec<LogTeam> = Vec::new();
+        while teams.len() < count {
+            let mut machines = BTreeSet::new();
+            let team = self.cast(COPIES, &rank, |member| {
+                member.report.disk_error.is_none()
+                    && !teams.iter().flatten().any(|log| log == member.process())
+                    && (teams.is_empty() || is_spare(member))
+                    && machines.insert(member.process().machine.clone())
+            });
+            match team.and_then(|team| team.try_into().ok()) {
+                Some(team) => teams.push(team),
+                None if teams.is_empty() => return None,
+                None => break,
+            }
+        }
+        Some(teams)
     }
 }
 

@@ -50,25 +50,11 @@ impl Controller {
         failure.or(complaint).or_else(|| self.improvement(record, generation).map(Cause::certain))
     }
 
+    /// Takes the waiting complaint, and drops it unless it is to `heed` it.
     fn complaint(&self, record: &Record, generation: &Generation, heed: bool) -> Option<Cause> {
         let complaint =
             self.complaint.take().filter(|c| heed && c.generation == generation.id())?;
-        let now = self.host.runtime.now();
-        self.roster.update(|roster| {
-            let is_overdue =
-                |node| roster.get(node).is_some_and(|it| it.is_overdue(self.patience(), now));
-            let Complain { accuser, accused, .. } = &complaint;
-            match (is_overdue(accuser), is_overdue(accused)) {
-                _ if complaint.merely_slow => roster.charge(accused, Charge::Slow, now),
-                (false, true) => roster.charge(accused, Charge::Stuck, now),
-                (true, false) => roster.charge(accuser, Charge::Stuck, now),
-                // A broken link is avoided by doing without either end.
-                _ => {
-                    roster.charge(accused, Charge::Stuck, now);
-                    roster.charge(accuser, Charge::Accuser, now);
-                }
-            }
-        });
+        self.lay_charges(&complaint);
         if complaint.merely_slow
             && (self.must_sit_still() || self.placement(record)?.has_log_at(&complaint.accused))
         {
@@ -80,6 +66,26 @@ impl Controller {
             accused: accused.filter(|_| !complaint.merely_slow).cloned(),
             accuser: Some(complaint.accuser),
         })
+    }
+
+    /// If only one of the two is late with its heartbeat too, the fault is its own.
+    fn lay_charges(&self, complaint: &Complain) {
+        let now = self.host.runtime.now();
+        self.roster.update(|roster| {
+            let is_overdue =
+                |node| roster.get(node).is_some_and(|it| it.is_overdue(self.patience(), now));
+            let Complain { accuser, accused, .. } = complaint;
+            match (is_overdue(accuser), is_overdue(accused)) {
+                _ if complaint.merely_slow => roster.charge(accused, Charge::Slow, now),
+                (false, true) => roster.charge(accused, Charge::Stuck, now),
+                (true, false) => roster.charge(accuser, Charge::Stuck, now),
+                // A broken link is avoided by doing without either end.
+                _ => {
+                    roster.charge(accused, Charge::Stuck, now);
+                    roster.charge(accuser, Charge::Accuser, now);
+                }
+            }
+        });
     }
 
     fn improvement(&self, record: &Record, generation: &Generation) -> Option<&'static str> {
@@ -117,6 +123,7 @@ impl Controller {
         })
     }
 
+    /// Whether there is a famine, and roles have moved too lately to move again by choice.
     fn must_sit_still(&self) -> bool {
         self.host.runtime.now() - self.last_recovery.get() < FAMINE_MOVE_INTERVAL
             && self.roster.read(Roster::is_famine)

@@ -11,6 +11,7 @@
 //! - A disk that cannot be read is never taken for an empty one.
 
 mod archive;
+mod batch_cache;
 mod holding;
 mod index;
 mod inherit;
@@ -21,7 +22,7 @@ mod store;
 
 use std::{
     cell::{Cell, RefCell},
-    collections::{BTreeMap, VecDeque},
+    collections::BTreeMap,
     pin::pin,
     rc::Rc,
     sync::Arc,
@@ -43,6 +44,7 @@ use ledgerline_rpc::{Incoming, Responder};
 use ledgerline_runtime::{Disk, Signal, Tasks, probe, race};
 
 use self::{
+    batch_cache::BatchCache,
     holding::Holding,
     index::{Index, Listing},
     segment::{Frame, Location, Segment},
@@ -50,12 +52,6 @@ use self::{
 };
 use crate::host::Host;
 
-/// The share of the node's memory that recent batches may take.
-const CACHE_MEMORY_DIVISOR: u64 = 10;
-/// Only a subscriber that has fallen behind wants older ones, and it can have them from disk.
-const CACHE_BYTES_MAX: usize = 128 << 20;
-/// What a cached batch costs beyond its mutations and ids.
-const CACHE_OVERHEAD_BYTES: usize = 256;
 /// How often the log trims, and tries again a disk that has failed.
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(500);
 const HUNG_AFTER: Duration = Duration::from_secs(15);
@@ -70,7 +66,7 @@ pub struct Log {
     holdings: RefCell<BTreeMap<GenerationId, Rc<Holding>>>,
     /// Bounded by the batches that proxies keep in flight.
     unwritten: Signal<Vec<(Frame, Waiter)>>,
-    cache: RefCell<Cache>,
+    cache: RefCell<BatchCache>,
     trim: Cell<BatchNumber>,
     disk_error: RefCell<Option<String>>,
 }
@@ -89,13 +85,6 @@ impl Waiter {
             Self::Inherit(responder) => responder.send(reply),
         }
     }
-}
-
-/// The batches in memory, oldest first, with their sizes.
-#[derive(Default)]
-struct Cache {
-    batches: VecDeque<(GenerationId, BatchNumber, usize)>,
-    bytes: usize,
 }
 
 impl Log {
@@ -126,7 +115,7 @@ impl Log {
     }
 
     pub fn queues(&self) -> [(&'static str, usize); 2] {
-        let cached = self.cache.borrow().bytes;
+        let cached = self.cache.borrow().bytes();
         [("log_unwritten_batches", self.unwritten.read(Vec::len)), ("log_cached_bytes", cached)]
     }
 
@@ -208,12 +197,7 @@ impl Log {
             Ok(holding) => holding,
             Err(error) => return waiter.answer(&Err(error)),
         };
-        let bytes =
-            batch.mutations.packed().len() + size_of_val(&batch.commits[..]) + CACHE_OVERHEAD_BYTES;
-        let mut cache = self.cache.borrow_mut();
-        cache.batches.push_back((generation, batch.mark.number, bytes));
-        cache.bytes += bytes;
-
+        self.cache.borrow_mut().add(generation, &batch);
         let batch = Rc::new(batch);
         holding.insert_cached(batch.clone());
         holding.raise_watermark(watermark);
@@ -311,23 +295,6 @@ impl Log {
                 tracing::info!("the log's disk works again");
             }
             _ => {}
-        }
-    }
-
-    fn shrink_cache(&self) {
-        let share = self.host.settings.memory_bytes / CACHE_MEMORY_DIVISOR;
-        let bytes_max = CACHE_BYTES_MAX.min(share as usize);
-        let mut cache = self.cache.borrow_mut();
-        for _ in 0..cache.batches.len() {
-            let oldest @ (generation, number, bytes) = cache.batches[0];
-            if cache.bytes <= bytes_max && number > self.trim.get() {
-                return;
-            }
-            cache.batches.pop_front();
-            match self.holding(generation).is_none_or(|holding| holding.uncache(number)) {
-                true => cache.bytes -= bytes,
-                false => cache.batches.push_back(oldest),
-            }
         }
     }
 

@@ -47,6 +47,14 @@ pub struct Frame {
     pub batch: Option<Rc<Batch>>,
 }
 
+impl Frame {
+    /// Roughly its size on disk, to spare a buffer from growing.
+    pub fn bytes_expected(&self) -> usize {
+        let bytes = |batch: &Batch| batch.mutations.packed().len() + 20 * batch.commits.len() + 128;
+        self.batch.as_deref().map_or(0, bytes)
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SegmentName {
     pub sequence: u64,
@@ -125,6 +133,10 @@ impl Write {
     pub fn pad_to(&mut self, bytes: usize) {
         let len = (self.buffer.len() - self.skipped).max(bytes).next_multiple_of(BLOCK_BYTES);
         self.buffer.resize(self.skipped + len, 0);
+    }
+
+    pub fn pad_to_block(&mut self) {
+        self.pad_to(0);
     }
 
     pub fn into_bytes(self) -> Bytes {

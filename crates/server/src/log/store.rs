@@ -120,15 +120,13 @@ impl Store {
             None => self.new_segment().await?,
         };
         let start = active.end;
-        let payloads = frames.iter().flat_map(|frame| &frame.batch);
-        let estimate = payloads.map(|b| b.mutations.packed().len() + 20 * b.commits.len() + 128);
-        let mut write = Write::new(start, estimate.sum());
+        let mut write = Write::new(start, frames.iter().map(Frame::bytes_expected).sum());
         if let Some(index) = self.unwritten_index.take() {
             active.segment.encode_index(&index, &mut write);
         }
         let locations: Vec<_> =
             frames.iter().map(|f| active.segment.encode(f, &mut write)).collect();
-        write.pad_to(0);
+        write.pad_to_block();
         active.end = write.end();
         let zeros = (self.segment_bytes / ZEROS_AHEAD_DIVISOR) as usize;
         if frames.is_empty() {

@@ -1,5 +1,4 @@
-//! Status from a node that is not the controller, and above all when there is none,
-//! and what a node can tell an operator who is about to declare a machine lost.
+//! Status from a node that is not the controller, and above all when there is none.
 
 use std::time::Duration;
 
@@ -7,7 +6,7 @@ use futures::future::join_all;
 use ledgerline_protocol::{
     Process, Record,
     messages::{
-        control::{GetStatus, Identify, Seek},
+        control::GetStatus,
         coordinator::{Consulted, Question},
     },
     status::{NodeStatus, Role, Status},
@@ -17,7 +16,6 @@ use super::Node;
 use crate::advice::start_or_declare_lost;
 
 const TIMEOUT: Duration = Duration::from_millis(700);
-const SEEK_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Node {
     pub(super) async fn status(&self, GetStatus { forwarded }: GetStatus) -> Status {
@@ -41,17 +39,6 @@ impl Node {
             }
         }
         status
-    }
-
-    /// Only at addresses that the record names, so that nobody can make a node dial strangers.
-    pub(super) async fn on_seek(&self, Seek(machine): Seek) -> bool {
-        let Some(record) = self.host.record() else { return false };
-        let is_there = async |address| {
-            let identity = self.host.rpc.call(address, &Identify);
-            let identity = self.host.runtime.timeout(SEEK_TIMEOUT, identity).await;
-            matches!(identity, Ok(Ok(it)) if it.info.process.machine == machine)
-        };
-        join_all(record.addresses_on(&machine).into_iter().map(is_there)).await.contains(&true)
     }
 
     /// Asks the coordinators why there is no controller.

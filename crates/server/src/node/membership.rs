@@ -5,19 +5,15 @@
 
 use std::{collections::BTreeSet, rc::Rc, sync::Arc, time::Duration};
 
-use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
+use futures::{StreamExt, stream::FuturesUnordered};
 use ledgerline_protocol::{
     Address, Record,
-    messages::control::{
-        FindController, Heartbeat, HeartbeatReply, Identify, Learn, Reach, Sighting,
-    },
-    status::{NodeClass, NodeReport},
+    messages::control::{FindController, Heartbeat, HeartbeatReply, Learn, Sighting},
 };
 use ledgerline_rpc::RpcError;
 use ledgerline_runtime::race;
 
 use super::Node;
-use crate::host::Host;
 
 /// How long a node that is not the controller keeps a seeker waiting, in case it becomes it.
 const SIGHTING_HOLD: Duration = Duration::from_secs(1);
@@ -26,7 +22,6 @@ const REDIAL_DELAY: Duration = Duration::from_millis(100);
 const WIDER_SEARCH_AFTER: Duration = Duration::from_secs(1);
 const SEEDS_ASKED_MAX: usize = 8;
 const INFORM_SEEDS_EVERY: Duration = Duration::from_secs(2);
-const LOAD_INTERVAL: Duration = Duration::from_millis(200);
 
 impl Node {
     pub(super) async fn stay_member(self: Rc<Self>) {
@@ -140,12 +135,6 @@ impl Node {
         }
     }
 
-    pub(super) async fn on_reach(&self, Reach(others): Reach) -> bool {
-        let Host { rpc, runtime, orders, .. } = &*self.host;
-        let answers = try_join_all(others.iter().map(|other| rpc.call(other, &Identify)));
-        matches!(runtime.timeout(orders.read(|orders| orders.patience), answers).await, Ok(Ok(_)))
-    }
-
     /// Ends when the controller fails or falls silent.
     async fn follow(&self, controller: &Address) {
         let (host, peer) = (&self.host, self.host.rpc.peer(controller));
@@ -179,43 +168,5 @@ impl Node {
                 host.controller.set(Some(controller.clone()));
             }
         }
-    }
-
-    pub(super) fn report(&self) -> NodeReport {
-        let pipeline = self.pipeline.get();
-        let storage = Some(self.storage.report()).filter(|report| {
-            self.host.info.class != NodeClass::Pipeline
-                || report.holds_shards
-                || report.is_rebuilding
-        });
-        let sequenced = pipeline.sequencer.as_ref().map(|sequencer| sequencer.watermark());
-        let applied = storage.as_ref().map(|storage| storage.applied);
-        NodeReport {
-            cpu: self.host.runtime.usage().cpu,
-            busy: self.busy(),
-            starvation: self.host.starvation.get(),
-            disk_free_bytes: self.disk.free_bytes(),
-            disk_error: self.log.disk_error().or_else(|| self.storage.disk_error()),
-            is_loading: self.log.is_loading(),
-            voting: self.coordinator.voting(),
-            watermark: self.log.watermark().max(sequenced.max(applied).unwrap_or_default()),
-            commit_wait: pipeline
-                .proxy
-                .as_ref()
-                .map(|proxy| proxy.commit_wait())
-                .unwrap_or_default(),
-            storage,
-            resolver: pipeline.resolver.as_ref().map(|resolver| resolver.report()),
-        }
-    }
-
-    fn busy(&self) -> f32 {
-        let (now, (then, before, _)) = (self.host.runtime.now(), self.load.get());
-        if now - then >= LOAD_INTERVAL {
-            let usage = self.host.runtime.usage();
-            let busy = usage.busy.saturating_sub(before.busy).div_duration_f32(now - then);
-            self.load.set((now, usage, busy.min(1.0)));
-        }
-        self.load.get().2
     }
 }

@@ -4,7 +4,9 @@ mod diagnosis;
 mod membership;
 mod observation;
 mod pipeline;
+mod reach;
 mod relay;
+mod report;
 mod router;
 mod starvation;
 
@@ -24,11 +26,11 @@ use ledgerline_protocol::{
     status::{NodeClass, NodeInfo},
 };
 use ledgerline_rpc::{Intake, Rpc};
-use ledgerline_runtime::{Accepted, Disk, Instant, Listener, Runtime, Signal, Tasks, Usage, race};
+use ledgerline_runtime::{Accepted, Disk, Listener, Runtime, Signal, Tasks, race};
 use serde::{Deserialize, Serialize};
 
 pub use self::observation::Observation;
-use self::{observation::Observers, pipeline::Pipeline};
+use self::{observation::Observers, pipeline::Pipeline, report::Load};
 use crate::{
     Settings,
     controller::{self, Controller},
@@ -120,8 +122,7 @@ struct Node {
     pipeline: Signal<Rc<Pipeline>>,
     log: Rc<Log>,
     storage: Rc<Storage>,
-    /// The usage at the start of this interval, and how busy the one before was.
-    load: Cell<(Instant, Usage, f32)>,
+    load: Cell<Load>,
 }
 
 /// Runs a node until it has left, or fails to start.
@@ -149,7 +150,7 @@ pub async fn run(
             controller: Signal::default(),
             pipeline: Signal::default(),
             log: Log::start(host.clone(), tasks.clone(), disk.clone()),
-            load: Cell::new((runtime.now(), runtime.usage(), 0.0)),
+            load: Cell::new(Load::new(&runtime)),
             intake: Intake::new(
                 (host.settings.memory_bytes / INTAKE_MEMORY_DIVISOR).max(INTAKE_BYTES_MIN) as usize,
             )

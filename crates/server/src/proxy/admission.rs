@@ -23,8 +23,9 @@ use ledgerline_rpc::Responder;
 use ledgerline_runtime::{Instant, Signal, probe, race};
 
 use super::{
-    Proxy, Queue,
+    Proxy,
     drag::Drag,
+    queue::Queue,
     read_version::Reader,
     refused,
     transaction::{Transaction, validate},

@@ -58,7 +58,7 @@ impl Proxy {
                 .into_iter()
                 .for_each(|t| t.answer(&self.host, refused(Refusal::Unavailable))),
         }
-        self.queue.update(|queue| queue.land(bytes, self.host.runtime.now() - began));
+        self.queue.update(|queue| queue.on_batch_over(bytes, self.host.runtime.now() - began));
     }
 
     async fn unless_over<T>(

@@ -13,6 +13,7 @@ mod batching;
 mod commit;
 mod drag;
 mod laggard;
+mod queue;
 mod read_version;
 mod resolve;
 mod shares;
@@ -21,7 +22,6 @@ mod valve;
 
 use std::{
     cell::{Cell, RefCell},
-    collections::VecDeque,
     fmt::Display,
     rc::Rc,
     time::Duration,
@@ -29,7 +29,7 @@ use std::{
 
 use ledgerline_protocol::{
     Generation, GenerationId, Mark,
-    messages::proxy::{Abort, CommitOutcome, Priority, Refusal},
+    messages::proxy::{Abort, CommitOutcome, Refusal},
 };
 use ledgerline_rpc::Peer;
 use ledgerline_runtime::{Signal, Tasks, race};
@@ -37,6 +37,7 @@ use ledgerline_runtime::{Signal, Tasks, race};
 use self::{
     admission::Lobby,
     laggard::Laggards,
+    queue::Queue,
     read_version::{Arrivals, Reader},
     shares::Seats,
     transaction::Transaction,
@@ -63,31 +64,6 @@ pub struct Proxy {
     queue: Signal<Queue>,
     last_commit_wait: Cell<Duration>,
     laggards: RefCell<Laggards>,
-}
-
-/// The commits that wait for a batch.
-#[derive(Default)]
-struct Queue {
-    transactions: VecDeque<Transaction>,
-    bytes: usize,
-    /// One of them holds a turn at a hot range.
-    is_urgent: bool,
-    batches_in_flight: usize,
-    bytes_in_flight: usize,
-    /// How long the last two batches took.
-    batch_times: [Duration; 2],
-    usual_batch_time: Duration,
-}
-
-impl Queue {
-    fn push(&mut self, transaction: Transaction, priority: Priority) {
-        self.bytes += transaction.bytes();
-        self.is_urgent |= transaction.turn.is_some();
-        match priority == Priority::System || transaction.turn.is_some() {
-            true => self.transactions.push_front(transaction),
-            false => self.transactions.push_back(transaction),
-        }
-    }
 }
 
 /// The proxy has failed, and has already complained.

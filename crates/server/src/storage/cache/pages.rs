@@ -105,7 +105,12 @@ impl Pages {
         for &((key, value), found) in changes {
             let (Ok(index) | Err(index)) = found;
             rows.extend(old.by_ref().take(index - passed));
-            passed = index + found.ok().and_then(|_| old.next()).into_iter().count();
+            passed = index;
+            if found.is_ok() {
+                // The change takes this row's place.
+                old.next();
+                passed += 1;
+            }
             rows.extend(value.map(|value| (key, value.into())));
         }
         rows.extend(old);

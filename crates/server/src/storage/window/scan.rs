@@ -235,11 +235,10 @@ impl<'w> Merge<'_, 'w> {
         for voids in std::iter::once(&window.gaps).chain(window.segments().map(Segment::cleared)) {
             if !voids.is_empty() {
                 let stretch = voids.first_stretch(piece.clone(), direction, version);
-                *(if direction == Direction::Forward {
-                    &mut piece.end
-                } else {
-                    &mut piece.start
-                }) = stretch.until;
+                match direction {
+                    Direction::Forward => piece.end = stretch.until,
+                    Direction::Reverse => piece.start = stretch.until,
+                }
                 hiding = stretch.voids;
             }
             if hiding > 0 {

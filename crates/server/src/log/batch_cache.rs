@@ -1,0 +1,54 @@
+//! Which recent batches stay in memory. The batches themselves are in their generations' holdings.
+
+use std::collections::VecDeque;
+
+use ledgerline_protocol::{BatchNumber, GenerationId, messages::log::Batch};
+
+use super::Log;
+
+/// The share of the node's memory that recent batches may take.
+const MEMORY_DIVISOR: u64 = 10;
+/// Only a subscriber that has fallen behind wants older ones, and it can have them from disk.
+const BYTES_MAX: usize = 128 << 20;
+/// What a cached batch costs beyond its mutations and ids.
+const OVERHEAD_BYTES: usize = 256;
+
+#[derive(Default)]
+pub struct BatchCache {
+    /// Oldest first, with their sizes.
+    batches: VecDeque<(GenerationId, BatchNumber, usize)>,
+    bytes: usize,
+}
+
+impl BatchCache {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn add(&mut self, generation: GenerationId, batch: &Batch) {
+        let bytes =
+            batch.mutations.packed().len() + size_of_val(&batch.commits[..]) + OVERHEAD_BYTES;
+        self.batches.push_back((generation, batch.mark.number, bytes));
+        self.bytes += bytes;
+    }
+}
+
+impl Log {
+    /// Lets go of the batches that are trimmed or do not fit, unless their holding must keep them.
+    pub(super) fn shrink_cache(&self) {
+        let share = self.host.settings.memory_bytes / MEMORY_DIVISOR;
+        let bytes_max = BYTES_MAX.min(share as usize);
+        let mut cache = self.cache.borrow_mut();
+        for _ in 0..cache.batches.len() {
+            let oldest @ (generation, number, bytes) = cache.batches[0];
+            if cache.bytes <= bytes_max && number > self.trim.get() {
+                return;
+            }
+            cache.batches.pop_front();
+            match self.holding(generation).is_none_or(|holding| holding.uncache(number)) {
+                true => cache.bytes -= bytes,
+                false => cache.batches.push_back(oldest),
+            }
+        }
+    }
+}

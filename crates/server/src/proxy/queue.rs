@@ -1,0 +1,83 @@
+//! The commits that wait for a batch, and the account of the batches in flight.
+
+use std::{collections::VecDeque, time::Duration};
+
+use ledgerline_protocol::messages::proxy::Priority;
+
+use super::transaction::Transaction;
+
+/// These bound the tail that a recovery must copy: in batches, and in bytes as so many full ones.
+const BATCHES_IN_FLIGHT_MAX: usize = 8;
+const FULL_BATCHES_IN_FLIGHT: usize = 4;
+/// Where batches take longer than this, as on a slow network, those bytes would limit the rate. So
+/// they grow with the time, up to a full batch for every place.
+const QUICK_BATCH_MAX: Duration = Duration::from_millis(15);
+/// A batch's usual time is averaged over about this many.
+const SMOOTHING: u32 = 16;
+/// A versionstamp's index has 16 bits.
+const BATCH_TRANSACTIONS_MAX: usize = 1 << 15;
+/// Batches that take longer than this are slow. In a large cluster the cause may be their number.
+const SLOW_BATCH: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+pub(super) struct Queue {
+    pub transactions: VecDeque<Transaction>,
+    pub bytes: usize,
+    /// One of them holds a turn at a hot range.
+    pub is_urgent: bool,
+    pub batches_in_flight: usize,
+    bytes_in_flight: usize,
+    /// How long the last two batches took.
+    batch_times: [Duration; 2],
+    usual_batch_time: Duration,
+}
+
+impl Queue {
+    pub fn push(&mut self, transaction: Transaction, priority: Priority) {
+        self.bytes += transaction.bytes();
+        self.is_urgent |= transaction.turn.is_some();
+        match priority == Priority::System || transaction.turn.is_some() {
+            true => self.transactions.push_front(transaction),
+            false => self.transactions.push_back(transaction),
+        }
+    }
+
+    /// By how much the last two batches were both slow.
+    pub fn slowness(&self) -> Duration {
+        let [before, last] = self.batch_times;
+        before.min(last).saturating_sub(SLOW_BATCH)
+    }
+
+    pub fn has_room_in_flight(&self, batch_bytes: usize) -> bool {
+        let stretch = self.usual_batch_time.div_duration_f32(QUICK_BATCH_MAX).max(1.0);
+        let full_batches = (FULL_BATCHES_IN_FLIGHT as f32 * stretch) as usize;
+        let bytes_max = full_batches.min(BATCHES_IN_FLIGHT_MAX) * batch_bytes;
+        self.batches_in_flight < BATCHES_IN_FLIGHT_MAX && self.bytes_in_flight < bytes_max
+    }
+
+    pub fn take_batch(&mut self, bytes_max: usize) -> Vec<Transaction> {
+        let (mut batch, mut bytes) = (Vec::new(), 0);
+        while bytes < bytes_max
+            && batch.len() < BATCH_TRANSACTIONS_MAX
+            && let Some(transaction) = self.transactions.pop_front()
+        {
+            bytes += transaction.bytes();
+            batch.push(transaction);
+        }
+        self.bytes -= bytes;
+        self.is_urgent = false;
+        self.batches_in_flight += 1;
+        self.bytes_in_flight += bytes;
+        batch
+    }
+
+    /// A batch of so many bytes is over, and took this long.
+    pub fn on_batch_over(&mut self, bytes: usize, time: Duration) {
+        self.batches_in_flight -= 1;
+        self.bytes_in_flight -= bytes;
+        self.batch_times = [self.batch_times[1], time];
+        // One stall, or one very large commit, must not make room for a longer tail.
+        let sample = self.batch_times[0].min(time).min(4 * QUICK_BATCH_MAX);
+        self.usual_batch_time = (self.usual_batch_time * (SMOOTHING - 1) + sample) / SMOOTHING;
+    }
+}
