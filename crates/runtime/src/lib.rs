@@ -29,7 +29,7 @@ pub trait Environment: Send + Sync + 'static {
     fn now(&self) -> Instant;
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
     /// A sleep that ends on time however short it is, and may cost more than an ordinary one.
-    fn rest(&self, duration: Duration) -> BoxFuture<'static, ()> {
+    fn sleep_exactly(&self, duration: Duration) -> BoxFuture<'static, ()> {
         self.sleep(duration)
     }
     /// Runs `task` until it ends or the process does. May be called from any thread.
@@ -66,9 +66,9 @@ impl Runtime {
         self.0.sleep(duration)
     }
 
-    /// A sleep that is short, is nearly always seen through, and must not overrun.
-    pub fn rest(&self, duration: Duration) -> BoxFuture<'static, ()> {
-        self.0.rest(duration)
+    /// For a short wait that must not overrun. It is costly to abandon, so it makes a poor timeout.
+    pub fn sleep_exactly(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.0.sleep_exactly(duration)
     }
 
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {

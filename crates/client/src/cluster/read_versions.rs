@@ -200,7 +200,7 @@ impl Cluster {
             } else if self.runtime().timeout(GATHERING_MAX, one_ends(&mut in_flight)).await.is_ok()
                 && let Some(rest) = rest.filter(|_| !is_backlog && in_flight.is_empty())
             {
-                self.runtime().rest(rest).await;
+                self.runtime().sleep_exactly(rest).await;
             }
         }
     }

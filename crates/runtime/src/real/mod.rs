@@ -20,7 +20,7 @@ use self::alarm::Alarms;
 use crate::{Environment, Instant, Runtime, Socket, Usage};
 
 /// A runtime whose tasks, timers and sockets live on the current tokio runtime, whichever thread
-/// uses it later. Its sleeps, unlike its rests, end on whole milliseconds.
+/// uses it later. Its ordinary sleeps end on whole milliseconds.
 ///
 /// # Panics
 ///
@@ -51,7 +51,7 @@ impl Environment for Real {
         Box::pin(tokio::time::sleep(duration))
     }
 
-    fn rest(&self, duration: Duration) -> BoxFuture<'static, ()> {
+    fn sleep_exactly(&self, duration: Duration) -> BoxFuture<'static, ()> {
         let _inside = self.tokio.enter();
         self.alarms.sleep(duration).unwrap_or_else(|_| self.sleep(duration))
     }

@@ -212,7 +212,7 @@ impl Controller {
     }
 
     /// Waits for news after `seen`, or for a tick.
-    async fn rest(&self, seen: &mut u64) {
+    async fn await_news(&self, seen: &mut u64) {
         let nodes = self.roster.read(|roster| roster.members().len()) as u32;
         if REST_FOR_EACH_NODE * nodes > Duration::from_millis(1) {
             self.host.runtime.sleep(REST_FOR_EACH_NODE * nodes).await;
@@ -243,7 +243,7 @@ impl Controller {
             let depleted = self.host.lost.read(|lost| record.coordinators.are_depleted(lost));
             if depleted && self.with_better_coordinators(&record).is_none() {
                 self.waiting_for.replace(Some("three machines to be coordinators".into()));
-                self.rest(&mut seen).await;
+                self.await_news(&mut seen).await;
             } else if !depleted && let Some(cause) = self.cause_to_recover(&record) {
                 if let Some(accused) = cause.accused {
                     self.review(accused, cause.accuser);
@@ -266,7 +266,7 @@ impl Controller {
                 self.change_record(next).await.map_err(deposed)?;
                 return Err("there are new coordinators".into());
             } else {
-                self.rest(&mut seen).await;
+                self.await_news(&mut seen).await;
             }
         }
     }
@@ -318,7 +318,7 @@ impl Controller {
     async fn keep_watch(&self) -> String {
         let mut seen = 0;
         loop {
-            self.rest(&mut seen).await;
+            self.await_news(&mut seen).await;
             let view = self.view.get();
             if let Some(why) =
                 self.roster.read(|roster| self.reason_to_resign(roster, &view.record))

@@ -25,7 +25,8 @@ const SPARES_DIVISOR: usize = 4;
 const ZEROS_AHEAD_DIVISOR: u64 = 128;
 /// A write is small if that many like it fit in those zeros.
 const ZEROED_WRITES_MIN: usize = 8;
-const TRIAL_BYTES: usize = 64 << 10;
+/// The size of a write that only tests the disk.
+const TEST_WRITE_BYTES: usize = 64 << 10;
 const OPENED_AT_ONCE: usize = 16;
 
 pub struct Store {
@@ -130,7 +131,7 @@ impl Store {
         active.end = write.end();
         let zeros = (self.segment_bytes / ZEROS_AHEAD_DIVISOR) as usize;
         if frames.is_empty() {
-            write.pad_to(TRIAL_BYTES);
+            write.pad_to(TEST_WRITE_BYTES);
         } else if active.end > active.filled
             && (active.end - start) as usize * ZEROED_WRITES_MIN <= zeros
             && self.has_space_to_spare()

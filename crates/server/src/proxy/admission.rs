@@ -162,7 +162,7 @@ impl Proxy {
     }
 
     /// Lets in those who wait, as their time comes.
-    pub(super) async fn keep_door(&self) -> Infallible {
+    pub(super) async fn tend_lobby(&self) -> Infallible {
         race(self.tend_valves(), self.space_out_large_commits()).await
     }
 
@@ -204,7 +204,7 @@ impl Proxy {
             let mut transaction = self.lobby.large.update(VecDeque::pop_front).expect("not empty");
             probe("proxy: spaced out a large commit");
             let (began, bytes, commits) =
-                (runtime.now(), transaction.bytes(), transaction.commits());
+                (runtime.now(), transaction.bytes(), transaction.hold_back());
             self.queue.update(|queue| queue.push(transaction, Priority::Normal));
             let stalling_bytes = if commits.await {
                 bytes.min(TRANSACTION_BYTES_MAX).saturating_sub(STALLING_BYTES)

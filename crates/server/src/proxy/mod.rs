@@ -97,7 +97,7 @@ impl Proxy {
 
     async fn run(self: Rc<Self>) {
         let work = race(self.serve_read_versions(), self.form_batches());
-        let work = race(work, async { match self.keep_door().await {} });
+        let work = race(work, async { match self.tend_lobby().await {} });
         race(
             race(self.host.superseded(self.id()), self.failed.wait_until(|failed| *failed)),
             async {

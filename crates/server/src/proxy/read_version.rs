@@ -77,7 +77,7 @@ impl Proxy {
             served.into_iter().for_each(|r| r.reply.send(&Ok(Granted { version, is_quiet })));
 
             if let Some(rest) = rest {
-                runtime.rest(rest).await;
+                runtime.sleep_exactly(rest).await;
             }
         }
     }

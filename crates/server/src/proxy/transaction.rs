@@ -28,7 +28,7 @@ pub(super) struct Transaction {
     writes: ConflictRanges,
     mutations: Mutations,
     asker: Asker,
-    /// Is told whether it committed.
+    /// Of one that was held back: is told whether it committed.
     watcher: Option<oneshot::Sender<bool>>,
 }
 
@@ -94,16 +94,17 @@ impl Transaction {
         }
     }
 
-    pub fn commits(&mut self) -> impl Future<Output = bool> + use<> {
+    /// Marks it as held back on purpose. The future tells whether it has committed.
+    pub fn hold_back(&mut self) -> impl Future<Output = bool> + use<> {
         let (watcher, told) = oneshot::channel();
         self.watcher = Some(watcher);
         async { told.await == Ok(true) }
     }
 
     pub fn answer(self, host: &Host, outcome: CommitOutcome) {
-        _ = self
-            .watcher
-            .map(|watcher| watcher.send(matches!(outcome, CommitOutcome::Committed(_))));
+        if let Some(watcher) = self.watcher {
+            _ = watcher.send(matches!(outcome, CommitOutcome::Committed(_)));
+        }
         match self.asker {
             Asker::Client(responder, arrival) => {
                 host.metrics.commits.count(&outcome);

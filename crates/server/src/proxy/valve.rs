@@ -3,7 +3,7 @@
 //! Slowing a transaction before it has its read version wastes no work and ages no snapshot. Nobody
 //! knows the cluster's capacity, which changes with the work, so the limit is steered by the
 //! controller's [`Admission`]. That news is about 0.3 s old, so every step is a small one. Between
-//! steps, the proxy's own measure of [`super::drag`] trims the limit, which keeps queues short and
+//! steps, the proxy's own measure of [`super::drag`] adjusts the limit, which keeps queues short and
 //! steady. Long ones would cost no throughput, but a hot range gets one commit for each pass through
 //! them, and would fall behind for as long as an overload lasts.
 
@@ -52,6 +52,7 @@ pub struct Valve<T> {
     /// What it bore when the valve was last open. After a stall, the estimate starts from half of that.
     capacity_when_open: f64,
     raises_in_a_row: i32,
+    /// How many times normal work has been steered.
     steps: f64,
     /// May go below zero, so that a large request need not wait for more than its turn.
     credit: f64,
@@ -123,13 +124,13 @@ impl<T> Valve<T> {
         if now - self.period.began >= STEER_INTERVAL {
             self.steer(now, admission, drag);
         }
-        let trim = match self.priority {
+        let share = match self.priority {
             Priority::Batch => easing(drag, BATCH_DRAG_WANTED, BATCH_DRAG_DRAIN_TIME).min(1.0),
             _ => easing(drag, DRAG_WANTED, DRAG_DRAIN_TIME),
         };
         let elapsed = now - std::mem::replace(&mut self.credited, now);
         self.credit = self.limit.map_or(0.0, |limit| {
-            let limit = (limit * trim).max(RATE_MIN);
+            let limit = (limit * share).max(RATE_MIN);
             (self.credit + limit * elapsed.as_secs_f64()).min(limit * BURST.as_secs_f64())
         });
         if self.credit < 0.0 {

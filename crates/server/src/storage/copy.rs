@@ -31,7 +31,7 @@ const PACED_CHUNK_BYTES_MAX: u64 = 128 << 10;
 
 /// The speed that the distributor allows, which all copiers share.
 #[derive(Default)]
-pub struct Pace {
+pub struct CopyPace {
     bytes_per_second: Cell<Option<NonZeroU64>>,
     /// When all that has been copied so far is paid for.
     paid_until: Cell<Instant>,
@@ -39,7 +39,7 @@ pub struct Pace {
     pub is_halted: Signal<bool>,
 }
 
-impl Pace {
+impl CopyPace {
     pub fn set(&self, bytes_per_second: Option<NonZeroU64>) {
         self.bytes_per_second.set(bytes_per_second);
     }
@@ -96,12 +96,12 @@ pub struct Job {
 }
 
 impl Server {
-    pub async fn copy(self: Rc<Self>, database: Database, pace: Rc<Pace>) {
+    pub async fn copy(self: Rc<Self>, database: Database, pace: Rc<CopyPace>) {
         let claims = RefCell::default();
         join_all((0..COPIERS).map(|_| self.run_copier(&database, &claims, &pace))).await;
     }
 
-    async fn run_copier(&self, database: &Database, claims: &RefCell<Claims>, pace: &Pace) {
+    async fn run_copier(&self, database: &Database, claims: &RefCell<Claims>, pace: &CopyPace) {
         loop {
             let mut claim = self.claim(claims).await;
             let job = database.run(|tx| plan(tx, claim.clone())).await.ok().flatten();
@@ -165,7 +165,7 @@ impl Server {
     ///
     /// Each source may have a bad block in a different part of one chunk. So after a failure it
     /// asks for one row, and gives up only when no source has that.
-    async fn copy_range(&self, mut job: Job, pace: &Pace) -> bool {
+    async fn copy_range(&self, mut job: Job, pace: &CopyPace) -> bool {
         let runtime = &self.host.runtime;
         let (mut failures, mut bytes_max) = (0, u32::MAX);
         while let Some(source) = job.sources.last().filter(|_| failures <= job.sources.len()) {
@@ -240,7 +240,7 @@ impl Server {
         }
     }
 
-    fn chunk_bytes(&self, pace: &Pace) -> u32 {
+    fn chunk_bytes(&self, pace: &CopyPace) -> u32 {
         let settings = &self.host.settings;
         pace.chunk_bytes_max().min(settings.memory_bytes / 128).min(settings.shard_bytes_max / 4)
             as u32

@@ -51,7 +51,7 @@ use ledgerline_runtime::{Disk, Signal, Tasks, probe, race};
 use self::aside::Aside;
 use self::assignment::Assignment;
 use self::cache::Cache;
-use self::copy::Pace;
+use self::copy::CopyPace;
 use self::persist::DISK_RETRY_AFTER;
 use self::request::Read;
 use self::server::{Ending, Server};
@@ -70,7 +70,7 @@ pub struct Storage {
     /// Only asked how full it is.
     disk: Arc<dyn Disk>,
     assignment: Signal<Option<Assignment>>,
-    pace: Rc<Pace>,
+    pace: Rc<CopyPace>,
     state: RefCell<State>,
     aside: RefCell<Aside>,
 }

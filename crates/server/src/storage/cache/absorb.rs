@@ -100,9 +100,9 @@ fn change_first_page<'a>(
     let (mut changes, mut work) = (Vec::new(), 0);
     while let Some((key, value)) = rows.next_if(|(key, _)| *key < end && work < STEP_WORK) {
         let found = at.map(|(_, page)| page.search(key));
-        let is_idle = value.is_none() && found.is_some_and(|found| found.is_err());
-        is_needed.push(!is_idle);
-        changes.extend(found.filter(|_| !is_idle).map(|found| ((key, value), found)));
+        let is_pruned = value.is_none() && found.is_some_and(|found| found.is_err());
+        is_needed.push(!is_pruned);
+        changes.extend(found.filter(|_| !is_pruned).map(|found| ((key, value), found)));
         work += ROW_WORK + at.and(value).map_or(0, <[u8]>::len);
     }
     let Some(begin) = at.filter(|_| !changes.is_empty()).map(|(begin, _)| begin.clone()) else {

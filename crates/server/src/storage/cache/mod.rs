@@ -13,7 +13,7 @@
 //! A read that finds no page goes to the engine, and does not wait for the fill that it may cause.
 
 mod absorb;
-mod index;
+mod key_map;
 mod page;
 mod pages;
 #[cfg(test)]

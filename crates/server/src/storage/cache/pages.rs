@@ -7,7 +7,7 @@ use std::ops::Range;
 use ledgerline_engine::{Change, Direction, KEY_END};
 use ledgerline_runtime::probe;
 
-use super::index::Index;
+use super::key_map::KeyMap;
 use super::page::{BYTES_MAX, Draft, Page, ROWS_MAX};
 use crate::storage::window::Key;
 
@@ -16,7 +16,7 @@ const SPARED_MAX: usize = 64;
 
 pub struct Pages {
     /// By their first key.
-    map: Index<Box<Page>>,
+    map: KeyMap<Box<Page>>,
     bytes: usize,
     budget_bytes: usize,
     /// Eviction goes round the keys, and has come this far.
@@ -25,7 +25,7 @@ pub struct Pages {
 
 impl Pages {
     pub fn new(budget_bytes: usize) -> Self {
-        Self { map: Index::default(), bytes: 0, budget_bytes, hand: Key::new() }
+        Self { map: KeyMap::default(), bytes: 0, budget_bytes, hand: Key::new() }
     }
 
     pub fn forget_all(&mut self) {

@@ -9,7 +9,7 @@
 //! no older than any segment that the engine has been given. Since a segment stays in the stack
 //! until the engine has it, a read need not know whether a write is under way.
 //!
-//! Queues leave long runs of dead keys, here and in the engine, which every read of the head would
+//! Queues leave long runs of dead keys, here and in the engine, which every read of the front would
 //! walk. So a scan or clear that wasted its time leaves a **gap**: a range known to have been empty
 //! from some version until now. Gaps are only hints, and can be forgotten at any time.
 
@@ -140,7 +140,7 @@ impl Window {
     fn add_gap(&mut self, range: Range<&[u8]>, version: Version) {
         self.gaps.insert(range, version);
         // A queue's gaps form a run, from old to young. Joining those of similar age keeps it
-        // short, and still leaves a reader at an older version most of the way to its own head.
+        // short, and still leaves a reader at an older version most of the way to its own front.
         let age = |since: Version| version.0.saturating_sub(since.0);
         self.gaps.join(|a, b| age(a.min(b)) <= 2 * age(a.max(b)));
         self.limit_gaps();

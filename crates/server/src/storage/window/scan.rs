@@ -222,7 +222,7 @@ struct Cursor<'w> {
     segment: &'w Segment,
     keys: Keys<'w>,
     /// The next key written at or before the scan's version, and what was written.
-    head: Option<(&'w [u8], Option<&'w [u8]>)>,
+    next: Option<(&'w [u8], Option<&'w [u8]>)>,
 }
 
 impl<'w> Merge<'_, 'w> {
@@ -251,9 +251,9 @@ impl<'w> Merge<'_, 'w> {
         }
         for segment in window.segments().take(exposed) {
             let keys = segment.keys(piece.clone(), direction);
-            let mut cursor = Cursor { segment, keys, head: None };
+            let mut cursor = Cursor { segment, keys, next: None };
             cursor.advance(version);
-            if cursor.head.is_some() {
+            if cursor.next.is_some() {
                 self.cursors.push(cursor);
             }
         }
@@ -277,14 +277,14 @@ impl<'w> Merge<'_, 'w> {
             |a: &[u8], b: &[u8]| if direction == Direction::Forward { a.cmp(b) } else { b.cmp(a) };
         // Of equal keys, `min_by` takes the first, which is the newest.
         while let Some((key, value)) =
-            self.cursors.iter().filter_map(|cursor| cursor.head).min_by(|a, b| order(a.0, b.0))
+            self.cursors.iter().filter_map(|cursor| cursor.next).min_by(|a, b| order(a.0, b.0))
         {
             let to_last = last.map_or(std::cmp::Ordering::Less, |last| order(key, last));
             if to_last.is_gt() {
                 break;
             }
             for cursor in &mut self.cursors {
-                if cursor.head.is_some_and(|(head, _)| head == key) {
+                if cursor.next.is_some_and(|(next, _)| next == key) {
                     cursor.advance(version);
                 }
             }
@@ -312,7 +312,7 @@ impl<'w> Merge<'_, 'w> {
 impl Cursor<'_> {
     fn advance(&mut self, version: Version) {
         let segment = self.segment;
-        self.head =
+        self.next =
             self.keys.find_map(|(key, latest)| Some((key, segment.value_at(latest, version)?)));
     }
 }

@@ -1,6 +1,6 @@
 //! An ordered map that is quick to search when little of it is in the processor's cache.
 //!
-//! A `BTreeMap` compares whole keys one after another, each in a line of its own, which was a fifth
+//! A `BTreeMap` compares whole keys one after another, each in a cache line of its own, which was a fifth
 //! of a scan's cost and more of a get's. This has two levels: a list of first keys, which is short
 //! enough to stay warm, and groups that are searched by their [`heads`].
 
@@ -10,7 +10,7 @@ use crate::storage::window::Key;
 const GROUP_ENTRIES_MAX: usize = if cfg!(test) { 3 } else { 48 };
 
 #[derive(Default)]
-pub struct Index<V> {
+pub struct KeyMap<V> {
     /// The first key of each group. No group is empty.
     firsts: Vec<Key>,
     groups: Vec<Group<V>>,
@@ -23,7 +23,7 @@ struct Group<V> {
     entries: Vec<(Key, V)>,
 }
 
-impl<V> Index<V> {
+impl<V> KeyMap<V> {
     pub fn get(&self, key: &[u8]) -> Option<&V> {
         let (group, found) = self.search(key);
         found.ok().map(|index| &self.groups[group].entries[index].1)
@@ -128,17 +128,17 @@ mod tests {
     proptest! {
         #[test]
         fn agrees_with_a_btree(steps in vec((vec(0..2u8, 0..6), vec(0..3u8, 0..6)), 0..200)) {
-            let (mut index, mut model) = (Index::default(), BTreeSet::new());
+            let (mut map, mut model) = (KeyMap::default(), BTreeSet::new());
             for (key, probe) in steps {
                 match model.take(&key) {
-                    Some(old) => prop_assert_eq!(index.remove(&key), Some(old)),
-                    None => _ = (index.insert(&key, key.clone()), model.insert(key)),
+                    Some(old) => prop_assert_eq!(map.remove(&key), Some(old)),
+                    None => _ = (map.insert(&key, key.clone()), model.insert(key)),
                 }
                 let before = model.range(..probe.clone()).next_back();
-                prop_assert_eq!(index.get(&probe), model.get(&probe));
-                prop_assert_eq!(index.before(&probe).map(|(_, value)| value), before);
-                prop_assert_eq!(index.up_to(&probe).map(|(_, v)| v), model.get(&probe).or(before));
-                prop_assert!(index.from(&probe).map(|(_, value)| value).eq(model.range(probe..)));
+                prop_assert_eq!(map.get(&probe), model.get(&probe));
+                prop_assert_eq!(map.before(&probe).map(|(_, value)| value), before);
+                prop_assert_eq!(map.up_to(&probe).map(|(_, v)| v), model.get(&probe).or(before));
+                prop_assert!(map.from(&probe).map(|(_, value)| value).eq(model.range(probe..)));
             }
         }
     }
