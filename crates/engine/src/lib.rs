@@ -6,7 +6,8 @@
 //! where to resume.
 //!
 //! It is driven from an event loop, so nothing here blocks. Each kind of read comes in two forms:
-//! a `_cached` one that answers inline or reports [`Cached::Cold`], and one that waits for the disk.
+//! a `_cached` one that answers inline or reports [`Cached::Cold`], and one that waits for the
+//! disk.
 //!
 //! `RocksEngine` (feature `rocksdb`) is the real one, and [`ModelDisk`] gives the simulator's.
 
@@ -89,8 +90,9 @@ pub trait Batch: Send + Sync {
 }
 
 /// The owner has at most one `open`, `wipe`, `write` or `make_durable` under way at a time. Reads
-/// may overlap them, and see each row as it is either before or after a write that has not succeeded
-/// yet. Whatever changes the disk does so in the order of the calls, even if it has been dropped.
+/// may overlap them, and see each row as it is either before or after a write that has not
+/// succeeded yet. Whatever changes the disk does so in the order of the calls, even if it has been
+/// dropped.
 pub trait Engine {
     /// Opens the store, creating it if it is missing and closing it first if it is open. This is
     /// like a crash: writes that were not made durable may be lost. Returns the metadata of the
@@ -100,10 +102,12 @@ pub trait Engine {
     /// Durably destroys all contents, and leaves the engine closed.
     fn wipe(&self) -> Pending<()>;
 
-    /// Like [`Self::wipe`], but the contents are kept, in addition to any that were set aside before.
+    /// Like [`Self::wipe`], but the contents are kept, in addition to any that were set aside
+    /// before.
     fn set_aside(&self) -> Pending<()>;
 
-    /// A closed engine over the first store that was set aside. It takes writes in spite of bad blocks.
+    /// A closed engine over the first store that was set aside. It takes writes in spite of bad
+    /// blocks.
     fn aside(&self) -> Pending<Option<Rc<dyn Engine>>>;
 
     /// Durably destroys all that was set aside.
@@ -124,7 +128,8 @@ pub trait Engine {
         visit: Visitor,
     ) -> Result<Cached<()>>;
 
-    /// A forward [`Self::scan_cached`] that pushes each row to `rows`, which some engines do faster.
+    /// A forward [`Self::scan_cached`] that pushes each row to `rows`, which some engines do
+    /// faster.
     fn copy_cached(
         &self,
         range: Range<&[u8]>,

@@ -2,7 +2,8 @@
 //!
 //! The shard that begins at key `k` is stored under [`shard_key`]`(k)`, so a reverse scan finds
 //! the shard of any key. The map covers the user keys. The system keys are one more shard, listed
-//! too, but found through [`View::map_holders`](crate::View), as are all keys before the map exists.
+//! too, but found through [`View::map_holders`](crate::View), as are all keys before the map
+//! exists.
 //!
 //! | key | value |
 //! |---|---|

@@ -46,7 +46,8 @@ pub struct NodeInfo {
 pub struct NodeReport {
     /// Processor time since the process started: all threads, kernel included.
     pub cpu: Duration,
-    /// The share of the last fifth of a second for which the node's event loop was busy, from 0 to 1.
+    /// The share of the last fifth of a second for which the node's event loop was busy, from 0 to
+    /// 1.
     pub busy: f32,
     pub starvation: Starvation,
     pub disk_free_bytes: u64,
@@ -109,7 +110,7 @@ pub struct StorageReport {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ResolverReport {
-    /// Each counts at only one of the resolvers that it visits.
+    /// A transaction counts at only one of the resolvers that it visits, so their rates add up.
     pub transactions_per_second: u64,
     /// An estimate of the conflict ranges checked, which is a resolver's work.
     pub ranges_per_second: u64,
@@ -137,7 +138,8 @@ pub struct Distribution {
     pub servers_in_use: Vec<Replica>,
     /// Those of them that are of the pipeline class, and hold shards for want of anyone better.
     pub stand_ins: Vec<Replica>,
-    /// Those that have failed, and that nobody can replace. The logs keep all that these have missed.
+    /// Those that have failed, and that nobody can replace. The logs keep all that these have
+    /// missed.
     pub irreplaceable: Vec<Replica>,
 }
 

@@ -1,5 +1,6 @@
 //! A bound on the memory that all of a node's callers together can tie up: in frames that they
-//! have begun to send but not finished, and in replies that they do not read, which count as one frame.
+//! have begun to send but not finished, and in replies that they do not read, which count as one
+//! frame.
 //!
 //! At the bound we hang up on one caller rather than make all wait, since whoever holds the memory
 //! may never let go. First to go are frames that have dawdled, then the largest, and of equal ones

@@ -8,9 +8,8 @@
 //! has been silent for seconds, nothing here times out.
 //!
 //! Memory is bounded on both sides: a caller refuses to queue more than a fixed amount, a callee
-//! stops reading from a caller that does not read its replies, [`Intake`] bounds what callers have half
-//! sent, and a stream sends only what its
-//! receiver has room for.
+//! stops reading from a caller that does not read its replies, [`Intake`] bounds what callers have
+//! half sent, and a stream sends only what its receiver has room for.
 
 mod callee;
 mod caller;

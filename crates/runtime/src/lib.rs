@@ -1,6 +1,9 @@
 //! Everything that differs between production and the simulator: clock, randomness, network and
 //! disk. All other code is handed these traits and touches nothing else, so the simulator runs
 //! what we ship.
+//!
+//! Here too are the few tools that all async code shares, such as [`Signal`], [`Tasks`], [`race`]
+//! and [`Pacer`].
 
 mod disk;
 mod network;

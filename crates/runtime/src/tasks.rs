@@ -68,7 +68,8 @@ impl Tasks {
     }
 }
 
-/// Owns some tasks, and ends them all soon after it is dropped: those that were ready may run once more.
+/// Owns some tasks, and ends them all soon after it is dropped: those that were ready may run once
+/// more.
 pub struct Scope {
     tasks: Tasks,
     abort: AbortHandle,

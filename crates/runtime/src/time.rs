@@ -1,3 +1,5 @@
+//! Instants, timeouts and races.
+
 use std::{
     ops::{Add, Sub},
     pin::Pin,

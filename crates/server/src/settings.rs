@@ -6,9 +6,10 @@ use ledgerline_protocol::limits::{VERSIONS_PER_SECOND, WINDOW_VERSIONS};
 /// the others to reach in seconds what takes production hours.
 #[derive(Clone, Debug)]
 pub struct Settings {
-    /// What the roles may count on. Storage's engine, cache and window get 25% each, and the log 10%.
+    /// What the roles may count on. Storage's engine, cache and window get 25% each, and the log
+    /// 10%.
     pub memory_bytes: u64,
-    /// Keeps storage's cache below its share.
+    /// Keeps storage's cache below its share, so that a small store can overflow it.
     pub cache_bytes_max: u64,
     /// How much history resolvers and storage keep.
     pub window_versions: u64,

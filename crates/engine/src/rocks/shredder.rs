@@ -1,9 +1,10 @@
 //! Gives the space of deleted table files back to the disk a little at a time.
 //!
 //! A file system that discards what it frees can keep the device from all other work meanwhile, and
-//! so stall the commits of a log that shares it. RocksDB's own pacing of deletions cannot cut a file
-//! below 64 MB through its C interface. So we open each file that a compaction has used up. Deleting
-//! it then frees nothing, and we shrink what is left, which has no name and so cannot be missed.
+//! so stall the commits of a log that shares it. RocksDB's own pacing of deletions cannot cut a
+//! file below 64 MB through its C interface. So we open each file that a compaction has used up.
+//! Deleting it then frees nothing, and we shrink what is left, which has no name and so cannot be
+//! missed.
 #![allow(clippy::disallowed_methods, reason = "it paces the real disk")]
 
 use std::ffi::OsStr;

@@ -61,7 +61,8 @@ pub enum Configure {
 pub struct FindController {
     /// Of the asker's record.
     pub revision: Option<u64>,
-    /// Only once a [`Sighting`] has shown the need: all nodes ask at once, and records can be large.
+    /// Sent only after a [`Sighting`] that `is_behind`: all nodes ask at once, and records can be
+    /// large.
     pub record: Option<Arc<Record>>,
 }
 
@@ -69,7 +70,7 @@ pub struct FindController {
 pub struct Sighting {
     /// Only if it is newer than the asker's.
     pub record: Option<Arc<Record>>,
-    /// The asker's is the newer.
+    /// The asker's record is the newer, and it should send it.
     pub is_behind: bool,
     pub is_controller: bool,
 }

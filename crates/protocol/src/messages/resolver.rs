@@ -30,9 +30,9 @@ pub enum Verdict {
     TooOld,
 }
 
-/// From a client whose transaction lost a conflict over a range that it also writes. The first reply
-/// comes when it is this transaction's turn. The turn lasts until one of the ranges is written, or
-/// the client ends the stream.
+/// From a client whose transaction lost a conflict over a range that it also writes. The first
+/// reply comes when it is this transaction's turn. The turn lasts until one of the ranges is
+/// written, or the client ends the stream.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AwaitTurn {
     /// The generation in which the client believes the node to be a resolver.
@@ -56,7 +56,8 @@ impl AwaitTurn {
 pub struct Turn {
     /// The version to read at.
     pub version: Version,
-    /// If not, storage will have the version in a moment, and a second reply says when it does.
+    /// If false, the turn is early: the version should commit in a moment, and a second reply
+    /// says when it has.
     pub is_committed: bool,
     /// Somebody else is in line already.
     pub is_followed: bool,

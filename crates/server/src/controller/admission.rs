@@ -1,8 +1,9 @@
 //! Tells the proxies how far the cluster is behind its work, and people why.
 //!
 //! One replica that is behind needs no slowing, since its teammates serve its reads. A whole team
-//! is behind only if three machines are, so of storage the third worst machine decides. Every commit
-//! passes through the pipeline, so there the worst processor does, and the proxies' usual queue.
+//! is behind only if three machines are, so of storage the third worst machine decides. Every
+//! commit passes through the pipeline, so there the worst processor does, and the proxies' usual
+//! queue.
 
 use std::{collections::BTreeMap, time::Duration};
 

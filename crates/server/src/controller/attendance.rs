@@ -1,8 +1,9 @@
 //! Heartbeats.
 //!
 //! A node always has one heartbeat waiting here. It is answered when the view changes or after a
-//! short hold, and the node sends the next at once. So news travels without polling, a closed socket
-//! shows a death immediately, and either side takes the other's silence for a freeze or a partition.
+//! short hold, and the node sends the next at once. So news travels without polling, a closed
+//! socket shows a death immediately, and either side takes the other's silence for a freeze or a
+//! partition.
 
 use std::{rc::Rc, time::Duration};
 

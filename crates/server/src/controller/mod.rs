@@ -3,6 +3,12 @@
 //! It is not on the path of any transaction, so losing it alone pauses nothing. Two may believe
 //! that they hold the office at once; only the higher ballot can get a record chosen ([`quorum`]),
 //! and nobody acts on a record that is not chosen.
+//!
+//! Once it has won an [`election`], it keeps a [`roster`] from the nodes' heartbeats
+//! ([`attendance`]). [`upkeep`] decides when the record must change, [`shape`] and [`placement`]
+//! what the next generation is to be, and [`recovery`] brings that about. [`patience`] says when
+//! silence is a failure, and a node that has failed stays on [`probation`] until it passes a
+//! [`trial`].
 
 mod admission;
 mod attendance;

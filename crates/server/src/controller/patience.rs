@@ -3,8 +3,9 @@
 //! Never less than the setting, and more in two cases:
 //!
 //! - The pipeline has to make do with starved nodes. They say how long their stalls are.
-//! - There have been false alarms, for whatever reason. Each beyond the first few doubles it, and
-//!   only one is forgotten in a minute, so a cluster that stays slow has one a minute.
+//! - There have been *false alarms*: recoveries on account of a node that was soon well again. Each
+//!   beyond the first few doubles it, and only one is forgotten in a minute, so a cluster that
+//!   stays slow has one a minute.
 
 use std::time::Duration;
 
@@ -14,9 +15,10 @@ use ledgerline_runtime::Instant;
 const FALSE_ALARMS_TOLERATED: u32 = 2;
 const FALSE_ALARM_LASTS: Duration = Duration::from_secs(60);
 const DOUBLINGS_MAX: u32 = 4;
+/// The patience is at least this many times the longest stall.
 const STALLS_BORNE: u32 = 2;
-/// An alarm within so many of the least patiences of the last looks like a loop. Its node then has this many to
-/// show that it was only slow, instead of one.
+/// Alarms that come within this many times the least patience of each other look like a loop. The
+/// accused then has that long to show that it was only slow.
 const LOOP_PATIENCES: u32 = 8;
 
 pub struct Patience {

@@ -17,7 +17,8 @@ use super::{
     shape::Shape,
 };
 
-/// A node that is busy for more of its time with the proxy would not bear shards as well.
+/// The *front* is the proxies, the resolvers and the sequencer. A node that is busy with them for
+/// more of its time than this would not bear shards as well.
 const FRONT_LOAD_HEAVY: f32 = 0.25;
 
 #[derive(Clone, Debug)]
@@ -220,7 +221,8 @@ impl<'a> Casting<'a> {
         (chosen.len() == count).then(|| chosen.into_iter().map(give).collect())
     }
 
-    /// From one to `count` teams of logs. All but the first take only nodes that `is_spare` accepts.
+    /// From one to `count` teams of logs. All but the first take only nodes that `is_spare`
+    /// accepts.
     fn cast_teams<K: Ord>(
         &mut self,
         count: usize,

@@ -74,7 +74,7 @@ impl Probations {
         self.0.get(address).map_or(0, |probation| probation.blame)
     }
 
-    /// The nodes whose trial is due, with the time since when.
+    /// The nodes whose trial is due, each with the time at which it became so.
     pub fn due(&self, now: Instant) -> impl Iterator<Item = (&Address, Instant)> {
         let due = self.0.iter().filter(move |(_, it)| it.blame > 0 && it.until <= now);
         due.map(|(address, probation)| (address, probation.until))
@@ -87,6 +87,7 @@ impl Probations {
         }
     }
 
+    /// Puts the next trial off, after one that the node has failed.
     pub fn adjourn(&mut self, address: &Address, until: Instant) {
         if let Some(probation) = self.0.get_mut(address) {
             probation.until = probation.until.max(until);

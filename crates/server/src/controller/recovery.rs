@@ -107,7 +107,8 @@ impl Controller {
         record: &Record,
         limit: Duration,
     ) -> Result<(Record, Duration), Setback> {
-        // Sealing stops the old generation for good, so first make sure that there can be a new one.
+        // Sealing stops the old generation for good, so first make sure that there can be a new
+        // one.
         self.place(record)?;
         let start = self.host.runtime.now();
         let old = record.generation.as_ref().map(|generation| &generation.logs);

@@ -34,8 +34,8 @@ impl Shape {
         Self { proxies, resolvers: count(40, 8), teams: count(28, 16) }
     }
 
-    /// As [`Self::for_size`], but a cluster keeps what it has until a quarter of its nodes are gone.
-    /// A failure must not take a proxy away as well, just when there is a backlog to clear.
+    /// As [`Self::for_size`], but a cluster keeps what it has until a quarter of its nodes are
+    /// gone. A failure must not take a proxy away as well, just when there is a backlog to clear.
     fn following(generation: &Generation, nodes: usize) -> Self {
         let (least, most) = (Self::for_size(nodes), Self::for_size(nodes + nodes / 3));
         Self {
@@ -91,7 +91,8 @@ struct Load<'a> {
 }
 
 impl Load<'_> {
-    /// How many groups of `group` nodes should do the work of `holders`. Zero if there is no telling.
+    /// How many groups of `group` nodes should do the work of `holders`. Zero if there is no
+    /// telling.
     fn calls_for(&mut self, holders: &[Process], group: usize) -> usize {
         let members = holders.iter().map(|holder| self.roster.get(&holder.address));
         if members.clone().flatten().any(|member| !is_dedicated(member)) {

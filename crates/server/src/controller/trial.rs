@@ -60,7 +60,8 @@ impl Controller {
         })
     }
 
-    /// Whether `node` can talk, both ways, with the pipeline as it is and may soon be, and `others`.
+    /// Whether `node` can talk, both ways, with the pipeline as it is and may soon be, and
+    /// `others`.
     async fn try_links(&self, node: &Address, others: &[Address]) -> bool {
         let record = self.record();
         let next = self.placement(&record);

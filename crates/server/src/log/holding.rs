@@ -112,7 +112,8 @@ impl Holding {
         frame?.batch
     }
 
-    /// Covers batches whose write is still under way, so it holds all that will ever be acknowledged.
+    /// Covers batches whose write is still under way, so it holds all that will ever be
+    /// acknowledged.
     pub fn seal(&self) -> Testimony {
         self.sealed.set(true);
         let watermark = self.watermark.get();

@@ -9,6 +9,9 @@
 //! - A batch above the watermark stays in memory, so an unbroken log can hand over its whole tail
 //!   even if its disk has failed.
 //! - A disk that cannot be read is never taken for an empty one.
+//!
+//! Each stripe is a [`holding`]. On disk they share one [`store`] of [`segment`]s, and [`serve`]
+//! reads them back out.
 
 mod archive;
 mod batch_cache;

@@ -11,7 +11,8 @@
 //! | 8 | checksum of the body |
 //! | … | body: a [`Frame`] |
 //!
-//! Before its frames, a segment may have the [`Index`] of the one before, laid out likewise under `LIdx`.
+//! Before its frames, a segment may have the [`Index`] of the one before, laid out likewise under
+//! `LIdx`.
 //!
 //! Numbers are little-endian. Checksums are salted with the segment's salt and the frame's offset,
 //! so that neither a user's value nor what a reused file held before can pass for a frame.

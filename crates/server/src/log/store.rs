@@ -1,4 +1,7 @@
 //! The segments of one node, which all its generations share: a recovery creates no file.
+//!
+//! Only one segment is written to, and never again after a failed write or a restart. A segment
+//! that holds nothing wanted becomes a *spare*, and is reused under a new name and salt.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -21,7 +24,8 @@ use crate::Settings;
 /// spent segments are kept for reuse: this many, and this share of those in use.
 const SPARES_MIN: usize = 2;
 const SPARES_DIVISOR: usize = 4;
-/// For the same reason, a small write that grows a new file brings this share of a segment in zeros.
+/// For the same reason, a small write that grows a new file brings this share of a segment in
+/// zeros.
 const ZEROS_AHEAD_DIVISOR: u64 = 128;
 /// A write is small if that many like it fit in those zeros.
 const ZEROED_WRITES_MIN: usize = 8;

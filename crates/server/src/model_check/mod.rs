@@ -4,8 +4,9 @@
 //! every history of a small cluster, and call the shipped code for each decision that is a plain
 //! function. What is written here a second time is only the order of messages, and the faults.
 //!
-//! Each model can also be run with one rule removed, and must then find a counterexample. That shows
-//! both that the rule is needed and that the model is able to fail. To read the counterexamples:
+//! Each model can also be run with one rule removed, and must then find a counterexample. That
+//! shows both that the rule is needed and that the model is able to fail. To read the
+//! counterexamples:
 //!
 //! ```text
 //! cargo test --release -p ledgerline-server model_check -- --nocapture

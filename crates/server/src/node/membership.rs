@@ -34,8 +34,9 @@ impl Node {
         }
     }
 
-    /// A seed that has lost its disk, and whose fellow seeds have all left, cannot find the cluster.
-    /// Nor then can anybody who has only the cluster file. So the controller finds the seed.
+    /// A seed that has lost its disk, and whose fellow seeds have all left, cannot find the
+    /// cluster. Nor then can anybody who has only the cluster file. So the controller finds the
+    /// seed.
     pub(super) async fn keep_seeds_informed(self: Rc<Self>) {
         loop {
             self.controller.wait_until(Option::is_some).await;

@@ -1,4 +1,8 @@
 //! A node: one process that hosts whatever roles the record gives it.
+//!
+//! Its coordinator, log and storage run for as long as it does, and may have nothing to do. The
+//! [`pipeline`] roles come and go with generations. [`router`] takes each request to its role, and
+//! [`membership`] keeps the node in touch with the controller.
 
 mod diagnosis;
 mod membership;

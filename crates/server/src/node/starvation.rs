@@ -42,7 +42,7 @@ pub async fn watch(host: Rc<Host>) {
     }
 }
 
-/// The last few, each with the stall that followed it.
+/// The last few *naps*, the sleeps by which the node tests its timers, each with its stall.
 #[derive(Default)]
 struct Naps(VecDeque<(Duration, Duration)>);
 

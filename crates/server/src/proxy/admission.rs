@@ -1,8 +1,9 @@
 //! What a proxy lets in, and when.
 //!
 //! Read versions pass a [`Valve`] for their priority. Commits have done most of their work already,
-//! so they are refused only when memory or disk runs out. But everything behind a large commit waits
-//! for it, in the proxy, the logs and storage, so large ones are spaced out while others are about.
+//! so they are refused only when memory or disk runs out. But everything behind a large commit
+//! waits for it, in the proxy, the logs and storage, so large ones are spaced out while others are
+//! about.
 
 use std::{
     cell::{Cell, RefCell},
@@ -42,8 +43,9 @@ const LARGE_DIVISOR: usize = 4;
 /// After a large commit, the others get this many times as long as it took, up to the limit.
 const REST_FACTOR: u32 = 5;
 const REST_MAX: Duration = Duration::from_secs(1);
-/// Beyond this size, a commit holds the others up for tens of milliseconds. They then get a far longer
-/// rest, so that few of them meet one. Even after the largest, the next is not too old when it ends.
+/// Beyond this size, a commit holds the others up for tens of milliseconds. They then get a far
+/// longer rest, so that few of them meet one. Even after the largest, the next is not too old when
+/// it ends.
 const STALLING_BYTES: usize = 2_000_000;
 const REST_FOR_A_MEGABYTE: Duration = Duration::from_millis(500);
 /// Saturated event loops alone can make batches this much too slow.
@@ -56,6 +58,7 @@ pub(super) struct Lobby {
     /// For batch and for normal priority.
     valves: Signal<[Valve<Reader>; 2]>,
     large: Signal<VecDeque<Transaction>>,
+    /// Until then, small commits count as being about, and large ones must wait.
     company_until: Cell<Instant>,
     drag: RefCell<Drag>,
 }
@@ -144,8 +147,9 @@ impl Proxy {
         }
     }
 
-    /// An age is how far the watermark has moved since the read version, so an idle spell adds nothing.
-    /// Nor do slow batches: letting in less would not make a slow disk quicker.
+    /// Feeds the [`Drag`]. An age is how far the watermark has moved since the read version, so an
+    /// idle spell adds nothing. Nor do slow batches: letting in less would not make a slow disk
+    /// quicker.
     pub(super) fn observe_ages(&self, batch: &[Transaction]) {
         let (watermark, slowness) = (
             self.watermark.get().version,
@@ -226,6 +230,7 @@ impl Proxy {
     }
 }
 
+/// Only nodes and operators may have system priority.
 pub fn permitted(priority: Priority, trust: Trust) -> Priority {
     if trust == Trust::Client { priority.min(Priority::Normal) } else { priority }
 }

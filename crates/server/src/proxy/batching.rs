@@ -1,7 +1,8 @@
 //! When the next batch goes.
 //!
 //! A batch costs every resolver and storage server a message, however little it holds. Nobody waits
-//! while batches are few and quick; otherwise the proxy waits a moment, to send fewer and fuller ones.
+//! while batches are few and quick; otherwise the proxy waits a moment, to send fewer and fuller
+//! ones.
 
 use std::{convert::Infallible, rc::Rc, time::Duration};
 
@@ -21,11 +22,11 @@ const BUSY_TRANSACTIONS: usize = 4;
 const BUSY_LINGER: Duration = Duration::from_millis(1);
 /// It waits that long again for every so many proxies, since each batch goes to every resolver.
 const PROXIES_FOR_EACH_LINGER: usize = 8;
-/// The next in line for a hot range commits soon after the one before it. Any batch in between would keep the
-/// logs' disks busy just then, and make the round half as long again.
+/// The next in line for a hot range commits soon after the one before it. Any batch in between
+/// would keep the logs' disks busy just then, and make the round half as long again.
 const FOLLOWER_LINGER: Duration = Duration::from_millis(2);
-/// Each batch in flight beyond these doubles a busy proxy's wait. Where batches are slow, they then go at even
-/// intervals, instead of all at once and then none for as long as one takes.
+/// Each batch in flight beyond these doubles a busy proxy's wait. Where batches are slow, they then
+/// go at even intervals, instead of all at once and then none for as long as one takes.
 const BATCHES_IN_FLIGHT_USUAL: usize = 3;
 const GATHERING_MAX: Duration = Duration::from_millis(150);
 
@@ -94,8 +95,9 @@ impl Proxy {
         }
     }
 
-    /// A light load on many proxies makes a batch of every commit, and each wakes the whole cluster.
-    /// If that makes batches slow, they wait until they hold as many commits as there are proxies.
+    /// A light load on many proxies makes a batch of every commit, and each wakes the whole
+    /// cluster. If that makes batches slow, they wait until they hold as many commits as there are
+    /// proxies.
     async fn gather(&self) {
         let proxies = self.generation.proxies.len();
         let slowness = self.queue.read(Queue::slowness);

@@ -35,7 +35,8 @@ impl Drag {
         Self { recent: 0.0, usual: USUAL_FIRST.as_secs_f64(), commits: 0.0, observed: now }
     }
 
-    /// Takes the ages of one batch's commits. A rise becomes usual only if it `is_natural`.
+    /// Takes the ages of one batch's commits. A rise becomes usual only if it `is_natural`: no
+    /// part of the cluster is saturated, and batch work is not the cause.
     pub fn observe(&mut self, ages: &mut [Duration], is_natural: bool, now: Instant) {
         if ages.is_empty() {
             return;

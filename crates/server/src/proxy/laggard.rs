@@ -1,11 +1,15 @@
+//! Finding a log that is much slower than its team, batch after batch, and so slows every commit.
+
 use std::{collections::BTreeMap, time::Duration};
 
 use ledgerline_protocol::Address;
 use ledgerline_runtime::Instant;
 
-/// A log is late with a batch if it takes this many times as long as its teammates, plus the margin.
+/// A log is late with a batch if it takes this many times as long as its teammates, plus the
+/// margin.
 const LATE_FACTOR: u32 = 3;
 const LATE_MARGIN: Duration = Duration::from_millis(5);
+/// A log is accused once it has been late for this long, and with this many batches.
 const STREAK_TIME: Duration = Duration::from_millis(800);
 const STREAK_BATCHES: u32 = 6;
 /// A streak outlasts this much in which the log is not late: a teammate's hiccup must not clear it.
@@ -13,7 +17,6 @@ const DOUBT_MAX: Duration = Duration::from_millis(200);
 /// But it must be late with one batch in this many.
 const LATE_SHARE_DIVISOR: u32 = 2;
 
-/// Finds a log that is much slower than its team, batch after batch, and so slows every commit.
 #[derive(Default)]
 pub(super) struct Laggards {
     streaks: BTreeMap<Address, Streak>,

@@ -1,8 +1,8 @@
 //! The proxy: the clients' door to one generation's pipeline.
 //!
 //! It hands out read versions ([`read_version`]), gathers commits into batches ([`batching`]) and
-//! sees each through the resolvers and logs ([`commit`]), and finds out what became of commits whose
-//! answer was lost ([`resolve`]). Under load, [`admission`] decides who waits.
+//! sees each through the resolvers and logs ([`commit`]), and finds out what became of commits
+//! whose answer was lost ([`resolve`]). Under load, [`admission`] decides who waits.
 //!
 //! A proxy never retries. The first thing that goes wrong *fails* it: it complains to the
 //! controller, refuses new work, and waits for the next generation, whose record tells which of its

@@ -2,10 +2,11 @@
 //!
 //! The sequencer's watermark covers every acknowledged commit, unless a later generation has taken
 //! over behind its back. A recovery seals at least one log of every team first, so one team whose
-//! logs are all unsealed rules that out. Both facts must date from after the client asked: a request
-//! never joins a round that is under way, and no watermark is ever cached.
+//! logs are all unsealed rules that out. Both facts must date from after the client asked: a
+//! request never joins a round that is under way, and no watermark is ever cached.
 //!
-//! While the proxy is quiet, clients ask the logs themselves, which saves them a round trip.
+//! While the proxy is quiet, clients ask the logs themselves, which saves them a round trip: that
+//! is the client's `shortcut`. A round leaves the logs out only if every request in it says so.
 
 use std::{convert::Infallible, time::Duration};
 
@@ -23,8 +24,10 @@ use ledgerline_runtime::{Instant, Pacer};
 
 use super::{Failed, Proxy, commit::log_result};
 
-/// How long a busy proxy gathers requests between rounds. Busy clients gather for longer themselves.
+/// How long a busy proxy gathers requests between rounds. Busy clients gather for longer
+/// themselves.
 const REST: Duration = Duration::from_micros(500);
+/// A round of fewer requests is not worth a rest.
 const CROWD_REQUESTS: usize = 2;
 /// A proxy is quiet while transactions begin this far apart on average, give or take a burst.
 const QUIET_GAP: Duration = Duration::from_millis(1);
@@ -38,6 +41,7 @@ pub(super) struct Reader {
     pub is_confirming: bool,
 }
 
+/// When requests have come, which tells whether the proxy is quiet.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Arrivals {
     last: Instant,

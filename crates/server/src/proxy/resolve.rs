@@ -2,8 +2,8 @@
 //!
 //! Looking is not enough, because the attempt may still be on its way. So the proxy first commits
 //! a *fence*: a write to the key that the attempt is taken to have read. From then on the attempt
-//! conflicts, or once the resolvers have forgotten the fence, is too old. If it committed at all, it
-//! did so between its read version and the fence, and the logs list the ids in those batches.
+//! conflicts, or once the resolvers have forgotten the fence, is too old. If it committed at all,
+//! it did so between its read version and the fence, and the logs list the ids in those batches.
 
 use std::{collections::BTreeMap, rc::Rc};
 

@@ -3,8 +3,8 @@
 //! A resolver hears only of the transactions that touch its keys, so adding resolvers divides the
 //! work. The invariant: a read and a write that intersect meet at some resolver.
 //!
-//! Every attempt reads its fence key, and those all lie beyond the last stored key, where they would
-//! bring every transaction to the last resolver. Writes there are rare, so they go to every
+//! Every attempt reads its fence key, and those all lie beyond the last stored key, where they
+//! would bring every transaction to the last resolver. Writes there are rare, so they go to every
 //! resolver, and such a read can then go to one that the transaction visits anyway.
 
 use std::ops::RangeInclusive;

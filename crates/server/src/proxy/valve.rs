@@ -3,9 +3,9 @@
 //! Slowing a transaction before it has its read version wastes no work and ages no snapshot. Nobody
 //! knows the cluster's capacity, which changes with the work, so the limit is steered by the
 //! controller's [`Admission`]. That news is about 0.3 s old, so every step is a small one. Between
-//! steps, the proxy's own measure of [`super::drag`] adjusts the limit, which keeps queues short and
-//! steady. Long ones would cost no throughput, but a hot range gets one commit for each pass through
-//! them, and would fall behind for as long as an overload lasts.
+//! steps, the proxy's own measure of [`super::drag`] adjusts the limit, which keeps queues short
+//! and steady. Long ones would cost no throughput, but a hot range gets one commit for each pass
+//! through them, and would fall behind for as long as an overload lasts.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -45,11 +45,13 @@ const REQUESTS_MAX: usize = 10_000;
 
 pub struct Valve<T> {
     priority: Priority,
-    /// Transactions a second. `None` while the valve is wide open, which for batch work it never is.
+    /// Transactions a second. `None` while the valve is wide open, which for batch work it never
+    /// is.
     limit: Option<f64>,
     /// The rate that the cluster is thought to bear.
     capacity: f64,
-    /// What it bore when the valve was last open. After a stall, the estimate starts from half of that.
+    /// What it bore when the valve was last open. After a stall, the estimate starts from half of
+    /// that.
     capacity_when_open: f64,
     raises_in_a_row: i32,
     /// How many times normal work has been steered.

@@ -3,8 +3,9 @@
 //! One range admits one read-modify-write for each round of read and commit. If all the losers try
 //! again together, all but one lose again. So they wait in a line, and each is sent a read version
 //! at the moment when the write before it commits. The resolver sees that write pass, a whole disk
-//! sync earlier, so the next in line is ready by then. Where the line is long and commits are quick, it
-//! is sent the version *early*, so that its reads are waiting at storage when the version arrives.
+//! sync earlier, so the next in line is ready by then. Where the line is long and commits are
+//! quick, it is sent the version *early*, so that its reads are waiting at storage when the version
+//! arrives.
 //!
 //! A wide or slow transaction can lose even with a turn, to newcomers that have never had to wait.
 //! The next time it *insists*, and those newcomers are refused instead.
@@ -31,8 +32,8 @@ use ledgerline_runtime::{Signal, probe};
 
 use super::Resolver;
 
-/// A slow or frozen client holds up a line for at most this many times what its last attempt took,
-/// within the bounds.
+/// A turn lasts at most this many times as long as its holder's last attempt, within the bounds. So
+/// a slow or frozen client does not hold up a line.
 const TURN_ATTEMPTS: u32 = 2;
 const TURN_BOUNDS: (Duration, Duration) = (Duration::from_millis(100), Duration::from_millis(500));
 /// A turn comes early if the watermark is this close. Reads that wait longer are hedged.

@@ -157,7 +157,7 @@ impl Sequencer {
         });
     }
 
-    /// Even an idle cluster commits empty batches, so a watermark that rests is always a fault.
+    /// Even an idle cluster commits empty batches, so a watermark that stays put is always a fault.
     async fn watch_progress(self: Rc<Self>, complainer: Complainer, first_proxy: Address) {
         loop {
             let seen = self.watermark.get();

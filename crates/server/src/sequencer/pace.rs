@@ -10,8 +10,8 @@ const BATCH_INTERVAL: Duration = Duration::from_micros(200);
 const BURST: Duration = Duration::from_millis(2);
 /// A storage server gets at most one message from the logs in this time.
 const DELIVERY_INTERVAL: Duration = Duration::from_millis(1);
-/// Where batches are slow, the network or the nodes are crowded, and a longer rest is both needed and
-/// little felt. So a rest may be this share of a batch's time, up to the limit.
+/// Where batches are slow, the network or the nodes are crowded, and a longer rest is both needed
+/// and little felt. So a rest may be this share of a batch's time, up to the limit.
 const REST_DIVISOR: u32 = 2;
 const SLOW_REST_MAX: Duration = Duration::from_millis(20);
 /// A batch's time is averaged over about this many.

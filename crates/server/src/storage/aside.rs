@@ -8,9 +8,10 @@
 //!
 //! - What was set aside is discarded when **this server itself** holds all that is assigned to it,
 //!   durably and up to date. That relies on no other server.
-//! - If the disk has no room for both, copying halts, and it is discarded once **two other servers**
-//!   have read without fault all that is assigned. They never answer that from a store that is
-//!   aside, and only such a store is discarded, so two damaged servers cannot rely on each other.
+//! - If the disk has no room for both, copying halts, and it is discarded once **two other
+//!   servers** have read without fault all that is assigned. They never answer that from a store
+//!   that is aside, and only such a store is discarded, so two damaged servers cannot rely on each
+//!   other.
 //! - It never counts as a copy: [`Holdings`](super::Holdings) tells only of the new store.
 //! - It holds back the trim point while it follows the stream, or it could not go on answering.
 

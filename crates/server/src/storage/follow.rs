@@ -17,6 +17,7 @@ use super::subscription::{Gap, Subscription};
 use crate::host::Host;
 
 const INQUIRY_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long an entry that seems lost may still take, once the others are known to be serving.
 const LAST_CHANCE: Duration = Duration::from_secs(5);
 const READ_RETRY_AFTER: Duration = Duration::from_millis(100);
 /// Cold reads go to the engine in groups, which its threads work on side by side.

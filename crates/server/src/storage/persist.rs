@@ -74,7 +74,8 @@ impl Server {
     }
 
     /// Opens the engine again after a failed write. Reads go on between the attempts, and the
-    /// window takes the stream for as long as it has room, so that a full disk can still be cleared.
+    /// window takes the stream for as long as it has room, so that a full disk can still be
+    /// cleared.
     async fn reopen(&self, mut error: EngineError) -> Result<Option<Vec<u8>>, EngineError> {
         while !matches!(error, EngineError::Corrupt(_)) {
             probe("storage: could not write its disk");

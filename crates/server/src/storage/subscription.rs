@@ -27,7 +27,7 @@ const SLOWNESS_MAX: Duration = Duration::from_millis(500);
 /// The pause after every member of a team has failed.
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 /// A log also lacks an entry while it cannot read its disk, and another may be out of reach for a
-/// while. So many refusals take about five seconds or more.
+/// while. This many refusals take five seconds or so, at the least.
 const REFUSALS_MAX: u32 = 300;
 /// Entries are handed over in groups of about this size, between which reads get their turn.
 const GROUP_BYTES: usize = 128 << 10;
@@ -38,7 +38,8 @@ pub enum Gap {
     /// The logs no longer reach back to it.
     Trimmed,
     /// The members of its team have lost it, or are gone. That can happen to an entry that all of
-    /// storage had made durable, and that a server needs again because its disk has gone back in time.
+    /// storage had made durable, and that a server needs again because its disk has gone back in
+    /// time.
     Lost,
 }
 
@@ -179,7 +180,8 @@ impl<'a> Subscription<'a> {
 }
 
 impl Lane {
-    /// Ready with `true` once the lane has entries from `number` on, or `false` when a stream fails.
+    /// Ready with `true` once the lane has entries from `number` on, or `false` when a stream
+    /// fails.
     fn poll_entries(&mut self, cx: &mut Context, number: BatchNumber) -> Poll<bool> {
         let mut index = 0;
         while let Some((member, stream)) = self.streams.get_mut(index) {

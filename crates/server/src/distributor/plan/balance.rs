@@ -180,8 +180,8 @@ impl Planner {
         gain
     }
 
-    /// Favours teams of strangers. Left to itself, balancing puts the three lightest servers together
-    /// again and again, and a lost one then has few partners to be copied from.
+    /// Favours teams of strangers. Left to itself, balancing puts the three lightest servers
+    /// together again and again, and a lost one then has few partners to be copied from.
     fn novelty(&self, team: &[Replica]) -> f64 {
         1.0 + 1.0 / (1 + self.familiarity(team)) as f64
     }

@@ -86,7 +86,8 @@ impl State {
         let accepted = answers().map(|answer| &answer.accepted).max_by_key(|a| a.rank());
         let voters = answers().filter(|answer| answer.caught_up).count();
         let mut hasher = hasher();
-        // A boot matters only if it may be named in a record, and otherwise by being a vote's or not.
+        // A boot matters only if it may be named in a record, and otherwise by being a vote's or
+        // not.
         let named = (!self.symmetric).then_some(restarts);
         (named, register, promised, accepted.map(proposal_digest), voters).hash(&mut hasher);
 

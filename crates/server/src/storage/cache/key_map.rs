@@ -1,8 +1,8 @@
 //! An ordered map that is quick to search when little of it is in the processor's cache.
 //!
-//! A `BTreeMap` compares whole keys one after another, each in a cache line of its own, which was a fifth
-//! of a scan's cost and more of a get's. This has two levels: a list of first keys, which is short
-//! enough to stay warm, and groups that are searched by their [`heads`].
+//! A `BTreeMap` compares whole keys one after another, each in a cache line of its own, which was a
+//! fifth of a scan's cost and more of a get's. This has two levels: a list of first keys, which is
+//! short enough to stay warm, and groups that are searched by their [`heads`].
 
 use crate::storage::heads;
 use crate::storage::window::Key;

@@ -11,6 +11,8 @@
 //! never read from the disk until a restart.
 //!
 //! A read that finds no page goes to the engine, and does not wait for the fill that it may cause.
+//!
+//! These pages are our own, and have nothing to do with the kernel's or with the engine's blocks.
 
 mod absorb;
 mod key_map;
@@ -97,7 +99,7 @@ impl Shared {
         self.reads_since_fill.update(|count| count.saturating_add(1));
     }
 
-    /// Has `read` go through the pages from the near end of `range`. If it comes to a hole and wants
+    /// Shows `read` the pages from the near end of `range`. If it comes to a hole and wants
     /// more, returns the rest of the range.
     fn read_pages<'a>(
         &self,

@@ -16,7 +16,7 @@ const PACKED_VALUE_BYTES_MAX: usize = if cfg!(test) { 4 } else { 256 };
 /// What a page costs in its owner's map, and a large value in the allocator.
 const PAGE_OVERHEAD_BYTES: usize = 96;
 const VALUE_OVERHEAD_BYTES: usize = 48;
-const LINE_BYTES: usize = 64;
+const CACHE_LINE_BYTES: usize = 64;
 
 /// A row on its way into a page.
 pub type Draft<'a> = (&'a [u8], Cow<'a, [u8]>);
@@ -27,9 +27,11 @@ pub struct Page {
     pub end: Key,
     /// Whether it has been read since it was last considered for eviction.
     pub is_used: Cell<bool>,
+    /// The length of the prefix that all its keys share.
     shared: usize,
     heads: Vec<u64>,
     rows: Vec<Row>,
+    /// The keys and the small values, in key order.
     packed: Vec<u8>,
     large: Vec<Vec<u8>>,
     bytes: usize,
@@ -93,10 +95,11 @@ impl Page {
         self.bytes
     }
 
-    /// Asks for all the lines of the page's tables at once, which a search would wait for in turn.
+    /// Asks for all the cache lines of the page's tables at once, which a search would wait for in
+    /// turn.
     pub fn warm(&self) {
-        let heads = self.heads.iter().step_by(LINE_BYTES / size_of::<u64>()).copied();
-        let rows = self.rows.iter().step_by(LINE_BYTES / size_of::<Row>());
+        let heads = self.heads.iter().step_by(CACHE_LINE_BYTES / size_of::<u64>()).copied();
+        let rows = self.rows.iter().step_by(CACHE_LINE_BYTES / size_of::<Row>());
         let prefix = self.packed.first().copied().map(u64::from);
         let touched = heads.chain(rows.map(|row| row.start.into())).chain(prefix);
         std::hint::black_box(touched.fold(0, |all, part| all ^ part));

@@ -130,7 +130,8 @@ impl Pages {
         }
     }
 
-    /// Joins the two pages that meet at `bound`. Otherwise a queue would leave a trail of empty ones.
+    /// Joins the two pages that meet at `bound`. Otherwise a queue would leave a trail of empty
+    /// ones.
     fn join_if_small(&mut self, bound: &[u8]) {
         let is_small = |page: &Page| page.len() <= ROWS_MAX / 4 && page.bytes() <= BYTES_MAX / 4;
         if self.map.get(bound).is_some_and(|upper| is_small(upper))

@@ -15,7 +15,8 @@ use super::{GAP_WASTE_MIN, Key, Window};
 
 /// A range read, which can stop to wait for the disk and then go on.
 pub struct Scan {
-    /// What is left to scan, unless there are more rows than have been `passed`.
+    /// What was left to scan when it had found `passed` rows. [`Scan::pass`] brings both up to
+    /// date.
     rest: Range<Key>,
     passed: usize,
     limit: Limit,

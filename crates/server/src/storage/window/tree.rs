@@ -198,6 +198,7 @@ impl Node {
         self.len += 1;
     }
 
+    /// Shortens the prefix, if it is longer than `shared`.
     fn share(&mut self, shared: usize) {
         if shared < self.prefix.len() {
             self.prefix.truncate(shared);

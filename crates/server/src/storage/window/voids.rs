@@ -106,7 +106,8 @@ impl Voids {
         self.0 = joined.into_iter().collect();
     }
 
-    /// Removes the shorter runs of adjacent voids, and the older of equally long ones, to keep `runs`.
+    /// Removes the shorter runs of adjacent voids, and the older of equally long ones, to keep
+    /// `runs`.
     pub fn keep_longest_runs(&mut self, runs: usize) {
         let voids: Vec<_> = std::mem::take(&mut self.0).into_iter().collect();
         let mut all: Vec<_> = voids.chunk_by(|(_, void), (begin, _)| void.end == *begin).collect();
