@@ -6,8 +6,7 @@
 //! where to resume.
 //!
 //! It is driven from an event loop, so nothing here blocks. Each kind of read comes in two forms:
-//! a `_cached` one that answers inline or reports [`Cached::Cold`], and one that waits for the
-//! disk.
+//! a `_cached` one that answers inline or reports [`Cached::Cold`], and one that awaits the disk.
 //!
 //! `RocksEngine` (feature `rocksdb`) is the real one, and [`ModelDisk`] gives the simulator's.
 
@@ -102,12 +101,10 @@ pub trait Engine {
     /// Durably destroys all contents, and leaves the engine closed.
     fn wipe(&self) -> Pending<()>;
 
-    /// Like [`Self::wipe`], but the contents are kept, in addition to any that were set aside
-    /// before.
+    /// Like [`Self::wipe`], but the contents are kept, beside any that were set aside before.
     fn set_aside(&self) -> Pending<()>;
 
-    /// A closed engine over the first store that was set aside. It takes writes in spite of bad
-    /// blocks.
+    /// A closed engine over the first store that was set aside. It takes writes despite bad blocks.
     fn aside(&self) -> Pending<Option<Rc<dyn Engine>>>;
 
     /// Durably destroys all that was set aside.
@@ -128,8 +125,7 @@ pub trait Engine {
         visit: Visitor,
     ) -> Result<Cached<()>>;
 
-    /// A forward [`Self::scan_cached`] that pushes each row to `rows`, which some engines do
-    /// faster.
+    /// A forward [`Self::scan_cached`] that pushes each row to `rows`. Some engines do it faster.
     fn copy_cached(
         &self,
         range: Range<&[u8]>,

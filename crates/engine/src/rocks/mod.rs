@@ -3,8 +3,7 @@
 //! A write lands whole in one memtable, and memtables are flushed in order, so a crash takes the
 //! store back to the end of some write. The metadata is an ordinary row, above all the others.
 //!
-//! The engine's folder has the store in `live`, and those set aside in `aside`, `aside-2` and so
-//! on.
+//! Its folder has the store in `live`, and those set aside in `aside`, `aside-2` and so on.
 
 mod options;
 mod pool;

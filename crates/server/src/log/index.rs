@@ -2,7 +2,7 @@
 //!
 //! Half a minute of commits can be gigabytes, and nothing commits until the logs have told what
 //! they have. So each segment begins with the index of the one before, which costs no write of its
-//! own. Nothing depends on an index. A segment without one is scanned, and a frame that has been
+//! own. An index only saves time. A segment without one is scanned, and a frame that has been
 //! damaged since is found out when it is read.
 
 use ledgerline_protocol::{BatchNumber, GenerationId, Mark, messages::log::Stripe};

@@ -19,9 +19,9 @@ use super::{
 };
 
 /// A bucket with more is split.
-const BUCKET_PAGES_MAX: usize = if cfg!(test) { 8 } else { 24 };
+const BUCKET_SLABS_MAX: usize = if cfg!(test) { 8 } else { 24 };
 /// Neighbours with no more than this between them are joined.
-const JOIN_PAGES_MAX: usize = BUCKET_PAGES_MAX / 4;
+const JOIN_SLABS_MAX: usize = BUCKET_SLABS_MAX / 4;
 /// Every bucket is tidied once in this many versions, a few with each batch.
 const SWEEP_VERSIONS: u64 = if cfg!(test) { 50 } else { 1_000_000 };
 /// Keeps the batch after a long silence from paying for a whole sweep.
@@ -77,8 +77,8 @@ impl History {
     }
 
     #[cfg(test)]
-    pub fn pages(&self) -> usize {
-        self.buckets.iter().map(|bucket| bucket.pages().max(1)).sum()
+    pub fn slabs(&self) -> usize {
+        self.buckets.iter().map(|bucket| bucket.slabs().max(1)).sum()
     }
 
     fn push(&mut self, index: usize, write: Write<'_>) {
@@ -94,10 +94,10 @@ impl History {
     }
 
     fn split_while_large(&mut self, index: usize) {
-        if self.buckets[index].pages() > BUCKET_PAGES_MAX {
+        if self.buckets[index].slabs() > BUCKET_SLABS_MAX {
             self.buckets[index].forget_through(self.floor);
         }
-        if self.buckets[index].pages() <= BUCKET_PAGES_MAX {
+        if self.buckets[index].slabs() <= BUCKET_SLABS_MAX {
             return;
         }
         let bucket = std::mem::take(&mut self.buckets[index]);
@@ -137,11 +137,11 @@ impl History {
         bounds.swap_remove(bounds.len() / 2)
     }
 
-    /// Frees a bucket's old pages, and joins it to the one before if both are small.
+    /// Frees a bucket's old slabs, and joins it to the one before if both are small.
     fn tidy(&mut self, index: usize) {
         self.buckets[index].forget_through(self.floor);
         let Some(before) = index.checked_sub(1) else { return };
-        if self.buckets[before].pages() + self.buckets[index].pages() > JOIN_PAGES_MAX {
+        if self.buckets[before].slabs() + self.buckets[index].slabs() > JOIN_SLABS_MAX {
             return;
         }
         self.directory.remove(index..index + 1);

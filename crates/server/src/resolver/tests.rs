@@ -118,7 +118,7 @@ fn history_that_outgrows_its_memory_is_shortened_and_not_ignored() {
 #[test]
 fn memory_is_flat_under_a_moving_queue_and_a_hot_key_and_is_freed_afterwards() {
     let mut history = History::new(Version(0));
-    let mut most_pages = 0;
+    let mut most_slabs = 0;
     for now in 1..20_000u64 {
         let (version, tail) = (Version(now), now.to_be_bytes());
         history.forget_through(version.minus(WINDOW));
@@ -128,10 +128,10 @@ fn memory_is_flat_under_a_moving_queue_and_a_hot_key_and_is_freed_afterwards() {
             history.record(ConflictRange::Span { begin: b"", end: &head }, version);
             history.record(ConflictRange::Key(b"hot"), version);
         }
-        most_pages = most_pages.max(history.pages());
+        most_slabs = most_slabs.max(history.slabs());
     }
-    assert!(most_pages < WINDOW as usize, "{most_pages} pages");
-    assert_eq!(history.pages(), 1);
+    assert!(most_slabs < WINDOW as usize, "{most_slabs} slabs");
+    assert_eq!(history.slabs(), 1);
 }
 
 #[test]

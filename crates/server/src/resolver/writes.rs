@@ -1,4 +1,4 @@
-//! A list of writes in version order, packed into pages so that it can be read from its newest
+//! A list of writes in version order, packed into slabs so that it can be read from its newest
 //! end and dropped from its oldest.
 //!
 //! A packed write is its two bounds, their lengths (2 bytes each) and its version (8 bytes). A
@@ -8,8 +8,8 @@ use std::collections::VecDeque;
 
 use ledgerline_protocol::{ConflictRange, Version};
 
-/// A write that is larger gets a page to itself. Tests use tiny pages, so as to fill many.
-const PAGE_BYTES: usize = if cfg!(test) { 40 } else { 2048 };
+/// A write that is larger gets a slab to itself. Tests use tiny slabs, so as to fill many.
+const SLAB_BYTES: usize = if cfg!(test) { 40 } else { 2048 };
 const TRAILER_BYTES: usize = 12;
 
 #[derive(Clone, Copy)]
@@ -27,11 +27,11 @@ pub struct Writes {
 }
 
 impl Writes {
-    pub fn pages(&self) -> usize {
+    pub fn slabs(&self) -> usize {
         self.full.len() + usize::from(!self.open.is_empty())
     }
 
-    /// The version of the last write pushed, which can be had without touching a page.
+    /// The version of the last write pushed, which can be had without touching a slab.
     pub fn newest(&self) -> Version {
         self.newest
     }
@@ -43,9 +43,9 @@ impl Writes {
         };
         let bytes = begin.len() + end.len() + TRAILER_BYTES;
         if self.open.len() + bytes > self.open.capacity() {
-            let page = std::mem::replace(&mut self.open, Vec::with_capacity(bytes.max(PAGE_BYTES)));
-            if !page.is_empty() {
-                self.full.push_back((self.newest, page));
+            let slab = std::mem::replace(&mut self.open, Vec::with_capacity(bytes.max(SLAB_BYTES)));
+            if !slab.is_empty() {
+                self.full.push_back((self.newest, slab));
             }
         }
         let mut trailer = [0; TRAILER_BYTES];
@@ -60,11 +60,11 @@ impl Writes {
 
     /// The writes above `version`, newest first.
     pub fn after(&self, version: Version) -> impl Iterator<Item = Write<'_>> {
-        let mut pages = self.full.iter();
+        let mut slabs = self.full.iter();
         let mut rest = &self.open[..];
         std::iter::from_fn(move || {
             if rest.is_empty() {
-                rest = &pages.next_back()?.1;
+                rest = &slabs.next_back()?.1;
             }
             let write;
             (rest, write) = unpack_last(rest)?;
@@ -77,7 +77,7 @@ impl Writes {
         self.open.clear();
     }
 
-    /// Frees the pages that hold nothing above `version`.
+    /// Frees the slabs that hold nothing above `version`.
     pub fn forget_through(&mut self, version: Version) {
         if self.newest <= version {
             *self = Self::default();
@@ -88,8 +88,8 @@ impl Writes {
     }
 }
 
-fn unpack_last(page: &[u8]) -> Option<(&[u8], Write<'_>)> {
-    let (rest, &[b0, b1, e0, e1, ref version @ ..]) = page.split_last_chunk::<TRAILER_BYTES>()?;
+fn unpack_last(slab: &[u8]) -> Option<(&[u8], Write<'_>)> {
+    let (rest, &[b0, b1, e0, e1, ref version @ ..]) = slab.split_last_chunk::<TRAILER_BYTES>()?;
     let (rest, end) = rest.split_at(rest.len() - usize::from(u16::from_le_bytes([e0, e1])));
     let (rest, begin) = rest.split_at(rest.len() - usize::from(u16::from_le_bytes([b0, b1])));
     let range =

@@ -12,7 +12,7 @@ use ledgerline_runtime::{Signal, probe, race, yield_now};
 
 use super::server::{Ending, Server};
 use super::store::Bases;
-use super::subscription::{Gap, Subscription};
+use super::subscription::{NoEntry, Subscription};
 
 use crate::host::Host;
 
@@ -51,8 +51,8 @@ impl Server {
             };
             // `outdated` is asked first, so no entry is applied that was filtered by other ranges.
             match race(outdated, self.consume(subscription)).await {
-                Err(Gap::Trimmed) => return Ending::Trimmed,
-                Err(Gap::Lost) => {
+                Err(NoEntry::Trimmed) => return Ending::Trimmed,
+                Err(NoEntry::Lost) => {
                     probe("storage: its logs seem to have lost an entry");
                     lost_after.set(Some(self.store.borrow().applied().number));
                 }
@@ -97,7 +97,7 @@ impl Server {
         matches!(self.host.runtime.timeout(INQUIRY_TIMEOUT, all).await, Ok(Ok(())))
     }
 
-    async fn consume(self: &Rc<Self>, mut subscription: Subscription<'_>) -> Result<(), Gap> {
+    async fn consume(self: &Rc<Self>, mut subscription: Subscription<'_>) -> Result<(), NoEntry> {
         let mut bytes_in_a_row = 0;
         loop {
             let entries = subscription.next(self).await?;

@@ -34,7 +34,7 @@ const GROUP_BYTES: usize = 128 << 10;
 const GROUP_ENTRIES_MAX: usize = 1024;
 
 /// Why the wanted entry will never come.
-pub enum Gap {
+pub enum NoEntry {
     /// The logs no longer reach back to it.
     Trimmed,
     /// The members of its team have lost it, or are gone. That can happen to an entry that all of
@@ -94,7 +94,7 @@ impl<'a> Subscription<'a> {
     }
 
     /// The next entries, in order. There are none only when a retired generation has no more.
-    pub async fn next(&mut self, server: &Server) -> Result<Vec<Entry>, Gap> {
+    pub async fn next(&mut self, server: &Server) -> Result<Vec<Entry>, NoEntry> {
         let mut entries = Vec::new();
         let mut bytes = 0;
         while bytes < GROUP_BYTES && entries.len() < GROUP_ENTRIES_MAX {
@@ -116,7 +116,7 @@ impl<'a> Subscription<'a> {
         Ok(entries)
     }
 
-    async fn refill(&mut self, team: usize, server: &Server) -> Result<(), Gap> {
+    async fn refill(&mut self, team: usize, server: &Server) -> Result<(), NoEntry> {
         let (runtime, number) = (&self.host.runtime, self.request.from);
         if self.lanes[team].slowness > SLOWNESS_MAX {
             probe("storage: left a slow log");
@@ -139,12 +139,12 @@ impl<'a> Subscription<'a> {
                 Some(true) => break,
                 // A member that is gone for good may never fail: it is only silent.
                 _ if lane.refusals >= REFUSALS_MAX => {
-                    return Err(if lane.trimmed { Gap::Trimmed } else { Gap::Lost });
+                    return Err(if lane.trimmed { NoEntry::Trimmed } else { NoEntry::Lost });
                 }
                 None => self.ask_another(team),
                 Some(false) if lane.failed.contains(&false) => self.ask_another(team),
                 // Only when no member can serve us, because the answer costs us all our data.
-                Some(false) if lane.trimmed => return Err(Gap::Trimmed),
+                Some(false) if lane.trimmed => return Err(NoEntry::Trimmed),
                 Some(false) => {
                     lane.failed = Default::default();
                     runtime.sleep(RETRY_AFTER).await;

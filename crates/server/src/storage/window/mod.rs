@@ -2,8 +2,8 @@
 //!
 //! The window is a stack of [`Segment`]s. Writes go to the top one, which is frozen every few
 //! seconds. When nobody may read below a frozen segment's last version any more, the engine's own
-//! thread writes out its net effect, and it is dropped whole. So the event loop touches a mutation
-//! once, and all but the last of the writes to a key in those seconds never reach the disk.
+//! thread writes out its net effect, and it is dropped whole. So all but the last of the writes to
+//! a key in those seconds reach neither the cache nor the disk.
 //!
 //! A read at version V asks the segments from the top down, then the engine. That is right if V is
 //! no older than any segment that the engine has been given. Since a segment stays in the stack

@@ -13,8 +13,8 @@ use super::voids::Voids;
 
 const VOID_OVERHEAD_BYTES: usize = 160;
 
-/// Values are packed into pages, which double in size from the first bound to the second.
-const PAGE_BYTES: Range<usize> = 1 << 10..1 << 19;
+/// Values are packed into slabs, which double in size from the first bound to the second.
+const SLAB_BYTES: Range<usize> = 1 << 10..1 << 19;
 /// Writes are kept in blocks of this many: growing one long vector would stall the event loop.
 const BLOCK_WRITES: usize = 1 << 12;
 
@@ -34,7 +34,7 @@ struct Writes {
     blocks: Vec<Vec<Write>>,
     count: usize,
     bytes: usize,
-    pages: Vec<Vec<u8>>,
+    slabs: Vec<Vec<u8>>,
 }
 
 struct Write {
@@ -46,7 +46,7 @@ struct Write {
 
 #[derive(Clone, Copy)]
 struct Span {
-    page: u32,
+    slab: u32,
     start: u32,
     end: u32,
     /// It has room up to the next power of two.
@@ -124,8 +124,8 @@ impl Segment {
 
     /// Frees the segment in steps of about a tenth of a millisecond.
     pub fn dismantle(self) -> impl Iterator<Item = ()> {
-        let Writes { blocks, pages, .. } = self.writes;
-        self.keys.dismantle().chain(blocks.into_iter().map(drop)).chain(pages.into_iter().map(drop))
+        let Writes { blocks, slabs, .. } = self.writes;
+        self.keys.dismantle().chain(blocks.into_iter().map(drop)).chain(slabs.into_iter().map(drop))
     }
 }
 
@@ -174,7 +174,7 @@ impl Writes {
     fn value(&self, write: &Write) -> Option<&[u8]> {
         write
             .value
-            .map(|span| &self.pages[span.page as usize][span.start as usize..span.end as usize])
+            .map(|span| &self.slabs[span.slab as usize][span.start as usize..span.end as usize])
     }
 
     fn push(
@@ -205,7 +205,7 @@ impl Writes {
         if bytes > old.room() {
             return None;
         }
-        self.pages[old.page as usize][old.end as usize..][..suffix.len()].copy_from_slice(suffix);
+        self.slabs[old.slab as usize][old.end as usize..][..suffix.len()].copy_from_slice(suffix);
         self.get_mut(id).value = Some(Span { end: old.start + bytes as u32, ..old });
         Some(bytes)
     }
@@ -216,22 +216,22 @@ impl Writes {
         let Some(old) = old.filter(|old| value.len() <= old.room()) else {
             return Span { is_padded: true, ..self.store(value, value.len().next_power_of_two()) };
         };
-        self.pages[old.page as usize][old.start as usize..][..value.len()].copy_from_slice(value);
+        self.slabs[old.slab as usize][old.start as usize..][..value.len()].copy_from_slice(value);
         Span { end: old.start + value.len() as u32, ..old }
     }
 
     fn store(&mut self, value: &[u8], room: usize) -> Span {
-        if self.pages.last().is_none_or(|page| page.capacity() - page.len() < room) {
-            let doubled = self.pages.last().map_or(PAGE_BYTES.start, |page| 2 * page.capacity());
-            self.pages.push(Vec::with_capacity(doubled.min(PAGE_BYTES.end).max(room)));
+        if self.slabs.last().is_none_or(|slab| slab.capacity() - slab.len() < room) {
+            let doubled = self.slabs.last().map_or(SLAB_BYTES.start, |slab| 2 * slab.capacity());
+            self.slabs.push(Vec::with_capacity(doubled.min(SLAB_BYTES.end).max(room)));
         }
-        let page = self.pages.len() - 1;
-        let start = self.pages[page].len();
-        self.pages[page].extend_from_slice(value);
-        self.pages[page].resize(start + room, 0);
+        let slab = self.slabs.len() - 1;
+        let start = self.slabs[slab].len();
+        self.slabs[slab].extend_from_slice(value);
+        self.slabs[slab].resize(start + room, 0);
         self.bytes += room;
         Span {
-            page: page as u32,
+            slab: slab as u32,
             start: start as u32,
             end: (start + value.len()) as u32,
             is_padded: false,
