@@ -132,8 +132,10 @@ impl Disk {
         Ok(ballast.set_len(ballast.metadata()?.len().saturating_sub(spare_bytes))?)
     }
 
+    /// Syncs the folder, or else a power cut could bring the ballast back.
     pub fn make_room(&self) -> Result<()> {
-        Ok(fs::remove_file(self.root.join("ballast"))?)
+        fs::remove_file(self.root.join("ballast"))?;
+        Ok(File::open(&self.root)?.sync_all()?)
     }
 }
 
