@@ -267,7 +267,6 @@ fn low_disks(rig: &mut Rig) -> Result<()> {
 }
 
 fn operate(rig: &mut Rig, victim: usize) -> Result<()> {
-    let name = rig.cluster.machines[victim].name.clone();
     let result = match rig.rng.random_range(0..4) {
         0 => {
             rig.note(format!("terminate {victim}"));
@@ -276,10 +275,16 @@ fn operate(rig: &mut Rig, victim: usize) -> Result<()> {
             rig.kill(&[victim]);
             return Ok(());
         }
-        1 => rig.command(&["exclude", &name]).and_then(|_| {
-            rig.destroy(&[victim])?;
-            rig.command(&["include", &name])
-        }),
+        1 => {
+            // None of the last three storage machines may be excluded, so a pipeline machine is.
+            let shape = rig.cluster.shape;
+            let victim = if shape.storage_machines() == 3 { victim.max(3) } else { victim };
+            let name = rig.cluster.machines[victim].name.clone();
+            rig.command(&["exclude", &name]).and_then(|_| {
+                rig.destroy(&[victim])?;
+                rig.command(&["include", &name])
+            })
+        }
         _ => {
             let [proxies, resolvers, teams] =
                 [(); 3].map(|()| rig.rng.random_range(1..=3).to_string());
