@@ -78,3 +78,21 @@ Three waits stayed within its limit of a minute, but are unexplained: to commit 
 usually takes a second, and once took 6 s (after a kill and a freeze), once 7 s and once 17 s (with
 150,000 keys, after machines were destroyed). The machine's load was in the hundreds. Four runs
 aimed at the first case did not repeat it.
+
+### The second time
+
+With the new loads, on 14 cores of one machine, with disk images in memory: 43 runs at 6c4bda1, and 8 at 2683dbd, which
+only renames and moves. They had 863 faults, 13.1 million acknowledged commits, 510,000 unknown ones and 26.1 million reads
+compared. Among the faults were 46 floods of at least 75,000 commits, 46 power cuts with two old logs, 107 storms and 49 quiet
+deposals. Six runs had 18 nodes on 9 machines, others had 32 MiB for each node, or only three machines for storage.
+No answer was wrong and no commit was lost. Two runs reported `Progress` broken, and both times the harness was at fault:
+
+- **Seed 910001: no commit for a minute, with two of five machines cut off.** Status blamed a full disk on a third, which had
+  47 MB free of 2 GB, and 49 MB of data. `low-disks` had removed its ballast without a sync, and a power cut came 2.8 s later.
+  On a bare ext4 image those steps bring the file back, unless its folder is synced. The harness now syncs it.
+- **Seed 910503: `exclude` was refused.** It would have left two machines for storage, and the guide says that this is refused.
+  With only three of those, the harness now excludes a pipeline machine.
+
+To commit and read every key took at most 8 s. Only 18 attempts read without ever learning their version, so that check has
+had little to chew on. By hand, once, with TLS: a client that was cut off from its proxy could still commit, and its
+certificate was still refused for `configure`.
