@@ -3,6 +3,8 @@
 [docs/capacity.md](../docs/capacity.md) has the final figures, and describes the machines. They were noisy:
 the same build on two sets of twelve saturated at 35,000 and at 50,000 saves a second. Each figure below is one run.
 
+The first half of this entry tells of the build that ran on 120 machines. [The second](#a-second-attempt) tells what we did about it.
+
 ## A thousand nodes on one machine
 
 `ledgerline-sim --seed 1 --nodes N`, at 1658f88:
@@ -70,24 +72,83 @@ which had not been missed yet, and waited 400 ms more for it. Now a machine's no
 seconds (1f85d0d), and the gaps are 430-660 ms, though at a lower rate, which may account for some of that.
 
 That run also never caught up: after each fault the crowded pipeline did less than was offered, and saves queued
-for up to two minutes. The second run, in the capacity page, was at 70% of the highest rate *kept up*, 25,000.
+for up to two minutes. The second run was at 70% of the highest rate *kept up*, 25,000.
 So its slowest saves are not comparable with the first's. Lowering the rate made the test easier, and the backlog that
-the first run found is not fixed: the second run is a measurement, not a pass.
+the first run found was not fixed then: the second run is a measurement, not a pass.
 
 The operator's guide was followed on five machines with TLS: found, restart in turn, grow, exclude, check, and a
 power cut with one machine declared lost. Those machines ran no systemd, so the unit was installed but nodes were
 started by the guide's plain command. Under 5,500 saves a second, 70% of a closed loop of 600 clients, the longest gap in all of
 the restarts, growth and exclusion was 58 ms, and no error reached the application.
 
+## A second attempt
+
+### What an idle node's memory was
+
+Of 50 MB on a node with a little data, 16 were the program's code, 6 its constants and libraries, and 27 the heap, all in huge pages.
+Without them the heap was 9 MB. But they save a busy node up to a quarter of its CPU.
+
+| 12 nodes, a storage node's resident memory | MB |
+|---|---|
+| before | 50 |
+| never huge pages | 33 |
+| huge pages after any busy quarter of a second | 42: a small load was enough |
+| only after a busy second, and free pages returned after three quiet ones | 36 |
+| and none before `main`, where the libraries' constructors had taken three (188a9ca) | 30 |
+
+We could have dropped the code's pages from the process too. That would lower the figure and free nothing, so we did not.
+
+`crowd`, with 1,000 processes on 32 cores, at b0fef2c:
+
+| | before | now | wanted |
+|---|---|---|---|
+| the median node's resident memory: empty; with data | 39; 50 MB | 22.5; 27.0 MB | 30 MB |
+| with only its share of the program | 18; 29 MB | 3.5; 7.5 MB | |
+| its CPU | 0.14%; 0.42% | 0.13%; 0.37% | 0.5% |
+| the mean CPU with data; the most | 0.66%; 22% | 0.58%; 20% | |
+| formed in | 5.9 s | 2.1 s | 30 s |
+| save p99 at 500 a second; gap after a log is killed | 260; 206 ms | 58; 60 ms | 1 s |
+
+That is the `dist` build, and the machine was quieter than before. The `release` build has more code, and took 25.9 and 30.5 MB. The largest node took 310 MB.
+
+On 16 cores the same scenario committed nothing at all, twice. Each of 24 proxies made a batch of every commit, and each batch woke 950 nodes. Now
+proxies gather more when batches are slow (774f35d), and it ran, with a p99 of 2.3 s, and 8 s after the kill. It also [elected controllers without end](bugs.md).
+
+### Two wrong guesses about the network
+
+We took the tunnel to be short of packets. Measured alone, it carried 80,000 small messages a second with a round trip of 1.8 ms,
+but never more than 350 MB/s. We then suspected BBR's pacing of bursts. With CUBIC, twelve machines did 34,000 of 36,000 offered, against all of it.
+
+### Changes to the pipeline
+
+| change | what it measured |
+|---|---|
+| A resolver gets only its own transactions (e2a1567). Every fence key had gone to the last one, so fences now go to all, and an attempt's key to any. | Resolvers and sequencer take 11 µs for each save at 75 machines, against 15 at 120. Not measured alone. |
+| New logs fetch the tail, and mostly have it already (25eb957). | 2-9 ms at 75 machines, against 110-260 at 120. |
+| The watermark rests between steps where teams are many (a128e10), so that storage gets at most 2,000 messages a second. | **Nothing**, with 100 nodes and 8 teams on one machine: 779 saves per CPU-second before and 738 after. Batches were no more frequent than that. |
+| At most 1,000 (b2760c2). | Storage took 4.1 cores against 7.2 at 3,000 saves a second, but 5.7 against 6.0 at 8,000, for 0.6-1.8 ms of median. |
+| Up to 8 MB in flight for 4, where batches are slow (2475265). | On the same twelve machines, 42,000 kept up for 36,000, and 45,000 in overload for 30,000-37,000. Changes to admission lie between those builds too. |
+
+We did not build asking for a batch's number ahead. Commits already join a batch while its number is on the way, and a number that is held back stalls all other proxies.
+
+### Catching up
+
+We ran the faults again at 70% of the top rate, then 26,000 saves a second. Nothing was wrong and gaps were 400-540 ms, but the cluster fell behind at the second
+of six faults that came 22 s apart, and stayed so for 170 s. The slowest save took 13 s. We had not recorded the roles, so these causes come from the code (b0fef2c):
+
+- With two machines away, the cluster counted itself small enough for one proxy. It now keeps its counts until a quarter of its nodes are gone.
+- Both proxies could land on one machine, whose network was the limit.
+- Roles doubled up on the remaining pipeline nodes. Where there are several proxies, they now borrow storage nodes.
+- A new generation's valves began at a tenth of the rate, if the old backlog was still being reported.
+
+With those, the wider window and the changes to [admission](admission.md), the same partitions at 29,400 left a slowest save of 1.7 to 3.5 s, and each backlog was gone before the next fault.
+A slow disk took 23 s, partly because its log moved to the other node on that disk. So a machine's nodes now share a charge of slowness (6c4bda1).
+**That cost us at 40 and 75 machines,** where such charges are frequent near saturation and each now benches two nodes. We could not run them again without it.
+[The capacity page](../docs/capacity.md#pauses) has the last run.
+
 ## Left as it is
 
-- 250,000 saves a second, and 80% of the small cluster's saves per core, were both missed.
-- Offered too much, a cluster can do a tenth less than its best.
-- The slowest save after a partition is often over the 3 s that we wanted.
-- A node that is blamed stays out for a minute, and roles double up on the remaining pipeline nodes
-  rather than use an idle storage node.
-- Twice, a node that had just started was made a log and did not answer within 400 ms, which cost that much again.
-  Once it had old logs to read; once it was on a new machine.
-- A coordinator that comes back from a partition deposes a healthy controller, and up to six elections follow
-  within 160 ms. Commits do not wait for those.
-- No fault was tried on the 120 machines.
+- 250,000 saves a second was not shown, and the present build has not run on 120 machines.
+- Near saturation on noisy machines, logs are replaced again and again, and a cluster can do a third less than its best.
+- Roles return from a fault in several steps, and each is a recovery that makes the transactions in flight begin again.
+- A light load on a very large cluster still costs every storage node a message for each batch.
