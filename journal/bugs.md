@@ -298,3 +298,10 @@ In the same run, a log on a slow disk was replaced by the other node on that dis
 | A node that had just started was made a log, and did not answer | It was still reading its old segments | Such a node is not recruited (3cdbd19) | [scale](scale.md) |
 | Lines of turns grew all through an overload | Every batch woke every holder, and a retry held its line while it waited for admission | Neither does now (e60e16a) | [admission](admission.md) |
 | Commits stalled for tens of milliseconds | Deleting a large file stopped the disk | Files shrink in steps (d975b6e, 32a1280) | [log-disk](log-disk.md) |
+
+## Not a bug: a commit in doubt landed during the simulator's audit
+
+Seed 10009916 at 2683dbd found a row on a replica that the audit had not read a moment before. The network had held that commit for
+1.66 s, its client had been told that the outcome was unknown, and it landed once, 40 ms after the audit's read. P4 allows that. The
+audit had assumed that nothing more could commit. It now waits for held requests, so such a commit is judged like any other: had the
+client been told "not committed", the seed would fail. With that, the same commit lands at the same version, and the seed passes.

@@ -17,6 +17,8 @@ use crate::{
 
 /// How long the cluster gets for each thing that it owes us once nothing is wrong.
 const PATIENCE: Duration = Duration::from_secs(60);
+/// Long enough for a request that has just arrived to commit.
+const LANDING: Duration = Duration::from_millis(500);
 const SETTLED: Duration = Duration::from_secs(2);
 
 pub async fn tell(cluster: Rc<Cluster>, history: History) -> Result<(), String> {
@@ -99,6 +101,10 @@ impl Story {
         clients.iter().for_each(|client| client.close());
         let working = || clients.iter().find_map(|client| client.still_working());
         self.eventually("answer its clients", async || Ok(working())).await?;
+        // A commit whose outcome is unknown may still land, and must be judged like the rest.
+        if let Some(wait) = self.cluster.network.until_held_requests_arrive() {
+            self.cluster.sleep(wait + LANDING).await;
+        }
         self.heal().await?;
         tracing::info!("the cluster has healed");
 

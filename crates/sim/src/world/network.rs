@@ -180,6 +180,13 @@ impl Network {
         }
     }
 
+    /// `None` if no connection is holding any.
+    pub fn until_held_requests_arrive(&self) -> Option<Duration> {
+        let State { timeline, connections, .. } = &mut *self.0.lock();
+        let last = connections.iter().map(|(_, connection)| connection.held_until()).max()?;
+        last.checked_sub(timeline.now())
+    }
+
     /// Resets the callers whose requests are being held, as a firewall might. The requests still
     /// arrive, after their callers have given them up.
     pub fn abandon_held_requests(&self) {

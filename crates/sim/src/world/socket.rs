@@ -80,6 +80,10 @@ impl Connection {
         self.pipes[CALLER].held_until = until;
     }
 
+    pub fn held_until(&self) -> Duration {
+        self.pipes[CALLER].held_until
+    }
+
     /// If requests are being held, makes the caller alone believe that the connection is broken.
     pub fn abandon_held_requests(&mut self, timeline: &Timeline, links: &Links) {
         if self.pipes[CALLER].held_until > timeline.now() {
