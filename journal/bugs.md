@@ -302,6 +302,6 @@ In the same run, a log on a slow disk was replaced by the other node on that dis
 ## Not a bug: a commit in doubt landed during the simulator's audit
 
 Seed 10009916 at 2683dbd found a row on a replica that the audit had not read a moment before. The network had held that commit for
-1.66 s, its client had been told that the outcome was unknown, and it landed once, 40 ms after the audit's read. P4 allows that. The
+1.66 s, its sender (the `stubborn` workload, which never resolves) had it as unknown, and it landed once, 40 ms after the audit's read. P4 allows that. The
 audit had assumed that nothing more could commit. It now waits for held requests, so such a commit is judged like any other: had the
 client been told "not committed", the seed would fail. With that, the same commit lands at the same version, and the seed passes.

@@ -66,7 +66,8 @@ disk, and at most 0.78 of the budget, also with the server down. It caught up in
 the audit were right; our time limit ended the run during the comparison of replicas.
 
 The engine's 45% has since become 25%, and [the cache of pages](storage-cache.md) has another 25%. A working node also
-[keeps what it frees](event-loop-stalls.md#page-faults). The figures above are from before both.
+[keeps what it frees](event-loop-stalls.md#page-faults). The figures above are from before both. With both, at 01adc25, a
+smaller run (4 GB before copies, 286 MiB a node, a server down for 40 s) peaked at 0.91 of the budget, and all replicas agreed.
 
 A budget of 256 MiB or less has not been measured, and is unlikely to hold under a bulk load.
 

@@ -101,12 +101,13 @@ impl Story {
         clients.iter().for_each(|client| client.close());
         let working = || clients.iter().find_map(|client| client.still_working());
         self.eventually("answer its clients", async || Ok(working())).await?;
-        // A commit whose outcome is unknown may still land, and must be judged like the rest.
-        if let Some(wait) = self.cluster.network.until_held_requests_arrive() {
-            self.cluster.sleep(wait + LANDING).await;
-        }
         self.heal().await?;
         tracing::info!("the cluster has healed");
+        // A commit whose outcome is unknown may still land, and must be judged like the rest.
+        let landed = self.cluster.network.held_until() + LANDING;
+        if let Some(wait) = landed.checked_sub(self.cluster.timeline().now()) {
+            self.cluster.sleep(wait).await;
+        }
 
         let database = &self.operator.database;
         let contents = audit::read_all(database, KeyRange::USER);

@@ -180,11 +180,10 @@ impl Network {
         }
     }
 
-    /// `None` if no connection is holding any.
-    pub fn until_held_requests_arrive(&self) -> Option<Duration> {
-        let State { timeline, connections, .. } = &mut *self.0.lock();
-        let last = connections.iter().map(|(_, connection)| connection.held_until()).max()?;
-        last.checked_sub(timeline.now())
+    /// When the last request that has been held arrives.
+    pub fn held_until(&self) -> Duration {
+        let connections = &self.0.lock().connections;
+        connections.iter().map(|(_, connection)| connection.held_until()).max().unwrap_or_default()
     }
 
     /// Resets the callers whose requests are being held, as a firewall might. The requests still
