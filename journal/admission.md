@@ -123,7 +123,7 @@ Longer runs showed lines still growing, slowly. On tmpfs again, for 70 s, one ru
 | 15 ms; 10 ms | 98% | 50 s, from saves of the overload | 13 ms |
 | **8 ms; 20 ms** | 119% (its top rate came out low) | **205 ms**, and none was left from the overload | 14 ms |
 
-The full five minutes have not been run since.
+The full five minutes are [below](#on-an-idle-machine).
 
 ## Neighbours, again
 
@@ -145,3 +145,42 @@ of them is worth much. The cure is to send it ahead in pieces and commit it by r
 copies, and is not built. We only made it rarer: beyond 2 MB, each megabyte earns the others half a second of rest. That took p99
 from 15 and 14 times to **4.5 and 6.1**, with 99% of the throughput, and the large writer from three commits a second to one in four. A p99
 that does not show it at all would need about 13 s between them.
+
+## On an idle machine
+
+At `6c4bda1`, on an otherwise idle 32-core VM with a real disk. One run of each scenario.
+
+**`overload`, the full five minutes,** with the default backlog of a second (57,028 in flight):
+
+| | target | measured |
+|---|---|---|
+| goodput | 85% | 124%: 23,641 saves a second, against a top rate that came out at 19,010 |
+| peak memory | the budget | 0.80 of it |
+| recoveries; failed saves | none | none |
+| slowest status; slowest system transaction | they work | 25 ms; 134 ms |
+| p99 afterwards (14 ms before) | normal within 2 s | 179 s in the first second, **38 ms** in the second, 12 ms in the third |
+
+Status blamed the commit pipeline's processor. The p99 during the overload was 174 s, counted from when a save was due.
+
+**`lag --rate 2500`,** at full length. No error reached the application, the audit passed and the replicas agreed.
+
+| one replica | throughput (95%) | p99 (1.5 times) | slowest (50 ms) | caught up in |
+|---|---|---|---|---|
+| frozen for 3 s | 100% | 1.02 | 14 ms | 0.2 s |
+| 3 s behind for a minute | 101% | 0.58 | 17 ms | 0.2 s |
+| 8 s behind | 98% | 1.00 | 12 ms | 0.2 s |
+| frozen for 8 s | 99% | **17** | **380 ms** | 0.3 s |
+| stuttering | 100% | 0.54 | 21 ms | 0.2 s |
+
+**The long freeze misses, and we have not looked for the cause.** With all replicas 3 s behind, admission fell to 6 saves a second and
+status said why; the waiting work was done 2 s after they had caught up. The slow log was replaced in 0.92 s (target 2 s).
+
+**`neighbours --data 100MB`,** with Quillbox at half of 23,350 saves a second:
+
+| beside | throughput | p99 | slowest | the neighbour did |
+|---|---|---|---|---|
+| 5,000 clients of normal priority | 99% | 10.9 times | 372 ms | 95,125 a second |
+| 5,000 clients of batch priority | 100% | 1.35 times | 39 ms | 6,594 a second |
+| 10 MB transactions of 100 kB values | 100% | **2.7 times** | 103 ms | one in 3.3 s |
+| 10 MB transactions of 100 B values | 100% | **5.1 times** | 177 ms | one in 3.3 s |
+| a client that stops reading | 99% | 0.88 times | 26 ms | |

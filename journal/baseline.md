@@ -19,3 +19,22 @@ Three runs each, alternating, with every answer checked and the audit passed:
 These are closed-loop runs, whose p99 is kinder than an open loop's. Each version ran its own benchmark, and the
 baseline's let an editor conflict with its own unfinished save, which is probably behind its slowest saves. What made the
 gain is in [pipeline-speed.md](pipeline-speed.md) and [storage-engine.md](storage-engine.md).
+
+## Again, at 6c4bda1
+
+The same layout on an otherwise idle 32-core VM, with a real disk. Each run started a cluster, and then ran
+`bench quillbox --threads 7 --seconds 10` twice. Three runs each, alternating, and every audit passed:
+
+| | baseline | 6c4bda1 | medians |
+|---|---|---|---|
+| `--clients 2000 --warm-up 3`: saves a second | 25,422; 28,089; 31,268 | 53,112; 50,405; 49,008 | 1.79 times |
+| saves per server CPU-second | 2,179; 2,551; 2,854 | 4,297; 3,932; 3,958 | 1.55 times |
+| save p99, ms | 235; 201; 164 | 58; 63; 64 | |
+| slowest save, s | 12.4; 13.2; 10.4 | 0.98; 0.82; 1.26 | |
+| `--rate 20000 --warm-up 5`: save p50, ms | 9.1; 9.3; 8.8 | 5.8; 6.1; 6.4 | |
+| save p99, ms | 851; 219; 891 | 16.1; 14.7; 16.2 | |
+| saves per server CPU-second | 2,172; 2,030; 2,206 | 2,904; 2,810; 2,687 | 1.29 times |
+
+Again each version ran its own benchmark. The baseline's saves took 1.09 to 1.53 attempts, against 1.00 to 1.04, so some
+of the gain, above all in the tail, may be the benchmark's. Ten seconds also flatter a little: ten minutes averaged 46,516
+([failover.md](failover.md#on-an-idle-machine)).

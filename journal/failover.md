@@ -84,3 +84,27 @@ Ten minutes at saturation (1,000 clients in a closed loop, 16,900 saves a second
 
 `-- rolling --nodes 6 --rate 8000`, with TLS, four times on that VM at ad447cb: the longest gaps were 27, 54, 56 and
 33 ms, and no error reached the application.
+
+## On an idle machine
+
+At 01adc25, on an otherwise idle 32-core VM with a real disk: 16 nodes with two proxies, at 70% of saturation (22,100 to 25,200
+saves a second). Each case once. The audits and replica checks were clean, and p99 was back within 2.25 s in every case.
+
+| fault | cases | longest gap, ms | slowest save, ms |
+|---|---|---|---|
+| kill (targets 150 and 450) | 13 | 46 | 95 |
+| freeze (from here on, 1,000 and 3,000) | 13 | 498 | 687 |
+| isolate | 8 | 523 | 680 |
+| mute | 4 | 531 | 751 |
+| deafen | 4 | 600 | 793 |
+| split | 4 | 498 | 693 |
+| sever | 4 | 507 | 706 |
+
+**Ten minutes at saturation caused no recovery** there, at 6c4bda1: `dev --nodes 16` on 16 cores, and `bench quillbox --clients 2000 --threads 6`
+on 12. (The other four ran a queue benchmark.) It did 46,516 saves a second, between 44,177 and 49,273 in each whole minute, and 4,292 per
+server CPU-second. The longest gap was 110 ms, p99 was 86 ms, the slowest save took 3.9 s, and the audit passed.
+
+**`crowd --nodes 1000` failed,** at 6c4bda1, in its only run. The nodes formed in 3.3 s (target 30), and 2,000 clients connected and
+committed in 0.66 s. The median idle node took 0.17% of a core and 24.8 MB, or 0.48% and 28.5 MB with data (targets 0.5% and 30 MB).
+But even without faults the cluster did only 825 of the 1,500 saves a second offered, with a p99 of 6.3 s. Killing a log left a gap of
+534 ms (target 1 s), with a p99 of 11 s. The scenario then ended with "transactions hung", so there was no audit. We do not know the cause.

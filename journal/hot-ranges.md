@@ -122,3 +122,28 @@ At about `98550a5`, on the same busy machine, `scenarios hot --length 4s` and `b
 
 An earlier run had a p99 of 1.26 times beside the counter. Atomic add kept 99.5% in one run and **94.2%** in the other. It is now measured in
 alternating half seconds of one run, and a profile with 30% adds shows no cost of their own, so we take the spread for noise.
+
+## On an idle machine
+
+At `6c4bda1`, on an otherwise idle 32-core VM with a real disk: `scenarios hot` at full length, then
+`bench hot --clients 500 --seconds 10 --client-lib` on `dev --nodes 5`. One run each.
+
+| | target | counter | page |
+|---|---|---|---|
+| hot commits a second | 750 | 790 | **723** |
+| attempts; p99 over p50 | 2.5; 3 | 2.00; 1.21 | 2.00; 1.12 |
+| through the C API | 750 | **594** | **551** |
+| its attempts; p99 over p50 | 2.5; 3 | 2.00; 1.11 | 2.00; 1.09 |
+| others' throughput and p99, at 50,000 a second | 95%; 1.25 | 100%; 0.97 | 100%; 1.17 |
+
+**Three of the four rates miss.** Atomic add kept 98.5% of 117,089 commits a second (target 95%).
+
+Queues, ten minutes of `bench queue --clients 16`, with four nodes and the clients on four cores, and data on tmpfs. Another
+cluster was saturating the other cores. Pops ran at 2,200 to 2,800 a second, and the audit passed.
+
+| | first minute | tenth minute |
+|---|---|---|
+| reading the head, p50 and p99 in ms | 0.93, 3.67 | 0.72, 2.81 |
+| polling an empty queue | 0.96, 7.87 | 0.70, 5.25 |
+
+The nodes' resident memory was the same, 194 to 201 MiB, at each of five readings two minutes apart.
