@@ -136,4 +136,9 @@ for each other.
 At 0e0618d, seeds 3,000,000 to 3,100,799 all passed, as had 36,000 others on the same code. One rare path,
 a storage server giving up on an entry that all three of its logs have lost, ran in only two of the twelve slices of 8,400.
 That path later turned out to hide a bug, and is now staged ([bugs.md](bugs.md)). The sweep is older than the cache, the
-shortcut, early turns and stand-ins, and says nothing of those.
+shortcut, early turns and stand-ins.
+
+At 2683dbd, with all of those, 99,999 of 100,000 passed (50,000 each from 10,000,000 and from 10,100,000). The other was the audit's
+mistake ([bugs.md](bugs.md)). With the audit corrected (0b4dc3b, the same shipped code) it passes, as do 24,000 more from 11,000,000,
+in which every probe fired. Fourteen mutants were run again there, and the simulator caught each within 420 seeds: both of the cache,
+`unknown-no-fence`, and the eleven of recovery that it had caught before.
