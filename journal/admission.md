@@ -172,7 +172,8 @@ Status blamed the commit pipeline's processor. The p99 during the overload was 1
 | frozen for 8 s | 99% | **17** | **380 ms** | 0.3 s |
 | stuttering | 100% | 0.54 | 21 ms | 0.2 s |
 
-**The long freeze misses, and we have not looked for the cause.** With all replicas 3 s behind, admission fell to 6 saves a second and
+**The long freeze misses, and we have not found the cause.** Four more freezes of 8 s under `bench quillbox`, at the same rate, had a slowest
+save of 25 ms and no recovery, so it does not happen every time. With all replicas 3 s behind, admission fell to 6 saves a second and
 status said why; the waiting work was done 2 s after they had caught up. The slow log was replaced in 0.92 s (target 2 s).
 
 **`neighbours --data 100MB`,** with Quillbox at half of 23,350 saves a second:

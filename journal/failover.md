@@ -108,4 +108,7 @@ server CPU-second. The longest gap was 110 ms, p99 was 86 ms, the slowest save t
 committed in 0.66 s. The median idle node took 0.17% of a core and 24.8 MB, or 0.48% and 28.5 MB with data (targets 0.5% and 30 MB).
 But even without faults the cluster did only 825 of the 1,500 saves a second offered, with a p99 of 6.3 s. Killing a log left a gap of
 534 ms (target 1 s), with a p99 of 11 s. The scenario then ended with "transactions hung", so there was no audit. We do not know the cause.
-The run that passed, in [scale.md](scale.md), offered 500 a second and used the `dist` build, so this may be plain overload of the 32 cores.
+The run that passed, in [scale.md](scale.md), offered 500 a second and used the `dist` build, so we took it for plain overload of the 32 cores.
+A second run, to watch the processors, says that it is not only that. It ended with a clean audit, but did 2 saves a second in the five seconds
+before the kill and 496 after it, while 14 to 52% of the machine was idle. It may be the same as the stall in
+[the first moments of load](../docs/results.md#latency-against-load) on 16 nodes. **This is open.**
