@@ -93,6 +93,8 @@ No answer was wrong and no commit was lost. Two runs reported `Progress` broken,
 - **Seed 910503: `exclude` was refused.** It would have left two machines for storage, and the guide says that this is refused.
   With only three of those, the harness now excludes a pipeline machine.
 
+With the corrected harness, both seeds were later run again at 325e247, once each, and passed.
+
 To commit and read every key took at most 8 s. Only 18 attempts read without ever learning their version, so that check has
 had little to chew on. By hand, once, with TLS: a client that was cut off from its proxy could still commit, and its
 certificate was still refused for `configure`.

@@ -141,4 +141,4 @@ shortcut, early turns and stand-ins.
 At 2683dbd, with all of those, 99,999 of 100,000 passed (50,000 each from 10,000,000 and from 10,100,000). The other was the audit's
 mistake ([bugs.md](bugs.md)). With the audit corrected (0b4dc3b, the same shipped code) it passes, as do 24,000 more from 11,000,000,
 in which every probe fired. Fourteen mutants were run again there, and the simulator caught each within 420 seeds: both of the cache,
-`unknown-no-fence`, and the eleven of recovery that it had caught before.
+`unknown-no-fence`, and the eleven of recovery that it had caught before. The model check caught the other three of recovery.
