@@ -305,3 +305,13 @@ Seed 10009916 at 2683dbd found a row on a replica that the audit had not read a 
 1.66 s, its sender (the `stubborn` workload, which never resolves) had it as unknown, and it landed once, 40 ms after the audit's read. P4 allows that. The
 audit had assumed that nothing more could commit. It now waits for held requests, so such a commit is judged like any other: had the
 client been told "not committed", the seed would fail. With that, the same commit lands at the same version, and the seed passes.
+
+## Two hung disks kept a recovery going round for a minute
+
+Seed 1798799097413485 at f74ac9f, the first such in some 130,000. The disks of two machines hung, under five nodes in all. Each attempt to recover
+made one of those nodes a log, waited for it, and put it on probation. But a trial tests links, not disks, so every node was pardoned
+2 s later, while the next attempt, with twice the patience, was still waiting for another. The waits went 0.8, 3.2, 6.4, 12.8 and 25.6 s.
+
+A node now reports how long its log has been waiting for a write. While that is longer than the patience, no node of its machine is made a log
+if any other can be. So a hung disk costs at most one attempt. The same seed now recovers in 4 s, and a staged test hangs each pair of five machines.
+Status had also gone on naming logs that had long since answered the seal.

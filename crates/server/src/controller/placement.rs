@@ -86,11 +86,16 @@ impl Placement {
         let early = (together && has_heavy_front(roster, record))
             .then(|| casting.cast(1, rank, |_| true))
             .flatten();
+        // No trial sees a hung disk, so its nodes are soon pardoned, and each would cost an attempt.
+        let stuck = roster.with_stuck_disks(patience);
+        let is_stuck = |member: &Member| stuck.contains(&member.process().machine);
+        let rank_as_log = |member: &Member, roles| (is_stuck(member), rank(member, roles));
         // Fewer teams are better than one that cannot work.
         let is_spare = |member: &Member| {
-            doubts(member) < Doubts { blame: BLAME_OF_A_FAULT, ..Doubts::default() }
+            !is_stuck(member)
+                && doubts(member) < Doubts { blame: BLAME_OF_A_FAULT, ..Doubts::default() }
         };
-        let teams = casting.cast_teams(shape.teams, rank, is_spare)?;
+        let teams = casting.cast_teams(shape.teams, rank_as_log, is_spare)?;
 
         // A cluster that needs several proxies would be held back by a node with two roles.
         let rank = |member: &Member, roles: usize| {

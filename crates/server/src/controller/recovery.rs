@@ -137,6 +137,7 @@ impl Controller {
                 founders.ok_or(Setback::Waiting("three machines for storage".into()))?;
         }
         probe("controller: about to copy the tail");
+        self.waiting_for.replace(Some("a recovery, whose new logs are writing".into()));
         try_join(self.open(&logs, limit), self.copy_tail(old, &ending, &logs, limit)).await?;
         next.generation = Some(Generation { sequencer, proxies, resolvers, logs });
         Ok((next, seal))

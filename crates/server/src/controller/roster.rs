@@ -6,7 +6,7 @@ use std::{
 };
 
 use ledgerline_protocol::{
-    Address, Configuration, Mark, Process,
+    Address, Configuration, Machine, Mark, Process,
     limits::COPIES,
     messages::control::Heartbeat,
     status::{NodeInfo, NodeReport},
@@ -197,6 +197,12 @@ impl Roster {
         let starved = self.members().filter(|member| !member.report.starvation.stall.is_zero());
         let machines: BTreeSet<_> = starved.clone().map(|it| &it.process().machine).collect();
         machines.len() >= COPIES && 4 * starved.count() >= self.members.len()
+    }
+
+    /// The machines on which a write has taken longer than `patience`, and is still not done.
+    pub fn with_stuck_disks(&self, patience: Duration) -> BTreeSet<&Machine> {
+        let stuck = self.up().filter(|member| member.report.write_wait > patience);
+        stuck.map(|member| &member.process().machine).collect()
     }
 
     pub fn highest_watermark(&self) -> Mark {

@@ -44,7 +44,7 @@ use ledgerline_protocol::{
     },
 };
 use ledgerline_rpc::{Incoming, Responder};
-use ledgerline_runtime::{Disk, Signal, Tasks, probe, race};
+use ledgerline_runtime::{Disk, Instant, Signal, Tasks, probe, race};
 
 use self::{
     batch_cache::BatchCache,
@@ -72,6 +72,7 @@ pub struct Log {
     cache: RefCell<BatchCache>,
     trim: Cell<BatchNumber>,
     disk_error: RefCell<Option<String>>,
+    writing_since: Cell<Option<Instant>>,
 }
 
 enum Waiter {
@@ -102,6 +103,7 @@ impl Log {
             cache: RefCell::default(),
             trim: Cell::default(),
             disk_error: RefCell::default(),
+            writing_since: Cell::default(),
         });
         tasks.spawn(this.clone().write());
         tasks.spawn(this.clone().follow_watermarks());
@@ -111,6 +113,10 @@ impl Log {
     /// Why this node should not be made a log now.
     pub fn disk_error(&self) -> Option<String> {
         self.disk_error.borrow().clone()
+    }
+
+    pub fn write_wait(&self) -> Duration {
+        self.writing_since.get().map(|since| self.host.runtime.now() - since).unwrap_or_default()
     }
 
     pub fn is_loading(&self) -> bool {
@@ -266,7 +272,9 @@ impl Log {
     async fn flush(&self, store: &mut Store, unwritten: Vec<(Frame, Waiter)>) {
         let (frames, waiters): (Vec<_>, Vec<_>) = unwritten.into_iter().unzip();
         let write = self.reporting_a_hang(store.append(&frames));
+        self.writing_since.set(Some(self.host.runtime.now()));
         let written = self.host.timed(&self.host.metrics.stages.log_sync, write).await;
+        self.writing_since.set(None);
         self.set_disk_error(written.as_ref().err());
         let reply = written.as_ref().map(drop).map_err(|error| LogError::Disk(error.to_string()));
         for (frame, location) in frames.iter().zip(written.unwrap_or_default()) {
@@ -279,7 +287,7 @@ impl Log {
         waiters.into_iter().for_each(|waiter| waiter.answer(&reply));
     }
 
-    /// A disk that hangs never gives an error, so the controller would go on trying this node.
+    /// A disk that hangs never gives an error, but the operator must hear of it.
     async fn reporting_a_hang<T>(&self, write: impl Future<Output = T>) -> T {
         let mut write = pin!(write);
         if let Ok(written) = self.host.runtime.patiently(HUNG_AFTER, &mut write).await {

@@ -42,6 +42,7 @@ impl Node {
             disk_free_bytes: self.disk.free_bytes(),
             disk_error: self.log.disk_error().or_else(|| self.storage.disk_error()),
             is_loading: self.log.is_loading(),
+            write_wait: self.log.write_wait(),
             voting: self.coordinator.voting(),
             watermark: self.log.watermark().max(sequenced.max(applied).unwrap_or_default()),
             commit_wait: pipeline

@@ -127,6 +127,27 @@ fn roles_come_back_to_a_pipeline_machine_but_not_across_a_broken_link() {
 }
 
 #[test]
+fn two_hung_disks_cost_an_attempt_each_however_many_nodes_share_them() {
+    for pair in (0..5).flat_map(|second| (0..second).map(move |first| [first, second])) {
+        let mut scenario = Scenario::calm(5);
+        scenario.machines.fill(vec![NodeClass::Any; 3]);
+        stage(scenario, async move |cluster, story| {
+            assert!(story.operator.configure(Configure::LogTeams(Some(3))).await);
+            cluster.sleep(3 * SECOND).await;
+            let machines = cluster.machines();
+            for node in pair.iter().flat_map(|&index| &machines[index].nodes) {
+                node.drive.borrow().set_trouble(Some(DiskTrouble::Slow(3600 * SECOND)));
+            }
+            // Long enough for every probation to end, and roles to be placed anew.
+            for _ in 0..30 {
+                story.within(4 * SECOND, "commit", story.commit()).await.unwrap();
+                cluster.sleep(SECOND).await;
+            }
+        });
+    }
+}
+
+#[test]
 fn nearly_full_disks_take_clears_until_little_of_the_reserve_is_left() {
     stage(Scenario::calm(5), async |cluster, _| {
         let options = Options { retry_limit: Some(2), ..Options::default() };
