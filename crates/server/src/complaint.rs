@@ -5,7 +5,10 @@
 
 use std::{convert::Infallible, rc::Rc, time::Duration};
 
-use ledgerline_protocol::{Address, GenerationId, messages::control::Complain};
+use ledgerline_protocol::{
+    Address, GenerationId,
+    messages::control::{Complain, Harm},
+};
 use ledgerline_runtime::race;
 
 use crate::host::Host;
@@ -47,9 +50,9 @@ impl Complainer {
     }
 
     /// Says once that `accused` works, but holds the others back.
-    pub fn grumble(&self, accused: &Address, offence: &str) {
+    pub fn grumble(&self, accused: &Address, offence: &str, harm: Harm) {
         if let Some(controller) = self.host.controller.get() {
-            let complaint = Complain { merely_slow: true, ..self.complaint(accused, offence) };
+            let complaint = Complain { harm, ..self.complaint(accused, offence) };
             drop(self.host.rpc.call(&controller, &complaint));
         }
     }
@@ -60,7 +63,7 @@ impl Complainer {
             accuser: self.host.address().clone(),
             accused: accused.clone(),
             offence: offence.into(),
-            merely_slow: false,
+            harm: Harm::Stopped,
         }
     }
 }

@@ -141,8 +141,17 @@ pub struct Complain {
     pub accused: Address,
     /// What the accused did, as in "did not make a batch durable".
     pub offence: String,
-    /// Commits go on, so a recovery is worth it only if it can do without the accused.
-    pub merely_slow: bool,
+    pub harm: Harm,
+}
+
+/// What an offence does to commits. The graver compares greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Harm {
+    /// They take a few times as long. Near saturation, some node or other always does that.
+    Slowed,
+    /// They take ten times as long, or more.
+    Crawling,
+    Stopped,
 }
 
 /// To any node: whether all of these nodes answer it, within the patience.

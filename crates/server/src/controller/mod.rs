@@ -164,8 +164,10 @@ impl Controller {
         // The first is the likeliest to name the cause, and the rest its effects.
         let current = self.record().generation.as_ref().map(|generation| generation.id());
         if Some(complaint.generation) == current {
-            let first =
-                self.complaint.take().filter(|c| Some(c.generation) == current && !c.merely_slow);
+            let first = self
+                .complaint
+                .take()
+                .filter(|first| Some(first.generation) == current && first.harm >= complaint.harm);
             self.complaint.set(first.or(Some(complaint)));
             self.stir();
         }

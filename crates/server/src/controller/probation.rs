@@ -74,6 +74,10 @@ impl Probations {
         self.0.get(address).map_or(0, |probation| probation.blame)
     }
 
+    pub fn is_held_slow(&self, address: &Address) -> bool {
+        self.0.get(address).is_some_and(|it| it.blame > 0 && it.gravest == Some(Charge::Slow))
+    }
+
     /// The nodes whose trial is due, each with the time at which it became so.
     pub fn due(&self, now: Instant) -> impl Iterator<Item = (&Address, Instant)> {
         let due = self.0.iter().filter(move |(_, it)| it.blame > 0 && it.until <= now);

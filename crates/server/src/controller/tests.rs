@@ -14,8 +14,12 @@ use ledgerline_protocol::{
 use ledgerline_runtime::Instant;
 
 use super::{
-    ending, placement::Placement, probation::Charge, roster::Roster, shape::Shape,
-    upkeep::configured,
+    ending,
+    placement::Placement,
+    probation::Charge,
+    roster::Roster,
+    shape::Shape,
+    upkeep::{can_afford_to_bench, configured},
 };
 
 fn process(node: u64, machine: u64) -> Process {
@@ -147,6 +151,31 @@ fn roles_go_to_the_idlest_storage_node_and_come_back_from_it() {
     let makeshift = place_at(&roster, &record, Instant::default()).unwrap();
     assert!(makeshift.processes().contains(&process(6, 6)));
     assert!(whole.flaws(&roster, &record) < makeshift.flaws(&roster, &record));
+}
+
+#[test]
+fn a_second_slow_log_is_replaced_only_by_a_spare_pipeline_node() {
+    let benches_a_second = |pipeline_nodes| {
+        let mut roster = Roster::default();
+        for node in 0..12 {
+            let class =
+                if node < pipeline_nodes { NodeClass::Pipeline } else { NodeClass::Storage };
+            roster.hear(heartbeat(process(node, node), class), Instant::default());
+        }
+        let bench_a_log = |roster: &mut Roster| {
+            let Placement { sequencer, proxies, resolvers, teams } =
+                place(roster, Configuration::default()).unwrap();
+            let log = teams[0][0].address.clone();
+            let logs = LogSet { teams, ..logs(1) };
+            let generation = Generation { sequencer, proxies, resolvers, logs };
+            let is_benched = can_afford_to_bench(roster, &generation, &log);
+            roster.charge(&log, Charge::Slow, Instant::default());
+            is_benched
+        };
+        assert!(bench_a_log(&mut roster));
+        bench_a_log(&mut roster)
+    };
+    assert_eq!([4, 5, 6].map(benches_a_second), [false, false, true]);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use ledgerline_protocol::{
     Address, Configuration, Coordinators, Generation, Process, Record,
     limits::COPIES,
-    messages::control::{Complain, Configure},
+    messages::control::{Complain, Configure, Harm},
     status::NodeClass,
 };
 use ledgerline_runtime::probe;
@@ -54,8 +54,17 @@ impl Controller {
     fn complaint(&self, record: &Record, generation: &Generation, heed: bool) -> Option<Cause> {
         let complaint =
             self.complaint.take().filter(|c| heed && c.generation == generation.id())?;
+        if complaint.harm == Harm::Slowed
+            && !self
+                .roster
+                .read(|roster| can_afford_to_bench(roster, generation, &complaint.accused))
+        {
+            probe("controller: put up with a slow log");
+            return None;
+        }
         self.lay_charges(&complaint);
-        if complaint.merely_slow
+        let is_merely_slow = complaint.harm < Harm::Stopped;
+        if is_merely_slow
             && (self.must_sit_still() || self.placement(record)?.has_log_at(&complaint.accused))
         {
             return None;
@@ -63,7 +72,7 @@ impl Controller {
         let accused = generation.processes().find(|process| process.address == complaint.accused);
         Some(Cause {
             reason: format!("{} {}", complaint.accused, complaint.offence),
-            accused: accused.filter(|_| !complaint.merely_slow).cloned(),
+            accused: accused.filter(|_| !is_merely_slow).cloned(),
             accuser: Some(complaint.accuser),
         })
     }
@@ -76,7 +85,7 @@ impl Controller {
                 |node| roster.get(node).is_some_and(|it| it.is_overdue(self.patience(), now));
             let Complain { accuser, accused, .. } = complaint;
             match (is_overdue(accuser), is_overdue(accused)) {
-                _ if complaint.merely_slow => roster.charge(accused, Charge::Slow, now),
+                _ if complaint.harm < Harm::Stopped => roster.charge(accused, Charge::Slow, now),
                 (false, true) => roster.charge(accused, Charge::Stuck, now),
                 (true, false) => roster.charge(accuser, Charge::Stuck, now),
                 // A broken link is avoided by doing without either end.
@@ -198,6 +207,23 @@ fn failure(roster: &Roster, generation: &Generation) -> Option<Cause> {
         let error = roster.get(&log.address)?.report.disk_error.as_ref()?;
         Some(Cause::certain(format!("{} cannot use its disk: {error}", log.address)))
     })
+}
+
+/// Whether the machine of a node that is somewhat slow should lose its roles. One may at any price.
+/// A second suggests that the load is to blame, and roles that moved in with storage would fare worse.
+pub fn can_afford_to_bench(roster: &Roster, generation: &Generation, node: &Address) -> bool {
+    let Some(slow) = roster.get(node) else { return false };
+    let is_its_own = |process: &Process| process.machine == slow.process().machine;
+    let cast: BTreeSet<_> = generation.processes().collect();
+    let others = || roster.up().filter(|member| !is_its_own(member.process()));
+    let spares = others().filter(|member| {
+        let class = member.info.class;
+        (class == NodeClass::Pipeline || class == slow.info.class)
+            && !cast.contains(member.process())
+            && roster.is_trusted(member.process())
+    });
+    !others().any(|member| roster.probations.is_held_slow(&member.process().address))
+        || spares.count() >= cast.iter().filter(|process| is_its_own(process)).count()
 }
 
 fn resolvers_are_lopsided(roster: &Roster, generation: &Generation) -> bool {

@@ -141,8 +141,9 @@ impl Proxy {
             silent.retain(|other| *other != log.address());
             times.push((log.address(), self.host.runtime.now() - start));
         }
-        if let Some(log) = self.laggards.borrow_mut().observe(&times, self.host.runtime.now()) {
-            self.complainer.grumble(log, "is far slower than its team, as log");
+        let now = self.host.runtime.now();
+        if let Some((log, harm)) = self.laggards.borrow_mut().observe(&times, now) {
+            self.complainer.grumble(log, "is far slower than its team, as log", harm);
         }
         Ok(())
     }

@@ -2,13 +2,15 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use ledgerline_protocol::Address;
+use ledgerline_protocol::{Address, messages::control::Harm};
 use ledgerline_runtime::Instant;
 
 /// A log is late with a batch if it takes this many times as long as its teammates, plus the
 /// margin.
 const LATE_FACTOR: u32 = 3;
 const LATE_MARGIN: Duration = Duration::from_millis(5);
+/// Commits crawl if its late batches took this many times as long in all.
+const CRAWL_FACTOR: u32 = 10;
 /// A log is accused once it has been late for this long, and with this many batches.
 const STREAK_TIME: Duration = Duration::from_millis(800);
 const STREAK_BATCHES: u32 = 6;
@@ -22,11 +24,15 @@ pub(super) struct Laggards {
     streaks: BTreeMap<Address, Streak>,
 }
 
+#[derive(Default)]
 struct Streak {
     since: Instant,
     last_late: Instant,
     late_batches: u32,
     batches: u32,
+    /// What its late batches took it, and what they took its team.
+    own_time: Duration,
+    usual_time: Duration,
 }
 
 impl Laggards {
@@ -35,7 +41,7 @@ impl Laggards {
         &mut self,
         times: &[(&'a Address, Duration)],
         now: Instant,
-    ) -> Option<&'a Address> {
+    ) -> Option<(&'a Address, Harm)> {
         let &[.., (_, usual), (last, slowest)] = times else { return None };
         let is_late = slowest > usual * LATE_FACTOR + LATE_MARGIN;
         for &(log, _) in times.iter().filter(|&&(log, _)| !is_late || log != last) {
@@ -46,16 +52,19 @@ impl Laggards {
         if !is_late {
             return None;
         }
-        let begun = Streak { since: now, last_late: now, late_batches: 0, batches: 0 };
+        let begun = Streak { since: now, ..Streak::default() };
         let streak = self.streaks.entry(last.clone()).or_insert(begun);
         streak.last_late = now;
         streak.late_batches += 1;
         streak.batches += 1;
+        streak.own_time += slowest;
+        streak.usual_time += usual;
         if streak.late_batches < STREAK_BATCHES || now - streak.since < STREAK_TIME {
             return None;
         }
+        let crawls = streak.own_time > streak.usual_time * CRAWL_FACTOR;
         self.streaks.remove(last);
-        Some(last)
+        Some((last, if crawls { Harm::Crawling } else { Harm::Slowed }))
     }
 }
 
