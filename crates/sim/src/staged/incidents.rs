@@ -131,6 +131,8 @@ fn two_hung_disks_cost_an_attempt_each_however_many_nodes_share_them() {
     for pair in (0..5).flat_map(|second| (0..second).map(move |first| [first, second])) {
         let mut scenario = Scenario::calm(5);
         scenario.machines.fill(vec![NodeClass::Any; 3]);
+        // Longer than a probation, so that one failed attempt is forgiven during the next.
+        scenario.settings.patience = 3 * SECOND;
         stage(scenario, async move |cluster, story| {
             assert!(story.operator.configure(Configure::LogTeams(Some(3))).await);
             cluster.sleep(3 * SECOND).await;
@@ -140,7 +142,7 @@ fn two_hung_disks_cost_an_attempt_each_however_many_nodes_share_them() {
             }
             // Long enough for every probation to end, and roles to be placed anew.
             for _ in 0..30 {
-                story.within(4 * SECOND, "commit", story.commit()).await.unwrap();
+                story.within(16 * SECOND, "commit", story.commit()).await.unwrap();
                 cluster.sleep(SECOND).await;
             }
         });
