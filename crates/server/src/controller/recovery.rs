@@ -137,7 +137,6 @@ impl Controller {
                 founders.ok_or(Setback::Waiting("three machines for storage".into()))?;
         }
         probe("controller: about to copy the tail");
-        self.waiting_for.replace(Some("a recovery, whose new logs are writing".into()));
         try_join(self.open(&logs, limit), self.copy_tail(old, &ending, &logs, limit)).await?;
         next.generation = Some(Generation { sequencer, proxies, resolvers, logs });
         Ok((next, seal))
@@ -167,6 +166,7 @@ impl Controller {
             })
             .collect();
         let mut teams = vec![Testimonies::default(); logs.teams.len()];
+        let waited_for = self.waiting_for.borrow().clone();
         while let Some((team, member, testimony)) = answers.next().await {
             teams[team][member] = Some(testimony);
             if let Some(ending) = ending::decide(logs, &teams) {
@@ -174,6 +174,7 @@ impl Controller {
                 if teams.iter().any(|team| !team.iter().flatten().any(unbroken)) {
                     probe("controller: three restarted logs were a witness");
                 }
+                self.waiting_for.replace(waited_for);
                 return Ok(ending);
             }
             self.waiting_for.replace(Some(describe_silent(logs, &teams)));
