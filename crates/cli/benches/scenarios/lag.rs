@@ -23,7 +23,13 @@ const THAW: Duration = Duration::from_millis(200);
 /// A hundred times what a sync takes on a good disk.
 const SLOW_SYNC: Duration = Duration::from_millis(20);
 
-pub async fn run(storage_nodes: usize, bytes: u64, rate: f64, length: Duration) -> Result<()> {
+pub async fn run(
+    storage_nodes: usize,
+    bytes: u64,
+    rate: f64,
+    length: Duration,
+    is_wanted: impl Fn(&str) -> bool,
+) -> Result<()> {
     let mut rig = Rig::start(|plan| Plan {
         nodes: PIPELINE_NODES + storage_nodes,
         pipeline_nodes: PIPELINE_NODES,
@@ -35,16 +41,26 @@ pub async fn run(storage_nodes: usize, bytes: u64, rate: f64, length: Duration) 
     rig.settle().await;
     let scenario = async {
         job.saves_for(2).await;
-        one_replica(&mut rig, &job, length).await?;
-        all_replicas(&mut rig, &job).await?;
-        slow_log(&rig, &job).await
+        one_replica(&mut rig, &job, length, &is_wanted).await?;
+        if is_wanted("all replicas") {
+            all_replicas(&mut rig, &job).await?;
+        }
+        if is_wanted("slow log") {
+            slow_log(&rig, &job).await?;
+        }
+        Ok(())
     };
     job.during(rate, scenario).await?;
     rig.settle().await;
     rig.check().await
 }
 
-async fn one_replica(rig: &mut Rig, job: &Job, length: Duration) -> Result<()> {
+async fn one_replica(
+    rig: &mut Rig,
+    job: &Job,
+    length: Duration,
+    is_wanted: impl Fn(&str) -> bool,
+) -> Result<()> {
     let victim = rig.nodes().len() - 1;
     let nodes = rig.status().await.nodes;
     let node = nodes.iter().find(|node| rig.index_of(node) == victim);
@@ -60,6 +76,9 @@ async fn one_replica(rig: &mut Rig, job: &Job, length: Duration) -> Result<()> {
         ("frozen for 8 s", None, 8 * SECOND, 1),
         ("stuttering", None, 3 * SECOND, stutters),
     ] {
+        if !is_wanted(trouble) {
+            continue;
+        }
         let calm = job.felt_during(sleep(3 * SECOND)).await.0;
         let suffer = async {
             match lag {

@@ -72,7 +72,7 @@ struct Arguments {
     /// The size of the cluster, where the scenario leaves it open [default: 16 for failover, rolling, spread and crowd, else 5]
     #[arg(long)]
     nodes: Option<usize>,
-    /// In failover and starvation, only the cases whose names hold one of these
+    /// In failover, starvation, lag and neighbours, only the cases whose names hold one of these
     #[arg(long, value_delimiter = ',')]
     cases: Vec<String>,
     /// In failover, how many nodes hold no shards [default: as many as the roles need]
@@ -130,11 +130,11 @@ async fn main() -> Result<()> {
         Scenario::Memory => memory::run(bytes(6800), rate, outage.into()).await,
         Scenario::LargeMap => large_map::run().await,
         Scenario::Hot => hot::run(few_nodes, bystanders, length(10)).await,
-        Scenario::Lag => lag::run(few_nodes, bytes(325), rate, length(60)).await,
+        Scenario::Lag => lag::run(few_nodes, bytes(325), rate, length(60), is_wanted).await,
         Scenario::Overload => {
             overload::flood(few_nodes, bytes(325), length(300), backlog.into()).await
         }
-        Scenario::Neighbours => overload::neighbours(few_nodes, bytes(325)).await,
+        Scenario::Neighbours => overload::neighbours(few_nodes, bytes(325), is_wanted).await,
         Scenario::Crowd => crowd::run(nodes, bytes(100), rate).await,
     }
 }

@@ -97,11 +97,14 @@ async fn watch_vitals(rig: &Rig, length: Duration) -> Result<String> {
 }
 
 /// What normal work at half the top rate feels of others.
-pub async fn neighbours(nodes: usize, bytes: u64) -> Result<()> {
+pub async fn neighbours(nodes: usize, bytes: u64, is_wanted: impl Fn(&str) -> bool) -> Result<()> {
     let (rig, job, top) = start(nodes, bytes).await?;
     let mix = Job::of(&rig, Mix::new(rand::random(), Style::NinetyTen, 100_000)).loaded().await?;
     let beside =
         async |trouble: &str, work: std::pin::Pin<&mut dyn Future<Output = Result<String>>>| {
+            if !is_wanted(trouble) {
+                return Ok(());
+            }
             job.saves_for(2).await;
             let calm = job.saves_during(sleep(CALM)).await.0;
             let (saves, done): (Saves, _) = job.saves_during(work).await;
