@@ -52,11 +52,12 @@ impl Cluster {
         let proxies = self.proxies().await?;
         let attempt = self.doubts.next_attempt.fetch_add(1, Relaxed);
         let commit = build(proxies.ordinal, CommitId { client: self.doubts.client, attempt });
-        let (attempt, proxy) = ((commit.id, commit.read_version), proxies.for_commit());
+        let now = self.runtime().now();
+        let (attempt, proxy) = ((commit.id, commit.read_version), proxies.for_commit(now));
         let mut answer = proxy.peer.call(&commit).map(definite);
         drop(commit);
         // Commits that wait at a proxy steer the next read version, and so the next commits, away.
-        let _errand = Errand::begin(proxy, self.runtime().now());
+        let _errand = Errand::begin(proxy, now);
 
         let superseded = async {
             self.server_lost(proxies.ordinal, proxy).await;

@@ -15,7 +15,7 @@ use ledgerline_protocol::{
     Address, Key, View,
     messages::{Call, proxy::Refusal},
 };
-use ledgerline_runtime::{probe, race};
+use ledgerline_runtime::{Instant, probe, race};
 
 use super::{
     Cluster,
@@ -68,14 +68,20 @@ impl Proxies {
     }
 
     /// A commit cannot be hedged, so it goes to the proxy that was last seen to be well.
-    pub fn for_commit(&self) -> &Arc<Server> {
+    pub fn for_commit(&self, now: Instant) -> &Arc<Server> {
+        let near = self.shortcut().and_then(|shortcut| shortcut.near_proxy_for_commit(now));
+        near.unwrap_or_else(|| self.last_to_answer())
+    }
+
+    pub fn last_to_answer(&self) -> &Arc<Server> {
         &self.servers[self.last_to_answer.load(Relaxed)]
     }
 
     /// Every server whose link is watched.
     pub fn watched(&self) -> impl Iterator<Item = &Arc<Server>> {
         let Ways { proxies, relays, resolvers, .. } = &*self.ways;
-        proxies.iter().chain(relays).chain(resolvers.iter().map(|(_, resolver)| resolver))
+        let near = self.shortcut().and_then(Shortcut::near_proxy);
+        proxies.iter().chain(near).chain(relays).chain(resolvers.iter().map(|(_, it)| it))
     }
 
     pub fn resolver_for(&self, key: &Key) -> Option<&Arc<Server>> {

@@ -112,6 +112,7 @@ impl Proxy {
     pub(super) fn enqueue(&self, transaction: Transaction, priority: Priority) {
         let bytes_max = (self.host.settings.memory_bytes / QUEUE_MEMORY_DIVISOR) as usize;
         let now = self.host.runtime.now();
+        self.count_commit_bytes(transaction.bytes(), now);
         let is_large = priority < Priority::System
             && transaction.bytes() > self.host.settings.batch_bytes / LARGE_DIVISOR;
         let must_wait = is_large && now < self.lobby.company_until.get();

@@ -32,6 +32,8 @@ const CROWD_REQUESTS: usize = 2;
 /// A proxy is quiet while transactions begin this far apart on average, give or take a burst.
 const QUIET_GAP: Duration = Duration::from_millis(1);
 const QUIET_BURST: Duration = Duration::from_millis(20);
+/// A commit counts as one more transaction for every so many bytes.
+const QUIET_TRANSACTION_BYTES: usize = 16 << 10;
 /// It is quiet again this soon after the load has gone.
 const QUIET_AFTER_MAX: Duration = Duration::from_millis(200);
 
@@ -49,12 +51,24 @@ pub(super) struct Arrivals {
     due: Instant,
 }
 
+impl Arrivals {
+    fn plus(self, transactions: u32, now: Instant) -> Self {
+        let due = self.due.max(now) + QUIET_GAP * transactions;
+        Self { due: due.min(now + QUIET_AFTER_MAX), ..self }
+    }
+}
+
 impl Proxy {
     pub(super) fn admit_reader(&self, transactions: u32, reader: Reader) {
         let now = self.host.runtime.now();
-        let due = self.arrivals.get().due.max(now) + QUIET_GAP * transactions;
-        self.arrivals.set(Arrivals { last: now, due: due.min(now + QUIET_AFTER_MAX) });
+        self.arrivals.update(|arrivals| Arrivals { last: now, ..arrivals.plus(transactions, now) });
         self.readers.update(|readers| readers.push(reader));
+    }
+
+    /// A bulk load has few transactions, but must not be drawn to the near proxy.
+    pub(super) fn count_commit_bytes(&self, bytes: usize, now: Instant) {
+        let transactions = (bytes / QUIET_TRANSACTION_BYTES) as u32;
+        self.arrivals.update(|arrivals| arrivals.plus(transactions, now));
     }
 
     /// Runs one round at a time, so the more requests there are, the more each round serves.
