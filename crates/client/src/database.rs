@@ -85,7 +85,8 @@ impl Database {
     /// Runs `body` in a transaction and commits it, again and again until it commits.
     ///
     /// On `Ok`, exactly one run of `body` took effect, so it need not be idempotent. On an error
-    /// none did, unless its kind is [`ErrorKind::Unknown`]: then one may have.
+    /// none did, unless its kind is [`ErrorKind::Unknown`]: then one may have. Neither holds
+    /// for a `body` that commits by itself, and then goes on.
     pub async fn run<T, F>(&self, body: impl FnMut(Transaction) -> F) -> Result<T>
     where
         F: Future<Output = Result<T>>,

@@ -4,8 +4,9 @@ use ledgerline_protocol::{KEYSPACE_END, SYSTEM_BEGIN, limits::TRANSACTION_BYTES_
 
 use crate::Priority;
 
-/// How a transaction behaves. Set defaults with [`Database::with_options`](crate::Database) and
-/// exceptions with [`Transaction::configure`](crate::Transaction::configure).
+/// How a transaction behaves. Set defaults with
+/// [`Database::with_options`](crate::Database::with_options), and exceptions with
+/// [`Transaction::configure`](crate::Transaction::configure).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Options {
     /// For all attempts together. Without one, a transaction waits out any outage.

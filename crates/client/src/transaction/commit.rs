@@ -45,6 +45,7 @@ impl Transaction {
             Err(error) => {
                 let attempt = &mut self.state().attempt;
                 if let Phase::Open = attempt.phase {
+                    attempt.spoil(error.clone());
                     attempt.fail_waiters(&error);
                 }
                 // A second call must not pass for proof that the first did not commit.
@@ -71,9 +72,10 @@ impl Transaction {
     pub fn versionstamp(&self) -> Pending<Versionstamp> {
         let (waiter, stamp) = oneshot::channel();
         let attempt = &mut self.state().attempt;
-        match attempt.outcome() {
-            Some(outcome) => _ = waiter.send(stamp_of(outcome)),
-            None => attempt.stamp_waiters.push(waiter),
+        match (attempt.outcome(), &attempt.phase, &attempt.spoiled_by) {
+            (Some(outcome), ..) => _ = waiter.send(stamp_of(outcome)),
+            (None, Phase::Open, Some(error)) => _ = waiter.send(Err(error.clone())),
+            _ => attempt.stamp_waiters.push(waiter),
         }
         Box::pin(async { stamp.await.unwrap_or(Err(Error::Cancelled)) })
     }

@@ -176,7 +176,7 @@ impl Transaction {
         self.add_write_conflict_range(&key, key_after(key.as_ref()));
     }
 
-    /// The first bad write or failed read of this attempt, which its commit would fail with.
+    /// Why this attempt can no longer be sent, such as a bad write or a failed read.
     pub fn failure(&self) -> Option<Error> {
         self.state().attempt.spoiled_by.clone()
     }

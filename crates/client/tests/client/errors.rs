@@ -1,6 +1,6 @@
 //! Mistakes, limits and options.
 
-use futures::TryStreamExt;
+use futures::{FutureExt, TryStreamExt};
 use ledgerline_client::{
     Database, Error, KeyRange, KeySelector, Options, Result, Scan, SystemKeys, Transaction, Version,
 };
@@ -42,6 +42,15 @@ async fn a_bad_write_fails_its_transaction_with_an_error_of_its_own() {
     let limited = commit(&db, |tx| tx.configure(|options| options.size_limit = 10)).await;
     assert!(matches!(limited, Err(Error::TransactionTooLarge { limit: 10, .. })));
     assert_eq!(cluster.take_count::<Commit>(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_that_was_never_sent_leaves_nobody_waiting_for_its_versionstamp() {
+    let options = Options { size_limit: 10, ..Options::default() };
+    let tx = FakeCluster::new().connect().with_options(options).begin();
+    tx.set("too", "large for it");
+    let error = tx.commit().await.unwrap_err();
+    assert_eq!(tx.versionstamp().now_or_never(), Some(Err(error)));
 }
 
 #[tokio::test(start_paused = true)]
