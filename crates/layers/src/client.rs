@@ -64,6 +64,10 @@ impl Transaction for client::Transaction {
         self.set_versionstamped_value(key, value);
     }
 
+    fn next_serial(&self) -> u64 {
+        self.next_serial()
+    }
+
     fn depend_on(&self, key: &[u8]) {
         self.add_read_conflict_key(key);
     }

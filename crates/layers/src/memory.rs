@@ -7,6 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use ledgerline_client::Error as ClientError;
 use ledgerline_protocol::{KeyRange, MutationKind, Version, Versionstamp, atomic};
 use ledgerline_runtime::yield_now;
 use parking_lot::Mutex;
@@ -56,6 +57,7 @@ struct Attempt {
     read_version: Option<Version>,
     reads: Vec<KeyRange>,
     writes: Vec<Write>,
+    serials_taken: u64,
 }
 
 type Write = (MutationKind, Bytes, Bytes);
@@ -118,6 +120,10 @@ fn extent((kind, key, operand): &Write) -> KeyRange {
     }
 }
 
+fn check_order(range: &KeyRange) -> Result<()> {
+    if range.begin > range.end { Err(ClientError::ReversedRange.into()) } else { Ok(()) }
+}
+
 fn overlay(rows: &mut BTreeMap<Bytes, Bytes>, write @ (kind, key, operand): &Write) {
     let value = atomic::apply(*kind, rows.get(key).map(|old| &old[..]), operand);
     let range = extent(write);
@@ -157,17 +163,26 @@ impl Transaction for MemoryTransaction {
     }
 
     async fn scan(&self, scan: Scan) -> Result<Vec<Row>> {
+        check_order(&scan.range)?;
         let version = self.read_version().await?;
         let mut attempt = self.attempt.lock();
         let mut rows = self.store.0.lock().rows(&scan.range, version);
-        for write in attempt.writes.iter().filter(|write| extent(write).intersects(&scan.range)) {
-            overlay(&mut rows, write);
+        let mut unreadable = Vec::new();
+        for write in &attempt.writes {
+            let filled = stamped(write, Version(u64::MAX));
+            if extent(&filled).intersects(&scan.range) {
+                overlay(&mut rows, &filled);
+                unreadable.extend((filled != *write).then_some(filled.1));
+            }
         }
         let mut rows: Vec<_> = rows.into_iter().collect();
         if scan.reverse {
             rows.reverse();
         }
         rows.truncate(scan.limit.unwrap_or(usize::MAX));
+        if rows.iter().any(|(key, _)| unreadable.contains(key)) {
+            return Err(ClientError::Unreadable.into());
+        }
         if !scan.snapshot {
             attempt.reads.push(scan.range);
         }
@@ -198,6 +213,12 @@ impl Transaction for MemoryTransaction {
         self.write(MutationKind::SetVersionstampedValue, key, value);
     }
 
+    fn next_serial(&self) -> u64 {
+        let mut attempt = self.attempt.lock();
+        attempt.serials_taken += 1;
+        attempt.serials_taken - 1
+    }
+
     fn depend_on(&self, key: &[u8]) {
         self.attempt.lock().reads.push(KeyRange::single(key));
     }
@@ -212,6 +233,7 @@ impl Transaction for MemoryTransaction {
         if attempt.writes.is_empty() {
             return Ok(read_version);
         }
+        attempt.writes.iter().try_for_each(|write| check_order(&extent(write)))?;
         let mut history = self.store.0.lock();
         let mishap = history.mishaps.pop_front();
         let conflict = attempt.reads.iter().any(|read| history.changed_since(read, read_version));

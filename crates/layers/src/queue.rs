@@ -22,16 +22,10 @@ impl Queue {
         Self { space }
     }
 
-    /// Appends `items` in order. Call it once in a transaction: a second call would reuse the
-    /// first one's keys. The same transaction cannot read past the older items afterwards.
-    ///
-    /// # Panics
-    ///
-    /// If there are more than 65,536 items.
+    /// Appends `items` in order. The same transaction cannot read past the older items afterwards.
     pub fn push(&self, transaction: &impl Transaction, items: impl IntoIterator<Item = Vec<u8>>) {
-        for (place, item) in items.into_iter().enumerate() {
-            let place = u16::try_from(place).expect("too many items for one transaction");
-            let key = self.space.pack_with_versionstamp(&Versionstamp::incomplete(place));
+        for item in items {
+            let key = self.item_key(transaction.next_serial());
             transaction.set_stamped_key(key, item);
         }
     }
@@ -61,6 +55,15 @@ impl Queue {
         transaction.depend_on(&key);
         transaction.clear(key.into());
         Ok(Some(item))
+    }
+
+    /// A tuple's versionstamp has room for 16 bits of a serial. A larger one follows it.
+    fn item_key(&self, serial: u64) -> Vec<u8> {
+        let space = &self.space;
+        match u16::try_from(serial) {
+            Ok(serial) => space.pack_with_versionstamp(&Versionstamp::incomplete(serial)),
+            Err(_) => space.pack_with_versionstamp(&(Versionstamp::incomplete(u16::MAX), serial)),
+        }
     }
 
     fn head(&self, limit: usize) -> Scan {

@@ -136,6 +136,8 @@ pub trait Transaction {
     fn set_stamped_key(&self, key: Vec<u8>, value: Vec<u8>);
     /// The last four bytes of `value` say where in the rest of it the versionstamp goes.
     fn set_stamped_value(&self, key: Vec<u8>, value: Vec<u8>);
+    /// 0, 1, 2 and so on, to tell apart the keys that will get this commit's versionstamp.
+    fn next_serial(&self) -> u64;
     /// Conflicts with writers of `key`, as if it had been read.
     fn depend_on(&self, key: &[u8]);
 

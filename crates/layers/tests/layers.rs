@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use futures::{executor::block_on, future::try_join_all};
+use ledgerline_client::Error as ClientError;
 use ledgerline_layers::{
     Error, Scan, Store, Transaction,
     memory::MemoryStore,
@@ -146,4 +147,39 @@ fn competing_consumers_take_each_item_once() {
     let mut taken = block_on(try_join_all((0..5).map(consume))).unwrap().concat();
     taken.sort();
     assert_eq!(taken, (1..60).collect::<Vec<_>>());
+}
+
+#[test]
+fn pushes_in_one_transaction_keep_every_item_in_order() {
+    let (store, queue) = (MemoryStore::default(), Queue::new(Subspace::from("jobs")));
+    let item = |number: u32| number.to_le_bytes().to_vec();
+    let tx = store.begin();
+    for numbers in [0..1, 1..3, 3..70_000] {
+        queue.push(&tx, numbers.map(item));
+    }
+    block_on(tx.commit()).unwrap();
+    let items = block_on(queue.peek(&store.begin(), usize::MAX)).unwrap();
+    assert!(items.into_iter().eq((0..70_000).map(item)));
+}
+
+#[test]
+fn the_store_in_memory_refuses_what_the_client_does() {
+    fn refusal<T>(work: impl Future<Output = Result<T, Error>>) -> ClientError {
+        match block_on(work).map(drop) {
+            Err(Error::Client(error)) => error,
+            other => panic!("{other:?}"),
+        }
+    }
+    let Texts(store, texts) = Texts::with(&["a"]);
+    let tx = store.begin();
+    let backwards = texts.index_between(BY_LENGTH, 9, 1);
+    assert_eq!(refusal(tx.scan(backwards.clone())), ClientError::ReversedRange);
+
+    block_on(texts.save(&tx, 1, &Text("b".into()))).unwrap();
+    assert_eq!(refusal(texts.load(&tx, 1)), ClientError::Unreadable);
+    assert_eq!(refusal(texts.changes(&tx, None, 2)), ClientError::Unreadable);
+    assert_eq!(block_on(texts.changes(&tx, None, 1)).unwrap().len(), 1);
+
+    tx.clear_range(backwards.range);
+    assert_eq!(refusal(tx.commit()), ClientError::ReversedRange);
 }

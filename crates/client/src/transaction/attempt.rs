@@ -32,6 +32,7 @@ pub(super) struct Attempt {
     /// instead of waiting for them, since their caller may never poll them again.
     pub unfinished_reads: Slab<KeyRange>,
     pub writes: Writes,
+    pub serials_taken: u64,
     /// The first bad write, or failed read or commit. The attempt cannot commit after it.
     pub spoiled_by: Option<Error>,
     pub watches: Vec<UnarmedWatch>,

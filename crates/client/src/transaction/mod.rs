@@ -125,6 +125,14 @@ impl Transaction {
         self.atomic(MutationKind::SetVersionstampedValue, key, value);
     }
 
+    /// 0, 1, 2 and so on, anew in each attempt. All of a commit's keys get the same versionstamp,
+    /// so put this after it to keep them apart and in order.
+    pub fn next_serial(&self) -> u64 {
+        let attempt = &mut self.state().attempt;
+        attempt.serials_taken += 1;
+        attempt.serials_taken - 1
+    }
+
     /// Any mutation. It applies to whatever value the key has at the commit.
     pub fn atomic(&self, kind: MutationKind, key: impl AsRef<[u8]>, operand: impl AsRef<[u8]>) {
         self.mutate(Mutation::new(kind, key.as_ref(), operand.as_ref()));

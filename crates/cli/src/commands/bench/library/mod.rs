@@ -12,6 +12,7 @@
 mod api;
 
 use std::{
+    cell::Cell,
     ffi::{CString, c_int},
     fs,
     os::unix::ffi::OsStrExt,
@@ -87,7 +88,7 @@ impl Store for ForeignStore {
         let created =
             api.check(unsafe { (api.database_create_transaction)(self.handle, &mut handle) });
         created.expect("making a transaction needs nothing but memory");
-        ForeignTransaction { api, handle }
+        ForeignTransaction { api, handle, serials_taken: Cell::new(0) }
     }
 }
 
@@ -100,6 +101,7 @@ impl Drop for ForeignStore {
 pub struct ForeignTransaction {
     api: &'static Api,
     handle: Handle,
+    serials_taken: Cell<u64>,
 }
 
 /// Calls a function of the transaction, passing each `bytes` as a pointer and a length.
@@ -213,6 +215,10 @@ impl Transaction for ForeignTransaction {
         call!(self.transaction_atomic_op(bytes key, bytes value; api::MUTATION_STAMPED_VALUE));
     }
 
+    fn next_serial(&self) -> u64 {
+        self.serials_taken.replace(self.serials_taken.get() + 1)
+    }
+
     fn depend_on(&self, key: &[u8]) {
         let end = key_after(key);
         let code =
@@ -229,6 +235,7 @@ impl Transaction for ForeignTransaction {
 
     async fn on_error(&self, error: Error) -> Result<()> {
         let Error::Foreign { code, .. } = error else { return Err(error) };
+        self.serials_taken.set(0);
         self.pending(call!(self.transaction_on_error(; code))).done().await
     }
 }
