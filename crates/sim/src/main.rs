@@ -28,8 +28,8 @@ struct Arguments {
     #[arg(long, short)]
     jobs: Option<NonZero<usize>>,
     /// Starts no more seeds once this many have failed.
-    #[arg(long, default_value_t = 20, value_name = "N")]
-    failures: usize,
+    #[arg(long, default_value = "20", value_name = "N")]
+    failures: NonZero<usize>,
 }
 
 fn parse_seeds(text: &str) -> Result<Range<u64>, &'static str> {
@@ -44,7 +44,7 @@ fn main() -> ExitCode {
         (Some(seed), _) => run_one(seed, nodes, trace),
         (None, seeds) => {
             let jobs = jobs.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
-            let summary = sweep(seeds.unwrap_or_default(), jobs, failures, print_violation);
+            let summary = sweep(seeds.unwrap_or_default(), jobs, failures.get(), print_violation);
             print_summary(&summary);
             summary.failed.is_empty()
         }

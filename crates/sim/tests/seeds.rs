@@ -79,3 +79,10 @@ fn tracing_does_not_change_a_run() {
         assert_eq!(last_line(&["--seed", &seed]), traced, "seed {seed}");
     }
 }
+
+#[test]
+fn a_sweep_cannot_be_told_to_pass_by_skipping_its_seeds() {
+    let mut sim = Command::new(env!("CARGO_BIN_EXE_ledgerline-sim"));
+    let output = sim.args(["--seeds", "0..100", "-j1", "--failures", "0"]).output().unwrap();
+    assert!(!output.status.success());
+}
