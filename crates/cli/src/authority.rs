@@ -5,7 +5,7 @@
 
 use std::{fs, io, path::Path, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use ledgerline_protocol::Trust;
 use ledgerline_runtime::real::{Tls, certificate_name};
 use rcgen::{
@@ -19,6 +19,7 @@ use crate::files;
 pub const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 const AUTHORITY_FILE: &str = "authority.pem";
 const AUTHORITY_LIFETIME: Duration = DAY.saturating_mul(30 * 365);
+const KINDS: [Trust; 3] = [Trust::Node, Trust::Operator, Trust::Client];
 const CERTIFICATE_HEADING: &str = "-----BEGIN CERTIFICATE-----";
 
 pub struct Authority {
@@ -35,11 +36,17 @@ impl Authority {
         Ok(Self { issuer: Issuer::new(parameters, key), certificate })
     }
 
-    /// The authority in `folder`, which is made if there is none.
+    /// The authority in `folder`, which is made if the folder has no certificates yet.
     pub fn open(folder: &Path) -> Result<Self> {
         let path = folder.join(AUTHORITY_FILE);
         match fs::read_to_string(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                ensure!(
+                    !KINDS.iter().any(|&kind| folder.join(file_name(kind)).exists()),
+                    "{} is missing, and no running node would accept a new authority's \
+                     certificates: put it back to renew them, or choose another --dir",
+                    path.display()
+                );
                 let new = Self::generate()?;
                 files::write_secret(&path, new.issuer.key().serialize_pem() + &new.certificate)?;
                 Ok(new)
@@ -76,7 +83,7 @@ impl Authority {
 
     /// Writes a file of each kind into `folder`, in place of any that is there.
     pub fn issue_all(&self, folder: &Path, lifetime: Duration) -> Result<()> {
-        for kind in [Trust::Node, Trust::Operator, Trust::Client] {
+        for kind in KINDS {
             let pem = self.issue(kind, OffsetDateTime::now_utc() + lifetime)?;
             files::write_secret(&folder.join(file_name(kind)), pem)?;
         }

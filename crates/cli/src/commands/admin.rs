@@ -13,7 +13,7 @@ use ledgerline_protocol::{Machine, messages::control::Configure, status::Status}
 use tokio::time::sleep;
 
 use super::{Cluster, ClusterArgs};
-use crate::progress::Progress;
+use crate::console::{Progress, say};
 
 const POLL: Duration = Duration::from_millis(500);
 /// How long `init` waits for nodes that are still starting, and then for the first generation.
@@ -47,7 +47,7 @@ impl Init {
             sleep(POLL).await;
         }
         drop(progress);
-        println!("Cluster {} is founded and available.", cluster.file.id);
+        say!("Cluster {} is founded and available.", cluster.file.id)?;
         Ok(())
     }
 }
@@ -69,14 +69,14 @@ impl Exclude {
         let cluster = self.cluster.connect()?;
         let machines = find_machines(&cluster.status().await?, &self.machines)?;
         configure(&cluster, Configure::Exclude(machines.clone())).await?;
-        println!("Excluded {}.", list(&machines));
+        say!("Excluded {}.", list(&machines))?;
         if self.no_wait {
-            println!("`ledgerline status` says when it is safe to remove.");
+            say!("`ledgerline status` says when it is safe to remove.")?;
             return Ok(());
         }
-        println!("Waiting for roles and data to move. They go on moving if you press Ctrl-C.");
+        say!("Waiting for roles and data to move. They go on moving if you press Ctrl-C.")?;
         wait_until_drained(&cluster, &machines).await?;
-        println!("It is safe to remove {}.", list(&machines));
+        say!("It is safe to remove {}.", list(&machines))?;
         Ok(())
     }
 }
@@ -136,10 +136,7 @@ impl Include {
             false => find_machines(&status, &self.machines)?,
         };
         configure(&cluster, Configure::Include(machines.clone())).await?;
-        println!(
-            "Included {}.",
-            if machines.is_empty() { "nothing".into() } else { list(&machines) }
-        );
+        say!("Included {}.", if machines.is_empty() { "nothing".into() } else { list(&machines) })?;
         Ok(())
     }
 }
@@ -185,7 +182,7 @@ impl ConfigureCounts {
         let counts =
             [("proxies", now.proxies), ("resolvers", now.resolvers), ("log teams", now.log_teams)];
         for (name, count) in counts {
-            println!("{name:<10} {}", count.map_or("auto".into(), |count| count.to_string()));
+            say!("{name:<10} {}", count.map_or("auto".into(), |count| count.to_string()))?;
         }
         Ok(())
     }

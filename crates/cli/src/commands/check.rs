@@ -6,7 +6,7 @@ use clap::Args;
 use ledgerline_client::check::{Findings, Mismatch, check};
 
 use super::ClusterArgs;
-use crate::progress::Progress;
+use crate::console::{Progress, say};
 
 #[derive(Args)]
 pub struct Check {
@@ -26,17 +26,17 @@ impl Check {
         let findings = check(&cluster.database, on_progress).await?;
         drop(progress);
 
-        println!("Compared {}.", extent(&findings));
-        findings.mismatches.iter().for_each(print_mismatch);
+        say!("Compared {}.", extent(&findings))?;
+        findings.mismatches.iter().try_for_each(print_mismatch)?;
         for (owner, reason) in &findings.unverified {
-            println!("{owner} was left out: it {reason}");
+            say!("{owner} was left out: it {reason}")?;
         }
         ensure!(
             findings.mismatches.is_empty(),
             "replicas differ: stop the node that is the odd one out and empty its data folder"
         );
         ensure!(findings.is_clean(), "the others agree, but some replicas could not be compared");
-        println!("All replicas agree.");
+        say!("All replicas agree.")?;
         Ok(())
     }
 }
@@ -45,9 +45,10 @@ fn extent(Findings { shards, rows, bytes, .. }: &Findings) -> String {
     format!("{shards} shards, {rows} rows, {}", ByteSize(*bytes))
 }
 
-fn print_mismatch(Mismatch { range, version, digests }: &Mismatch) {
-    println!("Replicas differ in {range} at version {version}:");
+fn print_mismatch(Mismatch { range, version, digests }: &Mismatch) -> Result<()> {
+    say!("Replicas differ in {range} at version {version}:")?;
     for (owner, digest) in digests {
-        println!("  {owner}  {} rows, checksum {:016x}", digest.rows, digest.checksum);
+        say!("  {owner}  {} rows, checksum {:016x}", digest.rows, digest.checksum)?;
     }
+    Ok(())
 }

@@ -17,6 +17,7 @@ use super::{
     Cluster, ClusterArgs,
     admin::{find_machine, unknown_machine},
 };
+use crate::console::say;
 
 #[derive(Args)]
 pub struct DeclareLost {
@@ -24,7 +25,7 @@ pub struct DeclareLost {
     cluster: ClusterArgs,
     /// The machine that `ledgerline status` says the cluster is waiting for
     machine: String,
-    /// Do not ask for confirmation
+    /// Do not ask for confirmation, which is asked for only at a terminal
     #[arg(long, short)]
     yes: bool,
 }
@@ -56,7 +57,7 @@ impl DeclareLost {
         }
         let told =
             admin::declare_lost(cluster.database.rpc(), &cluster.file, machine.clone()).await?;
-        println!("Told {told} nodes that {machine} is lost. Erase its data before it joins again.");
+        say!("Told {told} nodes that {machine} is lost. Erase its data before it joins again.")?;
         Ok(())
     }
 }

@@ -9,8 +9,8 @@ use ledgerline_runtime::race;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
+    console,
     local::{LocalCluster, Plan},
-    progress,
 };
 
 const SLOW_START: Duration = Duration::from_secs(30);
@@ -88,7 +88,7 @@ async fn host(plan: Plan) -> Result<()> {
             if let Err(error) = cluster.node(index).check_running()
                 && ended.insert(index)
             {
-                progress::note(format_args!("{error}. Its argv in nodes.json starts it again."));
+                console::note(format_args!("{error}. Its argv in nodes.json starts it again."));
             }
         }
     }
@@ -107,7 +107,7 @@ async fn hint_if_slow(cluster_file: PathBuf) -> std::convert::Infallible {
 fn print_welcome(cluster: &LocalCluster) {
     let (plan, file) = (cluster.plan(), cluster.cluster_file());
     let (program, file) = (plan.program.display(), file.display());
-    _ = progress::print(format_args!(
+    _ = console::print(format_args!(
         "Ledgerline is ready: {} nodes, from {} upward. Ctrl-C stops them.
 
   export LEDGERLINE_CLUSTER={file}

@@ -10,7 +10,7 @@ mod prepare;
 mod shell;
 mod status;
 
-use std::path::PathBuf;
+use std::{net::SocketAddr, path::PathBuf};
 
 use anyhow::{Error, Result};
 use clap::{Args, Parser};
@@ -146,6 +146,15 @@ fn is_refusal(error: &Error) -> bool {
     )
 }
 
+/// An address at which a node can be reached.
 fn parse_address(text: &str) -> Result<Address, &'static str> {
-    Address::parse(text).ok_or("expected HOST:PORT")
+    let address = Address::parse(text).ok_or("expected HOST:PORT")?;
+    let (_, port) = address.as_str().rsplit_once(':').unwrap_or_default();
+    if port.parse() == Ok(0u16) {
+        return Err("others must know the port, so it cannot be 0");
+    }
+    if address.as_str().parse().is_ok_and(|it: SocketAddr| it.ip().is_unspecified()) {
+        return Err("others cannot dial that: name this machine, and give a wildcard to --listen");
+    }
+    Ok(address)
 }

@@ -1,6 +1,6 @@
 //! The files that a new cluster needs before its first node starts.
 
-use std::path::PathBuf;
+use std::{collections::BTreeSet, path::PathBuf};
 
 use anyhow::{Result, ensure};
 use clap::Args;
@@ -9,6 +9,7 @@ use ledgerline_protocol::{ClusterFile, ClusterId, limits::COPIES};
 use super::parse_address;
 use crate::{
     authority::{Authority, DAY},
+    console::say,
     files,
 };
 
@@ -24,16 +25,17 @@ pub struct NewClusterFile {
 impl NewClusterFile {
     pub fn run(self) -> Result<()> {
         let name = self.output.display();
-        ensure!(self.seeds.len() >= COPIES, "name at least {COPIES} nodes, on different machines");
+        let nodes = BTreeSet::from_iter(&self.seeds).len();
+        ensure!(nodes >= COPIES, "name at least {COPIES} nodes, on different machines");
         ensure!(
             !self.output.exists(),
             "{name} exists, and a new file would name another cluster: edit it, or choose another --output"
         );
         let file = ClusterFile { id: ClusterId(rand::random()), seeds: self.seeds };
         files::write(&self.output, format!("{file}\n"))?;
-        println!(
+        say!(
             "Wrote {name}. Copy it to every machine, start the nodes, and run `ledgerline init`."
-        );
+        )?;
         Ok(())
     }
 }
@@ -51,7 +53,7 @@ pub struct Certificates {
 impl Certificates {
     pub fn run(self) -> Result<()> {
         Authority::open(&self.dir)?.issue_all(&self.dir, DAY * self.days)?;
-        println!(
+        say!(
             "Each file in {} holds a private key:
   authority.pem  makes the others. Keep it away from the cluster's machines.
   node.pem       for `ledgerline node`.
@@ -61,7 +63,7 @@ Give a process its file as ledgerline.pem beside its cluster file, or in LEDGERL
 Run this again within {} days to renew the last three.",
             self.dir.display(),
             self.days,
-        );
+        )?;
         Ok(())
     }
 }

@@ -52,6 +52,7 @@ impl LocalCluster {
         plan.dir = std::path::absolute(&plan.dir)?;
         let lock = lock(&plan)?;
         plan.check()?;
+        check_for_strangers(&plan)?;
         // Were a port another cluster's, its node would be mistaken for ours.
         for index in (0..plan.nodes).filter(|&index| plan.namespace(index).is_none()) {
             let address = plan.address(index).as_str().parse()?;
@@ -207,6 +208,16 @@ fn lock(plan: &Plan) -> Result<fs::File> {
         "a local cluster is running in {dir} already: stop it, or choose another --dir"
     );
     Ok(folder)
+}
+
+/// A start replaces these files. In a folder that it has not used before, they may be a real cluster's.
+fn check_for_strangers(plan: &Plan) -> Result<()> {
+    let is_ours = plan.nodes_cluster_file().exists() || Plan::recall(&plan.dir).is_some();
+    let files = [CLUSTER_FILE, CERTIFICATE_FILE].map(|name| plan.dir.join(name));
+    match files.into_iter().chain([plan.certificates()]).find(|path| !is_ours && path.exists()) {
+        Some(path) => bail!("{} is not a local cluster's: choose another --dir", path.display()),
+        None => Ok(()),
+    }
 }
 
 /// Makes the files that nodes need, unless an earlier start has.

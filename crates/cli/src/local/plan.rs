@@ -84,7 +84,7 @@ impl Plan {
 
     pub(super) fn check(&self) -> Result<()> {
         ensure!(
-            self.nodes >= self.pipeline_nodes + COPIES,
+            self.nodes.saturating_sub(self.pipeline_nodes) >= COPIES,
             "a cluster needs {COPIES} nodes that hold data, one for each copy: raise --nodes"
         );
         for base in [self.base_port].into_iter().chain(self.metrics_base_port) {

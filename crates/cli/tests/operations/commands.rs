@@ -118,6 +118,9 @@ async fn the_shell_reads_writes_and_fails_loudly() {
     fixture.shell("set e").await.fails_with(&["usage: set KEY VALUE"]);
     fixture.shell("begin; set e 5").await.fails_with(&["not committed"]);
     fixture.shell(r"set \xff/e 5").await.fails_with(&["system"]);
+    fixture.shell("begin; clearrange b a; rollback").await.fails_with(&["reversed"]);
+    fixture.shell(r"range \xff").await.fails_with(&["system"]);
+    assert!(fixture.shell(r"system on; range \xff/").await.output().starts_with(r"\xff/"));
     check("range a f", "c = 3\nd = 4\n").await;
 }
 

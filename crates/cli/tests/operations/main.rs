@@ -7,6 +7,7 @@ mod commands;
 mod damage;
 mod dead_owner;
 mod hostile_port;
+mod mistakes;
 mod monitoring;
 mod odd_requests;
 mod startup;

@@ -18,6 +18,7 @@ use bytesize::ByteSize;
 use clap::{Args, Subcommand, ValueEnum};
 use crew::Crew;
 use ledgerline_client::{Database, Priority};
+use ledgerline_protocol::limits::{TRANSACTION_BYTES_MAX, VALUE_BYTES_MAX};
 use ledgerline_runtime::real;
 use ledgerline_workloads::{
     Workload,
@@ -31,6 +32,10 @@ use library::Library;
 use session::Session;
 
 use super::ClusterArgs;
+use crate::console::{print, say};
+
+/// Far more than one process can offer. With yet more, it could not even count the arrivals.
+const RATE_MAX: f64 = 1e7;
 
 #[derive(Args)]
 pub struct Bench {
@@ -69,11 +74,11 @@ enum Job {
     /// Very large transactions, to run beside another workload [default: one client]
     Large {
         /// The size of each transaction
-        #[arg(long, default_value = "10MB")]
-        size: ByteSize,
+        #[arg(long, default_value = "10MB", value_parser = size_up_to::<TRANSACTION_BYTES_MAX>)]
+        size: usize,
         /// The size of each value in it
-        #[arg(long, default_value = "100KB")]
-        value: ByteSize,
+        #[arg(long, default_value = "100KB", value_parser = size_up_to::<VALUE_BYTES_MAX>)]
+        value: usize,
         #[command(flatten)]
         options: Options,
     },
@@ -121,7 +126,7 @@ struct Options {
     #[command(flatten)]
     cluster: ClusterArgs,
     /// Open loop: offer so many a second. Several rates run in turn on the same data
-    #[arg(long, value_delimiter = ',', value_parser = positive)]
+    #[arg(long, value_delimiter = ',', value_parser = rate)]
     rate: Vec<f64>,
     /// Closed loop. Several counts run in turn, after any rates [default without a rate: 200]
     #[arg(long, value_delimiter = ',')]
@@ -139,7 +144,7 @@ struct Options {
     #[arg(long, default_value = "2", value_parser = seconds)]
     warm_up: Duration,
     /// Offer this rate instead during the middle half of the measured time
-    #[arg(long, requires = "rate", value_parser = positive)]
+    #[arg(long, requires = "rate", value_parser = rate)]
     burst_rate: Option<f64>,
     /// Open loop: further arrivals wait, while their latency runs
     #[arg(long, default_value = "10000")]
@@ -198,8 +203,7 @@ impl Bench {
                 if options.rate.is_empty() && options.clients.is_empty() {
                     options.clients.push(NonZeroUsize::MIN);
                 }
-                let large = Large::new(seed, size.as_u64() as usize, value.as_u64() as usize);
-                options.run("large", seed, large).await
+                options.run("large", seed, Large::new(seed, size, value)).await
             }
             Job::Mix { style, keys, options } => {
                 let style = match style {
@@ -228,8 +232,8 @@ impl Options {
         let mut report = Session::new(self, &*workload, &crew)?.run(name, seed).await;
         report.facts = workload.facts().into_iter().collect();
         match self.json {
-            true => println!("{}", serde_json::to_string(&report)?),
-            false => print!("{report}"),
+            true => say!("{}", serde_json::to_string(&report)?)?,
+            false => print(&report)?,
         }
         match report.failure {
             Some(failure) => bail!(failure),
@@ -260,6 +264,16 @@ impl Options {
 fn positive(text: &str) -> Result<f64, &'static str> {
     let number = text.parse().ok().filter(|number: &f64| number.is_finite() && *number > 0.0);
     number.ok_or("expected a number above zero")
+}
+
+fn rate(text: &str) -> Result<f64, String> {
+    let rate = positive(text).ok().filter(|rate| *rate <= RATE_MAX);
+    rate.ok_or_else(|| format!("expected a number above zero, and up to {RATE_MAX}"))
+}
+
+fn size_up_to<const BYTES_MAX: usize>(text: &str) -> Result<usize, String> {
+    let bytes = text.parse::<ByteSize>()?.as_u64() as usize;
+    (bytes <= BYTES_MAX).then_some(bytes).ok_or_else(|| format!("the limit is {BYTES_MAX} bytes"))
 }
 
 fn share(text: &str) -> Result<f64, &'static str> {

@@ -18,7 +18,7 @@ use super::{
     report::{Report, Step},
     tally::Tally,
 };
-use crate::progress::{Progress, note};
+use crate::console::{Progress, note};
 
 /// How long a cluster may make no headway before we give up on it.
 const PATIENCE: Duration = Duration::from_secs(60);

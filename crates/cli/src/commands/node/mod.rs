@@ -8,7 +8,7 @@ use std::{net::SocketAddr, path::PathBuf, rc::Rc, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
-use clap::{Args, ValueEnum};
+use clap::{Args, ValueEnum, builder::NonEmptyStringValueParser};
 use futures::{StreamExt, stream::FuturesUnordered};
 use ledgerline_engine::RocksEngine;
 use ledgerline_protocol::{
@@ -28,7 +28,9 @@ use crate::{authority, heap, resources};
 /// A node that runs gives up on its hand-over sooner. This is for one that is stuck starting.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(10);
 const SEEDS_TIMEOUT: Duration = Duration::from_millis(300);
-const MEMORY_BYTES_MIN: u64 = 32 << 20;
+const MEMORY_MIN: ByteSize = ByteSize::mib(32);
+/// The least that the simulator tries.
+const SHARD_SIZE_MIN: ByteSize = ByteSize::kib(4);
 
 #[derive(Args)]
 #[command(args_override_self = true)]
@@ -46,6 +48,7 @@ pub struct Node {
     listen: Option<SocketAddr>,
     /// Nodes with the same name may fail together, and never hold the same data [default: the host's name]
     #[arg(long, env = "LEDGERLINE_MACHINE", value_name = "NAME")]
+    #[arg(value_parser = NonEmptyStringValueParser::new())]
     machine: Option<String>,
     /// What this node's hardware is good for
     #[arg(long, env = "LEDGERLINE_CLASS", value_enum, default_value_t = Class::Any)]
@@ -83,17 +86,30 @@ enum Class {
 #[command(next_help_heading = "Tuning (rarely needed; give every node the same)")]
 struct Tuning {
     /// The least silence that counts as a failure, such as 400ms
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = parse_patience)]
     patience: Option<Duration>,
     /// How long a node may be down before its data is copied elsewhere, such as 20s
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     replace_after: Option<Duration>,
     /// Shards larger than this are split
-    #[arg(long, value_name = "SIZE")]
+    #[arg(long, value_name = "SIZE", value_parser = parse_shard_size)]
     shard_size: Option<ByteSize>,
     /// With less disk than this free, applications' commits are refused
     #[arg(long, value_name = "SIZE")]
     disk_reserve: Option<ByteSize>,
+}
+
+fn parse_patience(text: &str) -> Result<Duration> {
+    let (patience, sensible) =
+        (humantime::parse_duration(text)?, Duration::from_millis(10)..=Duration::from_hours(1));
+    ensure!(sensible.contains(&patience), "expected from 10ms to 1h");
+    Ok(patience)
+}
+
+fn parse_shard_size(text: &str) -> Result<ByteSize> {
+    let size = text.parse().map_err(anyhow::Error::msg::<String>)?;
+    ensure!(size >= SHARD_SIZE_MIN, "expected {SHARD_SIZE_MIN} or more");
+    Ok(size)
 }
 
 impl Node {
@@ -137,16 +153,10 @@ impl Node {
     }
 
     fn settings(&self) -> Result<Settings> {
-        let memory_bytes = memory_for_roles(self.memory.as_u64());
-        let least = ByteSize(MEMORY_BYTES_MIN);
-        ensure!(
-            self.memory >= least,
-            "{} is too little: give --memory {least} or more",
-            self.memory
-        );
-        let (tuning, usual) = (&self.tuning, Settings::default());
+        let (memory, tuning, usual) = (self.memory, &self.tuning, Settings::default());
+        ensure!(memory >= MEMORY_MIN, "{memory} is too little: give --memory {MEMORY_MIN} or more");
         Ok(Settings {
-            memory_bytes,
+            memory_bytes: memory_for_roles(memory.as_u64()),
             patience: tuning.patience.unwrap_or(usual.patience),
             replace_after: tuning.replace_after.unwrap_or(usual.replace_after),
             shard_bytes_max: tuning.shard_size.map_or(usual.shard_bytes_max, |size| size.as_u64()),

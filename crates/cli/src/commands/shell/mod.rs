@@ -15,6 +15,7 @@ use ledgerline_runtime::race;
 
 use self::{prompt::Prompt, session::Session};
 use super::ClusterArgs;
+use crate::console::say;
 
 #[derive(Args)]
 pub struct Shell {
@@ -23,7 +24,7 @@ pub struct Shell {
     /// Run these statements instead of prompting, and fail at the first error
     #[arg(long, short, value_name = "STATEMENTS")]
     exec: Option<String>,
-    /// How long one statement may take
+    /// How long one statement may take, not counting the wait of a `watch`
     #[arg(long, default_value = "10s", value_name = "TIME", value_parser = humantime::parse_duration)]
     timeout: Duration,
 }
@@ -51,7 +52,7 @@ async fn read_line() -> Result<Option<String>> {
 }
 
 async fn converse(mut session: Session) -> Result<()> {
-    println!("Type `help` for the statements, Tab to complete one, and Ctrl-D to leave.");
+    say!("Type `help` for the statements, Tab to complete one, and Ctrl-D to leave.")?;
     let prompt = Prompt::new()?;
     while !session.is_over()
         && let Some(line) = prompt.read(session.prompt()).await?

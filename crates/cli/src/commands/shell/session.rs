@@ -2,6 +2,7 @@
 
 use std::{
     fmt::Write,
+    future::ready,
     time::{Duration, Instant},
 };
 
@@ -11,8 +12,8 @@ use ledgerline_client::{Database, Error, Options, Scan, SystemKeys, Transaction}
 use super::statement::{FORMS, Operation, Rows, SYNTAX, Statement};
 use crate::{
     commands::{Cluster, status::Report},
+    console,
     escape::{self, Escaped},
-    progress,
 };
 
 pub struct Session {
@@ -51,7 +52,7 @@ impl Session {
                     Ok(output) => output,
                     Err(error) => return Err(self.explain(error).await),
                 };
-                progress::print(output)?;
+                console::print(output)?;
             }
         }
         Ok(())
@@ -108,12 +109,9 @@ impl Session {
 
     async fn watch(&self, key: &[u8]) -> Result<String> {
         ensure!(self.open.is_none(), "a watch cannot wait inside a transaction");
-        let database =
-            self.cluster.database.with_options(Options { timeout: None, ..self.options });
-        let changed = database.run(|transaction| async move { Ok(Some(transaction.watch(key))) });
-        if let Some(changed) = changed.await? {
-            changed.await?;
-        }
+        // The timeout ends with the commit, where the watch begins.
+        let changed = self.database().run(|transaction| ready(Ok(transaction.watch(key)))).await?;
+        changed.await?;
         self.operate(&Operation::Get(key.into())).await
     }
 
@@ -150,7 +148,8 @@ async fn perform(transaction: Transaction, operation: &Operation) -> Result<Stri
         Operation::Clear(key) => transaction.clear(key),
         Operation::ClearRange(begin, end) => transaction.clear_range(begin, end),
     }
-    Ok(String::new())
+    // Otherwise a bad write would be blamed on the next statement.
+    transaction.failure().map_or(Ok(String::new()), Err)
 }
 
 async fn list(transaction: &Transaction, scan: Scan, rows: Rows) -> Result<String, Error> {

@@ -3,6 +3,7 @@
 use std::str::FromStr;
 
 use anyhow::{Result, anyhow};
+use ledgerline_protocol::{KEYSPACE_END, SYSTEM_BEGIN};
 
 use crate::escape::{Escaped, Word};
 
@@ -111,8 +112,11 @@ impl Operation {
                 _ => return None,
             },
             (b"range", _) => match Rows::take_from(arguments)? {
-                ([], rows) => Self::Range(vec![], vec![0xff], rows),
-                ([begin], rows) => Self::Range(begin.clone(), vec![0xff], rows),
+                ([], rows) => Self::Range(vec![], SYSTEM_BEGIN.into(), rows),
+                ([begin], rows) => {
+                    let end = if **begin < *SYSTEM_BEGIN { SYSTEM_BEGIN } else { KEYSPACE_END };
+                    Self::Range(begin.clone(), end.into(), rows)
+                }
                 ([begin, end], rows) => Self::Range(begin.clone(), end.clone(), rows),
                 ([begin, end, limit], rows) => {
                     let limit = number(limit).filter(|&limit| limit > 0)?;

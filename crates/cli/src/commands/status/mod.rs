@@ -11,7 +11,7 @@ use ledgerline_protocol::status::{NodeStatus, Status};
 pub use text::Report;
 
 use super::{Cluster, ClusterArgs, is_refusal};
-use crate::progress::{Progress, print};
+use crate::console::{Progress, print, say};
 
 const POLL: Duration = Duration::from_millis(250);
 /// The controller's news can be a second old, so one good answer proves little.
@@ -40,12 +40,12 @@ impl ShowStatus {
         }
         let answer = cluster.status().await;
         match &answer {
-            Ok(status) if self.json => print(format_args!("{:#}\n", json::status(status)))?,
+            Ok(status) if self.json => say!("{:#}", json::status(status))?,
             Ok(status) => print(Report(status))?,
             Err(error) if self.json => {
                 let (waiting_for, unheard) = (Some(format!("{error:#}")), cluster.file.seeds);
                 let status = Status { waiting_for, unheard, ..Status::default() };
-                print(format_args!("{:#}\n", json::status(&status)))?;
+                say!("{:#}", json::status(&status))?;
             }
             Err(_) => {}
         }

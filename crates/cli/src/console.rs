@@ -1,4 +1,4 @@
-//! Telling a person how a long operation is going.
+//! What commands print: results on standard output, and how things are going on standard error.
 
 use std::{
     fmt::Display,
@@ -20,6 +20,14 @@ pub fn print(text: impl Display) -> io::Result<()> {
         outcome => outcome,
     }
 }
+
+/// Like `println!`, by way of [`print()`].
+macro_rules! say {
+    ($($line:tt)+) => {
+        $crate::console::print(format_args!("{}\n", format_args!($($line)+)))
+    };
+}
+pub(crate) use say;
 
 /// One line on standard error, rewritten in place on a terminal and repeated elsewhere.
 #[derive(Default)]
