@@ -56,11 +56,11 @@ impl Transaction for client::Transaction {
         self.add(key, amount);
     }
 
-    fn set_stamped_key(&self, key: Vec<u8>, value: Vec<u8>) {
+    fn set_versionstamped_key(&self, key: Vec<u8>, value: Vec<u8>) {
         self.set_versionstamped_key(key, value);
     }
 
-    fn set_stamped_value(&self, key: Vec<u8>, value: Vec<u8>) {
+    fn set_versionstamped_value(&self, key: Vec<u8>, value: Vec<u8>) {
         self.set_versionstamped_value(key, value);
     }
 
@@ -68,7 +68,7 @@ impl Transaction for client::Transaction {
         self.next_serial()
     }
 
-    fn depend_on(&self, key: &[u8]) {
+    fn add_read_conflict_key(&self, key: &[u8]) {
         self.add_read_conflict_key(key);
     }
 

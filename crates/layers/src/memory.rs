@@ -205,11 +205,11 @@ impl Transaction for MemoryTransaction {
         self.write(MutationKind::Add, key, amount.to_le_bytes().to_vec());
     }
 
-    fn set_stamped_key(&self, key: Vec<u8>, value: Vec<u8>) {
+    fn set_versionstamped_key(&self, key: Vec<u8>, value: Vec<u8>) {
         self.write(MutationKind::SetVersionstampedKey, key, value);
     }
 
-    fn set_stamped_value(&self, key: Vec<u8>, value: Vec<u8>) {
+    fn set_versionstamped_value(&self, key: Vec<u8>, value: Vec<u8>) {
         self.write(MutationKind::SetVersionstampedValue, key, value);
     }
 
@@ -219,7 +219,7 @@ impl Transaction for MemoryTransaction {
         attempt.serials_taken - 1
     }
 
-    fn depend_on(&self, key: &[u8]) {
+    fn add_read_conflict_key(&self, key: &[u8]) {
         self.attempt.lock().reads.push(KeyRange::single(key));
     }
 

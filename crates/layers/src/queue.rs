@@ -26,7 +26,7 @@ impl Queue {
     pub fn push(&self, transaction: &impl Transaction, items: impl IntoIterator<Item = Vec<u8>>) {
         for item in items {
             let key = self.item_key(transaction.next_serial());
-            transaction.set_stamped_key(key, item);
+            transaction.set_versionstamped_key(key, item);
         }
     }
 
@@ -52,7 +52,7 @@ impl Queue {
         let mut rows = transaction.scan(self.head(oldest.max(1))).await?;
         let Some(choice) = (random as usize).checked_rem(rows.len()) else { return Ok(None) };
         let (key, item) = rows.swap_remove(choice);
-        transaction.depend_on(&key);
+        transaction.add_read_conflict_key(&key);
         transaction.clear(key.into());
         Ok(Some(item))
     }

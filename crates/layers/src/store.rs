@@ -70,7 +70,7 @@ impl Scan {
         Self { limit: Some(rows), ..self }
     }
 
-    pub fn reversed(self) -> Self {
+    pub fn reverse(self) -> Self {
         Self { reverse: true, ..self }
     }
 
@@ -133,13 +133,13 @@ pub trait Transaction {
     /// Adds to an eight-byte little-endian integer, without reading it.
     fn add(&self, key: Vec<u8>, amount: i64);
     /// The last four bytes of `key` say where in the rest of it the versionstamp goes.
-    fn set_stamped_key(&self, key: Vec<u8>, value: Vec<u8>);
+    fn set_versionstamped_key(&self, key: Vec<u8>, value: Vec<u8>);
     /// The last four bytes of `value` say where in the rest of it the versionstamp goes.
-    fn set_stamped_value(&self, key: Vec<u8>, value: Vec<u8>);
+    fn set_versionstamped_value(&self, key: Vec<u8>, value: Vec<u8>);
     /// 0, 1, 2 and so on, to tell apart the keys that will get this commit's versionstamp.
     fn next_serial(&self) -> u64;
     /// Conflicts with writers of `key`, as if it had been read.
-    fn depend_on(&self, key: &[u8]);
+    fn add_read_conflict_key(&self, key: &[u8]);
 
     /// Returns the version of the commit, which means nothing if there were no writes.
     fn commit(&self) -> impl Future<Output = Result<Version>>;

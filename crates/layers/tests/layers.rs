@@ -72,7 +72,7 @@ fn indexes_and_counters_follow_the_records() {
     assert_eq!(texts.containing("c"), [0, 2]);
 
     let tx = texts.0.begin();
-    let longest = texts.1.index_between(BY_LENGTH, 0, 100).reversed().limit(1);
+    let longest = texts.1.index_between(BY_LENGTH, 0, 100).reverse().limit(1);
     assert_eq!(block_on(texts.1.entries(&tx, longest)).unwrap(), [(7, 0)]);
     assert_eq!(block_on(texts.1.usage(&tx)).unwrap(), Usage { records: 2, bytes: 8, changes: 5 });
     assert_eq!(texts.audit().unwrap(), 3);

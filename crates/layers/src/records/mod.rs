@@ -228,7 +228,7 @@ impl<R: Record> RecordStore<R> {
         let first = parts.next().unwrap_or_default();
         let length = new.map(<[u8]>::len);
         let template = Head::template(old.revision() + 1, length, first);
-        transaction.set_stamped_value(self.part_key(old.id, 0), template);
+        transaction.set_versionstamped_value(self.part_key(old.id, 0), template);
         let count = 1 + parts.len();
         for (number, part) in (1..).zip(parts) {
             transaction.set(self.part_key(old.id, number), part.to_vec());
@@ -256,7 +256,7 @@ impl<R: Record> RecordStore<R> {
         }
         let key = (CHANGES, tuple::Versionstamp::incomplete(0), old.id);
         let value = tuple::pack(&(old.revision() + 1, deleted));
-        transaction.set_stamped_key(self.space.pack_with_versionstamp(&key), value);
+        transaction.set_versionstamped_key(self.space.pack_with_versionstamp(&key), value);
     }
 
     /// Without duplicates.

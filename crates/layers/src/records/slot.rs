@@ -76,7 +76,7 @@ impl Head {
     const BYTES: usize = Versionstamp::BYTES + 16;
     const DELETED: u64 = u64::MAX;
 
-    /// A first row for `set_stamped_value`.
+    /// A first row for `set_versionstamped_value`.
     pub fn template(revision: u64, length: Option<usize>, first_part: &[u8]) -> Vec<u8> {
         let mut row = Vec::with_capacity(Self::BYTES + first_part.len() + 4);
         row.put_bytes(0, Versionstamp::BYTES);

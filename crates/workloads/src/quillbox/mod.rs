@@ -266,7 +266,7 @@ impl<T: Transaction> Visit<'_, T> {
     }
 
     async fn list(&self, pick: usize) -> Result<()> {
-        let newest = self.records.index(note::BY_TIME).reversed().limit(LIST_ROWS);
+        let newest = self.records.index(note::BY_TIME).reverse().limit(LIST_ROWS);
         let (at, page) = self.with_header(self.records.entries(self.transaction, newest)).await?;
         self.model.lock().check_newest(at, &page, page.len() == LIST_ROWS)?;
 

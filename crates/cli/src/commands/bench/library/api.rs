@@ -18,8 +18,8 @@ type Data = *const u8;
 
 pub const API_VERSION: c_int = 730;
 pub const MUTATION_ADD: c_int = 2;
-pub const MUTATION_STAMPED_KEY: c_int = 14;
-pub const MUTATION_STAMPED_VALUE: c_int = 15;
+pub const MUTATION_VERSIONSTAMPED_KEY: c_int = 14;
+pub const MUTATION_VERSIONSTAMPED_VALUE: c_int = 15;
 pub const CONFLICT_READ: c_int = 0;
 pub const STREAMING_WANT_ALL: c_int = -2;
 const PREDICATE_NOT_COMMITTED: c_int = 50_002;

@@ -207,19 +207,19 @@ impl Transaction for ForeignTransaction {
         call!(self.transaction_atomic_op(bytes key, bytes amount; api::MUTATION_ADD));
     }
 
-    fn set_stamped_key(&self, key: Vec<u8>, value: Vec<u8>) {
-        call!(self.transaction_atomic_op(bytes key, bytes value; api::MUTATION_STAMPED_KEY));
+    fn set_versionstamped_key(&self, key: Vec<u8>, value: Vec<u8>) {
+        call!(self.transaction_atomic_op(bytes key, bytes value; api::MUTATION_VERSIONSTAMPED_KEY));
     }
 
-    fn set_stamped_value(&self, key: Vec<u8>, value: Vec<u8>) {
-        call!(self.transaction_atomic_op(bytes key, bytes value; api::MUTATION_STAMPED_VALUE));
+    fn set_versionstamped_value(&self, key: Vec<u8>, value: Vec<u8>) {
+        call!(self.transaction_atomic_op(bytes key, bytes value; api::MUTATION_VERSIONSTAMPED_VALUE));
     }
 
     fn next_serial(&self) -> u64 {
         self.serials_taken.replace(self.serials_taken.get() + 1)
     }
 
-    fn depend_on(&self, key: &[u8]) {
+    fn add_read_conflict_key(&self, key: &[u8]) {
         let end = key_after(key);
         let code =
             call!(self.transaction_add_conflict_range(bytes key, bytes end; api::CONFLICT_READ));
