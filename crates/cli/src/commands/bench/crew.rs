@@ -6,14 +6,12 @@ use std::{sync::Arc, thread};
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use ledgerline_layers::Store;
-use ledgerline_runtime::{race, real};
+use ledgerline_runtime::{Runtime, race, real};
 use ledgerline_workloads::{Ending, Plan, Progress, Worker, Workload};
 use tokio::{
     runtime::{Builder, LocalOptions},
     sync::{mpsc, oneshot},
 };
-
-use super::alarm::Alarm;
 
 #[derive(Clone, Copy)]
 pub enum Order {
@@ -45,20 +43,16 @@ impl Crew {
             let (workload, connect) = (workload.clone(), connect.clone());
             let (orders, inbox) = mpsc::channel(1);
             let (ready, is_ready) = oneshot::channel();
-            let prepare = move || -> Result<_> {
-                let store = connect(index)?;
-                let worker = Worker::new(workload, store, real::runtime(None), index, threads);
-                Ok((worker, Alarm::new()?))
-            };
             let main = move || {
                 run_on_new_event_loop(async move {
-                    match prepare() {
-                        Err(error) => _ = ready.send(Err(error)),
-                        Ok((worker, alarm)) => {
-                            _ = ready.send(Ok(worker.progress().clone()));
-                            obey(worker, alarm, inbox).await;
-                        }
-                    }
+                    let store = match connect(index) {
+                        Ok(store) => store,
+                        Err(error) => return _ = ready.send(Err(error)),
+                    };
+                    let runtime = real::runtime(None);
+                    let worker = Worker::new(workload, store, runtime.clone(), index, threads);
+                    _ = ready.send(Ok(worker.progress().clone()));
+                    obey(worker, runtime, inbox).await;
                 })
             };
             crew.orders.push(orders);
@@ -100,7 +94,7 @@ fn run_on_new_event_loop(main: impl Future<Output = ()> + 'static) {
 
 async fn obey<W: Workload, S: Store>(
     worker: Worker<W, S>,
-    alarm: Alarm,
+    runtime: Runtime,
     mut inbox: mpsc::Receiver<(Order, Reply)>,
 ) {
     while let Some((order, mut reply)) = inbox.recv().await {
@@ -108,18 +102,19 @@ async fn obey<W: Workload, S: Store>(
             reply.closed().await;
             Ok(Ending::default())
         };
-        let outcome = race(carry_out(&worker, &alarm, order), given_up).await;
+        let outcome = race(carry_out(&worker, &runtime, order), given_up).await;
         _ = reply.send(outcome);
     }
 }
 
 async fn carry_out<W: Workload, S: Store>(
     worker: &Worker<W, S>,
-    alarm: &Alarm,
+    runtime: &Runtime,
     order: Order,
 ) -> ledgerline_workloads::Result<Ending> {
     match order {
-        Order::Drive(plan) => return worker.drive_with(plan, async |t| alarm.sleep(t).await).await,
+        // An ordinary sleep's whole milliseconds would be counted as the store's latency.
+        Order::Drive(plan) => return worker.drive_with(plan, |t| runtime.sleep_exactly(t)).await,
         Order::Load => worker.load().await?,
         Order::Audit => worker.audit().await?,
         Order::Erase => worker.erase().await?,

@@ -3,7 +3,6 @@
 //! The `crew` of threads does the work, through the Rust client or a C `library`. This thread
 //! takes it through the `session`'s phases, keeps the `tally`, meters `cpu` and writes the `report`.
 
-mod alarm;
 mod cpu;
 mod crew;
 mod library;

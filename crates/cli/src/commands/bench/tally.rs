@@ -1,6 +1,6 @@
 //! Turns samples into percentiles: for the measured window as a whole, and interval by interval.
 
-use std::{ops::Range, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use hdrhistogram::Histogram;
 use ledgerline_workloads::{Kind, Sample};
@@ -70,11 +70,7 @@ impl Tally {
         let length = now.min(self.window.end).saturating_sub(self.window.start);
         step.seconds = length.as_secs_f64();
         step.kinds = figures(self.kinds, &self.whole, length);
-        if step
-            .kinds
-            .iter()
-            .any(|(name, _)| self.kinds.iter().any(|k| k.commits && k.name == *name))
-        {
+        if self.kinds.iter().any(|kind| kind.commits && step.kinds.contains_key(kind.name)) {
             self.commits.resize(self.commits.len().max(length.as_millis() as usize), false);
             let gaps = self.commits.split(|&committed| committed);
             step.longest_commit_gap_ms = gaps.map(|gap| gap.len() + 1).max();
@@ -96,9 +92,9 @@ impl Tally {
         };
         self.interval = next_start..next_start + (next_start - start);
         self.current.fill(Counts::new());
-        std::mem::take(&mut self.early)
-            .into_iter()
-            .for_each(|early| self.record_in_interval(early));
+        for early in std::mem::take(&mut self.early) {
+            self.record_in_interval(early);
+        }
         interval
     }
 }
@@ -108,7 +104,7 @@ fn figures(
     kinds: &[Kind],
     counts: &[Counts],
     length: Duration,
-) -> std::collections::BTreeMap<&'static str, Figures> {
+) -> BTreeMap<&'static str, Figures> {
     let occurred = kinds.iter().zip(counts).filter(|(_, counts)| !counts.latencies.is_empty());
     occurred.map(|(kind, counts)| (kind.name, counts.figures(length))).collect()
 }
