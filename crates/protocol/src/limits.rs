@@ -10,6 +10,11 @@ pub const TRANSACTION_BYTES_MAX: usize = 10_000_000;
 /// Copies of everything, each on a different machine.
 pub const COPIES: usize = 3;
 
+/// The most failures that so many machines can survive, with no data lost and commits going on.
+pub fn failures_survivable_max(machines: usize) -> u32 {
+    machines.saturating_sub(COPIES).min(COPIES - 1) as u32
+}
+
 pub const VERSIONS_PER_SECOND: u64 = 1_000_000;
 /// How far back a transaction may read, and how much history resolvers keep.
 pub const WINDOW_VERSIONS: u64 = 5 * VERSIONS_PER_SECOND;

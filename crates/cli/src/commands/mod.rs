@@ -129,12 +129,9 @@ struct Cluster {
 impl Cluster {
     async fn status(&self) -> Result<Status> {
         let status = ledgerline_client::admin::status(self.database.rpc(), &self.file).await;
-        status.map_err(Error::from).map_err(|error| match is_refusal(&error) {
-            true => error,
-            false => {
-                error.context("no node in the cluster file answers: start one, or correct the file")
-            }
-        })
+        let advice = "no node in the cluster file answers: start one, or correct the file";
+        let explain = |error: Error| if is_refusal(&error) { error } else { error.context(advice) };
+        status.map_err(Error::from).map_err(explain)
     }
 }
 

@@ -9,7 +9,7 @@ use std::{fs, path::PathBuf, time::Duration};
 use anyhow::{Context, Result, bail, ensure};
 pub use drill::Drill;
 use ledgerline_client::{Database, admin};
-use ledgerline_protocol::{ClusterFile, ClusterId, Trust, status::Status};
+use ledgerline_protocol::{ClusterFile, ClusterId, Trust, limits::failures_survivable_max, status::Status};
 use ledgerline_runtime::{
     race,
     real::{self, CERTIFICATE_FILE, Tls},
@@ -136,7 +136,7 @@ impl LocalCluster {
 
     /// Waits until every node is up, and as many could be lost as their number allows.
     pub async fn wait_for_full_strength(&self) -> Status {
-        let survivable = self.nodes.len().saturating_sub(3).min(2) as u32;
+        let survivable = failures_survivable_max(self.nodes.len());
         self.wait_for(|status| {
             let up = status.nodes.iter().filter(|node| node.down_for.is_none()).count();
             status.available && up >= self.nodes.len() && status.failures_survivable >= survivable

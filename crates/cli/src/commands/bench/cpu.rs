@@ -13,7 +13,7 @@ use super::{
     Options,
     report::{Cpu, ServerCpu},
 };
-use crate::commands::Cluster;
+use crate::commands::{Cluster, status::role_names};
 
 pub enum Meter {
     Status(Cluster),
@@ -75,7 +75,7 @@ impl Reading {
 }
 
 fn node(node: &NodeStatus) -> Server {
-    let roles: Vec<_> = node.roles.iter().map(|role| format!("{role:?}").to_lowercase()).collect();
+    let roles = role_names(node);
     Server {
         name: node.info.process.address.to_string(),
         boot: format!("{:?}", node.info.process.boot),

@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::Result;
 use clap::Args;
-use ledgerline_protocol::status::{NodeStatus, Status};
+use ledgerline_protocol::{limits::{COPIES, failures_survivable_max}, status::{NodeStatus, Status}};
 pub use text::Report;
 
 use super::{Cluster, ClusterArgs, is_refusal};
@@ -74,9 +74,6 @@ fn is_rebuilding(node: &NodeStatus) -> bool {
 
 /// Whether there is nothing for an operator to do, or to wait for, before stopping a machine.
 fn is_healthy(status: &Status) -> bool {
-    let machines = status.nodes.iter().filter(|node| !is_excluded(status, node));
-    let machines: BTreeSet<_> = machines.map(|n| &n.info.process.machine).collect();
-    let achievable = machines.len().saturating_sub(3).min(2);
     let in_trouble = |node: &NodeStatus| {
         node.down_for.is_some()
             || node.report.disk_error.is_some()
@@ -84,10 +81,19 @@ fn is_healthy(status: &Status) -> bool {
             || is_lagging(status, node)
     };
     status.available
-        && status.failures_survivable as usize >= achievable
-        && status.distribution.as_ref().is_some_and(|map| map.copies_min >= 3)
+        && status.failures_survivable >= failures_survivable_max(machines_included(status))
+        && status.distribution.as_ref().is_some_and(|map| map.copies_min as usize >= COPIES)
         && status.unheard.is_empty()
         && !status.nodes.iter().any(|node| in_trouble(node) && !is_excluded(status, node))
+}
+
+fn machines_included(status: &Status) -> usize {
+    let nodes = status.nodes.iter().filter(|node| !is_excluded(status, node));
+    BTreeSet::from_iter(nodes.map(|node| &node.info.process.machine)).len()
+}
+
+pub fn role_names(node: &NodeStatus) -> Vec<String> {
+    node.roles.iter().map(|role| format!("{role:?}").to_lowercase()).collect()
 }
 
 fn is_lagging(status: &Status, node: &NodeStatus) -> bool {

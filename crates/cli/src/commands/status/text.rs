@@ -1,7 +1,7 @@
 //! Status for a person: the verdict first, then the evidence, then what to do.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     fmt::{self, Formatter},
     time::Duration,
 };
@@ -14,7 +14,7 @@ use ledgerline_protocol::{
     status::{Distribution, NodeStatus, Status},
 };
 
-use super::{is_excluded, is_healthy, is_lagging, is_rebuilding, lag};
+use super::{is_excluded, is_healthy, is_lagging, is_rebuilding, lag, machines_included, role_names};
 use crate::escape::Escaped;
 
 /// Of more nodes than this, the table shows only the troubled and the busiest.
@@ -178,19 +178,14 @@ impl Report<'_> {
         steps.extend(unheard.map(|at| format!("Start {at}, or wait until it has been replaced.")));
         steps.truncate(ROWS_MAX);
         if !self.0.available {
-            steps.push(match self.0.generation {
-                0 => "If the cluster is new, start its nodes and run `ledgerline init`.",
-                _ => "Start the machines that are missing. For one whose disks are gone for good, \
-                      run `ledgerline declare-lost MACHINE`.",
-            }.into());
+            steps.push(step_when_unavailable(self.0).into());
             return steps;
         }
         if self.0.distribution.as_ref().is_some_and(|map| (map.copies_min as usize) < COPIES) {
             steps.push("Some data has too few copies: stop no machine until it has three.".into());
         }
         steps.extend(self.0.distribution.iter().flat_map(steps_for_want_of_room));
-        let machines = self.0.nodes.iter().filter(|node| !is_excluded(self.0, node));
-        if machines.map(|node| &node.info.process.machine).collect::<BTreeSet<_>>().len() < 5 {
+        if machines_included(self.0) < 5 {
             steps.push("Add machines: it takes five to keep committing after losing two.".into());
         }
         if steps.is_empty() && !is_healthy(self.0) {
@@ -242,6 +237,14 @@ impl Report<'_> {
     }
 }
 
+fn step_when_unavailable(status: &Status) -> &'static str {
+    if status.generation == 0 {
+        return "If the cluster is new, start its nodes and run `ledgerline init`.";
+    }
+    "Start the machines that are missing. For one whose disks are gone for good, \
+     run `ledgerline declare-lost MACHINE`."
+}
+
 fn steps_for_want_of_room(map: &Distribution) -> impl Iterator<Item = String> {
     let irreplaceable = map.irreplaceable.iter().map(|Replica { address, machine, .. }| {
         format!(
@@ -261,7 +264,7 @@ fn steps_for_want_of_room(map: &Distribution) -> impl Iterator<Item = String> {
 }
 
 fn roles(node: &NodeStatus) -> String {
-    node.roles.iter().map(|role| format!("{role:?}").to_lowercase()).collect::<Vec<_>>().join(" ")
+    role_names(node).join(" ")
 }
 
 fn describe_range(range: &KeyRange) -> String {
