@@ -3,6 +3,7 @@
 //! cleared keys before the head, which an engine must not walk on every read.
 //!
 //! Each item must be taken at most once, and be visible from its push until it is taken.
+//! `ledgerline bench queue` runs this.
 
 use std::{
     cell::RefCell,
@@ -29,6 +30,9 @@ const KINDS: [Kind; 4] =
     [Kind::write("push"), Kind::write("pop"), Kind::read("head"), Kind::read("empty_poll")];
 
 const PEEK_SHARE: f64 = 0.2;
+/// Of the rest. Pops outnumber pushes unless a queue is short of its backlog, which keeps it there.
+const PUSH_SHARE: f64 = 0.3;
+const PUSH_SHARE_WHEN_SHORT: f64 = 0.6;
 /// How many of the oldest items a consumer looks at.
 const HEAD_ITEMS: usize = 8;
 const ITEM_BYTES: usize = 96;
@@ -42,6 +46,7 @@ pub struct Churn {
     next_item: AtomicU64,
 }
 
+/// One queue, with what it must hold.
 struct Lane {
     queue: Queue,
     model: Mutex<Model>,
@@ -77,6 +82,7 @@ impl Churn {
         if lane.is_multiple_of(2) { self.backlog } else { 0 }
     }
 
+    /// Like the next two, it returns the kind that the transaction turned out to be.
     async fn push(&self, transaction: &impl Transaction, lane: &Lane, count: u64) -> Result<usize> {
         let first = self.next_item.fetch_add(count, Relaxed);
         let ids = first..first + count;
@@ -96,10 +102,8 @@ impl Churn {
     }
 
     async fn pop(&self, transaction: &impl Transaction, lane: &Lane, random: u64) -> Result<usize> {
-        let floor = self.frontier.floor();
-        let at = transaction.read_version();
-        let item = lane.queue.pop_among(transaction, HEAD_ITEMS, random).await?;
-        let at = floor.check(at.await?)?;
+        let pop = lane.queue.pop_among(transaction, HEAD_ITEMS, random);
+        let (at, item) = self.frontier.read(transaction, pop).await?;
         let Some(item) = item else {
             return lane.model.lock().check_head(at, &[], HEAD_ITEMS).map(|()| EMPTY);
         };
@@ -125,11 +129,9 @@ impl Churn {
         lane: &Lane,
         limit: usize,
     ) -> Result<usize> {
-        let floor = self.frontier.floor();
-        let at = transaction.read_version();
-        let items = lane.queue.peek(transaction, limit).await?;
+        let peek = lane.queue.peek(transaction, limit);
+        let (at, items) = self.frontier.read(transaction, peek).await?;
         let ids = items.iter().map(identify).collect::<Result<Vec<_>>>()?;
-        let at = floor.check(at.await?)?;
         lane.model.lock().check_head(at, &ids, limit)?;
         Ok(if ids.is_empty() { EMPTY } else { HEAD })
     }
@@ -223,9 +225,10 @@ impl Workload for Churn {
         let number = number as usize % self.lanes.len();
         let lane = &self.lanes[number];
         let is_short = lane.model.lock().items.len() < self.backlog_of(number);
+        let push_share = if is_short { PUSH_SHARE_WHEN_SHORT } else { PUSH_SHARE };
         call.kind = if peek < PEEK_SHARE {
             call.run(HEAD, async |tx| self.peek(tx, lane, HEAD_ITEMS).await).await?
-        } else if push < if is_short { 0.6 } else { 0.3 } {
+        } else if push < push_share {
             call.run(PUSH, async |tx| self.push(tx, lane, 1).await).await?
         } else {
             call.run(POP, async |tx| self.pop(tx, lane, choice).await).await?

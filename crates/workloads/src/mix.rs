@@ -120,17 +120,15 @@ impl Mix {
     }
 
     async fn read(&self, transaction: &impl Transaction, keys: &[usize]) -> Result<()> {
-        let (floor, at) = (self.frontier.floor(), transaction.read_version());
-        let values = try_join_all(keys.iter().map(|key| transaction.get(self.space.pack(key))));
-        let (values, at) = (values.await?, floor.check(at.await?)?);
+        let gets = try_join_all(keys.iter().map(|key| transaction.get(self.space.pack(key))));
+        let (at, values) = self.frontier.read(transaction, gets).await?;
         let mut values = keys.iter().zip(values);
         values.try_for_each(|(&key, value)| self.check(at, key, &value.unwrap_or_default()))
     }
 
     async fn scan(&self, transaction: &impl Transaction, keys: Range<usize>) -> Result<()> {
-        let (floor, at) = (self.frontier.floor(), transaction.read_version());
         let range = KeyRange::new(self.space.pack(&keys.start), self.space.pack(&keys.end));
-        let (rows, at) = (transaction.scan(Scan::of(range)).await?, floor.check(at.await?)?);
+        let (at, rows) = self.frontier.read(transaction, transaction.scan(Scan::of(range))).await?;
         ensure!(rows.len() == keys.len(), "a scan of {keys:?} found {} rows", rows.len());
         keys.zip(rows).try_for_each(|(key, (found, value))| {
             ensure!(self.space.unpack::<usize>(&found)? == key, "a scan skipped key {key}");

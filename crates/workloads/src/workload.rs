@@ -120,6 +120,17 @@ impl Frontier {
     pub fn floor(&self) -> Floor {
         Floor(Version(self.0.load(Ordering::Acquire)))
     }
+
+    /// Makes an attempt's first `read`, and returns its read version too, once that is checked.
+    pub async fn read<T>(
+        &self,
+        transaction: &impl Transaction,
+        read: impl Future<Output = Result<T>>,
+    ) -> Result<(Version, T)> {
+        let (floor, at) = (self.floor(), transaction.read_version());
+        let found = read.await?;
+        Ok((floor.check(at.await?)?, found))
+    }
 }
 
 impl Floor {
