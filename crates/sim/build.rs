@@ -7,10 +7,8 @@ const CRATES: [&str; 4] = ["client", "layers", "server", "sim"];
 fn main() -> io::Result<()> {
     let mut probes = BTreeSet::new();
     for source in CRATES.map(|name| Path::new("..").join(name).join("src")) {
-        if source.exists() {
-            println!("cargo::rerun-if-changed={}", source.display());
-            collect(&source, &mut probes)?;
-        }
+        println!("cargo::rerun-if-changed={}", source.display());
+        collect(&source, &mut probes)?;
     }
     let out = Path::new(&env::var_os("OUT_DIR").expect("cargo sets it")).join("probes.rs");
     fs::write(out, format!("{:?}", Vec::from_iter(probes)))

@@ -10,6 +10,10 @@
 //! - `model` and `audit`: what must hold all the same.
 //! - `story`: the order in which it all happens. `run` and `sweep` tell it for one seed or many.
 //! - `staged`: other stories, each about one situation.
+//!
+//! Some words are its own. A seed's *weather* is its mix of faults, the *storm* inflicts them, and
+//! each lasts a *spell*. A *siege* is one more fault, which stays until the cluster has worked around
+//! it. A *probe* marks a rare path in the code, and an *ambush* is a fault that waits for one.
 
 mod audit;
 mod clients;

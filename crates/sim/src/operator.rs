@@ -82,6 +82,11 @@ impl Operator {
         self.latest.borrow().1.as_ref().ok().map(look)
     }
 
+    /// The newest that the operator's client has heard of, or zero.
+    pub fn generation(&self) -> u64 {
+        self.database.view().get().map_or(0, |view| view.record.ordinal())
+    }
+
     pub fn shards_moving(&self) -> Option<u64> {
         self.with_status(|status| Some(status.distribution.as_ref()?.shards_moving)).flatten()
     }

@@ -73,10 +73,10 @@ fn drive(
     let verdict = Rc::new(RefCell::new(None));
     let told = verdict.clone();
     cluster.executor.spawn(&cluster.director, async move { _ = told.replace(Some(story.await)) });
+    let polls_max = POLLS_PER_MACHINE_MAX * cluster.scenario.machines.len() as u64;
     while verdict.borrow().is_none() {
         assert!(cluster.executor.step(), "the story always has a deadline");
-        if cluster.executor.polls() > POLLS_PER_MACHINE_MAX * cluster.scenario.machines.len() as u64
-        {
+        if cluster.executor.polls() > polls_max {
             let processes = cluster.nodes().into_iter().filter_map(|node| node.process());
             let polls: Vec<_> = processes.map(|p| (p.name().to_owned(), p.polls())).collect();
             return Err(format!("something spins. Polls of each node: {polls:?}"));

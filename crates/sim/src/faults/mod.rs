@@ -22,35 +22,56 @@ use crate::{clients::Client, cluster::Cluster, operator::Operator, probes, world
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Fault {
+    /// Processes die, and their connections close.
     Crash,
+    /// Machines die without a word.
     PowerCut,
+    /// All machines lose power.
     Blackout,
+    /// Processes freeze.
     Pause,
+    /// Processes are stopped and let run by turns.
     Starvation,
+    /// Each victim is cut off from everybody, one way or both.
     Isolation,
+    /// The network falls into two parts.
     Split,
+    /// A proxy reaches only its clients, while generations pass.
     Exile,
     BrokenLinks,
     SlowLinks,
+    /// Connections are reset.
     Resets,
+    /// Requests arrive late, perhaps after they were given up.
     Stragglers,
     ClockLeap,
     ClockRate,
+    /// Storage runs behind the logs.
     Lag,
     SlowDisk,
     FullDisk,
     FailingDisk,
+    /// A client is frozen, cut off or restarted, or its clock leaps.
     ClientTrouble,
+    /// Nodes come back with what their disks held earlier.
     OldDisk,
     EmptyDisk,
+    /// In a file, or in a block of the engine.
     FlippedBit,
+    /// Machines are gone for good.
     Destruction,
+    /// A machine's disks go on in a new one.
     Transplant,
+    /// Two nodes get each other's disks.
     Swap,
+    /// A node runs on a copy of another's folder.
     Twin,
+    /// A new machine is added.
     Join,
+    /// Nodes hand their roles over, and restart.
     Leave,
     Exclusion,
+    /// The number of proxies, resolvers or log teams changes.
     Reconfiguration,
 }
 
@@ -118,6 +139,7 @@ impl Weather {
     }
 }
 
+/// Inflicts a seed's [`Weather`] on its cluster.
 pub struct Storm {
     cluster: Rc<Cluster>,
     operator: Rc<Operator>,

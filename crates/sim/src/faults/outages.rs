@@ -91,7 +91,7 @@ impl Storm {
         let Some(exile) = holder(|generation| &generation.proxies[0]) else { return };
         let others =
             self.cluster.machines().into_iter().map(|to| Link { from: exile.id, to: to.id });
-        let links: Vec<_> = others.flat_map(|link| [link, link.reversed()]).collect();
+        let links: Vec<_> = others.flat_map(Link::both_ways).collect();
         self.stir_clients().await;
         self.cluster.network.cut(&links);
         for _ in 0..self.dice.within(1..=3) {
@@ -160,7 +160,7 @@ impl Storm {
         match self.dice.below(4) {
             0 => out.collect(),
             1 => out.map(Link::reversed).collect(),
-            _ => out.flat_map(|link| [link, link.reversed()]).collect(),
+            _ => out.flat_map(Link::both_ways).collect(),
         }
     }
 

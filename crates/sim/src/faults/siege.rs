@@ -38,7 +38,7 @@ impl Storm {
                 let other =
                     dice.pick(&[victims[victims.len() - 1].id, dice.pick(&cluster.machines()).id]);
                 let link = Link { from: victims[0].id, to: other };
-                dice.sample([link, link.reversed()], dice.within(1..=2))
+                dice.sample(link.both_ways(), dice.within(1..=2))
             }
             _ => Vec::new(),
         };

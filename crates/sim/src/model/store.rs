@@ -19,6 +19,11 @@ pub enum Write {
 }
 
 impl Write {
+    /// What [`Write::Add`] takes a value for.
+    pub fn number(value: &[u8]) -> i64 {
+        i64::from_le_bytes(std::array::from_fn(|at| value.get(at).copied().unwrap_or(0)))
+    }
+
     /// Whether it decides the value of `key` whatever that was before.
     pub(super) fn overwrites(&self, key: &[u8]) -> bool {
         match self {
@@ -87,12 +92,5 @@ impl Store {
             Some(value) => self.0.insert(key, value),
             None => self.0.remove(&key),
         }
-    }
-}
-
-impl Write {
-    /// What [`Write::Add`] takes a value for.
-    pub fn number(value: &[u8]) -> i64 {
-        i64::from_le_bytes(std::array::from_fn(|at| value.get(at).copied().unwrap_or(0)))
     }
 }

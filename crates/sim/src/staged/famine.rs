@@ -47,13 +47,12 @@ async fn tell(cluster: Rc<Cluster>, history: History, dice: Dice) -> Result<(), 
             cluster.sleep(COMMIT_EVERY).await;
         }
     };
-    let generation = || story.operator.database.view().get().map_or(0, |v| v.record.ordinal());
     let watch = async {
         cluster.sleep(TIME_TO_ADAPT).await;
-        let before = generation();
+        let before = story.operator.generation();
         commits.set(0);
         cluster.sleep(TIME_WATCHED).await;
-        generation() - before
+        story.operator.generation() - before
     };
     let (recoveries, commits) = (race(watch, race(famine, work)).await, commits.get());
     tracing::info!(recoveries, commits, "FAMINE over");

@@ -35,10 +35,6 @@ fn application(cluster: &Cluster) -> Database {
     cluster.connect(&cluster.director, cluster.network.add_machine(), Trust::Client)
 }
 
-fn generation(story: &Story) -> u64 {
-    story.operator.database.view().get().unwrap().record.ordinal()
-}
-
 fn leave_free(cluster: &Cluster, bytes: u64) {
     let fill = |node: &Rc<Node>| node.drive.borrow().set_trouble(Some(DiskTrouble::Full(bytes)));
     cluster.nodes().iter().for_each(fill);
@@ -71,7 +67,7 @@ fn a_machine_shows_life_while_anybody_can_reach_it() {
         let (machines, operator) = (cluster.machines(), &story.operator);
         let cut_from = |from| {
             let link = Link { from, to: machines[3].id };
-            cluster.network.cut(&[link, link.reversed()]);
+            cluster.network.cut(&link.both_ways());
         };
         let file = cluster.file();
         let sign = || admin::sign_of_life(operator.database.rpc(), &file, &machines[3].name);
@@ -92,7 +88,7 @@ fn a_coordinator_that_was_cut_off_does_not_depose_the_controller() {
         let mut machines = cluster.machines();
         machines.sort_by_key(|m| Some(&m.nodes[0].address) == before.controller.as_ref());
         let links = machines[1..].iter().map(|to| Link { from: machines[0].id, to: to.id });
-        let links: Vec<_> = links.flat_map(|link| [link, link.reversed()]).collect();
+        let links: Vec<_> = links.flat_map(Link::both_ways).collect();
         cluster.network.cut(&links);
         cluster.sleep(3 * SECOND).await;
         cluster.network.mend(&links);
@@ -113,12 +109,12 @@ fn roles_come_back_to_a_pipeline_machine_but_not_across_a_broken_link() {
         };
         let before = roles();
         let link = Link { from: before[0], to: before[before.len() - 1] };
-        let links = [link, link.reversed()];
+        let links = link.both_ways();
         cluster.network.cut(&links);
         cluster.sleep(10 * SECOND).await;
-        let settled = generation(story);
+        let settled = story.operator.generation();
         cluster.sleep(30 * SECOND).await;
-        assert_eq!(generation(story), settled);
+        assert_eq!(story.operator.generation(), settled);
         assert!(roles().iter().any(|machine| !before.contains(machine)));
         cluster.network.mend(&links);
         cluster.sleep(8 * SECOND).await;
@@ -185,10 +181,11 @@ fn an_idle_cluster_writes_less_to_nearly_full_disks() {
                 other => panic!("{other:?}"),
             }
         };
-        let (reserve, before) = (cluster.scenario.settings.disk_reserve_bytes, generation(story));
+        let (reserve, before) =
+            (cluster.scenario.settings.disk_reserve_bytes, story.operator.generation());
         let (usual, sparing) = (used_of(10 * reserve).await, used_of(reserve / 2).await);
         assert!(2 * sparing < usual, "{sparing} bytes, against {usual}");
-        assert_eq!(generation(story), before);
+        assert_eq!(story.operator.generation(), before);
     });
 }
 
@@ -200,7 +197,7 @@ fn a_crowd_of_large_commits_causes_no_recovery() {
     stage(scenario, async |cluster, story| {
         assert!(story.operator.configure(Configure::Proxies(Some(3))).await);
         cluster.sleep(3 * SECOND).await;
-        let before = generation(story);
+        let before = story.operator.generation();
         let commit = async |client: u32| {
             cluster.sleep(client * SECOND / 2000).await;
             let options = Options { retry_limit: Some(0), ..Options::default() };
@@ -213,7 +210,7 @@ fn a_crowd_of_large_commits_causes_no_recovery() {
         };
         join_all((0..150).map(commit)).await;
         cluster.sleep(SECOND).await;
-        assert_eq!(generation(story), before);
+        assert_eq!(story.operator.generation(), before);
     });
 }
 

@@ -45,9 +45,12 @@ pub enum Workload {
     Hot(hot::Style),
     /// Transactions that are larger than a batch.
     Large,
+    /// Small transactions that change many large values.
     Bulk,
     Watches,
+    /// Reads sent straight to every node, whatever the shard map says.
     Snoop(Mix),
+    /// Commits sent straight to one proxy, however deposed.
     Stubborn,
     Quillbox {
         users: usize,

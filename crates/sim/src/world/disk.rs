@@ -278,13 +278,9 @@ impl Disk for Mount {
         self.opened(self.begin(|state, how| {
             state.take_space(1)?;
             state.change(how, |files| {
-                Some(
-                    files
-                        .entry(name)
-                        .and_modify(|old| *old = Contents::default())
-                        .or_default()
-                        .clone(),
-                )
+                let file = Contents::default();
+                files.insert(name, file.clone());
+                Some(file)
             })
         }))
     }

@@ -41,6 +41,10 @@ impl Link {
     pub fn reversed(self) -> Self {
         Self { from: self.to, to: self.from }
     }
+
+    pub fn both_ways(self) -> [Self; 2] {
+        [self, self.reversed()]
+    }
 }
 
 impl fmt::Debug for Link {
