@@ -9,7 +9,9 @@ use std::{fs, path::PathBuf, time::Duration};
 use anyhow::{Context, Result, bail, ensure};
 pub use drill::Drill;
 use ledgerline_client::{Database, admin};
-use ledgerline_protocol::{ClusterFile, ClusterId, Trust, limits::failures_survivable_max, status::Status};
+use ledgerline_protocol::{
+    ClusterFile, ClusterId, Trust, limits::failures_survivable_max, status::Status,
+};
 use ledgerline_runtime::{
     race,
     real::{self, CERTIFICATE_FILE, Tls},

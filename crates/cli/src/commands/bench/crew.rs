@@ -43,18 +43,16 @@ impl Crew {
             let (workload, connect) = (workload.clone(), connect.clone());
             let (orders, inbox) = mpsc::channel(1);
             let (ready, is_ready) = oneshot::channel();
-            let main = move || {
-                run_on_new_event_loop(async move {
-                    let store = match connect(index) {
-                        Ok(store) => store,
-                        Err(error) => return _ = ready.send(Err(error)),
-                    };
+            let work = async move || match connect(index) {
+                Err(error) => _ = ready.send(Err(error)),
+                Ok(store) => {
                     let runtime = real::runtime(None);
                     let worker = Worker::new(workload, store, runtime.clone(), index, threads);
                     _ = ready.send(Ok(worker.progress().clone()));
                     obey(worker, runtime, inbox).await;
-                })
+                }
             };
+            let main = move || run_on_new_event_loop(work());
             crew.orders.push(orders);
             crew.threads.push(thread::Builder::new().name(format!("bench-{index}")).spawn(main)?);
             crew.progress.push(is_ready.await.context("a thread failed to start")??);

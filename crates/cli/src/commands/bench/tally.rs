@@ -100,11 +100,7 @@ impl Tally {
 }
 
 /// Leaves out the kinds that did not occur.
-fn figures(
-    kinds: &[Kind],
-    counts: &[Counts],
-    length: Duration,
-) -> BTreeMap<&'static str, Figures> {
+fn figures(kinds: &[Kind], counts: &[Counts], length: Duration) -> BTreeMap<&'static str, Figures> {
     let occurred = kinds.iter().zip(counts).filter(|(_, counts)| !counts.latencies.is_empty());
     occurred.map(|(kind, counts)| (kind.name, counts.figures(length))).collect()
 }

@@ -7,7 +7,10 @@ use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::Result;
 use clap::Args;
-use ledgerline_protocol::{limits::{COPIES, failures_survivable_max}, status::{NodeStatus, Status}};
+use ledgerline_protocol::{
+    limits::{COPIES, failures_survivable_max},
+    status::{NodeStatus, Status},
+};
 pub use text::Report;
 
 use super::{Cluster, ClusterArgs, is_refusal};

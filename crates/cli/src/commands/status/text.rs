@@ -14,7 +14,9 @@ use ledgerline_protocol::{
     status::{Distribution, NodeStatus, Status},
 };
 
-use super::{is_excluded, is_healthy, is_lagging, is_rebuilding, lag, machines_included, role_names};
+use super::{
+    is_excluded, is_healthy, is_lagging, is_rebuilding, lag, machines_included, role_names,
+};
 use crate::escape::Escaped;
 
 /// Of more nodes than this, the table shows only the troubled and the busiest.
