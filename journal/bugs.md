@@ -315,3 +315,10 @@ made one of those nodes a log, waited for it, and put it on probation. But a tri
 A node now reports how long its log has been waiting for a write. While that is longer than the patience, no node of its machine is made a log
 if any other can be. So a hung disk costs at most one attempt. The same seed now recovers in 4 s, and a staged test hangs each pair of five machines.
 Status had also gone on naming logs that had long since answered the seal.
+
+## Not a bug: a siege of two machines, when a third was corrupt
+
+In seed 701846, on a branch that is gone, a store had been corrupted, and nobody had read the bad place yet. So status said that two failures could be survived, and the
+siege cut off two other machines. Then the corruption was found, and some shards had no copy within reach. Nothing was lost or answered wrongly, but the
+siege demands progress, and that was three failures. The storm already counted unnoticed corruption among its two; now the siege does too.
+The lesson for operators is real: nothing scrubs by itself, so run `ledgerline check` regularly.

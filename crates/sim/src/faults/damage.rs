@@ -34,24 +34,36 @@ pub(super) struct Damage {
     twins: RefCell<BTreeSet<Address>>,
 }
 
-impl Storm {
-    /// As many of the victims as may be damaged, or if none may, those that are already.
-    fn spend_on(&self, mut victims: Victims) -> Victims {
-        let mut damaged = self.damage.machines.borrow_mut();
-        victims.retain(|victim| {
-            let counted = damaged.iter().any(|machine| machine.id == victim.id);
-            let room = damaged.len() < COPIES - 1;
-            if room && !counted {
-                damaged.push(victim.clone());
-            }
-            room || counted
-        });
-        if victims.is_empty() {
-            victims.extend(damaged.iter().filter(|machine| !machine.is_destroyed()).cloned());
+/// As many of the victims as may join the `damaged`, or if none may, those that are damaged already.
+fn ration(mut victims: Victims, damaged: &mut Victims) -> Victims {
+    victims.retain(|victim| {
+        let counted = damaged.iter().any(|machine| machine.id == victim.id);
+        let room = damaged.len() < COPIES - 1;
+        if room && !counted {
+            damaged.push(victim.clone());
         }
+        room || counted
+    });
+    if victims.is_empty() {
+        victims.extend(damaged.iter().filter(|machine| !machine.is_destroyed()).cloned());
+    }
+    victims
+}
+
+impl Storm {
+    fn spend_on(&self, victims: Victims) -> Victims {
+        let mut damaged = self.damage.machines.borrow_mut();
+        let victims = ration(victims, &mut damaged);
         self.damage.last_unwhole.set(self.cluster.timeline().now());
         tracing::info!(?victims, ?damaged, "damaging");
         victims
+    }
+
+    /// For a cluster whose status says that it is whole, which cannot know of unnoticed corruption.
+    pub(super) fn within_two_failures(&self, victims: Victims) -> Victims {
+        let mut corrupt = self.cluster.machines();
+        corrupt.retain(|machine| machine.nodes.iter().any(|node| self.has_bad_disk(node)));
+        ration(victims, &mut corrupt)
     }
 
     fn has_bad_disk(&self, node: &Node) -> bool {

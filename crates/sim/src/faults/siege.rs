@@ -3,7 +3,6 @@
 
 use std::time::Duration;
 
-use ledgerline_protocol::limits::COPIES;
 use ledgerline_runtime::probe;
 
 use super::Storm;
@@ -25,8 +24,7 @@ impl Storm {
     /// Keeps up a fault for as long as `ordeal` takes.
     pub async fn besiege<T>(&self, ordeal: impl Future<Output = T>) -> T {
         let (cluster, dice) = (&self.cluster, &self.dice);
-        let mut victims = self.choose_victims(None);
-        victims.truncate(COPIES - 1);
+        let victims = self.within_two_failures(self.choose_victims(None));
         let trouble = dice.pick(&[HUNG, DiskTrouble::Full(0), DiskTrouble::Failing(1.0)]);
         let sieges = [Siege::PowerCut, Siege::Pause, Siege::Isolation, Siege::BrokenLink];
         let siege = dice.pick(&[dice.pick(&sieges), dice.pick(&sieges), Siege::Disks(trouble)]);
