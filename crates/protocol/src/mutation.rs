@@ -4,7 +4,10 @@
 //! A packed mutation is a kind (1 byte), the key's length (2), the operand's length (4), the key
 //! and the operand. Lengths are little-endian.
 
-use std::{fmt, ops::Range};
+use std::{
+    fmt,
+    ops::{Range, RangeBounds},
+};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -117,6 +120,11 @@ impl Mutations {
         unpack_all(&self.0)
     }
 
+    /// Those from `start` on, which must come from [`Self::placed`].
+    pub fn iter_from(&self, start: usize) -> impl Iterator<Item = Mutation<'_>> {
+        unpack_all(&self.0[start..])
+    }
+
     /// Each, with its place in [`Self::packed`].
     pub fn placed(&self) -> impl Iterator<Item = (Mutation<'_>, Range<usize>)> {
         self.iter().scan(0, |at, mutation| {
@@ -138,6 +146,11 @@ impl Mutations {
         let mut packed = Vec::with_capacity(runs.iter().map(|run| run.len()).sum());
         runs.into_iter().for_each(|run| packed.extend_from_slice(&self.0[run]));
         Self(packed.into())
+    }
+
+    /// Those in `run`, whose bounds must come from [`Self::placed`]. Not copied.
+    pub fn slice(&self, run: impl RangeBounds<usize>) -> Self {
+        Self(self.0.slice(run))
     }
 
     /// The buffer that [`Self::iter`] borrows from, for `slice_ref`.
@@ -203,6 +216,10 @@ impl MutationsBuilder {
         self.0.extend(operand_len.to_le_bytes());
         self.0.extend_from_slice(mutation.key);
         self.0.extend_from_slice(mutation.operand);
+    }
+
+    pub fn extend(&mut self, mutations: &Mutations) {
+        self.0.extend_from_slice(&mutations.0);
     }
 
     /// In packed bytes.

@@ -134,7 +134,7 @@ pub struct Distribution {
     pub copies_min: u32,
     /// Every batch up to here is durable on all of its owners, so losing logs cannot lose it.
     pub durable: BatchNumber,
-    /// The committed trim point: logs may forget every batch up to here.
+    /// Logs may forget every batch up to here, which is a little before the trim point.
     pub trim: BatchNumber,
     /// The storage servers that the map names, as owners or destinations.
     pub servers_in_use: Vec<Replica>,

@@ -19,6 +19,8 @@ pub struct Settings {
     pub log_segment_bytes: u64,
     /// A proxy stops filling a batch here.
     pub batch_bytes: usize,
+    /// While others are about, a transaction with more mutations than this goes as freight.
+    pub freight_bytes_min: usize,
     /// With less disk than this free, only clears and system transactions commit.
     pub disk_reserve_bytes: u64,
     /// The least silence that counts as a failure. The controller raises it after false alarms.
@@ -27,6 +29,13 @@ pub struct Settings {
     pub shard_bytes_max: u64,
     /// How long a storage server or a coordinator may be down before it is replaced.
     pub replace_after: Duration,
+}
+
+impl Settings {
+    /// The most from a freight's first parcel to its delivery.
+    pub fn freight_versions_max(&self) -> u64 {
+        self.window_versions / 5
+    }
 }
 
 impl Default for Settings {
@@ -38,6 +47,7 @@ impl Default for Settings {
             log_retention_versions: 30 * VERSIONS_PER_SECOND,
             log_segment_bytes: 32 << 20,
             batch_bytes: 1 << 20,
+            freight_bytes_min: 1 << 20,
             disk_reserve_bytes: 512 << 20,
             patience: Duration::from_millis(400),
             shard_bytes_max: 250 << 20,

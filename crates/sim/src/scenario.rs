@@ -89,6 +89,8 @@ impl Scenario {
         // A run's data is small, and a cache that holds it all hides the engine.
         scenario.settings.cache_bytes_max =
             dice.pick(&[0, 0, 1 << 10, 4 << 10, 32 << 10, u64::MAX]);
+        let shipped = scenario.settings.freight_bytes_min;
+        scenario.settings.freight_bytes_min = dice.pick(&[40, 200, 2000, shipped]);
         scenario
     }
 }

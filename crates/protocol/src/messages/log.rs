@@ -15,6 +15,33 @@ pub struct Batch {
     pub commits: Vec<(CommitId, u16)>,
     /// With versionstamps filled in.
     pub mutations: Mutations,
+    pub freight: Option<Freight>,
+}
+
+impl Batch {
+    /// Of its mutations, a parcel's included.
+    pub fn bytes(&self) -> usize {
+        self.mutations.packed().len() + self.freight.as_ref().map_or(0, Freight::bytes)
+    }
+}
+
+/// A batch's part in a large transaction, whose mutations go ahead of its commit. That is named by
+/// the `first` batch to have a parcel of it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Freight {
+    /// Its next mutations, which have no effect yet, and may never have.
+    Parcel { first: Mark, mutations: Mutations },
+    /// It commits: its parcels apply now, in order, and before the batch's own mutations.
+    Delivery { first: Mark },
+}
+
+impl Freight {
+    pub fn bytes(&self) -> usize {
+        match self {
+            Self::Parcel { mutations, .. } => mutations.packed().len(),
+            Self::Delivery { .. } => 0,
+        }
+    }
 }
 
 /// Which batches of a generation one log holds: `first`, and every `stride`th after it.
@@ -134,6 +161,15 @@ pub struct Entry {
     pub mark: Mark,
     /// Those that touch the ranges. Range clears are not cut to fit.
     pub mutations: Mutations,
+    /// Likewise, in a parcel.
+    pub freight: Option<Freight>,
+}
+
+impl Entry {
+    /// Of its mutations, a parcel's included.
+    pub fn bytes(&self) -> usize {
+        self.mutations.packed().len() + self.freight.as_ref().map_or(0, Freight::bytes)
+    }
 }
 
 /// Why a subscription ends early.

@@ -126,7 +126,7 @@ impl Server {
         };
         let mut mutations = MutationsBuilder::default();
         build(mark.version, &mut mutations);
-        let entries = [Entry { mark, mutations: mutations.finish() }];
+        let entries = [Entry { freight: None, mark, mutations: mutations.finish() }];
         let mut bases = Bases::default();
         loop {
             let cold =

@@ -26,8 +26,7 @@ impl BatchCache {
     }
 
     pub fn add(&mut self, generation: GenerationId, batch: &Batch) {
-        let bytes =
-            batch.mutations.packed().len() + size_of_val(&batch.commits[..]) + OVERHEAD_BYTES;
+        let bytes = batch.bytes() + size_of_val(&batch.commits[..]) + OVERHEAD_BYTES;
         self.batches.push_back((generation, batch.mark.number, bytes));
         self.bytes += bytes;
     }

@@ -1,6 +1,6 @@
 //! The log's files.
 //!
-//! A segment is named `log-v1-SEQUENCE-SALT`, and holds frames. Each write is padded to whole
+//! A segment is named `log-v2-SEQUENCE-SALT`, and holds frames. Each write is padded to whole
 //! blocks, so that a torn one cannot harm an earlier one. A frame is:
 //!
 //! | bytes | field |
@@ -26,7 +26,7 @@ use std::{io, rc::Rc, sync::Arc};
 use bytes::{Buf, Bytes};
 use ledgerline_protocol::{
     Mark, codec,
-    messages::log::{Batch, Stripe},
+    messages::log::{Batch, Freight, Stripe},
 };
 use ledgerline_runtime::{BLOCK_BYTES, File};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -34,7 +34,9 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use super::index::Index;
 
 const PREFIX: &str = "log-";
-const FORMAT: &str = "v1";
+const FORMAT: &str = "v2";
+/// Its batches lack their last field. Its files are renamed, so that old builds then refuse them.
+const OLD_FORMAT: &str = "v1";
 const MAGIC: &[u8; 4] = b"LLog";
 const INDEX_MAGIC: &[u8; 4] = b"LIdx";
 const HEADER_BYTES: usize = 20;
@@ -51,7 +53,7 @@ pub struct Frame {
 impl Frame {
     /// Roughly its size on disk, to spare a buffer from growing.
     pub fn bytes_expected(&self) -> usize {
-        let bytes = |batch: &Batch| batch.mutations.packed().len() + 20 * batch.commits.len() + 128;
+        let bytes = |batch: &Batch| batch.bytes() + 20 * batch.commits.len() + 128;
         self.batch.as_deref().map_or(0, bytes)
     }
 }
@@ -67,7 +69,7 @@ impl SegmentName {
     pub fn parse(name: &str) -> Option<io::Result<Self>> {
         let parts: Vec<_> = name.strip_prefix(PREFIX)?.split('-').collect();
         let parsed = || match parts[..] {
-            [FORMAT, sequence, salt] => {
+            [FORMAT | OLD_FORMAT, sequence, salt] => {
                 let salt = u64::from_str_radix(salt, 16).ok()?;
                 Some(Self { sequence: sequence.parse().ok()?, salt })
             }
@@ -230,5 +232,6 @@ fn decode<T: DeserializeOwned>(bytes: &[u8], salt: u64) -> Option<(T, usize)> {
     if header[12..] != codec::salted_checksum(salt, body).to_le_bytes() {
         return None;
     }
-    Some((codec::decode(body).ok()?, HEADER_BYTES + len))
+    let in_old_format = |_| codec::decode(&[body, &codec::encode(&None::<Freight>)].concat());
+    Some((codec::decode(body).or_else(in_old_format).ok()?, HEADER_BYTES + len))
 }

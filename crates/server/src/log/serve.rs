@@ -7,7 +7,7 @@ use ledgerline_protocol::{
 use ledgerline_rpc::{Feed, StreamClosed};
 use ledgerline_runtime::yield_now;
 
-use super::{Log, holding::Holding};
+use super::{Log, holding::Holding, sieve::sift_freight};
 
 /// A subscriber that is catching up gives way to commits after scanning this much.
 const SCAN_BYTES_MAX: usize = 256 << 10;
@@ -88,9 +88,10 @@ async fn entries(
         && scanned < SCAN_BYTES_MAX
         && let Some(batch) = holding.batch(*next).await
     {
-        scanned += batch.mutations.packed().len() + SCAN_OVERHEAD_BYTES;
+        scanned += batch.bytes() + SCAN_OVERHEAD_BYTES;
         let mutations = holding.sieve.sift(&batch, ranges);
-        entries.push(Entry { mark: batch.mark, mutations });
+        let freight = batch.freight.as_ref().map(|freight| sift_freight(freight, ranges));
+        entries.push(Entry { mark: batch.mark, mutations, freight });
         *next = next.plus(holding.stripe.stride.get());
     }
     entries

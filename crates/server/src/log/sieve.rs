@@ -12,7 +12,8 @@ use std::{
 };
 
 use ledgerline_protocol::{
-    BatchNumber, Mutation, MutationKind, Mutations, RangeList, messages::log::Batch,
+    BatchNumber, Mutation, MutationKind, Mutations, RangeList,
+    messages::log::{Batch, Freight},
 };
 use ledgerline_runtime::probe;
 
@@ -97,6 +98,15 @@ impl Index {
         }
         places.sort_unstable_by_key(|place| place.start);
         mutations.picked(places)
+    }
+}
+
+pub fn sift_freight(freight: &Freight, ranges: &RangeList) -> Freight {
+    match *freight {
+        Freight::Parcel { first, ref mutations } => {
+            Freight::Parcel { first, mutations: read_through(mutations, ranges) }
+        }
+        Freight::Delivery { first } => Freight::Delivery { first },
     }
 }
 

@@ -81,9 +81,14 @@ impl Store {
         settings: &Settings,
         mut visit: impl FnMut(&Rc<Segment>, &Index),
     ) -> io::Result<Self> {
-        let names = disk.list().await?;
-        let names = names.iter().filter_map(|name| SegmentName::parse(name));
-        let mut names = names.collect::<io::Result<Vec<_>>>()?;
+        let mut names = Vec::new();
+        for file in disk.list().await? {
+            let Some(name) = SegmentName::parse(&file).transpose()? else { continue };
+            if file != name.file_name() {
+                disk.rename(&file, &name.file_name()).await?;
+            }
+            names.push(name);
+        }
         names.sort();
         let mut store = Self {
             runtime,

@@ -26,6 +26,7 @@ use ledgerline_runtime::{Instant, Signal, probe, race};
 use super::{
     Proxy,
     drag::Drag,
+    freight::Shipment,
     queue::Queue,
     read_version::Reader,
     refused,
@@ -114,7 +115,8 @@ impl Proxy {
         let now = self.host.runtime.now();
         self.count_commit_bytes(transaction.bytes(), now);
         let is_large = priority < Priority::System
-            && transaction.bytes() > self.host.settings.batch_bytes / LARGE_DIVISOR;
+            && (transaction.bytes() > self.host.settings.batch_bytes / LARGE_DIVISOR
+                || self.is_freight(&transaction));
         let must_wait = is_large && now < self.lobby.company_until.get();
         let queued = match must_wait {
             true => self.lobby.large.read(|large| large.iter().map(Transaction::bytes).sum()),
@@ -138,6 +140,10 @@ impl Proxy {
         } else {
             self.queue.update(|queue| queue.push(transaction, priority));
         }
+    }
+
+    fn is_freight(&self, transaction: &Transaction) -> bool {
+        transaction.mutation_bytes() > self.host.settings.freight_bytes_min
     }
 
     fn has_disk_for(&self, transaction: &Transaction) -> bool {
@@ -210,7 +216,10 @@ impl Proxy {
             probe("proxy: spaced out a large commit");
             let (began, bytes, commits) =
                 (runtime.now(), transaction.bytes(), transaction.hold_back());
-            self.queue.update(|queue| queue.push(transaction, Priority::Normal));
+            self.queue.update(|queue| match self.is_freight(&transaction) {
+                true => queue.shipment = Some(Shipment::new(transaction)),
+                false => queue.push(transaction, Priority::Normal),
+            });
             let stalling_bytes = if commits.await {
                 bytes.min(TRANSACTION_BYTES_MAX).saturating_sub(STALLING_BYTES)
             } else {

@@ -29,6 +29,8 @@ const FOLLOWER_LINGER: Duration = Duration::from_millis(2);
 /// go at even intervals, instead of all at once and then none for as long as one takes.
 const BATCHES_IN_FLIGHT_USUAL: usize = 3;
 const GATHERING_MAX: Duration = Duration::from_millis(150);
+/// While freight is under way, batches go at least this often, which keeps its parcels small.
+const PARCEL_INTERVAL_MAX: Duration = Duration::from_millis(3);
 
 impl Proxy {
     pub(super) async fn form_batches(self: &Rc<Self>) -> Result<Infallible, Failed> {
@@ -36,9 +38,15 @@ impl Proxy {
         let request = NextBatch { generation: self.id(), proxy: self.host.address().clone() };
         let batch_bytes = self.host.settings.batch_bytes;
         loop {
-            let wanted = self.queue.wait_until(|queue| !queue.transactions.is_empty());
-            match keeps_time {
-                true => _ = self.host.runtime.timeout(self.idle_interval(), wanted).await,
+            let wanted = self.queue.wait_until(|queue| {
+                !queue.transactions.is_empty()
+                    || queue.shipment.as_ref().is_some_and(|shipment| !shipment.has_begun())
+            });
+            match self.queue.read(|queue| queue.shipment.is_some()) {
+                true => _ = self.host.runtime.timeout(PARCEL_INTERVAL_MAX, wanted).await,
+                _ if keeps_time => {
+                    _ = self.host.runtime.timeout(self.idle_interval(), wanted).await
+                }
                 false => wanted.await,
             }
             self.queue.wait_until(|queue| queue.has_room_in_flight(batch_bytes)).await;
@@ -48,11 +56,12 @@ impl Proxy {
             let mark = self.sequencer.call(&request);
             let mark = self.expect(&self.sequencer, "sequencer", 1.0, mark);
             let mark = self.host.timed(&self.host.metrics.stages.sequence, mark).await?;
-            let batch = self.queue.update(|queue| queue.take_batch(batch_bytes));
-            self.observe_ages(&batch);
+            let load = self.queue.update(|queue| queue.take_batch(mark, &self.host.settings));
+            let batch = &load.transactions;
+            self.observe_ages(batch);
             let (is_empty, busy) = (batch.is_empty(), batch.len() >= BUSY_TRANSACTIONS);
             let is_followed = batch.iter().any(Transaction::is_followed);
-            self.tasks.spawn(self.clone().commit_batch(mark, batch));
+            self.tasks.spawn(self.clone().commit_batch(mark, load));
 
             if is_followed {
                 self.linger(FOLLOWER_LINGER).await;
@@ -105,7 +114,8 @@ impl Proxy {
         if !limit.is_zero() {
             let batch_bytes = self.host.settings.batch_bytes;
             let is_due = |queue: &Queue| {
-                queue.is_urgent || queue.transactions.len() >= proxies || queue.bytes >= batch_bytes
+                let is_full = queue.transactions.len() >= proxies || queue.bytes >= batch_bytes;
+                queue.is_urgent || queue.shipment.is_some() || is_full
             };
             _ = self.host.runtime.timeout(limit, self.queue.wait_until(is_due)).await;
         }

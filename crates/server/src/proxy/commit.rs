@@ -1,7 +1,7 @@
 //! A batch's way, once it has its number: resolvers, logs, watermark, answers.
 //!
-//! A transaction that a resolver refuses never reaches a log, so no recovery can revive it. One
-//! that has been sent to a log is answered only from the watermark or from the chosen end of this
+//! A transaction that a resolver refuses never reaches a log, but for parcels that nothing will
+//! deliver, so no recovery can revive it. One that has been sent to a log is answered only from the watermark or from the chosen end of this
 //! proxy's own generation.
 
 use std::{rc::Rc, time::Duration};
@@ -10,7 +10,7 @@ use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use ledgerline_protocol::{
     Mark, MutationsBuilder, Versionstamp,
     messages::{
-        log::{Append, Batch, LogError},
+        log::{Append, Batch, Freight, LogError},
         proxy::{Abort, CommitOutcome, Refusal},
         resolver::{CheckBatch, Verdict},
         sequencer::ReportDurable,
@@ -19,7 +19,7 @@ use ledgerline_protocol::{
 use ledgerline_rpc::{PendingReply, RpcError};
 use ledgerline_runtime::{probe, race};
 
-use super::{Failed, Proxy, refused, shares::Share, transaction::Transaction};
+use super::{Failed, Proxy, queue::Load, refused, shares::Share, transaction::Transaction};
 
 /// How long a failed proxy waits to learn its generation's end before it answers "unknown".
 const END_TIMEOUT: Duration = Duration::from_secs(5);
@@ -29,14 +29,14 @@ const RESOLVER_PATIENCES: f32 = 1.5;
 const WHOLE_TEAM_PATIENCES: f32 = 3.0;
 
 impl Proxy {
-    pub(super) async fn commit_batch(self: Rc<Self>, mark: Mark, transactions: Vec<Transaction>) {
-        let began = self.host.runtime.now();
-        let bytes: usize = transactions.iter().map(Transaction::bytes).sum();
+    pub(super) async fn commit_batch(self: Rc<Self>, mark: Mark, load: Load) {
+        let (began, bytes) = (self.host.runtime.now(), load.bytes());
+        let Load { transactions, parcel } = load;
         let checked =
             self.host.timed(&self.host.metrics.stages.resolve, self.check(mark, &transactions));
         match self.unless_over(checked).await {
             Ok(aborts) => {
-                let batch = winners(mark, &transactions, &aborts);
+                let batch = winners(mark, &transactions, &aborts, parcel);
                 let committed = match self.unless_over(self.make_durable(batch)).await {
                     Ok(()) => Some(true),
                     Err(Failed) => self.survived(mark).await,
@@ -112,7 +112,7 @@ impl Proxy {
     /// Ends once the watermark has reached the batch.
     async fn make_durable(&self, batch: Batch) -> Result<(), Failed> {
         let (generation, mark) = (self.id(), batch.mark);
-        let (metrics, bytes) = (&self.host.metrics, batch.mutations.packed().len());
+        let (metrics, bytes) = (&self.host.metrics, batch.bytes());
         let append = self.append(Append { generation, watermark: self.watermark.get(), batch });
         self.host.timed(&metrics.stages.append, append).await?;
         // This waits for other proxies' batches too, so its delays are for the sequencer to blame.
@@ -164,7 +164,12 @@ fn stamps(mark: Mark) -> impl Iterator<Item = Versionstamp> {
     (0..).map(move |index| Versionstamp { version: mark.version, index })
 }
 
-fn winners(mark: Mark, transactions: &[Transaction], aborts: &[Option<Abort>]) -> Batch {
+fn winners(
+    mark: Mark,
+    transactions: &[Transaction],
+    aborts: &[Option<Abort>],
+    parcel: Option<Freight>,
+) -> Batch {
     let mut commits = Vec::with_capacity(transactions.len());
     let mut mutations =
         MutationsBuilder::with_capacity(transactions.iter().map(Transaction::bytes).sum());
@@ -174,7 +179,9 @@ fn winners(mark: Mark, transactions: &[Transaction], aborts: &[Option<Abort>]) -
             transaction.append_mutations(stamp, &mut mutations);
         }
     }
-    Batch { mark, commits, mutations: mutations.finish() }
+    let shipped = transactions.first().filter(|_| aborts[0].is_none());
+    let freight = parcel.or_else(|| Some(Freight::Delivery { first: shipped?.first_parcel? }));
+    Batch { mark, commits, mutations: mutations.finish(), freight }
 }
 
 pub(super) async fn log_result(reply: PendingReply<Result<(), LogError>>) -> Result<(), String> {

@@ -2,7 +2,8 @@
 //!
 //! It hands out read versions ([`read_version`]), gathers commits into batches ([`batching`]) and
 //! sees each through the resolvers and logs ([`commit`]), and finds out what became of commits
-//! whose answer was lost ([`resolve`]). Under load, [`admission`] decides who waits.
+//! whose answer was lost ([`resolve`]). Under load, [`admission`] decides who waits, and very large
+//! commits go as [`freight`].
 //!
 //! A proxy never retries. The first thing that goes wrong *fails* it: it complains to the
 //! controller, refuses new work, and waits for the next generation, whose record tells which of its
@@ -12,6 +13,7 @@ mod admission;
 mod batching;
 mod commit;
 mod drag;
+mod freight;
 mod laggard;
 mod queue;
 mod read_version;
@@ -110,7 +112,7 @@ impl Proxy {
         for reader in self.readers.update(std::mem::take) {
             reader.reply.send(&Err(Refusal::Unavailable));
         }
-        for transaction in self.queue.update(|queue| std::mem::take(&mut queue.transactions)) {
+        for transaction in self.queue.update(Queue::take_all) {
             transaction.answer(&self.host, refused(Refusal::Unavailable));
         }
     }

@@ -2,9 +2,13 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use ledgerline_protocol::messages::proxy::Priority;
+use ledgerline_protocol::{
+    Mark,
+    messages::{log::Freight, proxy::Priority},
+};
 
-use super::transaction::Transaction;
+use super::{freight::Shipment, transaction::Transaction};
+use crate::Settings;
 
 /// These bound the tail that a recovery must copy: in batches, and in bytes as so many full ones.
 const BATCHES_IN_FLIGHT_MAX: usize = 8;
@@ -25,11 +29,25 @@ pub(super) struct Queue {
     pub bytes: usize,
     /// One of them holds a turn at a hot range.
     pub is_urgent: bool,
+    pub shipment: Option<Shipment>,
     pub batches_in_flight: usize,
     bytes_in_flight: usize,
     /// How long the last two batches took.
     batch_times: [Duration; 2],
     usual_batch_time: Duration,
+}
+
+/// What goes into one batch.
+pub(super) struct Load {
+    pub transactions: Vec<Transaction>,
+    pub parcel: Option<Freight>,
+}
+
+impl Load {
+    pub fn bytes(&self) -> usize {
+        let parcel = self.parcel.as_ref().map_or(0, Freight::bytes);
+        parcel + self.transactions.iter().map(Transaction::bytes).sum::<usize>()
+    }
 }
 
 impl Queue {
@@ -55,20 +73,29 @@ impl Queue {
         self.batches_in_flight < BATCHES_IN_FLIGHT_MAX && self.bytes_in_flight < bytes_max
     }
 
-    pub fn take_batch(&mut self, bytes_max: usize) -> Vec<Transaction> {
-        let (mut batch, mut bytes) = (Vec::new(), 0);
-        while bytes < bytes_max
-            && batch.len() < BATCH_TRANSACTIONS_MAX
+    pub fn take_batch(&mut self, mark: Mark, settings: &Settings) -> Load {
+        let parcel = self.shipment.as_mut().and_then(|it| it.next_parcel(mark, settings));
+        let shipped = self.shipment.take_if(|_| parcel.is_none());
+        let mut transactions = Vec::from_iter(shipped.map(|it| it.finish(mark, settings)));
+        let mut bytes = 0;
+        while bytes < settings.batch_bytes
+            && transactions.len() < BATCH_TRANSACTIONS_MAX
             && let Some(transaction) = self.transactions.pop_front()
         {
             bytes += transaction.bytes();
-            batch.push(transaction);
+            transactions.push(transaction);
         }
+        let load = Load { transactions, parcel };
         self.bytes -= bytes;
         self.is_urgent = false;
         self.batches_in_flight += 1;
-        self.bytes_in_flight += bytes;
-        batch
+        self.bytes_in_flight += load.bytes();
+        load
+    }
+
+    pub fn take_all(&mut self) -> Vec<Transaction> {
+        let shipped = self.shipment.take().map(|shipment| shipment.transaction);
+        self.transactions.drain(..).chain(shipped).collect()
     }
 
     /// A batch of so many bytes is over, and took this long.

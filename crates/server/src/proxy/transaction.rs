@@ -3,8 +3,8 @@
 use futures::channel::oneshot;
 use ledgerline_protocol::{
     CommitId, ConflictRange, ConflictRanges, ConflictRangesBuilder, KEYSPACE_END,
-    METADATA_VERSION_KEY, Mutation, MutationKind, Mutations, MutationsBuilder, SYSTEM_BEGIN, Trust,
-    Version, Versionstamp,
+    METADATA_VERSION_KEY, Mark, Mutation, MutationKind, Mutations, MutationsBuilder, SYSTEM_BEGIN,
+    Trust, Version, Versionstamp,
     limits::{self, TRANSACTION_BYTES_MAX, VALUE_BYTES_MAX},
     messages::{
         proxy::{Commit, CommitOutcome, Priority},
@@ -27,6 +27,9 @@ pub(super) struct Transaction {
     reads: ConflictRanges,
     writes: ConflictRanges,
     mutations: Mutations,
+    /// How many bytes of those have gone ahead in parcels, and in which batch they began.
+    sent_bytes: usize,
+    pub first_parcel: Option<Mark>,
     asker: Asker,
     /// Of one that was held back: is told whether it committed.
     watcher: Option<oneshot::Sender<bool>>,
@@ -49,6 +52,8 @@ impl Transaction {
             reads,
             writes,
             mutations,
+            sent_bytes: 0,
+            first_parcel: None,
             asker,
             watcher: None,
         }
@@ -65,6 +70,8 @@ impl Transaction {
             reads: ConflictRanges::default(),
             writes: keys.iter().map(|key| ConflictRange::Key(key)).collect(),
             mutations: Mutations::default(),
+            sent_bytes: 0,
+            first_parcel: None,
             asker: Asker::Proxy(sender),
             watcher: None,
         };
@@ -73,7 +80,34 @@ impl Transaction {
 
     pub fn bytes(&self) -> usize {
         let packed = [self.reads.packed(), self.writes.packed(), self.mutations.packed()];
-        OVERHEAD_BYTES + packed.iter().map(|bytes| bytes.len()).sum::<usize>()
+        OVERHEAD_BYTES + packed.iter().map(|bytes| bytes.len()).sum::<usize>() - self.sent_bytes
+    }
+
+    pub fn mutation_bytes(&self) -> usize {
+        self.mutations.packed().len()
+    }
+
+    /// The next parcel, after which about `bytes` have gone in all, and whether it is the last.
+    /// Mutations from the first versionstamp on must wait for their batch.
+    pub fn send_ahead(&mut self, bytes: usize) -> (Mutations, bool) {
+        use MutationKind::{SetVersionstampedKey, SetVersionstampedValue};
+        let is_stamped =
+            |m: Mutation| matches!(m.kind, SetVersionstampedKey | SetVersionstampedValue);
+        let unsent = self.mutations.slice(self.sent_bytes..);
+        let due = bytes.saturating_sub(self.sent_bytes);
+        let stop = unsent.placed().find(|(next, place)| is_stamped(*next) || place.start >= due);
+        let (end, is_last) = match stop {
+            Some((next, place)) => (place.start, is_stamped(next)),
+            None => (unsent.packed().len(), true),
+        };
+        self.sent_bytes += end;
+        (unsent.slice(..end), is_last)
+    }
+
+    /// With `None`, its parcels will not be delivered, and its batch must have it all.
+    pub fn rely_on_parcels(&mut self, first: Option<Mark>) {
+        self.first_parcel = first;
+        self.sent_bytes = first.map_or(0, |_| self.sent_bytes);
     }
 
     /// Whether the next in its line will commit as soon as it can read this one.
@@ -126,7 +160,7 @@ impl Transaction {
         if let Some((id, _)) = self.attempt {
             reads.push(ConflictRange::Key(&id.fence_key()));
         }
-        for mutation in self.mutations.iter() {
+        for mutation in self.mutations.iter_from(self.sent_bytes) {
             if mutation.kind == MutationKind::SetVersionstampedKey {
                 writes.push(ConflictRange::Key(&stamped(mutation.key, stamp)));
             }
@@ -142,7 +176,8 @@ impl Transaction {
 
     pub fn append_mutations(&self, stamp: Versionstamp, out: &mut MutationsBuilder) {
         use MutationKind::{Set, SetVersionstampedKey, SetVersionstampedValue};
-        for mutation @ Mutation { kind, key, operand } in self.mutations.iter() {
+        for mutation @ Mutation { kind, key, operand } in self.mutations.iter_from(self.sent_bytes)
+        {
             match kind {
                 SetVersionstampedKey => out.push(Mutation::new(Set, &stamped(key, stamp), operand)),
                 SetVersionstampedValue => {

@@ -7,11 +7,12 @@ use futures::future::try_join_all;
 use ledgerline_client::Database;
 use ledgerline_engine::EngineError;
 use ledgerline_protocol::messages::log::Entry;
-use ledgerline_protocol::{BatchNumber, Record, Version};
+use ledgerline_protocol::{BatchNumber, Mutation, Record, Version};
 use ledgerline_runtime::{Signal, probe, race, yield_now};
 
+use super::freight::Depot;
 use super::server::{Ending, Server};
-use super::store::Bases;
+use super::store::{Bases, Parcels};
 use super::subscription::{NoEntry, Subscription};
 
 use crate::host::Host;
@@ -42,6 +43,7 @@ impl Server {
             let from = self.store.borrow().applied().number.next();
             let Some((logs, last)) = record.logs_holding(from) else { return Ending::Trimmed };
             let (edition, ranges) = self.followed.get();
+            let depot = Depot::new(self, &record, ranges.clone());
             let subscription = Subscription::open(&self.host, logs, from, last, ranges);
             let outdated = async {
                 let ranges_changed = self.followed.wait_until(|(current, _)| *current != edition);
@@ -50,7 +52,7 @@ impl Server {
                 Ok(())
             };
             // `outdated` is asked first, so no entry is applied that was filtered by other ranges.
-            match race(outdated, self.consume(subscription)).await {
+            match race(outdated, self.consume(subscription, depot)).await {
                 Err(NoEntry::Trimmed) => return Ending::Trimmed,
                 Err(NoEntry::Lost) => {
                     probe("storage: its logs seem to have lost an entry");
@@ -97,22 +99,26 @@ impl Server {
         matches!(self.host.runtime.timeout(INQUIRY_TIMEOUT, all).await, Ok(Ok(())))
     }
 
-    async fn consume(self: &Rc<Self>, mut subscription: Subscription<'_>) -> Result<(), NoEntry> {
+    async fn consume(
+        self: &Rc<Self>,
+        mut subscription: Subscription<'_>,
+        mut depot: Depot<'_>,
+    ) -> Result<(), NoEntry> {
         let mut bytes_in_a_row = 0;
         loop {
             let entries = subscription.next(self).await?;
             let Some(last) = entries.last() else { return Ok(()) };
             self.suffer_drill(last.mark.version).await;
-            let mut rest = &entries[..];
-            while !rest.is_empty() {
-                if self.store.borrow().is_full() {
-                    probe("storage: the window is full");
-                    self.wait_for(|store| (!store.is_full()).then_some(())).await;
+            let mut applied = 0;
+            for (index, entry) in entries.iter().enumerate() {
+                if let Some(parcels) = depot.on_entry(entry).await? {
+                    self.apply_all(&entries[applied..index]).await;
+                    self.deliver(parcels, entry).await;
+                    applied = index + 1;
                 }
-                rest = &rest[self.apply(rest).await..];
             }
-            bytes_in_a_row +=
-                entries.iter().map(|entry| entry.mutations.packed().len() + 64).sum::<usize>();
+            self.apply_all(&entries[applied..]).await;
+            bytes_in_a_row += entries.iter().map(|entry| entry.bytes() + 64).sum::<usize>();
             if bytes_in_a_row >= BYTES_IN_A_ROW_MAX {
                 bytes_in_a_row = 0;
                 yield_now().await;
@@ -134,21 +140,57 @@ impl Server {
         }
     }
 
-    /// Applies the first of `entries` and says how many, or if it is cancelled, none.
-    async fn apply(self: &Rc<Self>, entries: &[Entry]) -> usize {
-        let (entries, bases) = self.gather_what_fits(entries).await;
-        let entries = &entries[..self.store.borrow_mut().apply(entries, &bases)];
-        let mut traffic = self.traffic.borrow_mut();
-        for mutation in entries.iter().flat_map(|entry| entry.mutations.iter()) {
-            traffic.on_write(mutation.key, mutation.key.len() + mutation.operand.len());
-            self.watches.on_mutation(mutation);
+    async fn apply_all(self: &Rc<Self>, mut entries: &[Entry]) {
+        while !entries.is_empty() {
+            self.wait_for_room().await;
+            let (fitting, bases) = self.gather_what_fits(entries).await;
+            entries = &entries[self.apply(fitting, &bases)..];
         }
-        drop(traffic);
+    }
+
+    /// Applies `entry` with the parcels that it delivers: if possible, as they were prepared.
+    async fn deliver(self: &Rc<Self>, mut parcels: Parcels, entry: &Entry) {
+        let unprepared = |parcels: &Parcels| {
+            let mutations = parcels.unprepared_and(&entry.mutations);
+            [Entry { mark: entry.mark, mutations, freight: None }]
+        };
+        self.wait_for_room().await;
+        let rest = unprepared(&parcels);
+        let (_, bases) = self.gather_what_fits(&rest).await;
+        let version = entry.mark.version;
+        if !bases.is_for_a_slice() && self.store.borrow_mut().adopt(&mut parcels, version) {
+            self.announce(parcels.prepared());
+            self.apply(&rest, &bases);
+        } else {
+            parcels.unprepare();
+            self.apply_all(&unprepared(&parcels)).await;
+        }
+    }
+
+    async fn wait_for_room(&self) {
+        if self.store.borrow().is_full() {
+            probe("storage: the window is full");
+            self.wait_for(|store| (!store.is_full()).then_some(())).await;
+        }
+    }
+
+    /// Applies the first of `entries`, and says how many.
+    fn apply(self: &Rc<Self>, entries: &[Entry], bases: &Bases) -> usize {
+        let entries = &entries[..self.store.borrow_mut().apply(entries, bases)];
+        self.announce(entries.iter().flat_map(|entry| entry.mutations.iter()));
         self.unpark_reads();
         if self.store.borrow().due().is_some() {
             self.changed.set(());
         }
         entries.len()
+    }
+
+    fn announce<'a>(&self, mutations: impl Iterator<Item = Mutation<'a>>) {
+        let mut traffic = self.traffic.borrow_mut();
+        for mutation in mutations {
+            traffic.on_write(mutation.key, mutation.key.len() + mutation.operand.len());
+            self.watches.on_mutation(mutation);
+        }
     }
 
     async fn gather_what_fits<'a>(&self, mut entries: &'a [Entry]) -> (&'a [Entry], Bases<'a>) {

@@ -17,6 +17,7 @@ mod assignment;
 mod cache;
 mod copy;
 mod follow;
+mod freight;
 mod heads;
 mod persist;
 mod range_map;

@@ -105,7 +105,7 @@ impl<'a> Subscription<'a> {
             let team = self.logs.team_of(number);
             match self.lanes[team].entries.pop_front() {
                 Some(entry) => {
-                    bytes += entry.mutations.packed().len();
+                    bytes += entry.bytes();
                     entries.push(entry);
                     self.request.from = number.next();
                 }

@@ -67,7 +67,7 @@ impl Planner {
             moved_bytes_per_second: self.arrivals.bytes_per_second(self.now),
             copies_min: copies_min.unwrap_or(0).min(COPIES) as u32,
             durable: self.durable_on_owners(),
-            trim: self.committed.trim,
+            trim: self.forgettable(),
             servers_in_use: in_use.map(|server| server.replica.clone()).collect(),
             stand_ins: stand_ins.map(|server| server.replica.clone()).collect(),
             irreplaceable: self.irreplaceable().into_iter().collect(),

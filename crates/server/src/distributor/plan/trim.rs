@@ -4,6 +4,9 @@
 //! map its shards have only two durable copies, and the logs are the third of all that is new.
 //! It stops counting when its shards have been given to others, which repair sees to, or when an
 //! operator has declared it lost.
+//!
+//! A batch above the trim point may deliver parcels from below it. So logs are told of an earlier
+//! batch, from before any such freight can have begun.
 
 use std::collections::VecDeque;
 
@@ -13,6 +16,8 @@ use super::Planner;
 
 /// The trim point moves in about this many steps for each span of the retention.
 const STEPS: u64 = 30;
+/// While the trim point is held back, marks beyond this many are thinned out.
+const MARKS_MAX: usize = 1024;
 
 /// Finds the newest batch that clients have no more questions about.
 pub struct Retention {
@@ -21,14 +26,16 @@ pub struct Retention {
     /// Spaced by a step, and all still within the retention.
     samples: VecDeque<Mark>,
     expired: BatchNumber,
+    /// The samples that have expired, from the last that logs may forget.
+    marks: VecDeque<Mark>,
     /// The cluster's version when the trim point last moved.
     trimmed_at: Version,
 }
 
 impl Retention {
     pub fn new(versions: u64) -> Self {
-        let (watermark, expired, trimmed_at) = Default::default();
-        Self { versions, watermark, samples: VecDeque::new(), expired, trimmed_at }
+        let (watermark, expired, marks, trimmed_at) = Default::default();
+        Self { versions, watermark, samples: VecDeque::new(), expired, marks, trimmed_at }
     }
 
     pub fn version(&self) -> Version {
@@ -43,7 +50,19 @@ impl Retention {
         let oldest_kept = self.version().minus(self.versions);
         while let Some(mark) = self.samples.pop_front_if(|mark| mark.version <= oldest_kept) {
             self.expired = mark.number;
+            self.marks.push_back(mark);
         }
+        if self.marks.len() > MARKS_MAX {
+            self.marks = self.marks.iter().copied().step_by(2).collect();
+        }
+    }
+
+    /// A batch that is more than `margin` versions before all above `trim`.
+    fn well_before(&self, trim: BatchNumber, margin: u64) -> BatchNumber {
+        let mut marks = self.marks.iter().rev().skip_while(|mark| mark.number > trim).peekable();
+        let Some(&&last) = marks.peek() else { return BatchNumber(0) };
+        let before = marks.find(|mark| last.version.since(mark.version) >= margin);
+        before.map_or(BatchNumber(0), |mark| mark.number)
     }
 
     fn is_a_step_past(&self, version: Version) -> bool {
@@ -57,7 +76,14 @@ impl Planner {
         if trim > self.map.trim() && self.retention.is_a_step_past(self.retention.trimmed_at) {
             self.retention.trimmed_at = self.retention.version();
             self.map.set_trim(trim);
+            let forgettable = self.forgettable();
+            self.retention.marks.retain(|mark| mark.number >= forgettable);
         }
+    }
+
+    /// The last batch that logs may forget.
+    pub(super) fn forgettable(&self) -> BatchNumber {
+        self.retention.well_before(self.committed.trim, self.settings.freight_versions_max())
     }
 
     /// The last batch that every owner and destination is known to have made durable.

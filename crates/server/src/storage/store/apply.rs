@@ -24,6 +24,10 @@ pub struct Bases<'a> {
 }
 
 impl<'a> Bases<'a> {
+    pub fn is_for_a_slice(&self) -> bool {
+        self.slice.is_some()
+    }
+
     pub fn insert(&mut self, key: &'a [u8], value: Option<Vec<u8>>) {
         self.bytes += value.as_ref().map_or(0, Vec::len);
         self.values.insert(key, value);
@@ -164,7 +168,7 @@ impl Store {
         self.note_size(key, value.map(<[u8]>::len), version);
     }
 
-    fn note_size(&mut self, key: &[u8], bytes: Option<usize>, version: Version) {
+    pub(super) fn note_size(&mut self, key: &[u8], bytes: Option<usize>, version: Version) {
         self.sizes.on_put(key, bytes, &mut |key, value| self.window.put(key, value, version));
     }
 

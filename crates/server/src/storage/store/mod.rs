@@ -10,6 +10,7 @@
 mod apply;
 mod copies;
 mod heavy;
+mod parcels;
 #[cfg(test)]
 mod tests;
 
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::apply::Bases;
 use self::copies::Flight;
+pub use self::parcels::Parcels;
 use super::range_map::RangeMap;
 use super::size_sample::SizeSample;
 use super::window::{Segment, Window};
@@ -144,6 +146,10 @@ impl Store {
         self.held.remove(range);
         self.clear(&range.begin..&range.end, self.applied.version);
         self.top_dropped.push(range.clone());
+    }
+
+    pub fn budget_bytes(&self) -> usize {
+        self.budget_bytes
     }
 
     /// Whether the stream must wait for the engine.

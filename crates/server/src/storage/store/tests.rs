@@ -36,8 +36,11 @@ impl Story {
     fn follow_to(&mut self, last: u64) {
         for n in self.store.applied.number.0 + 1..=last {
             let mutations = [Mutation::new(MutationKind::Add, COUNTER, &[1])].into_iter().collect();
-            let entries =
-                [Entry { mark: Mark { number: BatchNumber(n), version: Version(n) }, mutations }];
+            let entries = [Entry {
+                freight: None,
+                mark: Mark { number: BatchNumber(n), version: Version(n) },
+                mutations,
+            }];
             let mut bases = Bases::default();
             assert!(self.store.gather(&entries, &*self.engine, &mut bases).unwrap().is_empty());
             self.store.apply(&entries, &bases);
@@ -143,6 +146,7 @@ fn small_appends_to_a_large_value_do_not_overrun_the_budget() {
     let version = story.store.take_off(&RANGE, Version(0));
     assert!(story.store.land(RANGE, vec![(COUNTER.into(), vec![0; 90_000].into())]));
     let append = |n| Entry {
+        freight: None,
         mark: Mark { number: BatchNumber(n), version: version.plus(n) },
         mutations: [Mutation::new(MutationKind::AppendIfFits, COUNTER, &[1])].into_iter().collect(),
     };
@@ -170,7 +174,11 @@ fn a_heavy_batch_is_applied_once_in_slices_even_across_restarts() {
     let clear = Mutation::new(MutationKind::ClearRange, &keys[50], &keys[150]);
     let appends = keys.iter().rev().map(|key| Mutation::new(MutationKind::AppendIfFits, key, b"!"));
     let mutations = appends.clone().chain([clear]).chain(appends).collect();
-    let entries = [Entry { mark: Mark { number: BatchNumber(1), version: Version(1) }, mutations }];
+    let entries = [Entry {
+        freight: None,
+        mark: Mark { number: BatchNumber(1), version: Version(1) },
+        mutations,
+    }];
 
     let mut bases = Bases::default();
     while story.store.applied != entries[0].mark {
@@ -208,6 +216,7 @@ fn a_batch_of_very_many_appends_fills_values_to_the_limit() {
     let mutations: Mutations = appends.collect();
     let first = mutations.iter().take(6).collect();
     let entry = |n, mutations| Entry {
+        freight: None,
         mark: Mark { number: BatchNumber(n), version: Version(n) },
         mutations,
     };

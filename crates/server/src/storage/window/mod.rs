@@ -110,6 +110,14 @@ impl Window {
         segment
     }
 
+    /// Replaces a top segment that is empty with one whose writes are all to count as `version`'s.
+    pub fn begin_top(&mut self, mut segment: Segment, version: Version) {
+        assert_eq!(self.top.bytes(), 0, "the top segment has writes");
+        segment.date(version);
+        self.top = segment;
+        self.forget_gaps();
+    }
+
     /// Lets go of the oldest segment, which the engine now has.
     pub fn retire_oldest(&mut self) {
         self.frozen.pop_front();

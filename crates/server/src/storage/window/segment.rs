@@ -68,6 +68,12 @@ impl Segment {
         self.keys.update(key, |latest| self.writes.push(latest, value, version));
     }
 
+    /// Gives every write this version. It must have no range clears.
+    pub fn date(&mut self, version: Version) {
+        assert_eq!(self.cleared_bytes, 0, "a range clear cannot be dated");
+        self.writes.blocks.iter_mut().flatten().for_each(|write| write.version = version);
+    }
+
     /// Adds to the end of a value that `version` itself wrote, if there is room where it lies.
     /// Returns the new length.
     pub fn extend(&mut self, key: &[u8], suffix: &[u8], version: Version) -> Option<usize> {

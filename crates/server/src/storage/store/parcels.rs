@@ -1,0 +1,106 @@
+//! Applying a large transaction before it has committed.
+//!
+//! Putting a hundred thousand keys into the window takes 50 ms, in which the node would do nothing
+//! else. But sets and clears of single keys depend on nothing. So as parcels come, those are put
+//! into a segment that nobody reads, and on delivery it becomes the top of the window.
+
+use ledgerline_protocol::{Mutation, MutationKind, Mutations, MutationsBuilder, Version};
+use ledgerline_runtime::probe;
+
+use super::Store;
+use crate::storage::window::{LATEST, Segment};
+
+/// Each segment costs every read a search, so it takes this share of the window's budget to get one.
+const SEGMENT_BUDGET_DIVISOR: usize = 256;
+
+/// One freight's mutations so far.
+pub struct Parcels {
+    parcels: Vec<Mutations>,
+    bytes: usize,
+    segment_bytes_min: usize,
+    /// Has the first `prepared` parcels.
+    segment: Segment,
+    prepared: usize,
+    /// No parcel after those can be prepared.
+    is_blocked: bool,
+}
+
+impl Parcels {
+    pub fn new(budget_bytes: usize) -> Self {
+        Self {
+            parcels: Vec::new(),
+            bytes: 0,
+            segment_bytes_min: budget_bytes / SEGMENT_BUDGET_DIVISOR,
+            segment: Segment::default(),
+            prepared: 0,
+            is_blocked: false,
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes + self.segment.bytes()
+    }
+
+    pub fn push(&mut self, parcel: Mutations) {
+        self.bytes += parcel.packed().len();
+        self.parcels.push(parcel);
+        while self.bytes >= self.segment_bytes_min
+            && !self.is_blocked
+            && let Some(next) = self.parcels.get(self.prepared)
+        {
+            self.is_blocked = next.iter().any(|mutation| written(mutation).is_none());
+            if !self.is_blocked {
+                let writes = next.iter().filter_map(written);
+                writes.for_each(|(key, value)| self.segment.put(key, value, LATEST));
+                self.prepared += 1;
+            }
+        }
+    }
+
+    /// The mutations that [`Store::adopt`] applies.
+    pub fn prepared(&self) -> impl Iterator<Item = Mutation<'_>> {
+        self.parcels[..self.prepared].iter().flat_map(Mutations::iter)
+    }
+
+    /// All the others, and then `last`.
+    pub fn unprepared_and(&self, last: &Mutations) -> Mutations {
+        let mut joined = MutationsBuilder::default();
+        self.parcels[self.prepared..].iter().chain([last]).for_each(|part| joined.extend(part));
+        joined.finish()
+    }
+
+    pub fn unprepare(&mut self) {
+        (self.segment, self.prepared) = (Segment::default(), 0);
+    }
+}
+
+fn written(Mutation { kind, key, operand }: Mutation<'_>) -> Option<(&[u8], Option<&[u8]>)> {
+    match kind {
+        MutationKind::Set => Some((key, Some(operand))),
+        MutationKind::Clear => Some((key, None)),
+        _ => None,
+    }
+}
+
+impl Store {
+    /// Applies the prepared parcels as the start of the next entry, whose rest must follow without
+    /// a pause. Does nothing, and says so, if some are of keys that must not have them.
+    pub fn adopt(&mut self, parcels: &mut Parcels, version: Version) -> bool {
+        if parcels.prepared == 0 {
+            return true;
+        }
+        let applies = |key| self.held.get(key).is_some_and(|snapshot| snapshot < version);
+        if !parcels.prepared().all(|mutation| applies(mutation.key)) {
+            probe("storage: prepared keys that it does not hold");
+            return false;
+        }
+        probe("storage: adopted a prepared segment");
+        // No flight needs these mutations, since flights are of ranges that are not held.
+        self.freeze(Vec::new());
+        self.window.begin_top(std::mem::take(&mut parcels.segment), version);
+        for (key, value) in parcels.prepared().filter_map(written) {
+            self.note_size(key, value.map(<[u8]>::len), version);
+        }
+        true
+    }
+}
