@@ -235,3 +235,24 @@ fn decode<T: DeserializeOwned>(bytes: &[u8], salt: u64) -> Option<(T, usize)> {
     let in_old_format = |_| codec::decode(&[body, &codec::encode(&None::<Freight>)].concat());
     Some((codec::decode(body).or_else(in_old_format).ok()?, HEADER_BYTES + len))
 }
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_protocol::{BatchNumber, CommitId, GenerationId, Mutation, Mutations};
+
+    use super::*;
+
+    #[test]
+    fn reads_a_frame_of_the_old_format() {
+        let generation = GenerationId { ordinal: 1, attempt: 1 };
+        let stripe = Stripe { generation, first: BatchNumber(1), stride: 1.try_into().unwrap() };
+        let set = Mutation::new(ledgerline_protocol::MutationKind::Set, b"key", b"value");
+        let mutations = Mutations::from_iter([set]);
+        let batch = (Mark::ORIGIN, Vec::<(CommitId, u16)>::new(), &mutations);
+        let mut write = Write::new(0, 0);
+        write.push(MAGIC, &(stripe, Mark::ORIGIN, Some(batch)), 7);
+        let (frame, ..) = frames(&write.into_bytes(), 7).next().unwrap();
+        let batch = frame.batch.unwrap();
+        assert_eq!((&batch.mutations, &batch.freight), (&mutations, &None));
+    }
+}

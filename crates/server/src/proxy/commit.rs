@@ -1,8 +1,8 @@
 //! A batch's way, once it has its number: resolvers, logs, watermark, answers.
 //!
 //! A transaction that a resolver refuses never reaches a log, but for parcels that nothing will
-//! deliver, so no recovery can revive it. One that has been sent to a log is answered only from the watermark or from the chosen end of this
-//! proxy's own generation.
+//! deliver, so no recovery can revive it. One that has been sent to a log is answered only from the
+//! watermark or from the chosen end of this proxy's own generation.
 
 use std::{rc::Rc, time::Duration};
 

@@ -92,3 +92,23 @@ impl Planner {
         durable.min().flatten().unwrap_or_default()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn logs_keep_a_margin_before_the_trim_point_however_long_it_is_held_back() {
+        let mut retention = Retention::new(300);
+        let mark = |number| Mark { number: BatchNumber(number), version: Version(10 * number) };
+        assert_eq!(retention.well_before(BatchNumber(50), 100), BatchNumber(0), "none is known");
+        for newest in 1..5000 {
+            retention.on_watermark(mark(newest));
+            for trim in [newest / 2, newest.saturating_sub(30)] {
+                let forgettable = retention.well_before(BatchNumber(trim), 100).0;
+                assert!(forgettable <= trim.saturating_sub(10), "{forgettable} for {trim}");
+            }
+        }
+        assert!(retention.well_before(BatchNumber(4960), 100) > BatchNumber(4940));
+    }
+}
