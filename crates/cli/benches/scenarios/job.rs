@@ -2,6 +2,7 @@
 
 use std::{
     fmt,
+    ops::Range,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -180,6 +181,12 @@ impl<W> Drop for Job<W> {
 }
 
 impl Felt {
+    /// Those that finished in this part of the drive, counted from its start.
+    pub fn within(&self, part: Range<Duration>) -> Self {
+        let samples = self.samples.iter().filter(|sample| part.contains(&sample.finished));
+        Self { samples: samples.copied().collect(), span: part.end - part.start, ..*self }
+    }
+
     pub fn of_all(&self) -> Saves {
         self.summary(|_| true)
     }

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
 use ledgerline_cli::local::Plan;
 use ledgerline_client::{Database, Options, Priority, Scan};
 use ledgerline_workloads::{
@@ -25,6 +25,9 @@ const TROUBLE: Duration = Duration::from_secs(8);
 /// Long enough for several large transactions, however far apart they are let in.
 const GLUT: Duration = Duration::from_secs(20);
 const LARGE_BYTES: usize = 10_000_000;
+/// The p99 is normal again when it stays under this many times what it was, window after window.
+const NORMAL_FACTOR: f64 = 1.5;
+const P99_WINDOW: Duration = Duration::from_millis(200);
 /// Each save comes with two other transactions.
 const TRANSACTIONS_PER_SAVE: f64 = 3.0;
 
@@ -32,42 +35,70 @@ async fn start(nodes: usize, bytes: u64) -> Result<(Rig, Job, f64)> {
     let rig = Rig::start(|plan| Plan { nodes, ..plan }).await?;
     let job = Job::load(&rig, bytes).await?;
     rig.settle().await;
-    let saturate = async {
+    let rate = saturate(&job, 600).await?;
+    Ok((rig, job, rate))
+}
+
+/// The saves a second that so many clients get.
+async fn saturate(job: &Job, clients: usize) -> Result<f64> {
+    let measure = async {
         job.saves_for(3).await;
         Ok(job.saves_for(6).await)
     };
-    let top = job.drive(Pace::Closed { clients: 600 }, saturate).await?;
-    println!("at saturation, with 600 clients: {top}");
-    Ok((rig, job, top.per_second))
+    let saves = job.drive(Pace::Closed { clients }, measure).await?;
+    println!("at saturation, with {clients} clients: {saves}");
+    Ok(saves.per_second)
 }
 
-/// Applications keep up to `backlog` of the cluster's time waiting, and shed the rest.
+/// More clients make fuller batches, so a few hundred do not find all that the cluster can do.
+async fn top_rate(job: &Job, mut top: f64) -> Result<f64> {
+    for clients in [2400, 9600] {
+        top = top.max(saturate(job, clients).await?);
+    }
+    Ok(top)
+}
+
+/// The usual load is half of what 600 clients get. Applications keep up to `backlog` of that rate
+/// waiting, and shed the rest.
 pub async fn flood(nodes: usize, bytes: u64, length: Duration, backlog: Duration) -> Result<()> {
-    let (rig, job, top) = start(nodes, bytes).await?;
+    let (rig, job, busy) = start(nodes, bytes).await?;
+    let (usual, top) = (busy / 2.0, top_rate(&job, busy).await?);
     let generation = rig.status().await.generation;
-    let burst = Some(Burst { rate: 3.0 * top, from: CALM, until: CALM + length });
-    let in_flight_max = (TRANSACTIONS_PER_SAVE * top * backlog.as_secs_f64()) as usize;
-    let scenario = async {
-        let calm = job.saves_during(sleep(CALM)).await.0;
-        println!("at half that rate: {calm}");
-        let (flood, vitals) = job.saves_during(watch_vitals(&rig, length)).await;
-        println!(
-            "at three times that rate, with {in_flight_max} in flight: {flood}, {:.2} attempts\n  \
-             goodput {:.0}% (target 85%)\n  {}",
-            flood.attempts,
-            100.0 * flood.per_second / top,
-            vitals?,
-        );
-        for seconds in 1..=4 + backlog.as_secs() {
-            let saves = job.saves_for(1).await;
-            println!(
-                "  {seconds} s after (target: normal in 2 s): {saves}, p50 {:.1?}, {:.2} attempts",
-                saves.p50, saves.attempts
-            );
-        }
-        Ok(())
-    };
-    job.audited(Pace::Open { rate: top / 2.0, in_flight_max, burst }, scenario).await?;
+    let (from, until) = (SECOND + CALM, SECOND + CALM + length);
+    let burst = Some(Burst { rate: 3.0 * top, from, until });
+    let in_flight_max = (TRANSACTIONS_PER_SAVE * busy * backlog.as_secs_f64()) as usize;
+    let afterwards = 4 * SECOND + backlog;
+    // Summing up takes seconds, so it must wait until all is over.
+    let scenario = job.felt_during(async {
+        sleep(from).await;
+        let vitals = watch_vitals(&rig, length).await;
+        sleep(afterwards + SECOND / 2).await;
+        vitals
+    });
+    let pace = Pace::Open { rate: usual, in_flight_max, burst };
+    let (felt, vitals) = job.audited(pace, scenario.map(Ok)).await?;
+
+    let (calm, flood) = (felt.within(SECOND..from).saves(), felt.within(from..until).saves());
+    println!("at the usual load: {calm}");
+    println!(
+        "at three times {top:.0}, with {in_flight_max} in flight: {flood}, {:.2} attempts\n  \
+         goodput {:.0}% (target 85%)\n  {}",
+        flood.attempts,
+        100.0 * flood.per_second / top,
+        vitals?,
+    );
+    for start in (0..afterwards.as_secs()).map(|seconds| until + Duration::from_secs(seconds)) {
+        let saves = felt.within(start..start + SECOND).saves();
+        let (after, p50, attempts) = (start - until, saves.p50, saves.attempts);
+        println!("  from {after:?} after: {saves}, p50 {p50:.1?}, {attempts:.2} attempts");
+    }
+    let normal = calm.p99.mul_f64(NORMAL_FACTOR);
+    println!(
+        "p99 is back under {normal:.0?} after {:.1?} (target 2 s); \
+         at the goodput, what was waiting takes {:.1} s",
+        felt.within(until..until + afterwards).unsettled_for(normal, P99_WINDOW),
+        busy * backlog.as_secs_f64() / (flood.per_second - usual),
+    );
     println!("{} recoveries (target 0)", rig.status().await.generation - generation);
     print_memory("at the end", &rig)
 }
