@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, fmt, sync::Arc};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de::Error};
 
 use crate::{
     Address, BatchNumber, BootId, Key, Machine, Mark, Process, limits::COPIES, shard_map::Replica,
@@ -147,8 +147,10 @@ impl fmt::Display for GenerationId {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Generation {
     pub sequencer: Process,
+    #[serde(deserialize_with = "at_least_one")]
     pub proxies: Vec<Process>,
     /// In key order. The first begins at the empty key and the last has no end.
+    #[serde(deserialize_with = "at_least_one")]
     pub resolvers: Vec<ResolverSeat>,
     pub logs: LogSet,
 }
@@ -190,6 +192,7 @@ pub struct LogSet {
     pub first: BatchNumber,
     /// The predecessor's end, and this generation's first watermark.
     pub opening: Mark,
+    #[serde(deserialize_with = "at_least_one")]
     pub teams: Vec<LogTeam>,
 }
 
@@ -198,6 +201,14 @@ impl LogSet {
     pub fn team_of(&self, number: BatchNumber) -> usize {
         (number.0 % self.teams.len() as u64) as usize
     }
+}
+
+/// Every node saves the newest record and passes it on, so one that none can act on must not get in.
+fn at_least_one<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Vec<T>, D::Error> {
+    let roles = Some(Vec::deserialize(deserializer)?).filter(|roles| !roles.is_empty());
+    roles.ok_or_else(|| D::Error::custom("a generation lacks a role"))
 }
 
 /// A chosen record, and the controller's hints on where to find things. Only the record is a
@@ -222,5 +233,38 @@ impl View {
     /// Greater for a newer view.
     pub fn recency(&self) -> (u64, (Ballot, u64)) {
         (self.record.revision, self.edition)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::codec::{decode, encode};
+
+    #[test]
+    fn a_generation_that_lacks_a_role_is_malformed() {
+        let (address, machine) = (Address::new("a:1"), Machine::new("a"));
+        let process = Process { address, machine, boot: BootId(1) };
+        let whole = Generation {
+            sequencer: process.clone(),
+            proxies: vec![process.clone()],
+            resolvers: vec![ResolverSeat { begin: Key::new(), process: process.clone() }],
+            logs: LogSet {
+                generation: GenerationId { ordinal: 1, attempt: 0 },
+                predecessor: None,
+                first: BatchNumber(1),
+                opening: Mark::ORIGIN,
+                teams: vec![std::array::from_fn(|_| process.clone())],
+            },
+        };
+        let decodes_after = |change: fn(&mut Generation)| {
+            let mut generation = whole.clone();
+            change(&mut generation);
+            decode::<Generation>(&encode(&generation)).is_ok()
+        };
+        assert!(decodes_after(|_| {}));
+        assert!(!decodes_after(|generation| generation.proxies.clear()));
+        assert!(!decodes_after(|generation| generation.resolvers.clear()));
+        assert!(!decodes_after(|generation| generation.logs.teams.clear()));
     }
 }
