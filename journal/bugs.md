@@ -322,3 +322,14 @@ In seed 701846, on a branch that is gone, a store had been corrupted, and nobody
 siege cut off two other machines. Then the corruption was found, and some shards had no copy within reach. Nothing was lost or answered wrongly, but the
 siege demands progress, and that was three failures. The storm already counted unnoticed corruption among its two; now the siege does too.
 The lesson for operators is real: nothing scrubs by itself, so run `ledgerline check` regularly.
+## Found by a newcomer's reading
+
+Each was shown by a test first. All but the last are in `sim/src/staged/losses.rs`.
+
+- **A cluster of three stopped for good if a lost machine was erased and came back under its name,** which is what `declare-lost`
+  itself advises. The survivors forgot a declaration only when a generation began, and began none while a coordinator's machine was
+  declared lost. So they appointed the newcomer, took it for lost, and appointed it again, without end. The simulator and the fault
+  harness always give a replacement a new name. What is said of a coordinator is now forgotten with its epoch (`server/src/lost.rs`).
+- **The distributor never heard of a declaration that was made without a controller,** which is the usual case, or just before one
+  changed. It waited out `replace_after`, and with no room for a third copy kept the logs pinned. Controllers now hand the list on in
+  their orders, and a node that is told adds to its own copy of those.

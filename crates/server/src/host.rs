@@ -11,7 +11,7 @@ use ledgerline_protocol::{
 use ledgerline_rpc::Rpc;
 use ledgerline_runtime::{Runtime, Signal};
 
-use crate::{Histogram, Metrics, Settings};
+use crate::{Histogram, Metrics, Settings, lost::Lost};
 
 /// What a node gives to each of its roles.
 pub struct Host {
@@ -25,8 +25,8 @@ pub struct Host {
     pub orders: Signal<Orders>,
     /// The controller that is answering this node's heartbeats, if any is.
     pub controller: Signal<Option<Address>>,
-    /// The machines that an operator has declared lost since this generation began.
-    pub lost: Signal<Vec<Machine>>,
+    /// What an operator has declared about the machines in `view`'s record.
+    pub lost: Signal<Lost>,
     pub starvation: Cell<Starvation>,
     /// Zero except in drills.
     pub storage_lag: Signal<Duration>,
@@ -66,9 +66,12 @@ impl Host {
 
     /// Takes in a view, unless a newer one is known.
     pub fn learn_view(&self, new: View) {
-        if self.view.read(|old| old.as_ref().is_none_or(|old| old.recency() < new.recency())) {
-            self.view.set(Some(Arc::new(new)));
+        match self.view.get() {
+            Some(old) if old.recency() >= new.recency() => return,
+            Some(old) => self.lost.update(|lost| lost.on_record(&old.record, &new.record)),
+            None => self.lost.set(Lost::default()),
         }
+        self.view.set(Some(Arc::new(new)));
     }
 
     /// Takes in a chosen record, keeping the hints that are known.
@@ -77,5 +80,12 @@ impl Host {
             Some(view) => View { record, edition: Default::default(), ..View::clone(&view) },
             None => View::without_hints(record),
         });
+    }
+
+    pub fn declare_lost(&self, machine: &Machine) {
+        tracing::warn!(%machine, "an operator has declared a machine lost");
+        self.lost.update(|lost| lost.declare(machine));
+        // In case there is no controller, and this node is the next.
+        self.orders.update(|orders| orders.lost.insert(machine.clone()));
     }
 }

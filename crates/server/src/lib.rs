@@ -12,6 +12,7 @@ mod distributor;
 pub mod fuzzing;
 mod host;
 mod log;
+mod lost;
 mod metrics;
 #[cfg(test)]
 mod model_check;

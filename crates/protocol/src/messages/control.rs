@@ -1,6 +1,6 @@
 //! Finding the cluster, staying in it, and operating it.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
@@ -37,7 +37,6 @@ pub struct Identity {
 pub struct Learn(pub Arc<Record>);
 
 /// To every node that can be reached: stop waiting for this machine, whose disks are gone.
-/// It holds until the next generation begins.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeclareLost(pub Machine);
 
@@ -107,6 +106,8 @@ pub struct Orders {
     pub patience: Duration,
     /// How many needless recoveries there have been lately, for the next controller to know.
     pub false_alarms: u32,
+    /// As in [`Membership::lost`], and likewise for the next controller.
+    pub lost: BTreeSet<Machine>,
     /// Logs may forget every batch up to here.
     pub trim: BatchNumber,
     pub admission: Admission,

@@ -28,7 +28,7 @@ impl Controller {
     pub fn on_heartbeat(self: &Rc<Self>, heartbeat: Heartbeat, responder: Responder<Heartbeat>) {
         let Heartbeat { edition, hold, .. } = heartbeat;
         let address = heartbeat.info.process.address.clone();
-        self.silent_since_lost.borrow_mut().remove(&heartbeat.info.process.machine);
+        self.lost.borrow_mut().remove(&heartbeat.info.process.machine);
         let beats = self.beats.borrow_mut().entry(address.clone()).or_default().clone();
         let (boot, sent) = (heartbeat.info.process.boot, heartbeat.sent);
         // Its connection has been given up, and the closing must not be taken for a death.
@@ -85,7 +85,8 @@ impl Controller {
         };
         let admission = self.throttle.borrow().admission.clone();
         let false_alarms = self.patience.borrow().false_alarms;
-        Orders { hold, patience, false_alarms, trim: self.trim.get(), admission }
+        let lost = self.lost.borrow().clone();
+        Orders { hold, patience, false_alarms, lost, trim: self.trim.get(), admission }
     }
 
     fn mark_down(&self, address: &Address, how: &str, charge: Charge) {

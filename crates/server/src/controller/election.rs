@@ -108,7 +108,7 @@ pub async fn win(
 /// its promise to itself would depose the controller when it came back.
 async fn has_support(host: &Host) -> bool {
     let Some(known) = host.record() else { return false };
-    let (voters, mut needed) = known.coordinators.quorum(&host.lost.get());
+    let (voters, mut needed) = host.lost.read(|lost| lost.quorum(&known));
     let canvass = host.consult(known.clone(), Question::Canvass);
     let ask = |voter: usize| host.rpc.call(&known.coordinators.members[voter].address, &canvass);
     let mut replies: FuturesUnordered<_> = voters.into_iter().map(ask).collect();

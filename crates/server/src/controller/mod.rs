@@ -79,10 +79,8 @@ pub struct Controller {
     news: Signal<u64>,
     complaint: Cell<Option<Complain>>,
     changes: RefCell<VecDeque<(Configure, Responder<Configure>)>>,
-    /// Every machine that was declared lost during this term.
+    /// Declared lost, and silent ever since: a new machine may take the name of a lost one.
     lost: RefCell<BTreeSet<Machine>>,
-    /// A new machine may take the name of a lost one, and must not be written off with it.
-    silent_since_lost: RefCell<BTreeSet<Machine>>,
     patience: RefCell<Patience>,
     distribution: RefCell<Option<Distribution>>,
     trim: Cell<BatchNumber>,
@@ -137,8 +135,7 @@ impl Controller {
             news: Signal::default(),
             complaint: Cell::default(),
             changes: RefCell::default(),
-            lost: RefCell::default(),
-            silent_since_lost: RefCell::default(),
+            lost: orders.lost.clone().into(),
             patience: Patience::inherit(host.settings.patience, &orders, now).into(),
             distribution: RefCell::default(),
             trim: Cell::new(orders.trim),
@@ -187,9 +184,10 @@ impl Controller {
         let trim = distribution.as_ref().map(|distribution| distribution.trim);
         self.trim.set(self.trim.get().max(trim.unwrap_or_default()));
         if self.view.read(|view| view.distributor.as_ref().is_some_and(|it| it.boot == from)) {
+            distribution.iter().for_each(|distribution| self.forget_replaced(distribution));
             self.distribution.replace(distribution);
         }
-        let lost = self.silent_since_lost.borrow().iter().cloned().collect();
+        let lost = self.lost.borrow().iter().cloned().collect();
         Membership {
             nodes: self.nodes(),
             listening_for: self.host.runtime.now() - self.elected,
@@ -198,7 +196,21 @@ impl Controller {
     }
 
     pub fn on_declared_lost(&self, machine: Machine) {
-        self.silent_since_lost.borrow_mut().insert(machine);
+        self.lost.borrow_mut().insert(machine);
+    }
+
+    fn is_lost(&self, machine: &Machine) -> bool {
+        self.lost.borrow().contains(machine)
+            || self.host.lost.read(|lost| lost.coordinators.contains(machine))
+    }
+
+    /// Forgets the lost machines that nothing waits for any more.
+    fn forget_replaced(&self, distribution: &Distribution) {
+        let record = self.record();
+        self.lost.borrow_mut().retain(|machine| {
+            distribution.servers_in_use.iter().any(|server| server.machine == *machine)
+                || record.coordinators.members.iter().any(|member| member.machine == *machine)
+        });
     }
 
     fn record(&self) -> Arc<Record> {
@@ -248,7 +260,7 @@ impl Controller {
             let record = self.record();
             let change = || self.changes.borrow_mut().pop_front();
             // Survivors start no generation: its record would be on too few disks.
-            let depleted = self.host.lost.read(|lost| record.coordinators.are_depleted(lost));
+            let depleted = self.host.lost.read(|lost| lost.depletes(&record));
             if depleted && self.with_better_coordinators(&record).is_none() {
                 self.waiting_for.replace(Some("three machines to be coordinators".into()));
                 self.await_news(&mut seen).await;
@@ -334,7 +346,6 @@ impl Controller {
                 return why.into();
             }
             self.adapt_patience(&view.record);
-            self.lost.borrow_mut().extend(self.host.lost.get());
             let (hinted, throttle) = self.roster.read(|roster| {
                 let throttle = admission::assess(
                     roster,
@@ -366,7 +377,7 @@ impl Controller {
         } else if members().any(outbid) {
             Some("a coordinator has promised a higher ballot")
         } else if members().count() + unheard.count()
-            < self.host.lost.read(|lost| coordinators.quorum(lost).1)
+            < self.host.lost.read(|lost| lost.quorum(record).1)
         {
             Some("it has lost touch with most coordinators")
         } else {

@@ -65,7 +65,7 @@ impl Quorum<'_> {
             let reply = self.host.rpc.call(&members[member].address, &consult);
             reply.map(move |reply| (member, round, reply)).boxed_local()
         };
-        let (voters, needed) = known.coordinators.quorum(&self.host.lost.get());
+        let (voters, needed) = self.host.lost.read(|lost| lost.quorum(known));
         let mut replies: FuturesUnordered<_> =
             voters.into_iter().map(|member| ask(member, &question, None)).collect();
         let mut tally = Tally::new(self.ballot, &known.coordinators, needed);

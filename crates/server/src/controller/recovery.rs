@@ -52,7 +52,7 @@ impl Controller {
         self.waiting_for.replace(Some(format!("a recovery, because {reason}")));
         let start = self.host.runtime.now();
         let depleted = async {
-            self.host.lost.wait_until(|lost| record.coordinators.are_depleted(lost)).await;
+            self.host.lost.wait_until(|lost| lost.depletes(&record)).await;
             None
         };
         // Nothing waits between this and the swap's choice of voters.
@@ -196,7 +196,7 @@ impl Controller {
             }
         };
         let declared_lost = async {
-            self.host.lost.wait_until(|lost| lost.contains(&log.machine)).await;
+            self.host.lost.wait_until(|lost| lost.logs.contains(&log.machine)).await;
             // If the operator was wrong and it answers, its word is better than none.
             self.host.runtime.sleep(self.patience()).await;
             probe("controller: did without a lost log");

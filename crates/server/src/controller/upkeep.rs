@@ -177,7 +177,7 @@ impl Controller {
                     .map_or(Err(self.elected), |m| m.down_since.map_or(Ok(m), Err))
                 {
                     Ok(member) => consider(member),
-                    Err(_) if self.lost.borrow().contains(machine) => {}
+                    Err(_) if self.is_lost(machine) => {}
                     Err(since) if now - since >= replace_after => {}
                     // It may be back in a moment, and a new set must start with every member up.
                     Err(_) => return None,
@@ -190,7 +190,7 @@ impl Controller {
             (is_urgent || now - roster.last_change >= SETTLE).then_some(members)
         })?;
         let same = members.iter().map(|member| &member.address).eq(old.addresses());
-        let depleted = self.host.lost.read(|lost| old.are_depleted(lost));
+        let depleted = self.host.lost.read(|lost| lost.depletes(record));
         ((depleted || !same) && members.len() >= COPIES).then(|| {
             let coordinators = Coordinators { epoch: old.epoch + 1, members };
             Record { coordinators, ..record.clone() }

@@ -85,10 +85,7 @@ impl Coordinator {
             return Some(Consulted::Superseded(record));
         }
         // Were the lost to come back and catch up, they would be a majority beside the survivors.
-        if self
-            .host
-            .lost
-            .read(|lost| lost.contains(&asker) && record.coordinators.are_depleted(lost))
+        if self.host.lost.read(|lost| lost.coordinators.contains(&asker) && lost.depletes(&record))
         {
             return None;
         }
@@ -145,7 +142,7 @@ impl Coordinator {
     /// Asks the other members once.
     async fn catch_up(&self, record: &Arc<Record>) {
         let inspect = self.host.consult(record.clone(), Question::Inspect);
-        let lost = self.host.lost.get();
+        let lost = self.host.lost.get().coordinators;
         let others = record.coordinators.members.iter();
         let mut silent: Vec<_> = others.filter(|m| m.address != *self.host.address()).collect();
         let mut replies: FuturesUnordered<_> = (silent.iter().copied())

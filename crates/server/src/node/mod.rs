@@ -211,6 +211,7 @@ fn new_host(rpc: Rpc, info: NodeInfo, settings: Settings, storage_lag: Signal<Du
         hold: Duration::ZERO,
         patience: settings.patience,
         false_alarms: 0,
+        lost: Default::default(),
         trim: BatchNumber(0),
         admission: Admission::default(),
     };

@@ -38,7 +38,6 @@ impl Node {
             });
             let pipeline = Rc::new(self.start_roles(&generation.await));
             self.pipeline.set(pipeline);
-            self.host.lost.set(Vec::new());
         }
     }
 

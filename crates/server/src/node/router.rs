@@ -154,11 +154,8 @@ impl Node {
                 });
             }),
             DeclareLost::TAG => incoming.call().map(|(DeclareLost(machine), reply)| {
-                self.controller.get().inspect(|it| it.on_declared_lost(machine.clone()));
-                if !host.lost.read(|lost| lost.contains(&machine)) {
-                    tracing::warn!(%machine, "an operator has declared a machine lost");
-                    host.lost.update(|lost| lost.push(machine));
-                }
+                host.declare_lost(&machine);
+                self.controller.get().inspect(|controller| controller.on_declared_lost(machine));
                 reply.send(&());
             }),
             _ => None,

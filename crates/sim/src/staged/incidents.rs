@@ -17,11 +17,14 @@ use crate::{
     world::{DiskImage, DiskTrouble, Link},
 };
 
-const SECOND: Duration = Duration::from_secs(1);
+pub(super) const SECOND: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(60);
 
 /// Plays `incident` on a cluster that has settled.
-fn stage(scenario: Scenario, incident: impl AsyncFnOnce(&Rc<Cluster>, &Story) + 'static) {
+pub(super) fn stage(
+    scenario: Scenario,
+    incident: impl AsyncFnOnce(&Rc<Cluster>, &Story) + 'static,
+) {
     let report = run(1, scenario, async |cluster, history| {
         let story = Story::found(cluster.clone(), history).await?;
         story.heal().await?;

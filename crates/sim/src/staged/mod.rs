@@ -4,13 +4,15 @@
 //! - `dead_owner`: a storage server dies, and no other can take its place.
 //! - `famine`: machines are starved of processor time for minutes.
 //! - `scale`: a cluster of up to a thousand nodes forms, works and loses a log.
-//! - `incidents`: many short ones, as tests.
+//! - `incidents` and `losses`: many short ones, as tests.
 
 mod bad_blocks;
 mod dead_owner;
 mod famine;
 #[cfg(test)]
 mod incidents;
+#[cfg(test)]
+mod losses;
 mod scale;
 
 pub use bad_blocks::run_with_bad_blocks;

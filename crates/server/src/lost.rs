@@ -1,0 +1,51 @@
+//! What becomes of an operator's word that a machine is gone for good.
+//!
+//! It is given when no record can be chosen, so it cannot be kept in one. Instead every node in
+//! reach is told, and remembers it until what was waiting for the machine has moved on. No longer,
+//! because the machine may be erased and join again under the same name.
+//!
+//! | who stops waiting | kept in | until |
+//! |---|---|---|
+//! | coordinators, and whoever counts their votes | [`Lost::coordinators`] | the next epoch or generation |
+//! | a recovery, for a log | [`Lost::logs`] | the next generation |
+//! | the distributor | `Orders::lost` | the machine is heard from, or nothing names it |
+//!
+//! To forget too soon, as a node does that restarts, is always safe: status names the machine
+//! again.
+
+use ledgerline_protocol::{Machine, Record};
+
+#[derive(Clone, Default)]
+pub struct Lost {
+    pub coordinators: Vec<Machine>,
+    pub logs: Vec<Machine>,
+}
+
+impl Lost {
+    pub fn declare(&mut self, machine: &Machine) {
+        for machines in [&mut self.coordinators, &mut self.logs] {
+            if !machines.contains(machine) {
+                machines.push(machine.clone());
+            }
+        }
+    }
+
+    /// Forgets what was said of the coordinators and logs that `new` replaces.
+    pub fn on_record(&mut self, old: &Record, new: &Record) {
+        if new.ordinal() > old.ordinal() {
+            *self = Self::default();
+        } else if new.coordinators.epoch > old.coordinators.epoch {
+            self.coordinators.clear();
+        }
+    }
+
+    /// As [`Coordinators::quorum`](ledgerline_protocol::Coordinators::quorum).
+    pub fn quorum(&self, record: &Record) -> (Vec<usize>, usize) {
+        record.coordinators.quorum(&self.coordinators)
+    }
+
+    /// Whether the record's coordinators are too few without the lost ones.
+    pub fn depletes(&self, record: &Record) -> bool {
+        record.coordinators.are_depleted(&self.coordinators)
+    }
+}
