@@ -333,3 +333,6 @@ Each was shown by a test first. All but the last are in `sim/src/staged/losses.r
 - **The distributor never heard of a declaration that was made without a controller,** which is the usual case, or just before one
   changed. It waited out `replace_after`, and with no room for a third copy kept the logs pinned. Controllers now hand the list on in
   their orders, and a node that is told adds to its own copy of those.
+- **A coordinator whose disk had failed or hung was never replaced,** since its node was up. With a hung one, status even counted its
+  vote. After a third such disk, however much later and however large the cluster, no record could be chosen again. One that has
+  been unable to vote for `replace_after` now makes way, if there is a node to make way for (`controller/succession.rs`).

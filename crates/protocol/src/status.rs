@@ -55,7 +55,7 @@ pub struct NodeReport {
     pub disk_error: Option<String>,
     /// Its log is still reading the disk, and would keep a recovery waiting.
     pub is_loading: bool,
-    /// How long its log has been waiting for the write that is under way.
+    /// How long its log or its coordinator has been waiting for a write that is under way.
     pub write_wait: Duration,
     /// If the node is a coordinator that may vote: in which epoch, and what it has promised.
     pub voting: Option<(u64, crate::Ballot)>,

@@ -6,9 +6,9 @@
 //!
 //! Once it has won an [`election`], it keeps a [`roster`] from the nodes' heartbeats
 //! ([`attendance`]). [`upkeep`] decides when the record must change, [`shape`] and [`placement`]
-//! what the next generation is to be, and [`recovery`] brings that about. [`patience`] says when
-//! silence is a failure, and a node that has failed stays on [`probation`] until it passes a
-//! [`trial`].
+//! what the next generation is to be, and [`recovery`] brings that about. [`succession`] replaces
+//! coordinators. [`patience`] says when silence is a failure, and a node that has failed stays on
+//! [`probation`] until it passes a [`trial`].
 
 mod admission;
 mod attendance;
@@ -22,6 +22,7 @@ mod recovery;
 mod roster;
 mod shape;
 mod status;
+mod succession;
 pub mod tally;
 #[cfg(test)]
 mod tests;

@@ -15,6 +15,8 @@ use ledgerline_runtime::Instant;
 
 use super::probation::{Charge, Probations};
 
+/// A cluster that is starting or growing is left to settle before its roles are tidied.
+const SETTLE: Duration = Duration::from_secs(1);
 const LOAD_PERIOD: Duration = Duration::from_secs(30);
 /// A node's recent load is averaged over about this long, so a pause in commits hardly shows in it.
 const LOAD_RECENT: Duration = Duration::from_secs(3);
@@ -26,7 +28,7 @@ pub struct Roster {
     absent: BTreeSet<Address>,
     pub probations: Probations,
     /// When a node last came or went.
-    pub last_change: Instant,
+    last_change: Instant,
     /// A log with less than this free stops all but clears and system transactions.
     pub disk_reserve_bytes: u64,
 }
@@ -39,6 +41,8 @@ pub struct Member {
     /// The longest that its last heartbeat was held.
     hold: Duration,
     pub down_since: Option<Instant>,
+    /// Since when it has reported a disk error, and no vote as a coordinator.
+    pub disabled_since: Option<Instant>,
     pub load: LoadAverage,
     /// How busy it has been in the last few seconds, whatever the generation.
     pub recent_load: f32,
@@ -118,8 +122,20 @@ impl Roster {
             let weight = (now - old.heard).div_duration_f32(LOAD_RECENT).min(1.0);
             old.recent_load + (report.busy - old.recent_load) * weight
         });
-        let new =
-            Member { info, report, leaving, heard: now, hold, down_since: None, load, recent_load };
+        let is_disabled = report.disk_error.is_some() && report.voting.is_none();
+        let disabled_since =
+            is_disabled.then(|| old.and_then(|old| old.disabled_since).unwrap_or(now));
+        let new = Member {
+            info,
+            report,
+            leaving,
+            heard: now,
+            hold,
+            down_since: None,
+            disabled_since,
+            load,
+            recent_load,
+        };
         if new.is_starved() {
             self.probations.charge(&address, Charge::Starved, now);
         }
@@ -144,6 +160,10 @@ impl Roster {
             None => _ = self.absent.insert(address.clone()),
         }
         self.last_change = now;
+    }
+
+    pub fn has_settled(&self, now: Instant) -> bool {
+        now - self.last_change >= SETTLE
     }
 
     pub fn get(&self, address: &Address) -> Option<&Member> {

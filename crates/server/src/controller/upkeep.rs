@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use ledgerline_protocol::{
-    Address, Configuration, Coordinators, Generation, Process, Record,
+    Address, Configuration, Generation, Process, Record,
     limits::COPIES,
     messages::control::{Complain, Configure, Harm},
     status::NodeClass,
@@ -17,8 +17,6 @@ use super::{
     roster::{Health, Member, Roster},
 };
 
-/// A cluster that is starting or growing is left to settle before its roles are tidied.
-const SETTLE: Duration = Duration::from_secs(1);
 const ROLES_MAX: u32 = 256;
 /// Resolvers' ranges are cut anew when the busiest has this much work, and nearly all there is
 /// or twice its share.
@@ -116,9 +114,7 @@ impl Controller {
             } else if before.iter().any(is_starved) && after.iter().all(|p| roster.is_thriving(p)) {
                 probe("controller: moving roles off a starved node");
                 Some("a node with a role is starved of processor time")
-            } else if now - roster.last_change < SETTLE
-                || is_risky && new.full_logs >= old.full_logs
-            {
+            } else if !roster.has_settled(now) || is_risky && new.full_logs >= old.full_logs {
                 None
             } else if new < old {
                 Some("the roles can be placed better")
@@ -154,47 +150,6 @@ impl Controller {
         let successors = record.log_sets().skip(1);
         let spent = successors.take_while(|next| next.first.previous() <= self.trim.get()).count();
         (spent > 0).then(|| Record { retired: record.retired[spent..].to_vec(), ..record.clone() })
-    }
-
-    /// Replaces coordinators that are lost or excluded, and adds more while there are too few.
-    pub(super) fn with_better_coordinators(&self, record: &Record) -> Option<Record> {
-        let (old, now) = (&record.coordinators, self.host.runtime.now());
-        let replace_after = self.host.settings.replace_after;
-        let members = self.roster.read(|roster| {
-            let mut members: Vec<Process> = Vec::new();
-            let mut consider = |member: &Member| {
-                let machine = &member.process().machine;
-                if !record.configuration.excluded.contains(machine)
-                    && members.iter().all(|other| other.machine != *machine)
-                    && members.len() < Coordinators::WANTED
-                {
-                    members.push(member.process().clone());
-                }
-            };
-            for Process { address, machine, .. } in &old.members {
-                match roster
-                    .get(address)
-                    .map_or(Err(self.elected), |m| m.down_since.map_or(Ok(m), Err))
-                {
-                    Ok(member) => consider(member),
-                    Err(_) if self.is_lost(machine) => {}
-                    Err(since) if now - since >= replace_after => {}
-                    // It may be back in a moment, and a new set must start with every member up.
-                    Err(_) => return None,
-                }
-            }
-            let fit = |m: &&Member| !m.leaving && m.report.disk_error.is_none();
-            roster.up().filter(fit).for_each(consider);
-            // Three cannot spare one, so they do not wait to become more.
-            let is_urgent = old.members.len() == COPIES && members.len() > COPIES;
-            (is_urgent || now - roster.last_change >= SETTLE).then_some(members)
-        })?;
-        let same = members.iter().map(|member| &member.address).eq(old.addresses());
-        let depleted = self.host.lost.read(|lost| lost.depletes(record));
-        ((depleted || !same) && members.len() >= COPIES).then(|| {
-            let coordinators = Coordinators { epoch: old.epoch + 1, members };
-            Record { coordinators, ..record.clone() }
-        })
     }
 }
 

@@ -3,13 +3,7 @@
 
 pub mod acceptor;
 
-use std::{
-    cell::{Cell, RefCell},
-    io,
-    rc::Rc,
-    sync::Arc,
-    time::Duration,
-};
+use std::{cell::RefCell, io, rc::Rc, sync::Arc, time::Duration};
 
 use acceptor::{Acceptor, Register};
 use futures::{StreamExt, lock::Mutex, stream::FuturesUnordered};
@@ -20,7 +14,7 @@ use ledgerline_protocol::{
 use ledgerline_rpc::Responder;
 use ledgerline_runtime::{Disk, Tasks, probe};
 
-use crate::{host::Host, twin_file::TwinFile};
+use crate::{disk_health::DiskHealth, host::Host, twin_file::TwinFile};
 
 /// How long a candidate's question waits for this node to notice that the controller is gone.
 const LOYALTY_WAIT: Duration = Duration::from_millis(150);
@@ -35,7 +29,7 @@ pub struct Coordinator {
     acceptor: RefCell<Option<Acceptor>>,
     /// The file, and the register that it holds.
     saved: Mutex<(TwinFile<Register>, Option<Register>)>,
-    failing_to_save: Cell<bool>,
+    pub disk_health: DiskHealth,
 }
 
 impl Coordinator {
@@ -46,11 +40,11 @@ impl Coordinator {
             Acceptor::restarted(register, host.info.process.boot)
         });
         let this = Rc::new(Self {
+            disk_health: DiskHealth::new(host.runtime.clone(), "coordinator"),
             host,
             tasks: tasks.clone(),
             acceptor: RefCell::new(acceptor),
             saved: Mutex::new((file, register)),
-            failing_to_save: Cell::new(false),
         });
         tasks.spawn(this.clone().stay_caught_up());
         Ok(this)
@@ -59,7 +53,8 @@ impl Coordinator {
     /// The epoch in which this node may vote, and its promise there.
     pub fn voting(&self) -> Option<(u64, Ballot)> {
         let acceptor = self.acceptor.borrow();
-        let acceptor = acceptor.as_ref().filter(|a| a.caught_up && !self.failing_to_save.get())?;
+        let acceptor =
+            acceptor.as_ref().filter(|a| a.caught_up && self.disk_health.error().is_none())?;
         Some((acceptor.coordinators().epoch, acceptor.register.promised))
     }
 
@@ -115,13 +110,7 @@ impl Coordinator {
         let Some(register) = register.filter(|register| saved.as_ref() != Some(register)) else {
             return true;
         };
-        let result = file.save(&register).await;
-        match &result {
-            Ok(()) => *saved = Some(register),
-            Err(error) => tracing::error!(%error, "cannot write the coordinator's register"),
-        }
-        self.failing_to_save.set(result.is_err());
-        result.is_ok()
+        self.disk_health.watch(file.save(&register)).await.map(|()| *saved = Some(register)).is_ok()
     }
 
     async fn stay_caught_up(self: Rc<Self>) {

@@ -26,7 +26,6 @@ mod store;
 use std::{
     cell::{Cell, RefCell},
     collections::BTreeMap,
-    pin::pin,
     rc::Rc,
     sync::Arc,
     time::Duration,
@@ -44,7 +43,7 @@ use ledgerline_protocol::{
     },
 };
 use ledgerline_rpc::{Incoming, Responder};
-use ledgerline_runtime::{Disk, Instant, Signal, Tasks, probe, race};
+use ledgerline_runtime::{Disk, Signal, Tasks, probe, race};
 
 use self::{
     batch_cache::BatchCache,
@@ -53,11 +52,10 @@ use self::{
     segment::{Frame, Location, Segment},
     store::{Store, Wanted},
 };
-use crate::host::Host;
+use crate::{disk_health::DiskHealth, host::Host};
 
 /// How often the log trims, and tries again a disk that has failed.
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(500);
-const HUNG_AFTER: Duration = Duration::from_secs(15);
 const REFOLLOW_DELAY: Duration = Duration::from_millis(50);
 
 pub struct Log {
@@ -71,8 +69,7 @@ pub struct Log {
     unwritten: Signal<Vec<(Frame, Waiter)>>,
     cache: RefCell<BatchCache>,
     trim: Cell<BatchNumber>,
-    disk_error: RefCell<Option<String>>,
-    writing_since: Cell<Option<Instant>>,
+    pub disk_health: DiskHealth,
 }
 
 enum Waiter {
@@ -94,6 +91,7 @@ impl Waiter {
 impl Log {
     pub fn start(host: Rc<Host>, tasks: Tasks, disk: Arc<dyn Disk>) -> Rc<Self> {
         let this = Rc::new(Self {
+            disk_health: DiskHealth::new(host.runtime.clone(), "log"),
             host,
             tasks: tasks.clone(),
             disk,
@@ -102,21 +100,10 @@ impl Log {
             unwritten: Signal::default(),
             cache: RefCell::default(),
             trim: Cell::default(),
-            disk_error: RefCell::default(),
-            writing_since: Cell::default(),
         });
         tasks.spawn(this.clone().write());
         tasks.spawn(this.clone().follow_watermarks());
         this
-    }
-
-    /// Why this node should not be made a log now.
-    pub fn disk_error(&self) -> Option<String> {
-        self.disk_error.borrow().clone()
-    }
-
-    pub fn write_wait(&self) -> Duration {
-        self.writing_since.get().map(|since| self.host.runtime.now() - since).unwrap_or_default()
     }
 
     pub fn is_loading(&self) -> bool {
@@ -231,7 +218,7 @@ impl Log {
             let wanted = self.unwritten.wait_until(|unwritten| !unwritten.is_empty());
             _ = runtime.timeout(UPKEEP_INTERVAL, wanted).await;
             let unwritten = self.unwritten.update(std::mem::take);
-            if !unwritten.is_empty() || self.disk_error().is_some() {
+            if !unwritten.is_empty() || self.disk_health.error().is_some() {
                 self.flush(&mut store, unwritten).await;
             }
             if runtime.now() - last_upkeep >= UPKEEP_INTERVAL {
@@ -259,7 +246,7 @@ impl Log {
             };
             let disk = self.disk.clone();
             let opened = Store::open(runtime.clone(), disk, settings, visit).await;
-            self.set_disk_error(opened.as_ref().err());
+            self.disk_health.note(opened.as_ref().err());
             if let Ok(store) = opened {
                 self.holdings.replace(holdings);
                 self.loaded.set(true);
@@ -271,11 +258,8 @@ impl Log {
 
     async fn flush(&self, store: &mut Store, unwritten: Vec<(Frame, Waiter)>) {
         let (frames, waiters): (Vec<_>, Vec<_>) = unwritten.into_iter().unzip();
-        let write = self.reporting_a_hang(store.append(&frames));
-        self.writing_since.set(Some(self.host.runtime.now()));
+        let write = self.disk_health.watch(store.append(&frames));
         let written = self.host.timed(&self.host.metrics.stages.log_sync, write).await;
-        self.writing_since.set(None);
-        self.set_disk_error(written.as_ref().err());
         let reply = written.as_ref().map(drop).map_err(|error| LogError::Disk(error.to_string()));
         for (frame, location) in frames.iter().zip(written.unwrap_or_default()) {
             if let (Some(holding), Some(batch)) =
@@ -285,28 +269,6 @@ impl Log {
             }
         }
         waiters.into_iter().for_each(|waiter| waiter.answer(&reply));
-    }
-
-    /// A disk that hangs never gives an error, but the operator must hear of it.
-    async fn reporting_a_hang<T>(&self, write: impl Future<Output = T>) -> T {
-        let mut write = pin!(write);
-        if let Ok(written) = self.host.runtime.patiently(HUNG_AFTER, &mut write).await {
-            return written;
-        }
-        probe("log: its disk hung");
-        self.set_disk_error(Some(&std::io::Error::other("a write has hung")));
-        write.await
-    }
-
-    fn set_disk_error(&self, error: Option<&std::io::Error>) {
-        match (self.disk_error.replace(error.map(ToString::to_string)), error) {
-            (None, Some(error)) => tracing::error!(%error, "the log cannot use its disk"),
-            (Some(_), None) => {
-                probe("log: its disk healed");
-                tracing::info!("the log's disk works again");
-            }
-            _ => {}
-        }
     }
 
     fn trim(&self, store: &mut Store) {

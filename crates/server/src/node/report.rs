@@ -35,14 +35,15 @@ impl Node {
         });
         let sequenced = pipeline.sequencer.as_ref().map(|sequencer| sequencer.watermark());
         let applied = storage.as_ref().map(|storage| storage.applied);
+        let (log, coordinator) = (&self.log.disk_health, &self.coordinator.disk_health);
         NodeReport {
             cpu: self.host.runtime.usage().cpu,
             busy: self.busy(),
             starvation: self.host.starvation.get(),
             disk_free_bytes: self.disk.free_bytes(),
-            disk_error: self.log.disk_error().or_else(|| self.storage.disk_error()),
+            disk_error: log.error().or(self.storage.disk_error()).or(coordinator.error()),
             is_loading: self.log.is_loading(),
-            write_wait: self.log.write_wait(),
+            write_wait: log.write_wait().max(coordinator.write_wait()),
             voting: self.coordinator.voting(),
             watermark: self.log.watermark().max(sequenced.max(applied).unwrap_or_default()),
             commit_wait: pipeline

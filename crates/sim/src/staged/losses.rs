@@ -62,3 +62,23 @@ fn a_declaration_reaches_the_distributor_even_if_there_was_no_controller() {
         story.heal().await.unwrap();
     });
 }
+
+#[test]
+fn coordinators_whose_disks_fail_one_after_another_are_replaced() {
+    for trouble in [DiskTrouble::Failing(1.0), DiskTrouble::Slow(HOUR)] {
+        let report = run(1, Scenario::calm(8), async move |cluster, history| {
+            let story = Story::found(cluster.clone(), history).await?;
+            story.heal().await?;
+            for (member, proxies) in record(&story).coordinators.members.iter().zip(1..=3) {
+                let node = &cluster.machine_at(&member.address).unwrap().nodes[0];
+                node.drive.borrow().set_trouble(Some(trouble));
+                if !story.operator.configure(Configure::Proxies(Some(proxies))).await {
+                    return Err("the record can no longer be changed".into());
+                }
+                cluster.sleep(60 * SECOND).await;
+            }
+            story.within(SECOND, "commit", story.commit()).await
+        });
+        assert_eq!(report.violation, None, "{trouble:?}");
+    }
+}
