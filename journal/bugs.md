@@ -336,3 +336,4 @@ Each was shown by a test first. All but the last are in `sim/src/staged/losses.r
 - **A coordinator whose disk had failed or hung was never replaced,** since its node was up. With a hung one, status even counted its
   vote. After a third such disk, however much later and however large the cluster, no record could be chosen again. One that has
   been unable to vote for `replace_after` now makes way, if there is a node to make way for (`controller/succession.rs`).
+- **A seed with a failed disk leaked a task every two seconds:** each reminder of the record waited for ever to be saved. It now gives up.

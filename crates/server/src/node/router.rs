@@ -1,7 +1,7 @@
 //! Takes each request to the role that answers it. If the node has no such role, the request is
 //! dropped, which its caller sees at once.
 
-use std::{rc::Rc, sync::Arc};
+use std::{rc::Rc, sync::Arc, time::Duration};
 
 use ledgerline_protocol::{
     View,
@@ -21,6 +21,9 @@ use ledgerline_rpc::{Feed, Incoming, Responder};
 
 use super::{Node, pipeline::Pipeline, relay::Relayable};
 use crate::proxy::Proxy;
+
+/// A seed is told the record every few seconds, and its disk may never take it.
+const REMEMBER_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Node {
     pub(super) fn route(self: &Rc<Self>, incoming: Incoming) -> Option<()> {
@@ -146,12 +149,9 @@ impl Node {
                 reply.send(&Identity { info: host.info.clone(), record: host.record() })
             }),
             Learn::TAG => incoming.call().map(|(Learn(record), reply)| {
-                let (revision, remembered) = (record.revision, self.remembered.clone());
+                let revision = record.revision;
                 host.learn(record);
-                self.tasks.spawn(async move {
-                    remembered.wait_until(|saved| *saved >= Some(revision)).await;
-                    reply.send(&());
-                });
+                self.tasks.spawn(this.reply_once_remembered(revision, reply));
             }),
             DeclareLost::TAG => incoming.call().map(|(DeclareLost(machine), reply)| {
                 host.declare_lost(&machine);
@@ -159,6 +159,13 @@ impl Node {
                 reply.send(&());
             }),
             _ => None,
+        }
+    }
+
+    async fn reply_once_remembered(self: Rc<Self>, revision: u64, reply: Responder<Learn>) {
+        let remembered = self.remembered.wait_until(|saved| *saved >= Some(revision));
+        if self.host.runtime.timeout(REMEMBER_TIMEOUT, remembered).await.is_ok() {
+            reply.send(&());
         }
     }
 

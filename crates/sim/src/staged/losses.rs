@@ -82,3 +82,16 @@ fn coordinators_whose_disks_fail_one_after_another_are_replaced() {
         assert_eq!(report.violation, None, "{trouble:?}");
     }
 }
+
+/// The controller tells each seed the record every few seconds, for ever.
+#[test]
+fn a_node_that_cannot_save_a_record_does_not_keep_those_who_tell_it_waiting() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        let node = &cluster.nodes()[0];
+        node.drive.borrow().set_trouble(Some(DiskTrouble::Failing(1.0)));
+        assert!(story.operator.configure(Configure::Proxies(Some(1))).await);
+        cluster.sleep(SECOND).await;
+        let told = story.operator.database.rpc().call(&node.address, &Learn(record(story)));
+        assert!(told.await.is_err());
+    });
+}
