@@ -337,3 +337,6 @@ Each was shown by a test first. All but the last are in `sim/src/staged/losses.r
   vote. After a third such disk, however much later and however large the cluster, no record could be chosen again. One that has
   been unable to vote for `replace_after` now makes way, if there is a node to make way for (`controller/succession.rs`).
 - **A seed with a failed disk leaked a task every two seconds:** each reminder of the record waited for ever to be saved. It now gives up.
+- **Status did not name the logs that a recovery waited for if none of them answered,** since it was brought up to date only by an answer.
+- **A record whose generation had no proxy, resolver or log team was decoded, saved and passed on,** and its readers index those lists. Only
+  a node or an operator can send one. It is now malformed.

@@ -153,37 +153,40 @@ impl Controller {
 
     /// Seals every log that can be reached, until each team has a witness.
     async fn seal(&self, logs: &LogSet) -> Result<Ending, Setback> {
-        let seats = logs.teams.iter().enumerate().flat_map(|(team, members)| {
-            members.iter().enumerate().map(move |(member, log)| (team, member, log))
-        });
-        let mut answers: FuturesUnordered<_> = seats
-            .map(|(team, member, log)| async move {
-                (
-                    team,
-                    member,
-                    self.testimony(log, &Seal { generation: logs.generation, team }).await,
-                )
-            })
-            .collect();
-        let mut teams = vec![Testimonies::default(); logs.teams.len()];
         let waited_for = self.waiting_for.borrow().clone();
-        while let Some((team, member, testimony)) = answers.next().await {
+        let ending = self.hear_witnesses(logs).await;
+        self.waiting_for.replace(waited_for);
+        ending.ok_or_else(|| {
+            Setback::Waiting(
+                "a log's disk: all three logs of a team have come back without their data, which \
+                 is more than the cluster can survive. Put one of those disks back"
+                    .into(),
+            )
+        })
+    }
+
+    /// `None` if all have answered, and some team still has no witness.
+    async fn hear_witnesses(&self, logs: &LogSet) -> Option<Ending> {
+        let ask = async |(team, member): (usize, usize)| {
+            let seal = Seal { generation: logs.generation, team };
+            (team, member, self.testimony(&logs.teams[team][member], &seal).await)
+        };
+        let seats =
+            (0..logs.teams.len()).flat_map(|team| (0..COPIES).map(move |member| (team, member)));
+        let mut answers: FuturesUnordered<_> = seats.map(ask).collect();
+        let mut teams = vec![Testimonies::default(); logs.teams.len()];
+        loop {
+            self.waiting_for.replace(Some(describe_silent(logs, &teams)));
+            let (team, member, testimony) = answers.next().await?;
             teams[team][member] = Some(testimony);
             if let Some(ending) = ending::decide(logs, &teams) {
                 let unbroken = |t: &Testimony| t.memory == Memory::Unbroken;
                 if teams.iter().any(|team| !team.iter().flatten().any(unbroken)) {
                     probe("controller: three restarted logs were a witness");
                 }
-                self.waiting_for.replace(waited_for);
-                return Ok(ending);
+                return Some(ending);
             }
-            self.waiting_for.replace(Some(describe_silent(logs, &teams)));
         }
-        Err(Setback::Waiting(
-            "a log's disk: all three logs of a team have come back without their data, which is \
-             more than the cluster can survive. Put one of those disks back"
-                .into(),
-        ))
     }
 
     async fn testimony(&self, log: &Process, seal: &Seal) -> Testimony {

@@ -6,6 +6,7 @@ use ledgerline_client::admin;
 use ledgerline_protocol::{
     Record,
     messages::control::{Configure, Learn},
+    status::NodeClass,
 };
 
 use super::incidents::{SECOND, stage};
@@ -93,5 +94,19 @@ fn a_node_that_cannot_save_a_record_does_not_keep_those_who_tell_it_waiting() {
         cluster.sleep(SECOND).await;
         let told = story.operator.database.rpc().call(&node.address, &Learn(record(story)));
         assert!(told.await.is_err());
+    });
+}
+
+#[test]
+fn status_names_the_logs_even_if_none_answers() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        let logs = [(); 3].map(|()| cluster.add_machine(&[NodeClass::Pipeline]));
+        cluster.sleep(5 * SECOND).await;
+        logs.iter().for_each(|machine| cluster.cut_power(machine));
+        cluster.sleep(10 * SECOND).await;
+        let said = story.operator.with_status(|status| status.waiting_for.clone());
+        let said = said.flatten().unwrap();
+        let is_named = |log: &Rc<Machine>| said.contains(&format!("(machine {})", log.name));
+        assert!(logs.iter().all(is_named), "{said}");
     });
 }
