@@ -128,9 +128,7 @@ async fn known_nodes(rpc: &Rpc, cluster: &ClusterFile) -> BTreeSet<Address> {
     let mut nodes: BTreeSet<Address> = cluster.seeds.iter().cloned().collect();
     let (view, status) = futures::join!(newest_view(rpc, cluster), status(rpc, cluster));
     if let Ok(View { record, controller, .. }) = view {
-        let pipeline = record.generation.iter().flat_map(|generation| generation.processes());
-        let processes = pipeline.chain(&record.coordinators.members);
-        nodes.extend(processes.map(|process| process.address.clone()).chain(controller));
+        nodes.extend(record.processes().map(|process| process.address.clone()).chain(controller));
     }
     nodes.extend(status.into_iter().flat_map(|s| s.nodes).map(|node| node.info.process.address));
     nodes

@@ -57,6 +57,16 @@ impl Record {
         successor.map(|logs| logs.opening)
     }
 
+    /// Every process with a role in the current generation, once for each role.
+    pub fn pipeline(&self) -> impl Iterator<Item = &Process> {
+        self.generation.iter().flat_map(Generation::processes)
+    }
+
+    /// The pipeline, and then the coordinators.
+    pub fn processes(&self) -> impl Iterator<Item = &Process> {
+        self.pipeline().chain(&self.coordinators.members)
+    }
+
     /// Of the coordinators and of the logs, past or present, on `machine`.
     pub fn addresses_on(&self, machine: &Machine) -> BTreeSet<&Address> {
         let logs = self.log_sets().flat_map(|logs| logs.teams.iter().flatten());
@@ -116,6 +126,10 @@ impl Coordinators {
 
     pub fn addresses(&self) -> impl Iterator<Item = &Address> {
         self.members.iter().map(|member| &member.address)
+    }
+
+    pub fn includes(&self, address: &Address) -> bool {
+        self.addresses().any(|member| member == address)
     }
 }
 

@@ -114,6 +114,11 @@ pub struct Testimony {
     pub tail: Vec<Mark>,
 }
 
+impl Testimony {
+    pub const BLANK: Self =
+        Self { memory: Memory::Blank, watermark: Mark::ORIGIN, tail: Vec::new() };
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Memory {
     /// It has run without a break since it was opened, so it has all that it acknowledged.

@@ -72,12 +72,7 @@ impl Controller {
     }
 
     fn orders_for(&self, address: &Address) -> Orders {
-        let matters = || {
-            let record = self.record();
-            let mut pipeline = record.generation.iter().flat_map(|g| g.processes());
-            record.coordinators.addresses().any(|other| other == address)
-                || pipeline.any(|process| process.address == *address)
-        };
+        let matters = || self.record().processes().any(|process| process.address == *address);
         let small = self.roster.read(|roster| roster.members().len()) < LARGE_CLUSTER_NODES;
         let (hold, patience) = match small || matters() {
             true => (HOLD, self.patience()),
@@ -123,8 +118,7 @@ impl Controller {
     }
 
     pub(super) fn adapt_patience(&self, record: &Record) {
-        let pipeline = record.generation.iter().flat_map(|generation| generation.processes());
-        let needed = pipeline.map(|process| &process.address).chain([self.host.address()]);
+        let needed = record.pipeline().map(|process| &process.address).chain([self.host.address()]);
         let stall = self.roster.read(|roster| {
             needed.filter_map(|node| Some(roster.get(node)?.report.starvation.stall)).max()
         });

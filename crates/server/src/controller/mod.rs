@@ -151,8 +151,8 @@ impl Controller {
             coordinators.find(|it| Some(&it.address) == inherited.controller.as_ref());
         let suspect = predecessor.map(|it| it.machine.clone());
         let suspect = suspect.filter(|machine| *machine != this.host.info.process.machine);
-        for process in this.key_processes(&record) {
-            this.tasks.spawn(this.clone().call_roll(process, suspect.clone()));
+        for process in BTreeSet::from_iter(record.processes()) {
+            this.tasks.spawn(this.clone().call_roll(process.clone(), suspect.clone()));
         }
         this.tasks.spawn(this.clone().hold_trials());
         this
@@ -223,11 +223,6 @@ impl Controller {
         self.roster.read(|roster| Placement::choose(roster, record, own, patience, now))
     }
 
-    fn key_processes(&self, record: &Record) -> BTreeSet<Process> {
-        let pipeline = record.generation.iter().flat_map(|generation| generation.processes());
-        pipeline.chain(&record.coordinators.members).cloned().collect()
-    }
-
     fn stir(&self) {
         self.news.update(|news| *news += 1);
     }
@@ -244,9 +239,9 @@ impl Controller {
 
     /// The only task that changes the record. Ends with the reason to leave office.
     async fn keep_record(self: &Rc<Self>) -> String {
-        let named = self.key_processes(&self.record());
+        let record = self.record();
         let all_heard = self.roster.wait_until(|roster| {
-            named.iter().all(|process| roster.health(process) != Health::Unheard)
+            record.processes().all(|process| roster.health(process) != Health::Unheard)
         });
         _ = self.host.runtime.timeout(ROLL_CALL_WAIT, all_heard).await;
         self.waiting_for.replace(None);
@@ -400,7 +395,7 @@ impl Controller {
             Health::Gone => false,
         };
         let distributor = view.distributor.as_ref().filter(keeps).or_else(|| {
-            let busy = self.key_processes(&view.record);
+            let busy: BTreeSet<_> = view.record.processes().collect();
             let candidates = roster.up().filter(welcome).map(Member::process);
             view.record.generation.as_ref().and(candidates.min_by_key(|p| busy.contains(p)))
         });

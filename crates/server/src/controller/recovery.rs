@@ -203,7 +203,7 @@ impl Controller {
             // If the operator was wrong and it answers, its word is better than none.
             self.host.runtime.sleep(self.patience()).await;
             probe("controller: did without a lost log");
-            Testimony { memory: Memory::Blank, watermark: Mark::ORIGIN, tail: Vec::new() }
+            Testimony::BLANK
         };
         race(answered, declared_lost).await
     }

@@ -24,7 +24,7 @@ impl Controller {
             let waiting_for =
                 waiting_for.or_else(|| missing_storage(roster, distribution.as_ref()));
             let survivable = distribution.as_ref().filter(|_| waiting_for.is_none());
-            let named = named_processes(record).map(|process| &process.address);
+            let named = record.processes().map(|process| &process.address);
             let servers = distribution.iter().flat_map(|d| &d.servers_in_use);
             let unheard: BTreeSet<_> = named.chain(servers.map(|server| &server.address)).collect();
             let removable = |machine: &&Machine| {
@@ -71,7 +71,7 @@ fn roles(view: &View, member: &Member) -> Vec<Role> {
     let generation = view.record.generation.as_ref();
     let is = |address: &Address| *address == process.address;
     let held = [
-        (Role::Coordinator, view.record.coordinators.addresses().any(is)),
+        (Role::Coordinator, view.record.coordinators.includes(&process.address)),
         (Role::Controller, view.controller.iter().any(is)),
         (Role::Sequencer, generation.is_some_and(|g| g.sequencer == *process)),
         (Role::Proxy, generation.is_some_and(|g| g.proxies.contains(process))),
@@ -84,10 +84,6 @@ fn roles(view: &View, member: &Member) -> Vec<Role> {
         (Role::Distributor, view.distributor.as_ref() == Some(process)),
     ];
     held.into_iter().filter_map(|(role, held)| held.then_some(role)).collect()
-}
-
-fn named_processes(record: &Record) -> impl Iterator<Item = &Process> {
-    record.coordinators.members.iter().chain(record.generation.iter().flat_map(|g| g.processes()))
 }
 
 fn missing_storage(roster: &Roster, distribution: Option<&Distribution>) -> Option<String> {
@@ -152,7 +148,7 @@ fn is_unused(view: &View, distribution: &Distribution, machine: &Machine) -> boo
     let undelivered = record.retired.iter().zip(record.log_sets().skip(1));
     let undelivered = undelivered.filter(|(_, next)| next.first.previous() > distribution.durable);
     let old_logs = undelivered.flat_map(|(logs, _)| logs.teams.iter().flatten());
-    let mut processes = named_processes(record).chain(old_logs).chain(&view.distributor);
+    let mut processes = record.processes().chain(old_logs).chain(&view.distributor);
     processes.all(|process| process.machine != *machine)
         && distribution.servers_in_use.iter().all(|server| server.machine != *machine)
 }

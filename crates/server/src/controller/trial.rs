@@ -65,8 +65,7 @@ impl Controller {
     async fn try_links(&self, node: &Address, others: &[Address]) -> bool {
         let record = self.record();
         let next = self.placement(&record);
-        let pipeline = record.generation.iter().flat_map(|generation| generation.processes());
-        let pipeline = pipeline.chain(next.iter().flat_map(|next| next.processes()));
+        let pipeline = record.pipeline().chain(next.iter().flat_map(|next| next.processes()));
         let peers: BTreeSet<_> = pipeline.map(|process| &process.address).chain(others).collect();
 
         let outward = self.reach(node, peers.iter().copied().cloned().collect());

@@ -95,7 +95,9 @@ impl Coordinator {
         action: impl FnOnce(&mut Acceptor) -> T,
     ) -> Option<T> {
         let epoch = record.coordinators.epoch;
-        record.coordinators.addresses().find(|address| *address == self.host.address())?;
+        if !record.coordinators.includes(self.host.address()) {
+            return None;
+        }
         let mut acceptor = self.acceptor.borrow_mut();
         if acceptor.as_ref().is_none_or(|old| old.coordinators().epoch < epoch) {
             *acceptor = Some(Acceptor::appointed(record.clone(), self.host.info.process.boot));

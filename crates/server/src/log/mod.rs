@@ -203,10 +203,7 @@ impl Log {
     }
 
     fn seal(&self, Seal { generation, team }: Seal) -> Testimony {
-        match self.holding_for(generation, team) {
-            Some(holding) => holding.seal(),
-            None => Testimony { memory: Memory::Blank, watermark: Mark::ORIGIN, tail: Vec::new() },
-        }
+        self.holding_for(generation, team).map_or(Testimony::BLANK, |holding| holding.seal())
     }
 
     /// The only task that touches the store. Whatever arrives during one sync shares the next.

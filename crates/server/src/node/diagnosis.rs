@@ -1,6 +1,6 @@
 //! Status from a node that is not the controller, and above all when there is none.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use ledgerline_protocol::{
@@ -42,7 +42,7 @@ impl Node {
     }
 
     /// Asks the coordinators why there is no controller.
-    async fn diagnose(&self, record: std::sync::Arc<Record>, status: &mut Status) {
+    async fn diagnose(&self, record: Arc<Record>, status: &mut Status) {
         let inspect = self.host.consult(record.clone(), Question::Inspect);
         let members = &record.coordinators.members;
         let replies = members.iter().map(|member| {
@@ -56,20 +56,20 @@ impl Node {
                 _ => silent.push(member),
             }
         }
-        let (count, majority) = (members.len(), record.coordinators.votes_needed());
-        status.waiting_for = Some(if voters >= majority || silent.is_empty() {
+        let (count, needed) = (members.len(), record.coordinators.votes_needed());
+        status.waiting_for = Some(if voters >= needed || silent.is_empty() {
             "the coordinators to elect a controller".into()
         } else {
             format!(
-                "coordinators: {voters} of {count} can vote, and {majority} must. One that has \
-                 restarted votes again only after hearing from {majority} that can, or from all. {}",
+                "coordinators: {voters} of {count} can vote, and {needed} must. One that has \
+                 restarted votes again only after hearing from {needed} that can, or from all. {}",
                 start_or_declare_lost(&silent)
             )
         });
         status.generation = record.ordinal();
         status.configuration = record.configuration.clone();
         status.unheard = silent.iter().map(|member| member.address.clone()).collect();
-        if record.coordinators.addresses().any(|address| address == self.host.address()) {
+        if record.coordinators.includes(self.host.address()) {
             status.nodes[0].roles.push(Role::Coordinator);
         }
     }

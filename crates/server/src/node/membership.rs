@@ -79,8 +79,7 @@ impl Node {
 
     /// Asks a few seeds and old role holders at a time. Any that is alive knows a newer record.
     async fn search_widely(&self, record: Option<&Record>) -> Address {
-        let generation = record.and_then(|record| record.generation.as_ref());
-        let holders = generation.into_iter().flat_map(|g| g.processes()).map(|p| &p.address);
+        let holders = record.into_iter().flat_map(Record::pipeline).map(|it| &it.address);
         let contacts: BTreeSet<_> = self.cluster.seeds.iter().chain(holders).collect();
         let mut turns = contacts.iter().cycle();
         loop {

@@ -235,9 +235,7 @@ impl Node {
         let Host { runtime, view, info, .. } = &*self.host;
         let handed_over = async {
             controller::run(self.host.clone(), self.controller.clone(), self.leaving.clone()).await;
-            let has_role = |record: &Record| {
-                record.generation.iter().flat_map(|g| g.processes()).any(|p| *p == info.process)
-            };
+            let has_role = |record: &Record| record.pipeline().any(|it| *it == info.process);
             view.wait_until(|view| view.as_ref().is_none_or(|view| !has_role(&view.record))).await;
             runtime.sleep(LEAVE_LINGER).await;
         };

@@ -64,7 +64,7 @@ impl Node {
         let Some(record) = self.host.record().filter(|record| record.generation.is_some()) else {
             return Some("it has not joined a founded cluster");
         };
-        let is_coordinator = record.coordinators.addresses().any(|a| a == self.host.address());
+        let is_coordinator = record.coordinators.includes(self.host.address());
         let troubles = [
             (self.leaving.get(), "it is stopping"),
             (self.host.controller.read(Option::is_none), "it is not in touch with a controller"),
