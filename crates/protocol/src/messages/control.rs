@@ -134,7 +134,7 @@ pub enum Space {
     Spent,
 }
 
-/// To the controller: this generation is stuck, and here is who seems to be at fault.
+/// To the controller: this generation is stuck or slow, and here is who seems to be at fault.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Complain {
     pub generation: GenerationId,

@@ -12,6 +12,7 @@
 
 mod admission;
 mod attendance;
+mod complaints;
 mod election;
 pub mod ending;
 mod patience;
@@ -156,19 +157,6 @@ impl Controller {
         }
         this.tasks.spawn(this.clone().hold_trials());
         this
-    }
-
-    pub fn on_complaint(&self, complaint: Complain) {
-        // The first is the likeliest to name the cause, and the rest its effects.
-        let current = self.record().generation.as_ref().map(|generation| generation.id());
-        if Some(complaint.generation) == current {
-            let first = self
-                .complaint
-                .take()
-                .filter(|first| Some(first.generation) == current && first.harm >= complaint.harm);
-            self.complaint.set(first.or(Some(complaint)));
-            self.stir();
-        }
     }
 
     pub fn on_configure(&self, change: Configure, responder: Responder<Configure>) {

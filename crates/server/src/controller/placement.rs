@@ -87,7 +87,7 @@ impl Placement {
             .then(|| casting.cast(1, rank, |_| true))
             .flatten();
         // No trial sees a hung disk, so its nodes are soon pardoned, and each would cost an attempt.
-        let stuck = roster.with_stuck_disks(patience);
+        let stuck = roster.machines_with_stuck_disks(patience);
         let is_stuck = |member: &Member| stuck.contains(&member.process().machine);
         let rank_as_log = |member: &Member, roles| (is_stuck(member), rank(member, roles));
         // Fewer teams are better than one that cannot work.

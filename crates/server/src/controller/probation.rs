@@ -74,7 +74,8 @@ impl Probations {
         self.0.get(address).map_or(0, |probation| probation.blame)
     }
 
-    pub fn is_held_slow(&self, address: &Address) -> bool {
+    /// Whether the node is on probation, and for being slow.
+    pub fn is_for_slowness(&self, address: &Address) -> bool {
         self.0.get(address).is_some_and(|it| it.blame > 0 && it.gravest == Some(Charge::Slow))
     }
 

@@ -166,6 +166,7 @@ impl Roster {
         now - self.last_change >= SETTLE
     }
 
+    /// Also one that is down.
     pub fn get(&self, address: &Address) -> Option<&Member> {
         self.members.get(address)
     }
@@ -174,7 +175,7 @@ impl Roster {
         self.members.values()
     }
 
-    pub fn up(&self) -> impl Iterator<Item = &Member> {
+    pub fn up(&self) -> impl Iterator<Item = &Member> + Clone {
         self.members().filter(|member| member.is_up())
     }
 
@@ -219,8 +220,8 @@ impl Roster {
         machines.len() >= COPIES && 4 * starved.count() >= self.members.len()
     }
 
-    /// The machines on which a write has taken longer than `patience`, and is still not done.
-    pub fn with_stuck_disks(&self, patience: Duration) -> BTreeSet<&Machine> {
+    /// Those on which a write has taken longer than `patience`, and is still not done.
+    pub fn machines_with_stuck_disks(&self, patience: Duration) -> BTreeSet<&Machine> {
         let stuck = self.up().filter(|member| member.report.write_wait > patience);
         stuck.map(|member| &member.process().machine).collect()
     }

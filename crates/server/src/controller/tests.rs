@@ -14,12 +14,8 @@ use ledgerline_protocol::{
 use ledgerline_runtime::Instant;
 
 use super::{
-    ending,
-    placement::Placement,
-    probation::Charge,
-    roster::Roster,
-    shape::Shape,
-    upkeep::{can_afford_to_bench, configured},
+    complaints::can_do_without, ending, placement::Placement, probation::Charge, roster::Roster,
+    shape::Shape, upkeep::configured,
 };
 
 fn process(node: u64, machine: u64) -> Process {
@@ -138,6 +134,19 @@ fn a_node_that_is_falling_silent_is_avoided_before_it_is_given_up() {
 }
 
 #[test]
+fn no_log_goes_to_a_machine_on_which_a_write_hangs() {
+    for node in 0..10 {
+        let (mut roster, hung) = (roster(10, 5), process(node, node % 5));
+        let mut heartbeat = heartbeat(hung.clone(), NodeClass::Any);
+        heartbeat.report.write_wait = Duration::from_secs(1);
+        roster.hear(heartbeat, Instant::default());
+        let configuration = Configuration { log_teams: Some(3), ..Default::default() };
+        let teams = place(&roster, configuration).unwrap().teams;
+        assert!(teams.iter().flatten().all(|log| log.machine != hung.machine));
+    }
+}
+
+#[test]
 fn roles_go_to_the_idlest_storage_node_and_come_back_from_it() {
     let (mut roster, record) = (Roster::default(), record(Configuration::default()));
     for node in 0..8 {
@@ -155,27 +164,27 @@ fn roles_go_to_the_idlest_storage_node_and_come_back_from_it() {
 
 #[test]
 fn a_second_slow_log_is_replaced_only_by_a_spare_pipeline_node() {
-    let benches_a_second = |pipeline_nodes| {
+    let replaces_a_second = |pipeline_nodes| {
         let mut roster = Roster::default();
         for node in 0..12 {
             let class =
                 if node < pipeline_nodes { NodeClass::Pipeline } else { NodeClass::Storage };
             roster.hear(heartbeat(process(node, node), class), Instant::default());
         }
-        let bench_a_log = |roster: &mut Roster| {
+        let accuse_a_log = |roster: &mut Roster| {
             let Placement { sequencer, proxies, resolvers, teams } =
                 place(roster, Configuration::default()).unwrap();
             let log = teams[0][0].address.clone();
             let logs = LogSet { teams, ..logs(1) };
             let generation = Generation { sequencer, proxies, resolvers, logs };
-            let is_benched = can_afford_to_bench(roster, &generation, &log);
+            let is_replaced = can_do_without(roster, &generation, &log);
             roster.charge(&log, Charge::Slow, Instant::default());
-            is_benched
+            is_replaced
         };
-        assert!(bench_a_log(&mut roster));
-        bench_a_log(&mut roster)
+        assert!(accuse_a_log(&mut roster));
+        accuse_a_log(&mut roster)
     };
-    assert_eq!([4, 5, 6].map(benches_a_second), [false, false, true]);
+    assert_eq!([4, 5, 6].map(replaces_a_second), [false, false, true]);
 }
 
 #[test]

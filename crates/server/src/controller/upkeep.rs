@@ -3,17 +3,14 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use ledgerline_protocol::{
-    Address, Configuration, Generation, Process, Record,
-    limits::COPIES,
-    messages::control::{Complain, Configure, Harm},
-    status::NodeClass,
+    Address, Configuration, Generation, Process, Record, limits::COPIES,
+    messages::control::Configure, status::NodeClass,
 };
 use ledgerline_runtime::probe;
 
 use super::{
     Controller,
     placement::Placement,
-    probation::Charge,
     roster::{Health, Member, Roster},
 };
 
@@ -25,10 +22,12 @@ const RECUT_INTERVAL: Duration = Duration::from_secs(10);
 /// In a famine, roles would otherwise chase whichever nodes are well at the moment.
 const FAMINE_MOVE_INTERVAL: Duration = Duration::from_secs(60);
 
+/// A reason to recover.
 pub struct Cause {
     pub reason: String,
     /// Set if this rests on a timeout, and so may be a false alarm.
     pub accused: Option<Process>,
+    /// Set if it rests on a complaint.
     pub accuser: Option<Address>,
 }
 
@@ -44,55 +43,11 @@ impl Controller {
             return Some(Cause::certain("the cluster is new"));
         };
         let failure = self.roster.read(|roster| failure(roster, generation));
-        let complaint = self.complaint(record, generation, failure.is_none());
-        failure.or(complaint).or_else(|| self.improvement(record, generation).map(Cause::certain))
-    }
-
-    /// Takes the waiting complaint, and drops it unless it is to `heed` it.
-    fn complaint(&self, record: &Record, generation: &Generation, heed: bool) -> Option<Cause> {
-        let complaint =
-            self.complaint.take().filter(|c| heed && c.generation == generation.id())?;
-        if complaint.harm == Harm::Slowed
-            && !self
-                .roster
-                .read(|roster| can_afford_to_bench(roster, generation, &complaint.accused))
-        {
-            probe("controller: put up with a slow log");
-            return None;
-        }
-        self.lay_charges(&complaint);
-        let is_merely_slow = complaint.harm < Harm::Stopped;
-        if is_merely_slow
-            && (self.must_sit_still() || self.placement(record)?.has_log_at(&complaint.accused))
-        {
-            return None;
-        }
-        let accused = generation.processes().find(|process| process.address == complaint.accused);
-        Some(Cause {
-            reason: format!("{} {}", complaint.accused, complaint.offence),
-            accused: accused.filter(|_| !is_merely_slow).cloned(),
-            accuser: Some(complaint.accuser),
-        })
-    }
-
-    /// If only one of the two is late with its heartbeat too, the fault is its own.
-    fn lay_charges(&self, complaint: &Complain) {
-        let now = self.host.runtime.now();
-        self.roster.update(|roster| {
-            let is_overdue =
-                |node| roster.get(node).is_some_and(|it| it.is_overdue(self.patience(), now));
-            let Complain { accuser, accused, .. } = complaint;
-            match (is_overdue(accuser), is_overdue(accused)) {
-                _ if complaint.harm < Harm::Stopped => roster.charge(accused, Charge::Slow, now),
-                (false, true) => roster.charge(accused, Charge::Stuck, now),
-                (true, false) => roster.charge(accuser, Charge::Stuck, now),
-                // A broken link is avoided by doing without either end.
-                _ => {
-                    roster.charge(accused, Charge::Stuck, now);
-                    roster.charge(accuser, Charge::Accuser, now);
-                }
-            }
-        });
+        // Beside a failure, a complaint most likely names only an effect, and is dropped.
+        let complaint = self.complaint.take();
+        failure
+            .or_else(|| self.judge(complaint?, record, generation))
+            .or_else(|| self.improvement(record, generation).map(Cause::certain))
     }
 
     fn improvement(&self, record: &Record, generation: &Generation) -> Option<&'static str> {
@@ -129,7 +84,7 @@ impl Controller {
     }
 
     /// Whether there is a famine, and roles have moved too lately to move again by choice.
-    fn must_sit_still(&self) -> bool {
+    pub(super) fn must_sit_still(&self) -> bool {
         self.host.runtime.now() - self.last_recovery.get() < FAMINE_MOVE_INTERVAL
             && self.roster.read(Roster::is_famine)
     }
@@ -162,23 +117,6 @@ fn failure(roster: &Roster, generation: &Generation) -> Option<Cause> {
         let error = roster.get(&log.address)?.report.disk_error.as_ref()?;
         Some(Cause::certain(format!("{} cannot use its disk: {error}", log.address)))
     })
-}
-
-/// Whether the machine of a node that is somewhat slow should lose its roles. One may at any price.
-/// A second suggests that the load is to blame, and roles that moved in with storage would fare worse.
-pub fn can_afford_to_bench(roster: &Roster, generation: &Generation, node: &Address) -> bool {
-    let Some(slow) = roster.get(node) else { return false };
-    let is_its_own = |process: &Process| process.machine == slow.process().machine;
-    let cast: BTreeSet<_> = generation.processes().collect();
-    let others = || roster.up().filter(|member| !is_its_own(member.process()));
-    let spares = others().filter(|member| {
-        let class = member.info.class;
-        (class == NodeClass::Pipeline || class == slow.info.class)
-            && !cast.contains(member.process())
-            && roster.is_trusted(member.process())
-    });
-    !others().any(|member| roster.probations.is_held_slow(&member.process().address))
-        || spares.count() >= cast.iter().filter(|process| is_its_own(process)).count()
 }
 
 fn resolvers_are_lopsided(roster: &Roster, generation: &Generation) -> bool {

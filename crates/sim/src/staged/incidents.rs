@@ -14,7 +14,7 @@ use crate::{
     run::run,
     scenario::Scenario,
     story::Story,
-    world::{DiskImage, DiskTrouble, Link},
+    world::{DiskImage, DiskTrouble, Latency, Link},
 };
 
 pub(super) const SECOND: Duration = Duration::from_secs(1);
@@ -144,6 +144,29 @@ fn two_hung_disks_cost_an_attempt_each_however_many_nodes_share_them() {
                 story.within(16 * SECOND, "commit", story.commit()).await.unwrap();
                 cluster.sleep(SECOND).await;
             }
+        });
+    }
+}
+
+#[test]
+fn a_second_somewhat_slow_log_is_put_up_with_unless_there_is_a_spare() {
+    for (pipeline_machines, recoveries) in [(4, 1), (6, 2)] {
+        let mut scenario = Scenario::calm(9);
+        scenario.machines.fill(vec![NodeClass::Storage]);
+        scenario.machines[..pipeline_machines].fill(vec![NodeClass::Pipeline]);
+        scenario.hardware.disk = Latency::steady(Duration::from_millis(5));
+        stage(scenario, async move |cluster, story| {
+            let before = story.operator.generation();
+            for _ in 0..2 {
+                let record = story.operator.database.view().get().unwrap().record.clone();
+                let logs = record.generation.as_ref().unwrap().logs.teams[0].iter();
+                let mut nodes =
+                    logs.map(|log| cluster.machine_at(&log.address).unwrap().nodes[0].clone());
+                let node = nodes.find(|node| node.class == NodeClass::Pipeline).unwrap();
+                node.drive.borrow().set_trouble(Some(DiskTrouble::Slow(Duration::from_millis(30))));
+                cluster.sleep(5 * SECOND).await;
+            }
+            assert_eq!(story.operator.generation(), before + recoveries);
         });
     }
 }

@@ -1,0 +1,96 @@
+//! Judging what the pipeline's roles [say of each other](crate::complaint).
+//!
+//! A complaint that commits have stopped always starts a recovery. One that they are merely slow
+//! does so only if the next generation would do without the accused, and would fare better.
+
+use std::collections::BTreeSet;
+
+use ledgerline_protocol::{
+    Address, Generation, Process, Record,
+    messages::control::{Complain, Harm},
+    status::NodeClass,
+};
+use ledgerline_runtime::probe;
+
+use super::{Controller, probation::Charge, roster::Roster, upkeep::Cause};
+
+impl Controller {
+    /// Keeps the first of the gravest: it is the likeliest to name the cause, and the rest its
+    /// effects.
+    pub fn on_complaint(&self, complaint: Complain) {
+        if self.record().generation.as_ref().map(Generation::id) != Some(complaint.generation) {
+            return;
+        }
+        let first = self.complaint.take().filter(|first| {
+            first.generation == complaint.generation && first.harm >= complaint.harm
+        });
+        self.complaint.set(first.or(Some(complaint)));
+        self.stir();
+    }
+
+    /// Puts whoever is at fault on probation, and says whether that calls for a recovery.
+    pub(super) fn judge(
+        &self,
+        complaint: Complain,
+        record: &Record,
+        generation: &Generation,
+    ) -> Option<Cause> {
+        let Complain { ref accused, ref offence, harm, .. } = complaint;
+        if complaint.generation != generation.id() {
+            return None;
+        }
+        if harm == Harm::Slowed && !self.roster.read(|it| can_do_without(it, generation, accused)) {
+            probe("controller: put up with a slow log");
+            return None;
+        }
+        self.lay_charges(&complaint);
+        let is_merely_slow = harm < Harm::Stopped;
+        if is_merely_slow && (self.must_sit_still() || self.placement(record)?.has_log_at(accused))
+        {
+            return None;
+        }
+        let process = generation.processes().find(|process| process.address == *accused);
+        Some(Cause {
+            reason: format!("{accused} {offence}"),
+            accused: process.filter(|_| !is_merely_slow).cloned(),
+            accuser: Some(complaint.accuser),
+        })
+    }
+
+    /// If only one of the two is late with its heartbeat too, the fault is its own.
+    fn lay_charges(&self, complaint: &Complain) {
+        let now = self.host.runtime.now();
+        self.roster.update(|roster| {
+            let is_overdue =
+                |node| roster.get(node).is_some_and(|it| it.is_overdue(self.patience(), now));
+            let Complain { accuser, accused, .. } = complaint;
+            match (is_overdue(accuser), is_overdue(accused)) {
+                _ if complaint.harm < Harm::Stopped => roster.charge(accused, Charge::Slow, now),
+                (false, true) => roster.charge(accused, Charge::Stuck, now),
+                (true, false) => roster.charge(accuser, Charge::Stuck, now),
+                // A broken link is avoided by doing without either end.
+                _ => {
+                    roster.charge(accused, Charge::Stuck, now);
+                    roster.charge(accuser, Charge::Accuser, now);
+                }
+            }
+        });
+    }
+}
+
+/// Whether the machine of a somewhat slow `node` should lose its roles. The first such machine
+/// always should. A second suggests that the load is to blame, and then a role would fare worse on
+/// a node of a less fitting class, so there must be a spare for each.
+pub fn can_do_without(roster: &Roster, generation: &Generation, node: &Address) -> bool {
+    let Some(slow) = roster.get(node) else { return false };
+    let is_its_own = |process: &Process| process.machine == slow.process().machine;
+    let mut others = roster.up().filter(|member| !is_its_own(member.process()));
+    let pipeline: BTreeSet<_> = generation.processes().collect();
+    let spares = others.clone().filter(|member| {
+        [NodeClass::Pipeline, slow.info.class].contains(&member.info.class)
+            && !pipeline.contains(member.process())
+            && roster.is_trusted(member.process())
+    });
+    let is_first = !others.any(|it| roster.probations.is_for_slowness(&it.process().address));
+    is_first || spares.count() >= pipeline.iter().filter(|process| is_its_own(process)).count()
+}
