@@ -57,14 +57,19 @@ impl Runtime {
         limit: Duration,
         work: impl Future<Output = T>,
     ) -> Result<T, TimedOut> {
-        const STEPS: u32 = 3;
         race(async { Ok(work.await) }, async {
-            for _ in 0..STEPS {
-                self.sleep(limit / STEPS).await;
-            }
+            self.sleep_patiently(limit).await;
             Err(TimedOut)
         })
         .await
+    }
+
+    /// The wait of [`Self::patiently`].
+    pub async fn sleep_patiently(&self, duration: Duration) {
+        const STEPS: u32 = 3;
+        for _ in 0..STEPS {
+            self.sleep(duration / STEPS).await;
+        }
     }
 }
 

@@ -32,7 +32,7 @@ impl Complainer {
     ) -> T {
         race(work, async {
             let limit = self.host.orders.read(|orders| orders.patience).mul_f32(patiences);
-            _ = self.host.runtime.patiently(limit, std::future::pending::<()>()).await;
+            self.host.runtime.sleep_patiently(limit).await;
             match self.insist(accused, &offence.to_string()).await {}
         })
         .await

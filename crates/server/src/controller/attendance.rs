@@ -8,7 +8,7 @@
 use std::{rc::Rc, time::Duration};
 
 use ledgerline_protocol::{
-    Address, BootId, Machine, Process, Record, View,
+    Address, Ballot, BootId, Machine, Process, Record, View,
     messages::control::{Heartbeat, HeartbeatReply, Identify, Orders},
 };
 use ledgerline_rpc::Responder;
@@ -45,30 +45,35 @@ impl Controller {
         });
         let this = self.clone();
         self.tasks.spawn(async move {
-            let disconnected = responder.disconnected();
-            let silent = async {
-                let newer = |view: &Rc<View>| (view.edition != edition).then(|| View::clone(view));
-                let view = this.host.runtime.timeout(hold, this.view.wait_for(newer)).await;
-                let orders = this.orders_for(&address);
-                let patience = orders.patience;
-                responder.send(&HeartbeatReply { view: view.ok(), orders });
-                _ = this.host.runtime.patiently(patience, std::future::pending::<()>()).await;
-                ("has gone silent", Charge::Stuck)
-            };
-            let closed = async {
-                disconnected.wait_until(|closed| *closed).await;
-                ("has closed its connection", Charge::Suspect)
-            };
-            let next = async {
-                beats.wait_until(|beats| beats.count > beat).await;
-                None
-            };
-            if let Some((how, charge)) =
-                race(next, async { Some(race(closed, silent).await) }).await
-            {
-                this.mark_down(&address, how, charge);
-            }
+            let next = beats.wait_until(|beats| beats.count > beat);
+            race(next, this.answer_and_give_up(&address, edition, hold, responder)).await;
         });
+    }
+
+    /// Answers a heartbeat, and marks its node down unless the next one cancels this in time.
+    async fn answer_and_give_up(
+        &self,
+        address: &Address,
+        edition: (Ballot, u64),
+        hold: Duration,
+        responder: Responder<Heartbeat>,
+    ) {
+        let disconnected = responder.disconnected();
+        let closed = async {
+            disconnected.wait_until(|closed| *closed).await;
+            ("has closed its connection", Charge::Suspect)
+        };
+        let silent = async {
+            let newer = |view: &Rc<View>| (view.edition != edition).then(|| View::clone(view));
+            let view = self.host.runtime.timeout(hold, self.view.wait_for(newer)).await;
+            let orders = self.orders_for(address);
+            let patience = orders.patience;
+            responder.send(&HeartbeatReply { view: view.ok(), orders });
+            self.host.runtime.sleep_patiently(patience).await;
+            ("has gone silent", Charge::Stuck)
+        };
+        let (how, charge) = race(closed, silent).await;
+        self.mark_down(address, how, charge);
     }
 
     fn orders_for(&self, address: &Address) -> Orders {
@@ -106,7 +111,7 @@ impl Controller {
             self.host.runtime.patiently(limit, self.host.rpc.call(address, &Identify)).await;
         if matches!(identity, Ok(Ok(_))) {
             let limit = HOLD_LONG + 2 * self.patience();
-            _ = self.host.runtime.patiently(limit, std::future::pending::<()>()).await;
+            self.host.runtime.sleep_patiently(limit).await;
         }
         if self.roster.read(|roster| roster.health(&process)) == Health::Unheard {
             self.mark_down(address, "does not answer the new controller", Charge::Suspect);

@@ -5,10 +5,15 @@
 //! and nobody acts on a record that is not chosen.
 //!
 //! Once it has won an [`election`], it keeps a [`roster`] from the nodes' heartbeats
-//! ([`attendance`]). [`upkeep`] decides when the record must change, [`shape`] and [`placement`]
-//! what the next generation is to be, and [`recovery`] brings that about. [`succession`] replaces
-//! coordinators. [`patience`] says when silence is a failure, and a node that has failed stays on
-//! [`probation`] until it passes a [`trial`].
+//! ([`attendance`]), and runs two tasks:
+//!
+//! - One changes the record. [`upkeep`] and [`complaints`] decide when, [`shape`] and
+//!   [`placement`] what the next generation is to be, and [`recovery`] brings that about.
+//!   [`succession`] replaces coordinators.
+//! - The other keeps [`watch`] over the view's hints and the [`admission`].
+//!
+//! [`patience`] says when silence is a failure, and a node that has failed stays on [`probation`]
+//! until it passes a [`trial`].
 
 mod admission;
 mod attendance;
@@ -29,6 +34,7 @@ pub mod tally;
 mod tests;
 mod trial;
 mod upkeep;
+mod watch;
 
 use std::{
     cell::{Cell, RefCell},
@@ -39,8 +45,9 @@ use std::{
     time::Duration,
 };
 
+use futures::FutureExt;
 use ledgerline_protocol::{
-    Address, Ballot, BatchNumber, Machine, Process, Record, View,
+    Address, Ballot, BatchNumber, Machine, Record, View,
     messages::control::{Complain, Configure, Membership, ReportDistribution},
     status::{Distribution, RecoveryStatus},
 };
@@ -54,7 +61,7 @@ use self::{
     patience::Patience,
     placement::Placement,
     quorum::{Deposed, Quorum},
-    roster::{Health, Member, Roster},
+    roster::{Health, Roster},
 };
 use crate::host::Host;
 
@@ -64,8 +71,6 @@ const TICK: Duration = Duration::from_millis(100);
 const REST_FOR_EACH_NODE: Duration = Duration::from_micros(20);
 /// How long a new controller waits for the nodes that matter before it places any role.
 const ROLL_CALL_WAIT: Duration = Duration::from_millis(40);
-/// How long it keeps its predecessor's hints about nodes that it has not heard from.
-const HINTS_INHERITED_FOR: Duration = Duration::from_secs(3);
 const RECOVERIES_REMEMBERED: usize = 16;
 const CHANGES_WAITING_MAX: usize = 16;
 
@@ -79,6 +84,7 @@ pub struct Controller {
     beats: RefCell<BTreeMap<Address, Signal<Beats>>>,
     /// Counts events that call for a fresh look.
     news: Signal<u64>,
+    /// Waiting to be judged.
     complaint: Cell<Option<Complain>>,
     changes: RefCell<VecDeque<(Configure, Responder<Configure>)>>,
     /// Declared lost, and silent ever since: a new machine may take the name of a lost one.
@@ -87,6 +93,7 @@ pub struct Controller {
     distribution: RefCell<Option<Distribution>>,
     trim: Cell<BatchNumber>,
     throttle: RefCell<Throttle>,
+    /// For status. `None` while nothing keeps the pipeline from committing.
     waiting_for: RefCell<Option<String>>,
     last_recovery: Cell<Instant>,
     recoveries: RefCell<VecDeque<RecoveryStatus>>,
@@ -97,16 +104,9 @@ pub struct Controller {
 pub async fn run(host: Rc<Host>, office: Signal<Option<Rc<Controller>>>, leaving: Signal<bool>) {
     let (mut last_ballot, mut contests) = (Ballot::default(), election::Contests::default());
     loop {
-        let left = async {
-            leaving.wait_until(|leaving| *leaving).await;
-            None
-        };
-        let Some((ballot, record)) =
-            race(left, async { Some(election::win(&host, last_ballot, &mut contests).await) })
-                .await
-        else {
-            return;
-        };
+        let left = leaving.wait_until(|leaving| *leaving).map(|()| None);
+        let won = election::win(&host, last_ballot, &mut contests).map(Some);
+        let Some((ballot, record)) = race(left, won).await else { return };
         last_ballot = ballot;
         probe("controller: elected");
         tracing::info!(round = ballot.round, "elected controller");
@@ -147,6 +147,7 @@ impl Controller {
             recoveries: RefCell::default(),
             host,
         });
+        // The last controller has been given up, so its machine is probably in trouble.
         let mut coordinators = record.coordinators.members.iter();
         let predecessor =
             coordinators.find(|it| Some(&it.address) == inherited.controller.as_ref());
@@ -211,6 +212,7 @@ impl Controller {
         self.roster.read(|roster| Placement::choose(roster, record, own, patience, now))
     }
 
+    /// Has both tasks take a fresh look.
     fn stir(&self) {
         self.news.update(|news| *news += 1);
     }
@@ -253,10 +255,7 @@ impl Controller {
                     self.review(accused, cause.accuser);
                 }
                 self.recover(cause.reason).await.map_err(deposed)?;
-            } else if self
-                .roster
-                .read(|r| r.get(self.host.address()).is_some_and(|own| own.leaving))
-            {
+            } else if self.is_leaving() {
                 return Err("this node is leaving".into());
             } else if self.should_make_way(&record) {
                 return Err("it is starved of processor time".into());
@@ -275,6 +274,11 @@ impl Controller {
         }
     }
 
+    fn is_leaving(&self) -> bool {
+        self.roster.read(|roster| roster.get(self.host.address()).is_some_and(|own| own.leaving))
+    }
+
+    /// The inner result is the operator's answer.
     async fn configure(
         &self,
         record: &Record,
@@ -316,78 +320,5 @@ impl Controller {
             recoveries.pop_front();
         }
         recoveries.push_back(recovery);
-    }
-
-    /// Keeps the hints and the admission current. Ends with the reason to leave office.
-    async fn keep_watch(&self) -> String {
-        let mut seen = 0;
-        loop {
-            self.await_news(&mut seen).await;
-            let view = self.view.get();
-            if let Some(why) =
-                self.roster.read(|roster| self.reason_to_resign(roster, &view.record))
-            {
-                return why.into();
-            }
-            self.adapt_patience(&view.record);
-            let (hinted, throttle) = self.roster.read(|roster| {
-                let throttle = admission::assess(
-                    roster,
-                    &view.record,
-                    &self.host.settings,
-                    self.host.runtime.now(),
-                );
-                (self.with_fresh_hints(roster, &view), throttle)
-            });
-            self.throttle.replace(throttle);
-            if hinted.distributor != view.distributor {
-                self.distribution.replace(None);
-            }
-            if hinted != *view {
-                self.publish(hinted);
-            }
-        }
-    }
-
-    fn reason_to_resign(&self, roster: &Roster, record: &Record) -> Option<&'static str> {
-        let coordinators = &record.coordinators;
-        let members =
-            || coordinators.addresses().filter_map(|a| roster.get(a)).filter(|m| m.is_up());
-        let outbid =
-            |member: &Member| member.report.voting > Some((coordinators.epoch, self.ballot));
-        let unheard = coordinators.members.iter().filter(|m| roster.health(m) == Health::Unheard);
-        if self.host.record().is_some_and(|known| known.revision > record.revision) {
-            Some("another controller has changed the record")
-        } else if members().any(outbid) {
-            Some("a coordinator has promised a higher ballot")
-        } else if members().count() + unheard.count()
-            < self.host.lost.read(|lost| lost.quorum(record).1)
-        {
-            Some("it has lost touch with most coordinators")
-        } else {
-            None
-        }
-    }
-
-    fn with_fresh_hints(&self, roster: &Roster, view: &View) -> View {
-        let new_in_office = self.host.runtime.now() - self.elected < HINTS_INHERITED_FOR;
-        let inherited =
-            view.map_holders.iter().filter(|a| new_in_office && roster.get(a).is_none());
-        let holders = roster.up().filter(|m| m.holds_map()).map(|member| &member.process().address);
-        let map_holders: BTreeSet<_> = holders.chain(inherited).cloned().collect();
-
-        let welcome = |member: &&Member| !member.is_unwelcome(&view.record.configuration);
-        let keeps = |process: &&Process| match roster.health(process) {
-            Health::Up => roster.get(&process.address).filter(welcome).is_some(),
-            Health::Unheard => new_in_office,
-            Health::Gone => false,
-        };
-        let distributor = view.distributor.as_ref().filter(keeps).or_else(|| {
-            let busy: BTreeSet<_> = view.record.processes().collect();
-            let candidates = roster.up().filter(welcome).map(Member::process);
-            view.record.generation.as_ref().and(candidates.min_by_key(|p| busy.contains(p)))
-        });
-        let (distributor, map_holders) = (distributor.cloned(), map_holders.into_iter().collect());
-        View { distributor, map_holders, ..view.clone() }
     }
 }

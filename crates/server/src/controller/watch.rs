@@ -1,0 +1,93 @@
+//! What the controller does besides changing the record, and so also in the middle of a recovery:
+//! it keeps the view's hints and the admission current, and notices when it should resign.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use ledgerline_protocol::{Address, Process, Record, View};
+
+use super::{
+    Controller, admission,
+    roster::{Health, Member, Roster},
+};
+
+/// How long a controller keeps its predecessor's hints about nodes that it has not heard from.
+const HINTS_INHERITED_FOR: Duration = Duration::from_secs(3);
+
+impl Controller {
+    /// Ends with the reason to leave office.
+    pub(super) async fn keep_watch(&self) -> String {
+        let mut seen = 0;
+        loop {
+            self.await_news(&mut seen).await;
+            let (view, now) = (self.view.get(), self.host.runtime.now());
+            let record = &view.record;
+            if let Some(why) = self.roster.read(|roster| self.reason_to_resign(roster, record)) {
+                return why.into();
+            }
+            self.adapt_patience(record);
+            let hinted = self.roster.read(|roster| {
+                self.throttle.replace(admission::assess(roster, record, &self.host.settings, now));
+                View {
+                    distributor: self.distributor(roster, &view),
+                    map_holders: self.map_holders(roster, &view),
+                    ..View::clone(&view)
+                }
+            });
+            if hinted.distributor != view.distributor {
+                self.distribution.replace(None);
+            }
+            if hinted != *view {
+                self.publish(hinted);
+            }
+        }
+    }
+
+    fn reason_to_resign(&self, roster: &Roster, record: &Record) -> Option<&'static str> {
+        let coordinators = &record.coordinators;
+        let members =
+            || coordinators.addresses().filter_map(|a| roster.get(a)).filter(|m| m.is_up());
+        let outbid =
+            |member: &Member| member.report.voting > Some((coordinators.epoch, self.ballot));
+        let unheard = coordinators.members.iter().filter(|m| roster.health(m) == Health::Unheard);
+        if self.host.record().is_some_and(|known| known.revision > record.revision) {
+            Some("another controller has changed the record")
+        } else if members().any(outbid) {
+            Some("a coordinator has promised a higher ballot")
+        } else if members().count() + unheard.count()
+            < self.host.lost.read(|lost| lost.quorum(record).1)
+        {
+            Some("it has lost touch with most coordinators")
+        } else {
+            None
+        }
+    }
+
+    fn is_new_in_office(&self) -> bool {
+        self.host.runtime.now() - self.elected < HINTS_INHERITED_FOR
+    }
+
+    fn map_holders(&self, roster: &Roster, view: &View) -> Vec<Address> {
+        let is_unheard = |address: &&Address| roster.get(address).is_none();
+        let inherited =
+            view.map_holders.iter().filter(|_| self.is_new_in_office()).filter(is_unheard);
+        let heard = roster.up().filter(|it| it.holds_map()).map(|it| &it.process().address);
+        BTreeSet::from_iter(heard.chain(inherited)).into_iter().cloned().collect()
+    }
+
+    /// The present one if it will do, or else a node without another role if there is one.
+    fn distributor(&self, roster: &Roster, view: &View) -> Option<Process> {
+        let is_welcome = |member: &&Member| !member.is_unwelcome(&view.record.configuration);
+        let will_do = |process: &&Process| match roster.health(process) {
+            Health::Up => roster.get(&process.address).filter(is_welcome).is_some(),
+            Health::Unheard => self.is_new_in_office(),
+            Health::Gone => false,
+        };
+        let successor = || {
+            view.record.generation.as_ref()?;
+            let busy: BTreeSet<_> = view.record.processes().collect();
+            let candidates = roster.up().filter(is_welcome).map(Member::process);
+            candidates.min_by_key(|process| busy.contains(process))
+        };
+        view.distributor.as_ref().filter(will_do).or_else(successor).cloned()
+    }
+}
