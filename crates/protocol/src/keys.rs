@@ -1,3 +1,5 @@
+//! Keys, and ranges of them. Keys are ordered as bytes.
+
 use std::fmt;
 
 use bytes::Bytes;

@@ -46,8 +46,7 @@ pub struct NodeInfo {
 pub struct NodeReport {
     /// Processor time since the process started: all threads, kernel included.
     pub cpu: Duration,
-    /// The share of the last fifth of a second for which the node's event loop was busy, from 0 to
-    /// 1.
+    /// For how much of the last fifth of a second its event loop was busy, from 0 to 1.
     pub busy: f32,
     pub starvation: Starvation,
     pub disk_free_bytes: u64,

@@ -60,6 +60,7 @@ impl Host {
         output
     }
 
+    /// The request that puts `question` to a coordinator.
     pub fn consult(&self, known: Arc<Record>, question: Question) -> Consult {
         Consult { known, question, asker: self.info.process.machine.clone() }
     }

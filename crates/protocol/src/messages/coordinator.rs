@@ -1,3 +1,5 @@
+//! Choosing a record: Paxos, with one request for all of its phases.
+
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};

@@ -1,3 +1,5 @@
+//! To logs: filling them, sealing them, and reading committed batches back.
+
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};

@@ -50,6 +50,7 @@ macro_rules! requests {
     };
 }
 
+// A node routes by the tens: 30s to its proxy, 40s sequencer, 60s log, and from 70 up storage.
 requests! {
     1  Client   Stream control::FollowView => crate::View;
     2  Client   Call   control::GetStatus => crate::status::Status;

@@ -1,3 +1,5 @@
+//! From clients to proxies: a transaction's beginning and its end.
+
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};

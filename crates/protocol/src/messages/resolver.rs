@@ -1,3 +1,5 @@
+//! To resolvers: batches from proxies, and from clients the wait for a turn at a hot range.
+
 use serde::{Deserialize, Serialize};
 
 use crate::{ConflictRanges, GenerationId, KeyRange, Mark, Version};

@@ -1,3 +1,5 @@
+//! To the sequencer: numbering batches, and moving and learning the watermark.
+
 use serde::{Deserialize, Serialize};
 
 use super::log::Stripe;

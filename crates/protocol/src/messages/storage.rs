@@ -1,3 +1,5 @@
+//! To storage servers: reads, and the distributor's questions.
+
 use std::num::NonZeroU64;
 
 use bytes::Bytes;

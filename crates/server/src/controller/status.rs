@@ -106,6 +106,7 @@ fn is_serving(roster: &Roster, server: &Replica) -> bool {
         .is_some_and(|member| member.is_up() && member.info.id == server.node)
 }
 
+/// The least of the margins in votes, in machines for logs, and in copies of shards and of batches.
 fn failures_survivable(roster: &Roster, record: &Record, distribution: &Distribution) -> u32 {
     let coordinators = &record.coordinators;
     let votes = |member: &&Member| {
@@ -143,6 +144,7 @@ fn failures_survivable(roster: &Roster, record: &Record, distribution: &Distribu
     margins.into_iter().min().unwrap_or(0) as u32
 }
 
+/// Whether the machine has no role, no shard, and no batch that storage may still need.
 fn is_unused(view: &View, distribution: &Distribution, machine: &Machine) -> bool {
     let record = &view.record;
     let undelivered = record.retired.iter().zip(record.log_sets().skip(1));

@@ -50,6 +50,7 @@ impl Controller {
             .or_else(|| self.improvement(record, generation).map(Cause::certain))
     }
 
+    /// Why a generation in which nothing has failed is worth replacing, if it is.
     fn improvement(&self, record: &Record, generation: &Generation) -> Option<&'static str> {
         let (better, now) = (self.placement(record)?, self.host.runtime.now());
         let must_sit_still = self.must_sit_still();

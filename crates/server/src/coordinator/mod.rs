@@ -67,6 +67,7 @@ impl Coordinator {
         });
     }
 
+    /// `None` if this node is no member, cannot save its answer, or must not help the asker.
     async fn consult(&self, Consult { known, question, asker }: Consult) -> Option<Consulted> {
         self.host.learn(known.clone());
         if let Question::Prepare(_) | Question::Canvass = question {

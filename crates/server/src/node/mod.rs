@@ -21,6 +21,7 @@ use ledgerline_client::Database;
 use ledgerline_engine::Engine;
 use ledgerline_protocol::{
     Address, BatchNumber, BootId, ClusterFile, ClusterId, Machine, NodeId, Process, Record, Trust,
+    View,
     messages::{
         Request,
         control::{Admission, Orders},
@@ -50,7 +51,8 @@ use crate::{
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Lets the last answers, and the view that replaces this node, reach its clients.
 const LEAVE_LINGER: Duration = Duration::from_millis(100);
-const RETRY_DELAY: Duration = Duration::from_millis(100);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+const SAVE_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The share of the node's memory that half-received requests may take, and the least.
 const INTAKE_MEMORY_DIVISOR: u64 = 8;
 const INTAKE_BYTES_MIN: u64 = 32 << 20;
@@ -253,7 +255,7 @@ impl Node {
                 Ok(accepted) => self.serve(accepted),
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
-                    self.host.runtime.sleep(RETRY_DELAY).await;
+                    self.host.runtime.sleep(ACCEPT_RETRY_DELAY).await;
                 }
             }
         }
@@ -276,7 +278,7 @@ impl Node {
 
     async fn distribute_when_named(self: Rc<Self>, database: Database) {
         let Host { view, info, .. } = &*self.host;
-        let named = |view: &Option<Arc<ledgerline_protocol::View>>| {
+        let named = |view: &Option<Arc<View>>| {
             view.as_ref().is_some_and(|view| view.distributor.as_ref() == Some(&info.process))
         };
         loop {
@@ -286,6 +288,7 @@ impl Node {
         }
     }
 
+    /// Keeps the newest chosen record on disk.
     async fn remember_records(
         self: Rc<Self>,
         mut file: TwinFile<Identity>,
@@ -299,7 +302,7 @@ impl Node {
             identity.record = Some(self.host.wait_for_record(newer).await);
             if file.save(&identity).await.is_err() {
                 identity.record = None;
-                self.host.runtime.sleep(10 * RETRY_DELAY).await;
+                self.host.runtime.sleep(SAVE_RETRY_DELAY).await;
             }
         }
     }

@@ -26,9 +26,9 @@ use super::{
 
 /// A destination in trouble has nothing worth waiting for, so it gets this part of the time that
 /// an owner gets.
-const DESTINATION_PATIENCE_DIVISOR: u32 = 4;
+const DESTINATION_GRACE_DIVISOR: u32 = 4;
 /// A move that takes this multiple of an owner's time is given other destinations.
-const MOVE_PATIENCE_FACTOR: u32 = 30;
+const MOVE_GRACE_FACTOR: u32 = 30;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Kind {
@@ -91,9 +91,9 @@ impl Planner {
     }
 
     fn may_keep(&self, assignee: &Replica, entry: &Entry) -> bool {
-        let (server, patience) = (self.roster.server(assignee.node), self.settings.replace_after);
-        let on_time = server.troubled_for(self.now) < patience / DESTINATION_PATIENCE_DIVISOR
-            && self.now - entry.placed_at < patience * MOVE_PATIENCE_FACTOR;
+        let (server, grace) = (self.roster.server(assignee.node), self.settings.replace_after);
+        let on_time = server.troubled_for(self.now) < grace / DESTINATION_GRACE_DIVISOR
+            && self.now - entry.placed_at < grace * MOVE_GRACE_FACTOR;
         server.is_staying() && (on_time || includes(&entry.shard.owners, assignee.node))
     }
 

@@ -16,7 +16,7 @@ use crate::Settings;
 
 /// A server that was emptied for being stuck looks well again at once. For this multiple of the
 /// time it was given, it gets data only in a repair.
-const PROBATION_FACTOR: u32 = 30;
+const SHUNNED_FACTOR: u32 = 30;
 
 pub struct Server {
     /// Where it was last seen, which the map may not say yet.
@@ -42,7 +42,7 @@ pub struct Server {
     troubled_since: Option<Instant>,
     /// Gone, or in trouble for so long that its copies are made anew elsewhere.
     failed: bool,
-    probation_ends: Option<Instant>,
+    shunned_until: Option<Instant>,
 }
 
 pub struct Roster {
@@ -69,7 +69,7 @@ impl Server {
             progressed_at: Version(0),
             troubled_since: Some(now),
             failed: false,
-            probation_ends: None,
+            shunned_until: None,
         }
     }
 
@@ -106,7 +106,7 @@ impl Server {
 
     /// Due an equal part of the load.
     pub fn takes_a_share(&self) -> bool {
-        self.is_staying() && !self.is_stand_in && self.probation_ends.is_none()
+        self.is_staying() && !self.is_stand_in && self.shunned_until.is_none()
     }
 
     pub fn troubled_for(&self, now: Instant) -> Duration {
@@ -236,9 +236,9 @@ impl Roster {
             server.troubled_since = if sound { None } else { server.troubled_since.or(Some(now)) };
             server.failed = server.gone || server.troubled_for(now) > self.replace_after;
             if server.failed && server.up && stuck {
-                server.probation_ends = Some(now + self.replace_after * PROBATION_FACTOR);
+                server.shunned_until = Some(now + self.replace_after * SHUNNED_FACTOR);
             }
-            server.probation_ends.take_if(|end| *end <= now || !server.up);
+            server.shunned_until.take_if(|end| *end <= now || !server.up);
             in_use || server.up
         });
     }
