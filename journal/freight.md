@@ -42,6 +42,8 @@ delivery makes that the top of its window. A transaction that is alone goes whol
   at the delivery's version under the usual rule, that a range takes only mutations above its snapshot. A prepared segment is used only if that holds for all its keys.
 - **Trimming.** So a server at the trim point may need batches from before it. A proxy delivers parcels only within a second of versions from the first, and otherwise sends the
   transaction whole. The distributor tells logs to forget only what is a second older than the trim point.
+- **Retired logs.** A second reader found that `status` and `exclude` let go of them once storage had all up to the tail, which may still deliver their
+  parcels. They now count until storage has the tail too.
 - **The disk format** of a batch gained a field. Old frames are still read, and their files are renamed so that an old build refuses them.
 
 The simulator sets the threshold to 40, 200 or 2,000 bytes in three seeds of four. Of 1,000 seeds, 102 adopted a prepared segment, 114 asked for parcels again,

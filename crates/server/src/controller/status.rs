@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use ledgerline_protocol::{
-    Address, Machine, Process, Record, View,
+    Address, LogSet, Machine, Process, Record, View,
     limits::COPIES,
     shard_map::Replica,
     status::{Distribution, NodeStatus, Role, Status},
@@ -126,10 +126,8 @@ fn failures_survivable(roster: &Roster, record: &Record, distribution: &Distribu
     let copies = (distribution.copies_min as usize).min(COPIES.saturating_sub(down)).min(stores);
 
     // Until storage has a batch on disk, its logs hold the only copies. A restarted one may not.
-    let oldest_needed = distribution.durable.next();
-    let needed = record.log_sets().rev().scan(true, |needed, logs| {
-        std::mem::replace(needed, logs.first > oldest_needed).then_some(logs)
-    });
+    let current = record.generation.iter().map(|generation| &generation.logs);
+    let needed = still_needed(record, distribution).chain(current);
     let intact = |team: &[Process; COPIES]| {
         team.iter().filter(|log| roster.health(log) == Health::Up).count()
     };
@@ -144,12 +142,20 @@ fn failures_survivable(roster: &Roster, record: &Record, distribution: &Distribu
     margins.into_iter().min().unwrap_or(0) as u32
 }
 
+/// The retired logs whose generation storage does not have on disk to its very end. The tail counts,
+/// although it has moved on, since it may deliver parcels that have not.
+fn still_needed<'a>(
+    record: &'a Record,
+    distribution: &'a Distribution,
+) -> impl Iterator<Item = &'a LogSet> {
+    let successions = record.retired.iter().zip(record.log_sets().skip(1));
+    successions.filter(|(_, next)| next.opening.number > distribution.durable).map(|(logs, _)| logs)
+}
+
 /// Whether the machine has no role, no shard, and no batch that storage may still need.
 fn is_unused(view: &View, distribution: &Distribution, machine: &Machine) -> bool {
     let record = &view.record;
-    let undelivered = record.retired.iter().zip(record.log_sets().skip(1));
-    let undelivered = undelivered.filter(|(_, next)| next.first.previous() > distribution.durable);
-    let old_logs = undelivered.flat_map(|(logs, _)| logs.teams.iter().flatten());
+    let old_logs = still_needed(record, distribution).flat_map(|logs| logs.teams.iter().flatten());
     let mut processes = record.processes().chain(old_logs).chain(&view.distributor);
     processes.all(|process| process.machine != *machine)
         && distribution.servers_in_use.iter().all(|server| server.machine != *machine)
