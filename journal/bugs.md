@@ -340,3 +340,17 @@ Each was shown by a test first. All but the last are in `sim/src/staged/losses.r
 - **Status did not name the logs that a recovery waited for if none of them answered,** since it was brought up to date only by an answer.
 - **A record whose generation had no proxy, resolver or log team was decoded, saved and passed on,** and its readers index those lists. Only
   a node or an operator can send one. It is now malformed.
+
+## Found by reading, and by trying bad input
+
+The simulator could reach none of these: it runs no commands, and uses each layer in only one way.
+
+| symptom | cause | fix |
+|---|---|---|
+| A second `Queue::push` in a transaction overwrote the first's items, and over 65,536 items panicked | Each call numbered its items from zero. A comment said to call it once | The transaction hands out the numbers (06d1da8) |
+| `MemoryStore` panicked on a reversed range, and returned a versionstamp's template as data | It lacked the client's checks | It gives the client's errors (06d1da8) |
+| `versionstamp()` never ended after a commit that was too large to send | Only those already waiting were told | The attempt remembers the error (854d382) |
+| Renewing certificates with `authority.pem` locked away, as the guide advises, replaced them all with a new authority's | A missing authority was taken for a first run | It refuses if the others are there (a8d531a) |
+| `dev --dir .` in an operator's folder removed the real cluster's file and certificate | It took them for leftovers of its own | It refuses, unless it has used the folder before (a8d531a) |
+| A node with `--address 0.0.0.0:4500`, or port 0, joined the cluster | Only the form was checked | Refused, as are some other values that cannot work (a8d531a) |
+| `ledgerline-sim --failures 0` ran 3 of 100 seeds, and passed | Zero failures had been reached at once | Refused (4d29a88) |

@@ -35,7 +35,7 @@ impl Check {
             findings.mismatches.is_empty(),
             "replicas differ: stop the node that is the odd one out and empty its data folder"
         );
-        ensure!(findings.is_clean(), "the others agree, but some replicas could not be compared");
+        ensure!(findings.is_clean(), "nothing differed, but not all replicas could be compared");
         say!("All replicas agree.")?;
         Ok(())
     }

@@ -76,7 +76,8 @@ impl Transaction {
         Self { is_snapshot: true, ..self.clone() }
     }
 
-    /// A handle whose writes add no conflict ranges: they make no other transaction fail.
+    /// A handle whose writes add no conflict ranges: they make no other transaction fail. A
+    /// versionstamped key is the exception, as in FoundationDB, since the proxy adds its range.
     pub fn without_write_conflicts(&self) -> Self {
         Self { adds_write_conflicts: false, ..self.clone() }
     }
