@@ -75,6 +75,11 @@ calls the machine, has every node that it can reach call it, and refuses if the 
 answers. A machine that is cut off from all of those looks exactly like a dead one. The survivors already ignore it if it
 comes back, but if an operator on its side declares *them* lost as well, nothing can fence either.
 
+A later reader tried to close that, and could not. We promise to go on after losing two machines of three, or of four. The one or two
+that are left see exactly what they would see across a partition, so any rule that lets them go on lets the other side do so too, given
+the same word from an operator. Refusing unless the survivors are a strict majority would stop the split, and break that promise. By
+reasoning, one wrong declaration is not enough: the other side still needs three votes, and any three include a survivor.
+
 ## No recovery without a fault
 
 Ten minutes at saturation (1,000 clients in a closed loop, 16,900 saves a second, five nodes and the clients on one

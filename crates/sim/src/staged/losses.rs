@@ -31,15 +31,20 @@ async fn declare_lost(cluster: &Cluster, story: &Story, machine: &Machine) {
 
 #[test]
 fn a_lost_machine_may_be_erased_and_join_again_under_its_name() {
-    for victim in 0..3 {
-        stage(Scenario::calm(3), async move |cluster, story| {
-            let machine = &cluster.machines()[victim];
-            cluster.cut_power(machine);
+    let cases = [(3, 0..1), (3, 1..2), (3, 2..3), (3, 0..2), (3, 1..3), (4, 0..2), (4, 2..4)];
+    for (machines, lost) in cases {
+        stage(Scenario::calm(machines), async move |cluster, story| {
+            let lost = &cluster.machines()[lost];
+            lost.iter().for_each(|machine| cluster.cut_power(machine));
             cluster.sleep(2 * SECOND).await;
-            declare_lost(cluster, story, machine).await;
-            cluster.sleep(2 * SECOND).await;
-            machine.nodes[0].drive.borrow_mut().restore(&DiskImage::default());
-            cluster.restore_power(machine);
+            for machine in lost {
+                declare_lost(cluster, story, machine).await;
+            }
+            for machine in lost {
+                cluster.sleep(3 * SECOND).await;
+                machine.nodes[0].drive.borrow_mut().restore(&DiskImage::default());
+                cluster.restore_power(machine);
+            }
             story.commit().await;
             story.heal().await.unwrap();
         });
