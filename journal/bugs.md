@@ -324,7 +324,7 @@ siege demands progress, and that was three failures. The storm already counted u
 The lesson for operators is real: nothing scrubs by itself, so run `ledgerline check` regularly.
 ## Found by a newcomer's reading
 
-Each was shown by a test first. All but the last are in `sim/src/staged/losses.rs`.
+Each was shown by a test first. Most are in `sim/src/staged/losses.rs`.
 
 - **A cluster of three stopped for good if a lost machine was erased and came back under its name,** which is what `declare-lost`
   itself advises. The survivors forgot a declaration only when a generation began, and began none while a coordinator's machine was
@@ -338,6 +338,8 @@ Each was shown by a test first. All but the last are in `sim/src/staged/losses.r
   been unable to vote for `replace_after` now makes way, if there is a node to make way for (`controller/succession.rs`).
 - **A seed with a failed disk leaked a task every two seconds:** each reminder of the record waited for ever to be saved. It now gives up.
 - **Status did not name the logs that a recovery waited for if none of them answered,** since it was brought up to date only by an answer.
+- **One read at an absurd version left a quiet storage server "catching up" for good,** to readiness checks and to its own hedging of logs.
+  The version was forgotten only when another read was parked. It now lapses after two seconds.
 - **A record whose generation had no proxy, resolver or log team was decoded, saved and passed on,** and its readers index those lists. Only
   a node or an operator can send one. It is now malformed.
 

@@ -28,6 +28,8 @@ const PARK_TICK: Duration = Duration::from_millis(15);
 const PARKED_MAX: usize = 20_000;
 /// A server that lacks versions which readers asked for this long ago is seriously behind.
 const LAG_SERIOUS: Duration = Duration::from_millis(100);
+/// Keeps one reader's absurd version from counting as a lag for ever.
+const WANTED_FOR: Duration = Duration::from_secs(2);
 
 /// Memory for cold reads, as a share of the node's, and the least that one is taken to need.
 const COLD_MEMORY_SHARE: u64 = 32;
@@ -117,8 +119,8 @@ impl Server {
     }
 
     pub fn lag(&self) -> Lag {
-        let (wanted, since) = self.waiting.wanted.get();
-        if wanted <= self.store.borrow().applied().version {
+        let wanted @ (_, since) = self.waiting.wanted.get();
+        if !self.still_lacks(wanted) {
             Lag::Unknown
         } else if self.host.runtime.now() - since < LAG_SERIOUS {
             Lag::Slight
@@ -129,8 +131,12 @@ impl Server {
 
     /// Ends once a reader has asked for a version that has not been applied.
     pub async fn known_to_lag(&self) {
-        let applied = self.store.borrow().applied().version;
-        self.waiting.wanted.wait_until(|(wanted, _)| *wanted > applied).await;
+        self.waiting.wanted.wait_until(|wanted| self.still_lacks(*wanted)).await;
+    }
+
+    fn still_lacks(&self, (wanted, since): (Version, Instant)) -> bool {
+        wanted > self.store.borrow().applied().version
+            && self.host.runtime.now() - since <= WANTED_FOR
     }
 
     pub fn admit(&self, read: &Read) -> Result<(), ReadError> {
@@ -177,9 +183,7 @@ impl Server {
 
     fn park(self: &Rc<Self>, read: Read, applied: Version) {
         let (waiting, now) = (&self.waiting, self.host.runtime.now());
-        let (wanted, since) = waiting.wanted.get();
-        // The age limit keeps one reader's absurd version from counting as a lag for ever.
-        if wanted <= applied || now - since > 20 * LAG_SERIOUS {
+        if !self.still_lacks(waiting.wanted.get()) {
             waiting.wanted.set((read.version(), now));
         }
         let mut parked = waiting.parked.borrow_mut();

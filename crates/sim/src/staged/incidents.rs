@@ -6,7 +6,13 @@ use futures::future::join_all;
 use ledgerline_client::{Database, Options, Transaction, admin, check};
 use ledgerline_engine::Fault;
 use ledgerline_protocol::{
-    Trust, View, limits::VALUE_BYTES_MAX, messages::control::Configure, status::NodeClass,
+    Trust, Version, View,
+    limits::VALUE_BYTES_MAX,
+    messages::{
+        control::Configure,
+        storage::{Get, ReadError},
+    },
+    status::NodeClass,
 };
 
 use crate::{
@@ -280,6 +286,18 @@ fn a_blank_log_in_an_outage_costs_no_other_server_its_store() {
     assert_eq!(report.violation, None);
     assert!(report.probes.contains_key("storage: its logs seem to have lost an entry"));
     assert!(!report.probes.contains_key("storage: gave up on an entry that its logs had lost"));
+}
+
+#[test]
+fn one_read_at_an_absurd_version_does_not_leave_a_server_unready() {
+    stage(Scenario::calm(3), async |cluster, _| {
+        let node = &cluster.nodes()[0];
+        let get = Get { version: Version(u64::MAX), key: "key".into() };
+        let reply = application(cluster).rpc().call(&node.address, &get).await;
+        assert!(matches!(reply, Ok(Err(ReadError::Behind(_)))));
+        cluster.sleep(10 * SECOND).await;
+        assert_eq!(node.handle().unwrap().observe().await.unwrap().unready, None);
+    });
 }
 
 #[test]
