@@ -13,6 +13,8 @@ use ledgerline_protocol::messages::{control::Admission, proxy::Priority};
 use ledgerline_runtime::{Instant, probe};
 
 const STEER_INTERVAL: Duration = Duration::from_millis(100);
+/// A valve that nobody has come to for this long has had no queue either.
+const LULL: Duration = Duration::from_millis(300);
 /// Transactions a second that start however bad things are.
 const RATE_MIN: f64 = 50.0;
 /// Normal work is steered to this backlog: enough to keep every server busy.
@@ -152,7 +154,11 @@ impl<T> Valve<T> {
     }
 
     fn steer(&mut self, now: Instant, admission: &Admission, drag: Duration) {
-        let period = std::mem::replace(&mut self.period, Period::new(now, drag));
+        let mut period = std::mem::replace(&mut self.period, Period::new(now, drag));
+        // Only requests make it steer, so after a lull the period tells of a load that is gone.
+        if now - period.began > LULL && self.waiting.len() <= 1 {
+            period = Period::new(period.began, drag);
+        }
         let rate = period.started / (now - period.began).as_secs_f64();
         let is_felt = admission.is_crowded || drag > DRAG_FELT;
         let limit = match self.priority {
@@ -270,6 +276,23 @@ mod tests {
         assert!(first_backlog < 1.5 && share > 0.97 && backlog < 0.2, "{share} {backlog}");
         plant.run(2, [0.0, 0.5]);
         assert_eq!((plant.valves[1].limit, plant.valves[1].waiting()), (None, 0));
+    }
+
+    #[test]
+    fn a_load_that_ends_abruptly_does_not_slow_the_next() {
+        let (mut valve, at) = (Valve::new(Priority::Normal, Instant::default()), |millis| {
+            Instant(Duration::from_millis(millis))
+        });
+        let behind = Admission { backlog: Duration::from_secs(1), ..Admission::default() };
+        (0..2).for_each(|_| valve.push(2, ()).unwrap());
+        for now in [100, 199] {
+            while valve.pop(at(now), &behind, Duration::ZERO).is_some() {}
+        }
+        assert_eq!((valve.waiting(), valve.period.any_waited), (0, true));
+        for _ in 0..100 {
+            valve.push(100, ()).unwrap();
+            assert!(valve.pop(at(10_000), &Admission::default(), Duration::ZERO).is_some());
+        }
     }
 
     #[test]
