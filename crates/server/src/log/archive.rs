@@ -2,30 +2,39 @@
 //!
 //! While a storage server is down, these pile up by the thousand every second. An index entry for
 //! each would outgrow any budget, so there is one for each *span*: a megabyte of one segment, which
-//! is read whole. That is also what a subscriber that is catching up wants.
+//! is read whole. That is also what a subscriber that is catching up wants. Hundreds may want it at
+//! once, and they share one read.
 
 use std::{
     cell::RefCell,
     collections::{BTreeMap, VecDeque},
+    ops::RangeInclusive,
     rc::Rc,
 };
 
+use futures::{
+    FutureExt,
+    future::{LocalBoxFuture, Shared},
+};
 use ledgerline_protocol::{BatchNumber, GenerationId, messages::log::Batch};
 use ledgerline_runtime::probe;
 
 use super::segment::Location;
 
 const SPAN_BYTES_MAX: u64 = 1 << 20;
-/// A few subscribers may be catching up at once.
+/// Besides those that somebody is waiting for.
 const SPANS_KEPT: usize = 4;
 
 pub struct Archive {
     generation: GenerationId,
     /// By the last batch of each.
     spans: RefCell<BTreeMap<BatchNumber, Span>>,
-    /// The contents of the spans read last, by the same key.
-    kept: RefCell<VecDeque<(BatchNumber, Vec<Rc<Batch>>)>>,
+    /// The spans that were wanted last, newest first.
+    kept: RefCell<VecDeque<(RangeInclusive<BatchNumber>, Reading)>>,
 }
+
+/// A span's batches, in order, or `None` if the disk has failed.
+type Reading = Shared<LocalBoxFuture<'static, Option<Rc<[Rc<Batch>]>>>>;
 
 /// Has every batch from `first` to its last that the log has, among frames of all kinds.
 #[derive(Clone)]
@@ -60,35 +69,49 @@ impl Archive {
         if let Some(oldest) = spans.values_mut().next() {
             oldest.first = oldest.first.max(number.next());
         }
-        self.kept.borrow_mut().retain(|(last, _)| *last > number);
+        self.kept.borrow_mut().retain(|(numbers, _)| *numbers.end() > number);
     }
 
     pub async fn batch(&self, number: BatchNumber) -> Option<Rc<Batch>> {
-        let (last, span) = {
-            let spans = self.spans.borrow();
-            let (last, span) = spans.range(number..).next().filter(|(_, of)| of.first <= number)?;
-            (*last, span.clone())
+        let Some(batches) = self.reading(number)?.await else {
+            self.kept.borrow_mut().retain(|(numbers, _)| !numbers.contains(&number));
+            return None;
         };
-        let find = |batches: &[Rc<Batch>]| {
-            let index = batches.binary_search_by_key(&number, |batch| batch.mark.number).ok()?;
-            Some(batches[index].clone())
-        };
-        if let Some((_, batches)) = self.kept.borrow().iter().find(|(key, _)| *key == last) {
-            return find(batches);
-        }
-        probe("log: read a batch from disk");
-        let frames = span.location.read().await.ok()?.into_iter();
-        let own = frames.filter(|frame| frame.stripe.generation == self.generation);
-        let mut batches: Vec<_> = own.filter_map(|frame| frame.batch).collect();
-        batches.sort_by_key(|batch| batch.mark.number);
-        let found = find(&batches);
-        if found.is_none() {
-            probe("log: found a damaged batch");
-            tracing::error!(%number, "a batch in the log is damaged; its teammates have copies");
-        }
-        let mut kept = self.kept.borrow_mut();
-        kept.truncate(SPANS_KEPT - 1);
-        kept.push_front((last, batches));
-        found
+        let index = batches.binary_search_by_key(&number, |batch| batch.mark.number).ok()?;
+        Some(batches[index].clone())
     }
+
+    fn reading(&self, number: BatchNumber) -> Option<Reading> {
+        let (spans, mut kept) = (self.spans.borrow(), self.kept.borrow_mut());
+        let (&last, span) = spans.range(number..).next().filter(|(_, of)| of.first <= number)?;
+        if let Some((_, reading)) = kept.iter().find(|(numbers, _)| numbers.contains(&number)) {
+            return Some(reading.clone());
+        }
+        let reading = read(span.location.clone(), self.generation, number).boxed_local().shared();
+        kept.push_front((span.first..=last, reading.clone()));
+        let mut unwanted = 0;
+        kept.retain(|(_, reading)| {
+            let is_wanted = reading.strong_count() > Some(1);
+            unwanted += usize::from(!is_wanted);
+            is_wanted || unwanted < SPANS_KEPT
+        });
+        Some(reading)
+    }
+}
+
+async fn read(
+    span: Location,
+    generation: GenerationId,
+    wanted: BatchNumber,
+) -> Option<Rc<[Rc<Batch>]>> {
+    probe("log: read a batch from disk");
+    let frames = span.read().await.ok()?.into_iter();
+    let own = frames.filter(|frame| frame.stripe.generation == generation);
+    let mut batches: Vec<_> = own.filter_map(|frame| frame.batch).collect();
+    batches.sort_by_key(|batch| batch.mark.number);
+    if batches.iter().all(|batch| batch.mark.number != wanted) {
+        probe("log: found a damaged batch");
+        tracing::error!(number = %wanted, "a batch in the log is damaged; its teammates have copies");
+    }
+    Some(batches.into())
 }
