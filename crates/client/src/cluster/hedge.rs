@@ -2,7 +2,8 @@
 //!
 //! The best server is asked first. The next is asked as soon as that one fails, or when it has
 //! taken several times as long as the *next* one usually does. So one slow server costs a few
-//! milliseconds, and when all are slow, nobody adds to their load.
+//! milliseconds, and when all are slow, nobody adds to their load. The wait doubles with each request
+//! in flight, or a client that knows no latencies yet would go round all the proxies.
 
 use std::{cmp::Reverse, pin::Pin, sync::Arc, task::Poll, time::Duration};
 
@@ -19,6 +20,7 @@ use super::{
 
 /// How many times the next server's usual latency the wait for a hedge is.
 const LATENCIES_BEFORE_HEDGE: u32 = 4;
+const HEDGE_DOUBLINGS_MAX: usize = 6;
 /// Added to the wait when the next server is itself in doubt.
 const SUSPECT_DELAY: Duration = Duration::from_millis(20);
 
@@ -70,7 +72,10 @@ impl Cluster {
                 return Outcome { answer: None, excuses };
             }
             let wait = match queue.last() {
-                Some((next, _)) => Some(patience.hedge + hedge_delay(next)),
+                Some((next, _)) => {
+                    let doublings = (flights.flights.len() - 1).min(HEDGE_DOUBLINGS_MAX);
+                    Some(patience.hedge * (1 << doublings) + hedge_delay(next))
+                }
                 None => (!excuses.is_empty()).then_some(patience.last_hope),
             };
             let landed = match wait {

@@ -19,6 +19,8 @@ use crate::host::Host;
 
 /// The stamp is read this often even if its watch stays silent.
 const POLL_EVERY: Duration = Duration::from_secs(2);
+/// In a large cluster, where heartbeats are fewer too, it is read once in so many of those.
+const POLL_HEARTBEATS: u32 = 8;
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 /// The ranges of which this server is an owner or a destination.
@@ -44,7 +46,8 @@ pub async fn track(host: Rc<Host>, database: Database, latest: Signal<Option<Ass
                 if known.as_ref() != Some(&assignment) {
                     latest.set(Some(assignment));
                 }
-                if let Ok(Err(_)) = host.runtime.timeout(POLL_EVERY, stamp_changed).await {
+                let poll = POLL_EVERY.max(host.orders.read(|orders| orders.hold) * POLL_HEARTBEATS);
+                if let Ok(Err(_)) = host.runtime.timeout(poll, stamp_changed).await {
                     host.runtime.sleep(RETRY_AFTER).await;
                 }
             }

@@ -15,6 +15,7 @@ use super::range_map::RangeSet;
 use super::reads::Waiting;
 use super::size_sample::SizeSample;
 use super::store::{Manifest, Store};
+use super::subscription::Hedges;
 use super::traffic::Traffic;
 use super::watches::Watches;
 use crate::host::Host;
@@ -62,6 +63,7 @@ pub struct Server {
     pub waiting: Waiting,
     pub watches: Watches,
     pub silent: Silent,
+    pub hedges: Hedges,
     /// The last version that was applied without a drill's delay, and when.
     pub last_on_time: Cell<(Version, Instant)>,
     pub traffic: RefCell<Traffic>,
@@ -96,6 +98,7 @@ impl Server {
             waiting: Waiting::default(),
             watches: Watches::default(),
             silent: Silent::default(),
+            hedges: Hedges::default(),
             last_on_time: Cell::default(),
             traffic: RefCell::new(Traffic::new(host.runtime.clone())),
             host,

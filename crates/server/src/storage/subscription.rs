@@ -1,8 +1,10 @@
 //! The commit stream, merged from one subscription to each team of logs.
 //!
 //! Any member of a team will do, and all send the same entries. So when the next entry is late we
-//! ask another member as well, and keep whichever delivers it first.
+//! ask another member as well, and keep whichever delivers it first. If entries are late again and
+//! again, the logs are short of time, and all their subscribers together must not triple their work.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -13,7 +15,7 @@ use ledgerline_protocol::messages::Request;
 use ledgerline_protocol::messages::log::{Entry, Subscribe, Unserved};
 use ledgerline_protocol::{BatchNumber, LogSet, RangeList};
 use ledgerline_rpc::Replies;
-use ledgerline_runtime::{probe, race};
+use ledgerline_runtime::{Instant, probe, race};
 
 use super::server::Server;
 use crate::host::Host;
@@ -22,6 +24,11 @@ use crate::host::Host;
 const HEDGE_AFTER: Duration = Duration::from_millis(15);
 /// The same for one that may not exist yet. An idle cluster commits every 100 ms.
 const HEDGE_UNPROMPTED_AFTER: Duration = Duration::from_millis(300);
+/// Each recent hedge beyond these doubles the wait before the next, so many times at most.
+const HEDGES_FREE: u32 = 2;
+const HEDGE_DOUBLINGS_MAX: u32 = 5;
+/// One is forgotten in this time.
+const HEDGE_REMEMBERED: Duration = Duration::from_secs(2);
 /// A member that delivers, but keeps a lagging server waiting this long in all, is replaced.
 const SLOWNESS_MAX: Duration = Duration::from_millis(500);
 /// The pause after every member of a team has failed.
@@ -49,6 +56,22 @@ pub enum Lag {
     Unknown,
     Slight,
     Serious,
+}
+
+/// A server's recent hedges, in all its subscriptions, as the time when the last will be forgotten.
+#[derive(Default)]
+pub struct Hedges(Cell<Instant>);
+
+impl Hedges {
+    fn note(&self, now: Instant) {
+        let latest = now + HEDGE_REMEMBERED * (HEDGES_FREE + HEDGE_DOUBLINGS_MAX);
+        self.0.set(latest.min(self.0.get().max(now) + HEDGE_REMEMBERED));
+    }
+
+    fn delay(&self, now: Instant) -> Duration {
+        let recent = (self.0.get() - now).div_duration_f32(HEDGE_REMEMBERED).ceil() as u32;
+        HEDGE_AFTER * (1 << recent.saturating_sub(HEDGES_FREE))
+    }
 }
 
 /// The entries that one generation's logs hold for a fixed set of ranges.
@@ -127,12 +150,18 @@ impl<'a> Subscription<'a> {
         let began = runtime.now();
         loop {
             let lane = &mut self.lanes[team];
+            let all_are_well = !lane.failed.contains(&true);
             let overdue = async {
                 if self.request.last.is_none() {
                     let left = (began + HEDGE_UNPROMPTED_AFTER) - runtime.now();
                     _ = runtime.timeout(left, server.known_to_lag()).await;
                 }
-                runtime.sleep(HEDGE_AFTER).await;
+                if all_are_well {
+                    runtime.sleep(server.hedges.delay(runtime.now())).await;
+                    server.hedges.note(runtime.now());
+                } else {
+                    runtime.sleep(HEDGE_AFTER).await;
+                }
                 None
             };
             match race(poll_fn(|cx| lane.poll_entries(cx, number).map(Some)), overdue).await {
