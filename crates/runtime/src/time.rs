@@ -64,11 +64,18 @@ impl Runtime {
         .await
     }
 
-    /// The wait of [`Self::patiently`].
+    /// The wait of [`Self::patiently`]. If steps end late more than once, a few do not count: while
+    /// this process is behind with its work, the answer may be lying unread, or the question unsent.
     pub async fn sleep_patiently(&self, duration: Duration) {
         const STEPS: u32 = 3;
-        for _ in 0..STEPS {
+        const LATE: Duration = Duration::from_millis(40);
+        const LATE_STEPS_FORGIVEN: u32 = 6;
+        let (mut steps, mut late_steps) = (0, 0u32);
+        while steps < STEPS + late_steps.saturating_sub(1).min(LATE_STEPS_FORGIVEN) {
+            let due = self.now() + duration / STEPS;
             self.sleep(duration / STEPS).await;
+            steps += 1;
+            late_steps += u32::from(self.now() - due > LATE);
         }
     }
 }
