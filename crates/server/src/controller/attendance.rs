@@ -78,8 +78,7 @@ impl Controller {
 
     fn orders_for(&self, address: &Address) -> Orders {
         let matters = || self.record().processes().any(|process| process.address == *address);
-        let small = self.roster.read(|roster| roster.members().len()) < LARGE_CLUSTER_NODES;
-        let (hold, patience) = match small || matters() {
+        let (hold, patience) = match !self.is_cluster_large() || matters() {
             true => (HOLD, self.patience()),
             false => (HOLD_LONG, self.patience() + HOLD_LONG),
         };
@@ -87,6 +86,10 @@ impl Controller {
         let false_alarms = self.patience.borrow().false_alarms;
         let lost = self.lost.borrow().clone();
         Orders { hold, patience, false_alarms, lost, trim: self.trim.get(), admission }
+    }
+
+    pub(super) fn is_cluster_large(&self) -> bool {
+        self.roster.read(|roster| roster.members().len()) >= LARGE_CLUSTER_NODES
     }
 
     fn mark_down(&self, address: &Address, how: &str, charge: Charge) {

@@ -8,7 +8,7 @@ use ledgerline_protocol::{
     Ballot, Record,
     messages::coordinator::{Consulted, Question},
 };
-use ledgerline_runtime::{Instant, Runtime, race};
+use ledgerline_runtime::{Instant, race};
 
 use super::quorum::{Deposed, Quorum};
 use crate::host::Host;
@@ -23,8 +23,11 @@ pub const TIMEOUT_MAX: Duration = Duration::from_secs(10);
 /// Contests that follow each other within this time count as one row.
 const CONTEST_REMEMBERED: Duration = Duration::from_secs(2);
 const CONTESTS_COUNTED_MAX: u32 = 5;
+/// The crowd is as large as the cluster, of which the number of roles is a measure.
+const HOLD_BACK_FOR_EACH_ROLE: Duration = Duration::from_millis(4);
+const HOLD_BACK_MAX: Duration = Duration::from_secs(1);
 
-/// The elections in a row that this node has won, or lost to a rival.
+/// The elections in a row that this node has won, lost, or seen a rival stand in.
 ///
 /// After each, every node comes to the winner at once. With many nodes or slow ones, the other
 /// coordinators may wait so long in that crowd that they stand again, so they must learn to wait.
@@ -43,9 +46,13 @@ impl Contests {
         if now - self.last < CONTEST_REMEMBERED { self.count } else { 0 }
     }
 
-    async fn hold_back(&self, runtime: &Runtime) {
+    async fn hold_back(&self, host: &Host) {
+        let runtime = &host.runtime;
         if let Some(doublings) = self.recent(runtime.now()).checked_sub(1) {
-            let delay = RETRY_DELAY * (1 << doublings);
+            let roles =
+                host.record().and_then(|r| Some(r.generation.as_ref()?.processes().count()));
+            let first = RETRY_DELAY.max(HOLD_BACK_FOR_EACH_ROLE * roles.unwrap_or(0) as u32);
+            let delay = HOLD_BACK_MAX.min(first * (1 << doublings));
             runtime.sleep(delay.mul_f64(0.5 + runtime.random_fraction())).await;
         }
     }
@@ -72,9 +79,12 @@ pub async fn win(
         if !delay.is_zero() {
             host.runtime.sleep(delay).await;
         }
-        contests.hold_back(&host.runtime).await;
+        contests.hold_back(host).await;
         // A promise made meanwhile means that somebody else is standing.
-        if let Some(promised) = own_promise(host).await.filter(|now| Some(*now) == before)
+        let after = own_promise(host).await;
+        if after != before {
+            contests.note(host.runtime.now());
+        } else if let Some(promised) = after
             && let Some(known) = host.record()
             && host.controller.read(Option::is_none)
         {

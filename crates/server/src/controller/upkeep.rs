@@ -90,9 +90,12 @@ impl Controller {
             && self.roster.read(Roster::is_famine)
     }
 
-    /// Whether this controller is starved, and a coordinator that is not would take over.
+    /// Whether this controller is starved, and a coordinator that is not would take over. In a
+    /// large cluster the office itself is what makes a node wait for a crowded machine's
+    /// processors, and an election would only add to the crowd.
     pub(super) fn should_make_way(&self, record: &Record) -> bool {
         self.host.starvation.get().is_severe()
+            && !self.is_cluster_large()
             && !self.must_sit_still()
             && self.roster.read(|roster| {
                 let members = record.coordinators.members.iter();
