@@ -327,7 +327,8 @@ impl World {
             generation: Some(Generation {
                 sequencer: process(0),
                 proxies,
-                resolvers: Vec::new(),
+                // Its range has no key, so nobody asks it for a turn.
+                resolvers: vec![ResolverSeat { begin: KeyRange::ALL.end, process: process(0) }],
                 logs,
             }),
         };
