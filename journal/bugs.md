@@ -320,7 +320,8 @@ Status had also gone on naming logs that had long since answered the seal.
 
 In seed 701846, on a branch that is gone, a store had been corrupted, and nobody had read the bad place yet. So status said that two failures could be survived, and the
 siege cut off two other machines. Then the corruption was found, and some shards had no copy within reach. Nothing was lost or answered wrongly, but the
-siege demands progress, and that was three failures. The storm already counted unnoticed corruption among its two; now the siege does too.
+siege demands progress, and that was three failures. The storm already counted unnoticed corruption among its two; now the siege counts a corrupt store too.
+Its first version also counted flipped bits in logs, which a second reader found laxer than it need be.
 The lesson for operators is real: nothing scrubs by itself, so run `ledgerline check` regularly.
 ## Found by a newcomer's reading
 

@@ -59,10 +59,12 @@ impl Storm {
         victims
     }
 
-    /// For a cluster whose status says that it is whole, which cannot know of unnoticed corruption.
+    /// For a cluster whose status says that it is whole, which cannot know of a corrupt store that
+    /// nobody has read. A flipped bit elsewhere is no excuse.
     pub(super) fn within_two_failures(&self, victims: Victims) -> Victims {
         let mut corrupt = self.cluster.machines();
-        corrupt.retain(|machine| machine.nodes.iter().any(|node| self.has_bad_disk(node)));
+        corrupt
+            .retain(|machine| machine.nodes.iter().any(|n| n.drive.borrow().has_corrupt_store()));
         ration(victims, &mut corrupt)
     }
 

@@ -158,7 +158,11 @@ impl Drive {
         flips.retain(|(file, offset, wrong)| {
             files.values().any(|kept| Arc::ptr_eq(kept, file)) && file.lock()[*offset] == *wrong
         });
-        !flips.is_empty() || self.engine.is_corrupt()
+        !flips.is_empty() || self.has_corrupt_store()
+    }
+
+    pub fn has_corrupt_store(&self) -> bool {
+        self.engine.is_corrupt()
     }
 }
 
