@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::{TryStreamExt, future::try_join_all};
 use ledgerline_client::{ClusterFile, Database, Error, KeyRange, KeySelector, Scan, Transaction};
+use ledgerline_layers::{queue::Queue, tuple::Subspace};
 use ledgerline_runtime::real;
 use tokio::time::sleep;
 
@@ -96,4 +97,19 @@ async fn watches_versionstamps_selectors_and_estimates_work() {
     assert!(points.len() > 3 && points.is_sorted(), "{points:?}");
     let shards = eventually(db.run(|tx| tx.locations(KeyRange::USER))).await.unwrap();
     assert!(!shards.is_empty() && shards.iter().all(|shard| shard.addresses.len() == 3));
+}
+
+#[tokio::test]
+async fn a_large_commit_of_single_pushes_keeps_their_order() {
+    let fixture = Fixture::start(|_| {}).await;
+    let (db, queue) = (fixture.cluster.database(), &Queue::new(Subspace::from("jobs")));
+    let items = || (0..70_000u32).map(|number| number.to_le_bytes().to_vec());
+    let push = db.run(|tx| async move {
+        (0..20).for_each(|key| tx.set([key], [1; 100_000]));
+        items().for_each(|item| queue.push(&tx, [item]));
+        Ok(())
+    });
+    eventually(push).await.unwrap();
+    let peek = db.try_run(|tx| async move { queue.peek(&tx, usize::MAX).await });
+    assert!(eventually(peek).await.unwrap().into_iter().eq(items()));
 }
