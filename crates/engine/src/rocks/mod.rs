@@ -5,6 +5,7 @@
 //!
 //! Its folder has the store in `live`, and those set aside in `aside`, `aside-2` and so on.
 
+mod odds;
 mod options;
 mod pool;
 mod shredder;
@@ -19,6 +20,7 @@ use futures::{FutureExt, TryFutureExt};
 use parking_lot::RwLock;
 use rust_rocksdb::{DB, ErrorKind, ReadOptions, ReadTier, WriteBatch, WriteOptions};
 
+use self::odds::Odds;
 use self::pool::Pool;
 use self::shredder::Shredder;
 use crate::{
@@ -42,6 +44,7 @@ pub struct RocksEngine {
     /// One thread, so that opening waits for a write that its caller has given up on.
     writer: Arc<Pool>,
     cache_only: ReadOptions,
+    odds: Odds,
 }
 
 struct Store {
@@ -67,6 +70,7 @@ impl RocksEngine {
             readers: Arc::new(Pool::new("engine-read", READER_THREADS)?),
             writer: Arc::new(Pool::new("engine-write", 1)?),
             cache_only: read_options(ReadTier::BlockCache),
+            odds: Odds::default(),
         })
     }
 
@@ -92,11 +96,17 @@ impl RocksEngine {
         job: impl FnOnce(&DB) -> std::result::Result<T, rust_rocksdb::Error>,
     ) -> Result<Cached<T>> {
         let db = self.store.db.try_read().ok_or(EngineError::Closed)?;
-        match job(db.as_ref().ok_or(EngineError::Closed)?) {
-            Ok(found) => Ok(Cached::Hit(found)),
-            Err(error) if error.kind() == ErrorKind::Incomplete => Ok(Cached::Cold),
-            Err(error) => Err(error.into()),
+        let db = db.as_ref().ok_or(EngineError::Closed)?;
+        if !self.odds.is_worth_trying() {
+            return Ok(Cached::Cold);
         }
+        let found = match job(db) {
+            Ok(found) => Cached::Hit(found),
+            Err(error) if error.kind() == ErrorKind::Incomplete => Cached::Cold,
+            Err(error) => return Err(error.into()),
+        };
+        self.odds.record(&found);
+        Ok(found)
     }
 }
 
@@ -123,6 +133,7 @@ impl Engine for RocksEngine {
             readers: self.readers.clone(),
             writer: self.writer.clone(),
             cache_only: read_options(ReadTier::BlockCache),
+            odds: Odds::default(),
         });
         let aside = self.aside.clone();
         let exists = self.writer.run(move || Ok(!aside.all_aside()?.is_empty()));

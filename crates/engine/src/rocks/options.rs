@@ -1,8 +1,7 @@
 //! How RocksDB is tuned, and why.
 
 use rust_rocksdb::{
-    BlockBasedOptions, BlockBasedPinningTier, Cache, DBCompressionType, DataBlockIndexType,
-    LogLevel, Options,
+    BlockBasedOptions, BlockBasedPinningTier, Cache, DBCompressionType, LogLevel, Options,
 };
 
 const MIB: usize = 1 << 20;
@@ -11,11 +10,15 @@ const MIB: usize = 1 << 20;
 const UNCACHE_AGGRESSIVENESS: u32 = 300;
 const WRITEBACK_BYTES: u64 = 256 << 10;
 const READAHEAD_BYTES: usize = 512 << 10;
-/// A read from the disk costs nearly as much for a quarter of this, and the index would be four
-/// times as large.
-const BLOCK_BYTES: usize = 16 << 10;
+/// A cold read fetches, copies and checks a whole block, but the indexes must stay in memory.
+const BLOCK_BYTES: usize = 8 << 10;
+/// Only one key in so many of an index is stored whole.
+const INDEX_RESTART_KEYS: i32 = 8;
 /// Against the usual ten, rows are rewritten less often, for a tenth more disk.
 const LEVEL_GROWTH: f64 = 6.0;
+/// Against the usual four, the first level is rewritten half as often, and a cold scan has two more
+/// files to look in.
+const FLUSHES_IN_A_MERGE: i32 = 8;
 
 /// Options that keep the block cache and the memtables within about `memory_bytes`.
 pub(super) fn options(memory_bytes: usize) -> Options {
@@ -32,6 +35,7 @@ pub(super) fn options(memory_bytes: usize) -> Options {
     options.set_uncache_aggressiveness(UNCACHE_AGGRESSIVENESS);
     // Every few flushes rewrite the whole first level, so it must not dwarf them.
     let first_level_bytes = (16 * memtable_bytes).min(256 * MIB) as u64;
+    options.set_level_zero_file_num_compaction_trigger(FLUSHES_IN_A_MERGE);
     options.set_max_bytes_for_level_base(first_level_bytes);
     options.set_max_bytes_for_level_multiplier(LEVEL_GROWTH);
     options.set_target_file_size_base(first_level_bytes / 4);
@@ -69,7 +73,7 @@ fn table_options(cache_bytes: usize) -> BlockBasedOptions {
     table.set_block_cache(&Cache::new_hyper_clock_cache(cache_bytes.max(MIB), 0));
     table.set_block_size(BLOCK_BYTES);
     table.set_bloom_filter(10.0, false);
-    table.set_data_block_index_type(DataBlockIndexType::BinaryAndHash);
+    table.set_index_block_restart_interval(INDEX_RESTART_KEYS);
     // Indexes and filters grow with the data, so they must count against the budget.
     table.set_cache_index_and_filter_blocks(true);
     table.set_unpartitioned_pinning_tier(BlockBasedPinningTier::FlushAndSimilar);
