@@ -86,6 +86,12 @@ pub trait Batch: Send + Sync {
     fn clears(&self) -> Box<dyn Iterator<Item = Range<&[u8]>> + '_>;
     /// Distinct keys, in key order.
     fn rows(&self) -> Box<dyn Iterator<Item = Change<'_>> + '_>;
+
+    /// Whether it may change anything in a non-empty `range`. Some batches know faster.
+    fn touches(&self, range: Range<&[u8]>) -> bool {
+        self.clears().any(|clear| clear.start < range.end && range.start < clear.end)
+            || self.rows().any(|(key, _)| range.contains(&key))
+    }
 }
 
 /// The owner has at most one `open`, `wipe`, `write` or `make_durable` under way at a time. Reads

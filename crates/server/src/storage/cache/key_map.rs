@@ -1,19 +1,20 @@
 //! An ordered map that is quick to search when little of it is in the processor's cache.
 //!
 //! A `BTreeMap` compares whole keys one after another, each in a cache line of its own, which was a
-//! fifth of a scan's cost and more of a get's. This has two levels: a list of first keys, which is
-//! short enough to stay warm, and groups that are searched by their [`heads`].
+//! fifth of a scan's cost and more of a get's. This is a B-tree whose nodes are searched by their
+//! [`heads`]. A branch knows each child by exactly its first key, so no search turns back. Nodes are
+//! not merged: one goes when it is empty.
 
 use crate::storage::heads;
 use crate::storage::window::Key;
 
 const GROUP_ENTRIES_MAX: usize = if cfg!(test) { 3 } else { 48 };
 
-#[derive(Default)]
-pub struct KeyMap<V> {
-    /// The first key of each group. No group is empty.
-    firsts: Vec<Key>,
-    groups: Vec<Group<V>>,
+pub struct KeyMap<V>(Node<V>);
+
+enum Node<V> {
+    Leaf(Group<V>),
+    Branch(Group<Node<V>>),
 }
 
 struct Group<V> {
@@ -23,86 +24,137 @@ struct Group<V> {
     entries: Vec<(Key, V)>,
 }
 
+impl<V> Default for KeyMap<V> {
+    fn default() -> Self {
+        Self(Node::Leaf(Group::new(Vec::new())))
+    }
+}
+
 impl<V> KeyMap<V> {
     pub fn get(&self, key: &[u8]) -> Option<&V> {
-        let (group, found) = self.search(key);
-        found.ok().map(|index| &self.groups[group].entries[index].1)
+        self.up_to(key).filter(|(found, _)| found[..] == *key).map(|(_, value)| value)
     }
 
     /// The last entry at or before `key`.
     pub fn up_to(&self, key: &[u8]) -> Option<&(Key, V)> {
-        let (group, found) = self.search(key);
-        self.entry_before(group, found.map_or_else(|index| index, |index| index + 1))
+        self.last(key, |found| found.map_or_else(|index| index.checked_sub(1), Some))
     }
 
     /// The last entry before `key`.
     pub fn before(&self, key: &[u8]) -> Option<&(Key, V)> {
-        let (group, Ok(index) | Err(index)) = self.search(key);
-        self.entry_before(group, index)
+        self.last(key, |(Ok(index) | Err(index))| index.checked_sub(1))
     }
 
-    /// The entries at or after `key`.
-    pub fn from(&self, key: &[u8]) -> impl Iterator<Item = &(Key, V)> + Clone + use<'_, V> {
-        let (group, Ok(index) | Err(index)) = self.search(key);
-        self.groups[group..].iter().flat_map(|group| &group.entries).skip(index)
+    /// The first entry at or after `key`, and those that follow it in its leaf.
+    pub fn from(&self, key: &[u8]) -> &[(Key, V)] {
+        self.0.from(key)
     }
 
     /// `key` must be new.
     pub fn insert(&mut self, key: &[u8], value: V) {
-        let entry = (Key::from_slice(key), value);
-        if self.groups.is_empty() {
-            return self.add_group(0, vec![entry]);
-        }
-        let (at, found) = self.search(key);
-        let (group, index) = (&mut self.groups[at], found.expect_err("the key is new"));
-        group.entries.insert(index, entry);
-        match key.starts_with(&group.prefix) {
-            true => group.heads.insert(index, heads::head(key, group.prefix.len())),
-            false => *group = Group::new(std::mem::take(&mut group.entries)),
-        }
-        if index == 0 {
-            self.firsts[at] = Key::from_slice(key);
-        }
-        if group.entries.len() > GROUP_ENTRIES_MAX {
-            let upper = group.entries.split_off(group.entries.len() / 2);
-            *group = Group::new(std::mem::take(&mut group.entries));
-            self.add_group(at + 1, upper);
+        if let Some(upper) = self.0.insert(key, value) {
+            let lower = std::mem::take(self).0;
+            self.0 = Node::Branch(Group::new(vec![lower.into_entry(), upper.into_entry()]));
         }
     }
 
     pub fn remove(&mut self, key: &[u8]) -> Option<V> {
-        let (at, found) = self.search(key);
-        let (index, group) = (found.ok()?, &mut self.groups[at]);
-        group.heads.remove(index);
-        let (_, value) = group.entries.remove(index);
-        if group.entries.len() < group.entries.capacity() / 4 {
-            *group = Group::new(std::mem::take(&mut group.entries));
+        let value = self.0.remove(key);
+        while let Node::Branch(root) = &mut self.0
+            && root.entries.len() == 1
+        {
+            self.0 = root.remove(0);
         }
-        match group.entries.first() {
-            Some((first, _)) if index == 0 => self.firsts[at].clone_from(first),
-            Some(_) => {}
-            None => _ = (self.firsts.remove(at), self.groups.remove(at)),
-        }
-        Some(value)
+        value
     }
 
-    /// The group where `key` belongs, and its place there.
-    fn search(&self, key: &[u8]) -> (usize, Result<usize, usize>) {
-        let at = self.firsts.partition_point(|first| &first[..] <= key).saturating_sub(1);
-        let Some(group) = self.groups.get(at) else { return (0, Err(0)) };
-        (at, heads::search(&group.prefix, &group.heads, |index| &group.entries[index].0, key))
+    /// Follows the entry that `choose` makes of each search.
+    fn last(
+        &self,
+        key: &[u8],
+        choose: impl Fn(Result<usize, usize>) -> Option<usize>,
+    ) -> Option<&(Key, V)> {
+        let mut node = &self.0;
+        loop {
+            match node {
+                Node::Leaf(leaf) => return Some(&leaf.entries[choose(leaf.search(key))?]),
+                Node::Branch(branch) => node = &branch.entries[choose(branch.search(key))?].1,
+            }
+        }
     }
+}
 
-    fn entry_before(&self, group: usize, index: usize) -> Option<&(Key, V)> {
-        match index.checked_sub(1) {
-            Some(index) => Some(&self.groups[group].entries[index]),
-            None => self.groups[..group].last()?.entries.last(),
+impl<V> Node<V> {
+    fn first(&self) -> Option<&Key> {
+        match self {
+            Self::Leaf(leaf) => leaf.entries.first().map(|(key, _)| key),
+            Self::Branch(branch) => branch.entries.first().map(|(key, _)| key),
         }
     }
 
-    fn add_group(&mut self, at: usize, entries: Vec<(Key, V)>) {
-        self.firsts.insert(at, entries[0].0.clone());
-        self.groups.insert(at, Group::new(entries));
+    fn into_entry(self) -> (Key, Self) {
+        (self.first().expect("a child is not empty").clone(), self)
+    }
+
+    fn from(&self, key: &[u8]) -> &[(Key, V)] {
+        match self {
+            Self::Leaf(leaf) => &leaf.entries[leaf.search(key).unwrap_or_else(|index| index)..],
+            Self::Branch(branch) => {
+                let children = branch.entries[branch.child_for(key)..].iter();
+                let mut found = children.map(|(_, child)| child.from(key));
+                found.find(|entries| !entries.is_empty()).unwrap_or_default()
+            }
+        }
+    }
+
+    /// Returns its upper half, if it had to split.
+    fn insert(&mut self, key: &[u8], value: V) -> Option<Self> {
+        match self {
+            Self::Leaf(leaf) => {
+                let index = leaf.search(key).expect_err("the key is new");
+                leaf.insert(index, (Key::from_slice(key), value));
+                leaf.split_if_full().map(Self::Leaf)
+            }
+            Self::Branch(branch) => {
+                let index = branch.child_for(key);
+                if let Some(upper) = branch.entries[index].1.insert(key, value) {
+                    branch.insert(index + 1, upper.into_entry());
+                }
+                if index == 0 {
+                    branch.follow_first_key(index);
+                }
+                branch.split_if_full().map(Self::Branch)
+            }
+        }
+    }
+
+    fn remove(&mut self, key: &[u8]) -> Option<V> {
+        match self {
+            Self::Leaf(leaf) => Some(leaf.remove(leaf.search(key).ok()?)),
+            Self::Branch(branch) => {
+                let index = branch.child_for(key);
+                let value = branch.entries[index].1.remove(key);
+                branch.follow_first_key(index);
+                value
+            }
+        }
+    }
+}
+
+impl<V> Group<Node<V>> {
+    fn child_for(&self, key: &[u8]) -> usize {
+        self.search(key).unwrap_or_else(|index| index.saturating_sub(1))
+    }
+
+    /// For after a change to the child at `index`.
+    fn follow_first_key(&mut self, index: usize) {
+        let (known_by, child) = &self.entries[index];
+        if child.first() != Some(known_by) {
+            let child = self.remove(index);
+            if child.first().is_some() {
+                self.insert(index, child.into_entry());
+            }
+        }
     }
 }
 
@@ -113,6 +165,40 @@ impl<V> Group<V> {
         let prefix = ends.map_or(&[][..], |((a, _), (b, _))| &a[..heads::shared(a, b)]);
         let heads = entries.iter().map(|(key, _)| heads::head(key, prefix.len())).collect();
         Self { prefix: Key::from_slice(prefix), heads, entries }
+    }
+
+    fn search(&self, key: &[u8]) -> Result<usize, usize> {
+        heads::search(&self.prefix, &self.heads, |index| &self.entries[index].0, key)
+    }
+
+    fn insert(&mut self, index: usize, entry: (Key, V)) {
+        let head =
+            entry.0.starts_with(&self.prefix).then(|| heads::head(&entry.0, self.prefix.len()));
+        if self.entries.len() == self.entries.capacity() {
+            self.entries.reserve_exact(GROUP_ENTRIES_MAX / 6);
+        }
+        self.entries.insert(index, entry);
+        match head {
+            Some(head) => self.heads.insert(index, head),
+            None => *self = Self::new(std::mem::take(&mut self.entries)),
+        }
+    }
+
+    fn remove(&mut self, index: usize) -> V {
+        self.heads.remove(index);
+        let (_, value) = self.entries.remove(index);
+        if self.entries.len() < self.entries.capacity() / 2 {
+            *self = Self::new(std::mem::take(&mut self.entries));
+        }
+        value
+    }
+
+    fn split_if_full(&mut self) -> Option<Self> {
+        (self.entries.len() > GROUP_ENTRIES_MAX).then(|| {
+            let upper = self.entries.split_off(self.entries.len() / 2);
+            *self = Self::new(std::mem::take(&mut self.entries));
+            Self::new(upper)
+        })
     }
 }
 
@@ -138,7 +224,8 @@ mod tests {
                 prop_assert_eq!(map.get(&probe), model.get(&probe));
                 prop_assert_eq!(map.before(&probe).map(|(_, value)| value), before);
                 prop_assert_eq!(map.up_to(&probe).map(|(_, v)| v), model.get(&probe).or(before));
-                prop_assert!(map.from(&probe).map(|(_, value)| value).eq(model.range(probe..)));
+                let from = map.from(&probe).iter().map(|(_, value)| value);
+                prop_assert!(model.range(probe..).take(from.len().max(1)).eq(from));
             }
         }
     }

@@ -5,16 +5,15 @@
 //! what is absent.
 //!
 //! The invariant: **while no change is under way, a page has exactly the engine's rows of its
-//! range.** So each write is [`absorb`]ed by the pages that it touches. A page is *filled* from a
-//! scan only if no change overlapped that scan, and after a change that failed or was dropped, the
-//! next one starts with no pages. A blank engine is one empty page, so data that fits in memory is
-//! never read from the disk until a restart.
-//!
-//! A read that finds no page goes to the engine, and does not wait for the fill that it may cause.
+//! range.** So each write is [`absorb`]ed by the pages that it touches. A page is [`fill`]ed from a
+//! read only if no change of its range overlapped that read, and after a change that failed or was
+//! dropped, the next one starts with no pages. A blank engine is one empty page, so data that fits
+//! in memory is never read from the disk until a restart.
 //!
 //! These pages are our own, and have nothing to do with the kernel's or with the engine's blocks.
 
 mod absorb;
+mod fill;
 mod key_map;
 mod page;
 mod pages;
@@ -24,24 +23,22 @@ mod tests;
 use std::cell::{Cell, RefCell};
 use std::ops::{ControlFlow, Range};
 use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use futures::FutureExt;
 use ledgerline_engine::{
     Batch, Cached, Direction, Engine, KEY_END, Limit, Pending, Result, Rows, Visitor,
 };
-use ledgerline_protocol::key_after;
-use ledgerline_runtime::{Signal, probe};
+use ledgerline_runtime::Signal;
 
-use self::page::{Draft, Page};
+use self::fill::Found;
+use self::page::Page;
 use self::pages::Pages;
 use super::window::Key;
 
-/// How far a fill goes on each side of the key that was missed.
-const FILL: Limit = Limit { rows: 2 * page::ROWS_MAX, bytes: page::BYTES_MAX };
-/// Once memory is full, a fill evicts as much as it brings. Spacing them keeps their cost to a few
-/// percent when no range is hotter than another, while a hot one still gets in at once.
-const READS_BETWEEN_FILLS: u32 = if cfg!(test) { 2 } else { 1024 };
+/// A row takes about this many times as much memory in a page of its own as among its neighbours.
+/// So until data is this many times the budget, whole neighbourhoods are no waste.
+const OUTGROWN_FACTOR: u64 = 4;
 
 #[derive(Clone)]
 pub struct Cache(Rc<Shared>);
@@ -52,9 +49,22 @@ struct Shared {
     /// How many changes have begun, and the count at the last one that is known to have succeeded.
     begun: Cell<u64>,
     settled: Cell<Option<u64>>,
+    /// The last change, if it was a write, and the one before it succeeded.
+    writing: RefCell<Option<Weak<dyn Batch>>>,
+    is_outgrown: Cell<bool>,
     /// The key to fill around, until that is done.
     missed: Signal<Option<Key>>,
-    reads_since_fill: Cell<u32>,
+    /// The bytes that misses have earned towards keeping a large answer.
+    credit_bytes: Cell<usize>,
+    /// A buffer for what the engine shows to an inline scan.
+    seen: RefCell<Rows>,
+}
+
+/// How far changes have come.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Moment {
+    begun: u64,
+    is_settled: bool,
 }
 
 impl Cache {
@@ -65,9 +75,21 @@ impl Cache {
             pages: RefCell::new(Pages::new(budget_bytes)),
             begun: Cell::new(0),
             settled: Cell::new(None),
+            writing: RefCell::default(),
+            is_outgrown: Cell::new(false),
             missed: Signal::default(),
-            reads_since_fill: Cell::new(0),
+            credit_bytes: Cell::new(0),
+            seen: RefCell::default(),
         }))
+    }
+
+    /// Says how much the engine holds. Too much is not worth filling in wholesale.
+    pub fn expect_bytes(&self, bytes: u64) {
+        self.0.is_outgrown.set(self.is_outgrown_by(bytes));
+    }
+
+    pub fn is_outgrown_by(&self, bytes: u64) -> bool {
+        bytes / OUTGROWN_FACTOR > self.0.pages.borrow().budget_bytes() as u64
     }
 
     /// Never ends.
@@ -86,29 +108,31 @@ impl Shared {
         self.settled.get() == Some(self.begun.get())
     }
 
-    /// Returns what to put in `settled` if the change succeeds.
-    fn begin_change(&self, keeps_pages: bool) -> Option<u64> {
-        if !keeps_pages || !self.is_settled() {
+    fn moment(&self) -> Moment {
+        Moment { begun: self.begun.get(), is_settled: self.is_settled() }
+    }
+
+    /// Returns what to put in `settled` if the change succeeds. Only a write keeps the pages.
+    fn begin_change(&self, write: Option<&Arc<dyn Batch>>) -> Option<u64> {
+        let write = write.filter(|_| self.is_settled());
+        if write.is_none() {
             self.pages.borrow_mut().forget_all();
         }
+        self.writing.replace(write.map(Arc::downgrade));
         self.begun.update(|count| count + 1);
         Some(self.begun.get())
     }
 
-    fn count_read(&self) {
-        self.reads_since_fill.update(|count| count.saturating_add(1));
-    }
-
     /// Shows `read` the pages from the near end of `range`. If it comes to a hole and wants
     /// more, returns the rest of the range.
-    fn read_pages<'a>(
+    fn read_pages(
         &self,
-        pages: &'a Pages,
-        mut range: Range<&'a [u8]>,
+        range: Range<&[u8]>,
         direction: Direction,
         mut read: impl FnMut(&[u8], &Page, Range<&[u8]>) -> ControlFlow<()>,
-    ) -> Option<Range<&'a [u8]>> {
-        self.count_read();
+    ) -> Option<Range<Key>> {
+        let pages = self.pages.borrow();
+        let mut range = range;
         for (begin, page) in pages.run(range.clone(), direction) {
             page.warm();
             page.is_used.set(true);
@@ -122,48 +146,14 @@ impl Shared {
             return None;
         }
         self.on_miss(if direction == Direction::Forward { range.start } else { range.end });
-        Some(range)
-    }
-
-    fn on_miss(&self, key: &[u8]) {
-        let is_due =
-            self.pages.borrow().has_room() || self.reads_since_fill.get() >= READS_BETWEEN_FILLS;
-        if is_due && self.is_settled() && self.missed.read(Option::is_none) {
-            self.reads_since_fill.set(0);
-            self.missed.set(Some(Key::from_slice(key)));
-        }
-    }
-
-    async fn fill(&self, key: &[u8]) -> Result<()> {
-        let (begun, hole) = (self.begun.get(), self.pages.borrow().hole_touching(key));
-        let Some(hole) = hole.filter(|_| self.is_settled()) else { return Ok(()) };
-        let scan = async |range: Range<&[u8]>, direction| match range.is_empty() {
-            true => Ok(Rows::default()),
-            false => self.engine.scan(range, direction, FILL).await,
-        };
-        let below = scan(&hole.start..key, Direction::Reverse).await?;
-        let above = scan(key..&hole.end, Direction::Forward).await?;
-        if self.begun.get() != begun {
-            probe("storage: a write spoiled a fill of the cache");
-            return Ok(());
-        }
-        let last = |rows: &Rows| rows.last_key().map(Key::from_slice);
-        let begin = last(&below).filter(|_| below.is_limited()).unwrap_or(hole.start);
-        let end = last(&above).filter(|_| above.is_limited());
-        let end = end.map_or(hole.end, |last| Key::from_slice(&key_after(&last)));
-        let mut rows: Vec<Draft> = below.iter().map(|(key, value)| (key, value.into())).collect();
-        rows.reverse();
-        rows.extend(above.iter().map(|(key, value)| (key, value.into())));
-        probe("storage: filled a page of the cache");
-        self.pages.borrow_mut().add(&begin..&end, &mut rows, false);
-        Ok(())
+        Some(Key::from_slice(range.start)..Key::from_slice(range.end))
     }
 }
 
 impl Engine for Cache {
     fn open(&self) -> Pending<Option<Vec<u8>>> {
         let (shared, change, opening) =
-            (self.0.clone(), self.0.begin_change(false), self.0.engine.open());
+            (self.0.clone(), self.0.begin_change(None), self.0.engine.open());
         async move {
             let metadata = opening.await?;
             shared.settled.set(change);
@@ -176,12 +166,12 @@ impl Engine for Cache {
     }
 
     fn wipe(&self) -> Pending<()> {
-        self.0.begin_change(false);
+        self.0.begin_change(None);
         self.0.engine.wipe()
     }
 
     fn set_aside(&self) -> Pending<()> {
-        self.0.begin_change(false);
+        self.0.begin_change(None);
         self.0.engine.set_aside()
     }
 
@@ -194,7 +184,6 @@ impl Engine for Cache {
     }
 
     fn get_cached(&self, key: &[u8], value: &mut Vec<u8>) -> Result<Cached<bool>> {
-        self.0.count_read();
         if let Some((_, page)) = self.0.pages.borrow().at(key) {
             page.warm();
             page.is_used.set(true);
@@ -202,11 +191,25 @@ impl Engine for Cache {
             return Ok(Cached::Hit(found.is_ok()));
         }
         self.0.on_miss(key);
-        self.0.engine.get_cached(key, value)
+        let start = value.len();
+        let found = self.0.engine.get_cached(key, value)?;
+        if let Cached::Hit(exists) = found {
+            self.0.keep_row(self.0.moment(), key, exists.then(|| &value[start..]));
+        }
+        Ok(found)
     }
 
     fn get(&self, keys: Vec<Vec<u8>>) -> Pending<Vec<Option<Vec<u8>>>> {
-        self.0.engine.get(keys)
+        let (shared, since, getting) =
+            (self.0.clone(), self.0.moment(), self.0.engine.get(keys.clone()));
+        async move {
+            let values = getting.await?;
+            for (key, value) in keys.iter().zip(&values) {
+                shared.keep_row(since, key, value.as_deref());
+            }
+            Ok(values)
+        }
+        .boxed_local()
     }
 
     fn scan_cached(
@@ -218,9 +221,8 @@ impl Engine for Cache {
         let read = |begin: &[u8], page: &Page, range: Range<&[u8]>| {
             page.visit(begin, range, direction, visit)
         };
-        let pages = self.0.pages.borrow();
-        match self.0.read_pages(&pages, range, direction, read) {
-            Some(rest) => self.0.engine.scan_cached(rest, direction, visit),
+        match self.0.read_pages(range, direction, read) {
+            Some(rest) => self.0.scan_and_keep(&rest.start..&rest.end, direction, visit),
             None => Ok(Cached::Hit(())),
         }
     }
@@ -233,19 +235,28 @@ impl Engine for Cache {
     ) -> Result<Cached<()>> {
         let read =
             |begin: &[u8], page: &Page, range: Range<&[u8]>| page.copy(begin, range, rows, limit);
-        let pages = self.0.pages.borrow();
-        match self.0.read_pages(&pages, range, Direction::Forward, read) {
-            Some(rest) => self.0.engine.copy_cached(rest, rows, limit),
-            None => Ok(Cached::Hit(())),
-        }
+        let Some(rest) = self.0.read_pages(range, Direction::Forward, read) else {
+            return Ok(Cached::Hit(()));
+        };
+        let push = &mut |key: &[u8], value: &[u8]| rows.push(key, value, limit);
+        self.0.scan_and_keep(&rest.start..&rest.end, Direction::Forward, push)
     }
 
     fn scan(&self, range: Range<&[u8]>, direction: Direction, limit: Limit) -> Pending<Rows> {
-        self.0.engine.scan(range, direction, limit)
+        let (shared, since) = (self.0.clone(), self.0.moment());
+        let (begin, end) = (Key::from_slice(range.start), Key::from_slice(range.end));
+        let scanning = self.0.engine.scan(range, direction, limit);
+        async move {
+            let rows = scanning.await?;
+            let found = Found::new(&begin..&end, direction, &rows, rows.is_limited());
+            shared.keep(since, found);
+            Ok(rows)
+        }
+        .boxed_local()
     }
 
     fn write(&self, batch: Arc<dyn Batch>, metadata: Vec<u8>) -> Pending<()> {
-        let (shared, change) = (self.0.clone(), self.0.begin_change(true));
+        let (shared, change) = (self.0.clone(), self.0.begin_change(Some(&batch)));
         async move {
             let pruned = absorb::absorb(&shared.pages, batch).await;
             shared.engine.write(Arc::new(pruned), metadata).await?;

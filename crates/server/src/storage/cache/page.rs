@@ -21,19 +21,18 @@ const CACHE_LINE_BYTES: usize = 64;
 /// A row on its way into a page.
 pub type Draft<'a> = (&'a [u8], Cow<'a, [u8]>);
 
-#[derive(Default)]
 pub struct Page {
     /// Its owner knows where it begins.
     pub end: Key,
     /// Whether it has been read since it was last considered for eviction.
     pub is_used: Cell<bool>,
     /// The length of the prefix that all its keys share.
-    shared: usize,
-    heads: Vec<u64>,
-    rows: Vec<Row>,
+    shared: u32,
+    heads: Box<[u64]>,
+    rows: Box<[Row]>,
     /// The keys and the small values, in key order.
-    packed: Vec<u8>,
-    large: Vec<Vec<u8>>,
+    packed: Box<[u8]>,
+    large: Box<[Vec<u8>]>,
     bytes: usize,
 }
 
@@ -59,31 +58,31 @@ impl Page {
         let is_packed = |value: &[u8]| value.len() <= PACKED_VALUE_BYTES_MAX;
         let packed_bytes =
             |(key, value): &Draft| key.len() + value.len() * is_packed(value) as usize;
-        let mut page = Self {
-            end: Key::from_slice(end),
-            is_used: Cell::new(is_used),
-            shared,
-            heads: drafts.iter().map(|(key, _)| heads::head(key, shared)).collect(),
-            rows: Vec::with_capacity(drafts.len()),
-            packed: Vec::with_capacity(drafts.iter().map(packed_bytes).sum()),
-            ..Self::default()
-        };
-        for (key, value) in drafts {
-            let start = page.packed.len() as u32;
-            page.packed.extend_from_slice(key);
+        let heads = drafts.iter().map(|(key, _)| heads::head(key, shared)).collect();
+        let mut packed = Vec::with_capacity(drafts.iter().map(packed_bytes).sum());
+        let mut large = Vec::new();
+        let pack = |(key, value): &mut Draft| {
+            let start = packed.len() as u32;
+            packed.extend_from_slice(key);
             let value = if is_packed(value) {
-                page.packed.extend_from_slice(value);
+                packed.extend_from_slice(value);
                 Place::Packed { bytes: value.len() as u16 }
             } else {
-                page.bytes += value.len() + VALUE_OVERHEAD_BYTES;
-                page.large.push(std::mem::take(value).into_owned());
-                Place::Large { index: page.large.len() as u16 - 1 }
+                large.push(std::mem::take(value).into_owned());
+                Place::Large { index: large.len() as u16 - 1 }
             };
-            page.rows.push(Row { start, key_bytes: key.len() as u32, value });
-        }
-        page.bytes += size_of::<Self>() + PAGE_OVERHEAD_BYTES + 2 * end.len() + page.packed.len();
-        page.bytes += size_of_val(&page.heads[..]) + size_of_val(&page.rows[..]);
-        page
+            Row { start, key_bytes: key.len() as u32, value }
+        };
+        let rows: Box<[Row]> = drafts.iter_mut().map(pack).collect();
+        let end = Key::from_slice(end);
+        let bytes = size_of::<Self>()
+            + PAGE_OVERHEAD_BYTES
+            + if end.spilled() { 2 * end.len() } else { 0 }
+            + rows.len() * (size_of::<Row>() + size_of::<u64>())
+            + packed.len()
+            + large.iter().map(|value| value.len() + VALUE_OVERHEAD_BYTES).sum::<usize>();
+        let (packed, large, is_used) = (packed.into(), large.into(), Cell::new(is_used));
+        Self { end, is_used, shared: shared as u32, heads, rows, packed, large, bytes }
     }
 
     pub fn len(&self) -> usize {
@@ -106,7 +105,12 @@ impl Page {
     }
 
     pub fn search(&self, key: &[u8]) -> Result<usize, usize> {
-        heads::search(&self.packed[..self.shared], &self.heads, |index| self.key(index), key)
+        heads::search(
+            &self.packed[..self.shared as usize],
+            &self.heads,
+            |index| self.key(index),
+            key,
+        )
     }
 
     /// The rows of `range`, in a page that has its start at `begin`.

@@ -32,6 +32,10 @@ impl Pages {
         *self = Self::new(self.budget_bytes);
     }
 
+    pub fn budget_bytes(&self) -> usize {
+        self.budget_bytes
+    }
+
     pub fn has_room(&self) -> bool {
         self.bytes < self.budget_bytes / 8 * 7
     }
@@ -73,9 +77,24 @@ impl Pages {
         (begin <= key && begin < end).then(|| Key::from_slice(begin)..Key::from_slice(end))
     }
 
+    /// The near end of `range`, up to the first page in it.
+    pub fn first_hole(&self, mut range: Range<Key>, direction: Direction) -> Option<Range<Key>> {
+        match direction {
+            Direction::Forward if self.at(&range.start).is_some() => return None,
+            Direction::Forward => {
+                range.end = range.end.min(Key::from_slice(self.next_begin(&range.start)))
+            }
+            Direction::Reverse => {
+                let before = self.map.before(&range.end).map(|(_, page)| page.end.clone());
+                range.start = range.start.max(before.unwrap_or_default());
+            }
+        }
+        (range.start < range.end).then_some(range)
+    }
+
     /// Where the first page at or after `key` begins.
     pub fn next_begin(&self, key: &[u8]) -> &[u8] {
-        let next = self.map.from(key).next();
+        let next = self.map.from(key).first();
         next.map_or(KEY_END, |(begin, _)| begin)
     }
 
@@ -146,13 +165,19 @@ impl Pages {
     }
 
     fn evict(&mut self) {
+        let mut spared = 0;
         while self.bytes > self.budget_bytes {
+            let ahead = self.map.from(&self.hand);
+            let unused = ahead.iter().find(|(_, page)| {
+                spared += 1;
+                !page.is_used.take() || spared > SPARED_MAX
+            });
+            let Some((begin, _)) = unused else {
+                self.hand = ahead.last().map_or_else(Key::new, |(_, page)| page.end.clone());
+                continue;
+            };
             probe("storage: evicted a page from the cache");
-            let ahead = self.map.from(&self.hand).chain(self.map.from(&[])).cycle();
-            let unused =
-                ahead.enumerate().find(|(n, (_, page))| *n == SPARED_MAX || !page.is_used.take());
-            let (_, (begin, _)) = unused.expect("there is a page");
-            self.hand = begin.clone();
+            (self.hand, spared) = (begin.clone(), 0);
             self.take(&self.hand.clone());
         }
     }

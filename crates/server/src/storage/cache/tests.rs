@@ -14,6 +14,8 @@ use super::*;
 
 type Map = BTreeMap<Vec<u8>, Vec<u8>>;
 
+const EVERYTHING: Limit = Limit { rows: usize::MAX, bytes: usize::MAX };
+
 #[derive(Clone, Debug)]
 enum Step {
     BeginWrite(SimpleBatch),
@@ -21,6 +23,8 @@ enum Step {
     PollFill(usize),
     Reopen,
     Read(Range<Vec<u8>>, Direction),
+    /// A scan of at most so many rows, and a get of the range's first key.
+    BeginColdReads(Range<Vec<u8>>, Direction, usize),
 }
 
 fn step() -> impl Strategy<Value = Step> {
@@ -39,6 +43,8 @@ fn step() -> impl Strategy<Value = Step> {
         10 => (1..20usize).prop_map(Step::PollWrite),
         15 => (1..5usize).prop_map(Step::PollFill),
         1 => Just(Step::Reopen),
+        10 => (range.clone(), direction.clone(), 1..8usize)
+            .prop_map(|(range, direction, rows)| Step::BeginColdReads(range, direction, rows)),
         20 => (range, direction).prop_map(|(range, direction)| Step::Read(range, direction)),
     ]
 }
@@ -58,22 +64,24 @@ impl Timing for Halting {
 struct Fixture {
     cache: Cache,
     rows: Map,
-    writing: Option<(SimpleBatch, Pending<()>)>,
-    filling: LocalBoxFuture<'static, ()>,
+    writing: Option<(Arc<SimpleBatch>, Pending<()>)>,
+    /// The task that fills, and cold reads.
+    filling: Vec<LocalBoxFuture<'static, ()>>,
 }
 
 impl Fixture {
     fn new(budget_bytes: usize) -> Self {
         let cache = Cache::new(ModelDisk::new().engine(Rc::new(Halting)), budget_bytes);
         block_on(cache.open()).unwrap();
-        let filling = cache.clone().keep_filling().boxed_local();
+        let filling = vec![cache.clone().keep_filling().boxed_local()];
         Self { cache, rows: Map::new(), writing: None, filling }
     }
 
     fn take(&mut self, step: Step) {
         match step {
             Step::BeginWrite(batch) if self.writing.is_none() => {
-                self.writing = Some((batch.clone(), self.cache.write(Arc::new(batch), vec![])));
+                let batch = Arc::new(batch);
+                self.writing = Some((batch.clone(), self.cache.write(batch, vec![])));
             }
             Step::BeginWrite(_) => {}
             Step::PollWrite(times) => {
@@ -82,12 +90,19 @@ impl Fixture {
                 };
                 let Some((batch, _)) = self.writing.take_if(is_done) else { return };
                 self.rows.retain(|key, _| !touches(&batch, key));
-                let set = batch.rows.into_iter().filter_map(|(key, value)| Some((key, value?)));
+                let set =
+                    batch.rows.clone().into_iter().filter_map(|(key, value)| Some((key, value?)));
                 self.rows.extend(set);
                 assert_eq!(self.stored(), self.rows, "pruning changed the write's effect");
             }
             Step::PollFill(times) => {
-                (0..times).for_each(|_| _ = (&mut self.filling).now_or_never())
+                (0..times).for_each(|_| self.filling.retain_mut(|f| f.now_or_never().is_none()))
+            }
+            Step::BeginColdReads(range, direction, rows) => {
+                let limit = Limit { rows, bytes: usize::MAX };
+                let scan = self.cache.scan(&range.start..&range.end, direction, limit);
+                let get = self.cache.get(vec![range.start]);
+                self.filling.extend([scan.map(drop).boxed_local(), get.map(drop).boxed_local()]);
             }
             Step::Reopen => {
                 self.writing = None;
@@ -99,8 +114,8 @@ impl Fixture {
     }
 
     fn stored(&self) -> Map {
-        let everything = Limit { rows: usize::MAX, bytes: usize::MAX };
-        let rows = block_on(self.cache.scan(&[]..KEY_END, Direction::Forward, everything)).unwrap();
+        let rows = block_on(self.cache.0.engine.scan(&[]..KEY_END, Direction::Forward, EVERYTHING))
+            .unwrap();
         rows.iter().map(|(key, value)| (key.to_vec(), value.to_vec())).collect()
     }
 
@@ -121,11 +136,15 @@ impl Fixture {
             found.reverse();
         }
         assert!(found.is_sorted_by(|a, b| a.0 < b.0));
-        // In the other direction, what a write has half done may come from the other source.
-        if direction == Direction::Forward || self.writing.is_none() {
+        // What a write has half done may come from the pages in one read, and the engine in the next.
+        if self.writing.as_ref().is_none_or(|(batch, _)| !batch.touches(&range.start..&range.end)) {
             self.check_copies(&range, &found);
         }
         found.retain(|(key, _)| !is_hidden(key));
+        let mut copied = Rows::default();
+        self.cache.copy_cached(&range.start..&range.end, &mut copied, EVERYTHING).unwrap();
+        let shown = copied.iter().filter(|(key, _)| !is_hidden(key));
+        assert!(shown.eq(found.iter().map(|(key, value)| (&key[..], &value[..]))));
         let expected = self.rows.range(range).filter(|(key, _)| !is_hidden(key));
         assert_eq!(found, Vec::from_iter(expected.map(|(k, v)| (k.clone(), v.clone()))));
     }

@@ -162,6 +162,11 @@ impl Batch for Segment {
             value.is_some() || clears.peek().is_none_or(|clear| key < clear.start)
         }))
     }
+
+    fn touches(&self, range: Range<&[u8]>) -> bool {
+        self.cleared.overlapping(range.clone()).next().is_some()
+            || self.keys(range, Direction::Forward).next().is_some()
+    }
 }
 
 impl Writes {

@@ -14,7 +14,7 @@ use super::Key;
 pub struct Voids(BTreeMap<Key, Void>);
 
 #[derive(Clone)]
-struct Void {
+pub struct Void {
     end: Key,
     since: Version,
 }
@@ -122,7 +122,7 @@ impl Voids {
             .filter(|(_, void)| key < &void.end[..])
     }
 
-    fn overlapping<'a>(
+    pub fn overlapping<'a>(
         &'a self,
         range: Range<&'a [u8]>,
     ) -> impl DoubleEndedIterator<Item = (&'a Key, &'a Void)> {
