@@ -236,12 +236,15 @@ pub struct View {
     pub distributor: Option<Process>,
     /// The storage servers that say they can serve the system keys, the shard map among them.
     pub map_holders: Vec<Address>,
+    /// Whether most storage servers hold far more than they can cache. Clients then read each range
+    /// from the same replica, so that three caches do not hold the same rows.
+    pub is_beyond_memory: bool,
 }
 
 impl View {
     pub fn without_hints(record: Arc<Record>) -> Self {
-        let edition = Default::default();
-        Self { record, edition, controller: None, distributor: None, map_holders: Vec::new() }
+        let (edition, controller, distributor, map_holders, is_beyond_memory) = Default::default();
+        Self { record, edition, controller, distributor, map_holders, is_beyond_memory }
     }
 
     /// Greater for a newer view.

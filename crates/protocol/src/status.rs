@@ -98,6 +98,8 @@ pub struct StorageReport {
     /// Whether it keeps a damaged or outdated store, until it has copied all its shards afresh.
     pub is_rebuilding: bool,
     pub bytes: u64,
+    /// Whether that is far more than it can cache.
+    pub is_beyond_memory: bool,
     /// How full the memory for versions not yet in the engine is, from 0 to 1.
     pub window_fullness: f32,
     /// How old the version of even the freshest recent read was when its turn came. Unless all

@@ -51,13 +51,14 @@ impl Cluster {
     pub(super) async fn ask<R: Call, T, E>(
         &self,
         servers: &[Arc<Server>],
+        home: Option<usize>,
         request: &R,
         patience: Patience,
         judge: impl Fn(R::Reply) -> Reply<T, E>,
     ) -> Outcome<T, E> {
         let runtime = self.runtime();
         let mut now = runtime.now();
-        let mut queue = worst_first(servers, now);
+        let mut queue = worst_first(servers, home, now);
         let mut flights = Flights::<R> { runtime, flights: SmallVec::new() };
         let mut excuses = Vec::new();
         loop {
@@ -107,10 +108,12 @@ impl Cluster {
 /// The servers' indexes, so that popping gives the best.
 pub(super) fn worst_first(
     servers: &[Arc<Server>],
+    home: Option<usize>,
     now: Instant,
 ) -> SmallVec<[(Standing, usize); 4]> {
     let mut queue: SmallVec<[_; 4]> =
         servers.iter().map(|server| server.standing(now)).zip(0..).collect();
+    home.into_iter().for_each(|home| queue[home].0.favour_as_home());
     queue.sort_unstable_by_key(|&entry| Reverse(entry));
     queue
 }

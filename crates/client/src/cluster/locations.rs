@@ -7,13 +7,16 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Bound,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
 use futures::future::{try_join, try_join_all};
 use ledgerline_protocol::{
-    Address, Key, KeyRange, SYSTEM_BEGIN, Value, Version, View, key_after,
+    Address, Key, KeyRange, SYSTEM_BEGIN, Value, Version, View, codec, key_after,
     messages::proxy::Priority,
     shard_map::{SHARDS, Shard, shard_key},
 };
@@ -46,6 +49,8 @@ pub struct Location {
 pub(super) struct Team {
     pub range: KeyRange,
     pub servers: Vec<Arc<Server>>,
+    /// The index of the server that all clients prefer for this range, if data is beyond memory.
+    home: Option<usize>,
     /// When the map last said so, or was last asked.
     checked: Mutex<Instant>,
 }
@@ -90,6 +95,7 @@ pub(super) struct Locations {
     cache: Signal<Cache>,
     wanted: Signal<BTreeSet<Key>>,
     servers: Mutex<BTreeMap<Address, Arc<Server>>>,
+    uses_homes: AtomicBool,
 }
 
 #[derive(Default)]
@@ -183,6 +189,15 @@ impl Cluster {
         }
     }
 
+    /// While everything is cached anyway, it is better for requests to travel together.
+    pub(super) fn home(&self, team: &Team) -> Option<usize> {
+        team.home.filter(|_| self.locations.uses_homes.load(Relaxed))
+    }
+
+    pub(super) fn adopt_homes(&self, view: &View) {
+        self.locations.uses_homes.store(view.is_beyond_memory, Relaxed);
+    }
+
     pub(super) fn adopt_map_holders(&self, view: &View) {
         let known = self.locations.cache.read(|cache| cache.map_holders.clone());
         let addresses = match (&view.map_holders[..], &known) {
@@ -208,7 +223,11 @@ impl Cluster {
         // Ties go to the first, and all clients must not start with the same one.
         let first = self.runtime().random_below(servers.len());
         servers.rotate_left(first);
-        Team { range, servers, checked: Mutex::new(self.runtime().now()) }
+        let salt = codec::checksum(&range.begin);
+        let rank =
+            |server: &Server| codec::salted_checksum(salt, &codec::encode(server.peer.address()));
+        let home = (0..servers.len()).max_by_key(|index| rank(&servers[*index]));
+        Team { range, servers, home, checked: Mutex::new(self.runtime().now()) }
     }
 
     pub(super) fn fail_lookups_under_way(&self) {

@@ -96,6 +96,7 @@ impl Cluster {
             let view = self.view.wait_for(|view| view.clone().filter(is_new)).await;
             self.adopt_generation(&view);
             self.adopt_map_holders(&view);
+            self.adopt_homes(&view);
             adopted = Some(view);
         }
     }

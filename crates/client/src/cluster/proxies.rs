@@ -177,7 +177,8 @@ impl Cluster {
             let proxies = self.proxies().await?;
             let ask = async {
                 let request = request(proxies.ordinal);
-                let answer = self.ask(&proxies.servers, &request, patience, judge).await.answer;
+                let answer =
+                    self.ask(&proxies.servers, None, &request, patience, judge).await.answer;
                 if answer.is_none() {
                     backoff.wait(self.runtime()).await;
                 }

@@ -21,6 +21,9 @@ const LATENCY_SAMPLE_MAX: Duration = Duration::from_millis(200);
 const IN_FLIGHT_TO_DOUBLE: u32 = 16;
 /// A server costs this many times as much if no other request is about to leave for it.
 const OWN_WRITE_FACTOR: u64 = 4;
+/// A range's home is asked until it costs this many times as much as another replica, so a hot
+/// range still spills over.
+const HOME_FACTOR: u64 = 8 * OWN_WRITE_FACTOR;
 const SHUN_FIRST: Duration = Duration::from_millis(10);
 const SHUN_DOUBLINGS_MAX: u32 = 6;
 
@@ -51,6 +54,12 @@ pub(super) struct Standing {
     pub is_suspect: bool,
     cost: u64,
     pub latency: Duration,
+}
+
+impl Standing {
+    pub fn favour_as_home(&mut self) {
+        self.cost /= HOME_FACTOR;
+    }
 }
 
 impl Server {

@@ -113,7 +113,8 @@ impl Cluster {
         loop {
             let team = self.locate(spot).await?;
             let in_flight = self.read_versions.begin_read();
-            let outcome = self.ask(&team.servers, &request(&team), patience, judge).await;
+            let outcome =
+                self.ask(&team.servers, self.home(&team), &request(&team), patience, judge).await;
             drop(in_flight);
             if !outcome.excuses.is_empty() {
                 self.recheck(spot, &team);
@@ -148,7 +149,7 @@ impl Cluster {
         loop {
             let spot = Spot::At(&request.key);
             let team = self.locate(spot).await?;
-            let best = worst_first(&team.servers, self.runtime().now()).pop();
+            let best = worst_first(&team.servers, None, self.runtime().now()).pop();
             let server = &team.servers[best.ok_or(Error::CorruptShardMap)?.1];
             let mut replies = server.peer.stream(&request);
             match self.runtime().timeout(WATCH_RENEWAL, replies.next()).await {

@@ -219,6 +219,31 @@ async fn sick_replicas_cost_little_and_are_used_again_when_well() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn beyond_memory_all_clients_ask_one_replica_while_it_is_well() {
+    let (cluster, db) = stage([]);
+    increment(&db).await.unwrap();
+    cluster.world.update(|world| world.is_beyond_memory = true);
+    let mut asked = Vec::new();
+    for _ in 0..10 {
+        counter(&cluster.connect()).await;
+        asked.push(last_to_get::<storage::Get>(&cluster));
+    }
+    assert!(asked.iter().all(|node| *node == asked[0]), "{asked:?}");
+
+    let db = cluster.connect();
+    let (mut at_home, mut slow_reads) = (0, 0);
+    for _ in 0..100 {
+        counter(&db).await;
+        at_home += usize::from(last_to_get::<storage::Get>(&cluster) == asked[0]);
+    }
+    cluster.set_health(asked[0], Health::Frozen);
+    for _ in 0..100 {
+        slow_reads += usize::from(timed(counter(&db)).await.1 > millis(5));
+    }
+    assert!(at_home > 90 && slow_reads <= 2, "{at_home} at home, {slow_reads} slow");
+}
+
+#[tokio::test(start_paused = true)]
 async fn with_every_replica_behind_a_read_fails_retryably() {
     let (cluster, db) = stage([]);
     counter(&db).await;

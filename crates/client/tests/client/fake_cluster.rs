@@ -63,6 +63,7 @@ pub struct World {
     pub mishaps: VecDeque<Mishap>,
     pub logs_are_trimmed: bool,
     pub is_quiet: bool,
+    pub is_beyond_memory: bool,
     /// The log that a recovery has sealed. Nodes 0 to 2 are the logs.
     pub sealed: Option<usize>,
     /// The tag of every request so far, and the node that got it.
@@ -332,7 +333,11 @@ impl World {
                 logs,
             }),
         };
-        View { map_holders: [0, 1, 2].map(address).into(), ..View::without_hints(Arc::new(record)) }
+        View {
+            map_holders: [0, 1, 2].map(address).into(),
+            is_beyond_memory: self.is_beyond_memory,
+            ..View::without_hints(Arc::new(record))
+        }
     }
 }
 

@@ -30,6 +30,7 @@ impl Controller {
                 View {
                     distributor: self.distributor(roster, &view),
                     map_holders: self.map_holders(roster, &view),
+                    is_beyond_memory: is_beyond_memory(roster, &view),
                     ..View::clone(&view)
                 }
             });
@@ -90,4 +91,14 @@ impl Controller {
         };
         view.distributor.as_ref().filter(will_do).or_else(successor).cloned()
     }
+}
+
+/// Every client is told of a change, so that takes two thirds of the servers.
+fn is_beyond_memory(roster: &Roster, view: &View) -> bool {
+    let reports = roster.up().filter_map(|member| member.report.storage.as_ref());
+    let holders = reports.filter(|storage| storage.holds_shards);
+    let (all, against) = holders.fold((0, 0), |(all, against), storage| {
+        (all + 1, against + usize::from(storage.is_beyond_memory != view.is_beyond_memory))
+    });
+    view.is_beyond_memory != (3 * against > 2 * all)
 }

@@ -29,6 +29,7 @@ use ledgerline_protocol::status::StorageReport;
 use ledgerline_protocol::{Key, KeyRange, Mark, key_after};
 use ledgerline_runtime::{Tasks, probe, race};
 
+use super::cache::Cache;
 use super::persist::{DISK_RETRY_AFTER, decode_manifest};
 use super::request::Read;
 use super::server::{Ending, Server};
@@ -59,8 +60,8 @@ impl Aside {
     }
 
     /// Completes the report of the new store, if there is one.
-    pub fn add_to(&self, new: Option<StorageReport>) -> StorageReport {
-        let old = if let Self::Serving(server) = self { Some(server.report()) } else { None };
+    pub fn add_to(&self, new: Option<StorageReport>, cache: &Cache) -> StorageReport {
+        let old = if let Self::Serving(server) = self { Some(server.report(cache)) } else { None };
         let holds_map = new.iter().chain(&old).any(|report| report.holds_map);
         let is_rebuilding = !matches!(self, Self::None);
         StorageReport { holds_map, is_rebuilding, ..new.or(old).unwrap_or_default() }

@@ -60,14 +60,14 @@ use self::size_sample::SizeSample;
 use self::store::Manifest;
 use crate::host::Host;
 
-const CACHE_MEMORY_DIVISOR: u64 = 4;
+const CACHE_MEMORY_EIGHTHS: u64 = 3;
 const WATERMARK_RETRY_AFTER: Duration = Duration::from_millis(100);
 const WATERMARK_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct Storage {
     host: Rc<Host>,
     database: Database,
-    engine: Rc<dyn Engine>,
+    engine: Rc<Cache>,
     /// Only asked how full it is.
     disk: Arc<dyn Disk>,
     assignment: Signal<Option<Assignment>>,
@@ -95,7 +95,7 @@ impl Storage {
         let database = database.with_options(Options::system());
         let assignment = Signal::default();
         tasks.spawn(assignment::track(host.clone(), database.clone(), assignment.clone()));
-        let share = host.settings.memory_bytes / CACHE_MEMORY_DIVISOR;
+        let share = host.settings.memory_bytes / 8 * CACHE_MEMORY_EIGHTHS;
         let cache = Cache::new(engine, share.min(host.settings.cache_bytes_max) as usize);
         tasks.spawn(cache.clone().keep_filling());
         let storage = Rc::new(Self {
@@ -130,8 +130,8 @@ impl Storage {
     }
 
     pub fn report(&self) -> StorageReport {
-        let report = self.server().ok().map(|server| server.report());
-        self.aside.borrow().add_to(report)
+        let report = self.server().ok().map(|server| server.report(&self.engine));
+        self.aside.borrow().add_to(report, &self.engine)
     }
 
     pub fn queues(&self) -> Option<[(&'static str, usize); 2]> {
@@ -324,6 +324,7 @@ impl Storage {
         let rows = self.engine.scan(size_sample::STORED, Direction::Forward, everything).await?;
         let mut sizes = SizeSample::new();
         rows.iter().for_each(|(key, value)| sizes.load(key, value));
+        self.engine.expect_bytes(sizes.total());
         Ok(sizes)
     }
 }

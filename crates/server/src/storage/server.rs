@@ -10,6 +10,7 @@ use ledgerline_protocol::{Key, KeyRange, RangeList, Version};
 use ledgerline_runtime::{Instant, Signal, Tasks};
 
 use super::assignment::Assignment;
+use super::cache::Cache;
 use super::copy::Silent;
 use super::range_map::RangeSet;
 use super::reads::Waiting;
@@ -144,7 +145,7 @@ impl Server {
         durable
     }
 
-    pub fn report(&self) -> StorageReport {
+    pub fn report(&self, cache: &Cache) -> StorageReport {
         let store = self.store.borrow();
         let (reads_per_second, written_bytes_per_second) = self.traffic.borrow_mut().totals();
         let (read_age_min, is_refusing_reads) = self.read_strain();
@@ -157,6 +158,7 @@ impl Server {
             holds_shards: self.followed.read(|(_, ranges)| !ranges.is_empty()),
             is_rebuilding: self.is_aside,
             bytes: store.sizes.total(),
+            is_beyond_memory: cache.is_outgrown_by(store.sizes.total()),
             window_fullness: store.fullness(),
             reads_per_second,
             written_bytes_per_second,
