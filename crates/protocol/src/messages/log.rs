@@ -38,11 +38,15 @@ pub enum Freight {
 }
 
 impl Freight {
-    pub fn bytes(&self) -> usize {
+    pub fn parcel(&self) -> Option<&Mutations> {
         match self {
-            Self::Parcel { mutations, .. } => mutations.packed().len(),
-            Self::Delivery { .. } => 0,
+            Self::Parcel { mutations, .. } => Some(mutations),
+            Self::Delivery { .. } => None,
         }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.parcel().map_or(0, |mutations| mutations.packed().len())
     }
 }
 

@@ -14,7 +14,6 @@ use std::{
 
 use ledgerline_protocol::{
     Trust,
-    limits::TRANSACTION_BYTES_MAX,
     messages::{
         control::Space,
         proxy::{Abort, Commit, CommitOutcome, GetReadVersion, Priority, Refusal},
@@ -44,11 +43,6 @@ const LARGE_DIVISOR: usize = 4;
 /// After a large commit, the others get this many times as long as it took, up to the limit.
 const REST_FACTOR: u32 = 5;
 const REST_MAX: Duration = Duration::from_secs(1);
-/// Beyond this size, a commit holds the others up for tens of milliseconds. They then get a far
-/// longer rest, so that few of them meet one. Even after the largest, the next is not too old when
-/// it ends.
-const STALLING_BYTES: usize = 2_000_000;
-const REST_FOR_A_MEGABYTE: Duration = Duration::from_millis(500);
 /// Saturated event loops alone can make batches this much too slow.
 const SLOWNESS_OF_LOAD: Duration = Duration::from_millis(10);
 /// Others are about for this long after the last small commit.
@@ -214,23 +208,17 @@ impl Proxy {
             self.lobby.large.wait_until(|large| !large.is_empty()).await;
             let mut transaction = self.lobby.large.update(VecDeque::pop_front).expect("not empty");
             probe("proxy: spaced out a large commit");
-            let (began, bytes, commits) =
-                (runtime.now(), transaction.bytes(), transaction.hold_back());
+            let (began, answered) = (runtime.now(), transaction.hold_back());
             self.queue.update(|queue| match self.is_freight(&transaction) {
                 true => queue.shipment = Some(Shipment::new(transaction)),
                 false => queue.push(transaction, Priority::Normal),
             });
-            let stalling_bytes = if commits.await {
-                bytes.min(TRANSACTION_BYTES_MAX).saturating_sub(STALLING_BYTES)
-            } else {
-                0
-            };
+            answered.await;
             let rest = match self.host.orders.read(|orders| orders.admission.backlog.is_zero()) {
                 true => ((runtime.now() - began) * REST_FACTOR).min(REST_MAX),
                 false => REST_MAX,
             };
-            let end =
-                runtime.now() + rest.max(REST_FOR_A_MEGABYTE.mul_f64(stalling_bytes as f64 / 1e6));
+            let end = runtime.now() + rest;
             while let left = end.min(self.lobby.company_until.get()) - runtime.now()
                 && !left.is_zero()
             {

@@ -31,8 +31,8 @@ pub(super) struct Transaction {
     sent_bytes: usize,
     pub first_parcel: Option<Mark>,
     asker: Asker,
-    /// Of one that was held back: is told whether it committed.
-    watcher: Option<oneshot::Sender<bool>>,
+    /// Of one that was held back: is dropped with its answer.
+    watcher: Option<oneshot::Sender<()>>,
 }
 
 enum Asker {
@@ -128,17 +128,14 @@ impl Transaction {
         }
     }
 
-    /// Marks it as held back on purpose. The future tells whether it has committed.
-    pub fn hold_back(&mut self) -> impl Future<Output = bool> + use<> {
+    /// Marks it as held back on purpose. The future ends once it has been answered.
+    pub fn hold_back(&mut self) -> impl Future<Output = ()> + use<> {
         let (watcher, told) = oneshot::channel();
         self.watcher = Some(watcher);
-        async { told.await == Ok(true) }
+        async { _ = told.await }
     }
 
     pub fn answer(self, host: &Host, outcome: CommitOutcome) {
-        if let Some(watcher) = self.watcher {
-            _ = watcher.send(matches!(outcome, CommitOutcome::Committed(_)));
-        }
         match self.asker {
             Asker::Client(responder, arrival) => {
                 host.metrics.commits.count(&outcome);

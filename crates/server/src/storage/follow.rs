@@ -6,8 +6,8 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use ledgerline_client::Database;
 use ledgerline_engine::EngineError;
-use ledgerline_protocol::messages::log::Entry;
-use ledgerline_protocol::{BatchNumber, Mutation, Record, Version};
+use ledgerline_protocol::messages::log::{Entry, Freight};
+use ledgerline_protocol::{BatchNumber, Mutation, Mutations, Record, Version};
 use ledgerline_runtime::{Signal, probe, race, yield_now};
 
 use super::freight::Depot;
@@ -111,6 +111,7 @@ impl Server {
             self.suffer_drill(last.mark.version).await;
             let mut applied = 0;
             for (index, entry) in entries.iter().enumerate() {
+                self.count_traffic(entry);
                 if let Some(parcels) = depot.on_entry(entry).await? {
                     self.apply_all(&entries[applied..index]).await;
                     self.deliver(parcels, entry).await;
@@ -158,8 +159,11 @@ impl Server {
         let rest = unprepared(&parcels);
         let (_, bases) = self.gather_what_fits(&rest).await;
         let version = entry.mark.version;
+        let is_watched = parcels.ends().is_some_and(|(a, z)| self.watches.any_between(&a, &z));
         if !bases.is_for_a_slice() && self.store.borrow_mut().adopt(&mut parcels, version) {
-            self.announce(parcels.prepared());
+            if is_watched {
+                parcels.prepared().for_each(|mutation| self.watches.on_mutation(mutation));
+            }
             self.apply(&rest, &bases);
         } else {
             parcels.unprepare();
@@ -177,7 +181,8 @@ impl Server {
     /// Applies the first of `entries`, and says how many.
     fn apply(self: &Rc<Self>, entries: &[Entry], bases: &Bases) -> usize {
         let entries = &entries[..self.store.borrow_mut().apply(entries, bases)];
-        self.announce(entries.iter().flat_map(|entry| entry.mutations.iter()));
+        let mutations = entries.iter().flat_map(|entry| entry.mutations.iter());
+        mutations.for_each(|mutation| self.watches.on_mutation(mutation));
         self.unpark_reads();
         if self.store.borrow().due().is_some() {
             self.changed.set(());
@@ -185,11 +190,14 @@ impl Server {
         entries.len()
     }
 
-    fn announce<'a>(&self, mutations: impl Iterator<Item = Mutation<'a>>) {
+    /// A parcel counts when it comes, which is when most of its work is done.
+    fn count_traffic(&self, entry: &Entry) {
+        let parcel = entry.freight.iter().flat_map(Freight::parcel);
         let mut traffic = self.traffic.borrow_mut();
-        for mutation in mutations {
-            traffic.on_write(mutation.key, mutation.key.len() + mutation.operand.len());
-            self.watches.on_mutation(mutation);
+        for Mutation { key, operand, .. } in
+            parcel.chain([&entry.mutations]).flat_map(Mutations::iter)
+        {
+            traffic.on_write(key, key.len() + operand.len());
         }
     }
 

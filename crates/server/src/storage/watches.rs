@@ -53,6 +53,10 @@ impl Watches {
         }
     }
 
+    pub fn any_between(&self, first: &[u8], last: &[u8]) -> bool {
+        self.keys.borrow().range::<[u8], _>((Included(first), Included(last))).next().is_some()
+    }
+
     /// Has every watch look at its key again, and so notice if that is no longer held.
     pub fn wake_all(&self) {
         self.keys.borrow().values().for_each(Watched::wake);

@@ -4,11 +4,14 @@
 //! else. But sets and clears of single keys depend on nothing. So as parcels come, those are put
 //! into a segment that nobody reads, and on delivery it becomes the top of the window.
 
-use ledgerline_protocol::{Mutation, MutationKind, Mutations, MutationsBuilder, Version};
+use ledgerline_engine::{Direction, KEY_END};
+use ledgerline_protocol::{
+    Mutation, MutationKind, Mutations, MutationsBuilder, Version, key_after,
+};
 use ledgerline_runtime::probe;
 
 use super::Store;
-use crate::storage::window::{LATEST, Segment};
+use crate::storage::window::{Key, LATEST, Segment};
 
 /// Each segment costs every read a search, so it takes this share of the window's budget to get one.
 const SEGMENT_BUDGET_DIVISOR: usize = 256;
@@ -57,6 +60,12 @@ impl Parcels {
         }
     }
 
+    /// The first and the last key of [`Self::prepared`], until they are adopted.
+    pub fn ends(&self) -> Option<(Key, Key)> {
+        let end = |direction| self.segment.keys(&[]..KEY_END, direction).next();
+        Some((end(Direction::Forward)?.0.into(), end(Direction::Reverse)?.0.into()))
+    }
+
     /// The mutations that [`Store::adopt`] applies.
     pub fn prepared(&self) -> impl Iterator<Item = Mutation<'_>> {
         self.parcels[..self.prepared].iter().flat_map(Mutations::iter)
@@ -89,8 +98,7 @@ impl Store {
         if parcels.prepared == 0 {
             return true;
         }
-        let applies = |key| self.held.get(key).is_some_and(|snapshot| snapshot < version);
-        if !parcels.prepared().all(|mutation| applies(mutation.key)) {
+        if !self.holds_all_before(&parcels.segment, version) {
             probe("storage: prepared keys that it does not hold");
             return false;
         }
@@ -100,6 +108,18 @@ impl Store {
         self.window.begin_top(std::mem::take(&mut parcels.segment), version);
         for (key, value) in parcels.prepared().filter_map(written) {
             self.note_size(key, value.map(<[u8]>::len), version);
+        }
+        true
+    }
+
+    /// Looks at one key for each range.
+    fn holds_all_before(&self, segment: &Segment, version: Version) -> bool {
+        let mut from = &[][..];
+        while let Some((key, _)) = segment.keys(from..KEY_END, Direction::Forward).next() {
+            match self.held.overlapping(key, &key_after(key)) {
+                [(range, snapshot)] if *snapshot < version => from = &range.end,
+                _ => return false,
+            }
         }
         true
     }
