@@ -72,6 +72,9 @@ impl fmt::Debug for ConflictRange<'_> {
 pub struct ConflictRanges(Bytes);
 
 impl ConflictRanges {
+    /// Resolvers take so many bytes of writes much faster in order.
+    pub const SORTED_BYTES_MIN: usize = 128 << 10;
+
     pub fn iter(&self) -> impl Iterator<Item = ConflictRange<'_>> + Clone {
         let mut rest = &self.0[..];
         std::iter::from_fn(move || {
@@ -79,6 +82,26 @@ impl ConflictRanges {
             rest = after;
             Some(range)
         })
+    }
+
+    /// Each, with where it ends in [`Self::packed`].
+    pub fn with_ends(&self) -> impl Iterator<Item = (ConflictRange<'_>, usize)> {
+        let mut rest = &self.0[..];
+        std::iter::from_fn(move || {
+            let range;
+            (range, rest) = ConflictRange::unpack(rest)?;
+            Some((range, self.0.len() - rest.len()))
+        })
+    }
+
+    /// In the order of their beginnings, if they are many.
+    pub fn sorted_if_many(self) -> Self {
+        if self.0.len() < Self::SORTED_BYTES_MIN {
+            return self;
+        }
+        let mut ranges: Vec<_> = self.iter().collect();
+        ranges.sort_unstable_by_key(|range| range.begin());
+        ranges.into_iter().collect()
     }
 
     /// The buffer that [`Self::iter`] borrows from, for `slice_ref`.

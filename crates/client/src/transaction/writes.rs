@@ -65,7 +65,7 @@ impl Writes {
     }
 
     pub fn finish(self) -> (Mutations, ConflictRanges) {
-        (self.mutations.finish(), self.conflicts.finish())
+        (self.mutations.finish(), self.conflicts.finish().sorted_if_many())
     }
 }
 

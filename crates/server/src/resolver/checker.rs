@@ -6,11 +6,12 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::probe;
 
-use super::history::History;
+use super::{history::History, lists::Lists};
 
 /// The resolver's rule, with no I/O: takes batches in order and gives their verdicts.
 pub struct Checker {
     history: History,
+    lists: Lists,
     window: Window,
 }
 
@@ -26,7 +27,7 @@ impl Checker {
             batches: VecDeque::new(),
             bytes: 0,
         };
-        Self { history: History::new(opening), window }
+        Self { history: History::new(opening), lists: Lists::default(), window }
     }
 
     /// A transaction also conflicts with those that passed before it in the same batch.
@@ -43,6 +44,7 @@ impl Checker {
     ) -> Vec<Verdict> {
         self.window.advance(version);
         self.history.forget_through(self.window.floor);
+        self.lists.forget_through(self.window.floor);
         let mut recorded_bytes = 0;
         let mut verdicts = Vec::with_capacity(transactions.len());
         for transaction in transactions {
@@ -51,7 +53,8 @@ impl Checker {
                 refusal => refusal,
             };
             if verdict == Verdict::Pass {
-                transaction.writes.iter().for_each(|write| self.history.record(write, version));
+                let file = |write: ConflictRange<'_>| self.history.record(write, version);
+                self.lists.record(&transaction.writes, version, file);
                 recorded_bytes += transaction.writes.packed().len() as u64;
             }
             verdicts.push(verdict);
@@ -62,7 +65,7 @@ impl Checker {
 
     /// Whether a write to `range` has passed since `version`, as far as the history tells.
     pub fn written_after(&mut self, range: ConflictRange<'_>, version: Version) -> bool {
-        self.history.written_after(range, version)
+        self.history.written_after(range, version) || self.lists.written_after(range, version)
     }
 
     fn judge(&mut self, version: Version, transaction: &Footprint) -> Verdict {
@@ -73,7 +76,7 @@ impl Checker {
         }
         // Nobody can have seen this batch's writes, whatever read version they claim.
         let seen = read_version.min(version.minus(1));
-        match transaction.reads.iter().find(|&read| self.history.written_after(read, seen)) {
+        match transaction.reads.iter().find(|&read| self.written_after(read, seen)) {
             Some(read) => Verdict::Conflict(read.to_key_range()),
             None => Verdict::Pass,
         }

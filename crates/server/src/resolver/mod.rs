@@ -12,6 +12,7 @@ mod checker;
 mod directory;
 mod history;
 mod lines;
+mod lists;
 mod meter;
 #[cfg(test)]
 mod tests;
