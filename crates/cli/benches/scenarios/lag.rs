@@ -94,10 +94,12 @@ async fn one_replica(
         let (felt, took) = job.felt_during(suffer).await;
         let (all, saves) = (felt.of_all(), felt.of_kind("save"));
         println!(
-            "  {trouble}: {} (saves: {:.2}), slowest {:.0?} (before: {:.0?}); caught up in {:.1?}",
+            "  {trouble}: {} (saves: {:.2}), slowest {:.0?} (syncs: {:.0?}; before: {:.0?}); \
+             caught up in {:.1?}",
             all.against(&calm.of_all()),
             saves.p99.div_duration_f64(calm.of_kind("save").p99),
             all.slowest,
+            felt.of_kind("sync").slowest,
             calm.of_all().slowest,
             took?,
         );

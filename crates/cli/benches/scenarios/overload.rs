@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use futures::{FutureExt, future::join_all};
 use ledgerline_cli::local::Plan;
 use ledgerline_client::{Database, Options, Priority, Scan};
+use ledgerline_protocol::status::Status;
 use ledgerline_workloads::{
     Burst, Pace, Workload,
     large::Large,
@@ -35,25 +36,31 @@ async fn start(nodes: usize, bytes: u64) -> Result<(Rig, Job, f64)> {
     let rig = Rig::start(|plan| Plan { nodes, ..plan }).await?;
     let job = Job::load(&rig, bytes).await?;
     rig.settle().await;
-    let rate = saturate(&job, 600).await?;
+    let rate = saturate(&rig, &job, 600).await?;
     Ok((rig, job, rate))
 }
 
 /// The saves a second that so many clients get.
-async fn saturate(job: &Job, clients: usize) -> Result<f64> {
+async fn saturate(rig: &Rig, job: &Job, clients: usize) -> Result<f64> {
     let measure = async {
         job.saves_for(3).await;
-        Ok(job.saves_for(6).await)
+        Ok((job.saves_for(6).await, reads_per_second(&rig.status().await)))
     };
-    let saves = job.drive(Pace::Closed { clients }, measure).await?;
-    println!("at saturation, with {clients} clients: {saves}");
+    let (saves, reads) = job.drive(Pace::Closed { clients }, measure).await?;
+    println!("at saturation, with {clients} clients: {saves}; {reads} reads/s");
     Ok(saves.per_second)
 }
 
+/// A sync that has waited has more to fetch, so saves alone do not tell how much work is done.
+fn reads_per_second(status: &Status) -> u64 {
+    let storage = status.nodes.iter().flat_map(|node| &node.report.storage);
+    storage.map(|storage| storage.reads_per_second).sum()
+}
+
 /// More clients make fuller batches, so a few hundred do not find all that the cluster can do.
-async fn top_rate(job: &Job, mut top: f64) -> Result<f64> {
+async fn top_rate(rig: &Rig, job: &Job, mut top: f64) -> Result<f64> {
     for clients in [2400, 9600] {
-        top = top.max(saturate(job, clients).await?);
+        top = top.max(saturate(rig, job, clients).await?);
     }
     Ok(top)
 }
@@ -62,7 +69,7 @@ async fn top_rate(job: &Job, mut top: f64) -> Result<f64> {
 /// waiting, and shed the rest.
 pub async fn flood(nodes: usize, bytes: u64, length: Duration, backlog: Duration) -> Result<()> {
     let (rig, job, busy) = start(nodes, bytes).await?;
-    let (usual, top) = (busy / 2.0, top_rate(&job, busy).await?);
+    let (usual, top) = (busy / 2.0, top_rate(&rig, &job, busy).await?);
     let generation = rig.status().await.generation;
     let (from, until) = (SECOND + CALM, SECOND + CALM + length);
     let burst = Some(Burst { rate: 3.0 * top, from, until });
@@ -107,9 +114,12 @@ pub async fn flood(nodes: usize, bytes: u64, length: Duration, backlog: Duration
 async fn watch_vitals(rig: &Rig, length: Duration) -> Result<String> {
     let (end, system) = (Instant::now() + length, rig.database().with_options(Options::system()));
     let (mut status_max, mut commit_max, mut limit) = (Duration::ZERO, Duration::ZERO, None);
+    let mut reads = 0;
     while Instant::now() < end {
         let began = Instant::now();
-        limit = rig.status().await.limited_by.or(limit);
+        let status = rig.status().await;
+        reads = reads_per_second(&status);
+        limit = status.limited_by.or(limit);
         status_max = status_max.max(began.elapsed());
         let began = Instant::now();
         let touch = async |tx: ledgerline_client::Transaction| {
@@ -122,7 +132,8 @@ async fn watch_vitals(rig: &Rig, length: Duration) -> Result<String> {
         sleep((end - Instant::now()).min(SECOND / 2)).await;
     }
     Ok(format!(
-        "slowest status {status_max:.0?}, slowest system transaction {commit_max:.0?}; limited by: {}",
+        "{reads} reads/s; slowest status {status_max:.0?}, \
+         slowest system transaction {commit_max:.0?}; limited by: {}",
         limit.as_deref().unwrap_or("nothing")
     ))
 }
