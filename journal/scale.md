@@ -141,7 +141,8 @@ of six faults that came 22 s apart, and stayed so for 170 s. The slowest save to
 - Roles doubled up on the remaining pipeline nodes. Where there are several proxies, they now borrow storage nodes.
 - A new generation's valves began at a tenth of the rate, if the old backlog was still being reported.
 
-With those, the wider window and the changes to [admission](admission.md), the same partitions at 29,400 left a slowest save of 1.7 to 3.5 s, and each backlog was gone before the next fault.
+With those, the wider window and the changes to [admission](admission.md), the same partitions at 29,400 left a slowest save of 1.7 to 3.5 s, and we thought that each backlog was gone before the next fault.
+One was not: the 3.5 s belongs to the power loss before that partition ([admission.md](admission.md#the-partition-that-took-35-s)).
 A slow disk took 23 s, partly because its log moved to the other node on that disk. So a machine's nodes now share a charge of slowness (6c4bda1).
 **That cost us at 40 and 75 machines,** where such charges are frequent near saturation and each now benches two nodes. We could not run them again without it.
 Since then a log that is less than ten times slower than its team is replaced only if no other machine is benched already, or there are spare pipeline nodes.

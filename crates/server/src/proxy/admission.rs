@@ -2,8 +2,8 @@
 //!
 //! Read versions pass a [`Valve`] for their priority. Commits have done most of their work already,
 //! so they are refused only when memory or disk runs out. But everything behind a large commit
-//! waits for it, in the proxy, the logs and storage, so large ones are spaced out while others are
-//! about.
+//! waits for it, in the proxy, the logs and storage, so while others are about, large ones are
+//! spaced out, and the largest go as [`super::freight`].
 
 use std::{
     cell::{Cell, RefCell},
