@@ -20,6 +20,7 @@ pub enum Event {
     Attempt(Attempt),
     Watch(Watch),
     Demand(Demand),
+    Steady(Steady),
     /// Every attempt that writes also writes a receipt, under a versionstamped key of its own.
     /// This one was in the store when all else was over.
     Receipt(AttemptId, Stamp),
@@ -81,6 +82,18 @@ pub enum Write {
     Add(Key, i64),
     Clear(Key),
     ClearRange(Key, Key),
+}
+
+impl Write {
+    pub fn keys(&self) -> Range<Key> {
+        match *self {
+            Write::Set(key, _)
+            | Write::SetToStamp(key)
+            | Write::Add(key, _)
+            | Write::Clear(key) => key..key + 1,
+            Write::ClearRange(begin, end) => begin..end,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -148,6 +161,17 @@ pub struct Attempt {
     pub outcome: Outcome,
 }
 
+impl Attempt {
+    /// Whether its values alone come to more than a megabyte.
+    pub fn is_large(&self) -> bool {
+        let bytes = |write: &Write| match write {
+            Write::Set(_, Value::Blob(_, length)) => u64::from(*length),
+            _ => 0,
+        };
+        self.writes.iter().map(bytes).sum::<u64>() > 1 << 20
+    }
+}
+
 /// A watch on a key that is absent at first, and is written at most once.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Watch {
@@ -171,6 +195,14 @@ pub struct Demand {
     pub during: Range<Micros>,
     pub keys: Key,
     pub needs_commit: bool,
+}
+
+/// A time during which commits could pause for no longer than `gap_max`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Steady {
+    pub occasion: String,
+    pub during: Range<Micros>,
+    pub gap_max: Micros,
 }
 
 pub fn load(path: &Path) -> Result<Vec<Event>> {

@@ -29,6 +29,8 @@ enum Command {
     Record(Recording),
     /// Only check a history
     Check { file: PathBuf },
+    #[command(hide = true)]
+    ServeCable,
 }
 
 #[derive(clap::Args)]
@@ -67,6 +69,7 @@ fn run(arguments: Arguments) -> Result<Option<Report>> {
     match arguments.command {
         Some(Command::Check { file }) => Ok(Some(check(&history::load(&file)?))),
         Some(Command::Record(recording)) => runtime()?.block_on(record(recording)).map(|()| None),
+        Some(Command::ServeCable) => harness::cable::serve().map(|()| None),
         None => {
             harness::sandbox::enter()?;
             let runtime = runtime()?;

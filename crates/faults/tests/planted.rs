@@ -287,3 +287,46 @@ fn a_history_without_an_audit_or_with_a_complaint_does_not_pass() {
         story.last.push(Event::Complaint(Promise::Healing, "panic".into()))
     });
 }
+
+#[test]
+fn commits_pause_for_too_long() {
+    let steady = |during, gap_max| {
+        move |story: &mut Story| {
+            story.last.push(Event::Steady(Steady { occasion: "".into(), during, gap_max }))
+        }
+    };
+    // Commits were acknowledged at 50, 150, 750 and 850.
+    expect(&[], steady(0..900, 600));
+    expect(&[Promise::Progress], steady(0..900, 599));
+    // At the start, at the end, and throughout.
+    expect(&[Promise::Progress], steady(200..900, 500));
+    expect(&[Promise::Progress], steady(700..2000, 500));
+    expect(&[Promise::Progress], steady(1000..2000, 500));
+}
+
+#[test]
+fn a_large_transaction_takes_effect_in_part() {
+    const BULKY: Value = Value::Blob(3, 100_000);
+    // Transaction 11 ends with `outcome`, and 12 reads it back: so many of its values, and its counter.
+    let large = |outcome: Outcome, values: Key, count: i64| {
+        move |story: &mut Story| {
+            let sets = (200..220).map(|key| Write::Set(key, BULKY));
+            let writer = attempt(11, vec![], sets.chain([Write::Add(220, 1)]).collect());
+            assert!(writer.is_large());
+            let mut rows: Vec<_> = (200..200 + values).map(|key| (key, BULKY)).collect();
+            rows.extend((count > 0).then_some((220, Value::Counter(count))));
+            if let Outcome::Committed(stamp) = outcome {
+                story.receipts.push((writer.id, stamp));
+            }
+            story.attempts.push(Attempt { outcome, ..writer });
+            story.attempts.push(attempt(12, vec![scan(200, 221, &rows)], vec![]));
+        }
+    };
+    let (committed, refused) = (Outcome::Committed(stamp(11)), Outcome::Refused(1020));
+    expect(&[], large(committed, 20, 1));
+    expect(&[], large(refused, 0, 0));
+    expect(&[Promise::NoPhantoms], large(committed, 19, 1));
+    expect(&[Promise::AtomicAdds], large(committed, 20, 2));
+    expect(&[Promise::NoPhantoms], large(refused, 1, 0));
+    expect(&[Promise::NoPhantoms], large(Outcome::Unknown, 20, 1));
+}

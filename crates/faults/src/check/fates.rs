@@ -13,6 +13,9 @@ pub(super) fn settle<'a>(history: &History<'a>, report: &mut Report) -> Vec<Comm
         if history.audited {
             judge(attempt, &stamps, report);
         }
+        if attempt.is_large() {
+            report.count(describe_large(attempt.outcome, &stamps));
+        }
         if let (Outcome::Committed(stamp), []) = (attempt.outcome, &stamps[..]) {
             stamps.push(stamp);
         }
@@ -37,6 +40,15 @@ pub(super) fn settle<'a>(history: &History<'a>, report: &mut Report) -> Vec<Comm
         }
     }
     commits
+}
+
+fn describe_large(outcome: Outcome, receipts: &[Stamp]) -> &'static str {
+    match (outcome, receipts) {
+        (Outcome::Committed(_), _) => "large attempts committed",
+        (Outcome::Unknown, []) => "large attempts unknown, and absent",
+        (Outcome::Unknown, _) => "large attempts unknown, and in fact committed",
+        _ => "large attempts refused or retried",
+    }
 }
 
 fn judge(attempt: &Attempt, receipts: &[Stamp], report: &mut Report) {

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use super::{Commit, History, Report};
-use crate::history::{Attempt, Demand, Key, Micros, Outcome, Promise, Watch, WatchEnd, Write};
+use crate::history::{
+    Attempt, Demand, Key, Micros, Outcome, Promise, Steady, Watch, WatchEnd, Write,
+};
 
 pub(super) fn check_demands(history: &History, report: &mut Report) {
     for &demand in &history.demands {
@@ -22,6 +24,19 @@ pub(super) fn check_demands(history: &History, report: &mut Report) {
                 *promise,
                 format!("{occasion}, key {unread} could not be read in {during:?} µs"),
             );
+        }
+    }
+}
+
+pub(super) fn check_steadiness(history: &History, report: &mut Report) {
+    for Steady { occasion, during, gap_max } in &history.steadies {
+        let within = acknowledgements(history).filter(|time| during.contains(time));
+        let gap = widest_gap(within.chain([during.start, during.end]));
+        let longest = report.counts.entry("ms at most between two steady commits").or_default();
+        *longest = (gap / 1000).max(*longest);
+        if gap > *gap_max {
+            let text = format!("{occasion}, nothing committed for {gap} µs in {during:?} µs");
+            report.violate(Promise::Progress, text);
         }
     }
 }
@@ -63,11 +78,18 @@ pub(super) fn check_watches(history: &History, commits: &[Commit], report: &mut 
 
 /// Up to the last demand, after which the load dies down.
 pub(super) fn longest_gap(history: &History) -> Micros {
+    let end = history.demands.last().map_or(Micros::MAX, |demand| demand.during.end);
+    widest_gap(acknowledgements(history).filter(|&time| time <= end))
+}
+
+fn acknowledgements(history: &History) -> impl Iterator<Item = Micros> {
     let committed =
         history.attempts.iter().filter(|attempt| matches!(attempt.outcome, Outcome::Committed(_)));
-    let mut times: Vec<_> = committed.map(|attempt| attempt.ended).collect();
-    let end = history.demands.last().map_or(Micros::MAX, |demand| demand.during.end);
-    times.retain(|&time| time <= end);
+    committed.map(|attempt| attempt.ended)
+}
+
+fn widest_gap(times: impl Iterator<Item = Micros>) -> Micros {
+    let mut times: Vec<_> = times.collect();
     times.sort_unstable();
     times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or(0)
 }

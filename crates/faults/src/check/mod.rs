@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use crate::history::{
-    Attempt, AttemptId, Demand, Event, Micros, Outcome, Promise, Stamp, Watch, WatchEnd,
+    Attempt, AttemptId, Demand, Event, Micros, Outcome, Promise, Stamp, Steady, Watch, WatchEnd,
 };
 
 /// One mistake often has many consequences. These are enough to find it.
@@ -76,6 +76,7 @@ struct History<'a> {
     attempts: Vec<&'a Attempt>,
     watches: Vec<&'a Watch>,
     demands: Vec<&'a Demand>,
+    steadies: Vec<&'a Steady>,
     receipts: BTreeMap<AttemptId, Vec<Stamp>>,
     audited: bool,
 }
@@ -95,6 +96,7 @@ pub fn check(events: &[Event]) -> Report {
             Event::Attempt(attempt) => history.attempts.push(attempt),
             Event::Watch(watch) => history.watches.push(watch),
             Event::Demand(demand) => history.demands.push(demand),
+            Event::Steady(steady) => history.steadies.push(steady),
             Event::Receipt(id, stamp) => history.receipts.entry(*id).or_default().push(*stamp),
             Event::Audited => history.audited = true,
             Event::Fault(..) => {}
@@ -105,6 +107,7 @@ pub fn check(events: &[Event]) -> Report {
     let frontier = order::Frontier::new(&history, &commits);
     order::check(&history, &commits, &frontier, &mut report);
     liveness::check_demands(&history, &mut report);
+    liveness::check_steadiness(&history, &mut report);
     if history.audited {
         replay::check(&history, &commits, &mut report);
         replay::check_without_versions(&history, &commits, &frontier, &mut report);
@@ -138,6 +141,7 @@ fn describe(event: &Event) -> &'static str {
             WatchEnd::Waiting => "watches given up",
         },
         Event::Demand(_) => "demands for service",
+        Event::Steady(_) => "demands for steady commits",
         Event::Receipt(..) => "receipts",
         Event::Audited => "audits",
         Event::Fault(..) => "steps of faults",

@@ -22,6 +22,7 @@ pub const DISK_RESERVE_BYTES: u64 = 64 << 20;
 #[derive(Debug, Deserialize)]
 pub struct Status {
     pub available: bool,
+    pub healthy: bool,
     pub failures_survivable: usize,
     pub nodes: Vec<NodeStatus>,
     #[serde(default)]
@@ -46,6 +47,8 @@ pub struct Shape {
     /// So many of the machines, the last ones, are of the `pipeline` class.
     pub pipeline_machines: usize,
     pub memory_mib: u32,
+    /// Disks that can hang are slower, so only runs that need them have them.
+    pub disks_may_hang: bool,
 }
 
 impl Shape {
@@ -117,7 +120,9 @@ impl Cluster {
     ) -> Result<Machine> {
         let name = format!("machine-{index}");
         let root = self.disks.join(&name);
-        let disk = if sandbox::is_entered() { Disk::ext4(root.clone()).ok() } else { None };
+        let disk = sandbox::is_entered()
+            .then(|| Disk::ext4(root.clone(), shape.disks_may_hang).ok())
+            .flatten();
         let disk = disk.map_or_else(|| Disk::folder(root), Ok)?;
         let text = |path: &Path| path.display().to_string();
         let mut nodes = Vec::new();

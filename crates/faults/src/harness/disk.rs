@@ -12,6 +12,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use rustix::fs::{FallocateFlags, fallocate, syncfs};
 
+use super::cable::Cable;
 use super::sandbox::run;
 
 /// Images are sparse.
@@ -20,26 +21,37 @@ const IMAGE_BYTES: u64 = 2 << 30;
 pub struct Disk {
     root: PathBuf,
     image: Option<PathBuf>,
+    cable: Option<Cable>,
 }
 
 impl Disk {
     pub fn folder(root: PathBuf) -> Result<Disk> {
         fs::create_dir_all(&root)?;
-        Ok(Disk { root, image: None })
+        Ok(Disk { root, image: None, cable: None })
     }
 
-    pub fn ext4(root: PathBuf) -> Result<Disk> {
+    pub fn ext4(root: PathBuf, may_hang: bool) -> Result<Disk> {
         let image = root.with_extension("img");
         fs::create_dir_all(&root)?;
         File::create(&image)?.set_len(IMAGE_BYTES)?;
         run(Command::new("mkfs.ext4").args(["-q", "-m", "0"]).arg(&image))?;
-        let disk = Disk { root, image: Some(image) };
+        let cable = if may_hang { Cable::attach(&image).ok() } else { None };
+        let image = cable.as_ref().map_or(image, |cable| cable.end.clone());
+        let disk = Disk { root, image: Some(image), cable };
         disk.mount()?;
         Ok(disk)
     }
 
     pub fn is_ext4(&self) -> bool {
         self.image.is_some()
+    }
+
+    pub fn can_hang(&self) -> bool {
+        self.cable.is_some()
+    }
+
+    pub fn set_hung(&self, hung: bool) -> Result<()> {
+        self.cable.as_ref().context("this disk cannot hang")?.set_hung(hung)
     }
 
     pub fn data(&self) -> PathBuf {

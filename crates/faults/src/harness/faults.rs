@@ -14,7 +14,7 @@ use rustix::process::Signal;
 use super::cluster::{Cluster, DISK_RESERVE_BYTES};
 use super::network::{Cut, Host};
 use super::rig::Rig;
-use super::{losses, quiet, staged};
+use super::{bad_disks, losses, quiet, staged};
 use crate::history::Promise;
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
@@ -65,10 +65,24 @@ pub enum Fault {
     OldLogs,
     /// Kill a log with at least 50,000 commits in flight
     Flood,
+    /// Strike proxies, logs and storage while transactions of 1 to 10 MB are on their way
+    LargeCommits,
+    /// A machine is declared lost, and joins again under its name. Three machines will do
+    Rejoin,
+    /// The disks of two machines hang, and commits must go on
+    HungDisks,
+    /// The disks of one or two machines fail every call
+    FailedDisks,
+    /// A coordinator's disk hangs or fails. Once it is replaced, two more coordinators die
+    CoordinatorDisk,
 }
 
 impl Fault {
-    /// What this machine would need, for the fault to be possible.
+    pub fn hangs_disks(self) -> bool {
+        matches!(self, Fault::HungDisks | Fault::CoordinatorDisk)
+    }
+
+    /// What this machine or the cluster would need, for the fault to be possible.
     pub fn lacks(self, cluster: &Cluster) -> Option<&'static str> {
         use Fault::*;
         match self {
@@ -77,11 +91,19 @@ impl Fault {
             {
                 Some("root, ip and nft")
             }
-            FullDisks | LowDisks | PowerLoss | PowerCut
+            FullDisks | LowDisks | PowerLoss | PowerCut | FailedDisks
                 if !cluster.machines.iter().all(|machine| machine.disk.is_ext4()) =>
             {
                 Some("root, loop devices and mkfs.ext4")
             }
+            HungDisks | CoordinatorDisk
+                if !cluster.machines.iter().all(|machine| machine.disk.can_hang()) =>
+            {
+                Some("root, loop devices, mkfs.ext4 and FUSE")
+            }
+            CoordinatorDisk if cluster.machines.len() < 6 => Some("six machines"),
+            PowerCut | Rejoin => None,
+            _ if cluster.machines.len() < 5 => Some("five machines"),
             _ => None,
         }
     }
@@ -112,6 +134,11 @@ impl Fault {
             Fault::Storm => return storm(rig, &victims),
             Fault::OldLogs => return staged::old_logs(rig),
             Fault::Flood => return staged::flood(rig),
+            Fault::LargeCommits => return staged::large_commits(rig, victims[0]),
+            Fault::Rejoin => return losses::rejoin(rig, victims[0]),
+            Fault::HungDisks => return bad_disks::hang_two(rig),
+            Fault::FailedDisks => return bad_disks::fail(rig, &victims),
+            Fault::CoordinatorDisk => return bad_disks::spoil_coordinator(rig),
         }
         // A fault that ends at once, while the cluster is still reacting, is a different test.
         if rig.rng.random_ratio(1, 4) {

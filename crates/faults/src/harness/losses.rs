@@ -7,7 +7,7 @@ use anyhow::Result;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
-use super::faults::between;
+use super::faults::{Fault, between};
 use super::network::Host;
 use super::rig::Rig;
 use crate::history::Promise;
@@ -39,6 +39,42 @@ pub fn declare_lost(rig: &mut Rig, victim: usize) -> Result<()> {
     }
     rig.complain(Promise::Healing, format!("status does not name {name}, but waits for {said}"));
     Ok(())
+}
+
+/// A machine is declared lost, and then comes back under its name with an empty disk.
+pub fn rejoin(rig: &mut Rig, victim: usize) -> Result<()> {
+    let (name, mut survivors) = (rig.cluster.machines[victim].name.clone(), rig.all());
+    survivors.retain(|&machine| machine != victim);
+    rig.destroy(&[victim])?;
+    if rig.rng.random() {
+        restart(rig, &survivors)?;
+    }
+    sleep(Duration::from_secs(3));
+    if let Err(error) = rig.command(&["declare-lost", "--yes", &name]) {
+        rig.complain(Promise::Healing, format!("{error}"));
+    }
+    rig.wait_up_to(8000);
+    if rig.rng.random_ratio(1, 4) {
+        restart(rig, &survivors)?;
+    }
+    rig.revive(&[victim])?;
+    rig.demand_service(Promise::Progress, "after a lost machine joined again")?;
+    rig.await_whole()?;
+
+    // It must now count like any other: beside the loss of others, or after a restart of all.
+    if rig.rng.random() {
+        return restart(rig, &rig.all());
+    }
+    survivors.shuffle(&mut rig.rng);
+    rig.destroy(&survivors[..if survivors.len() >= 4 { 2 } else { 1 }])
+}
+
+fn restart(rig: &mut Rig, machines: &[usize]) -> Result<()> {
+    match Fault::PowerCut.lacks(rig.cluster) {
+        None => rig.cut_power(machines)?,
+        Some(_) => rig.kill(machines),
+    }
+    rig.revive(machines)
 }
 
 pub fn take_status_at_its_word(rig: &mut Rig, first: usize) -> Result<()> {
@@ -105,11 +141,13 @@ pub fn replace(rig: &mut Rig) -> Result<()> {
     // Commits need three machines.
     let spare = (shape.machines - 4).min(2);
     let needs_stand_ins = shape.storage_machines() == 3;
-    rig.await_status("copied from a dead machine", |status| {
+    rig.await_status("a dead machine's shards were copied", |_, status| {
         status.failures_survivable >= spare && !(needs_stand_ins && status.stand_ins.is_empty())
     })?;
     rig.destroy(&victims[1..=spare])?;
     rig.demand_service(Promise::FailuresSurvivable, "after losing all that status allowed")?;
     rig.heal()?;
-    rig.await_status("given back by the stand-ins", |status| status.stand_ins.is_empty())
+    rig.await_status("the stand-ins gave their shards back", |_, status| {
+        status.stand_ins.is_empty()
+    })
 }

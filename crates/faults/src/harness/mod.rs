@@ -2,6 +2,8 @@
 //!
 //! This is plain blocking code on the main thread. The recorder's clients run beside it, on tokio.
 
+mod bad_disks;
+pub mod cable;
 mod cluster;
 mod disk;
 mod faults;
@@ -45,8 +47,8 @@ pub struct Settings {
     /// Which faults to inject, in shuffled rounds [default: all]
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Fault>,
-    /// How many machines [default: 5 to 7, by the seed]
-    #[arg(long, value_parser = clap::value_parser!(u8).range(5..=100))]
+    /// How many machines. Most faults need five [default: 5 to 7, by the seed]
+    #[arg(long, value_parser = clap::value_parser!(u8).range(3..=100))]
     machines: Option<u8>,
     /// [default: 1, or for a third of seeds 2]
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..=16))]
@@ -71,6 +73,12 @@ pub struct Settings {
     node_arguments: Vec<String>,
 }
 
+impl Settings {
+    fn faults(&self) -> &[Fault] {
+        if self.faults.is_empty() { Fault::value_variants() } else { &self.faults }
+    }
+}
+
 pub fn run(settings: &Settings, runtime: &Handle) -> Result<Report> {
     let seed = settings.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let mut rng = SmallRng::seed_from_u64(seed);
@@ -82,6 +90,7 @@ pub fn run(settings: &Settings, runtime: &Handle) -> Result<Report> {
             .into(),
         pipeline_machines: settings.pipeline_machines,
         memory_mib: settings.memory_mib,
+        disks_may_hang: settings.faults().iter().any(|fault| fault.hangs_disks()),
     };
     ensure!(shape.storage_machines() >= 3, "three machines must be left for storage");
     let binary =
@@ -121,9 +130,7 @@ pub fn run(settings: &Settings, runtime: &Handle) -> Result<Report> {
 }
 
 fn possible(settings: &Settings, cluster: &Cluster) -> Vec<Fault> {
-    let mut faults =
-        if settings.faults.is_empty() { Fault::value_variants() } else { &settings.faults }
-            .to_vec();
+    let mut faults = settings.faults().to_vec();
     faults.retain(|fault| {
         fault
             .lacks(cluster)

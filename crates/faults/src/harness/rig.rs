@@ -12,6 +12,7 @@ use rustix::process::Signal;
 use tokio::runtime::Handle;
 
 use super::cluster::{Cluster, Status};
+use super::machine::Machine;
 use super::network::{Cut, Host};
 use crate::history::{Event, Promise};
 use crate::record::Recorder;
@@ -226,30 +227,49 @@ impl Rig<'_> {
         Err(Stuck.into())
     }
 
-    /// Waits until the shards have been `moved` somewhere, and leaves the dead machines dead.
-    pub fn await_status(&mut self, moved: &str, is_so: impl Fn(&Status) -> bool) -> Result<()> {
+    /// Waits until status makes a `claim`, and leaves the dead machines dead.
+    pub fn await_status(
+        &mut self,
+        claim: &str,
+        is_so: impl Fn(&Cluster, &Status) -> bool,
+    ) -> Result<()> {
         let began = Instant::now();
         while began.elapsed() < HEALING_PATIENCE {
-            if self.cluster.status().is_some_and(|status| status.available && is_so(&status)) {
-                self.note(format!("the shards were {moved}"));
+            if self
+                .cluster
+                .status()
+                .is_some_and(|status| status.available && is_so(self.cluster, &status))
+            {
+                self.note(format!("status says that {claim}"));
                 return Ok(());
             }
             sleep(Duration::from_millis(200));
         }
         let status = self.cluster.status_text();
-        self.complain(Promise::Healing, format!("the shards were never {moved}: {status}"));
+        self.complain(Promise::Healing, format!("status never said that {claim}: {status}"));
         Err(Stuck.into())
     }
 
     fn is_whole(&self, status: &Status) -> bool {
         let is_up = |address| status.nodes.iter().any(|node| node.up && &node.address == address);
         let all_up = self.cluster.nodes().all(|node| is_up(&node.address));
-        status.available && status.failures_survivable >= 2 && all_up
+        let is_sound = match self.cluster.machines.len() {
+            // Commits need three machines, so in a small cluster this number says little about copies.
+            count @ ..5 => status.healthy && status.failures_survivable >= count - 3,
+            _ => status.failures_survivable >= 2,
+        };
+        status.available && is_sound && all_up
     }
 
-    /// Does what a service manager would. A node may stop with an error, but not crash.
+    /// Does what a service manager would.
     fn restart_exited(&mut self) -> Result<()> {
-        for machine in self.all() {
+        self.complain_of_crashes(&self.all());
+        self.cluster.machines.iter_mut().try_for_each(Machine::start)
+    }
+
+    /// A node may stop with an error, but not crash.
+    pub fn complain_of_crashes(&mut self, machines: &[usize]) {
+        for &machine in machines {
             for status in self.cluster.machines[machine].take_exits() {
                 match status.code() {
                     Some(_) => {
@@ -261,8 +281,6 @@ impl Rig<'_> {
                     ),
                 }
             }
-            self.cluster.machines[machine].start()?;
         }
-        Ok(())
     }
 }

@@ -1,4 +1,4 @@
-//! Two accidents that chance would seldom arrange.
+//! Accidents that chance would seldom arrange.
 
 use std::sync::atomic::Ordering;
 use std::thread::sleep;
@@ -13,6 +13,8 @@ use super::rig::Rig;
 
 const IN_FLIGHT_MIN: u64 = 50_000;
 const FLOOD_COMMITS: usize = 100_000;
+/// How fast a large transaction's mutations go ahead of it.
+const PARCEL_BYTES_PER_SECOND: f64 = 32e6;
 
 /// The log freezes first, so that commits pile up behind it, all along the pipeline.
 pub fn flood(rig: &mut Rig) -> Result<()> {
@@ -68,5 +70,45 @@ pub fn old_logs(rig: &mut Rig) -> Result<()> {
     let early: Vec<_> = rig.all().into_iter().filter(|&machine| machine != logs[2]).collect();
     rig.revive(&early)?;
     sleep(Duration::from_millis(rig.rng.random_range(0..4000)));
+    Ok(())
+}
+
+/// Each strike falls while a large transaction's mutations travel, around its commit, or just after.
+/// Only the `doomed` machine loses its disk, which keeps shards moving in the meantime.
+pub fn large_commits(rig: &mut Rig, doomed: usize) -> Result<()> {
+    let _runtime = rig.runtime.enter();
+    for _ in 0..rig.rng.random_range(3..7) {
+        if rig.rng.random_ratio(1, 3) {
+            rig.destroy(&[doomed])?;
+            rig.revive(&[doomed])?;
+            rig.runtime.block_on(rig.recorder.await_commit());
+        }
+        rig.status = rig.cluster.status().or(rig.status.take());
+        let role = ["proxy", "proxy", "log", "storage", "storage"].choose(&mut rig.rng);
+        let mut victims = rig.holders(role.expect("not empty"));
+        victims.shuffle(&mut rig.rng);
+        victims.truncate(rig.rng.random_range(1..=3));
+        if rig.rng.random_ratio(1, 6) {
+            victims = rig.all();
+        }
+
+        let count = if rig.rng.random_ratio(1, 4) { 2 } else { 1 };
+        let larges: Vec<_> = (0..count).map(|_| rig.recorder.draw_large(&mut rig.rng)).collect();
+        let bytes: Vec<_> = larges.iter().map(|large| large.bytes).collect();
+        rig.note(format!("commit {bytes:?} bytes"));
+        let commits: Vec<_> =
+            larges.into_iter().map(|large| rig.recorder.start_large(large)).collect();
+        let travel = f64::from(bytes.iter().sum::<u32>()) / PARCEL_BYTES_PER_SECOND;
+        sleep(Duration::from_secs_f64(rig.rng.random_range(0.0..0.05 + 1.5 * travel)));
+
+        match rig.rng.random_range(0..5) {
+            0 => rig.freeze(&victims)?,
+            1 | 2 if Fault::PowerLoss.lacks(rig.cluster).is_none() => rig.cut_power(&victims)?,
+            _ => rig.kill(&victims),
+        }
+        rig.wait_up_to(2000);
+        rig.revive(&victims)?;
+        commits.into_iter().try_for_each(|commit| rig.runtime.block_on(commit))?;
+    }
     Ok(())
 }

@@ -13,6 +13,7 @@ use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use super::Settings;
 use super::client::Client;
+use super::large::Large;
 use super::plan::Plan;
 use crate::history::{Event, Key, Outcome, Value, Watch, WatchEnd, Write};
 
@@ -59,6 +60,9 @@ impl Load {
         for index in 0..CONTENDERS {
             tasks.spawn(user(index).contend());
         }
+        for index in 0..settings.large_clients {
+            tasks.spawn(user(index).transact_in_bulk());
+        }
         Load { stopping, hushed, tasks }
     }
 
@@ -99,6 +103,12 @@ impl User {
             } else {
                 self.client.in_retry_loop(&plan).await;
             }
+        }
+    }
+
+    async fn transact_in_bulk(mut self) {
+        while self.may_go_on().await {
+            Large::random(&mut self.rng, self.settings.keys).run(self.client.clone()).await;
         }
     }
 

@@ -6,6 +6,7 @@
 
 mod client;
 mod codec;
+mod large;
 mod load;
 mod lone;
 mod plan;
@@ -24,11 +25,12 @@ use ledgerline_client::{Database, Scan, key_after};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use tokio::task::JoinSet;
+use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
 use self::client::{Client, Prepared};
 use self::codec::Space;
+pub use self::large::Large;
 use self::load::Load;
 pub use self::lone::Lone;
 use self::plan::Plan;
@@ -51,6 +53,9 @@ pub struct Settings {
     /// How many keys to use. They average about 400 bytes
     #[arg(long, default_value_t = 40_000, value_parser = clap::value_parser!(u32).range(1..1 << 30))]
     pub keys: Key,
+    /// How many more clients commit transactions of 1 to 10 MB throughout
+    #[arg(long, default_value_t = 0)]
+    pub large_clients: u64,
 }
 
 /// The history file, with the clock and the names that its events share.
@@ -163,6 +168,15 @@ impl Recorder {
     pub async fn await_commit(&self) {
         insist(&self.clients[0], Plan::new(Vec::new(), vec![Write::Add(0, 1)]), self.patience)
             .await;
+    }
+
+    pub fn draw_large(&self, rng: &mut impl Rng) -> Large {
+        Large::random(rng, self.settings.keys)
+    }
+
+    /// Starts a large transaction, which ends once it has been read back.
+    pub fn start_large(&self, large: Large) -> JoinHandle<()> {
+        tokio::spawn(large.run(self.clients[rand::random_range(0..CONNECTIONS)].clone()))
     }
 
     /// Gets many small transactions ready to commit all at once.

@@ -126,7 +126,7 @@ fn write(rng: &mut impl Rng, keys: Key) -> Write {
 }
 
 /// A key's number fixes the kind of its value.
-fn write_to(rng: &mut impl Rng, key: Key) -> Write {
+pub fn write_to(rng: &mut impl Rng, key: Key) -> Write {
     match key % 8 {
         0 | 4 => Write::Add(key, rng.random_range(-1000..1_000_000)),
         1 => Write::SetToStamp(key),
