@@ -10,6 +10,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::faults::Fault;
 use super::rig::Rig;
+use crate::record::Large;
 
 const IN_FLIGHT_MIN: u64 = 50_000;
 const FLOOD_COMMITS: usize = 100_000;
@@ -76,7 +77,11 @@ pub fn old_logs(rig: &mut Rig) -> Result<()> {
 /// Each strike falls while a large transaction's mutations travel, around its commit, or just after.
 /// Only the `doomed` machine loses its disk, which keeps shards moving in the meantime.
 pub fn large_commits(rig: &mut Rig, doomed: usize) -> Result<()> {
-    let _runtime = rig.runtime.enter();
+    let (_runtime, keys) = (rig.runtime.enter(), rig.recorder.keys());
+    // Strikes leave few to be refused for a conflict, with all their mutations in place.
+    let refused = Large::random(&mut rig.rng, keys).bound_to_conflict(keys);
+    rig.runtime.block_on(rig.recorder.start_large(refused))?;
+
     for _ in 0..rig.rng.random_range(3..7) {
         if rig.rng.random_ratio(1, 3) {
             rig.destroy(&[doomed])?;
@@ -93,7 +98,7 @@ pub fn large_commits(rig: &mut Rig, doomed: usize) -> Result<()> {
         }
 
         let count = if rig.rng.random_ratio(1, 4) { 2 } else { 1 };
-        let larges: Vec<_> = (0..count).map(|_| rig.recorder.draw_large(&mut rig.rng)).collect();
+        let larges: Vec<_> = (0..count).map(|_| Large::random(&mut rig.rng, keys)).collect();
         let bytes: Vec<_> = larges.iter().map(|large| large.bytes).collect();
         rig.note(format!("commit {bytes:?} bytes"));
         let commits: Vec<_> =

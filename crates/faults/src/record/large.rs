@@ -12,6 +12,7 @@ use tokio::time::sleep;
 
 use super::client::Client;
 use super::codec::BLOB_BYTES_MIN;
+use super::load::CONTEST_PERIOD;
 use super::plan::{Plan, write_to};
 use super::{KEYS_PER_PAGE, insist};
 use crate::history::{Key, Query, Value, Write};
@@ -54,6 +55,13 @@ impl Large {
             plan.timeout = Duration::from_millis(rng.random_range(20..400));
         }
         Large { plan, in_retry_loop: rng.random(), bytes }
+    }
+
+    /// Reads the key that is fought over, and waits for somebody to change it.
+    pub fn bound_to_conflict(mut self, keys: Key) -> Large {
+        self.plan = Plan::new(vec![(Query::Get(2 % keys), false)], self.plan.writes);
+        self.plan.pause_before_commit = 2 * CONTEST_PERIOD;
+        Large { in_retry_loop: false, ..self }
     }
 
     /// Commits, and reads back at once and again after a rest, perhaps from other replicas.

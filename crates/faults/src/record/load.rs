@@ -20,7 +20,7 @@ use crate::history::{Event, Key, Outcome, Value, Watch, WatchEnd, Write};
 const SLOW_CLIENTS: u64 = 24;
 const CONTENDERS: u64 = 12;
 /// The contenders all start together, this often, and each commits a few times.
-const CONTEST_PERIOD: Duration = Duration::from_millis(200);
+pub const CONTEST_PERIOD: Duration = Duration::from_millis(200);
 const COMMITS_PER_CONTEST: usize = 3;
 const WATCHERS: u64 = 4;
 /// A watcher with this many unanswered watches makes no more.

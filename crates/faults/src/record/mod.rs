@@ -170,8 +170,8 @@ impl Recorder {
             .await;
     }
 
-    pub fn draw_large(&self, rng: &mut impl Rng) -> Large {
-        Large::random(rng, self.settings.keys)
+    pub fn keys(&self) -> Key {
+        self.settings.keys
     }
 
     /// Starts a large transaction, which ends once it has been read back.
