@@ -41,12 +41,14 @@ pub(crate) enum Kind {
     End,
     /// With a reason. Under id zero, for the whole connection.
     Refuse,
+    /// An urgent request is due within the time given. There is no reply.
+    Alert,
 }
 
 impl Kind {
     fn from_byte(byte: u8) -> Option<Self> {
         use Kind::*;
-        let all = [Hello, Ping, Call, OpenStream, Credit, Cancel, Pong, Reply, End, Refuse];
+        let all = [Hello, Ping, Call, OpenStream, Credit, Cancel, Pong, Reply, End, Refuse, Alert];
         all.get(usize::from(byte)).copied()
     }
 }

@@ -6,8 +6,9 @@
 //! - `server` keeps what is known of each server, and `hedge` asks a second if the first is slow.
 //! - `proxies` holds the ways into the pipeline, and `links` finds out which of them are cut.
 //! - `read_versions`, with its `shortcut` and `turns`, begins a transaction. `storage` serves its
-//!   reads, and `commits` ends it.
+//!   reads, from servers that `alerts` may have woken, and `commits` ends it.
 
+mod alerts;
 mod commits;
 mod hedge;
 mod links;
@@ -31,13 +32,17 @@ pub(crate) use read_versions::ReadVersion;
 pub(crate) use storage::Wanted;
 pub(crate) use turns::Claim;
 
-use self::{commits::Doubts, locations::Locations, proxies::Pipeline, read_versions::ReadVersions};
+use self::{
+    alerts::Alerts, commits::Doubts, locations::Locations, proxies::Pipeline,
+    read_versions::ReadVersions,
+};
 
 pub(crate) struct Cluster {
     pub rpc: Rpc,
     pub view: Signal<Option<Arc<View>>>,
     pipeline: Signal<Pipeline>,
     read_versions: ReadVersions,
+    alerts: Alerts,
     doubts: Doubts,
     locations: Locations,
 }
@@ -50,6 +55,7 @@ impl Cluster {
             view,
             pipeline: Signal::default(),
             read_versions: ReadVersions::default(),
+            alerts: Alerts::default(),
             locations: Locations::default(),
         }
     }

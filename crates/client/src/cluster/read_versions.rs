@@ -230,6 +230,7 @@ impl Cluster {
         {
             return Ok(version);
         }
+        self.alerts.on_ordinary_round();
         let request =
             |ordinal| GetReadVersion { ordinal, priority, transactions, confirming: None };
         let granted = self.ask_proxies(HEDGE, request).await?;

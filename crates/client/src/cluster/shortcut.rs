@@ -25,7 +25,7 @@ use ledgerline_rpc::{Peer, Rpc};
 use ledgerline_runtime::{Instant, probe, race};
 use parking_lot::Mutex;
 
-use super::{Cluster, server::Server};
+use super::{Cluster, alerts::Alerts, server::Server};
 
 /// After this the ordinary way is taken, which knows what to do about failures.
 const PATIENCE: Duration = Duration::from_millis(20);
@@ -89,7 +89,7 @@ impl Shortcut {
         }
     }
 
-    async fn take(&self, proxy: &Peer) -> Option<Granted> {
+    async fn take(&self, proxy: &Peer, alerts: &Alerts) -> Option<Granted> {
         let generation = self.generation;
         let granted = proxy.call(&GetReadVersion {
             ordinal: generation.ordinal,
@@ -99,6 +99,7 @@ impl Shortcut {
         });
         let confirmations =
             self.team.each_ref().map(|log| log.call(&ConfirmUnsealed { generation }));
+        alerts.on_shortcut();
         for unsealed in confirmations {
             unsealed.await.ok()?.ok()?;
         }
@@ -122,7 +123,8 @@ impl Cluster {
         let shortcut = proxies.shortcut().filter(|shortcut| shortcut.is_open(runtime.now()))?;
         let superseded = self.generation_after(proxies.ordinal).map(|()| None);
         let near = shortcut.open_near_proxy(runtime.now());
-        let taken = race(shortcut.take(&near.unwrap_or(proxies.last_to_answer()).peer), superseded);
+        let proxy = near.unwrap_or(proxies.last_to_answer());
+        let taken = race(shortcut.take(&proxy.peer, &self.alerts), superseded);
         let Ok(Some(granted)) = runtime.timeout(PATIENCE, taken).await else {
             shortcut.state.lock().closed_until = runtime.now() + CLOSED_AFTER_FAILURE;
             return None;

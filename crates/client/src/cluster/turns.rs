@@ -98,6 +98,9 @@ impl Cluster {
             turn
         };
         let turn = race(called, self.server_lost(proxies.ordinal, resolver).map(|()| None)).await?;
+        if turn.is_rushed {
+            self.runtime().keep_vigil(Turn::VIGIL);
+        }
         let (this, ordinal, resolver) = (self.clone(), proxies.ordinal, resolver.clone());
         let reached = async move {
             let lost = this.server_lost(ordinal, &resolver).map(|()| false);

@@ -222,7 +222,7 @@ pub(super) async fn value_of(
     let stored = match &effect {
         Some(effect) if effect.is_settled() => None,
         _ => {
-            let version = version.get().await?;
+            let version = cluster.version_for_read(&version, &key, false).await?;
             // Boxed only now, and so by the thread that will use it, which keeps its memory warm.
             Box::pin(cluster.get(version, key)).await?
         }

@@ -1,5 +1,7 @@
 //! To resolvers: batches from proxies, and from clients the wait for a turn at a hot range.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{ConflictRanges, GenerationId, KeyRange, Mark, Version};
@@ -63,4 +65,12 @@ pub struct Turn {
     pub is_committed: bool,
     /// Somebody else is in line already.
     pub is_followed: bool,
+    /// The line is long and its rounds are quick, so that waking up is much of a round. Everyone on
+    /// the holder's way keeps a vigil.
+    pub is_rushed: bool,
+}
+
+impl Turn {
+    /// About one round of a rushed line.
+    pub const VIGIL: Duration = Duration::from_micros(1200);
 }

@@ -5,8 +5,9 @@ mod alarm;
 mod folder;
 mod tcp;
 mod tls;
+mod vigil;
 
-use std::{io, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 pub use folder::Folder;
 use futures::future::BoxFuture;
@@ -16,7 +17,7 @@ pub use tcp::{TcpListener, connect};
 pub use tls::{CERTIFICATE_FILE, CERTIFICATE_VARIABLE, Tls, certificate_name};
 use tokio::runtime::Handle;
 
-use self::alarm::Alarms;
+use self::{alarm::Alarms, vigil::Vigils};
 use crate::{Environment, Instant, Runtime, Socket, Usage};
 
 /// A runtime whose tasks, timers and sockets live on the current tokio runtime, whichever thread
@@ -31,6 +32,7 @@ pub fn runtime(tls: Option<Tls>) -> Runtime {
         start: std::time::Instant::now(),
         tls,
         alarms: Alarms::default(),
+        vigils: Vigils::new(Handle::current()),
     })
 }
 
@@ -39,6 +41,7 @@ struct Real {
     start: std::time::Instant,
     tls: Option<Tls>,
     alarms: Alarms,
+    vigils: Arc<Vigils>,
 }
 
 impl Environment for Real {
@@ -54,6 +57,10 @@ impl Environment for Real {
     fn sleep_exactly(&self, duration: Duration) -> BoxFuture<'static, ()> {
         let _inside = self.tokio.enter();
         self.alarms.sleep(duration).unwrap_or_else(|_| self.sleep(duration))
+    }
+
+    fn keep_vigil(&self, length: Duration) {
+        self.vigils.keep(length);
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {
@@ -74,10 +81,7 @@ impl Environment for Real {
     }
 
     fn usage(&self) -> Usage {
-        let metrics = self.tokio.metrics();
-        let workers = metrics.num_workers();
-        let busy: Duration = (0..workers).map(|i| metrics.worker_total_busy_duration(i)).sum();
         let cpu = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
-        Usage { cpu, busy: busy / workers as u32 }
+        Usage { cpu, busy: self.vigils.busy() }
     }
 }

@@ -12,7 +12,7 @@ use ledgerline_protocol::{
     messages::{
         log::{Append, Batch, Freight, LogError},
         proxy::{Abort, CommitOutcome, Refusal},
-        resolver::{CheckBatch, Verdict},
+        resolver::{CheckBatch, Turn, Verdict},
         sequencer::ReportDurable,
     },
 };
@@ -32,6 +32,9 @@ impl Proxy {
     pub(super) async fn commit_batch(self: Rc<Self>, mark: Mark, load: Load) {
         let (began, bytes) = (self.host.runtime.now(), load.bytes());
         let Load { transactions, parcel } = load;
+        if transactions.iter().any(|t| t.turn.is_some_and(|turn| turn.is_rushed)) {
+            self.alert_pipeline(mark);
+        }
         let checked =
             self.host.timed(&self.host.metrics.stages.resolve, self.check(mark, &transactions));
         match self.unless_over(checked).await {
@@ -59,6 +62,14 @@ impl Proxy {
                 .for_each(|t| t.answer(&self.host, refused(Refusal::Unavailable))),
         }
         self.queue.update(|queue| queue.on_batch_over(bytes, self.host.runtime.now() - began));
+    }
+
+    /// The logs wake while the batch is checked, and stay awake until it has reached storage.
+    fn alert_pipeline(&self, mark: Mark) {
+        probe("proxy: rushed a batch");
+        let team = &self.log_teams[self.generation.logs.team_of(mark.number)];
+        team.iter().chain([&self.sequencer]).for_each(|peer| peer.alert(Turn::VIGIL));
+        self.host.runtime.keep_vigil(Turn::VIGIL);
     }
 
     async fn unless_over<T>(

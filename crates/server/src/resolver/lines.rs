@@ -170,9 +170,10 @@ impl Place {
         async { _ = dropped.await }
     }
 
-    pub fn is_followed(&self) -> bool {
+    /// How many wait in the longest of its lines.
+    pub fn followers(&self) -> usize {
         let State { lines, claims, .. } = &*self.lines.0.borrow();
-        claims[&self.rank].lines.iter().any(|begin| !lines[begin].waiting.is_empty())
+        claims[&self.rank].lines.iter().map(|begin| lines[begin].waiting.len()).max().unwrap_or(0)
     }
 }
 
@@ -216,7 +217,7 @@ mod tests {
         let lines = Lines::default();
         let (first, other, _second) =
             (join(&lines, "b", 1), join(&lines, "d", 2), join(&lines, "b", 3));
-        assert!(first.is_followed() && !other.is_followed());
+        assert_eq!((first.followers(), other.followers()), (1, 0));
         let written = [first.next_write(), other.next_write()];
         lines.on_writes([b"a", b"b", b"e"].into_iter().map(|key| ConflictRange::Key(key)));
         assert_eq!(written.map(futures::FutureExt::now_or_never), [Some(()), None]);

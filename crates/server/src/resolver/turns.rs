@@ -38,6 +38,8 @@ const TURN_ATTEMPTS: u32 = 2;
 const TURN_BOUNDS: (Duration, Duration) = (Duration::from_millis(100), Duration::from_millis(500));
 /// A turn comes early if the watermark is this close. Reads that wait longer are hedged.
 const EARLY_MAX: Duration = Duration::from_millis(3);
+/// A rushed line takes several cores, so a line that chance has made must not be rushed.
+const RUSHING_FOLLOWERS: usize = 32;
 /// Blind writes may keep a range from ever being at rest. After so many, a turn begins anyway.
 const COMMITS_AWAITED_MAX: usize = 3;
 
@@ -70,12 +72,14 @@ impl Resolver {
         let is_near = |checked: &Version| checked.time_since(watermark) <= EARLY_MAX;
         let (version, is_committed) = match self.checked_if_written_after(ranges, watermark) {
             None => (watermark, true),
-            Some(checked) if is_near(&checked) && place.is_followed() => (checked, false),
+            Some(checked) if is_near(&checked) && place.followers() > 0 => (checked, false),
             Some(checked) => (self.version_at_rest(ranges, checked).await?, true),
         };
         // Once a range is written, this transaction has either won or is sure to lose.
         let written = place.next_write();
-        let turn = Turn { version, is_committed, is_followed: place.is_followed() };
+        let followers = place.followers();
+        let is_rushed = !is_committed && followers >= RUSHING_FOLLOWERS;
+        let turn = Turn { version, is_committed, is_followed: followers > 0, is_rushed };
         feed.send(&turn).await.ok()?;
         probe("resolver: gave a turn");
         if !is_committed {

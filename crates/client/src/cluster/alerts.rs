@@ -1,0 +1,98 @@
+//! Waking a storage server in time for a read.
+//!
+//! In a quiet cluster every server is asleep when a read comes, and waking it is a third of the
+//! read's time. But a transaction's first read follows its read version by one round trip. So the
+//! shortcut *alerts* the server meanwhile, which then stays awake for a moment.
+//!
+//! Usually that read has been made already, and only waits for the version. If the program asks for
+//! the version first, the server can only be guessed: it is the one that the last two such
+//! transactions both began with, if there is one. A wrong guess costs that server a short vigil.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use ledgerline_protocol::{Version, messages::resolver::Turn};
+use parking_lot::Mutex;
+
+use super::{Cluster, ReadVersion, hedge::worst_first, locations::Spot, server::Server};
+use crate::Result;
+
+/// Long enough for the read version to arrive, and for the program to answer it with a read.
+const VIGIL_FOR_A_READ: Duration = Duration::from_micros(300);
+
+#[derive(Default)]
+pub(super) struct Alerts {
+    /// Whether the last read version came by the shortcut. If not, reads are spared all this.
+    is_on: AtomicBool,
+    forecast: Mutex<Forecast>,
+}
+
+#[derive(Default)]
+struct Forecast {
+    /// The server of the latest first read.
+    server: Option<Arc<Server>>,
+    /// That read waits for a version which has not been asked for yet.
+    is_waiting: bool,
+    /// The first read before it had the same server.
+    is_habit: bool,
+    /// A version has been asked for, and no read has followed.
+    is_next_first: bool,
+}
+
+impl Alerts {
+    /// Call it as the shortcut is taken.
+    pub fn on_shortcut(&self) {
+        self.is_on.store(true, Relaxed);
+        let mut forecast = self.forecast.lock();
+        let is_waiting = std::mem::take(&mut forecast.is_waiting);
+        forecast.is_next_first = !is_waiting;
+        if let Some(server) = forecast.server.as_ref().filter(|_| is_waiting || forecast.is_habit) {
+            server.peer.alert(VIGIL_FOR_A_READ);
+        }
+    }
+
+    pub fn on_ordinary_round(&self) {
+        self.is_on.store(false, Relaxed);
+    }
+}
+
+impl Cluster {
+    /// The version at which to read from `key` on, or in `reverse`, up to it.
+    pub async fn version_for_read(
+        &self,
+        version: &ReadVersion,
+        key: &[u8],
+        reverse: bool,
+    ) -> Result<Version> {
+        let spot = || if reverse { Spot::Before(key) } else { Spot::At(key) };
+        if self.alerts.is_on.load(Relaxed) {
+            self.foresee_read(spot(), version.peek().is_none());
+        }
+        let number = version.clone().get().await?;
+        if version.turn().is_some_and(|turn| turn.is_rushed) {
+            self.best_server(spot()).inspect(|server| server.peer.alert(Turn::VIGIL));
+        }
+        Ok(number)
+    }
+
+    fn foresee_read(&self, spot: Spot<'_>, is_waiting: bool) {
+        let mut forecast = self.alerts.forecast.lock();
+        if std::mem::take(&mut forecast.is_next_first) || is_waiting && !forecast.is_waiting {
+            let server = self.best_server(spot);
+            let both = server.as_ref().zip(forecast.server.as_ref());
+            let is_habit = both.is_some_and(|(new, old)| Arc::ptr_eq(new, old));
+            *forecast = Forecast { server, is_waiting, is_habit, is_next_first: false };
+        }
+    }
+
+    fn best_server(&self, spot: Spot<'_>) -> Option<Arc<Server>> {
+        let team = self.locations.cached(spot)?;
+        let (_, best) = worst_first(&team.servers, self.runtime().now()).pop()?;
+        Some(team.servers[best].clone())
+    }
+}
