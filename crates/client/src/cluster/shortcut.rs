@@ -29,8 +29,10 @@ use super::{Cluster, alerts::Alerts, server::Server};
 
 /// After this the ordinary way is taken, which knows what to do about failures.
 const PATIENCE: Duration = Duration::from_millis(20);
-/// The logs may be far away, or out of this client's reach for good.
-const CLOSED_AFTER_FAILURE: Duration = Duration::from_secs(3);
+/// One failure may be a stall. With each in a row, this doubles: the logs may be far away, or out of
+/// this client's reach for good.
+const CLOSED_AFTER_FAILURE: Duration = Duration::from_millis(200);
+const CLOSED_DOUBLINGS_MAX: u32 = 4;
 /// The near proxy serves the whole cluster, so it may be busy while all the others are quiet.
 const NEAR_CLOSED_AFTER_BUSY: Duration = Duration::from_secs(1);
 /// Commits go to the near proxy for this long after it has said that it is quiet.
@@ -47,6 +49,7 @@ pub(super) struct Shortcut {
 struct State {
     is_quiet: bool,
     closed_until: Instant,
+    failures_in_a_row: u32,
     near_closed_until: Instant,
     near_quiet_until: Instant,
 }
@@ -80,13 +83,19 @@ impl Shortcut {
 
     fn on_granted(&self, is_quiet: bool, is_near: bool, now: Instant) {
         let mut state = self.state.lock();
-        state.is_quiet = is_quiet;
+        (state.is_quiet, state.failures_in_a_row) = (is_quiet, 0);
         if is_near && is_quiet {
             probe("client: used the near proxy");
             state.near_quiet_until = now + NEAR_QUIET_LASTS;
         } else if is_near {
             state.near_closed_until = now + NEAR_CLOSED_AFTER_BUSY;
         }
+    }
+
+    fn on_failure(&self, now: Instant) {
+        let mut state = self.state.lock();
+        state.closed_until = now + CLOSED_AFTER_FAILURE * (1 << state.failures_in_a_row);
+        state.failures_in_a_row = CLOSED_DOUBLINGS_MAX.min(state.failures_in_a_row + 1);
     }
 
     async fn take(&self, proxy: &Peer, alerts: &Alerts) -> Option<Granted> {
@@ -126,7 +135,7 @@ impl Cluster {
         let proxy = near.unwrap_or(proxies.last_to_answer());
         let taken = race(shortcut.take(&proxy.peer, &self.alerts), superseded);
         let Ok(Some(granted)) = runtime.timeout(PATIENCE, taken).await else {
-            shortcut.state.lock().closed_until = runtime.now() + CLOSED_AFTER_FAILURE;
+            shortcut.on_failure(runtime.now());
             return None;
         };
         probe("client: confirmed a read version by itself");
