@@ -19,7 +19,10 @@ const COUNTERS: usize = 100_000;
 const CLIENTS: Pace = Pace::Closed { clients: 500 };
 /// Long enough for the line at the hot range to form.
 const WARM_UP: u64 = 2;
-const SPELL: Duration = Duration::from_millis(500);
+/// Storage pays for a write until it leaves the window. So each spell runs this many seconds before
+/// it is measured, or the cost of one would fall on the next.
+const LEAD_IN: u64 = 5;
+const PAIRS: usize = 4;
 
 /// `rate` counts the bystanders of the open loop. A thirtieth of it must be too much for one key.
 pub async fn run(nodes: usize, rate: f64, length: Duration) -> Result<()> {
@@ -59,25 +62,41 @@ pub async fn run(nodes: usize, rate: f64, length: Duration) -> Result<()> {
             bystanders.against(&calm),
         );
     }
-
-    atomic_add(&rig, length).await
+    Ok(())
 }
 
-/// The difference sought is less than a cluster drifts by in seconds, so adds come and go quickly.
-async fn atomic_add(rig: &Rig, length: Duration) -> Result<()> {
-    let job = Job::of(rig, Hot::new(rand::random(), Style::Add, SHARE, COUNTERS));
-    let spells = 4 * (length.div_duration_f64(SPELL) as usize).max(1);
-    let alternate = async {
-        job.saves_for(WARM_UP).await;
-        let mut totals = [0.0; 2];
-        for with_adds in [false, true, true, false].into_iter().cycle().take(spells) {
-            job.workload.set_share(if with_adds { SHARE } else { 0.0 });
-            let felt = job.felt_during(tokio::time::sleep(SPELL)).await.0;
-            totals[usize::from(with_adds)] += felt.of_all().per_second / (spells / 2) as f64;
-        }
-        Ok(totals)
+/// Spells with and without adds, in the order that cancels a steady drift.
+///
+/// An add reads nothing, so it is cheaper than the bystander in whose place it runs, and to count it
+/// would flatter the result. Only bystanders count, which errs the other way by up to [`SHARE`].
+pub async fn atomic_add(nodes: usize, length: Duration) -> Result<()> {
+    let rig = Rig::start(|plan| Plan { nodes, ..plan }).await?;
+    rig.settle().await;
+    let job = Job::of(&rig, Hot::new(rand::random(), Style::Add, 0.0, COUNTERS));
+    let bystanders_at = async |share| {
+        job.workload.set_share(share);
+        job.saves_for(LEAD_IN).await;
+        job.saves_during(tokio::time::sleep(length)).await.0.per_second
     };
-    let [calm, troubled] = job.audited(CLIENTS, alternate).await?;
-    println!("atomic add: {:.1}% of {calm:.0} commits/s (target 95%)", 100.0 * troubled / calm);
+    let alternate = async {
+        job.saves_for(LEAD_IN).await;
+        let mut kept = Vec::new();
+        for adds_go_first in [false, true].into_iter().cycle().take(PAIRS) {
+            let [first, second] = if adds_go_first { [SHARE, 0.0] } else { [0.0, SHARE] };
+            let (first, second) = (bystanders_at(first).await, bystanders_at(second).await);
+            let (beside, calm) = if adds_go_first { (first, second) } else { (second, first) };
+            println!("{calm:.0} bystanders/s alone, and {beside:.0} beside the adds");
+            kept.push(100.0 * beside / calm);
+        }
+        Ok(kept)
+    };
+    let kept = job.audited(CLIENTS, alternate).await?;
+    let pairs = PAIRS as f64;
+    let mean = kept.iter().sum::<f64>() / pairs;
+    let variance = kept.iter().map(|kept| (kept - mean).powi(2)).sum::<f64>() / (pairs - 1.0);
+    println!(
+        "atomic add: bystanders keep {mean:.1}%, with a standard error of {:.1} (target 95%)",
+        (variance / pairs).sqrt()
+    );
     Ok(())
 }

@@ -49,6 +49,8 @@ enum Scenario {
     LargeMap,
     /// A hot counter and a hot index page, in closed and open loop
     Hot,
+    /// What the same counter costs with atomic add
+    Add,
     /// Replicas that freeze or fall behind, and a log on a slow disk
     Lag,
     /// Three times the top rate
@@ -87,7 +89,7 @@ struct Arguments {
     /// How long the memory scenario keeps its server down
     #[arg(long, default_value = "5min")]
     outage: humantime::Duration,
-    /// How long the trouble lasts [default: 3s for failover, 10s for hot, 20s for starvation, 1min for lag, 5min for overload]
+    /// How long the trouble lasts [default: 3s for failover, 10s for hot and add, 20s for starvation, 1min for lag, 5min for overload]
     #[arg(long)]
     length: Option<humantime::Duration>,
     /// In overload, how much work applications keep waiting before they shed the rest
@@ -130,6 +132,7 @@ async fn main() -> Result<()> {
         Scenario::Memory => memory::run(bytes(6800), rate, outage.into()).await,
         Scenario::LargeMap => large_map::run().await,
         Scenario::Hot => hot::run(few_nodes, bystanders, length(10)).await,
+        Scenario::Add => hot::atomic_add(few_nodes, length(10)).await,
         Scenario::Lag => lag::run(few_nodes, bytes(325), rate, length(60), is_wanted).await,
         Scenario::Overload => {
             overload::flood(few_nodes, bytes(325), length(300), backlog.into()).await
