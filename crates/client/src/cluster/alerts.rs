@@ -5,8 +5,8 @@
 //! shortcut *alerts* the server meanwhile, which then stays awake for a moment.
 //!
 //! Usually that read has been made already, and only waits for the version. If the program asks for
-//! the version first, the server can only be guessed: it is the one that the last two such
-//! transactions both began with, if there is one. A wrong guess costs that server a short vigil.
+//! the version first, the shard can only be guessed: it is the one that the last two transactions
+//! both began with, if there is one. A wrong guess costs a server a short vigil.
 
 use std::{
     sync::{
@@ -17,13 +17,18 @@ use std::{
 };
 
 use ledgerline_protocol::{Version, messages::resolver::Turn};
+use ledgerline_runtime::Instant;
 use parking_lot::Mutex;
 
-use super::{Cluster, ReadVersion, hedge::worst_first, locations::Spot, server::Server};
+use super::{
+    Cluster, ReadVersion,
+    hedge::worst_first,
+    locations::{Spot, Team},
+};
 use crate::Result;
 
 /// Long enough for the read version to arrive, and for the program to answer it with a read.
-const VIGIL_FOR_A_READ: Duration = Duration::from_micros(300);
+const VIGIL_FOR_A_READ: Duration = Duration::from_micros(400);
 
 #[derive(Default)]
 pub(super) struct Alerts {
@@ -34,11 +39,11 @@ pub(super) struct Alerts {
 
 #[derive(Default)]
 struct Forecast {
-    /// The server of the latest first read.
-    server: Option<Arc<Server>>,
+    /// The owners of the latest first read.
+    team: Option<Arc<Team>>,
     /// That read waits for a version which has not been asked for yet.
     is_waiting: bool,
-    /// The first read before it had the same server.
+    /// The first read before it was of the same shard.
     is_habit: bool,
     /// A version has been asked for, and no read has followed.
     is_next_first: bool,
@@ -46,13 +51,13 @@ struct Forecast {
 
 impl Alerts {
     /// Call it as the shortcut is taken.
-    pub fn on_shortcut(&self) {
+    pub fn on_shortcut(&self, now: Instant) {
         self.is_on.store(true, Relaxed);
         let mut forecast = self.forecast.lock();
         let is_waiting = std::mem::take(&mut forecast.is_waiting);
         forecast.is_next_first = !is_waiting;
-        if let Some(server) = forecast.server.as_ref().filter(|_| is_waiting || forecast.is_habit) {
-            server.peer.alert(VIGIL_FOR_A_READ);
+        if let Some(team) = forecast.team.as_ref().filter(|_| is_waiting || forecast.is_habit) {
+            alert_best(team, VIGIL_FOR_A_READ, now);
         }
     }
 
@@ -74,8 +79,10 @@ impl Cluster {
             self.foresee_read(spot(), version.peek().is_none());
         }
         let number = version.clone().get().await?;
-        if version.turn().is_some_and(|turn| turn.is_rushed) {
-            self.best_server(spot()).inspect(|server| server.peer.alert(Turn::VIGIL));
+        if version.turn().is_some_and(|turn| turn.is_rushed)
+            && let Some(team) = self.locations.cached(spot())
+        {
+            alert_best(&team, Turn::VIGIL, self.runtime().now());
         }
         Ok(number)
     }
@@ -83,16 +90,17 @@ impl Cluster {
     fn foresee_read(&self, spot: Spot<'_>, is_waiting: bool) {
         let mut forecast = self.alerts.forecast.lock();
         if std::mem::take(&mut forecast.is_next_first) || is_waiting && !forecast.is_waiting {
-            let server = self.best_server(spot);
-            let both = server.as_ref().zip(forecast.server.as_ref());
+            let team = self.locations.cached(spot);
+            let both = team.as_ref().zip(forecast.team.as_ref());
             let is_habit = both.is_some_and(|(new, old)| Arc::ptr_eq(new, old));
-            *forecast = Forecast { server, is_waiting, is_habit, is_next_first: false };
+            *forecast = Forecast { team, is_waiting, is_habit, is_next_first: false };
         }
     }
+}
 
-    fn best_server(&self, spot: Spot<'_>) -> Option<Arc<Server>> {
-        let team = self.locations.cached(spot)?;
-        let (_, best) = worst_first(&team.servers, self.runtime().now()).pop()?;
-        Some(team.servers[best].clone())
+/// Alerts the owner that a read would go to now.
+fn alert_best(team: &Team, length: Duration, now: Instant) {
+    if let Some((_, best)) = worst_first(&team.servers, now).pop() {
+        team.servers[best].peer.alert(length);
     }
 }
