@@ -3,6 +3,10 @@
 //! To wake a thread on an idle core takes 30 to 60 µs, and its caches are then cold. That is most
 //! of a hop inside one machine, and much of one inside a data centre. Polling burns processor time,
 //! so vigils are kept only when somebody knows that a message is due.
+//!
+//! They must take only time that nobody wants, or they would hold up the very work that they wait
+//! for. So a vigil keeps offering its core to other threads. If one takes it for long, cores are
+//! scarce, and there are no vigils for a while.
 
 use std::{
     sync::{
@@ -16,33 +20,40 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
 /// A turn of the event loop that is over this soon has found nothing to do.
-const EMPTY_TURN_MAX: Duration = Duration::from_micros(3);
+const EMPTY_TURN_MAX: Duration = Duration::from_micros(4);
+/// To lose the core for longer than this is worse than to have slept.
+const ABSENCE_MAX: Duration = Duration::from_micros(100);
+/// Vigils then pause for so many times as long, up to the limit.
+const PAUSE_FACTOR: u32 = 30;
+const PAUSE_MAX: Duration = Duration::from_millis(500);
 
 pub struct Vigils {
     tokio: Handle,
-    /// With one core, polling would only keep the message from being sent.
-    has_spare_core: bool,
-    /// `None` between vigils.
-    end: Mutex<Option<Instant>>,
+    state: Mutex<State>,
     idle_nanos: AtomicU64,
+}
+
+enum State {
+    PausedUntil(Instant),
+    KeptUntil(Instant),
 }
 
 impl Vigils {
     pub fn new(tokio: Handle) -> Arc<Self> {
-        let has_spare_core = std::thread::available_parallelism().is_ok_and(|n| n.get() > 1);
-        Arc::new(Self { tokio, has_spare_core, end: Mutex::new(None), idle_nanos: 0.into() })
+        let state = Mutex::new(State::PausedUntil(Instant::now()));
+        Arc::new(Self { tokio, state, idle_nanos: 0.into() })
     }
 
     pub fn keep(self: &Arc<Self>, length: Duration) {
-        if !self.has_spare_core {
-            return;
-        }
-        let mut end = self.end.lock();
-        let is_new = end.is_none();
-        *end = (*end).max(Some(Instant::now() + length));
-        drop(end);
-        if is_new {
-            self.tokio.spawn(self.clone().poll());
+        let (now, mut state) = (Instant::now(), self.state.lock());
+        match &mut *state {
+            State::KeptUntil(end) => *end = (now + length).max(*end),
+            State::PausedUntil(end) if now < *end => {}
+            State::PausedUntil(_) => {
+                *state = State::KeptUntil(now + length);
+                drop(state);
+                self.tokio.spawn(self.clone().poll());
+            }
         }
     }
 
@@ -58,16 +69,34 @@ impl Vigils {
     }
 
     async fn poll(self: Arc<Self>) {
-        let (mut now, mut awake) = (Instant::now(), self.awake());
-        while self.end.lock().take_if(|end| *end <= now).is_none() {
-            // This looks at the sockets. To yield the core itself can lose it for milliseconds.
+        let (mut was_empty, mut awake) = (false, self.awake());
+        loop {
+            let began = Instant::now();
+            if was_empty {
+                std::thread::yield_now();
+            }
+            if self.is_over(began.elapsed()) {
+                return;
+            }
+            // This looks at the sockets, and runs what they wake.
             tokio::task::yield_now().await;
-            let before = (now, awake);
-            (now, awake) = (Instant::now(), self.awake());
-            if now - before.0 < EMPTY_TURN_MAX {
-                let idle = (awake - before.1).min(EMPTY_TURN_MAX);
+            was_empty = began.elapsed() < EMPTY_TURN_MAX;
+            let awake_before = std::mem::replace(&mut awake, self.awake());
+            if was_empty {
+                let idle = (awake - awake_before).min(EMPTY_TURN_MAX);
                 self.idle_nanos.fetch_add(idle.as_nanos() as u64, Relaxed);
             }
         }
+    }
+
+    fn is_over(&self, absence: Duration) -> bool {
+        let (now, mut state) = (Instant::now(), self.state.lock());
+        let pause = match *state {
+            _ if absence > ABSENCE_MAX => PAUSE_MAX.min(absence * PAUSE_FACTOR),
+            State::KeptUntil(end) if now < end => return false,
+            _ => Duration::ZERO,
+        };
+        *state = State::PausedUntil(now + pause);
+        true
     }
 }
