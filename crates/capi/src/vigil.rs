@@ -3,6 +3,7 @@
 //! Each step in a chain of reads would wake this thread twice, which takes a third of the step's
 //! time. So after an answer the thread polls for the next call, and if that comes, for its answer.
 //! Polling burns processor time, so it is rationed, and a program with several futures gets none.
+//! Unlike the runtime's vigils, these end with the event that they wait for.
 #![allow(clippy::disallowed_methods, reason = "never simulated")]
 
 use std::{

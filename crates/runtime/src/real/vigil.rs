@@ -5,8 +5,8 @@
 //! so vigils are kept only when somebody knows that a message is due.
 //!
 //! They must take only time that nobody wants, or they would hold up the very work that they wait
-//! for. So a vigil keeps offering its core to other threads. If one takes it for long, cores are
-//! scarce, and there are no vigils for a while.
+//! for. So a vigil keeps offering its core to other threads. If one keeps it for a whole time
+//! slice, it would have been better to sleep, and there are no vigils for a while.
 
 use std::{
     sync::{
@@ -21,8 +21,8 @@ use tokio::runtime::Handle;
 
 /// A turn of the event loop that is over this soon has found nothing to do.
 const EMPTY_TURN_MAX: Duration = Duration::from_micros(4);
-/// To lose the core for longer than this is worse than to have slept.
-const ABSENCE_MAX: Duration = Duration::from_micros(100);
+/// Another event loop gives the core back sooner than this. A thread that only computes does not.
+const ABSENCE_MAX: Duration = Duration::from_millis(1);
 /// Vigils then pause for so many times as long, up to the limit.
 const PAUSE_FACTOR: u32 = 30;
 const PAUSE_MAX: Duration = Duration::from_millis(500);
@@ -98,5 +98,30 @@ impl Vigils {
         };
         *state = State::PausedUntil(now + pause);
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_vigil_ends_and_a_long_absence_puts_off_the_next() {
+        let tokio = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        let vigils = Vigils::new(tokio.handle().clone());
+        let is_kept = || matches!(*vigils.state.lock(), State::KeptUntil(_));
+        vigils.keep(Duration::from_micros(100));
+        vigils.keep(Duration::from_micros(200));
+        assert!(is_kept());
+        assert_eq!(tokio.metrics().num_alive_tasks(), 1);
+        tokio.block_on(async {
+            while is_kept() {
+                tokio::task::yield_now().await;
+            }
+        });
+        let before = Instant::now();
+        assert!(vigils.is_over(PAUSE_MAX));
+        vigils.keep(Duration::from_secs(1));
+        assert!(!is_kept() || before.elapsed() >= PAUSE_MAX);
     }
 }
