@@ -1,0 +1,107 @@
+# The length of one round trip
+
+Two targets were missed for the same reason. At light load, a read version, a get and a commit took 0.54, 0.62 and 0.57 of
+FoundationDB's time, against 0.5. And a hot range got 551 to 790 commits a second, against 750.
+
+All runs are on loopback and a real disk, unless they say otherwise, on a VM that other work shared. The same binary gave from
+380 to 830 hot commits a second within an hour, so only neighbouring runs compare.
+
+## Where the microseconds go
+
+We put a timestamp on every frame, write and disk job, in all processes, and took medians over a thousand rounds. One hot round
+on the index page, through the C API, with five nodes on eight cores and eight client threads on eight more:
+
+| µs from the holder's batch being formed | before | with vigils |
+|---|---|---|
+| checked | 193 | 81 |
+| at the last log | 312 | 118 |
+| synced there | 743 | 506 |
+| the proxy knows | 818 | 525 |
+| a log passes it on | 914 | 554 |
+| storage answers the parked read | 996 | 621 |
+| the client has the answer | 1,082 | 664 |
+| the program calls commit | 1,149 | 741 |
+| that is at the proxy | 1,249 | 768 |
+| the next batch | 1,309 | 786 |
+
+The disk's write and flush are 260 µs for the first log, and 130 more for the last, which on a shared disk waits for the first one's flush.
+Most of the rest is ten wake-ups. A bare one, of a thread on an idle core, takes 27 to 31 µs here, of which the waker spends 10. In a node
+it is 45 to 50, and the work that follows is slower too. The C API adds two, to the program's thread and back, and that was its whole deficit.
+
+A lone get was the same story: of 161 µs, about 45 went to waking the storage server and 56 to waking the program.
+
+## The sync stays in the round
+
+We looked again for a way to let the next holder start before the last one's write is durable, and found none that keeps P2, which
+covers attempts that later fail too. The next holder's program must *see* that write to compute its own.
+
+- **Showing it once all three logs have it in memory** is safe against any two crashes, since a seal covers batches that are still being
+  written. But a power cut takes it back, and a program has then seen a state that never was.
+- **Showing it once one or two logs have synced** would save the 130 µs. It fails when a power cut leaves those logs with old disks, which we promise to survive.
+- **Fetching it early and holding it in the client** until it is committed is safe, and takes two hops off the round, but not the sync. With
+  vigils those hops are about 100 µs. It would need a second path for data, beside the one rule of storage, so we did not build it.
+
+## Vigils
+
+An event loop that knows a message is due polls instead of sleeping (`runtime/src/real/vigil.rs`), and an *alert*, a frame without a
+reply, asks a peer to do so. A turn is *rushed* if it comes early and 32 others wait behind it. The proxy then alerts the logs, and the holder its storage
+server. Neither chance conflicts nor a slow, overloaded cluster meet both conditions.
+
+The first version (COMMIT_VIGIL) gave 1,060 a second against 706, on sixteen cores. **On four it gave 218 and 336, against 552 and 536**: the pollers
+kept the cores from the threads that they were waiting for. So a vigil now yields its core at every empty turn. An
+[earlier try at that](read-versions.md#where-a-lone-client-waits) had lost whole time slices to background work, so a long absence pauses vigils.
+
+Separate runs were too noisy to choose by. For these, all processes changed their variant by the clock, every 0.4 s of one 10 s run:
+
+| hot commits a second: page, C API | 8 + 8 cores, 8 client threads | 8 cores for all, 2 threads | 8 for all, 8 threads | 4 for all |
+|---|---|---|---|---|
+| no vigils | 664 | 737 | 596 | 720 |
+| vigils that never yield | 866 | 861 | 529 | 351 |
+| that yield, and pause after an absence of 0.1 ms (COMMIT_YIELD) | 946 | 1,053 | 693 | 723 |
+| **of 1 ms (kept)** | **960** | **1,135** | **753** | **985** |
+| that never pause | 945 | 1,031 | 757 | 955 |
+
+I had expected politeness to cost a little where cores are plenty. It gains even there, presumably because the kernel often wakes a thread on a poller's core.
+
+The price is processor time while such a line lasts: about two cores more on the servers, and up to one on the clients. It is left out of the load
+that a node reports, so it neither throttles the cluster nor changes its shape.
+
+**A loser.** A node's main future runs outside tokio's task queue, so each call between two roles of one node costs a look at the sockets. Making it
+a task gave 726 and 778 against 694 and 706 without vigils, and 968 against 1,060 with them. That is noise, so it was not committed.
+
+## The near proxy
+
+From 16 nodes up, proxies have nodes of their own, which costs a read version one round trip and a commit three. We weighed:
+
+- **One proxy until load calls for two.** That is a recovery just when the cluster gets busy.
+- **The first of the two on the sequencer's node.** Under load that node was the bottleneck, which is why they were parted.
+- **A third, on the sequencer's node, for quiet times only** (a38945d, kept). The record does not change, nor does anything under load. The shortcut
+  already knew when a proxy is quiet. Commit bytes now count too, or a bulk load would have gone there.
+
+## Alerting storage
+
+Storage could not poll for a get, because it cannot know that one is coming. But the client knows a round trip ahead, when it asks for the read
+version, and it now sends an alert then. Usually the read is already waiting for that version, and its shard is known.
+
+`bench latency` is not so: it asks for the version first, to time the get alone. Then the client guesses, if the last two transactions began with one
+shard. The benchmark's 10,000 keys are one shard, so **there the guess is always right**. A program that asks for its version first, and reads all over a
+large cluster, gets no alerts, and its gets stay at about 0.6 of FoundationDB's time.
+
+One stall of 20 ms used to close the shortcut for 3 s, which spoiled whole runs. It now closes for 0.2 s, doubling with each failure in a row.
+
+Not built: waiting for the answer inside `fdb_future_set_callback`, which would save the other wake-up. It would block an event loop, make parallel
+reads serial, and pay only on loopback.
+
+## What Quillbox feels
+
+Sixteen nodes on sixteen cores, C API, four client threads, 150 MB on tmpfs, steps of 4 s. Without all this (934c718, less a38945d) and with it, in the order without, with, with, without:
+
+| | without | with |
+|---|---|---|
+| save p50 at 300 a second, ms | 1.74, 1.53 | 1.43, 1.21 |
+| server cores there | 1.99, 1.61 | 2.03, 1.67 |
+| client ms a save at 4,000 | 0.45, 0.43 | 0.44, 0.42 |
+| saves per server CPU-second at 20,000 | 3,144, 3,119 | 3,298, 3,451 |
+| save p99 there, ms | 20, 24 | 20, 15 |
+| saves a second at saturation | 37,100, 49,100 | 48,800, 50,100 |
+| per server CPU-second there | 3,617, 4,567 | 4,536, 4,517 |
