@@ -17,7 +17,6 @@ use std::{
 };
 
 use ledgerline_protocol::{Version, messages::resolver::Turn};
-use ledgerline_runtime::Instant;
 use parking_lot::Mutex;
 
 use super::{
@@ -50,23 +49,23 @@ struct Forecast {
 }
 
 impl Alerts {
-    /// Call it as the shortcut is taken.
-    pub fn on_shortcut(&self, now: Instant) {
-        self.is_on.store(true, Relaxed);
-        let mut forecast = self.forecast.lock();
-        let is_waiting = std::mem::take(&mut forecast.is_waiting);
-        forecast.is_next_first = !is_waiting;
-        if let Some(team) = forecast.team.as_ref().filter(|_| is_waiting || forecast.is_habit) {
-            alert_best(team, VIGIL_FOR_A_READ, now);
-        }
-    }
-
     pub fn on_ordinary_round(&self) {
         self.is_on.store(false, Relaxed);
     }
 }
 
 impl Cluster {
+    /// Call it as the shortcut is taken.
+    pub(super) fn alert_for_first_read(&self) {
+        self.alerts.is_on.store(true, Relaxed);
+        let mut forecast = self.alerts.forecast.lock();
+        let is_waiting = std::mem::take(&mut forecast.is_waiting);
+        forecast.is_next_first = !is_waiting;
+        if let Some(team) = forecast.team.as_ref().filter(|_| is_waiting || forecast.is_habit) {
+            self.alert_best(team, VIGIL_FOR_A_READ);
+        }
+    }
+
     /// The version at which to read from `key` on, or in `reverse`, up to it.
     pub async fn version_for_read(
         &self,
@@ -82,7 +81,7 @@ impl Cluster {
         if version.turn().is_some_and(|turn| turn.is_rushed)
             && let Some(team) = self.locations.cached(spot())
         {
-            alert_best(&team, Turn::VIGIL, self.runtime().now());
+            self.alert_best(&team, Turn::VIGIL);
         }
         Ok(number)
     }
@@ -96,11 +95,10 @@ impl Cluster {
             *forecast = Forecast { team, is_waiting, is_habit, is_next_first: false };
         }
     }
-}
 
-/// Alerts the owner that a read would go to now.
-fn alert_best(team: &Team, length: Duration, now: Instant) {
-    if let Some((_, best)) = worst_first(&team.servers, now).pop() {
-        team.servers[best].peer.alert(length);
+    /// Alerts the owner that a read would go to now.
+    fn alert_best(&self, team: &Team, length: Duration) {
+        let mut owners = worst_first(&team.servers, self.home(team), self.runtime().now());
+        owners.pop().inspect(|&(_, best)| team.servers[best].peer.alert(length));
     }
 }

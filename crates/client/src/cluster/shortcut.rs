@@ -25,7 +25,7 @@ use ledgerline_rpc::{Peer, Rpc};
 use ledgerline_runtime::{Instant, probe, race};
 use parking_lot::Mutex;
 
-use super::{Cluster, alerts::Alerts, server::Server};
+use super::{Cluster, server::Server};
 
 /// After this the ordinary way is taken, which knows what to do about failures.
 const PATIENCE: Duration = Duration::from_millis(20);
@@ -98,7 +98,7 @@ impl Shortcut {
         state.failures_in_a_row = CLOSED_DOUBLINGS_MAX.min(state.failures_in_a_row + 1);
     }
 
-    async fn take(&self, proxy: &Peer, alerts: &Alerts, now: Instant) -> Option<Granted> {
+    async fn take(&self, proxy: &Peer, cluster: &Cluster) -> Option<Granted> {
         let generation = self.generation;
         let granted = proxy.call(&GetReadVersion {
             ordinal: generation.ordinal,
@@ -108,7 +108,7 @@ impl Shortcut {
         });
         let confirmations =
             self.team.each_ref().map(|log| log.call(&ConfirmUnsealed { generation }));
-        alerts.on_shortcut(now);
+        cluster.alert_for_first_read();
         for unsealed in confirmations {
             unsealed.await.ok()?.ok()?;
         }
@@ -133,7 +133,7 @@ impl Cluster {
         let superseded = self.generation_after(proxies.ordinal).map(|()| None);
         let near = shortcut.open_near_proxy(runtime.now());
         let proxy = near.unwrap_or(proxies.last_to_answer());
-        let taken = race(shortcut.take(&proxy.peer, &self.alerts, runtime.now()), superseded);
+        let taken = race(shortcut.take(&proxy.peer, self), superseded);
         let Ok(Some(granted)) = runtime.timeout(PATIENCE, taken).await else {
             shortcut.on_failure(runtime.now());
             return None;
