@@ -95,8 +95,10 @@ pub async fn atomic_add(nodes: usize, length: Duration) -> Result<()> {
     let mean = kept.iter().sum::<f64>() / pairs;
     let variance = kept.iter().map(|kept| (kept - mean).powi(2)).sum::<f64>() / (pairs - 1.0);
     println!(
-        "atomic add: bystanders keep {mean:.1}%, with a standard error of {:.1} (target 95%)",
-        (variance / pairs).sqrt()
+        "atomic add: bystanders keep {mean:.1}%, with a standard error of {:.1} (target 95%), \
+         and with the adds that makes {:.1}%",
+        (variance / pairs).sqrt(),
+        mean / (1.0 - SHARE),
     );
     Ok(())
 }
