@@ -357,3 +357,14 @@ The simulator could reach none of these: it runs no commands, and uses each laye
 | `dev --dir .` in an operator's folder removed the real cluster's file and certificate | It took them for leftovers of its own | It refuses, unless it has used the folder before (a8d531a) |
 | A node with `--address 0.0.0.0:4500`, or port 0, joined the cluster | Only the form was checked | Refused, as are some other values that cannot work (a8d531a) |
 | `ledgerline-sim --failures 0` ran 3 of 100 seeds, and passed | Zero failures had been reached at once | Refused (4d29a88) |
+
+## Found by tracing stalls
+
+[stalls.md](stalls.md) has the figures.
+
+| symptom | cause | fix |
+|---|---|---|
+| The first load after a rest waited up to a second | A valve that a bulk load had shut was not steered while nobody came | A lull opens it (427710a) |
+| 500 nodes on 8 cores fell seconds behind, and stayed there | Subscribers tripled the logs' work by hedging, and each read the same span from disk | Hedges back off, and reads are shared (747da96, 50fc3dd) |
+| 2,000 new clients took 52 s to commit | Each went round all the proxies | Likewise (747da96) |
+| A busy controller gave up dozens of nodes at once, and was replaced again and again | It took its own queue for their silence, and its rivals did not wait | 51f9278, 529e73e |

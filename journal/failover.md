@@ -115,5 +115,4 @@ But even without faults the cluster did only 825 of the 1,500 saves a second off
 534 ms (target 1 s), with a p99 of 11 s. The scenario then ended with "transactions hung", so there was no audit. We do not know the cause.
 The run that passed, in [scale.md](scale.md), offered 500 a second and used the `dist` build, so we took it for plain overload of the 32 cores.
 A second run, to watch the processors, says that it is not only that. It ended with a clean audit, but did 2 saves a second in the five seconds
-before the kill and 496 after it, while 14 to 52% of the machine was idle. It may be the same as the stall in
-[the first moments of load](../docs/results.md#latency-against-load) on 16 nodes. **This is open.**
+before the kill and 496 after it, while 14 to 52% of the machine was idle. [stalls.md](stalls.md#a-thousand-nodes) has what we found since.

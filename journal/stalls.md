@@ -1,0 +1,97 @@
+# Three stalls that nobody could explain
+
+[The comparison](../docs/results.md) left three: the first load after a rest, a thousand nodes at 1,500 saves a second, and the worst
+spans of a long run. We used one method for all. A temporary build printed, with the time, the count of every `probe`, each step of a shut
+valve, each backlog, and every late timer, slow sync and slow batch, in nodes and in clients. Other work shared the machine throughout.
+
+## The first load after a rest
+
+We suspected huge pages, memory that the host had taken back, cold clients, and shard moves. **It was none of them.** Sixteen nodes that had
+rested for 20 s took 16,000 saves a second from the first moment, with a p99.9 of 10 ms. And in the run with 498 ms, commits never
+paused for more than 26 ms, while reads waited as long as saves. So transactions were waiting for their read versions.
+
+A [valve](admission.md) is steered only when a request comes. The benchmark's bulk load sometimes ran into a backlog, and ended while the valve was
+near its floor of 50 a second. The next request, however much later, found the note that somebody had had to wait, so the valve stayed shut
+and climbed step by step. Now a lull of 0.3 s clears that note (427710a).
+
+With nodes of 128 MiB, every load shuts the valve. Sixteen of them on 5 cores, tmpfs, a load of 100 MB, a rest of about 7 s, then 4,000 saves a second for 2 s, in turns:
+
+| | runs in which the valve was still shut | save p99.9, ms |
+|---|---|---|
+| before | 3 of 5 | **1,050**, 28, **132**, 27, **215** |
+| after | 0 of 5 | 29, 40, 18, 30, 43 |
+
+We did not catch it with the default memory, in two runs, so for the comparison's own runs this is an inference from their shape.
+A light load that follows a heavy one *without* a lull still has to climb.
+
+## A thousand nodes
+
+**We could not reproduce the failure as it was.** On this machine the unchanged build passed `crowd --nodes 1000`, at 1,500 saves a second and on the
+real disk, with 95% of the processors busy. Each of 400 batches a second wakes every node, so that run has no slack, and the VM on which it
+failed may have been a little slower. So we made it worse: 500 nodes on 8 cores, with the same load and the same 2,000 clients. That collapsed,
+in two ways. One hiccup started each, and the cluster's own remedies kept it going.
+
+| what we saw | cause | change |
+|---|---|---|
+| The logs delivered 400 messages a second instead of 45,000, while storage hedged 29,000 times | Every server asked a second and a third log after 15 ms, on new connections, and went on waking every 15 ms | The wait doubles with each recent hedge beyond two (747da96) |
+| Up to 1,200 reads of the disk a second, for the same few megabytes | Subscribers that had fallen behind each read a span for themselves, unless another's read had already finished | They share the read (50fc3dd) |
+| 2,000 clients took 52 s to commit once | A new client knows no latencies, and asked another of the 24 proxies every 20 ms | That wait doubles too (747da96) |
+| Dozens of nodes "went silent" in the same millisecond | We take it that the controller was the one behind. Its three steps of patience allowed for a pause, but not for a long queue | Steps that end late do not count (51f9278) |
+| Eleven elections in three seconds | The controller resigned for being starved, as the busiest process on a full machine always is. Each successor was deposed before it had got through the crowd to the coordinators | In a large cluster it stays. Coordinators hold back longer, and also when they have only seen a rival stand (529e73e) |
+
+Storage servers of a large cluster also poll their assignments every 8 s instead of every 2. Their watches tell them sooner.
+
+"Hung" transactions were most likely not lost, but queued. With storage seconds behind, every valve went to its floor, and the scenario
+allows 3,000 transactions only 30 s to finish. On a real disk the logs' repeated reads would wait with the processors idle, which
+fits the second failed run, but we have not seen that.
+
+| 500 nodes on 8 cores, tmpfs, one run in each row | 2,000 clients, s | saves a second before the kill, and after | elections | draining and the audit, s |
+|---|---|---|---|---|
+| before | 6.3 | 1,273; 577 | 37 | 17 |
+| shared reads, storage's hedges, the coordinators' holding back | 1.3 | 789; 1,018 | 9 | 2 |
+| the same | 52 | 1,680; 1,539 | 23 | 2 |
+| and the clients' hedges, the polls and the late steps | 1.0 | 1,111; 928 | 11 | 2 |
+| the same | 2.0 | 1,576; 1,400 | 10 | 2 |
+
+Every answer was right. **That machine is still overloaded:** p99 is 3 to 5 s, there are still five or so needless recoveries, and one kill left a gap of 1 s.
+The controller's staying in office came after these runs.
+
+`crowd --nodes 1000`, on 32 cores and the real disk, with the `release` build:
+
+| | formed in | 2,000 clients | idle median, with data | of 1,500 saves a second; p99 | gap after a kill | needless recoveries |
+|---|---|---|---|---|---|---|
+| before | 2.7 s | 0.6 s | 0.41%, 30.1 MB | 1,512; 209 ms | 106 ms | 0 |
+| after | 2.7 s | 0.4 s | 0.43%, 30.7 MB | 1,479; 207 ms | 195 ms | 0 |
+
+Not built:
+
+- **Fewer batches, to leave such a machine slack.** Proxies could gather for longer when batches are slow. But on separate machines
+  batches are slow because of the network, and a light load would then wait for nothing.
+- **Holding back entries that have nothing for a subscriber.** A read would then have to ask all sixteen teams. At 13 reads a second for each server,
+  that is as many messages as now.
+
+Left as it is: any three machines that are far behind shut the valves, though among a thousand they are hardly ever one team. And after the crowd
+and the load, a few nodes with a budget of 128 MiB had 200 to 450 MB resident, the coordinators above all. We have not looked into that.
+
+## The worst spans of a long run
+
+We suspected compaction, discards, the heap and shard moves. In a traced run of 450 s at 30,000 saves a second, on the real disk, **the servers
+did not stall.** In its last 313 s no valve shut, the latest timer of any node took 29 ms, the slowest sync 24 and the slowest batch 48.
+
+The spikes came every ten seconds, which is Quillbox's own storm: for 50 ms every sync is a device that starts afresh, and that makes 40,000 more reads.
+The threads of the load generator, which also check every answer, then run 50 to 90 ms behind, and all their transactions are charged for it.
+The comparison's 108 ms at 32,000 fell in a storm's second too, when the longest gap in commits was 11 ms.
+
+| save p99 of each second, in ms, from 260 s on | least | median | most |
+|---|---|---|---|
+| the 19 with a storm | 24 | 44 | 61 |
+| the other 171 | 14 | 20 | 31 |
+
+To make sure, a second process sent 1,500 small transactions a second beside 13,000 saves. In the five seconds with a storm its commits had a p99 of 4 to 5 ms, as
+at other times, while the saves' was up to 42.
+
+The generator has little in hand. While builds filled the machine, its threads fell 14 s behind and took two minutes to catch up, again with no backlog at the servers.
+That spoils the first four minutes of this run as a measurement. We left the generator alone, since to spare it would make the benchmark easier.
+
+So the five bad spans of the comparison were probably storms on a slower moment of the VM. We have not shown why they came late. And that run had one gap in commits of
+124 ms, which no storm explains; [the host's disk](log-disk.md) has done such things.
