@@ -106,7 +106,8 @@ the C API 609 and 611 against 616 and 662. The steps stayed at 70 to 85 µs each
 Not built:
 - **Letting the next in line read the winner's writes before they are durable**, as Morty does. It is the only way to fit several
   commits in one sync, and an attempt could then see a state that never was.
-- **Polling instead of sleeping** while there is a line. We reckon on a sixth of the round, for four cores.
+- **Polling instead of sleeping** while there is a line. We reckon on a sixth of the round, for four cores. (Since built, and it was
+  two fifths: [round-trips.md](round-trips.md).)
 - **Sending the value with the turn.** It saves a hop for one key, nothing for a scan, and makes a promise rest on the resolver.
 
 ## Where it stands
@@ -136,7 +137,7 @@ At `6c4bda1`, on an otherwise idle 32-core VM with a real disk: `scenarios hot` 
 | its attempts; p99 over p50 | 2.5; 3 | 2.00; 1.11 | 2.00; 1.09 |
 | others' throughput and p99, at 50,000 a second | 95%; 1.25 | 100%; 0.97 | 100%; 1.17 |
 
-**Three of the four rates miss.** Atomic add kept 98.5% of 117,089 commits a second (target 95%).
+**Three of the four rates miss** ([no longer](round-trips.md#vigils)). Atomic add kept 98.5% of 117,089 commits a second (target 95%).
 
 Queues, ten minutes of `bench queue --clients 16`, with four nodes and the clients on four cores, and data on tmpfs. Another
 cluster was saturating the other cores. Pops ran at 2,200 to 2,800 a second, and the audit passed.

@@ -47,7 +47,7 @@ An event loop that knows a message is due polls instead of sleeping (`runtime/sr
 reply, asks a peer to do so. A turn is *rushed* if it comes early and 32 others wait behind it. The proxy then alerts the logs, and the holder its storage
 server. Neither chance conflicts nor a slow, overloaded cluster meet both conditions.
 
-The first version (COMMIT_VIGIL) gave 1,060 a second against 706, on sixteen cores. **On four it gave 218 and 336, against 552 and 536**: the pollers
+The first version (9bfc185) gave 1,060 a second against 706, on sixteen cores. **On four it gave 218 and 336, against 552 and 536**: the pollers
 kept the cores from the threads that they were waiting for. So a vigil now yields its core at every empty turn. An
 [earlier try at that](read-versions.md#where-a-lone-client-waits) had lost whole time slices to background work, so a long absence pauses vigils.
 
@@ -57,7 +57,7 @@ Separate runs were too noisy to choose by. For these, all processes changed thei
 |---|---|---|---|---|
 | no vigils | 664 | 737 | 596 | 720 |
 | vigils that never yield | 866 | 861 | 529 | 351 |
-| that yield, and pause after an absence of 0.1 ms (COMMIT_YIELD) | 946 | 1,053 | 693 | 723 |
+| that yield, and pause after an absence of 0.1 ms (a735221) | 946 | 1,053 | 693 | 723 |
 | **of 1 ms (kept)** | **960** | **1,135** | **753** | **985** |
 | that never pause | 945 | 1,031 | 757 | 955 |
 
@@ -68,6 +68,18 @@ that a node reports, so it neither throttles the cluster nor changes its shape.
 
 **A loser.** A node's main future runs outside tokio's task queue, so each call between two roles of one node costs a look at the sockets. Making it
 a task gave 726 and 778 against 694 and 706 without vigils, and 968 against 1,060 with them. That is noise, so it was not committed.
+
+At 6e11f37, without link-time optimisation, five nodes on eight cores and eight client threads on eight more, three fresh clusters, 3 s a run:
+
+| | hot commits a second (target 750) | attempts (2.5) | p99 over p50 (3) |
+|---|---|---|---|
+| counter, Rust | 1,356 / 1,107 / 1,185 | 2.00 | at most 1.13 |
+| page, Rust | 1,186 / 1,135 / 1,220 | 2.00 | 1.24 |
+| counter, C API | 1,061 / 1,230 / 1,205 | 2.00 | 1.16 |
+| page, C API | 1,079 / 1,196 / 1,073 | 2.00 | 1.19 |
+
+A round still holds a whole sync, so a disk that takes over about 1 ms for one cannot reach 750. In the day's worst minutes, with the machine
+and its disk crowded, every variant gave 380 to 750.
 
 ## The near proxy
 
@@ -91,6 +103,40 @@ One stall of 20 ms used to close the shortcut for 3 s, which spoiled whole runs.
 
 Not built: waiting for the answer inside `fdb_future_set_callback`, which would save the other wake-up. It would block an event loop, make parallel
 reads serial, and pay only on loopback.
+
+## Light load beside FoundationDB
+
+Sixteen processes each, C API, link-time optimisation, p50 in ms of read version, get and commit:
+
+| | Ledgerline | FoundationDB | ratios |
+|---|---|---|---|
+| a6daf9a, servers on eight cores | 0.240, 0.131, 0.89 | 0.693, 0.275, 2.37 | 0.35, 0.48, 0.37 |
+| the same, as the machine grew busy | 0.330, 0.187, 1.22 | 0.735, 0.288, 2.44 | 0.45, **0.65**, 0.50 |
+| and crowded | 0.584, 0.243, 2.68 | 4.65, 0.453, 15.0 | 0.13, **0.54**, 0.18 |
+| 6e11f37, servers on sixteen cores | 0.288, 0.159, 1.01 | 0.695, 0.303, 2.42 | 0.41, **0.52**, 0.42 |
+| | 0.309, 0.172, 1.11 | 0.698, 0.297, 2.33 | 0.44, **0.58**, 0.48 |
+| | 0.263, 0.147, 0.94 | 0.711, 0.322, 2.25 | 0.37, 0.46, 0.42 |
+
+Beside the first row, the day's starting commit gave 0.349, 0.177 and 1.15, without link-time optimisation. Our servers use 0.64 to 0.70 cores here, up from about 0.5,
+against FoundationDB's 0.9 to 1.0. The client uses 0.18, as theirs does.
+
+**The get is at the target's edge, and on the wrong side more often than not.** Before the alerts it was 50 µs to wake the program, 45 to wake storage, 35 in two
+sends, and 30 of code on cold caches. Only the second can be saved without blocking the program. We did not count how many alerts reach the right replica in time, and that is
+the next thing to look at.
+
+## Atomic add
+
+The old method alternated half seconds with and without adds, and counted all commits. That could flatter in two ways. An add reads nothing, so it is cheaper
+than the transaction that it replaces; and storage pays for a write for five seconds, so both kinds of spell shared that cost. `scenarios add` now counts
+only the bystanders, in spells that first run for five seconds, and gives a standard error. Adds that cost as much as any transaction would leave them 97%.
+
+At f42812f, five nodes and the clients on eight cores of a crowded machine, data on tmpfs, 500 clients, spells of 4 s. Three runs of four pairs gave
+90.8%, 88.6% and 98.5%. The twelve pairs, from 77% to 108%, make **92.6% with a standard error of 2.4**, or 95.5% with the adds counted. **So the
+target of 95% is not shown to be met.**
+
+We found no cost to remove. No function's share of the servers' profile moved by more than 0.6%. At a fixed 100,000 bystanders a second, they got 45,500
+for each server CPU-second beside the adds and 44,700 without (three runs each). Our guess, untested: having nothing to read, the adds reach the proxy ahead of the
+transactions that began with them, and start the wait between batches that those then sit out.
 
 ## What Quillbox feels
 
