@@ -347,7 +347,9 @@ impl Connection {
     /// callee too drops a silent peer.
     async fn keep_alive(&self, runtime: &Runtime) -> RpcError {
         loop {
-            runtime.sleep(KEEPALIVE_TICK).await;
+            // All connections tick together, so that an idle process wakes once for them all.
+            let into_tick = runtime.now().0.as_nanos() % KEEPALIVE_TICK.as_nanos();
+            runtime.sleep(KEEPALIVE_TICK - Duration::from_nanos(into_tick as u64)).await;
             let mut calls = self.calls.lock();
             calls.silent_ticks += 1;
             let in_use = calls.is_in_use();
