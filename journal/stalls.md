@@ -62,6 +62,20 @@ The controller's staying in office came after these runs.
 |---|---|---|---|---|---|---|
 | before | 2.7 s | 0.6 s | 0.41%, 30.1 MB | 1,512; 209 ms | 106 ms | 0 |
 | after | 2.7 s | 0.4 s | 0.43%, 30.7 MB | 1,479; 207 ms | 195 ms | 0 |
+| and a node's connections tick together | 2.6 s | 0.5 s | 0.33%, 29.9 MB | 1,507; 191 ms | 112 ms | 0 |
+
+An idle server has a connection to each of sixteen teams, and each had woken it once a second for a ping. With the last build, the cost of a node does not grow with the cluster:
+
+| nodes | the median idle node's CPU: empty; with data | its memory, 10 s after the data was spread |
+|---|---|---|
+| 10 | 0.92%; 1.18% | 145 MB |
+| 100 | 0.16%; 0.34% | 42 MB |
+| 1,000 | 0.12%; 0.33% | 30 MB |
+
+Ten nodes miss the 0.5%: below 64, every node sends ten heartbeats a second. The small clusters miss the 30 MB too, with the same 100 MB of data on fewer
+nodes. The busiest of a thousand takes a fifth of a core.
+
+The slower hedges and verdicts did not lengthen a pause: on 8 nodes and tmpfs, 13 kinds of kill left gaps of at most 50 ms, and 8 kinds of freeze at most 517.
 
 Not built:
 
