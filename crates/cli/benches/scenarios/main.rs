@@ -95,6 +95,9 @@ struct Arguments {
     /// In overload, how much work applications keep waiting before they shed the rest
     #[arg(long, default_value = "1s")]
     backlog: humantime::Duration,
+    /// In overload, run the 90/10 mix in place of Quillbox
+    #[arg(long)]
+    mix: bool,
     /// The crowd scenario passes this to the processes that hold its clients
     #[arg(long, hide = true)]
     visit: Option<std::path::PathBuf>,
@@ -135,7 +138,7 @@ async fn main() -> Result<()> {
         Scenario::Add => hot::atomic_add(few_nodes, length(10)).await,
         Scenario::Lag => lag::run(few_nodes, bytes(325), rate, length(60), is_wanted).await,
         Scenario::Overload => {
-            overload::flood(few_nodes, bytes(325), length(300), backlog.into()).await
+            overload::run(few_nodes, bytes(325), length(300), backlog.into(), arguments.mix).await
         }
         Scenario::Neighbours => overload::neighbours(few_nodes, bytes(325), is_wanted).await,
         Scenario::Crowd => crowd::run(nodes, bytes(100), rate).await,

@@ -29,19 +29,10 @@ const LARGE_BYTES: usize = 10_000_000;
 /// The p99 is normal again when it stays under this many times what it was, window after window.
 const NORMAL_FACTOR: f64 = 1.5;
 const P99_WINDOW: Duration = Duration::from_millis(200);
-/// Each save comes with two other transactions.
-const TRANSACTIONS_PER_SAVE: f64 = 3.0;
-
-async fn start(nodes: usize, bytes: u64) -> Result<(Rig, Job, f64)> {
-    let rig = Rig::start(|plan| Plan { nodes, ..plan }).await?;
-    let job = Job::load(&rig, bytes).await?;
-    rig.settle().await;
-    let rate = saturate(&rig, &job, 600).await?;
-    Ok((rig, job, rate))
-}
+const MIX_ROWS: usize = 100_000;
 
 /// The saves a second that so many clients get.
-async fn saturate(rig: &Rig, job: &Job, clients: usize) -> Result<f64> {
+async fn saturate(rig: &Rig, job: &Job<impl Workload + 'static>, clients: usize) -> Result<f64> {
     let measure = async {
         job.saves_for(3).await;
         Ok((job.saves_for(6).await, reads_per_second(&rig.status().await)))
@@ -58,27 +49,51 @@ fn reads_per_second(status: &Status) -> u64 {
 }
 
 /// More clients make fuller batches, so a few hundred do not find all that the cluster can do.
-async fn top_rate(rig: &Rig, job: &Job, mut top: f64) -> Result<f64> {
+async fn top_rate(rig: &Rig, job: &Job<impl Workload + 'static>, mut top: f64) -> Result<f64> {
     for clients in [2400, 9600] {
         top = top.max(saturate(rig, job, clients).await?);
     }
     Ok(top)
 }
 
+/// Quillbox's syncs grow heavier as they wait. In the mix, each transaction always costs the same.
+pub async fn run(
+    nodes: usize,
+    bytes: u64,
+    length: Duration,
+    backlog: Duration,
+    is_mix: bool,
+) -> Result<()> {
+    let rig = Rig::start(|plan| Plan { nodes, ..plan }).await?;
+    if is_mix {
+        let mix = Job::of(&rig, Mix::new(rand::random(), Style::NinetyTen, MIX_ROWS));
+        flood(&rig, mix.loaded().await?, length, backlog).await
+    } else {
+        flood(&rig, Job::load(&rig, bytes).await?, length, backlog).await
+    }
+}
+
 /// The usual load is half of what 600 clients get. Applications keep up to `backlog` of that rate
 /// waiting, and shed the rest.
-pub async fn flood(nodes: usize, bytes: u64, length: Duration, backlog: Duration) -> Result<()> {
-    let (rig, job, busy) = start(nodes, bytes).await?;
-    let (usual, top) = (busy / 2.0, top_rate(&rig, &job, busy).await?);
+async fn flood(
+    rig: &Rig,
+    job: Job<impl Workload + 'static>,
+    length: Duration,
+    backlog: Duration,
+) -> Result<()> {
+    rig.settle().await;
+    let busy = saturate(rig, &job, 600).await?;
+    let (usual, top) = (busy / 2.0, top_rate(rig, &job, busy).await?);
     let generation = rig.status().await.generation;
     let (from, until) = (SECOND + CALM, SECOND + CALM + length);
     let burst = Some(Burst { rate: 3.0 * top, from, until });
-    let in_flight_max = (TRANSACTIONS_PER_SAVE * busy * backlog.as_secs_f64()) as usize;
+    let counted_share = job.workload.counted().map_or(1.0, |(_, share)| share);
+    let in_flight_max = (busy / counted_share * backlog.as_secs_f64()) as usize;
     let afterwards = 4 * SECOND + backlog;
     // Summing up takes seconds, so it must wait until all is over.
     let scenario = job.felt_during(async {
         sleep(from).await;
-        let vitals = watch_vitals(&rig, length).await;
+        let vitals = watch_vitals(rig, length).await;
         sleep(afterwards + SECOND / 2).await;
         vitals
     });
@@ -107,7 +122,7 @@ pub async fn flood(nodes: usize, bytes: u64, length: Duration, backlog: Duration
         busy * backlog.as_secs_f64() / (flood.per_second - usual),
     );
     println!("{} recoveries (target 0)", rig.status().await.generation - generation);
-    print_memory("at the end", &rig)
+    print_memory("at the end", rig)
 }
 
 /// Asks for the status and commits a system transaction, over and over.
@@ -140,8 +155,11 @@ async fn watch_vitals(rig: &Rig, length: Duration) -> Result<String> {
 
 /// What normal work at half the top rate feels of others.
 pub async fn neighbours(nodes: usize, bytes: u64, is_wanted: impl Fn(&str) -> bool) -> Result<()> {
-    let (rig, job, top) = start(nodes, bytes).await?;
-    let mix = Job::of(&rig, Mix::new(rand::random(), Style::NinetyTen, 100_000)).loaded().await?;
+    let rig = Rig::start(|plan| Plan { nodes, ..plan }).await?;
+    let job = Job::load(&rig, bytes).await?;
+    rig.settle().await;
+    let top = saturate(&rig, &job, 600).await?;
+    let mix = Job::of(&rig, Mix::new(rand::random(), Style::NinetyTen, MIX_ROWS)).loaded().await?;
     let beside =
         async |trouble: &str, work: std::pin::Pin<&mut dyn Future<Output = Result<String>>>| {
             if !is_wanted(trouble) {
