@@ -142,7 +142,7 @@ Quillbox at half its top rate, 8 cores, tmpfs, beside 5,000 clients of batch pri
 **A 10 MB transaction still holds everybody up for 60 to 280 ms.** On an idle cluster it takes 40 ms to commit, and about 200 ms of
 processor in all: copies, checksums and fresh pages, in the event loops of the proxy, the logs and storage, one after another. No one
 of them is worth much. The cure is to send it ahead in pieces and commit it by reference, which touches recovery, trimming and shard
-copies, and is not built. We only made it rarer: beyond 2 MB, each megabyte earns the others half a second of rest. That took p99
+copies, and was not built then ([it is now](freight.md)). We only made it rarer: beyond 2 MB, each megabyte earns the others half a second of rest. That took p99
 from 15 and 14 times to **4.5 and 6.1**, with 99% of the throughput, and the large writer from three commits a second to one in four. A p99
 that does not show it at all would need about 13 s between them.
 
@@ -185,3 +185,71 @@ status said why; the waiting work was done 2 s after they had caught up. The slo
 | 10 MB transactions of 100 kB values | 100% | **2.7 times** | 103 ms | one in 3.3 s |
 | 10 MB transactions of 100 B values | 100% | **5.1 times** | 177 ms | one in 3.3 s |
 | a client that stops reading | 99% | 0.88 times | 26 ms | |
+
+## Looking again at those misses
+
+The 10 MB transactions have an entry of their own: [freight.md](freight.md). All runs below shared their machine with builds and other clusters.
+
+### The overload scenario flattered us twice
+
+- **Its top rate was that of 600 clients.** More clients make fuller batches: 20,550 saves a second with 600, 27,454 with 2,400 and 29,286 with 9,600. It now takes the best
+  of the three. The usual load and the work that waits are still set by the first, as they were.
+- **It summed up millions of samples before it began to count the seconds afterwards.** So its "second second" came later than that. It now goes by when each save ended.
+
+On 16 cores, with `5f962bf` or just before:
+
+| | top rate | goodput (85%) | reads a second: at the top; in overload | p99 normal after (2 s) | the waiting work alone takes |
+|---|---|---|---|---|---|
+| **Quillbox, five minutes, disk** | 21,797 | **99%** | 283,000; 523,000 | **2.2 s** | 1.3 s |
+| 15 s, tmpfs | 29,286 | **75%** | 258,000 with 2,400 clients; 530,000 | 1.8 s | 1.8 s |
+| with 100 MB of data, 12 to 20 s, three runs | 29,000 to 30,200 | 53, 53 and 62% | 309,000 with 2,400; 690,000 to 760,000 | 3.4 to 4.4 s | 3.2 to 6.4 s |
+| `--mix`, 20 s; 12 s | 155,275; 192,106 | 82%; 78% | 1,370,000; 1,140,000 in the first | 2.0 s; 3.4 s | 1.9 s; 2.1 s |
+| `--mix --nodes 3`, 12 s | 126,613 | 78% | 1,120,000; 810,000 | 4.8 s | 2.6 s |
+
+In the five minutes there was no recovery and no error, and memory reached 0.76 of the budget. Its top rate is low beside the next row's, and a build was running, so do not lean on its 99%.
+
+**Quillbox gets heavier as it waits.** A sync takes its cursor when it begins, and then waits a second for its read version, with 60,000 others, over 5,500 folders or fewer. So it has more to fetch,
+and several fetch the same. The servers were saturated, and answered twice the reads. That is how the job is, and we have not changed it. Serving the newest first would hide it, and starve the oldest.
+
+**In the mix, whose work is fixed, the loss seems to be in the clients.** Their six threads were 87 to 94% busy, against 76 to 88% at the top rate, and the servers had less to do than then. Each thread keeps 20,000 transactions
+waiting, and its profile is flat, with the same functions all dearer. We take that for cache misses. It is our client library as much as the benchmark, and it is not fixed.
+
+**No order of service can end the backlog sooner** than the last column, which is the waiting work over what the usual load leaves free. The five minutes took 0.9 s more than that, with more
+retries than usual. We take those for the lines of hot folders, and did not trace them.
+
+### The replica that was frozen for 8 s
+
+We could not reproduce the 380 ms. Twelve more such freezes had a slowest request of 38 ms:
+
+| | freezes | slowest |
+|---|---|---|
+| the scenario, at 2,500 saves a second: tmpfs; disk | 1; 1 | 28 ms; 12 ms |
+| each storage node in turn, the distributor among them, on the disk | 5 | 38 ms |
+| the same at 15,000 saves a second, which overflows the logs' memory | 5 | 37 ms |
+
+The code gives no reason for one either. Eight seconds is less than the 20 s before a replacement and the logs' 30 s, and at 2,500 a second it fits in their memory. A replica that is half a second behind refuses reads at once.
+
+The figures suggest another cause. If all requests had stood still for 380 ms of those 8.5 s, the p99 would be about 300 ms. If only saves had, it would be about 120 ms, and 17 times is about 100.
+So commits alone probably stalled, as they do for one slow sync on the disk that all ten nodes share. That is an inference. The scenario now prints the slowest sync too, which would settle it.
+
+One other run, on a disk that others were using, had not got through that case when it was killed after 150 s. It left no logs, and we do not know whether it was slow to start or stuck.
+
+The latest run on the disk, with `--rate 2500 --length 8s`:
+
+| one replica | throughput (95%) | p99 (1.5 times) | slowest (50 ms) |
+|---|---|---|---|
+| frozen for 3 s | 101% | 1.33 | 21 ms |
+| 3 s behind | 101% | 0.96 | 9 ms |
+| 8 s behind | 101% | 1.04 | 25 ms |
+| frozen for 8 s | 98% | 1.01 | 12 ms |
+
+### The partition that took 3.5 s
+
+We looked for a read that was not hedged, and there was none. The clients' records of that run on separate machines give the slowest save in each second, in ms:
+
+| seconds from the cut | -10 | -5 | 0 | 3 | 6 | 9 |
+|---|---|---|---|---|---|---|
+| one client | 6,337 | 4,858 | **3,510** | 2,337 | 1,479 | 266 |
+| the worse of two others | 133 | 108 | 118 | 147 | 131 | 124 |
+
+The first was still working off the power loss of 46 s earlier, and did so at the same pace through the partition. The fourth client's record is lost. The time of the cut is inferred from the faults' spacing and from status.

@@ -48,3 +48,41 @@ delivery makes that the top of its window. A transaction that is alone goes whol
 
 The simulator sets the threshold to 40, 200 or 2,000 bytes in three seeds of four. Of 1,000 seeds, 102 adopted a prepared segment, 114 asked for parcels again,
 25 had prepared keys that they did not hold, and 2 took too long. Two mutants go with it: `commit-refused-freight` and `read-part-of-freight`.
+
+## Figures
+
+`neighbours --data 100MB --cases "10 MB"`: Quillbox's saves beside one such client, against the seconds before. They kept 99% or more of their throughput in every run.
+The machine was shared with builds and other clusters, and it shows. Each cell is one run: p99, and the slowest save. Targets: 1.5 times, and 50 ms.
+
+| | where | values of 100 kB | of 100 B | one every |
+|---|---|---|---|---|
+| before | 8 cores, disk | 3.07, 91 ms | 6.62, 221 ms | 3.3 to 4 s |
+| freight (`28747d1`) | 8 cores, tmpfs | 0.93, 32 ms | 1.34, 56 ms | 4 s |
+| without the long rests, and traced | 8 cores, disk | 1.06, 56 ms | 2.17, 101 ms | 1.3 s |
+| and a lighter delivery (`123580c`) | 8 cores; 16 cores, disk | | 2.67, 230 ms; 3.03, 276 ms | 1.3 s |
+| **and the resolver's lists** (`5a59e38`) | 16 cores, disk | | 0.46, 26 ms, at half the usual load | 1.3 s |
+| the same, at the usual load | 16 cores, disk | **1.18, 34 ms** | **1.26, 49 ms** | 1.3 s |
+| | | **1.24, 47 ms** | **1.75, 51 ms** | 1.3 s |
+
+The traced run showed what was left of a commit of 72,000 rows: 5 ms to decode and validate it at the proxy, 5 to 17 at the resolver, and 10 to deliver it at storage,
+all on one node here. Delivery went over every key three times. Now it checks one key for each range, counts traffic as parcels come, and skips watches unless one is
+among its keys. The resolver keeps a long sorted list of keys as it came, and clients sort theirs (`resolver/lists.rs`). We did not time these two apart, and
+the runs of `123580c` were not traced, so their 230 and 276 ms are unexplained.
+
+**The slowest batches in the traced run came with shard moves.** So much writing makes the distributor split and move the range, and it lets copies go as fast as clients write.
+
+**Nobody else pays.** Two runs each, before and after, on 8 cores and tmpfs. The later build has that hour's other changes too.
+
+| | before | after |
+|---|---|---|
+| Quillbox at saturation, saves a second | 19,785; 19,523 | 19,331; 19,734 |
+| for each server CPU-second | 4,836; 4,788 | 4,678; 4,901 |
+| a lone writer of 10 MB, commits a second: values of 100 kB | 13.5; 14.5 | 14.0; 13.0 |
+| of 100 B | 9.0; 8.7 | 9.0; 9.0 |
+
+## Left as it is
+
+- Storage prepares parcels only up to the first that has a range clear or an atomic operation, and the proxy sends them only up to the first versionstamp. The rest
+  is applied on delivery, at up to 48 ms.
+- A large transaction beside others takes a third of a second longer, and so is likelier to conflict.
+- Logs read each parcel once for every subscriber, without the sieve's index. That has not been measured in a large cluster.
