@@ -51,6 +51,7 @@ memory, in the 40 s straight after the load, one run each at `2383b49`:
 | **pages; it does not** (`4da62de`) | 1,300 | 57 |
 
 So pages cost up to a tenth here. Compaction took half of all CPU in each run, which is for [storage-engine.md](storage-engine.md).
+Those rare fills have since given way to pages of exactly what was read: see [beyond-memory.md](beyond-memory.md).
 With data in memory, not caching written blocks also saves 200 MB on each node.
 
 ## What went wrong

@@ -24,7 +24,7 @@ on a shared machine, once each; differences under about 3 µs are noise.
 - **Skipping deletes.** Most index entries are born and deleted within one segment, so their tombstones
   hide nothing. Asking the filters first costs what it saves. [The cache of pages](storage-cache.md) now does it for nothing.
 - **16 KB blocks** gained nothing when tried again (42.8 against 42.3 and 42.9). They did with data beyond
-  memory, below, and are now what we use.
+  memory, below.
 
 ## Data five times the memory: 1,300 MB, with a budget of 256 MB
 
@@ -92,7 +92,7 @@ for compaction.
 - **Universal compaction**, in another set, cost 37 µs against 43 for levels that grow by 5, and needs room for a second copy.
 - **Blob files** write a third of the bytes, so they are the likeliest cure for the slow load. But they had a fifth more on disk
   and growing, a cold scan would read each large value separately, and the shredder does not know them. Not tried on a cluster.
-- **Not tried:** direct I/O, and another split of memory.
+- Direct I/O, blob files on a cluster, another split of memory and today's 8 KB blocks came later: see [beyond-memory.md](beyond-memory.md).
 
 Data in memory got cheaper too: 22.6 µs a save against 24.2 and 24.7 with 100 MB, and 70 and 72 against 78 and 82 with 800 MB,
 both with a budget of 2 GB.

@@ -65,7 +65,7 @@ The whole scenario at 50ec17d, on a machine far too busy for its latencies to me
 disk, and at most 0.78 of the budget, also with the server down. It caught up in 64 s. Every answer and
 the audit were right; our time limit ended the run during the comparison of replicas.
 
-The engine's 45% has since become 25%, and [the cache of pages](storage-cache.md) has another 25%. A working node also
+The engine's 45% has since become 25%, and [the cache of pages](storage-cache.md) has another 25% (now [37%](beyond-memory.md)). A working node also
 [keeps what it frees](event-loop-stalls.md#page-faults). The figures above are from before both. With both, at 01adc25, a
 smaller run (4 GB before copies, 286 MiB a node, a server down for 40 s) peaked at 0.91 of the budget, and all replicas agreed.
 
