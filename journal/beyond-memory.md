@@ -82,6 +82,15 @@ These were RocksDB's options, set through a temporary override.
 - **Not built:** io_uring, since under load a reader mostly finds its next job waiting, and hand-overs were about 2% of the CPU. Atomic adds that do not read, since with the cache they
   are a quarter of the cold reads, and the cheapest, two or three to a block. Writing table files directly, which might save 4%.
 
+## The result
+
+In three alternating runs with 600 clients we did 4,917, 5,502 and 4,454 saves a second, against FoundationDB's 1,779, 1,911 and 2,028.
+[docs/results.md](../docs/results.md#data-beyond-memory) has the caveats. A storage commit every 2 s, which had saved FoundationDB CPU elsewhere, had one of its
+processes killed at 3 GiB.
+
+Data in memory did not pay for it. Five nodes with 150 MB on a memory-backed disk did 19,150 and 19,170 saves a second (5,440 and 5,490 for each CPU-second), in turn with
+19,000 and 18,920 (5,300 and 5,290) from before these and the same day's other changes. Not measured: the peak of memory during a bulk load, with the larger share for pages.
+
 ## The load
 
 It took 89 s before and 85 to 93 now, and writes 51 GB for 56. So **the load is no faster.** On three cores it is bound by CPU, half of it compaction's. For ten seconds afterwards, while that catches up
