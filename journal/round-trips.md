@@ -78,6 +78,9 @@ At 6e11f37, without link-time optimisation, five nodes on eight cores and eight 
 | counter, C API | 1,061 / 1,230 / 1,205 | 2.00 | 1.16 |
 | page, C API | 1,079 / 1,196 / 1,073 | 2.00 | 1.19 |
 
+In open loop, on the same cores, with 50,000 bystanders and 1,550 hot transactions offered a second, the bystanders kept all their throughput. Against the calm run
+just before, their p99 was 1.09, **1.57** and 0.74 times beside the counter, and 0.81, 0.84 and 0.71 beside the page (target 1.25; runs of 3 s).
+
 A round still holds a whole sync, so a disk that takes over about 1 ms for one cannot reach 750. In the day's worst minutes, with the machine
 and its disk crowded, every variant gave 380 to 750.
 
