@@ -219,11 +219,11 @@ retries than usual. We take those for the lines of hot folders, and did not trac
 
 ### The replica that was frozen for 8 s
 
-We could not reproduce the 380 ms. Twelve more such freezes had a slowest request of 38 ms:
+We could not reproduce the 380 ms. Thirteen more such freezes had a slowest request of 38 ms:
 
 | | freezes | slowest |
 |---|---|---|
-| the scenario, at 2,500 saves a second: tmpfs; disk | 1; 1 | 28 ms; 12 ms |
+| the scenario, at 2,500 saves a second: tmpfs; disk | 1; 2 | 28 ms; 12 and 13 ms |
 | each storage node in turn, the distributor among them, on the disk | 5 | 38 ms |
 | the same at 15,000 saves a second, which overflows the logs' memory | 5 | 37 ms |
 
@@ -234,7 +234,7 @@ So commits alone probably stalled, as they do for one slow sync on the disk that
 
 One other run, on a disk that others were using, had not got through that case when it was killed after 150 s. It left no logs, and we do not know whether it was slow to start or stuck.
 
-The latest run on the disk, with `--rate 2500 --length 8s`:
+A run on the disk, with `--rate 2500 --length 8s`:
 
 | one replica | throughput (95%) | p99 (1.5 times) | slowest (50 ms) |
 |---|---|---|---|

@@ -63,6 +63,7 @@ The machine was shared with builds and other clusters, and it shows. Each cell i
 | **and the resolver's lists** (`5a59e38`) | 16 cores, disk | | 0.46, 26 ms, at half the usual load | 1.3 s |
 | the same, at the usual load | 16 cores, disk | **1.18, 34 ms** | **1.26, 49 ms** | 1.3 s |
 | | | **1.24, 47 ms** | **1.75, 51 ms** | 1.3 s |
+| | | **1.21, 63 ms** | **1.81, 79 ms** | 1.3 s |
 
 The traced run showed what was left of a commit of 72,000 rows: 5 ms to decode and validate it at the proxy, 5 to 17 at the resolver, and 10 to deliver it at storage,
 all on one node here. Delivery went over every key three times. Now it checks one key for each range, counts traffic as parcels come, and skips watches unless one is
