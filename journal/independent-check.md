@@ -98,3 +98,30 @@ With the corrected harness, both seeds were later run again at 325e247, once eac
 To commit and read every key took at most 8 s. Only 18 attempts read without ever learning their version, so that check has
 had little to chew on. By hand, once, with TLS: a client that was cut off from its proxy could still commit, and its
 certificate was still refused for `configure`.
+
+## The third time: large commits, rejoining, and bad disks
+
+Four new claims had never met real processes, and the check could not have reached them:
+
+| claim | why the check missed it | what it has now |
+|---|---|---|
+| Freight is atomic, applied once, and unseen until it commits | No transaction came near a megabyte | `--large-clients`, and `large-commits` |
+| A lost machine can join again under its name | It did so only after a restart of all, and never with under five machines | `rejoin`, and `--machines 3` |
+| A coordinator that cannot write is replaced | Disks were only full or gone | `coordinator-disk`, `failed-disks` |
+| Two hung disks do not stop commits for long | No disk could hang, and only a minute's silence counted | `hung-disks`, with a limit of ten seconds on any gap |
+
+To hang a disk, we still did not want `fsfreeze`, which outlives the sandbox and lets reads through. The loop device now sits on a
+one-file FUSE file system, and we stop the process that serves it (`harness/cable.rs`). We killed the harness with `-9` while two
+disks hung, and no process or loop device was left. Only runs that may hang a disk pay for the detour.
+
+Each check then met a server that was wrong on purpose, or older than its fix. We read none of them.
+
+| server | run | verdict |
+|---|---|---|
+| `commit-refused-freight` | `large-commits`, 25 s | **Missed.** Only five large attempts were refused, perhaps all for a recovery. The fault now begins with one that is bound to conflict |
+| the same | `client-partition --large-clients 2`, 25 s | `Snapshots` broken 6,181 times, and four more promises |
+| `read-part-of-freight` | `large-commits --large-clients 2`, 50 s | `Snapshots` broken 848 times, `AtomicAdds` 38, and replicas differed |
+| 64cff2b, before rejoining was fixed | `rejoin`, three machines | Stuck at the first, waiting for "three machines to be coordinators" |
+| f74ac9f, before coordinators were replaced | `coordinator-disk` | `Healing` broken |
+| f74ac9f, before hung disks were fixed | `hung-disks`, seven times | **Missed:** the longest gap was 1.6 s. The simulator had needed 130,000 seeds |
+| ours, with `--patience 12s` | `hung-disks` | `Progress` broken, by a gap of 12.0 s |
