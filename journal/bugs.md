@@ -368,3 +368,12 @@ The simulator could reach none of these: it runs no commands, and uses each laye
 | 500 nodes on 8 cores fell seconds behind, and stayed there | Subscribers tripled the logs' work by hedging, and each read the same span from disk | Hedges back off, and reads are shared (747da96, 50fc3dd) |
 | 2,000 new clients took 52 s to commit | Each went round all the proxies | Likewise (747da96) |
 | A busy controller gave up dozens of nodes at once, and was replaced again and again | It took its own queue for their silence, and its rivals did not wait | 51f9278, 529e73e |
+
+## Two copies on one machine passed for three
+
+Found by the check from outside (seed 1013 at 4a9d1e3), as a cluster that never healed. It had three storage machines with two nodes each. Shards were moving between the nodes
+of one machine when another machine's disk failed, so they ended with four owners. The distributor counted three live *owners*, called for no stand-in, and
+dropped the dead one. That left copies on two machines, and let the logs be trimmed, so **two more failures could have lost acknowledged data**. Status did
+say that there were two copies. Nothing was lost in the run.
+
+Repair now counts machines, and keeps a dead owner sooner than a live one's neighbour. The planner's test model had counted owners too, and now counts machines.

@@ -158,9 +158,13 @@ impl Planner {
         let has_survivor = team.iter().any(|member| self.holds(member, shard));
         let is_written_off =
             |owner: &Replica| has_survivor && self.roster.server(owner.node).is_lost();
-        for owner in ranked.into_iter().filter(|assignee| includes(&shard.owners, assignee.node)) {
-            if team.len() < COPIES && !includes(&team, owner.node) && !is_written_off(owner) {
-                team.push(owner.clone());
+        // A dead owner keeps the logs as a copy on a third machine. A live one's neighbour does not.
+        for is_fussy in [true, false] {
+            for &owner in ranked.iter().filter(|assignee| includes(&shard.owners, assignee.node)) {
+                let is_new = is_apart(&team, owner) || !is_fussy && !includes(&team, owner.node);
+                if team.len() < COPIES && is_new && !is_written_off(owner) {
+                    team.push(owner.clone());
+                }
             }
         }
         team
@@ -168,7 +172,8 @@ impl Planner {
 
     fn needs_stand_in(&self, team: &[Replica], entry: &Entry) -> bool {
         let owners = entry.shard.owners.iter().map(|owner| self.roster.server(owner.node));
-        owners.filter(|owner| !owner.has_failed()).count() < COPIES
+        let machines = owners.filter(|owner| !owner.has_failed()).map(|it| &it.replica.machine);
+        machines.collect::<BTreeSet<_>>().len() < COPIES
             && !self.could_join(Kind::Storage, team, entry)
     }
 

@@ -242,6 +242,27 @@ fn a_pipeline_node_stands_in_for_want_of_a_machine_or_of_room() {
 }
 
 #[test]
+fn a_second_owner_on_one_machine_does_not_replace_a_dead_one() {
+    for has_stand_in in [true, false] {
+        let mut model = settled(3);
+        if has_stand_in {
+            add_pipeline_node(&mut model);
+        }
+        model.add_server();
+        let sibling = model.servers.len() - 1;
+        model.servers[sibling].replica.machine = model::replica(1).machine;
+        while !is_in_use(&mut model, sibling) {
+            model.step();
+        }
+        let died_at = model.tick;
+        model.kill(0);
+        model.run(60);
+        assert_eq!(model.summary().copies_min, if has_stand_in { 3 } else { 2 });
+        assert_eq!(model.trim().0 > died_at, has_stand_in);
+    }
+}
+
+#[test]
 fn no_pipeline_node_stands_in_for_storage_that_is_only_busy() {
     let mut model = settled(4);
     let pipeline = add_pipeline_node(&mut model);

@@ -1,7 +1,11 @@
 //! A cluster without I/O for the planner to manage. Its servers know only what the committed
 //! edits say, and every edit is checked against what they really hold.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    time::Duration,
+};
 
 use ledgerline_protocol::{
     Address, BatchNumber, BootId, Key, KeyRange, Machine, Mark, NodeId, Process, SYSTEM_BEGIN,
@@ -304,9 +308,13 @@ impl Model {
             assert!(has_copy(owner), "made an owner of a server without a usable copy");
             assert!(server(owner).unwrap().stamp >= old.moving.as_ref().map(|moving| moving.id));
         }
-        let copies = shard.owners.iter().filter(|owner| has_copy(owner)).count();
+        let machines_with_copies = |owners: &[Replica], counts: &dyn Fn(&Replica) -> bool| {
+            let holders = owners.iter().filter(|owner| counts(owner) && has_copy(owner));
+            holders.map(|owner| &owner.machine).collect::<BTreeSet<_>>().len()
+        };
+        let copies = machines_with_copies(&shard.owners, &|_| true);
         let is_lost = |owner: &Replica| self.lost.contains(&owner.machine);
-        let survivors = old.owners.iter().filter(|old| !is_lost(old) && has_copy(old)).count();
+        let survivors = machines_with_copies(&old.owners, &|old| !is_lost(old));
         for dropped in old.owners.iter().filter(|owner| !is_among(&shard.owners, owner)) {
             let needed = if is_lost(dropped) { survivors.max(1) } else { 3 };
             assert!(copies >= needed, "dropped an owner that was needed");
