@@ -148,9 +148,19 @@ A slow disk took 23 s, partly because its log moved to the other node on that di
 Since then a log that is less than ten times slower than its team is replaced only if no other machine is benched already, or there are spare pipeline nodes.
 [The capacity page](../docs/capacity.md#pauses) has the last run.
 
+## A third attempt
+
+We could get 70 machines, so 120 storage servers went on 30 of them, a core each. [The capacity page](../docs/capacity.md#120-servers-beside-12) has the figures, at 934c718.
+
+- **Slow logs are no longer the limit.** There was one verdict, during the bulk load, and no recovery in any step, overload included.
+  The last attempt had nine in two minutes. That was on other machines and at a higher rate, so it does not prove the new rule.
+- **The cost that grows is storage's:** 240 µs a save against 180 with twelve servers, at the same load for each. Logs cost the same at both sizes.
+  We take it to be messages, since a client's reads go to ten times as many servers and so share fewer, and each server follows five teams. We did not profile it there.
+- **A mistake:** we sized the clients for 150,000 saves a second by an earlier run, on better hosts. They were the limit, and there was no budget for another run.
+- We tried for 150 separate machines four times that day, and were never offered more than 101.
+
 ## Left as it is
 
-- 250,000 saves a second was not shown, and the present build has not run on 120 machines.
-- Near saturation on noisy machines, logs are replaced again and again, and a cluster can do a third less than its best.
+- 250,000 saves a second was not shown, and the present build has run on 120 storage servers, but not on 120 separate machines.
 - Roles return from a fault in several steps, and each is a recovery that makes the transactions in flight begin again.
 - A light load on a very large cluster still costs every storage node a message for each batch.
