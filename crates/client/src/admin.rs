@@ -134,7 +134,8 @@ async fn known_nodes(rpc: &Rpc, cluster: &ClusterFile) -> BTreeSet<Address> {
     nodes
 }
 
-async fn newest_view(rpc: &Rpc, cluster: &ClusterFile) -> Result<View, AdminError> {
+/// The newest view that any node in the cluster file has.
+pub async fn newest_view(rpc: &Rpc, cluster: &ClusterFile) -> Result<View, AdminError> {
     let views = cluster.seeds.iter().map(|seed| async move {
         answer_of(rpc, seed, rpc.stream(seed, &FollowView).next()).await
     });

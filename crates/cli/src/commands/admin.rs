@@ -1,11 +1,8 @@
 //! The commands that found and reshape a cluster, all of which need an operator's certificate.
 
-use std::{
-    collections::BTreeSet,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use clap::Args;
 use ledgerline_client::admin::{self, AdminError};
@@ -67,7 +64,7 @@ pub struct Exclude {
 impl Exclude {
     pub async fn run(self) -> Result<()> {
         let cluster = self.cluster.connect()?;
-        let machines = find_machines(&cluster.status().await?, &self.machines)?;
+        let machines = cluster.find_machines(&self.machines).await?;
         configure(&cluster, Configure::Exclude(machines.clone())).await?;
         say!("Excluded {}.", list(&machines))?;
         if self.no_wait {
@@ -133,7 +130,7 @@ impl Include {
         let status = cluster.status().await?;
         let machines = match self.all {
             true => status.configuration.excluded,
-            false => find_machines(&status, &self.machines)?,
+            false => cluster.find_machines(&self.machines).await?,
         };
         configure(&cluster, Configure::Include(machines.clone())).await?;
         say!("Included {}.", if machines.is_empty() { "nothing".into() } else { list(&machines) })?;
@@ -190,27 +187,6 @@ impl ConfigureCounts {
 
 async fn configure(cluster: &Cluster, change: Configure) -> Result<()> {
     Ok(admin::configure(cluster.database.rpc(), &cluster.file, change).await?)
-}
-
-fn find_machines(status: &Status, names: &[String]) -> Result<Vec<Machine>> {
-    let find = |name: &String| find_machine(status, name).with_context(|| unknown_machine(name));
-    Ok(names.iter().map(find).collect::<Result<BTreeSet<_>>>()?.into_iter().collect())
-}
-
-pub(super) fn find_machine(status: &Status, name: &str) -> Option<Machine> {
-    let heard = status.nodes.iter().map(|node| &node.info.process);
-    let heard = heard.map(|process| (&process.machine, process.address.as_str()));
-    let in_map = status.distribution.iter().flat_map(|map| &map.servers_in_use);
-    let in_map = in_map.map(|server| (&server.machine, server.address.as_str()));
-    let excluded = status.configuration.excluded.iter().map(|machine| (machine, machine.as_str()));
-    let mut known = heard.chain(in_map).chain(excluded);
-    known
-        .find(|&(machine, address)| machine.as_str() == name || address == name)
-        .map(|m| m.0.clone())
-}
-
-pub(super) fn unknown_machine(name: &str) -> String {
-    format!("the cluster knows no machine called {name}: `ledgerline status` lists them")
 }
 
 fn list(machines: &[Machine]) -> String {

@@ -6,17 +6,14 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::Args;
 use futures::future::join_all;
 use ledgerline_client::admin;
 use ledgerline_protocol::{Address, Machine, status::NodeStatus};
 use tokio::{io::AsyncReadExt, net::TcpStream, time::timeout};
 
-use super::{
-    Cluster, ClusterArgs,
-    admin::{find_machine, unknown_machine},
-};
+use super::{Cluster, ClusterArgs};
 use crate::console::say;
 
 #[derive(Args)]
@@ -33,10 +30,8 @@ pub struct DeclareLost {
 impl DeclareLost {
     pub async fn run(self) -> Result<()> {
         let cluster = self.cluster.connect()?;
+        let machine = cluster.find_machines(&[self.machine]).await?.remove(0);
         let status = cluster.status().await?;
-        let machine = find_machine(&status, &self.machine)
-            .or_else(|| find_in_record(&cluster, &self.machine))
-            .with_context(|| unknown_machine(&self.machine))?;
         let is_up =
             |node: &NodeStatus| node.info.process.machine == machine && node.down_for.is_none();
         ensure!(
@@ -71,7 +66,7 @@ async fn sign_of_freeze(cluster: &Cluster, machine: &Machine) -> Option<String> 
         let silence = timeout(LIMIT, stream.read_u8()).await.err();
         silence.map(|_| format!("it takes connections at {address}, although it says nothing"))
     };
-    let record = cluster.database.view().get()?.record.clone();
+    let record = admin::newest_view(cluster.database.rpc(), &cluster.file).await.ok()?.record;
     let signs = join_all(record.addresses_on(machine).into_iter().map(is_mute)).await;
     signs.into_iter().flatten().next()
 }
@@ -87,13 +82,4 @@ fn confirm(machine: &Machine) -> Result<()> {
         bail!("nothing was declared");
     }
     Ok(())
-}
-
-/// A machine that did not return from a power cut is known only from the record.
-fn find_in_record(cluster: &Cluster, name: &str) -> Option<Machine> {
-    let record = cluster.database.view().get()?.record.clone();
-    let logs = record.log_sets().flat_map(|logs| logs.teams.iter().flatten());
-    let mut processes = record.coordinators.members.iter().chain(logs);
-    let found = processes.find(|p| p.machine.as_str() == name || p.address.as_str() == name);
-    found.map(|process| process.machine.clone())
 }

@@ -5,6 +5,7 @@ mod bench;
 mod check;
 mod declare_lost;
 mod dev;
+mod machines;
 mod node;
 mod prepare;
 mod shell;

@@ -3,6 +3,7 @@
 use std::{fs, path::Path, process::Stdio, time::Duration};
 
 use ledgerline_cli::local::{Plan, Signal};
+use ledgerline_protocol::status::{Role, Status};
 use rustix::process::{Pid, kill_process, test_kill_process};
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -179,6 +180,18 @@ async fn a_frozen_machine_cannot_be_declared_lost() {
     fixture.run(&declare).await.fails_with(&["still running"]);
     fixture.cluster.node(4).kill();
     assert!(fixture.run(&declare).await.output().contains("is lost"));
+}
+
+#[tokio::test]
+async fn a_machine_that_a_new_controller_has_never_heard_from_can_be_named() {
+    let mut fixture = Fixture::start(|plan| plan.nodes = 7).await;
+    let status = eventually(fixture.cluster.wait_for(|s| s.failures_survivable == 2)).await;
+    let with = |role| status.nodes.iter().position(|node| node.roles.contains(&role)).unwrap();
+    let dead = [with(Role::Controller), with(Role::Distributor)];
+    dead.iter().for_each(|&index| fixture.cluster.node(index).kill());
+    let has_forgotten = |s: &Status| s.available && s.nodes.len() < status.nodes.len();
+    eventually(fixture.cluster.wait_for(has_forgotten)).await;
+    fixture.run(&["exclude", "--no-wait", &format!("node-{}", dead[0])]).await.output();
 }
 
 #[tokio::test]
