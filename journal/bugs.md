@@ -377,3 +377,15 @@ dropped the dead one. That left copies on two machines, and let the logs be trim
 say that there were two copies. Nothing was lost in the run.
 
 Repair now counts machines, and keeps a dead owner sooner than a live one's neighbour. The planner's test model had counted owners too, and now counts machines.
+
+## `declare-lost` did not know a machine that had just died
+
+Found by the check from outside (seed 1011 at 99d2e1e). The machine had been the controller's and the distributor's, so the new controller had never heard from
+it, and had no shard map yet. The command did look in the record too, but in its client's copy, which had not always arrived. Its test for a frozen process had the same race,
+and `exclude` did not look there at all. All now ask for the record, and wait a few seconds for the map.
+
+## Not a bug: a new node whose cluster file named only dead machines
+
+In seed 30019487 at 99d2e1e, the last of the three machines in the file was destroyed 5 ms before a new, empty node first dialled. It never joined, and nothing could
+have told it where to go. The guide says to correct the file then. The simulator's operator did that only for nodes that started later. It now also restarts
+those that have never heard of a generation. A node that has must still find the cluster by itself.

@@ -205,12 +205,24 @@ impl Cluster {
     }
 
     /// It never comes back. The cluster file is kept up to date, for processes that start later.
-    pub fn destroy(&self, machine: &Machine) {
+    pub fn destroy(self: &Rc<Self>, machine: &Machine) {
         self.cut_power(machine);
         machine.destroyed.set(true);
         let seeds = &mut self.file.borrow_mut().seeds;
         if !seeds.iter().any(|seed| self.machine_at(seed).is_some()) {
             seeds.extend(self.nodes().first().map(|node| node.address.clone()));
+            for node in self.nodes() {
+                self.executor.spawn(&self.director, self.clone().restart_if_stray(node));
+            }
+        }
+    }
+
+    /// A new node whose seeds all died before it heard from one has no way to find the cluster.
+    async fn restart_if_stray(self: Rc<Self>, node: Rc<Node>) {
+        let Some(handle) = node.handle() else { return };
+        if handle.observe().await.is_some_and(|seen| seen.generation == 0) {
+            self.take_down(&node);
+            self.bring_up(&node);
         }
     }
 }

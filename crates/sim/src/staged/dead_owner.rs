@@ -50,7 +50,7 @@ async fn tell(cluster: Rc<Cluster>, history: History, dice: Dice) -> Result<(), 
 /// Once the logs have been trimmed, the other two owners die too. Then the stand-ins have the only
 /// copy.
 async fn with_stand_ins(
-    cluster: &Cluster,
+    cluster: &Rc<Cluster>,
     story: &Story,
     owners: &[Rc<Machine>],
 ) -> Result<(), String> {
@@ -62,7 +62,7 @@ async fn with_stand_ins(
     wait_for_trimming(story).await
 }
 
-async fn without_room(cluster: &Cluster, story: &Story, owner: &Machine) -> Result<(), String> {
+async fn without_room(cluster: &Rc<Cluster>, story: &Story, owner: &Machine) -> Result<(), String> {
     let settings = &cluster.scenario.settings;
     let nodes = cluster.nodes().into_iter().filter(|node| node.class == NodeClass::Pipeline);
     let set_trouble = |trouble| nodes.clone().for_each(|n| n.drive.borrow().set_trouble(trouble));
