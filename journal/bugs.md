@@ -389,3 +389,7 @@ and `exclude` did not look there at all. All now ask for the record, and wait a 
 In seed 30019487 at 99d2e1e, the last of the three machines in the file was destroyed 5 ms before a new, empty node first dialled. It never joined, and nothing could
 have told it where to go. The guide says to correct the file then. The simulator's operator did that only for nodes that started later. It now also restarts
 those that have never heard of a generation. A node that has must still find the cluster by itself.
+
+## A coordinator with a hung disk was replaced by its neighbour on that disk
+
+Seen in the logs of seed 1210300 of the check from outside. It took a second replacement to mend. Nodes on other machines now come first.

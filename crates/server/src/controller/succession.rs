@@ -55,6 +55,11 @@ impl Controller {
             return None;
         }
         let spares = roster.up().filter(|it| !it.leaving && it.report.disk_error.is_none());
+        let mut spares: Vec<_> = spares.collect();
+        // A node beside a bad disk most likely shares it.
+        spares.sort_by_key(|it| {
+            disabled.iter().any(|bad| bad.process().machine == it.process().machine)
+        });
         let mut machines = BTreeSet::new();
         let members: Vec<_> = (staying.into_iter().chain(spares).chain(disabled))
             .map(Member::process)
