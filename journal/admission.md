@@ -253,3 +253,42 @@ We looked for a read that was not hedged, and there was none. The clients' recor
 | the worse of two others | 133 | 108 | 118 | 147 | 131 | 124 |
 
 The first was still working off the power loss of 46 s earlier, and did so at the same pace through the partition. The fourth client's record is lost. The time of the cut is inferred from the faults' spacing and from status.
+
+## At 99d2e1e
+
+On an idle 32-core VM (AMD EPYC) with a real disk, the `release` build, servers on 16 cores and clients on the other 16. One run of each, and every audit passed.
+
+**`overload --length 60s`,** on five nodes:
+
+| | target | Quillbox | `--mix` |
+|---|---|---|---|
+| a second with 600, 2,400 and 9,600 clients | | 19,338; 30,129; 29,577 | 93,898; 121,944; 118,440 |
+| goodput | 85% | **66%**: 19,872 | 100%: 121,540 |
+| reads a second: at the top rate; in overload | | 313,000; 465,000 | 1,110,000; 1,208,000 |
+| p99 at the usual load | | 62 ms | 11 ms |
+| back under 1.5 times that after | 2 s | 1.8 s | 1.2 s |
+| the waiting work alone takes | | 1.9 s | 1.3 s |
+| p99 in the second second afterwards; in the third | | 47.5 s; 19 ms | 306 ms; 9 ms |
+| recoveries; failed transactions | none | none | none |
+| peak memory, of the budget | 1 | 0.73 | 0.39 |
+| slowest status; slowest system transaction | they work | 15 ms; 109 ms | 3 ms; 22 ms |
+
+**Quillbox misses its goodput.** The reads fit [the explanation above](#the-overload-scenario-flattered-us-twice), that it gets heavier as it waits, but this run was not profiled. Status blamed the commit pipeline's
+processor in both. Quillbox's p99 before the overload was over three times what it was afterwards, for a reason that we do not know, so its "normal" was a lax 93 ms.
+The mix lost nothing, but its top rate was lower than in the two earlier runs on five nodes that gave 82 and 78%.
+
+**`lag --rate 2500 --length 15s`.** No error reached the application, and the replicas agreed.
+
+| one replica | throughput (95%) | p99 (1.5 times) | of saves alone | slowest (50 ms) | caught up in |
+|---|---|---|---|---|---|
+| frozen for 3 s | 100% | 1.25 | 1.47 | 16 ms | 0.2 s |
+| 3 s behind, for 15 s | 100% | 1.15 | 1.24 | 16 ms | 0.2 s |
+| 8 s behind | 101% | 0.94 | 0.89 | 15 ms | 0.3 s |
+| frozen for 8 s | 101% | 1.35 | **1.60** | 17 ms | 0.3 s |
+| stuttering | 100% | 1.02 | 1.07 | 22 ms | 0.2 s |
+
+With all replicas frozen for 3 s, saves waited for those 3 s. With all 3 s behind, admission fell to 4 saves a second and status said why; the waiting work was done 2 s after they
+had caught up. The slow log was replaced in 0.91 s (target 2 s), and the slowest save meanwhile took 134 ms.
+
+**`neighbours --data 100MB`.** Beside a client that stops reading, Quillbox kept 100% of its throughput, with a p99 of 0.89 times and a slowest save of 38 ms.
+The 10 MB cases are in [freight.md](freight.md#at-99d2e1e).

@@ -89,7 +89,7 @@ In three alternating runs with 600 clients we did 4,917, 5,502 and 4,454 saves a
 processes killed at 3 GiB.
 
 Data in memory did not pay for it. Five nodes with 150 MB on a memory-backed disk did 19,150 and 19,170 saves a second (5,440 and 5,490 for each CPU-second), in turn with
-19,000 and 18,920 (5,300 and 5,290) from before these and the same day's other changes. Not measured: the peak of memory during a bulk load, with the larger share for pages.
+19,000 and 18,920 (5,300 and 5,290) from before these and the same day's other changes. With the larger share for pages, a bulk load peaks at [0.94 of the budget](trimming-and-memory.md#memory).
 
 ## The load
 

@@ -116,3 +116,19 @@ But even without faults the cluster did only 825 of the 1,500 saves a second off
 The run that passed, in [scale.md](scale.md), offered 500 a second and used the `dist` build, so we took it for plain overload of the 32 cores.
 A second run, to watch the processors, says that it is not only that. It ended with a clean audit, but did 2 saves a second in the five seconds
 before the kill and 496 after it, while 14 to 52% of the machine was idle. [stalls.md](stalls.md#a-thousand-nodes) has what we found since.
+
+## At 99d2e1e
+
+On an idle 32-core VM (AMD EPYC) with a real disk, the `release` build, servers on 16 cores and clients on the other 16. Six of the cases, once each, on 16 nodes at 23,800 saves a second,
+which was 70% of what 600 clients got. Without faults the p99 was 27.5 ms, so it counted as back under 55. The audit and the replica check were clean.
+
+| | longest gap, ms | slowest save, ms | p99 back, s | recoveries, with the return |
+|---|---|---|---|---|
+| kill (targets 150 and 450): a log | 68 | 162 | 1.25 | 3 |
+| the sequencer | 24 | 98 | 0.25 | 2 |
+| a proxy and a log | 18 | 58 | 0 | 2 |
+| freeze (1,000 and 3,000): a log | 408 | 586 | 1.25 | 2 |
+| a proxy | 487 | 706 | 2.0 | 2 |
+| the controller | 543 | 701 | 1.25 | 2 |
+
+We did not look into why the killed log took a third recovery.

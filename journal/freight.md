@@ -81,6 +81,15 @@ the runs of `123580c` were not traced, so their 230 and 276 ms are unexplained.
 | a lone writer of 10 MB, commits a second: values of 100 kB | 13.5; 14.5 | 14.0; 13.0 |
 | of 100 B | 9.0; 8.7 | 9.0; 9.0 |
 
+## At 99d2e1e
+
+On an idle 32-core VM (AMD EPYC) with a real disk, the `release` build, servers on 16 cores and clients on the other 16. One run, with Quillbox at 10,600 saves a second, and a large commit every 1.3 s:
+
+| values | throughput | p99 (1.5 times) | slowest save (50 ms) |
+|---|---|---|---|
+| of 100 kB | 100% | 1.19 times 13.8 ms | 41 ms |
+| of 100 B | 99% | 1.38 times 13.2 ms | 45 ms |
+
 ## Left as it is
 
 - Storage prepares parcels only up to the first that has a range clear or an atomic operation, and the proxy sends them only up to the first versionstamp. The rest

@@ -154,3 +154,19 @@ Sixteen nodes on sixteen cores, C API, four client threads, 150 MB on tmpfs, ste
 | save p99 there, ms | 20, 24 | 20, 15 |
 | saves a second at saturation | 37,100, 49,100 | 48,800, 50,100 |
 | per server CPU-second there | 3,617, 4,567 | 4,536, 4,517 |
+
+## At 99d2e1e
+
+On an idle 32-core VM (AMD EPYC) with a real disk, the `release` build, servers on 16 cores and clients on the other 16. Five nodes, the Rust client, and one run of each.
+
+| `hot --length 3s` | counter | page |
+|---|---|---|
+| hot commits a second, with 500 clients (target 750) | 1,074 | 843 |
+| attempts (2.5); p99 over p50 (3) | 2.00; 1.13 | 2.00; 1.14 |
+| in open loop, of 1,546 offered | 868 | 716 |
+| the 50,000 bystanders' throughput (95%); their p99 (1.25 times) | 99%; 0.94 | 100%; 0.84 |
+
+The page is well below the 1,135 to 1,220 above, which were on another machine.
+
+`add --length 4s` gave pairs of 93.1, 94.6, 99.0 and 101.3%, at about 120,000 bystanders a second. That is **97.0% with a standard error of 1.9**, or 100% with the adds counted.
+It is over the target of 95%, but by only one standard error, and the twelve earlier pairs were under it.

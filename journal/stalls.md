@@ -109,3 +109,29 @@ That spoils the first four minutes of this run as a measurement. We left the gen
 
 So the five bad spans of the comparison were probably storms on a slower moment of the VM. We have not shown why they came late. And that run had one gap in commits of
 124 ms, which no storm explains; [the host's disk](log-disk.md) has done such things.
+
+### With twelve client threads
+
+At 99d2e1e. On an idle 32-core VM (AMD EPYC) with a real disk, the `release` build, servers on 16 cores and clients on the other 16.
+One run of `bench quillbox --threads 12 --rate 30000 --seconds 520 --interval 20`, through the C API, on sixteen nodes. There was no time on that machine for the full 600 s.
+
+A save had a p50 of 7.9 ms, a p99 of **19.2** (target 25) and a p99.9 of **32.5** (target 50). The slowest took 141 ms, and the longest gap in commits was 36 ms.
+There was no error and no recovery, and the audit passed. The first span includes the 2 s of warm-up, and the last is only 2 s long.
+
+| minute | save p99 of each span, ms | p99.9 |
+|---|---|---|
+| 1 | 32.3, 23.9, 23.5 | 50.1, 36.6, 40.7 |
+| 2 | 17.8, 19.7, 19.0 | 32.2, 32.2, 28.6 |
+| 3 | 17.5, 18.4, 17.3 | 30.0, 31.8, 33.4 |
+| 4 | 17.8, 16.8, 18.0 | 28.3, 26.9, 31.6 |
+| 5 | 17.9, 18.2, 17.2 | 30.1, 30.4, 31.7 |
+| 6 | 19.4, 16.5, 15.4 | 37.3, 27.3, 29.1 |
+| 7 | 17.4, 16.4, 17.1 | 30.2, 29.7, 27.9 |
+| 8 | 15.8, 16.1, 15.4 | 23.5, 26.4, 25.5 |
+| 9 | 15.1, 16.5, 13.6 | 24.3, 30.1, 17.9 |
+
+**The late spikes did not come**, which fits our explanation. But the rest is worse than the comparison's run, with its p50 of 5.4 ms and p99 of 10.7. The servers took 9.8 cores against 7.8
+(3,072 saves a CPU-second against 3,847), and the clients 0.36 ms a save against 0.19. The VM, link-time optimisation, the number of clients and the code all differ, and we
+have not told them apart. More clients should mean fewer reads in each message. The VM's processors also waited 114 s for the host's, of 12,870 s used.
+
+Then the same cluster, on fresh data, with 2,000 clients for 12 s: 51,635 saves a second, 4,173 for each server CPU-second, and 0.25 ms of the clients' for each. The clients used 12.7 cores and the servers 12.4.

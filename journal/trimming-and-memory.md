@@ -69,6 +69,9 @@ The engine's 45% has since become 25%, and [the cache of pages](storage-cache.md
 [keeps what it frees](event-loop-stalls.md#page-faults). The figures above are from before both. With both, at 01adc25, a
 smaller run (4 GB before copies, 286 MiB a node, a server down for 40 s) peaked at 0.91 of the budget, and all replicas agreed.
 
+With the cache at 37%, at 99d2e1e, on an idle 32-core VM with a real disk, `memory --data 4GB --outage 10s` peaked at **0.94 of the budget**: 222 to 269 MiB of 286, all
+by the end of the bulk load. The server caught up in 0.4 s, the audit passed and all replicas agreed. That is one run, and little is left in hand.
+
 A budget of 256 MiB or less has not been measured, and is unlikely to hold under a bulk load.
 
 ## The log's index
