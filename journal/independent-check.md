@@ -119,9 +119,36 @@ Each check then met a server that was wrong on purpose, or older than its fix. W
 | server | run | verdict |
 |---|---|---|
 | `commit-refused-freight` | `large-commits`, 25 s | **Missed.** Only five large attempts were refused, perhaps all for a recovery. The fault now begins with one that is bound to conflict |
+| the same | `large-commits` with that, 25 s | `Snapshots` broken 161 times, and three more promises |
 | the same | `client-partition --large-clients 2`, 25 s | `Snapshots` broken 6,181 times, and four more promises |
 | `read-part-of-freight` | `large-commits --large-clients 2`, 50 s | `Snapshots` broken 848 times, `AtomicAdds` 38, and replicas differed |
 | 64cff2b, before rejoining was fixed | `rejoin`, three machines | Stuck at the first, waiting for "three machines to be coordinators" |
 | f74ac9f, before coordinators were replaced | `coordinator-disk` | `Healing` broken |
 | f74ac9f, before hung disks were fixed | `hung-disks`, seven times | **Missed:** the longest gap was 1.6 s. The simulator had needed 130,000 seeds |
 | ours, with `--patience 12s` | `hung-disks` | `Progress` broken, by a gap of 12.0 s |
+
+### What it found
+
+All on one busy machine, with disk images in memory. No answer was wrong and no commit was lost, but it found three faults in the system:
+
+- **Seeds 1011 and 1013 at 4a9d1e3: the cluster never healed** from a failed disk. Dozens of shards were left with three owners on two
+  machines, as [bugs.md](bugs.md#two-copies-on-one-machine-passed-for-three) tells. It needed two nodes a machine, three machines for storage, and
+  moves under way. Those runs were cut short to look at status, and so have no audit. Fixed in 99d2e1e, where seed 1013 passed.
+- **Seed 1011 at 99d2e1e: `declare-lost` did not know a machine that had died 3 s before.** That broke `Healing`. Fixed in 6ff2dfc.
+- **Seed 1210300 at 99d2e1e: a coordinator with a hung disk was replaced by the other node on that disk,** so it took two replacements and 33 s.
+  That is within the check's limit, and we saw it only in the logs. Fixed in 6ff2dfc.
+
+| commit | runs | faults | acknowledged commits | unknown | reads compared | large attempts: committed, refused, unknown | verdicts |
+|---|---|---|---|---|---|---|---|
+| 99d2e1e | 32 | 406 | 6.2 million | 273,000 | 14.9 million | 1,030, 1,712, 86 | 30 passed, 1 broken, 1 could not tell |
+| 6ff2dfc | 30 | 386 | 6.3 million | 259,000 | 14.6 million | 886, 1,814, 75 | all passed |
+
+Those at 6ff2dfc were seeds 1011 and 1210300 as before, once each, and 28 fresh ones. They had three to nine machines, and five had 32 MiB for each node.
+Among their faults were 42 rejoinings, 38 rounds of strikes at large commits, 21 pairs of hung disks and 15 spoilt coordinators. With two hung
+disks, the longest gap in commits was 2.4 s.
+
+Two things are left open:
+
+- **The harness failed once.** In seed 1210300 at 99d2e1e, a hung disk began to fail requests after 29 s, so its file system went read-only and
+  a later fault could not erase it. The audit was clean. We do not know why: a bare cable hung for 48 s without that.
+- **A hung write is noticed after 15 s,** and only then does `--replace-after` begin. So such a coordinator is replaced 15 s later than a dead one.
