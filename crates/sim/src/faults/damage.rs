@@ -188,11 +188,22 @@ impl Storm {
 
     pub(super) async fn destroy(&self, victims: Victims) {
         for machine in self.spend_on(victims) {
-            self.cluster.destroy(&machine);
+            if !self.is_third_lost_coordinator(&machine) {
+                self.cluster.destroy(&machine);
+            }
         }
         self.cut_power(&self.bystanders()).await;
         self.spell().await;
         self.replenish();
+    }
+
+    /// Four machines count as healed while a fifth, which is gone, is still a coordinator. But a
+    /// record may have been chosen by three alone, so no cluster can go on without three of them.
+    fn is_third_lost_coordinator(&self, machine: &Machine) -> bool {
+        let Some(view) = self.operator.database.view().get() else { return false };
+        let members = &view.record.coordinators.members;
+        let lost = members.iter().filter(|it| self.cluster.machine_at(&it.address).is_none());
+        members.iter().any(|it| it.machine == machine.name) && lost.count() >= COPIES - 1
     }
 
     /// Two nodes come back at each other's addresses, as they may where addresses are handed out.
