@@ -400,3 +400,9 @@ In seed 31030601 at 6ff2dfc, one of five machines was destroyed. Status said, ri
 all the same, and destroyed two more, 4.4 s after the first and before that one had been replaced as a coordinator. The cluster then stayed down, even once all three were
 declared lost. It must, since the newest record may have been on those three alone. The storm now spares a third coordinator, and does all else as before.
 There is no tool that forces such a cluster to go on, and status still advises `declare-lost`, which does not help.
+
+## A move looked for its only source at an old address
+
+Seed 31093659 at 6ff2dfc. A shard had one copy left, and was being repaired, when that owner's address changed: a twin had briefly taken its id. The distributor
+corrected the addresses of a moving shard only if something was wrong with the team that it was moving *to*. So neither the destinations nor clients could find the data,
+until the move timed out after thirty times `--replace-after`. Nothing was lost. Owners' addresses are now checked during moves too.

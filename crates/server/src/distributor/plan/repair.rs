@@ -86,7 +86,10 @@ impl Planner {
     }
 
     fn is_on_course(&self, entry: &Entry) -> bool {
+        // Destinations look for their sources where the map says that they are.
+        let is_in_place = |owner: &Replica| self.roster.server(owner.node).replica == *owner;
         self.is_fit(entry.target())
+            && entry.shard.owners.iter().all(is_in_place)
             && entry.shard.destinations().all(|destination| self.may_keep(destination, entry))
     }
 

@@ -412,6 +412,20 @@ fn servers_that_change_address_or_machine_are_followed() {
     assert!(is_owner(&model, 0));
 }
 
+#[test]
+fn an_owner_is_followed_even_while_a_shard_is_leaving_it() {
+    let mut model = settled(3);
+    let newcomer = start_moves_to_a_newcomer(&mut model);
+    model.servers[newcomer].deaf = true;
+    for index in 0..3 {
+        model.servers[index].replica.address = Address::new(format!("elsewhere:{index}"));
+    }
+    model.run(1);
+    let owners = model.shards().into_iter().flat_map(|shard| shard.owners);
+    let is_right = |owner| model.servers.iter().any(|server| server.replica == owner);
+    assert!(owners.into_iter().all(is_right));
+}
+
 /// 40 TB on 1,000 servers: one is lost, and every partner of its sets to work at once.
 #[test]
 fn a_large_map_is_managed_in_small_edits() {
