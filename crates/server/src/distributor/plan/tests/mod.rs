@@ -3,7 +3,8 @@ mod model;
 use std::collections::BTreeSet;
 
 use ledgerline_protocol::{
-    Address, KeyRange, SYSTEM_BEGIN, messages::storage::Measurement, status::NodeClass,
+    Address, KeyRange, SYSTEM_BEGIN, messages::storage::Measurement, shard_map::Shard,
+    status::NodeClass,
 };
 
 use self::model::{CELLS, Model};
@@ -417,9 +418,10 @@ fn an_owner_is_followed_even_while_a_shard_is_leaving_it() {
     let mut model = settled(3);
     let newcomer = start_moves_to_a_newcomer(&mut model);
     model.servers[newcomer].deaf = true;
-    for index in 0..3 {
-        model.servers[index].replica.address = Address::new(format!("elsewhere:{index}"));
-    }
+    let Shard { owners, moving, .. } =
+        model.shards().into_iter().find(|shard| shard.moving.is_some()).unwrap();
+    let leaver = owners.iter().find(|owner| !moving.as_ref().unwrap().team.contains(owner));
+    model.servers[leaver.unwrap().node.0 as usize].replica.address = Address::new("elsewhere:1");
     model.run(1);
     let owners = model.shards().into_iter().flat_map(|shard| shard.owners);
     let is_right = |owner| model.servers.iter().any(|server| server.replica == owner);
