@@ -58,3 +58,11 @@ noticed at once all the same. Stalls of over 4 s close connections, whatever the
 With every machine running an eighth of the time, seed 92 had no recovery and one commit in three minutes. The client took
 its proxy and its relays for cut off by turns, and each change of route dropped the request in flight. Its patience now doubles too,
 whenever the proxy soon answers after all. The same run has 41 commits.
+
+## Sitting still after false alarms
+
+At 6c666bc the staged famine failed on seed 212, with 10 recoveries in three minutes where 9 are allowed, and on 4 of 640 seeds in all. Nodes that stop for a second in every four or five
+are seldom starved enough for it to count as a famine. So eight of the ten were moves by choice, mostly roles going back to nodes that had just been pardoned.
+
+Now two recent false alarms also make the controller sit still, as a famine does: it moves roles by choice at most once a minute. Seed 212 has 5 recoveries, and
+1 of the 640 fails (601, with 12 where it had 16), which is not fixed. The price is that for a minute or two after such alarms, roles return later, and a slow log may stay for up to a minute.

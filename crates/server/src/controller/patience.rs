@@ -46,6 +46,11 @@ impl Patience {
         (self.least * (1 << doublings)).max(self.stall.min(most) * STALLS_BORNE).min(most)
     }
 
+    /// Whether false alarms keep coming, as they do when nodes stall too seldom to count as starved.
+    pub fn is_tried(&self) -> bool {
+        self.false_alarms >= FALSE_ALARMS_TOLERATED
+    }
+
     pub fn adapt(&mut self, stall: Duration, now: Instant) {
         self.stall = stall;
         if now - self.counted >= FALSE_ALARM_LASTS {

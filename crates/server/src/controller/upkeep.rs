@@ -84,10 +84,10 @@ impl Controller {
         })
     }
 
-    /// Whether there is a famine, and roles have moved too lately to move again by choice.
+    /// Whether there is a famine or a run of false alarms, and roles have moved too lately to move again by choice.
     pub(super) fn must_sit_still(&self) -> bool {
         self.host.runtime.now() - self.last_recovery.get() < FAMINE_MOVE_INTERVAL
-            && self.roster.read(Roster::is_famine)
+            && (self.roster.read(Roster::is_famine) || self.patience.borrow().is_tried())
     }
 
     /// Whether this controller is starved, and a coordinator that is not would take over. In a
