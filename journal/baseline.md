@@ -38,3 +38,17 @@ The same layout on an otherwise idle 32-core VM, with a real disk. Each run star
 Again each version ran its own benchmark. The baseline's saves took 1.09 to 1.53 attempts, against 1.00 to 1.04, so some
 of the gain, above all in the tail, may be the benchmark's. Ten seconds also flatter a little: ten minutes averaged 46,516
 ([failover.md](failover.md#on-an-idle-machine)).
+
+## What the later work cost the main job
+
+f74ac9f against 6ff2dfc, which has freight, vigils and the new cache. Sixteen nodes on sixteen cores, C API, real disk, `release`, steps of 9 s, in alternating order:
+
+| | f74ac9f | 6ff2dfc |
+|---|---|---|
+| save p99 at 30,000 a second, ms | 10 / 19 / 322 | 20 / 34 / 21 |
+| saves per server CPU-second there | 4,224 / 3,198 / 3,395 | 3,312 / 3,071 / 3,301 |
+| saves a second at saturation | 67,600 / 53,700 / 60,100 | 53,600 / 52,200 / 57,700 |
+| per server CPU-second there | 5,357 / 4,247 / 4,820 | 4,283 / 4,244 / 4,567 |
+
+The older build alone varies by a quarter, but the newer did less in every pair: by 3 to 4% in two, and by a fifth in the first. So it has probably lost
+a few percent, and we have not looked for where.

@@ -142,3 +142,7 @@ At 2683dbd, with all of those, 99,999 of 100,000 passed (50,000 each from 10,000
 mistake ([bugs.md](bugs.md)). With the audit corrected (0b4dc3b, the same shipped code) it passes, as do 24,000 more from 11,000,000,
 in which every probe fired. Fourteen mutants were run again there, and the simulator caught each within 420 seeds: both of the cache,
 `unknown-no-fence`, and the eleven of recovery that it had caught before. The model check caught the other three of recovery.
+
+At 6ff2dfc, 99,998 of 100,000 passed, from 31,000,000. One was the storm's mistake and one a bug in the distributor, both in [bugs.md](bugs.md). With those mended (5196a72),
+all 100,000 from 32,000,000 passed. The fourteen mutants of recovery were run again at 6ff2dfc, and all were caught. A reviewer expects more false failures like the
+first, since a transplant or a wipe can still strike a third coordinator.
