@@ -132,3 +132,8 @@ which was 70% of what 600 clients got. Without faults the p99 was 27.5 ms, so it
 | the controller | 543 | 701 | 1.25 | 2 |
 
 We did not look into why the killed log took a third recovery.
+
+## At facb23f
+
+Six cases on our own machine, idle, with a real disk, at 27,000 saves a second. Three kills had gaps of 9 to 31 ms, and a slowest save of 101. Two freezes and a partition had
+407 to 501 ms, and a slowest save of 686. Roles were back within 2 s each time, so the new rule for [false alarms](starvation.md#sitting-still-after-false-alarms) did not get in the way.

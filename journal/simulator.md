@@ -146,3 +146,5 @@ in which every probe fired. Fourteen mutants were run again there, and the simul
 At 6ff2dfc, 99,998 of 100,000 passed, from 31,000,000. One was the storm's mistake and one a bug in the distributor, both in [bugs.md](bugs.md). With those mended (5196a72),
 all 100,000 from 32,000,000 passed. The fourteen mutants of recovery were run again at 6ff2dfc, and all were caught. A reviewer expects more false failures like the
 first, since a transplant or a wipe can still strike a third coordinator.
+
+At facb23f, 49,999 of 50,000 passed, from 33,000,000. The other is [still open](bugs.md#open-a-server-that-is-always-receiving-shards-keeps-the-store-that-it-set-aside).
