@@ -407,8 +407,9 @@ Seed 31093659 at 6ff2dfc. A shard had one copy left, and was being repaired, whe
 corrected the addresses of a moving shard only if something was wrong with the team that it was moving *to*. So neither the destinations nor clients could find the data,
 until the move timed out after thirty times `--replace-after`. Nothing was lost. Owners' addresses are now checked during moves too.
 
-## Open: a server that is always receiving shards keeps the store that it set aside
+## A server that was always receiving shards kept the store that it had set aside
 
 Seed 33004645 at facb23f, and at 5196a72 too. A server found corruption, set its store aside, and a minute later still said that it was rebuilding, so the seed fails.
-Some 75 tiny shards were moving at any moment. By our reading, the old store is discarded only when the new one holds *all* that is assigned, and there was always
-a new move under way. No answer was wrong. The likely cure is to wait only for the ranges that the old store had. That rule guards last copies, so it needs care, and is not made yet.
+Some 75 tiny shards were moving at any moment. The old store was discarded only when the new one held *all* that was assigned, and there was always
+a new move under way. No answer was wrong. Now the server waits only for the ranges that have been assigned to it throughout: any other, the old store never had or was free to drop.
+With that, the seed's trace is the same up to 14.6 s, where the old store goes. A test needed a slow disk and a drain every second; mere growth, or drains alone, left gaps in which the old rule finished.

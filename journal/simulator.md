@@ -147,4 +147,4 @@ At 6ff2dfc, 99,998 of 100,000 passed, from 31,000,000. One was the storm's mista
 all 100,000 from 32,000,000 passed. The fourteen mutants of recovery were run again at 6ff2dfc, and all were caught. A reviewer expects more false failures like the
 first, since a transplant or a wipe can still strike a third coordinator.
 
-At facb23f, 49,999 of 50,000 passed, from 33,000,000. The other is [still open](bugs.md#open-a-server-that-is-always-receiving-shards-keeps-the-store-that-it-set-aside).
+At facb23f, 49,999 of 50,000 passed, from 33,000,000. The other was [a rebuild that never ended](bugs.md#a-server-that-was-always-receiving-shards-kept-the-store-that-it-had-set-aside).

@@ -6,8 +6,9 @@
 //! the old store up with the stream, and answers for what is intact: to clients, to other servers'
 //! copiers, and to this one's.
 //!
-//! - What was set aside is discarded when **this server itself** holds all that is assigned to it,
-//!   durably and up to date. That relies on no other server.
+//! - What was set aside is discarded when **this server itself** holds, durably and up to date, all
+//!   that has been assigned to it throughout. That relies on no other server. What is assigned later
+//!   does not count: the old store never had it, or was free to drop it, as any server would have.
 //! - If the disk has no room for both, copying halts, and it is discarded once **two other
 //!   servers** have read without fault all that is assigned. They never answer that from a store
 //!   that is aside, and only such a store is discarded, so two damaged servers cannot rely on each
@@ -31,6 +32,7 @@ use ledgerline_runtime::{Tasks, probe, race};
 
 use super::cache::Cache;
 use super::persist::{DISK_RETRY_AFTER, decode_manifest};
+use super::range_map::RangeSet;
 use super::request::Read;
 use super::server::{Ending, Server};
 use super::size_sample::SizeSample;
@@ -90,16 +92,22 @@ impl Storage {
     async fn rebuilt(&self) {
         // A founder holds all the keys from the start, but as they were before the first commit.
         let present = self.watermark().await;
-        let holds_all = |server: Rc<Server>| {
-            let (assignment, durable) = (server.assignment.borrow(), server.safely_held());
-            server.check_engine().is_ok()
-                && durable.position >= present
-                && assignment
-                    .as_ref()
-                    .is_some_and(|a| a.ranges.without(durable.held.ranges()).is_empty())
-        };
-        let has_none = || self.assignment.get().is_some_and(|latest| latest.ranges.is_empty());
-        while !has_none() && !self.server().is_ok_and(holds_all) {
+        let first = self.assignment.wait_for(Clone::clone).await;
+        // It only shrinks, so that shards which keep arriving cannot put off the end for ever.
+        let mut owed = RangeSet::clone(&first.ranges);
+        loop {
+            if let Some(latest) = self.assignment.get() {
+                owed = owed.without(owed.without(latest.ranges.ranges()).ranges());
+            }
+            let holds_all = |server: Rc<Server>| {
+                let durable = server.safely_held();
+                server.check_engine().is_ok()
+                    && durable.position >= present
+                    && owed.without(durable.held.ranges()).is_empty()
+            };
+            if owed.is_empty() || self.server().is_ok_and(holds_all) {
+                return;
+            }
             self.host.runtime.sleep(LOOK_EVERY).await;
         }
     }

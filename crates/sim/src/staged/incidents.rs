@@ -314,6 +314,31 @@ fn a_check_finds_a_bad_block_under_rows_that_are_in_memory() {
 }
 
 #[test]
+fn a_rebuild_ends_although_shards_keep_arriving() {
+    let mut scenario = Scenario::calm(7);
+    (scenario.settings.shard_bytes_max, scenario.settings.cache_bytes_max) = (4096, 0);
+    stage(scenario, async |cluster, story| {
+        let (operator, machines) = (&story.operator, cluster.machines());
+        let fill = |transaction: Transaction| async move {
+            (0..300).for_each(|row| transaction.set(format!("row/{row:03}"), vec![0; 1000]));
+            Ok(())
+        };
+        operator.database.run(fill).await.unwrap();
+        cluster.sleep(15 * SECOND).await;
+        let drive = &machines[0].nodes[0].drive;
+        drive.borrow().corrupt_engine(Fault::CorruptRange("row/".into().."row0".into()));
+        // Each drain sends it more shards, before it has made the last ones durable.
+        drive.borrow().set_trouble(Some(DiskTrouble::Slow(SECOND / 5)));
+        for other in machines[1..].iter().cycle().take_while(|_| drive.borrow().is_corrupt()) {
+            let names = || vec![other.name.clone()];
+            assert!(operator.configure(Configure::Exclude(names())).await);
+            cluster.sleep(SECOND).await;
+            assert!(operator.configure(Configure::Include(names())).await);
+        }
+    });
+}
+
+#[test]
 fn a_server_that_needs_an_entry_which_all_logs_have_lost_copies_afresh() {
     let mut scenario = Scenario::calm(8);
     scenario.machines[..5].fill(vec![NodeClass::Pipeline]);
