@@ -53,9 +53,27 @@ fn ration(mut victims: Victims, damaged: &mut Victims) -> Victims {
 impl Storm {
     fn spend_on(&self, victims: Victims) -> Victims {
         let mut damaged = self.damage.machines.borrow_mut();
-        let victims = ration(victims, &mut damaged);
+        let victims = ration(self.sparing_a_third_coordinator(victims, &damaged), &mut damaged);
         self.damage.last_unwhole.set(self.cluster.timeline().now());
         tracing::info!(?victims, ?damaged, "damaging");
+        victims
+    }
+
+    /// Four machines count as healed while a fifth, which is gone, is still a coordinator. But a
+    /// record may be on three disks alone, so no cluster can bear the loss of three coordinators'.
+    fn sparing_a_third_coordinator(&self, mut victims: Victims, damaged: &Victims) -> Victims {
+        let Some(view) = self.operator.database.view().get() else { return victims };
+        let members = &view.record.coordinators.members;
+        let votes = |machine: &Machine| members.iter().any(|it| it.machine == machine.name);
+        let destroyed = self.cluster.destroyed_machines();
+        let mut lost: BTreeSet<_> =
+            destroyed.iter().chain(damaged).filter(|m| votes(m)).map(|m| m.name.clone()).collect();
+        victims.retain(|victim| {
+            if votes(victim) && lost.len() < COPIES - 1 {
+                lost.insert(victim.name.clone());
+            }
+            !votes(victim) || lost.contains(&victim.name)
+        });
         victims
     }
 
@@ -187,23 +205,10 @@ impl Storm {
     }
 
     pub(super) async fn destroy(&self, victims: Victims) {
-        for machine in self.spend_on(victims) {
-            if !self.is_third_lost_coordinator(&machine) {
-                self.cluster.destroy(&machine);
-            }
-        }
+        self.spend_on(victims).iter().for_each(|machine| self.cluster.destroy(machine));
         self.cut_power(&self.bystanders()).await;
         self.spell().await;
         self.replenish();
-    }
-
-    /// Four machines count as healed while a fifth, which is gone, is still a coordinator. But a
-    /// record may have been chosen by three alone, so no cluster can go on without three of them.
-    fn is_third_lost_coordinator(&self, machine: &Machine) -> bool {
-        let Some(view) = self.operator.database.view().get() else { return false };
-        let members = &view.record.coordinators.members;
-        let lost = members.iter().filter(|it| self.cluster.machine_at(&it.address).is_none());
-        members.iter().any(|it| it.machine == machine.name) && lost.count() >= COPIES - 1
     }
 
     /// Two nodes come back at each other's addresses, as they may where addresses are handed out.
