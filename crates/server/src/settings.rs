@@ -1,6 +1,9 @@
 use std::time::Duration;
 
-use ledgerline_protocol::limits::{VERSIONS_PER_SECOND, WINDOW_VERSIONS};
+use ledgerline_protocol::{
+    ConflictRanges,
+    limits::{VERSIONS_PER_SECOND, WINDOW_VERSIONS},
+};
 
 /// The few numbers that are not constants: an operator sets the memory, and the simulator shrinks
 /// the others to reach in seconds what takes production hours.
@@ -21,6 +24,8 @@ pub struct Settings {
     pub batch_bytes: usize,
     /// While others are about, a transaction with more mutations than this goes as freight.
     pub freight_bytes_min: usize,
+    /// A resolver keeps this many bytes of one transaction's writes as a list, unfiled.
+    pub list_bytes_min: usize,
     /// With less disk than this free, only clears and system transactions commit.
     pub disk_reserve_bytes: u64,
     /// The least silence that counts as a failure. The controller raises it after false alarms.
@@ -48,6 +53,7 @@ impl Default for Settings {
             log_segment_bytes: 32 << 20,
             batch_bytes: 1 << 20,
             freight_bytes_min: 1 << 20,
+            list_bytes_min: ConflictRanges::SORTED_BYTES_MIN,
             disk_reserve_bytes: 512 << 20,
             patience: Duration::from_millis(400),
             shard_bytes_max: 250 << 20,

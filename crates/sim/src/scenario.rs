@@ -91,6 +91,8 @@ impl Scenario {
             dice.pick(&[0, 0, 1 << 10, 4 << 10, 32 << 10, u64::MAX]);
         let shipped = scenario.settings.freight_bytes_min;
         scenario.settings.freight_bytes_min = dice.pick(&[40, 200, 2000, shipped]);
+        let shipped = scenario.settings.list_bytes_min;
+        scenario.settings.list_bytes_min = dice.pick(&[1, 40, 100, shipped]);
         scenario
     }
 }

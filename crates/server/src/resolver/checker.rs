@@ -1,7 +1,7 @@
 use std::collections::VecDeque;
 
 use ledgerline_protocol::{
-    ConflictRange, KeyRange, Version,
+    ConflictRange, ConflictRanges, KeyRange, Version,
     messages::resolver::{Footprint, Verdict},
 };
 use ledgerline_runtime::probe;
@@ -27,7 +27,13 @@ impl Checker {
             batches: VecDeque::new(),
             bytes: 0,
         };
-        Self { history: History::new(opening), lists: Lists::default(), window }
+        let lists = Lists::new(ConflictRanges::SORTED_BYTES_MIN);
+        Self { history: History::new(opening), lists, window }
+    }
+
+    /// Keeps a transaction's writes as a list, unfiled, if they take this many bytes.
+    pub fn listing_from(self, bytes: usize) -> Self {
+        Self { lists: Lists::new(bytes), ..self }
     }
 
     /// A transaction also conflicts with those that passed before it in the same batch.

@@ -8,15 +8,17 @@ use std::{collections::VecDeque, ops::Range};
 
 use bytes::Bytes;
 use ledgerline_protocol::{ConflictRange, ConflictRanges, Version};
+use ledgerline_runtime::probe;
 
 /// An old read searches every list.
 const LISTS_MAX: usize = 8;
-/// Tests use few keys.
-const LONG_BYTES: usize = if cfg!(test) { 20 } else { ConflictRanges::SORTED_BYTES_MIN };
 
-/// Oldest first.
-#[derive(Default)]
-pub struct Lists(VecDeque<List>);
+pub struct Lists {
+    /// Oldest first.
+    lists: VecDeque<List>,
+    /// Fewer bytes of writes are not worth a list.
+    bytes_min: usize,
+}
 
 struct List {
     version: Version,
@@ -26,6 +28,10 @@ struct List {
 }
 
 impl Lists {
+    pub fn new(bytes_min: usize) -> Self {
+        Self { lists: VecDeque::new(), bytes_min }
+    }
+
     /// Lists the keys that come in rising order, if they are many. All else goes to `file`.
     pub fn record(
         &mut self,
@@ -33,7 +39,7 @@ impl Lists {
         version: Version,
         mut file: impl FnMut(ConflictRange<'_>),
     ) {
-        if writes.packed().len() < LONG_BYTES || self.0.len() == LISTS_MAX {
+        if writes.packed().len() < self.bytes_min || self.lists.len() == LISTS_MAX {
             return writes.iter().for_each(file);
         }
         let (mut keys, mut last) = (Vec::new(), None);
@@ -46,18 +52,22 @@ impl Lists {
                 _ => file(write),
             }
         }
-        self.0.push_back(List { version, packed: writes.packed().clone(), keys });
+        self.lists.push_back(List { version, packed: writes.packed().clone(), keys });
     }
 
     pub fn written_after(&self, range: ConflictRange<'_>, version: Version) -> bool {
-        let mut newer = self.0.iter().rev().take_while(|list| list.version > version);
-        newer.any(|List { packed, keys, .. }| {
+        let mut newer = self.lists.iter().rev().take_while(|list| list.version > version);
+        let is_written = newer.any(|List { packed, keys, .. }| {
             let first = keys.partition_point(|key| packed[key.clone()] < *range.begin());
             keys.get(first).is_some_and(|key| range.reaches(&packed[key.clone()]))
-        })
+        });
+        if is_written {
+            probe("resolver: found a write in a list");
+        }
+        is_written
     }
 
     pub fn forget_through(&mut self, floor: Version) {
-        while self.0.pop_front_if(|list| list.version <= floor).is_some() {}
+        while self.lists.pop_front_if(|list| list.version <= floor).is_some() {}
     }
 }

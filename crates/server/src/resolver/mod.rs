@@ -67,7 +67,8 @@ impl Resolver {
                 opening.version,
                 host.settings.window_versions,
                 history_bytes_max,
-            ),
+            )
+            .listing_from(host.settings.list_bytes_min),
             meter: Meter::new(generation.resolvers[seat].begin.clone()),
         };
         let resolver = Rc::new(Self {

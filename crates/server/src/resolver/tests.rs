@@ -8,6 +8,8 @@ use proptest::{collection::vec, prelude::*};
 
 use super::{Checker, history::History, meter::Meter};
 
+/// Tests use few keys.
+const LIST_BYTES_MIN: usize = 20;
 const WINDOW: u64 = 300;
 
 fn pack(ranges: &[KeyRange]) -> ConflictRanges {
@@ -72,7 +74,7 @@ proptest! {
         ), 0..5)), 1..200),
     ) {
         let mut version = Version(1000);
-        let mut checker = Checker::new(version, WINDOW, u64::MAX);
+        let mut checker = Checker::new(version, WINDOW, u64::MAX).listing_from(LIST_BYTES_MIN);
         let mut naive = Naive { opening: version, writes: Vec::new() };
         for (step, batch) in batches {
             version = version.plus(step);
@@ -90,14 +92,14 @@ proptest! {
 fn a_fence_passes_and_defeats_its_attempt() {
     let key = [KeyRange::single(b"\xff\xffattempt")];
     let fence = Footprint { read_version: None, ..footprint(0, &[], &key) };
-    let mut checker = Checker::new(Version(10), WINDOW, u64::MAX);
+    let mut checker = Checker::new(Version(10), WINDOW, u64::MAX).listing_from(LIST_BYTES_MIN);
     let verdicts = checker.check(Version(11), &[fence, footprint(10, &key, &[])]);
     assert_eq!(verdicts, [Verdict::Pass, Verdict::Conflict(key[0].clone())]);
 }
 
 #[test]
 fn a_read_version_from_before_the_opening_is_too_old_even_with_no_reads() {
-    let mut checker = Checker::new(Version(10), WINDOW, u64::MAX);
+    let mut checker = Checker::new(Version(10), WINDOW, u64::MAX).listing_from(LIST_BYTES_MIN);
     let verdicts = checker.check(Version(11), &[footprint(9, &[], &[]), footprint(10, &[], &[])]);
     assert_eq!(verdicts, [Verdict::TooOld, Verdict::Pass]);
 }
@@ -105,7 +107,7 @@ fn a_read_version_from_before_the_opening_is_too_old_even_with_no_reads() {
 #[test]
 fn history_that_outgrows_its_memory_is_shortened_and_not_ignored() {
     let large = [KeyRange::single(&[7; 1000])];
-    let mut checker = Checker::new(Version(0), WINDOW, 1500);
+    let mut checker = Checker::new(Version(0), WINDOW, 1500).listing_from(LIST_BYTES_MIN);
     checker.check(Version(1), &[footprint(0, &[], &large)]);
     checker.check(Version(2), &[footprint(0, &[], &large)]);
     let batch = [0, 1, 2].map(|read_version| footprint(read_version, &large, &[]));
@@ -140,7 +142,7 @@ fn the_report_has_rates_quantiles_and_the_hottest_range() {
     let fence = KeyRange::single(&CommitId { client: 1, attempt: 1 }.fence_key());
     let update =
         |n, key: &KeyRange| footprint(n, &[key.clone(), fence.clone()], std::slice::from_ref(key));
-    let mut checker = Checker::new(Version(0), 10_000, u64::MAX);
+    let mut checker = Checker::new(Version(0), 10_000, u64::MAX).listing_from(LIST_BYTES_MIN);
     let mut meter = Meter::new(Key::new());
     for n in 1..=8000u64 {
         let mut batch = vec![update(n - 1, &KeyRange::single(&n.to_be_bytes()))];
