@@ -147,8 +147,25 @@ pub struct Configuration {
 pub struct GenerationId {
     /// Counts chosen generations from 1.
     pub ordinal: u64,
-    /// Drawn for each attempt to recruit one, so that racing controllers cannot be confused.
+    /// Drawn for each recovery, so that racing controllers cannot be confused. It then counts that
+    /// recovery's attempts.
     pub attempt: u64,
+}
+
+impl GenerationId {
+    /// Two draws are this close once in 10^14 times.
+    const ATTEMPTS_APART_MAX: u64 = 1 << 16;
+
+    /// For the attempt after this one, which must have been given up without being proposed.
+    pub fn retry(self) -> Self {
+        Self { attempt: self.attempt.wrapping_add(1), ..self }
+    }
+
+    /// Whether this is a later attempt of the same recovery, so that `other` will never be chosen.
+    pub fn is_retry_of(self, other: Self) -> bool {
+        let apart = self.attempt.wrapping_sub(other.attempt);
+        self.ordinal == other.ordinal && (1..=Self::ATTEMPTS_APART_MAX).contains(&apart)
+    }
 }
 
 impl fmt::Display for GenerationId {

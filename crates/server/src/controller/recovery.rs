@@ -40,7 +40,7 @@ const ATTEMPT_DELAY: Duration = Duration::from_millis(5);
 enum Setback {
     /// This node failed the attempt.
     Fault(Address, String),
-    /// Nothing can be done until the cluster changes.
+    /// Nothing can be done until the cluster changes. No log has heard of the attempt.
     Waiting(String),
 }
 
@@ -78,9 +78,11 @@ impl Controller {
 
     /// Makes attempts until one succeeds.
     async fn prepare(&self, record: &Record) -> (Record, Duration) {
+        let mut id =
+            GenerationId { ordinal: record.ordinal() + 1, attempt: self.host.runtime.random() };
         let mut patiences = 1;
         loop {
-            match self.attempt(record, self.patience() * patiences).await {
+            match self.attempt(record, id, self.patience() * patiences).await {
                 Ok(prepared) => return prepared,
                 Err(Setback::Fault(node, fault)) => {
                     probe("controller: an attempt to recover failed");
@@ -90,6 +92,7 @@ impl Controller {
                     self.roster.update(|roster| roster.charge(&node, Charge::Stuck, now));
                     self.host.runtime.sleep(ATTEMPT_DELAY * patiences).await;
                     patiences = ATTEMPT_PATIENCES_MAX.min(patiences * 2);
+                    id = id.retry();
                 }
                 Err(Setback::Waiting(what)) => {
                     if self.waiting_for.replace(Some(what.clone())).as_ref() != Some(&what) {
@@ -105,6 +108,7 @@ impl Controller {
     async fn attempt(
         &self,
         record: &Record,
+        id: GenerationId,
         limit: Duration,
     ) -> Result<(Record, Duration), Setback> {
         // Sealing stops the old generation for good, so first make sure that there can be a new
@@ -120,8 +124,6 @@ impl Controller {
         self.check_nothing_lost(ending.end())?;
 
         let Placement { sequencer, proxies, resolvers, teams } = self.place(record)?;
-        let id =
-            GenerationId { ordinal: record.ordinal() + 1, attempt: self.host.runtime.random() };
         let logs = LogSet {
             generation: id,
             predecessor: old.map(|old| old.generation),

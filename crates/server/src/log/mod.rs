@@ -272,8 +272,11 @@ impl Log {
         let Some(record) = self.host.record() else { return };
         let trim = self.trim.get().max(self.host.orders.read(|orders| orders.trim));
         self.trim.set(trim);
+        let unchosen = |generation: &GenerationId| generation.ordinal > record.ordinal();
+        let attempts: Vec<_> = self.holdings.borrow().keys().copied().filter(unchosen).collect();
+        let wanted = |generation| wanted(&record, &attempts, generation, trim);
         self.holdings.borrow_mut().retain(|&generation, holding| {
-            match wanted(&record, generation, trim) {
+            match wanted(generation) {
                 Wanted::None => return false,
                 Wanted::Above(trim) => holding.forget_through(trim),
                 Wanted::AboveAndTestimony(trim) => {
@@ -282,7 +285,7 @@ impl Log {
             }
             true
         });
-        let surplus = store.trim(|generation| wanted(&record, generation, trim));
+        let surplus = store.trim(wanted);
         if !surplus.is_empty() {
             let disk = self.disk.clone();
             self.tasks.spawn(async move {
@@ -321,8 +324,17 @@ impl Log {
     }
 }
 
-fn wanted(record: &Record, generation: GenerationId, trim: BatchNumber) -> Wanted {
-    if record.retired.iter().any(|logs| logs.generation == generation) {
+/// Each of the `attempts` to recover has a copy of the tail, and they may fail without end.
+fn wanted(
+    record: &Record,
+    attempts: &[GenerationId],
+    generation: GenerationId,
+    trim: BatchNumber,
+) -> Wanted {
+    if attempts.iter().any(|attempt| attempt.is_retry_of(generation)) {
+        probe("log: dropped the tail of an attempt that failed");
+        Wanted::None
+    } else if record.retired.iter().any(|logs| logs.generation == generation) {
         Wanted::Above(trim)
     } else if generation.ordinal > record.ordinal()
         || record.generation.as_ref().is_some_and(|current| current.id() == generation)

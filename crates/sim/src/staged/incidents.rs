@@ -14,6 +14,7 @@ use ledgerline_protocol::{
     },
     status::NodeClass,
 };
+use ledgerline_runtime::race;
 
 use crate::{
     cluster::{Cluster, Node},
@@ -152,6 +153,31 @@ fn two_hung_disks_cost_an_attempt_each_however_many_nodes_share_them() {
             }
         });
     }
+}
+
+#[test]
+fn attempts_to_recover_that_fail_leave_only_one_copy_of_the_tail() {
+    const TAIL_BYTES: usize = 5 * VALUE_BYTES_MAX;
+    let mut scenario = Scenario::calm(3);
+    scenario.settings.memory_bytes = 4 << 20;
+    stage(scenario, async |cluster, story| {
+        let controller = story.operator.database.view().get().unwrap().controller.clone();
+        let mut nodes = cluster.nodes();
+        nodes.sort_by_key(|node| Some(&node.address) == controller.as_ref());
+        let (hung, sound) = (&nodes[0], &nodes[1]);
+        let commit = story.operator.database.run(async |transaction: Transaction| {
+            transaction.read_version().await?;
+            hung.drive.borrow().set_trouble(Some(DiskTrouble::Slow(3600 * SECOND)));
+            (0..5).for_each(|key| transaction.set([key], vec![0; VALUE_BYTES_MAX]));
+            Ok(())
+        });
+        race(async { _ = commit.await }, cluster.sleep(40 * SECOND)).await;
+
+        let queues = sound.handle().unwrap().observe().await.unwrap().queues;
+        let cached = queues.iter().find(|(name, _)| *name == "log_cached_bytes").unwrap().1;
+        // The generation's own copy, and the last attempt's.
+        assert_eq!(cached / TAIL_BYTES, 2);
+    });
 }
 
 #[test]
