@@ -13,7 +13,7 @@ use ledgerline_protocol::{
 };
 
 use super::Node;
-use crate::advice::start_or_declare_lost;
+use crate::advice::on_silent_coordinators;
 
 const TIMEOUT: Duration = Duration::from_millis(700);
 
@@ -63,7 +63,7 @@ impl Node {
             format!(
                 "coordinators: {voters} of {count} can vote, and {needed} must. One that has \
                  restarted votes again only after hearing from {needed} that can, or from all. {}",
-                start_or_declare_lost(&silent)
+                on_silent_coordinators(&silent)
             )
         });
         status.generation = record.ordinal();

@@ -2,9 +2,9 @@
 
 use std::{rc::Rc, sync::Arc, time::Duration};
 
-use ledgerline_client::admin;
+use ledgerline_client::{Transaction, admin};
 use ledgerline_protocol::{
-    Record,
+    Record, Trust,
     messages::control::{Configure, Learn},
     status::NodeClass,
 };
@@ -87,6 +87,76 @@ fn coordinators_whose_disks_fail_one_after_another_are_replaced() {
         });
         assert_eq!(report.violation, None, "{trouble:?}");
     }
+}
+
+#[test]
+fn a_coordinator_with_a_hung_disk_is_not_replaced_by_its_neighbour_on_that_disk() {
+    for place in 0..5 {
+        let mut scenario = Scenario::calm(6);
+        scenario.machines.fill(vec![NodeClass::Any; 2]);
+        scenario.settings.replace_after = 5 * SECOND;
+        stage(scenario, async move |cluster, story| {
+            let before = record(story).coordinators.clone();
+            let address = &before.members[place].address;
+            let machine = cluster.machine_at(address).unwrap();
+            // Its neighbour has had no cause to write, and so to find out.
+            let node = machine.nodes.iter().find(|node| node.address == *address).unwrap();
+            node.drive.borrow().set_trouble(Some(DiskTrouble::Slow(HOUR)));
+            story.operator.configure(Configure::Proxies(Some(1))).await;
+            while record(story).coordinators.epoch == before.epoch {
+                cluster.sleep(SECOND / 10).await;
+            }
+            let after = record(story).coordinators.members.clone();
+            assert!(after.iter().all(|member| member.machine != machine.name), "{after:?}");
+        });
+    }
+}
+
+#[test]
+fn status_does_not_advise_declaring_three_coordinators_lost() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        let advice = async || {
+            cluster.sleep(5 * SECOND).await;
+            story.operator.with_status(|status| status.waiting_for.clone()).flatten().unwrap()
+        };
+        let machines = cluster.machines();
+        machines.iter().for_each(|machine| cluster.cut_power(machine));
+        machines[3..].iter().for_each(|machine| cluster.restore_power(machine));
+        let said = advice().await;
+        assert!(said.contains("At least 1 of those") && !said.contains("declare-lost"), "{said}");
+
+        cluster.restore_power(&machines[2]);
+        let said = advice().await;
+        assert!(said.contains("declare-lost"), "{said}");
+        for machine in &machines[..2] {
+            declare_lost(cluster, story, machine).await;
+        }
+        story.commit().await;
+    });
+}
+
+/// What the guide tells an operator to make use of.
+#[test]
+fn a_generation_outlives_three_coordinators() {
+    let mut scenario = Scenario::calm(5);
+    scenario.machines.fill(vec![NodeClass::Storage]);
+    stage(scenario, async |cluster, story| {
+        for _ in 0..4 {
+            cluster.add_machine(&[NodeClass::Pipeline]);
+        }
+        cluster.sleep(10 * SECOND).await;
+        let record = record(story);
+        let members = record.coordinators.members.iter();
+        let spared = &record.founders[0].machine;
+        for member in members.filter(|member| member.machine != *spared).take(3) {
+            cluster.destroy(&cluster.machine_at(&member.address).unwrap());
+        }
+        cluster.sleep(10 * SECOND).await;
+        story.commit().await;
+        let newcomer = cluster.connect(&cluster.director, story.operator.machine, Trust::Client);
+        let read = newcomer.run(async |transaction: Transaction| transaction.get("progress").await);
+        assert!(read.await.unwrap().is_some());
+    });
 }
 
 /// The controller tells each seed the record every few seconds, for ever.

@@ -243,8 +243,8 @@ fn step_when_unavailable(status: &Status) -> &'static str {
     if status.generation == 0 {
         return "If the cluster is new, start its nodes and run `ledgerline init`.";
     }
-    "Start the machines that are missing. For one whose disks are gone for good, \
-     run `ledgerline declare-lost MACHINE`."
+    // Only the cluster knows whether `declare-lost` would help, and it says so itself.
+    "Start the machines that are missing, or do as the cluster advises above."
 }
 
 fn steps_for_want_of_room(map: &Distribution) -> impl Iterator<Item = String> {
