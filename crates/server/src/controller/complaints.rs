@@ -45,8 +45,9 @@ impl Controller {
         }
         self.lay_charges(&complaint);
         let is_merely_slow = harm < Harm::Stopped;
-        if is_merely_slow && (self.must_sit_still() || self.placement(record)?.has_log_at(accused))
-        {
+        // False alarms come of stalls, and cast no doubt on a log that is late batch after batch.
+        let is_futile = self.must_sit_still() && self.roster.read(Roster::is_famine);
+        if is_merely_slow && (is_futile || self.placement(record)?.has_log_at(accused)) {
             return None;
         }
         let process = generation.processes().find(|process| process.address == *accused);

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use ledgerline_client::{Database, Options, Transaction, admin, check};
 use ledgerline_engine::Fault;
 use ledgerline_protocol::{
-    Trust, Version, View,
+    Process, Trust, Version, View,
     limits::VALUE_BYTES_MAX,
     messages::{
         control::Configure,
@@ -199,6 +199,42 @@ fn a_second_somewhat_slow_log_is_put_up_with_unless_there_is_a_spare() {
                 cluster.sleep(5 * SECOND).await;
             }
             assert_eq!(story.operator.generation(), before + recoveries);
+        });
+    }
+}
+
+#[test]
+fn false_alarms_do_not_keep_a_slow_log_in_its_place() {
+    // Of five machines, both spares are on probation, and the slow one must first earn more blame.
+    for (machines, place, limit) in (0..3).flat_map(|place| [(6, place, 2), (5, place, 5)]) {
+        stage(Scenario::calm(machines), async move |cluster, story| {
+            let view = || story.operator.database.view().get().unwrap();
+            let logs = || view().record.generation.as_ref().unwrap().logs.teams[0].clone();
+            let node_of =
+                |log: &Process| cluster.machine_at(&log.address).unwrap().nodes[0].clone();
+            let work = async {
+                loop {
+                    story.commit().await;
+                }
+            };
+            let trouble = async {
+                for _ in 0..2 {
+                    let is_ordinary =
+                        |log: &Process| view().controller != Some(log.address.clone());
+                    let log = logs().into_iter().find(is_ordinary).unwrap();
+                    let process = node_of(&log).process().unwrap();
+                    process.pause();
+                    cluster.sleep(Duration::from_millis(600)).await;
+                    process.resume();
+                    cluster.sleep(4 * SECOND).await;
+                }
+                let slow = logs()[place].clone();
+                let delay = DiskTrouble::Slow(Duration::from_millis(50));
+                node_of(&slow).drive.borrow().set_trouble(Some(delay));
+                cluster.sleep(limit * SECOND).await;
+                assert!(!logs().contains(&slow));
+            };
+            race(trouble, work).await;
         });
     }
 }
