@@ -399,7 +399,7 @@ Seen in the logs of seed 1210300 of the check from outside. It took a second rep
 In seed 31030601 at 6ff2dfc, one of five machines was destroyed. Status said, rightly, that one more failure could be survived. The storm took four machines for healed
 all the same, and destroyed two more, 4.4 s after the first and before that one had been replaced as a coordinator. The cluster then stayed down, even once all three were
 declared lost. It must, since the newest record may have been on those three alone. The storm now spares a third coordinator, and does all else as before.
-There is no tool that forces such a cluster to go on, and status still advises `declare-lost`, which does not help.
+There is no tool that forces such a cluster to go on.
 
 ## A move looked for its only source at an old address
 
@@ -413,3 +413,20 @@ Seed 33004645 at facb23f, and at 5196a72 too. A server found corruption, set its
 Some 75 tiny shards were moving at any moment. The old store was discarded only when the new one held *all* that was assigned, and there was always
 a new move under way. No answer was wrong. Now the server waits only for the ranges that have been assigned to it throughout: any other, the old store never had or was free to drop.
 With that, the seed's trace is the same up to 14.6 s, where the old store goes. A test needed a slow disk and a drain every second; mere growth, or drains alone, left gaps in which the old rule finished.
+
+## Each failed attempt to recover left a copy of the tail
+
+Found by reading. A log kept all that it was given for a generation that might yet be chosen, in memory and on disk, until some generation was.
+With one disk of three hung, the other logs had seven copies of the tail after 40 s, and attempts that fail at once can come six times a second.
+The attempts of one recovery now have consecutive ids, and a log that sees a later one drops the earlier, which was never proposed.
+Each new controller may still leave one copy, since a log cannot know whether its predecessor's last attempt was chosen.
+
+## Status advised `declare-lost` where it could not help
+
+With three coordinators silent, it now says how many of them must come back, and the guide says what else can be done. A staged test shows
+that a pipeline on other machines goes on serving meanwhile, which is the chance to copy the data out.
+
+## Not a bug: the storm could still strike a third coordinator
+
+Only destruction spared it. Now every fault that loses data passes over a coordinator if two others are destroyed or damaged. We did not simply stop forgiving
+damage while a destroyed machine is a coordinator, which would also have spared machines that are not coordinators. No seed had failed this way yet.

@@ -65,4 +65,19 @@ At 6c666bc the staged famine failed on seed 212, with 10 recoveries in three min
 are seldom starved enough for it to count as a famine. So eight of the ten were moves by choice, mostly roles going back to nodes that had just been pardoned.
 
 Now two recent false alarms also make the controller sit still, as a famine does: it moves roles by choice at most once a minute. Seed 212 has 5 recoveries, and
-1 of the 640 fails (601, with 12 where it had 16), which is not fixed. The price is that for a minute or two after such alarms, roles return later, and a slow log may stay for up to a minute.
+1 of the 640 fails (601, with 12 where it had 16), which is not fixed. The price is that for a minute or two after such alarms, roles return later.
+
+At first that rule also kept a slow log for up to a minute. But a false alarm comes of a stall, and casts no doubt on a log that is late batch after batch, so now
+only a famine excuses one. In the simulator, after two false alarms, it goes within 2 s if a spare machine has been in no trouble. On five machines both
+spares are on probation, and it took 3.5 s, until the slow log had earned more blame than they.
+
+## Why two famines in 2,000 still have too many recoveries
+
+Of seeds 0 to 2,000 at 26503d0, 601 has 12 recoveries and 670 has 14. In both, each of five machines stops for about 2 s in every 18 or 20, so some
+machine freezes every 4 s. Most of those alarms do not count as false, rightly: the node was gone for five patiences, and the recovery saved over a second. Both runs make
+over 70% of the commits that an idle cluster would, and both do settle, after 150 s where the test allows 60.
+
+We considered counting every short freeze as a false alarm once recoveries are frequent, and letting nodes report single stalls. But the failover benchmark freezes one machine
+after another for 3 s, about every 6 s, and must resume within a second each time. It has *more* recoveries a minute than these seeds. Either rule would raise the
+patience there, and miss that target. We found nothing simple that tells the two apart, and built neither. A new controller also forgets when the last alarm was,
+which hides a few of these alarms from the rule for loops. Handing that on would need a new protocol version, and was not tried.
