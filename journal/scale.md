@@ -159,6 +159,25 @@ We could get 70 machines, so 120 storage servers went on 30 of them, a core each
 - **A mistake:** we sized the clients for 150,000 saves a second by an earlier run, on better hosts. They were the limit, and there was no budget for another run.
 - We tried for 150 separate machines four times that day, and were never offered more than 101.
 
+## What grows, by the profile
+
+We later profiled both sizes on one machine, at 27988b1: 12 + 3 nodes at 5,000 saves a second and 72 + 18 at 30,000, on eighteen cores, with data on tmpfs. That is under half the
+load for each server that the machines had. The larger did 1,830 saves per CPU-second against 1,912, or 96%, though it filled its cores and its p99 was 200 ms against 21.
+
+| µs a save | 12 | 72 |
+|---|---|---|
+| all samples | 488 | 545 |
+| comparing keys | 32 | 47 |
+| sorting batches for their readers, and searching those | 1 | 9 |
+| switching tasks, and interrupts | 4 | 31 |
+| waking other threads | 65 | 31 |
+| copying bytes; searching the window | 23; 22 | 27; 26 |
+| sending and receiving on sockets (the five largest functions) | 13 | 19 |
+
+No function stands out. Nearly all cost a fifth more, as five processes now share each core and its caches. Sockets cost half as much again, which supports the guess about
+messages, and a message is far dearer in those machines' tunnel than on loopback. So we found nothing in our own code to remove. What would cut the messages is a relay
+between logs and storage, and one in front of the clients, and each adds a hop to every transaction.
+
 ## Left as it is
 
 - 250,000 saves a second was not shown, and the present build has run on 120 storage servers, but not on 120 separate machines.

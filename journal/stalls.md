@@ -84,7 +84,11 @@ Not built:
 - **Holding back entries that have nothing for a subscriber.** A read would then have to ask all sixteen teams. At 13 reads a second for each server,
   that is as many messages as now.
 
-Left as it is: any three machines that are far behind shut the valves, though among a thousand they are hardly ever one team. And after the crowd
+Any three machines that were far behind used to shut the valves, though among a thousand they are hardly ever one team. Now the distributor tells the controller
+the teams, and the best member of the worst team decides. More than a tenth of the machines count too, team or not, since the logs keep what they lack; below 30
+machines that is the old rule. We had thought of sending only the teams of servers that lag, but that takes a round trip, and all the teams are no larger than the list of servers already sent.
+
+Left as it is: after the crowd
 and the load, a few nodes with a budget of 128 MiB had 200 to 450 MB resident, the coordinators above all. We have not looked into that.
 
 ## The worst spans of a long run

@@ -139,7 +139,9 @@ pub struct Distribution {
     pub trim: BatchNumber,
     /// The storage servers that the map names, as owners or destinations.
     pub servers_in_use: Vec<Replica>,
-    /// Those of them that are of the pipeline class, and hold shards for want of anyone better.
+    /// The sets of them that own some shard together, or soon will.
+    pub teams: Vec<Vec<NodeId>>,
+    /// The servers in use that are of the pipeline class, for want of anyone better.
     pub stand_ins: Vec<Replica>,
     /// Those that have failed, and that nobody can replace. The logs keep all that these have
     /// missed.

@@ -1,14 +1,13 @@
 //! Tells the proxies how far the cluster is behind its work, and people why.
 //!
-//! One replica that is behind needs no slowing, since its teammates serve its reads. A whole team
-//! is behind only if three machines are, so of storage the third worst machine decides. Every
-//! commit passes through the pipeline, so there the worst processor does, and the proxies' usual
-//! queue.
+//! One replica that is behind needs no slowing, since its teammates serve its reads. So of storage,
+//! the best member of the worst team decides. Every commit passes through the pipeline, so there
+//! the worst processor does, and the proxies' usual queue.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use ledgerline_protocol::{
-    Address, Record, Version,
+    Address, Machine, NodeId, Record, Version,
     limits::COPIES,
     messages::control::{Admission, Space},
 };
@@ -28,6 +27,9 @@ const LAG_DIVISOR: u32 = 3;
 /// Between these shares of the memory for versions that are not in the engine yet, the backlog is
 /// taken to rise from nothing to a second.
 const FULLNESS_SHARES: (f32, f32) = (0.7, 0.98);
+/// If more than one machine in so many is behind, that counts even though they make no team: the
+/// logs keep all that those lack.
+const MACHINES_PER_STRAGGLER: usize = 10;
 const BACKLOG_WHEN_REFUSING_READS: Duration = Duration::from_millis(200);
 /// This share of the disk's reserve is kept even from transactions that only clear.
 const RESERVE_SPENT_DIVISOR: u64 = 4;
@@ -48,16 +50,23 @@ struct Strain<'a> {
     node: &'a Address,
 }
 
-pub fn assess(roster: &Roster, record: &Record, settings: &Settings, now: Instant) -> Throttle {
+/// A node that is up, and what holds back its storage.
+type Server<'a> = (NodeId, &'a Machine, Option<Strain<'a>>);
+
+/// `teams` are unknown while a distributor takes over.
+pub fn assess(
+    roster: &Roster,
+    record: &Record,
+    teams: Option<&[Vec<NodeId>]>,
+    settings: &Settings,
+    now: Instant,
+) -> Throttle {
     let watermark = roster.highest_watermark().version;
-    let mut by_machine = BTreeMap::new();
-    for member in roster.up() {
-        let worst = by_machine.entry(&member.process().machine).or_insert(None);
-        *worst = storage_strain(member, settings, watermark, now).max(*worst);
-    }
-    let mut strains: Vec<_> = by_machine.into_values().collect();
-    strains.sort_unstable();
-    let storage = strains.into_iter().nth_back(COPIES - 1).flatten();
+    let servers = roster.up().map(|member| {
+        let strain = storage_strain(member, settings, watermark, now);
+        (member.info.id, &member.process().machine, strain)
+    });
+    let storage = decisive(&Vec::from_iter(servers), teams);
 
     let generation = record.generation.iter();
     let logs = generation.clone().flat_map(|generation| generation.logs.teams.iter().flatten());
@@ -73,6 +82,25 @@ pub fn assess(roster: &Roster, record: &Record, settings: &Settings, now: Instan
     let advice = if space > Space::Enough { ": free some space" } else { "" };
     let admission = Admission { backlog, is_crowded: true, space };
     Throttle { admission, reason: Some(format!("{cause} on {node}{advice}")) }
+}
+
+/// The strain on storage that the cluster is slowed for.
+fn decisive<'a>(servers: &[Server<'a>], teams: Option<&[Vec<NodeId>]>) -> Option<Strain<'a>> {
+    let mut by_machine = BTreeMap::new();
+    for &(_, machine, strain) in servers {
+        let worst = by_machine.entry(machine).or_insert(None);
+        *worst = strain.max(*worst);
+    }
+    let mut strains: Vec<_> = by_machine.into_values().collect();
+    strains.sort_unstable_by(|a, b| b.cmp(a));
+    // No whole team is worse off than this. A full disk is not cured by waiting, so it stays.
+    let third = (*strains.get(COPIES - 1)?)?;
+    let Some(teams) = teams.filter(|_| third.space == Space::Enough) else { return Some(third) };
+
+    let by_node: BTreeMap<_, _> = servers.iter().map(|&(node, _, strain)| (node, strain)).collect();
+    let best = |team: &Vec<NodeId>| *team.iter().filter_map(|node| by_node.get(node)).min()?;
+    let widespread = strains[strains.len() / MACHINES_PER_STRAGGLER];
+    teams.iter().filter_map(best).chain(widespread).max().min(Some(third))
 }
 
 fn strain<'a>(member: &'a Member, backlog: Duration, cause: &'static str) -> Strain<'a> {
@@ -132,4 +160,41 @@ fn storage_strain<'a>(
     let causes = backlogs.into_iter().filter(|(backlog, _)| !backlog.is_zero()).chain(saturated);
     let strains = causes.map(|(backlog, cause)| strain(member, backlog, cause));
     strains.chain(full_disk(member, settings)).max()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Of `count` machines, in teams of neighbours, each that is `behind` is so by its number.
+    fn backlog(count: u64, behind: &[u64], down: &[u64], knows_teams: bool) -> Option<u64> {
+        let machines = Vec::from_iter((0..count).map(|n| Machine::new(format!("m{n}"))));
+        let node = &Address::new("m:4500");
+        let servers = (0..count).zip(&machines).filter(|(n, _)| !down.contains(n));
+        let servers = servers.map(|(n, machine)| {
+            let (space, backlog) = (Space::Enough, Duration::from_secs(n));
+            let strain = Strain { space, backlog, cause: "", node };
+            (NodeId(n), machine, behind.contains(&n).then_some(strain))
+        });
+        let teams = Vec::from_iter((2..count).map(|n| (n - 2..=n).map(NodeId).collect()));
+        let strain = decisive(&Vec::from_iter(servers), knows_teams.then_some(&teams));
+        strain.map(|strain| strain.backlog.as_secs())
+    }
+
+    #[test]
+    fn a_large_cluster_is_slowed_for_a_team_and_not_for_any_three() {
+        assert_eq!(backlog(100, &[10, 20, 30], &[], true), None);
+        assert_eq!(backlog(100, &[10, 11, 12, 50, 60, 70], &[], true), Some(10));
+        assert_eq!(backlog(100, &[10, 11, 50], &[12], true), Some(10));
+        assert_eq!(backlog(100, &[10, 20, 30], &[], false), Some(10));
+    }
+
+    #[test]
+    fn many_stragglers_slow_it_too_but_two_never_do() {
+        let every_fifth = Vec::from_iter((1..=11).map(|n| 5 * n));
+        assert_eq!(backlog(100, &every_fifth, &[], true), Some(5));
+        assert_eq!(backlog(100, &every_fifth[1..], &[], true), None);
+        assert_eq!(backlog(12, &[1, 5, 9], &[], true), Some(1));
+        assert_eq!(backlog(5, &[1, 2], &[0], true), None);
+    }
 }

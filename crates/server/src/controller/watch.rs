@@ -26,7 +26,9 @@ impl Controller {
             }
             self.adapt_patience(record);
             let hinted = self.roster.read(|roster| {
-                self.throttle.replace(admission::assess(roster, record, &self.host.settings, now));
+                let (distribution, settings) = (self.distribution.borrow(), &self.host.settings);
+                let teams = distribution.as_ref().map(|distribution| &distribution.teams[..]);
+                self.throttle.replace(admission::assess(roster, record, teams, settings, now));
                 View {
                     distributor: self.distributor(roster, &view),
                     map_holders: self.map_holders(roster, &view),

@@ -69,9 +69,17 @@ impl Planner {
             durable: self.durable_on_owners(),
             trim: self.forgettable(),
             servers_in_use: in_use.map(|server| server.replica.clone()).collect(),
+            teams: self.teams_in_use(),
             stand_ins: stand_ins.map(|server| server.replica.clone()).collect(),
             irreplaceable: self.irreplaceable().into_iter().collect(),
         }
+    }
+
+    fn teams_in_use(&self) -> Vec<Vec<NodeId>> {
+        let leaving = self.map.moving().iter().map(|begin| &self.map.entry(begin).shard.owners[..]);
+        let teams: BTreeSet<_> =
+            self.map.teams().keys().map(|team| &**team).chain(leaving).collect();
+        teams.iter().map(|team| team.iter().map(|member| member.node).collect()).collect()
     }
 
     /// The machines with a member that works and keeps up.
