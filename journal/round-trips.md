@@ -99,7 +99,7 @@ Storage could not poll for a get, because it cannot know that one is coming. But
 version, and it now sends an alert then. Usually the read is already waiting for that version, and its shard is known.
 
 `bench latency` is not so: it asks for the version first, to time the get alone. Then the client guesses, if the last two transactions began with one
-shard. The benchmark's 10,000 keys are one shard, so **there the guess is always right**. A program that asks for its version first, and reads all over a
+shard. The benchmark's 10,000 keys are often one shard, and **then the guess is always right**. A program that asks for its version first, and reads all over a
 large cluster, gets no alerts, and its gets stay at about 0.6 of FoundationDB's time.
 
 One stall of 20 ms used to close the shortcut for 3 s, which spoiled whole runs. It now closes for 0.2 s, doubling with each failure in a row.
@@ -124,8 +124,12 @@ Beside the first row, the day's starting commit gave 0.349, 0.177 and 1.15, with
 against FoundationDB's 0.9 to 1.0. The client uses 0.18, as theirs does.
 
 **The get is at the target's edge, and on the wrong side more often than not.** Before the alerts it was 50 µs to wake the program, 45 to wake storage, 35 in two
-sends, and 30 of code on cold caches. Only the second can be saved without blocking the program. We did not count how many alerts reach the right replica in time, and that is
-the next thing to look at.
+sends, and 30 of code on cold caches. Only the second can be saved without blocking the program. We later counted, in a trace of system calls and task switches at 296e59a, on a busy machine.
+Only 68 of 233 read versions came with an alert, because that time the keys had been split over several shards. So we were wrong that the benchmark always has one.
+A get without an alert went: 50 to 70 µs until storage ran, 25 to 35 until it had read its socket, 25 until it answered, 20 until the client had that, and 15 to 65 until the program ran.
+
+To alert enough servers to cover every shard would take four vigils for each transaction on sixteen nodes, and forty on Quillbox's cluster. It would help only programs that ask for a version
+before they name a key, so we did not build it. **That is the limit:** two wake-ups, which FoundationDB pays too, are most of our time and a third of theirs.
 
 ## Atomic add
 
