@@ -13,20 +13,6 @@ pub fn shared(a: &[u8], b: &[u8]) -> usize {
     whole + a[whole..].iter().zip(&b[whole..]).take_while(|(a, b)| a == b).count()
 }
 
-/// Like `a.cmp(b)`. Keys mostly differ within a few words, too soon for a call to pay.
-#[inline]
-pub fn compare(mut a: &[u8], mut b: &[u8]) -> Ordering {
-    while let (Some((x, rest_of_a)), Some((y, rest_of_b))) =
-        (a.split_first_chunk(), b.split_first_chunk())
-    {
-        if x != y {
-            return u64::from_be_bytes(*x).cmp(&u64::from_be_bytes(*y));
-        }
-        (a, b) = (rest_of_a, rest_of_b);
-    }
-    a.iter().zip(b).find(|(x, y)| x != y).map_or(a.len().cmp(&b.len()), |(x, y)| x.cmp(y))
-}
-
 pub fn head(key: &[u8], shared: usize) -> u64 {
     let rest = &key[shared..];
     match (rest.first_chunk(), key.last_chunk()) {
@@ -45,7 +31,7 @@ pub fn search<'a>(
     key: &[u8],
 ) -> Result<usize, usize> {
     let shared = prefix.len();
-    match compare(&key[..shared.min(key.len())], prefix) {
+    match key[..shared.min(key.len())].cmp(prefix) {
         Ordering::Less => return Err(0),
         Ordering::Greater => return Err(heads.len()),
         Ordering::Equal => {}
@@ -56,7 +42,7 @@ pub fn search<'a>(
     let mut high = low + heads[low..].iter().take_while(|head| **head == wanted).count();
     while low < high {
         let middle = low.midpoint(high);
-        match compare(&key_at(middle)[shared..], &key[shared..]) {
+        match key_at(middle)[shared..].cmp(&key[shared..]) {
             Ordering::Less => low = middle + 1,
             Ordering::Equal => return Ok(middle),
             Ordering::Greater => high = middle,

@@ -4,7 +4,6 @@
 //! thing in the cluster. Here a node is searched by its [`heads`], and holds its keys in one piece.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use ledgerline_engine::Direction;
 
@@ -25,8 +24,6 @@ pub struct Tree {
     root: NodeId,
     /// The levels above the leaves.
     height: usize,
-    /// The leaf that was found last. A transaction's keys are often neighbours.
-    finger: AtomicU32,
     bytes: usize,
 }
 
@@ -64,7 +61,7 @@ pub struct Keys<'a> {
 
 impl Default for Tree {
     fn default() -> Self {
-        Self { nodes: vec![Box::default()], root: 0, height: 0, finger: 0.into(), bytes: 0 }
+        Self { nodes: vec![Box::default()], root: 0, height: 0, bytes: 0 }
     }
 }
 
@@ -75,15 +72,15 @@ impl Tree {
     }
 
     pub fn get(&self, key: &[u8]) -> Option<u32> {
-        let (leaf, found) = self.find(key);
-        found.ok().map(|index| self.node(leaf).slots[index].number)
+        let leaf = self.node(self.descend(key, 0));
+        leaf.search(key).ok().map(|index| leaf.slots[index].number)
     }
 
     /// Gives `key` the number that `next` makes of its present one.
     pub fn update(&mut self, key: &[u8], next: impl FnOnce(Option<u32>) -> u32) {
-        let (id, found) = self.find(key);
+        let id = self.descend(key, 0);
         let leaf = &mut self.nodes[id as usize];
-        match found {
+        match leaf.search(key) {
             Ok(index) => leaf.slots[index].number = next(Some(leaf.slots[index].number)),
             Err(index) => self.insert(id, 0, index, key, next(None)),
         }
@@ -104,8 +101,8 @@ impl Tree {
             Direction::Forward => (range.start, range.end),
             Direction::Reverse => (range.end, range.start),
         };
-        let (leaf, Ok(index) | Err(index)) = self.find(from);
-        Keys { tree: self, direction, leaf: self.node(leaf), index, bound }
+        let leaf = self.node(self.descend(from, 0));
+        Keys { tree: self, direction, leaf, index: leaf.rank(from), bound }
     }
 
     /// Frees the tree in short steps.
@@ -116,20 +113,6 @@ impl Tree {
 
     fn node(&self, id: NodeId) -> &Node {
         &self.nodes[id as usize]
-    }
-
-    /// The leaf that `key` belongs in, and its place there.
-    fn find(&self, key: &[u8]) -> (NodeId, Result<usize, usize>) {
-        let last = self.finger.load(Relaxed);
-        match self.node(last).search(key) {
-            Err(index) if index == 0 || index == self.node(last).len => {
-                let leaf = self.descend(key, 0);
-                self.finger.store(leaf, Relaxed);
-                self.node(leaf).warm();
-                (leaf, self.node(leaf).search(key))
-            }
-            found => (last, found),
-        }
     }
 
     /// The node that `key` belongs in, at `level` above the leaves.
@@ -185,14 +168,6 @@ impl Tree {
 impl Node {
     fn key(&self, index: usize) -> &[u8] {
         &self.bytes[self.slots[index].start as usize..self.slots[index].end as usize]
-    }
-
-    /// Asks for all its cache lines at once, which a search would wait for in turn.
-    fn warm(&self) {
-        let heads = self.heads.iter().step_by(8).copied();
-        let slots = self.slots.iter().step_by(5).map(|slot| slot.start.into());
-        let bytes = self.bytes.iter().step_by(64).map(|byte| (*byte).into());
-        std::hint::black_box(heads.chain(slots).chain(bytes).fold(0, |all, part| all ^ part));
     }
 
     fn search(&self, key: &[u8]) -> Result<usize, usize> {
