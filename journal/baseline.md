@@ -51,4 +51,7 @@ f74ac9f against 6ff2dfc, which has freight, vigils and the new cache. Sixteen no
 | per server CPU-second there | 5,357 / 4,247 / 4,820 | 4,283 / 4,244 / 4,567 |
 
 The older build alone varies by a quarter, but the newer did less in every pair: by 3 to 4% in two, and by a fifth in the first. So it has probably lost
-a few percent, and we have not looked for where.
+a few percent, we thought.
+
+We then profiled both, with eight nodes at 18,000 saves a second on tmpfs. They did 3,946 (f74ac9f) and 3,952 (27988b1) saves per CPU-second. No function that is new took even 1% of the servers' time,
+and the leading ones had the same shares within a tenth. So the profile shows no cost to remove.

@@ -56,6 +56,17 @@ upper levels out of its cache. We kept the tree, because it counts its memory ex
 and shares its search with [the cache](storage-cache.md). What should help is to search for all of a batch's keys level by level,
 so that their misses overlap. By the profile that is worth 3% of the cluster's CPU, and we have not built it.
 
+**Three more tries** (`58eeb27`), since searching the trees was still an eighth of the servers' CPU. Each row adds to the one before. They ran side by side, ten times, on a busy machine:
+
+| the event loop, µs a save | mean | range |
+|---|---|---|
+| as it was | 22.4 | 19.6-24.8 |
+| a *finger*: look first in the leaf that was found last | 22.1 | 19.4-25.4 |
+| keys compared inline, a word at a time, in place of `memcmp` | 22.0 | 17.7-25.4 |
+| all of a leaf's cache lines asked for at once | 22.1 | 17.2-24.6 |
+
+I had expected the finger alone to save a tenth. None can be told from noise, and all were removed. They spare the lookups that were cheap already, and not the first one in each folder.
+
 One surprise: `memcmp` against the empty first key of the first shard took a third of all `memcmp` time in the benchmark. An empty
 slice points nowhere, and we believe that the processor takes a slow path to suppress the fault of a masked load from there.
 
