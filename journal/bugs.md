@@ -430,3 +430,9 @@ that a pipeline on other machines goes on serving meanwhile, which is the chance
 
 Only destruction spared it. Now every fault that loses data passes over a coordinator if two others are destroyed or damaged. We did not simply stop forgiving
 damage while a destroyed machine is a coordinator, which would also have spared machines that are not coordinators. No seed had failed this way yet.
+
+## Freight could make a batch too large to send
+
+Found by reading. A proxy takes a transaction of up to 40 MB with its framing, and a message has room for one such beside a full batch. But freight did not count
+towards a batch's size, so a delivery or a late parcel could share its batch with a second one. The resolver or the logs then refused the message, which cost a recovery.
+No answer was wrong, and our own client cannot send that much. Now more than 10 MB of freight has its batch to itself.

@@ -4,6 +4,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use ledgerline_protocol::{
     Mark,
+    limits::TRANSACTION_BYTES_MAX,
     messages::{log::Freight, proxy::Priority},
 };
 
@@ -20,6 +21,8 @@ const QUICK_BATCH_MAX: Duration = Duration::from_millis(15);
 const SMOOTHING: u32 = 16;
 /// A versionstamp's index has 16 bits.
 const BATCH_TRANSACTIONS_MAX: usize = 1 << 15;
+/// Beside more freight than this, the largest transaction would not fit into one message.
+const SHARED_FREIGHT_BYTES_MAX: usize = TRANSACTION_BYTES_MAX;
 /// Batches that take longer than this are slow. In a large cluster the cause may be their number.
 const SLOW_BATCH: Duration = Duration::from_millis(10);
 
@@ -76,16 +79,17 @@ impl Queue {
     pub fn take_batch(&mut self, mark: Mark, settings: &Settings) -> Load {
         let parcel = self.shipment.as_mut().and_then(|it| it.next_parcel(mark, settings));
         let shipped = self.shipment.take_if(|_| parcel.is_none());
-        let mut transactions = Vec::from_iter(shipped.map(|it| it.finish(mark, settings)));
-        let mut bytes = 0;
-        while bytes < settings.batch_bytes
-            && transactions.len() < BATCH_TRANSACTIONS_MAX
+        let transactions = Vec::from_iter(shipped.map(|it| it.finish(mark, settings)));
+        let mut load = Load { transactions, parcel };
+        let (has_room, mut bytes) = (load.bytes() <= SHARED_FREIGHT_BYTES_MAX, 0);
+        while has_room
+            && bytes < settings.batch_bytes
+            && load.transactions.len() < BATCH_TRANSACTIONS_MAX
             && let Some(transaction) = self.transactions.pop_front()
         {
             bytes += transaction.bytes();
-            transactions.push(transaction);
+            load.transactions.push(transaction);
         }
-        let load = Load { transactions, parcel };
         self.bytes -= bytes;
         self.is_urgent = false;
         self.batches_in_flight += 1;

@@ -6,10 +6,11 @@ use futures::future::join_all;
 use ledgerline_client::{Database, Options, Transaction, admin, check};
 use ledgerline_engine::Fault;
 use ledgerline_protocol::{
-    Process, Trust, Version, View,
-    limits::VALUE_BYTES_MAX,
+    CommitId, ConflictRange, Mutation, MutationKind, Process, Trust, Version, View,
+    limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX},
     messages::{
         control::Configure,
+        proxy::{Commit, CommitOutcome, Priority},
         storage::{Get, ReadError},
     },
     status::NodeClass,
@@ -304,6 +305,50 @@ fn a_crowd_of_large_commits_causes_no_recovery() {
         };
         join_all((0..150).map(commit)).await;
         cluster.sleep(SECOND).await;
+        assert_eq!(story.operator.generation(), before);
+    });
+}
+
+/// Our own client never sends so much, since it counts a transaction's framing against the limit.
+#[test]
+fn freight_and_another_commit_of_the_largest_size_cause_no_recovery() {
+    let mut scenario = Scenario::calm(3);
+    (scenario.settings.patience, scenario.settings.freight_bytes_min) = (5 * SECOND, 1);
+    stage(scenario, async |cluster, story| {
+        let (database, before) = (&story.operator.database, story.operator.generation());
+        let view = database.view().get().unwrap();
+        let proxy = &view.record.generation.as_ref().unwrap().proxies[0].address;
+        let read_version = database.run(|tx: Transaction| tx.read_version()).await.unwrap();
+        let key = vec![0; KEY_BYTES_MAX];
+        let send = |attempt, reads: usize, writes: usize| {
+            let set = Mutation::new(MutationKind::Set, b"key", b"value");
+            let commit = Commit {
+                ordinal: before,
+                priority: Priority::Normal,
+                turn: None,
+                id: CommitId { client: 0, attempt },
+                read_version,
+                reads: std::iter::repeat_n(ConflictRange::Key(&key), reads).collect(),
+                writes: Default::default(),
+                mutations: std::iter::repeat_n(set, writes).collect(),
+            };
+            database.rpc().call(proxy, &commit)
+        };
+        // Slow logs hold up the last parcel. Then 2 fills its batch, and 3 is due with the delivery.
+        let slow =
+            |trouble| cluster.nodes().iter().for_each(|n| n.drive.borrow().set_trouble(trouble));
+        slow(Some(DiskTrouble::Slow(3 * SECOND)));
+        let mut commits = vec![send(0, 0, 0), send(1, 3500, 66_000)];
+        cluster.sleep(SECOND).await;
+        commits.extend([send(2, 200, 0), send(3, 3500, 0)]);
+        cluster.sleep(SECOND).await;
+        slow(None);
+
+        let outcomes = join_all(commits).await;
+        assert!(
+            outcomes.iter().all(|it| matches!(it, Ok(CommitOutcome::Committed(_)))),
+            "{outcomes:?}"
+        );
         assert_eq!(story.operator.generation(), before);
     });
 }
