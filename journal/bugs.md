@@ -436,3 +436,9 @@ damage while a destroyed machine is a coordinator, which would also have spared 
 Found by reading. A proxy takes a transaction of up to 40 MB with its framing, and a message has room for one such beside a full batch. But freight did not count
 towards a batch's size, so a delivery or a late parcel could share its batch with a second one. The resolver or the logs then refused the message, which cost a recovery.
 No answer was wrong, and our own client cannot send that much. Now more than 10 MB of freight has its batch to itself.
+## A wiped node could not find its cluster, though the controller knew where it was
+
+Found by a storm with far more destruction than usual (not committed), once in 33,000 such seeds. All three machines of the cluster file had been destroyed, and a fourth was added to the file.
+Then that one was wiped. It knew only the dead and itself, and the controller, which tells the seeds the record, had started with the old file. So neither that node nor
+`status` ever found the cluster, which was well. The controller now also tells up to eight nodes that have been missing for five seconds.
+It cannot tell one that it has never heard of, and that the record and the map do not name: a wiped coordinator that stays down until it has been replaced still needs a good cluster file.

@@ -79,5 +79,7 @@ over 70% of the commits that an idle cluster would, and both do settle, after 15
 
 We considered counting every short freeze as a false alarm once recoveries are frequent, and letting nodes report single stalls. But the failover benchmark freezes one machine
 after another for 3 s, about every 6 s, and must resume within a second each time. It has *more* recoveries a minute than these seeds. Either rule would raise the
-patience there, and miss that target. We found nothing simple that tells the two apart, and built neither. A new controller also forgets when the last alarm was,
-which hides a few of these alarms from the rule for loops. Handing that on would need a new protocol version, and was not tried.
+patience there, and miss that target. We found nothing simple that tells the two apart, and built neither.
+
+A new controller also forgets when the last alarm was, which hides a few alarms from the rule for loops. We tried handing that on in the orders, on 189 famines of just this kind.
+They had 4.59 recoveries on average where they had had 4.54, and 2 were over the limit where 3 had been. That is no gain, so it was not kept.

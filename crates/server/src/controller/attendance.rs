@@ -5,7 +5,7 @@
 //! socket shows a death immediately, and either side takes the other's silence for a freeze or a
 //! partition.
 
-use std::{rc::Rc, time::Duration};
+use std::{collections::BTreeSet, rc::Rc, time::Duration};
 
 use ledgerline_protocol::{
     Address, Ballot, BootId, Machine, Process, Record, View,
@@ -23,6 +23,7 @@ const HOLD_LONG: Duration = Duration::from_secs(1);
 /// The last controller has already been given up by the coordinators, so its machine gets little
 /// patience.
 const PREDECESSOR_TIMEOUT: Duration = Duration::from_millis(30);
+const MISSING_AFTER: Duration = Duration::from_secs(5);
 
 impl Controller {
     pub fn on_heartbeat(self: &Rc<Self>, heartbeat: Heartbeat, responder: Responder<Heartbeat>) {
@@ -90,6 +91,20 @@ impl Controller {
 
     pub(super) fn is_cluster_large(&self) -> bool {
         self.roster.read(|roster| roster.members().len()) >= LARGE_CLUSTER_NODES
+    }
+
+    /// Those that have had time to come back by themselves, the latest to go first.
+    pub fn missing_nodes(&self) -> Vec<Address> {
+        let (now, distribution) = (self.host.runtime.now(), self.distribution.borrow());
+        let servers = distribution.iter().flat_map(|it| &it.servers_in_use);
+        self.roster.read(|roster| {
+            let down = roster.members().filter_map(|m| Some((m.down_since?, &m.process().address)));
+            let named = servers.map(|server| &server.address).chain(roster.absent());
+            let unheard = named.filter(|node| roster.get(node).is_none());
+            let missing = down.chain(unheard.map(|node| (self.elected, node)));
+            let missing = missing.filter(|&(since, _)| now - since >= MISSING_AFTER);
+            BTreeSet::from_iter(missing).into_iter().rev().map(|(_, node)| node.clone()).collect()
+        })
     }
 
     fn mark_down(&self, address: &Address, how: &str, charge: Charge) {

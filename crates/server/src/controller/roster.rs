@@ -175,6 +175,11 @@ impl Roster {
         self.members.values()
     }
 
+    /// Those that did not answer the roll call. They may have been heard from since.
+    pub fn absent(&self) -> impl Iterator<Item = &Address> {
+        self.absent.iter()
+    }
+
     pub fn up(&self) -> impl Iterator<Item = &Member> + Clone {
         self.members().filter(|member| member.is_up())
     }

@@ -36,13 +36,14 @@ impl Node {
 
     /// A seed that has lost its disk, and whose fellow seeds have all left, cannot find the
     /// cluster. Nor then can anybody who has only the cluster file. So the controller finds the
-    /// seed.
+    /// seed, and also any missing node, whose own file may name only machines that have left.
     pub(super) async fn keep_seeds_informed(self: Rc<Self>) {
         loop {
-            self.controller.wait_until(Option::is_some).await;
+            let missing = self.controller.wait_for(|it| Some(it.as_ref()?.missing_nodes())).await;
             if let Some(record) = self.host.record() {
-                for seed in self.cluster.seeds.iter().take(SEEDS_ASKED_MAX) {
-                    drop(self.host.rpc.call(seed, &Learn(record.clone())));
+                let seeds = self.cluster.seeds.iter().take(SEEDS_ASKED_MAX);
+                for node in BTreeSet::from_iter(seeds.chain(missing.iter().take(SEEDS_ASKED_MAX))) {
+                    drop(self.host.rpc.call(node, &Learn(record.clone())));
                 }
             }
             self.host.runtime.sleep(INFORM_SEEDS_EVERY).await;

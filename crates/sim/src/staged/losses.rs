@@ -159,6 +159,32 @@ fn a_generation_outlives_three_coordinators() {
     });
 }
 
+#[test]
+fn a_wiped_node_is_found_although_its_cluster_file_names_only_dead_machines() {
+    let mut scenario = Scenario::calm(9);
+    (scenario.seeds, scenario.settings.replace_after) = (3, SECOND);
+    stage(scenario, async |cluster, story| {
+        let is_seed =
+            |machine: &Rc<Machine>| cluster.file().seeds.contains(&machine.nodes[0].address);
+        // The file comes to name the first machine that is left, but running nodes do not know that.
+        let (seeds, others): (Vec<_>, Vec<_>) = cluster.machines().into_iter().partition(is_seed);
+        for seed in &seeds {
+            cluster.destroy(seed);
+            cluster.sleep(8 * SECOND).await;
+        }
+        // Nobody has any other business with it.
+        assert!(story.operator.configure(Configure::Exclude(vec![others[0].name.clone()])).await);
+        cluster.sleep(5 * SECOND).await;
+        let node = &others[0].nodes[0];
+        cluster.take_down(node);
+        node.drive.borrow_mut().restore(&DiskImage::default());
+        cluster.sleep(5 * SECOND).await;
+        cluster.bring_up(node);
+        cluster.sleep(5 * SECOND).await;
+        assert!(node.handle().unwrap().observe().await.unwrap().generation > 0);
+    });
+}
+
 /// The controller tells each seed the record every few seconds, for ever.
 #[test]
 fn a_node_that_cannot_save_a_record_does_not_keep_those_who_tell_it_waiting() {
