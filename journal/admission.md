@@ -23,6 +23,7 @@ Only the last was built.
   - A client starts no transactions while it has 512 reads in flight, which acts at once where the valve
     takes 0.3 s. Retries go ahead of its backlog.
   - Large commits go one at a time, with a rest of five times their length, while small ones are about.
+    One that is four seconds old when its time comes is refused if another waits behind it.
 
 A backlog of 20 ms with 192 reads made no difference that we could see, and was not kept.
 

@@ -442,3 +442,10 @@ Found by a storm with far more destruction than usual (not committed), once in 3
 Then that one was wiped. It knew only the dead and itself, and the controller, which tells the seeds the record, had started with the old file. So neither that node nor
 `status` ever found the cluster, which was well. The controller now also tells up to eight nodes that have been missing for five seconds.
 It cannot tell one that it has never heard of, and that the record and the map do not name: a wiped coordinator that stays down until it has been replaced still needs a good cluster file.
+
+## Many large commits at once, and none got through
+
+Found by a sweep in which nearly every commit was made to go as freight: 9 of 3,000 seeds stopped committing. It happens with the shipped settings too. Beside small commits,
+large ones wait in line, and each is followed by a rest. The line was bounded in bytes but not in time, and 32 MB of it lasts over five seconds. So each was too old when its time
+came, was sent and rested for all the same, and joined the line again. In the simulator, 40 writers of 1.1 MB made no commit in ten seconds, while small commits went on.
+Now one that is over four seconds old is refused as overloaded, at no cost to the line, unless nobody waits behind it.

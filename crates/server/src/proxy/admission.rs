@@ -207,6 +207,11 @@ impl Proxy {
         loop {
             self.lobby.large.wait_until(|large| !large.is_empty()).await;
             let mut transaction = self.lobby.large.update(VecDeque::pop_front).expect("not empty");
+            if self.is_nearly_too_old(&transaction) && !self.lobby.large.read(VecDeque::is_empty) {
+                probe("proxy: passed over a large commit that had grown old");
+                transaction.answer(&self.host, refused(OVERLOADED));
+                continue;
+            }
             probe("proxy: spaced out a large commit");
             let (began, answered) = (runtime.now(), transaction.hold_back());
             self.queue.update(|queue| match self.is_freight(&transaction) {
@@ -225,6 +230,16 @@ impl Proxy {
                 runtime.sleep(left).await;
             }
         }
+    }
+
+    /// Such a one may be too old before it is checked, but would take its time and its rest all the
+    /// same. Those behind it would then grow as old, and none would ever commit.
+    fn is_nearly_too_old(&self, transaction: &Transaction) -> bool {
+        let settings = &self.host.settings;
+        let age_max = settings.window_versions - settings.freight_versions_max();
+        transaction
+            .attempt
+            .is_some_and(|(_, read)| self.watermark.get().version.since(read) > age_max)
     }
 }
 

@@ -1,6 +1,10 @@
 //! Short staged stories, each a test.
 
-use std::{rc::Rc, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    rc::Rc,
+    time::Duration,
+};
 
 use futures::future::join_all;
 use ledgerline_client::{Database, Options, Transaction, admin, check};
@@ -13,7 +17,7 @@ use ledgerline_protocol::{
         proxy::{Commit, CommitOutcome, Priority},
         storage::{Get, ReadError},
     },
-    status::NodeClass,
+    status::{NodeClass, Status},
 };
 use ledgerline_runtime::race;
 
@@ -44,6 +48,14 @@ pub(super) fn stage(
 
 fn application(cluster: &Cluster) -> Database {
     cluster.connect(&cluster.director, cluster.network.add_machine(), Trust::Client)
+}
+
+/// Makes small commits for ever, beside which large ones are spaced out.
+async fn keep_company(cluster: &Cluster, story: &Story) {
+    loop {
+        story.commit().await;
+        cluster.sleep(SECOND / 20).await;
+    }
 }
 
 fn leave_free(cluster: &Cluster, bytes: u64) {
@@ -309,6 +321,35 @@ fn a_crowd_of_large_commits_causes_no_recovery() {
     });
 }
 
+#[test]
+fn large_commits_go_on_although_more_are_waiting_than_can_make_it_in_time() {
+    stage(Scenario::calm(3), async |cluster, story| {
+        let commits = Cell::new(0);
+        let load = async |client: u32| {
+            let fill = async |transaction: Transaction| {
+                let value = vec![0; VALUE_BYTES_MAX];
+                (0..11).for_each(|key| transaction.set(format!("{client}/{key}"), value.clone()));
+                Ok(())
+            };
+            let database = application(cluster);
+            loop {
+                database.run(fill).await.unwrap();
+                commits.update(|count| count + 1);
+            }
+        };
+        let work =
+            race(keep_company(cluster, story), async { _ = join_all((0..40).map(load)).await });
+        let count = async {
+            cluster.sleep(15 * SECOND).await;
+            commits.set(0);
+            cluster.sleep(10 * SECOND).await;
+        };
+        race(count, work).await;
+        // Each takes 35 ms, and a rest five times as long.
+        assert!(commits.get() >= 30, "{commits:?}");
+    });
+}
+
 /// Our own client never sends so much, since it counts a transaction's framing against the limit.
 #[test]
 fn freight_and_another_commit_of_the_largest_size_cause_no_recovery() {
@@ -469,4 +510,55 @@ fn a_server_that_needs_an_entry_which_all_logs_have_lost_copies_afresh() {
     });
     assert_eq!(report.violation, None);
     assert!(report.probes.contains_key("storage: gave up on an entry that its logs had lost"));
+}
+
+#[test]
+fn a_server_that_stopped_in_the_middle_of_a_freight_finds_its_parcels_long_after() {
+    let mut scenario = Scenario::calm(6);
+    scenario.machines[..3].fill(vec![NodeClass::Storage]);
+    scenario.machines[3..].fill(vec![NodeClass::Pipeline]);
+    scenario.settings.replace_after = 10 * PATIENCE;
+    // Each freight takes half a second, and the logs soon forget all that they may.
+    (scenario.settings.batch_bytes, scenario.settings.freight_bytes_min) = (5000, 5000);
+    scenario.settings.log_retention_versions = scenario.settings.window_versions;
+    let report = run(1, scenario, async |cluster, history| {
+        let story = Story::found(cluster.clone(), history).await?;
+        story.heal().await?;
+        let (node, deliveries) = (&cluster.nodes()[2], RefCell::new(Vec::new()));
+        let ship = async {
+            loop {
+                let transaction = story.operator.database.begin();
+                (0..100).for_each(|key| transaction.set([key], vec![0; 1000]));
+                let stamp = transaction.commit().await.unwrap().unwrap();
+                deliveries.borrow_mut().push(stamp.version);
+            }
+        };
+        let is_midway = |status: &Status| {
+            let own = status.nodes.iter().find(|it| it.info.process.address == node.address);
+            let durable = own.unwrap().report.storage.as_ref().unwrap().durable.version;
+            deliveries.borrow().iter().any(|at| (1..400_000).contains(&at.since(durable)))
+        };
+        let midway = async {
+            while story.operator.with_status(is_midway) != Some(true) {
+                story.operator.look_again().await;
+                cluster.sleep(SECOND / 10).await;
+            }
+        };
+        story
+            .within(
+                PATIENCE,
+                "write midway",
+                race(midway, race(keep_company(&cluster, &story), ship)),
+            )
+            .await?;
+        // The distributor must hear of that write too.
+        cluster.sleep(SECOND).await;
+        cluster.take_down(node);
+        cluster.sleep(20 * SECOND).await;
+        cluster.bring_up(node);
+        story.conclude(&[]).await
+    });
+    assert_eq!(report.violation, None);
+    assert!(report.probes.contains_key("storage: asked for parcels again"));
+    assert!(!report.probes.contains_key("storage: fell behind the trim point"));
 }
