@@ -27,6 +27,7 @@ small they were. It now asks last the sources that have lately been silent.
 Seed 5259 at 851973e. Storage found its engine corrupt, wiped it and waited for the first generation,
 but still reported the error, so the controller would not make the node a log. The error is now
 forgotten as soon as the engine opens.
+
 ## Two sets of coordinators could both choose the next record
 
 Found while writing the model check, which reproduces it in 12 steps (`RenumbersUnfinished`). A new
@@ -181,6 +182,7 @@ that changes nothing. The same test takes 0.1 s (both on a busy machine).
 A client counted as stranded, and was restarted, once its seeds and coordinators were all destroyed. But it
 also tries the pipeline's nodes and the map's holders, so a hang there would have been hidden. Those must
 now be gone too.
+
 ## One bad block on each replica lost a whole shard
 
 Found by reading, and reproduced in the simulator (`sim/src/staged/bad_blocks.rs`, seed 0: no copy was left) and
@@ -323,6 +325,7 @@ siege cut off two other machines. Then the corruption was found, and some shards
 siege demands progress, and that was three failures. The storm already counted unnoticed corruption among its two; now the siege counts a corrupt store too.
 Its first version also counted flipped bits in logs, which a second reader found laxer than it need be.
 The lesson for operators is real: nothing scrubs by itself, so run `ledgerline check` regularly.
+
 ## Found by a newcomer's reading
 
 Each was shown by a test first. Most are in `sim/src/staged/losses.rs`.
@@ -436,6 +439,7 @@ damage while a destroyed machine is a coordinator, which would also have spared 
 Found by reading. A proxy takes a transaction of up to 40 MB with its framing, and a message has room for one such beside a full batch. But freight did not count
 towards a batch's size, so a delivery or a late parcel could share its batch with a second one. The resolver or the logs then refused the message, which cost a recovery.
 No answer was wrong, and our own client cannot send that much. Now more than 10 MB of freight has its batch to itself.
+
 ## A wiped node could not find its cluster, though the controller knew where it was
 
 Found by a storm with far more destruction than usual (not committed), once in 33,000 such seeds. All three machines of the cluster file had been destroyed, and a fourth was added to the file.
@@ -449,3 +453,4 @@ Found by a sweep in which nearly every commit was made to go as freight: 9 of 3,
 large ones wait in line, and each is followed by a rest. The line was bounded in bytes but not in time, and 32 MB of it lasts over five seconds. So each was too old when its time
 came, was sent and rested for all the same, and joined the line again. In the simulator, 40 writers of 1.1 MB made no commit in ten seconds, while small commits went on.
 Now one that is over four seconds old is refused as overloaded, at no cost to the line, unless nobody waits behind it.
+Two of the nine seeds still miss their limit, but their lines move: they are full of small commits, which only that sweep puts there, and few of those succeed.

@@ -49,6 +49,10 @@ delivery makes that the top of its window. A transaction that is alone goes whol
 The simulator sets the threshold to 40, 200 or 2,000 bytes in three seeds of four. Of 1,000 seeds, 102 adopted a prepared segment, 114 asked for parcels again,
 25 had prepared keys that they did not hold, and 2 took too long. Two mutants go with it: `commit-refused-freight` and `read-part-of-freight`.
 
+Freight needs small commits beside it, so most seeds have none. One sweep (not committed) did without that condition, and made storage forget a quarter of its freights.
+Its 3,000 seeds shipped 475,000 and asked for parcels again 615,000 times, with no wrong answer. Four servers found their parcels trimmed, and each was behind the trim point.
+It did find a line of large commits in which none got through ([bugs.md](bugs.md)).
+
 ## Figures
 
 `neighbours --data 100MB --cases "10 MB"`: Quillbox's saves beside one such client, against the seconds before. They kept 99% or more of their throughput in every run.
