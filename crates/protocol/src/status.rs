@@ -173,6 +173,8 @@ pub struct Status {
     pub generation: u64,
     pub version: Version,
     pub configuration: Configuration,
+    /// With less disk than this free, a node holds up commits.
+    pub disk_reserve_bytes: u64,
     /// Excluded machines that no longer hold any role or data.
     pub safe_to_remove: Vec<Machine>,
     /// `None` until the distributor has reported to this controller.

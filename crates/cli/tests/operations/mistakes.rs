@@ -48,6 +48,11 @@ async fn values_that_cannot_work_are_refused() {
     for (arguments, complaint) in [
         (format!("{node} 0.0.0.0:4500"), "--listen"),
         (format!("{node} db1:0"), "port"),
+        ("bench mix --keys 99999999999999999".into(), "lower --keys"),
+        ("bench quillbox --size 9000PB".into(), "lower --size"),
+        ("bench queue --queues 99999999999".into(), "from 1 to"),
+        ("bench hot --share 0.99999999999".into(), "from 0 to 0.99"),
+        ("bench hot --share 0.99 --rate 1000000".into(), "lower --rate"),
         (format!("{node} db1:4500 --machine="), "--machine"),
         (format!("{node} db1:4500 --patience 0s"), "10ms"),
         (format!("{node} db1:4500 --shard-size 0"), "4.0 KiB"),

@@ -39,6 +39,7 @@ impl Controller {
                 generation: record.ordinal(),
                 version: roster.highest_watermark().version,
                 configuration: record.configuration.clone(),
+                disk_reserve_bytes: roster.disk_reserve_bytes,
                 safe_to_remove: record
                     .configuration
                     .excluded

@@ -30,7 +30,8 @@ impl Node {
         }
         let (info, report) = (self.host.info.clone(), self.report());
         let own = NodeStatus { info, down_for: None, roles: Vec::new(), report };
-        let mut status = Status { nodes: vec![own], ..Status::default() };
+        let disk_reserve_bytes = self.host.settings.disk_reserve_bytes;
+        let mut status = Status { nodes: vec![own], disk_reserve_bytes, ..Status::default() };
         match self.host.record() {
             Some(record) => self.diagnose(record, &mut status).await,
             None => {

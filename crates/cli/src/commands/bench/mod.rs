@@ -12,7 +12,7 @@ mod tally;
 
 use std::{num::NonZeroUsize, path::PathBuf, sync::Arc, time::Duration};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use bytesize::ByteSize;
 use clap::{Args, Subcommand, ValueEnum};
 use crew::Crew;
@@ -31,10 +31,22 @@ use library::Library;
 use session::Session;
 
 use super::ClusterArgs;
-use crate::console::{print, say};
+use crate::{
+    console::{print, say},
+    resources,
+};
 
 /// Far more than one process can offer. With yet more, it could not even count the arrivals.
 const RATE_MAX: f64 = 1e7;
+/// Rates count the other transactions, so there must be some.
+const HOT_SHARE_MAX: f64 = 0.99;
+/// Of clients, queues or transactions in flight, each of which takes memory.
+const COUNT_MAX: usize = 1_000_000;
+const THREADS_MAX: usize = 1024;
+/// About what it takes to remember the right answers: for a key of the mix, and as a share of
+/// Quillbox's data.
+const MODEL_BYTES_FOR_A_KEY: u64 = 32;
+const MODEL_DIVISOR: u64 = 40;
 
 #[derive(Args)]
 pub struct Bench {
@@ -65,7 +77,7 @@ enum Job {
     },
     /// Queues under churn, half with a backlog and half nearly empty
     Queue {
-        #[arg(long, default_value = "16")]
+        #[arg(long, default_value = "16", value_parser = count_up_to::<COUNT_MAX>)]
         queues: NonZeroUsize,
         #[command(flatten)]
         options: Options,
@@ -128,7 +140,7 @@ struct Options {
     #[arg(long, value_delimiter = ',', value_parser = rate)]
     rate: Vec<f64>,
     /// Closed loop. Several counts run in turn, after any rates [default without a rate: 200]
-    #[arg(long, value_delimiter = ',')]
+    #[arg(long, value_delimiter = ',', value_parser = count_up_to::<COUNT_MAX>)]
     clients: Vec<NonZeroUsize>,
     /// Step up from --rate [default: 1000] to find the top rate within --p99-ms
     #[arg(long, conflicts_with_all = ["clients", "burst_rate"])]
@@ -146,10 +158,10 @@ struct Options {
     #[arg(long, requires = "rate", value_parser = rate)]
     burst_rate: Option<f64>,
     /// Open loop: further arrivals wait, while their latency runs
-    #[arg(long, default_value = "10000")]
+    #[arg(long, default_value = "10000", value_parser = count_up_to::<COUNT_MAX>)]
     in_flight_max: NonZeroUsize,
     /// Threads, each with its own event loop and client [default: a quarter of the cores, at most 8]
-    #[arg(long)]
+    #[arg(long, value_parser = count_up_to::<THREADS_MAX>)]
     threads: Option<NonZeroUsize>,
     /// Run at batch priority, which yields to other work
     #[arg(long, conflicts_with = "client_lib")]
@@ -184,10 +196,16 @@ impl Bench {
         let seed = rand::random();
         match self.job {
             Job::Quillbox { size, options } => {
+                check_model_fits("--size", size.as_u64() / MODEL_DIVISOR)?;
                 let shape = quillbox::Shape::with_bytes(size.as_u64());
                 options.run("quillbox", seed, Quillbox::new(seed, shape)).await
             }
             Job::Hot { style, share, options } => {
+                let mut rates = options.rate.iter().chain(&options.burst_rate);
+                ensure!(
+                    rates.all(|rate| rate / (1.0 - share) <= RATE_MAX),
+                    "with the hot ones, that is over {RATE_MAX} a second: lower --rate or --share"
+                );
                 let style = match style {
                     HotStyle::Counter => hot::Style::Counter,
                     HotStyle::Page => hot::Style::Page,
@@ -205,6 +223,10 @@ impl Bench {
                 options.run("large", seed, Large::new(seed, size, value)).await
             }
             Job::Mix { style, keys, options } => {
+                check_model_fits(
+                    "--keys",
+                    MODEL_BYTES_FOR_A_KEY.saturating_mul(keys.get() as u64),
+                )?;
                 let style = match style {
                     MixStyle::NinetyTen => mix::Style::NinetyTen,
                     MixStyle::Reads => mix::Style::Reads,
@@ -260,6 +282,21 @@ impl Options {
     }
 }
 
+fn check_model_fits(flag: &str, bytes: u64) -> Result<()> {
+    let (needed, present) = (ByteSize(bytes), ByteSize(resources::machine_memory_bytes()));
+    ensure!(
+        needed <= present,
+        "checking the answers would take {needed} of memory, and this machine has {present}: \
+         lower {flag}"
+    );
+    Ok(())
+}
+
+fn count_up_to<const MAX: usize>(text: &str) -> Result<NonZeroUsize, String> {
+    let count = text.parse().ok().filter(|count: &NonZeroUsize| count.get() <= MAX);
+    count.ok_or_else(|| format!("expected a whole number from 1 to {MAX}"))
+}
+
 fn positive(text: &str) -> Result<f64, &'static str> {
     let number = text.parse().ok().filter(|number: &f64| number.is_finite() && *number > 0.0);
     number.ok_or("expected a number above zero")
@@ -275,9 +312,9 @@ fn size_up_to<const BYTES_MAX: usize>(text: &str) -> Result<usize, String> {
     (bytes <= BYTES_MAX).then_some(bytes).ok_or_else(|| format!("the limit is {BYTES_MAX} bytes"))
 }
 
-fn share(text: &str) -> Result<f64, &'static str> {
-    let share = text.parse().ok().filter(|share| (0.0..1.0).contains(share));
-    share.ok_or("expected a number from 0 up to, but not including, 1")
+fn share(text: &str) -> Result<f64, String> {
+    let share = text.parse().ok().filter(|share| (0.0..=HOT_SHARE_MAX).contains(share));
+    share.ok_or_else(|| format!("expected a number from 0 to {HOT_SHARE_MAX}"))
 }
 
 fn seconds(text: &str) -> Result<Duration, &'static str> {

@@ -25,7 +25,8 @@ const HOT_RANGES_MAX: usize = 3;
 /// A range with fewer conflicts a second is not worth anyone's attention.
 const HOT_CONFLICTS_MIN: u64 = 10;
 const SATURATED: f32 = 0.9;
-const DISK_LOW_BYTES: u64 = 2 << 30;
+/// A disk is nearly full with less than so many times the reserve free.
+const DISK_LOW_RESERVES: u64 = 4;
 
 pub struct Report<'a>(pub &'a Status);
 
@@ -229,7 +230,8 @@ impl Report<'_> {
             } else if is_lagging(self.0, node) {
                 Some(format!("{address} is behind. If it stays so, check its disk and processor."))
             } else {
-                let low = node.report.disk_free_bytes < DISK_LOW_BYTES;
+                let low =
+                    node.report.disk_free_bytes / DISK_LOW_RESERVES < self.0.disk_reserve_bytes;
                 low.then(|| {
                     format!("The disk of {address} is nearly full: free some, or add nodes.")
                 })
