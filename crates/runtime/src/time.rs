@@ -7,7 +7,10 @@ use std::{
     time::Duration,
 };
 
-use futures::{FutureExt, future::poll_fn};
+use futures::{
+    FutureExt,
+    future::{BoxFuture, poll_fn},
+};
 use pin_project_lite::pin_project;
 
 use crate::Runtime;
@@ -38,6 +41,12 @@ impl Sub for Instant {
 pub struct TimedOut;
 
 impl Runtime {
+    /// Sleeps until the next multiple of `period`, so that an idle process wakes once for all its
+    /// periodic chores.
+    pub fn tick(&self, period: Duration) -> BoxFuture<'static, ()> {
+        self.sleep(period - Duration::from_nanos_u128(self.now().0.as_nanos() % period.as_nanos()))
+    }
+
     /// Gives up on `work` after `limit`. Work that is ready at once costs no timer.
     pub fn timeout<F: Future>(
         &self,

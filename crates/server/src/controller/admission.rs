@@ -20,7 +20,7 @@ use crate::Settings;
 const BUSY_CROWDED: f32 = 0.9;
 /// Shorter waits are those of ordinary work.
 const WAIT_NEGLIGIBLE: Duration = Duration::from_millis(10);
-/// Lag counts from here. An idle cluster's batches alone are a tenth of a second apart.
+/// Lag counts from here. An idle cluster's batches alone are a quarter of a second apart.
 const LAG_NEGLIGIBLE: Duration = Duration::from_millis(400);
 /// Storage catches up only a little faster than it follows, so its lag counts for less.
 const LAG_DIVISOR: u32 = 3;

@@ -45,7 +45,8 @@ use crate::host::Host;
 const TURN: Duration = Duration::from_millis(100);
 const REPORT_INTERVAL: Duration = Duration::from_millis(200);
 const SURVEY_INTERVAL: Duration = Duration::from_millis(500);
-/// Other servers are asked in rotation: each at most every third turn, and this many in one.
+/// Other servers are asked in rotation: each at most once in so many turns, and so many in one.
+const INVENTORY_TURNS_MIN: usize = 10;
 const INVENTORIES_PER_TURN: usize = 100;
 const CUTTINGS_AT_ONCE: usize = 16;
 /// A server that takes longer to answer does not count as a copy until it answers again.
@@ -142,7 +143,8 @@ impl Distributor {
         for turn in 0.. {
             let due: Vec<Replica> = {
                 let planner = self.planner.borrow();
-                let period = (planner.inventories().count() / INVENTORIES_PER_TURN).max(3);
+                let period =
+                    (planner.inventories().count() / INVENTORIES_PER_TURN).max(INVENTORY_TURNS_MIN);
                 let servers = planner.inventories().zip(turn..);
                 let due = servers.filter(|((_, awaited), slot)| *awaited || slot % period == 0);
                 due.map(|((server, _), _)| server.clone()).collect()

@@ -213,7 +213,7 @@ impl Log {
         let mut last_upkeep = runtime.now();
         loop {
             let wanted = self.unwritten.wait_until(|unwritten| !unwritten.is_empty());
-            _ = runtime.timeout(UPKEEP_INTERVAL, wanted).await;
+            race(wanted, async { runtime.tick(UPKEEP_INTERVAL).await }).await;
             let unwritten = self.unwritten.update(std::mem::take);
             if !unwritten.is_empty() || self.disk_health.error().is_some() {
                 self.flush(&mut store, unwritten).await;

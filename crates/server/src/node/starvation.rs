@@ -15,21 +15,26 @@ use crate::host::Host;
 const STALL_MIN: Duration = Duration::from_millis(15);
 const NAPS_REMEMBERED: usize = 20;
 const NAP_LONGEST_MIN: Duration = Duration::from_millis(100);
+/// A node that takes less than this share of a core, and remembers no stall, naps longer.
+const IDLE: f32 = 0.02;
+const NAP_LONGEST_IDLE: Duration = Duration::from_secs(1);
 const STALLS_REMEMBERED_FOR: Duration = Duration::from_secs(30);
 /// With each nap, so a stall counts half after some twenty seconds of running.
 const STALL_FADING: f32 = 0.998;
 
 pub async fn watch(host: Rc<Host>) {
     let (runtime, mut naps) = (&host.runtime, Naps::default());
-    let mut starved_until = Instant::default();
+    let (mut starved_until, mut is_idle) = (Instant::default(), false);
     loop {
         // Of no fixed length, or they would keep step with a quota's period and never be late.
         let longest = host.orders.read(|orders| orders.hold).max(NAP_LONGEST_MIN);
-        let nap = longest.mul_f64(0.1 + 0.9 * runtime.random_fraction());
+        let share = 0.1 + 0.9 * runtime.random_fraction();
+        let nap = if is_idle { NAP_LONGEST_IDLE } else { longest }.mul_f64(share);
         let (start, cpu) = (runtime.now(), runtime.usage().cpu);
         runtime.sleep(nap).await;
         let (late, worked) = (runtime.now() - (start + nap), runtime.usage().cpu - cpu);
-        naps.add(nap, late.saturating_sub(worked));
+        naps.add(longest.mul_f64(share), late.saturating_sub(worked));
+        is_idle = worked < longest.max(nap).mul_f32(IDLE) && naps.longest_stall().is_zero();
         let mut starvation = Starvation { share: naps.share_stalled(), ..host.starvation.get() };
         if starvation.is_severe() {
             starved_until = runtime.now() + STALLS_REMEMBERED_FOR;

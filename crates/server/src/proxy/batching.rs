@@ -6,16 +6,15 @@
 
 use std::{convert::Infallible, rc::Rc, time::Duration};
 
-use ledgerline_protocol::messages::{control::Space, sequencer::NextBatch};
+use ledgerline_protocol::messages::sequencer::NextBatch;
 
 use super::{Failed, Proxy, queue::Queue, transaction::Transaction};
 use crate::host::Host;
 
-/// An idle cluster still commits, to keep versions moving and to notice faults.
-const IDLE_BATCH_INTERVAL: Duration = Duration::from_millis(100);
-/// Each takes a block in the logs, so they are fewer when disks are nearly full. Any fewer, and
-/// storage would take its log for a slow one.
-const IDLE_BATCH_INTERVAL_SPARING: Duration = Duration::from_millis(250);
+/// An idle cluster still commits, to keep versions moving and to notice faults. Each batch wakes
+/// every node, but with any fewer, storage would take its log for a slow one.
+const IDLE_BATCH_INTERVAL: Duration = Duration::from_millis(250);
+const IDLE_BATCH_INTERVAL_MIN: Duration = Duration::from_millis(100);
 /// After a batch this large the proxy is busy, and waits a moment to fill the next: a batch costs
 /// the cluster as much as a few transactions, however few it holds.
 const BUSY_TRANSACTIONS: usize = 4;
@@ -74,12 +73,10 @@ impl Proxy {
         }
     }
 
+    /// The sequencer complains after a few patiences without a batch.
     fn idle_interval(&self) -> Duration {
-        self.host.orders.read(|orders| match orders.admission.space {
-            Space::Enough => IDLE_BATCH_INTERVAL,
-            // The sequencer complains after a few patiences without a batch.
-            _ => orders.patience.clamp(IDLE_BATCH_INTERVAL, IDLE_BATCH_INTERVAL_SPARING),
-        })
+        let patience = self.host.orders.read(|orders| orders.patience);
+        patience.clamp(IDLE_BATCH_INTERVAL_MIN, IDLE_BATCH_INTERVAL)
     }
 
     /// Lets the next batch fill, for the usual time or for `least` if that is longer.

@@ -18,9 +18,8 @@ use super::server::{Ending, Server};
 use crate::host::Host;
 
 /// The stamp is read this often even if its watch stays silent.
-const POLL_EVERY: Duration = Duration::from_secs(2);
-/// In a large cluster, where heartbeats are fewer too, it is read once in so many of those.
-const POLL_HEARTBEATS: u32 = 8;
+const POLL_EVERY: Duration = Duration::from_secs(8);
+const FAILURE_RETRY_AFTER: Duration = Duration::from_secs(2);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 /// The ranges of which this server is an owner or a destination.
@@ -46,14 +45,13 @@ pub async fn track(host: Rc<Host>, database: Database, latest: Signal<Option<Ass
                 if known.as_ref() != Some(&assignment) {
                     latest.set(Some(assignment));
                 }
-                let poll = POLL_EVERY.max(host.orders.read(|orders| orders.hold) * POLL_HEARTBEATS);
-                if let Ok(Err(_)) = host.runtime.timeout(poll, stamp_changed).await {
+                if let Ok(Err(_)) = host.runtime.timeout(POLL_EVERY, stamp_changed).await {
                     host.runtime.sleep(RETRY_AFTER).await;
                 }
             }
             Err(error) => {
                 tracing::warn!(%error, "storage cannot read its assignments");
-                host.runtime.sleep(POLL_EVERY).await;
+                host.runtime.sleep(FAILURE_RETRY_AFTER).await;
             }
         }
     }

@@ -22,8 +22,8 @@ use crate::host::Host;
 
 /// How long to wait for an entry that is known to be committed before asking another member.
 const HEDGE_AFTER: Duration = Duration::from_millis(15);
-/// The same for one that may not exist yet. An idle cluster commits every 100 ms.
-const HEDGE_UNPROMPTED_AFTER: Duration = Duration::from_millis(300);
+/// The same for one that may not exist yet. An idle cluster commits every 250 ms.
+const HEDGE_UNPROMPTED_AFTER: Duration = Duration::from_millis(350);
 /// Each recent hedge beyond these doubles the wait before the next, so many times at most.
 const HEDGES_FREE: u32 = 2;
 const HEDGE_DOUBLINGS_MAX: u32 = 5;

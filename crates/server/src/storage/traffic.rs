@@ -90,6 +90,9 @@ impl Traffic {
         while let Some(sample) = self.samples.pop_front_if(|sample| now - sample.at > HORIZON) {
             self.weight -= sample.weight;
         }
+        if self.samples.len() < self.samples.capacity() / 16 {
+            self.samples.shrink_to(SAMPLES / 16);
+        }
     }
 }
 
