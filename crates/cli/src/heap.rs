@@ -6,18 +6,26 @@
 //! In a virtual machine, the first touch of a huge page can take 7 ms, and giving pages back
 //! longer. The event loop must do neither. So a working node keeps what it frees, unless it is near
 //! its budget, and another thread touches the memory that the allocator will hand out next.
+//!
+//! A small budget has room for none of that, and whatever is freed goes back at once.
 
 use std::time::Duration;
 
 use ledgerline_runtime::Runtime;
-use mimalloc::sys::mi_option_purge_delay;
+use mimalloc::sys::{mi_option_arena_purge_min_size, mi_option_purge_delay};
 use tokio::task::spawn_blocking;
 
 use crate::resources::resident_bytes;
 
+/// The program, its threads and what is in flight take most of this under load.
+pub const BUDGET_BYTES_MIN: u64 = 128 << 20;
+const SMALL_BUDGET_BYTES_MAX: u64 = 256 << 20;
+
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// A node works if it takes more than this share of a core.
 const WORKING: f64 = 0.15;
+/// With less than this it is idle, and looks half as often.
+const IDLE: f64 = 0.02;
 /// It stays ready for ten times as long as it has worked, since getting ready again is slow.
 const READY_FOR_EACH_LOOK: u32 = 10;
 const READY_LOOKS_MAX: u32 = 240;
@@ -34,38 +42,71 @@ const TOUCHES_IN_A_LOOK: u32 = 2;
 const ROOMY: f64 = 0.6;
 /// Above this share, even a working node gives back what it has freed.
 const TIGHT: f64 = 0.8;
+/// Above this, it takes no more huge pages, and breaks up those that are partly free.
+const PRESSED: f64 = 0.95;
 
 /// A task for a node's event loop. It never ends.
 pub async fn follow_load(runtime: Runtime, budget_bytes: u64) {
-    keep_freed_memory();
-    let (mut cpu, mut looks_until_rest, mut is_roomy) = (runtime.usage().cpu, RESTING_LOOKS, false);
+    match budget_bytes {
+        ..=SMALL_BUDGET_BYTES_MAX => keep_nothing(runtime).await,
+        _ => keep_ready(runtime, budget_bytes).await,
+    }
+}
+
+async fn keep_nothing(runtime: Runtime) {
+    mimalloc::option_set(mi_option_purge_delay, 0);
     loop {
+        give_back(true);
+        runtime.tick(LOOK_EVERY * RESTING_LOOKS).await;
+    }
+}
+
+async fn keep_ready(runtime: Runtime, budget_bytes: u64) {
+    keep_freed_memory();
+    let (mut looks_until_rest, mut is_roomy, mut is_idle) = (RESTING_LOOKS, false, true);
+    loop {
+        let (began, cpu) = (runtime.now(), runtime.usage().cpu);
         if is_roomy {
             for _ in 0..TOUCHES_IN_A_LOOK {
                 let pause = runtime.sleep(LOOK_EVERY / TOUCHES_IN_A_LOOK);
                 _ = tokio::join!(spawn_blocking(touch_ahead), pause);
             }
         } else {
-            runtime.sleep(LOOK_EVERY).await;
+            runtime.tick(if is_idle { 2 * LOOK_EVERY } else { LOOK_EVERY }).await;
         }
-        let before = std::mem::replace(&mut cpu, runtime.usage().cpu);
-        if cpu.saturating_sub(before) > LOOK_EVERY.mul_f64(WORKING) {
-            looks_until_rest = READY_LOOKS_MAX.min(looks_until_rest + READY_FOR_EACH_LOOK);
-            use_huge_pages(true);
+        let span = (runtime.now() - began).max(LOOK_EVERY);
+        let load = runtime.usage().cpu.saturating_sub(cpu).div_duration_f64(span);
+        (is_roomy, is_idle) = (false, load < IDLE);
+        if load > WORKING {
             let resident = resident_bytes().unwrap_or(budget_bytes) as f64;
+            let is_pressed = resident > PRESSED * budget_bytes as f64;
+            use_huge_pages(!is_pressed);
+            looks_until_rest = READY_LOOKS_MAX.min(looks_until_rest + READY_FOR_EACH_LOOK);
             is_roomy = resident + 2.0 * (CHUNK_BYTES as f64) < ROOMY * budget_bytes as f64;
             if resident > TIGHT * budget_bytes as f64 {
-                _ = spawn_blocking(|| mimalloc::collect(true)).await;
+                _ = spawn_blocking(move || give_back(is_pressed)).await;
             }
             continue;
         }
-        (is_roomy, looks_until_rest) = (false, looks_until_rest - 1);
+        looks_until_rest = looks_until_rest.saturating_sub(1 + u32::from(is_idle));
         if looks_until_rest == 0 {
             looks_until_rest = RESTING_LOOKS;
             use_huge_pages(false);
-            mimalloc::collect(true);
+            give_back(is_idle);
         }
     }
+}
+
+/// Gives the kernel all free huge pages and, if it is to be thorough, the free parts of others.
+fn give_back(is_thorough: bool) {
+    let least_kib = if is_thorough { 64 } else { 2048 };
+    mimalloc::option_set(mi_option_arena_purge_min_size, least_kib);
+    mimalloc::collect(true);
+}
+
+/// Lets other threads have the free memory that the allocator keeps for this one.
+pub fn tidy_thread() {
+    mimalloc::collect(false);
 }
 
 /// Leaves two free chunks in memory. The first is there already, unless the heap grows very fast.

@@ -39,7 +39,7 @@ impl Volume {
     }
 
     fn engine(&self) -> RocksEngine {
-        RocksEngine::new(self.root().join("engine"), MEMORY_BYTES).unwrap()
+        RocksEngine::new(self.root().join("engine"), MEMORY_BYTES)
     }
 
     fn mount(&self) -> bool {

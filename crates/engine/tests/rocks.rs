@@ -105,7 +105,7 @@ proptest! {
     #[test]
     fn rocksdb_agrees_with_the_model(steps in vec(step(), 1..120)) {
         let folder = tempfile::tempdir()?;
-        let rocks = RocksEngine::new(folder.path(), MEMORY_BYTES)?;
+        let rocks = RocksEngine::new(folder.path(), MEMORY_BYTES);
         let model = ModelDisk::new().engine(Rc::new(Immediate));
         prop_assert_eq!(block_on(rocks.open()), block_on(model.open()));
         for (number, step) in steps.into_iter().enumerate() {
@@ -119,7 +119,7 @@ fn numbered_key(number: u32) -> Vec<u8> {
 }
 
 async fn filled(folder: &std::path::Path, rows: u32) -> RocksEngine {
-    let engine = RocksEngine::new(folder, MEMORY_BYTES).unwrap();
+    let engine = RocksEngine::new(folder, MEMORY_BYTES);
     engine.open().await.unwrap();
     let rows =
         (0..rows).map(|number| (numbered_key(number), Some(vec![number as u8; 200]))).collect();

@@ -124,7 +124,7 @@ impl Session {
         mut handle: impl FnMut(Incoming),
     ) -> io::Result<Infallible> {
         let mut reader = FrameReader::new(socket);
-        if let Some(reason) = Self::greet(&mut reader, cluster).await? {
+        if let Some(reason) = Self::greet(runtime, &mut reader, cluster).await? {
             self.outbox.push(Header::new(Kind::Refuse, 0), &reason);
             runtime.sleep(REFUSAL_LINGER).await;
             return Err(io::Error::other(reason));
@@ -141,7 +141,7 @@ impl Session {
                 None if reader.unfinished().1 > UNCOUNTED_FRAME_BYTES_MAX => {
                     self.fill_large_frame(runtime, intake, &mut reader).await?
                 }
-                None => self.fill(&mut reader).await?,
+                None => self.fill(runtime, &mut reader).await?,
             }
             in_a_row += 1;
             if in_a_row % REQUESTS_IN_A_ROW_MAX == 0 {
@@ -167,8 +167,12 @@ impl Session {
         Some(claim)
     }
 
-    async fn fill(&self, reader: &mut FrameReader<impl AsyncRead + Unpin>) -> io::Result<()> {
-        reader.fill().await?;
+    async fn fill(
+        &self,
+        runtime: &Runtime,
+        reader: &mut FrameReader<impl AsyncRead + Unpin>,
+    ) -> io::Result<()> {
+        reader.fill(runtime).await?;
         self.silent_ticks.store(0, Relaxed);
         Ok(())
     }
@@ -191,13 +195,14 @@ impl Session {
                 last_pong = now;
                 self.outbox.push(Header::new(Kind::Pong, 0), &());
             }
-            self.fill(reader).await?;
+            self.fill(runtime, reader).await?;
         }
         Ok(())
     }
 
     /// Returns the reason to refuse this caller, if there is one.
     async fn greet(
+        runtime: &Runtime,
         reader: &mut FrameReader<impl AsyncRead + Unpin>,
         cluster: ClusterId,
     ) -> io::Result<Option<String>> {
@@ -207,7 +212,7 @@ impl Session {
                     break codec::decode(&body).map_err(io::Error::other)?;
                 }
                 Some(_) => return Err(frame::invalid("a request before the greeting")),
-                None => reader.fill().await?,
+                None => reader.fill(runtime).await?,
             }
         };
         let (theirs, ours) = (hello.protocol, codec::PROTOCOL_VERSION);

@@ -37,6 +37,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const KEEPALIVE_TICK: Duration = Duration::from_secs(1);
 /// A peer that owes replies and stays silent for this many ticks is given up.
 const SILENT_TICKS_MAX: u32 = 4;
+const UNPINGED_TICKS_MAX: u32 = 10;
 /// A connection that has been unused for this many ticks is closed.
 const IDLE_TICKS_MAX: u32 = 30;
 const LOOPBACK_BYTES: usize = 1 << 20;
@@ -217,6 +218,8 @@ pub(crate) struct Calls {
     pub failure: Option<RpcError>,
     last_id: u64,
     silent_ticks: u32,
+    /// Since the last tick.
+    arrivals: u64,
     /// Nothing has arrived since the last request, even if its caller has given up. Such a
     /// connection may be deep in TCP's back-off, and of no use long after the network has healed.
     is_owed: bool,
@@ -229,6 +232,7 @@ impl Calls {
 
     fn on_heard(&mut self) {
         (self.silent_ticks, self.is_owed) = (0, false);
+        self.arrivals += 1;
     }
 }
 
@@ -297,8 +301,11 @@ impl Connection {
                     self.outbox.drain_into(writer).await;
                     RpcError::Lost
                 };
-                let read =
-                    async { self.read(reader, signs_of_life).await.unwrap_or(RpcError::Lost) };
+                let read = async {
+                    self.read(&dialer.runtime, reader, signs_of_life)
+                        .await
+                        .unwrap_or(RpcError::Lost)
+                };
                 race(race(read, write), self.keep_alive(&dialer.runtime)).await
             }
             // That is how a failed handshake shows.
@@ -322,13 +329,14 @@ impl Connection {
     /// Ends with the callee's refusal of the connection, or with the socket's error.
     async fn read(
         &self,
+        runtime: &Runtime,
         socket: impl AsyncRead + Unpin,
         signs_of_life: &AtomicU64,
     ) -> io::Result<RpcError> {
         let mut reader = FrameReader::new(socket);
         let refusal = |body: &[u8]| RpcError::Refused(codec::decode(body).unwrap_or_default());
         loop {
-            reader.fill().await?;
+            reader.fill(runtime).await?;
             self.calls.lock().on_heard();
             signs_of_life.fetch_add(1, Relaxed);
             while let Some((Header { kind, id, .. }, body)) = reader.next(FRAME_BYTES_MAX)? {
@@ -343,13 +351,12 @@ impl Connection {
         }
     }
 
-    /// Ends when the connection is dead or unwanted. Pings even while replies flow, because the
-    /// callee too drops a silent peer.
+    /// Ends when the connection is dead or unwanted. Pings now and then even while replies flow,
+    /// because the callee too drops a silent peer.
     async fn keep_alive(&self, runtime: &Runtime) -> RpcError {
+        let mut unpinged_ticks = 0;
         loop {
-            // All connections tick together, so that an idle process wakes once for them all.
-            let into_tick = runtime.now().0.as_nanos() % KEEPALIVE_TICK.as_nanos();
-            runtime.sleep(KEEPALIVE_TICK - Duration::from_nanos(into_tick as u64)).await;
+            runtime.tick(KEEPALIVE_TICK).await;
             let mut calls = self.calls.lock();
             calls.silent_ticks += 1;
             let in_use = calls.is_in_use();
@@ -357,8 +364,12 @@ impl Connection {
                 calls.failure = Some(RpcError::Lost);
                 return RpcError::Lost;
             }
+            // One arrival may be no more than the last pong.
+            let is_flowing = std::mem::take(&mut calls.arrivals) > 1;
             drop(calls);
-            if in_use {
+            unpinged_ticks += 1;
+            if in_use && (!is_flowing || unpinged_ticks > UNPINGED_TICKS_MAX) {
+                unpinged_ticks = 0;
                 self.outbox.push(Header::new(Kind::Ping, 0), &());
             }
         }

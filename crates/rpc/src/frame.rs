@@ -11,10 +11,11 @@
 //!
 //! Numbers are little-endian. The caller's first frame is a [`Hello`].
 
-use std::io;
+use std::{io, time::Duration};
 
 use bytes::{Buf, Bytes, BytesMut};
 use ledgerline_protocol::{ClusterId, codec};
+use ledgerline_runtime::Runtime;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
@@ -24,6 +25,9 @@ const HEADER_BYTES: usize = 10;
 pub(crate) const FRAME_BYTES_MAX: usize = 64 << 20;
 const READ_BYTES_MIN: usize = 4 << 10;
 const READ_BYTES_MAX: usize = 256 << 10;
+/// A connection that has been silent this long gives back a buffer of more than this.
+const QUIET_AFTER: Duration = Duration::from_millis(200);
+const QUIET_BYTES_MAX: usize = 16 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
@@ -142,10 +146,20 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
     }
 
     /// Waits for more bytes. The buffer grows only as they arrive, whatever a frame claims.
-    pub async fn fill(&mut self) -> io::Result<()> {
-        if self.buffer.is_empty() && self.buffer.try_reclaim(4 * READ_BYTES_MAX) {
+    pub async fn fill(&mut self, runtime: &Runtime) -> io::Result<()> {
+        if self.buffer.is_empty() && self.buffer.try_reclaim(4 * self.read_bytes) {
             self.buffer = BytesMut::new();
         }
+        if self.buffer.is_empty() && self.read_bytes > QUIET_BYTES_MAX {
+            match runtime.timeout(QUIET_AFTER, self.read()).await {
+                Ok(read) => return read,
+                Err(_) => (self.buffer, self.read_bytes) = (BytesMut::new(), READ_BYTES_MIN),
+            }
+        }
+        self.read().await
+    }
+
+    async fn read(&mut self) -> io::Result<()> {
         self.buffer.reserve(self.read_bytes);
         match self.socket.read_buf(&mut self.buffer).await? {
             0 => Err(io::ErrorKind::UnexpectedEof.into()),

@@ -10,8 +10,10 @@ use tokio::io::{AsyncWrite, AsyncWriteExt};
 
 use crate::frame::{self, Header};
 
-/// A buffer that one burst made larger than this is given back.
-const KEPT_BYTES_MAX: usize = 1 << 20;
+/// A larger buffer is given back once it is written: a node may have thousands of connections.
+const KEPT_BYTES_MAX: usize = 1 << 10;
+/// The next one starts at its size, up to this, so that a busy connection seldom has to grow one.
+const EXPECTED_BYTES_MAX: usize = 256 << 10;
 
 /// The frames that wait to be written to one connection.
 #[derive(Default)]
@@ -22,6 +24,8 @@ struct State {
     queued: Vec<u8>,
     /// Taken from the queue, and not all written yet.
     writing_bytes: usize,
+    /// The size of the last write.
+    expected_bytes: usize,
     closed: bool,
     writer: Option<Waker>,
     waiting_for_room: Option<Waker>,
@@ -33,6 +37,9 @@ impl Outbox {
         let mut state = self.0.lock();
         if state.closed {
             return 0;
+        }
+        if state.queued.capacity() == 0 {
+            state.queued = Vec::with_capacity(state.expected_bytes.min(EXPECTED_BYTES_MAX));
         }
         let bytes = frame::encode(header, body, &mut state.queued);
         let writer = state.writer.take();
@@ -80,7 +87,9 @@ impl Outbox {
                 return error;
             }
             writing.clear();
-            writing.shrink_to(KEPT_BYTES_MAX);
+            if writing.capacity() > KEPT_BYTES_MAX {
+                writing = Vec::new();
+            }
         }
     }
 
@@ -92,6 +101,7 @@ impl Outbox {
                 state.writer = Some(cx.waker().clone());
                 return Poll::Pending;
             }
+            state.expected_bytes = state.queued.len();
             std::mem::swap(&mut state.queued, empty);
             state.waiting_for_room.take().inspect(|reader| reader.wake_by_ref());
             Poll::Ready(())

@@ -8,12 +8,11 @@ use anyhow::{Result, ensure};
 use ledgerline_protocol::{Address, Machine, Trust, limits::COPIES};
 use serde::{Deserialize, Serialize};
 
-use crate::{authority, files};
+use crate::{authority, files, heap, resources};
 
 const PLAN_FILE: &str = "plan.json";
 /// More than there are coordinators, so that the cluster file outlives several lost machines.
 const SEEDS_MAX: usize = 9;
-const NODE_MEMORY_BYTES_MIN: u64 = 64 << 20;
 const NODE_MEMORY_BYTES_MAX: u64 = 2 << 30;
 
 /// What a local cluster looks like.
@@ -174,9 +173,8 @@ impl Plan {
 
     fn node_memory_bytes(&self) -> u64 {
         self.memory_bytes.unwrap_or_else(|| {
-            let machine = rustix::system::sysinfo();
-            let share = machine.totalram * u64::from(machine.mem_unit) / 2 / self.nodes as u64;
-            share.clamp(NODE_MEMORY_BYTES_MIN, NODE_MEMORY_BYTES_MAX)
+            let share = resources::machine_memory_bytes() / 2 / self.nodes as u64;
+            share.clamp(heap::BUDGET_BYTES_MIN, NODE_MEMORY_BYTES_MAX)
         })
     }
 }

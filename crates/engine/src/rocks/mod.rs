@@ -18,6 +18,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use futures::{FutureExt, TryFutureExt};
 use parking_lot::RwLock;
+use rust_rocksdb::event_listener::{CompactionJobInfo, EventListener, FlushJobInfo};
 use rust_rocksdb::{DB, ErrorKind, ReadOptions, ReadTier, WriteBatch, WriteOptions};
 
 use self::odds::Odds;
@@ -35,7 +36,10 @@ const ASIDE: &str = "aside";
 const FEW_KEYS: Limit = Limit { rows: 16, bytes: usize::MAX };
 
 /// Enough reads in flight to keep a solid-state disk busy.
-const READER_THREADS: usize = 8;
+const READER_THREADS_MAX: usize = 8;
+/// Each keeps several megabytes that nothing counts, so a small engine has fewer.
+const READER_THREADS_MIN: usize = 2;
+const BYTES_FOR_EACH_READER: usize = 3 << 20;
 
 pub struct RocksEngine {
     store: Arc<Store>,
@@ -51,6 +55,7 @@ struct Store {
     folder: PathBuf,
     name: &'static str,
     memory_bytes: usize,
+    tidy: fn(),
     /// Locked for writing only to open and close.
     db: RwLock<Option<DB>>,
     is_read_only: AtomicBool,
@@ -58,20 +63,28 @@ struct Store {
 
 impl RocksEngine {
     /// A closed engine that keeps its files in `folder` and uses about `memory_bytes`.
-    pub fn new(folder: impl Into<PathBuf>, memory_bytes: usize) -> std::io::Result<Self> {
+    pub fn new(folder: impl Into<PathBuf>, memory_bytes: usize) -> Self {
+        Self::tidying(folder, memory_bytes, || {})
+    }
+
+    /// RocksDB's own threads never end. They call `tidy` after each job, which can have the
+    /// allocator take back what it keeps for them.
+    pub fn tidying(folder: impl Into<PathBuf>, memory_bytes: usize, tidy: fn()) -> Self {
         let folder = folder.into();
         let store = |name, memory_bytes| {
             let (db, is_read_only) = Default::default();
-            Arc::new(Store { folder: folder.clone(), name, memory_bytes, db, is_read_only })
+            Arc::new(Store { folder: folder.clone(), name, memory_bytes, tidy, db, is_read_only })
         };
-        Ok(Self {
+        let readers =
+            (memory_bytes / BYTES_FOR_EACH_READER).clamp(READER_THREADS_MIN, READER_THREADS_MAX);
+        Self {
             store: store(LIVE, memory_bytes),
             aside: store(ASIDE, memory_bytes / 4),
-            readers: Arc::new(Pool::new("engine-read", READER_THREADS)?),
-            writer: Arc::new(Pool::new("engine-write", 1)?),
+            readers: Arc::new(Pool::new("engine-read", readers)),
+            writer: Arc::new(Pool::new("engine-write", 1)),
             cache_only: read_options(ReadTier::BlockCache),
             odds: Odds::default(),
-        })
+        }
     }
 
     fn run<T: Send + 'static>(
@@ -210,6 +223,7 @@ impl Store {
             .try_for_each(sync_folder)?;
         let mut options = options::options(self.memory_bytes);
         options.add_event_listener(Shredder::start()?);
+        options.add_event_listener(Tidier(self.tidy));
         if self.name == ASIDE {
             // A compaction that met a bad block would stop all writes.
             options.set_disable_auto_compactions(true);
@@ -269,6 +283,18 @@ impl Store {
             sync_folder(&self.folder)?;
         }
         Ok(remove_folder(&self.trash())?)
+    }
+}
+
+struct Tidier(fn());
+
+impl EventListener for Tidier {
+    fn on_flush_completed(&self, _: &FlushJobInfo) {
+        self.0();
+    }
+
+    fn on_compaction_completed(&self, _: &CompactionJobInfo) {
+        self.0();
     }
 }
 

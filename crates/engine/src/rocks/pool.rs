@@ -1,17 +1,27 @@
 //! Threads that wait for the disk, so that the event loop does not.
+//!
+//! The allocator keeps megabytes for each thread that has worked. So threads start when they are
+//! needed, and end when they have not been for a while.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::channel::oneshot;
 use parking_lot::{Condvar, Mutex};
 
 use crate::{EngineError, Pending, Result};
 
+const IDLE_MAX: Duration = Duration::from_secs(2);
+
 type Job = Box<dyn FnOnce() + Send>;
 
 /// Starts jobs in the order given. Callers bound the queue, by bounding what they have pending.
-pub(super) struct Pool(Arc<Shared>);
+pub(super) struct Pool {
+    name: &'static str,
+    threads_max: usize,
+    shared: Arc<Shared>,
+}
 
 #[derive(Default)]
 struct Shared {
@@ -22,21 +32,13 @@ struct Shared {
 #[derive(Default)]
 struct Queue {
     jobs: VecDeque<Job>,
-    closed: bool,
+    /// Each of these looks at the jobs again before it ends.
+    threads: usize,
 }
 
 impl Pool {
-    pub fn new(name: &str, threads: usize) -> std::io::Result<Self> {
-        let pool = Self(Arc::default());
-        for _ in 0..threads {
-            let shared = pool.0.clone();
-            std::thread::Builder::new().name(name.into()).spawn(move || {
-                while let Some(job) = shared.next_job() {
-                    job();
-                }
-            })?;
-        }
-        Ok(pool)
+    pub fn new(name: &'static str, threads_max: usize) -> Self {
+        Self { name, threads_max, shared: Arc::default() }
     }
 
     pub fn run<T: Send + 'static>(
@@ -44,27 +46,39 @@ impl Pool {
         job: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Pending<T> {
         let (sender, receiver) = oneshot::channel();
-        self.0.queue.lock().jobs.push_back(Box::new(move || {
+        let queued = self.queue(Box::new(move || {
             if !sender.is_canceled() {
                 let _ = sender.send(job());
             }
         }));
-        self.0.changed.notify_one();
-        Box::pin(async { receiver.await.unwrap_or(Err(EngineError::Closed)) })
+        Box::pin(async {
+            queued?;
+            receiver.await.unwrap_or(Err(EngineError::Closed))
+        })
     }
-}
 
-impl Drop for Pool {
-    fn drop(&mut self) {
-        self.0.queue.lock().closed = true;
-        self.0.changed.notify_all();
+    fn queue(&self, job: Job) -> std::io::Result<()> {
+        let mut queue = self.shared.queue.lock();
+        if !self.shared.changed.notify_one() && queue.threads < self.threads_max {
+            let shared = self.shared.clone();
+            let work = move || std::iter::from_fn(|| shared.next_job()).for_each(|job| job());
+            match std::thread::Builder::new().name(self.name.into()).spawn(work) {
+                Ok(_) => queue.threads += 1,
+                Err(error) if queue.threads == 0 => return Err(error),
+                Err(_) => {}
+            }
+        }
+        queue.jobs.push_back(job);
+        Ok(())
     }
 }
 
 impl Shared {
     fn next_job(&self) -> Option<Job> {
         let mut queue = self.queue.lock();
-        self.changed.wait_while(&mut queue, |queue| queue.jobs.is_empty() && !queue.closed);
-        queue.jobs.pop_front()
+        self.changed.wait_while_for(&mut queue, |queue| queue.jobs.is_empty(), IDLE_MAX);
+        let job = queue.jobs.pop_front();
+        queue.threads -= usize::from(job.is_none());
+        job
     }
 }

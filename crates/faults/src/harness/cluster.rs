@@ -140,6 +140,7 @@ impl Cluster {
             argv.extend(["--address".into(), address.clone()]);
             argv.extend(["--disk-reserve".into(), DISK_RESERVE_BYTES.to_string()]);
             argv.extend(["--memory".into(), format!("{}MiB", shape.memory_mib)]);
+            argv.push("--overrun-memory".into());
             if index >= shape.storage_machines() {
                 argv.extend(["--class".into(), "pipeline".into()]);
             }

@@ -105,6 +105,8 @@ impl TcpListener {
         poll_fn(|cx| {
             loop {
                 while let Poll::Ready(Some(finished)) = self.handshakes.poll_join_next(cx) {
+                    // A handle keeps all its task's memory.
+                    while self.line.pop_front_if(|oldest| oldest.is_finished()).is_some() {}
                     if let Ok(Some(accepted)) = finished {
                         return Poll::Ready(Ok(accepted));
                     }

@@ -49,7 +49,7 @@ fn main() {
     let [data_mb, memory_mb, seconds] =
         [100, 2048, 100].map(|default| numbers.next().unwrap_or(default));
     let folder = tempfile::tempdir().expect("a temporary folder");
-    let engine = RocksEngine::new(folder.path(), (memory_mb << 20) / 4).expect("threads start");
+    let engine = RocksEngine::new(folder.path(), (memory_mb << 20) / 4);
     let engine = Cache::new(std::rc::Rc::new(engine), (memory_mb << 20) / 8 * 3);
     let filling = engine.clone().keep_filling().boxed_local();
     block_on(engine.open()).expect("the engine opens");

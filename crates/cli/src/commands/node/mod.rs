@@ -28,7 +28,8 @@ use crate::{authority, heap, resources};
 /// A node that runs gives up on its hand-over sooner. This is for one that is stuck starting.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(10);
 const SEEDS_TIMEOUT: Duration = Duration::from_millis(300);
-const MEMORY_MIN: ByteSize = ByteSize::mib(32);
+/// The roles cannot work with less, even if the budget need not be kept.
+const MEMORY_MIN_WITH_OVERRUN: ByteSize = ByteSize::mib(32);
 /// The least that the simulator tries.
 const SHARD_SIZE_MIN: ByteSize = ByteSize::kib(4);
 
@@ -65,6 +66,9 @@ pub struct Node {
     /// The form of the log on standard error. LEDGERLINE_LOG sets its level
     #[arg(long, env = "LEDGERLINE_LOG_FORMAT", value_enum, default_value_t = LogFormat::Text)]
     log_format: LogFormat,
+    /// Take a --memory that is too small to be kept, for tests that want tiny caches
+    #[arg(long, hide = true)]
+    overrun_memory: bool,
     /// Suffer on request, for benchmarks
     #[arg(long, hide = true)]
     drills: bool,
@@ -128,7 +132,8 @@ impl Node {
         tokio::spawn(heap::follow_load(runtime.clone(), self.memory.as_u64()));
         let listener = resources::bind(listen, || TcpListener::bind(listen, tls.clone())).await?;
         let engine_bytes = (settings.memory_bytes / 4) as usize;
-        let engine = RocksEngine::new(self.data_dir.join("storage"), engine_bytes)?;
+        let engine =
+            RocksEngine::tidying(self.data_dir.join("storage"), engine_bytes, heap::tidy_thread);
         let (handle, mut disk) = (NodeHandle::default(), Arc::new(disk) as Arc<dyn Disk>);
         if self.drills {
             disk = drill::start(self.data_dir.clone(), disk, handle.clone());
@@ -154,7 +159,14 @@ impl Node {
 
     fn settings(&self) -> Result<Settings> {
         let (memory, tuning, usual) = (self.memory, &self.tuning, Settings::default());
-        ensure!(memory >= MEMORY_MIN, "{memory} is too little: give --memory {MEMORY_MIN} or more");
+        let least = match self.overrun_memory {
+            true => MEMORY_MIN_WITH_OVERRUN,
+            false => ByteSize(heap::BUDGET_BYTES_MIN),
+        };
+        ensure!(
+            memory >= least,
+            "a node cannot keep within {memory}: give --memory {least} or more"
+        );
         Ok(Settings {
             memory_bytes: memory_for_roles(memory.as_u64()),
             patience: tuning.patience.unwrap_or(usual.patience),
