@@ -21,7 +21,7 @@ use super::subscription::Lag;
 use super::window::{Progress, Scan};
 
 /// A read is parked only if its version is this close. It is generous because an idle cluster's
-/// batches are a tenth of a second apart, and a recovery's may be more.
+/// batches are a quarter of a second apart, and a recovery's may be more.
 const PARK_VERSIONS_MAX: u64 = VERSIONS_PER_SECOND / 2;
 /// Parked reads are refused after one to two of these.
 const PARK_TICK: Duration = Duration::from_millis(15);

@@ -16,6 +16,9 @@ use super::Planner;
 
 /// The trim point moves in about this many steps for each span of the retention.
 const STEPS: u64 = 30;
+/// Each step is a commit. In an idle cluster it waits for so many batches, or as long as so many steps.
+const STEP_BATCHES_MIN: u64 = 20;
+const IDLE_STEPS: u64 = 5;
 /// While the trim point is held back, marks beyond this many are thinned out.
 const MARKS_MAX: usize = 1024;
 
@@ -44,7 +47,7 @@ impl Retention {
 
     pub fn on_watermark(&mut self, watermark: Mark) {
         self.watermark = self.watermark.max(watermark);
-        if self.samples.back().is_none_or(|last| self.is_a_step_past(last.version)) {
+        if self.samples.back().is_none_or(|last| self.is_steps_past(1, last.version)) {
             self.samples.push_back(self.watermark);
         }
         let oldest_kept = self.version().minus(self.versions);
@@ -65,15 +68,17 @@ impl Retention {
         before.map_or(BatchNumber(0), |mark| mark.number)
     }
 
-    fn is_a_step_past(&self, version: Version) -> bool {
-        self.version().since(version) > self.versions / STEPS
+    fn is_steps_past(&self, steps: u64, version: Version) -> bool {
+        self.version().since(version) > steps * self.versions / STEPS
     }
 }
 
 impl Planner {
     pub(super) fn advance_trim(&mut self) {
         let trim = self.durable_everywhere().min(self.retention.expired);
-        if trim > self.map.trim() && self.retention.is_a_step_past(self.retention.trimmed_at) {
+        let steps = if trim < self.map.trim().plus(STEP_BATCHES_MIN) { IDLE_STEPS } else { 1 };
+        if trim > self.map.trim() && self.retention.is_steps_past(steps, self.retention.trimmed_at)
+        {
             self.retention.trimmed_at = self.retention.version();
             self.map.set_trim(trim);
             let forgettable = self.forgettable();
