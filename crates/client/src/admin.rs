@@ -66,7 +66,12 @@ pub async fn found(rpc: &Rpc, cluster: &ClusterFile) -> Result<(), AdminError> {
 /// The controller's account, or if there is none, that of the best-informed node that answers.
 pub async fn status(rpc: &Rpc, cluster: &ClusterFile) -> Result<Status, AdminError> {
     let request = GetStatus { forwarded: false };
-    let answers = cluster.seeds.iter().map(|seed| call(rpc, seed, &request));
+    // The first request finds out that its connection led to a node that has since restarted.
+    let ask = async |seed| match rpc.call(seed, &request).await {
+        Err(RpcError::Lost) => rpc.call(seed, &request).await,
+        answer => answer,
+    };
+    let answers = cluster.seeds.iter().map(|seed| answer_of(rpc, seed, ask(seed)));
     let rank = |status: &Status| (status.available, status.generation, status.nodes.len());
     best_answer(rpc, answers, |status| status.available, rank).await
 }

@@ -278,7 +278,9 @@ fn nearly_full_disks_take_clears_until_little_of_the_reserve_is_left() {
 }
 
 #[test]
-fn an_idle_cluster_writes_less_to_nearly_full_disks() {
+fn an_idle_cluster_writes_little_whether_or_not_disks_are_nearly_full() {
+    /// Four blocks a second.
+    const USED_BYTES_MAX: u64 = 20 * 4 * 4096;
     stage(Scenario::calm(3), async |cluster, story| {
         let used_of = async |free| {
             leave_free(cluster, free);
@@ -291,7 +293,7 @@ fn an_idle_cluster_writes_less_to_nearly_full_disks() {
         let (reserve, before) =
             (cluster.scenario.settings.disk_reserve_bytes, story.operator.generation());
         let (usual, sparing) = (used_of(10 * reserve).await, used_of(reserve / 2).await);
-        assert!(2 * sparing < usual, "{sparing} bytes, against {usual}");
+        assert!(sparing.max(usual) < USED_BYTES_MAX, "{sparing} bytes, and {usual} with room");
         assert_eq!(story.operator.generation(), before);
     });
 }
