@@ -74,7 +74,7 @@ pub async fn serve(
     }));
     let session = &session.0;
     let read = async { session.read(runtime, cluster, intake, reader, handle).await.unwrap_err() };
-    let io = race(read, session.outbox.drain_into(writer));
+    let io = race(read, session.outbox.drain_into(runtime, writer));
     let evicted = async {
         session.evicted.wait_until(|evicted| *evicted).await;
         io::ErrorKind::OutOfMemory.into()

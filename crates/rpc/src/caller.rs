@@ -298,7 +298,7 @@ impl Connection {
             Ok(socket) => {
                 let (reader, writer) = tokio::io::split(socket);
                 let write = async {
-                    self.outbox.drain_into(writer).await;
+                    self.outbox.drain_into(&dialer.runtime, writer).await;
                     RpcError::Lost
                 };
                 let read = async {

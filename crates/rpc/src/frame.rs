@@ -25,8 +25,8 @@ const HEADER_BYTES: usize = 10;
 pub(crate) const FRAME_BYTES_MAX: usize = 64 << 20;
 const READ_BYTES_MIN: usize = 4 << 10;
 const READ_BYTES_MAX: usize = 256 << 10;
-/// A connection that has been silent this long gives back a buffer of more than this.
-const QUIET_AFTER: Duration = Duration::from_millis(200);
+/// A connection that has been silent this long gives back its buffers, unless they are small.
+pub(crate) const QUIET_AFTER: Duration = Duration::from_millis(200);
 const QUIET_BYTES_MAX: usize = 16 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -147,7 +147,9 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
 
     /// Waits for more bytes. The buffer grows only as they arrive, whatever a frame claims.
     pub async fn fill(&mut self, runtime: &Runtime) -> io::Result<()> {
-        if self.buffer.is_empty() && self.buffer.try_reclaim(4 * self.read_bytes) {
+        if self.buffer.is_empty()
+            && self.buffer.try_reclaim((4 * READ_BYTES_MAX).min(8 * self.read_bytes))
+        {
             self.buffer = BytesMut::new();
         }
         if self.buffer.is_empty() && self.read_bytes > QUIET_BYTES_MAX {

@@ -4,16 +4,17 @@ use std::{
 };
 
 use futures::future::poll_fn;
+use ledgerline_runtime::Runtime;
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
-use crate::frame::{self, Header};
+use crate::frame::{self, Header, QUIET_AFTER};
 
-/// A larger buffer is given back once it is written: a node may have thousands of connections.
-const KEPT_BYTES_MAX: usize = 1 << 10;
-/// The next one starts at its size, up to this, so that a busy connection seldom has to grow one.
-const EXPECTED_BYTES_MAX: usize = 256 << 10;
+/// A node may have thousands of connections. So a buffer is given back unless recent writes have
+/// needed a good part of it, or it is no larger than the least.
+const KEPT_BYTES_MIN: usize = 4 << 10;
+const KEPT_BYTES_MAX: usize = 1 << 20;
 
 /// The frames that wait to be written to one connection.
 #[derive(Default)]
@@ -24,8 +25,6 @@ struct State {
     queued: Vec<u8>,
     /// Taken from the queue, and not all written yet.
     writing_bytes: usize,
-    /// The size of the last write.
-    expected_bytes: usize,
     closed: bool,
     writer: Option<Waker>,
     waiting_for_room: Option<Waker>,
@@ -37,9 +36,6 @@ impl Outbox {
         let mut state = self.0.lock();
         if state.closed {
             return 0;
-        }
-        if state.queued.capacity() == 0 {
-            state.queued = Vec::with_capacity(state.expected_bytes.min(EXPECTED_BYTES_MAX));
         }
         let bytes = frame::encode(header, body, &mut state.queued);
         let writer = state.writer.take();
@@ -75,10 +71,20 @@ impl Outbox {
     }
 
     /// Writes frames as they come, until the socket fails.
-    pub async fn drain_into(&self, mut socket: impl AsyncWrite + Unpin) -> io::Error {
-        let mut writing = Vec::new();
+    pub async fn drain_into(
+        &self,
+        runtime: &Runtime,
+        mut socket: impl AsyncWrite + Unpin,
+    ) -> io::Error {
+        let (mut writing, mut recent_bytes) = (Vec::new(), 0);
         loop {
-            self.swap(&mut writing).await;
+            if 4 * recent_bytes <= KEPT_BYTES_MIN {
+                self.swap(&mut writing).await;
+            } else if runtime.timeout(QUIET_AFTER, self.swap(&mut writing)).await.is_err() {
+                (writing, recent_bytes) = (Vec::new(), 0);
+                self.0.lock().queued.shrink_to_fit();
+                continue;
+            }
             let written = async {
                 socket.write_all(&writing).await?;
                 socket.flush().await
@@ -86,8 +92,9 @@ impl Outbox {
             if let Err(error) = written.await {
                 return error;
             }
+            recent_bytes = writing.len().max(recent_bytes - recent_bytes / 16);
             writing.clear();
-            if writing.capacity() > KEPT_BYTES_MAX {
+            if writing.capacity() > (4 * recent_bytes).clamp(KEPT_BYTES_MIN, KEPT_BYTES_MAX) {
                 writing = Vec::new();
             }
         }
@@ -101,7 +108,6 @@ impl Outbox {
                 state.writer = Some(cx.waker().clone());
                 return Poll::Pending;
             }
-            state.expected_bytes = state.queued.len();
             std::mem::swap(&mut state.queued, empty);
             state.waiting_for_room.take().inspect(|reader| reader.wake_by_ref());
             Poll::Ready(())
