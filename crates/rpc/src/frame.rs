@@ -11,7 +11,7 @@
 //!
 //! Numbers are little-endian. The caller's first frame is a [`Hello`].
 
-use std::{io, time::Duration};
+use std::io;
 
 use bytes::{Buf, Bytes, BytesMut};
 use ledgerline_protocol::{ClusterId, codec};
@@ -19,15 +19,14 @@ use ledgerline_runtime::Runtime;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
+use crate::lease::Lease;
+
 const PREFIX_BYTES: usize = 8;
 const HEADER_BYTES: usize = 10;
 /// Room for the largest transaction, even if it is all tiny keys and their framing.
 pub(crate) const FRAME_BYTES_MAX: usize = 64 << 20;
 const READ_BYTES_MIN: usize = 4 << 10;
 const READ_BYTES_MAX: usize = 256 << 10;
-/// A connection that has been silent this long gives back its buffers, unless they are small.
-pub(crate) const QUIET_AFTER: Duration = Duration::from_millis(200);
-const QUIET_BYTES_MAX: usize = 16 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
@@ -122,11 +121,17 @@ pub(crate) struct FrameReader<R> {
     buffer: BytesMut,
     /// Follows the traffic, so that a quiet connection holds little memory.
     read_bytes: usize,
+    lease: Lease,
 }
 
 impl<R: AsyncRead + Unpin> FrameReader<R> {
     pub fn new(socket: R) -> Self {
-        Self { socket, buffer: BytesMut::new(), read_bytes: READ_BYTES_MIN }
+        Self {
+            socket,
+            buffer: BytesMut::new(),
+            read_bytes: READ_BYTES_MIN,
+            lease: Lease::default(),
+        }
     }
 
     /// The next frame, if it has arrived.
@@ -147,23 +152,22 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
 
     /// Waits for more bytes. The buffer grows only as they arrive, whatever a frame claims.
     pub async fn fill(&mut self, runtime: &Runtime) -> io::Result<()> {
-        if self.buffer.is_empty()
-            && self.buffer.try_reclaim((4 * READ_BYTES_MAX).min(8 * self.read_bytes))
-        {
+        if self.buffer.is_empty() && self.buffer.try_reclaim(4 * READ_BYTES_MAX) {
             self.buffer = BytesMut::new();
         }
-        if self.buffer.is_empty() && self.read_bytes > QUIET_BYTES_MAX {
-            match runtime.timeout(QUIET_AFTER, self.read()).await {
-                Ok(read) => return read,
-                Err(_) => (self.buffer, self.read_bytes) = (BytesMut::new(), READ_BYTES_MIN),
-            }
-        }
-        self.read().await
-    }
-
-    async fn read(&mut self) -> io::Result<()> {
         self.buffer.reserve(self.read_bytes);
-        match self.socket.read_buf(&mut self.buffer).await? {
+        self.lease.cover(runtime, self.buffer.capacity());
+        let read = match self.lease.during(self.socket.read_buf(&mut self.buffer)).await {
+            Some(read) => read,
+            None => {
+                if self.buffer.is_empty() {
+                    self.read_bytes = READ_BYTES_MIN;
+                    self.buffer = BytesMut::with_capacity(READ_BYTES_MIN);
+                }
+                self.socket.read_buf(&mut self.buffer).await
+            }
+        };
+        match read? {
             0 => Err(io::ErrorKind::UnexpectedEof.into()),
             read => {
                 let wanted = (read * 2).max(self.read_bytes - self.read_bytes / 8);

@@ -15,6 +15,7 @@ mod callee;
 mod caller;
 mod frame;
 mod intake;
+mod lease;
 mod outbox;
 mod replies;
 

@@ -9,11 +9,12 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
-use crate::frame::{self, Header, QUIET_AFTER};
+use crate::{
+    frame::{self, Header},
+    lease::Lease,
+};
 
-/// A node may have thousands of connections. So a buffer is given back unless recent writes have
-/// needed a good part of it, or it is no larger than the least.
-const KEPT_BYTES_MIN: usize = 4 << 10;
+/// A buffer that one burst made larger than this is given back.
 const KEPT_BYTES_MAX: usize = 1 << 20;
 
 /// The frames that wait to be written to one connection.
@@ -76,15 +77,14 @@ impl Outbox {
         runtime: &Runtime,
         mut socket: impl AsyncWrite + Unpin,
     ) -> io::Error {
-        let (mut writing, mut recent_bytes) = (Vec::new(), 0);
+        let (mut writing, mut lease) = (Vec::new(), Lease::default());
         loop {
-            if 4 * recent_bytes <= KEPT_BYTES_MIN {
-                self.swap(&mut writing).await;
-            } else if runtime.timeout(QUIET_AFTER, self.swap(&mut writing)).await.is_err() {
-                (writing, recent_bytes) = (Vec::new(), 0);
+            if lease.during(self.swap(&mut writing)).await.is_none() {
+                writing = Vec::new();
                 self.0.lock().queued.shrink_to_fit();
                 continue;
             }
+            lease.cover(runtime, writing.capacity());
             let written = async {
                 socket.write_all(&writing).await?;
                 socket.flush().await
@@ -92,11 +92,8 @@ impl Outbox {
             if let Err(error) = written.await {
                 return error;
             }
-            recent_bytes = writing.len().max(recent_bytes - recent_bytes / 16);
             writing.clear();
-            if writing.capacity() > (4 * recent_bytes).clamp(KEPT_BYTES_MIN, KEPT_BYTES_MAX) {
-                writing = Vec::new();
-            }
+            writing.shrink_to(KEPT_BYTES_MAX);
         }
     }
 
