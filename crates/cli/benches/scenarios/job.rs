@@ -187,6 +187,12 @@ impl Felt {
         Self { samples: samples.copied().collect(), span: part.end - part.start, ..*self }
     }
 
+    /// Those that were due from this moment of the drive on.
+    pub fn begun_after(&self, moment: Duration) -> Self {
+        let samples = self.samples.iter().filter(|it| it.finished >= moment + it.latency);
+        Self { samples: samples.copied().collect(), ..*self }
+    }
+
     pub fn of_all(&self) -> Saves {
         self.summary(|_| true)
     }
@@ -197,8 +203,12 @@ impl Felt {
 
     /// When the saves' p99 first came back under `limit`, to stay there for four of these windows.
     pub fn unsettled_for(&self, limit: Duration, window: Duration) -> Duration {
-        let saves = self.samples.iter().filter(|sample| self.is_save(sample.kind));
         let start = self.samples.iter().map(|sample| sample.finished).min().unwrap_or_default();
+        self.unsettled_from(start, limit, window)
+    }
+
+    pub fn unsettled_from(&self, start: Duration, limit: Duration, window: Duration) -> Duration {
+        let saves = self.samples.iter().filter(|sample| self.is_save(sample.kind));
         let mut windows = std::collections::BTreeMap::<u32, (usize, usize)>::new();
         for save in saves {
             let number = (save.finished - start).div_duration_f64(window) as u32;

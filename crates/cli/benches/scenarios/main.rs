@@ -8,6 +8,7 @@
 #![allow(clippy::disallowed_methods, reason = "this runs on the real clock")]
 
 mod crowd;
+mod effort;
 mod failover;
 mod growth;
 mod hot;
@@ -68,7 +69,7 @@ struct Arguments {
     /// How much data to load, before copies
     #[arg(long)]
     data: Option<ByteSize>,
-    /// Saves a second [default: 1500; for failover, 70% of saturation; for hot, 50000 bystanders]
+    /// Saves a second [default: 1500; for failover, 70% of saturation; for hot, 50000 bystanders; for overload, half of what 600 clients get]
     #[arg(long)]
     rate: Option<f64>,
     /// The size of the cluster, where the scenario leaves it open [default: 16 for failover, rolling, spread and crowd, else 5]
@@ -138,7 +139,8 @@ async fn main() -> Result<()> {
         Scenario::Add => hot::atomic_add(few_nodes, length(10)).await,
         Scenario::Lag => lag::run(few_nodes, bytes(325), rate, length(60), is_wanted).await,
         Scenario::Overload => {
-            overload::run(few_nodes, bytes(325), length(300), backlog.into(), arguments.mix).await
+            let Arguments { rate: usual, mix, .. } = arguments;
+            overload::run(few_nodes, bytes(325), length(300), backlog.into(), usual, mix).await
         }
         Scenario::Neighbours => overload::neighbours(few_nodes, bytes(325), is_wanted).await,
         Scenario::Crowd => crowd::run(nodes, bytes(100), rate).await,

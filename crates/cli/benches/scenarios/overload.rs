@@ -6,7 +6,6 @@ use anyhow::{Result, ensure};
 use futures::{FutureExt, future::join_all};
 use ledgerline_cli::local::Plan;
 use ledgerline_client::{Database, Options, Priority, Scan};
-use ledgerline_protocol::status::Status;
 use ledgerline_workloads::{
     Burst, Pace, Workload,
     large::Large,
@@ -15,7 +14,8 @@ use ledgerline_workloads::{
 use tokio::{task, time::sleep};
 
 use crate::{
-    job::{Job, Saves},
+    effort::Effort,
+    job::{Felt, Job, Saves},
     memory::print_memory,
     rig::Rig,
 };
@@ -28,6 +28,8 @@ const GLUT: Duration = Duration::from_secs(20);
 const LARGE_BYTES: usize = 10_000_000;
 /// The p99 is normal again when it stays under this many times what it was, window after window.
 const NORMAL_FACTOR: f64 = 1.5;
+/// But never above the most that Quillbox accepts, however slow the usual load may be.
+const NORMAL_MAX: Duration = Duration::from_millis(25);
 const P99_WINDOW: Duration = Duration::from_millis(200);
 const MIX_ROWS: usize = 100_000;
 
@@ -35,17 +37,13 @@ const MIX_ROWS: usize = 100_000;
 async fn saturate(rig: &Rig, job: &Job<impl Workload + 'static>, clients: usize) -> Result<f64> {
     let measure = async {
         job.saves_for(3).await;
-        Ok((job.saves_for(6).await, reads_per_second(&rig.status().await)))
+        let (saves, vitals) = job.saves_during(watch_vitals(rig, 6 * SECOND)).await;
+        Ok((saves, vitals?.effort))
     };
-    let (saves, reads) = job.drive(Pace::Closed { clients }, measure).await?;
-    println!("at saturation, with {clients} clients: {saves}; {reads} reads/s");
+    let (saves, effort) = job.drive(Pace::Closed { clients }, measure).await?;
+    let effort = effort.per_save(saves.per_second);
+    println!("at saturation, with {clients} clients: {saves}\n  {effort}");
     Ok(saves.per_second)
-}
-
-/// A sync that has waited has more to fetch, so saves alone do not tell how much work is done.
-fn reads_per_second(status: &Status) -> u64 {
-    let storage = status.nodes.iter().flat_map(|node| &node.report.storage);
-    storage.map(|storage| storage.reads_per_second).sum()
 }
 
 /// More clients make fuller batches, so a few hundred do not find all that the cluster can do.
@@ -62,78 +60,101 @@ pub async fn run(
     bytes: u64,
     length: Duration,
     backlog: Duration,
+    usual: Option<f64>,
     is_mix: bool,
 ) -> Result<()> {
     let rig = Rig::start(|plan| Plan { nodes, ..plan }).await?;
     if is_mix {
         let mix = Job::of(&rig, Mix::new(rand::random(), Style::NinetyTen, MIX_ROWS));
-        flood(&rig, mix.loaded().await?, length, backlog).await
+        flood(&rig, mix.loaded().await?, length, backlog, usual).await
     } else {
-        flood(&rig, Job::load(&rig, bytes).await?, length, backlog).await
+        flood(&rig, Job::load(&rig, bytes).await?, length, backlog, usual).await
     }
 }
 
-/// The usual load is half of what 600 clients get. Applications keep up to `backlog` of that rate
-/// waiting, and shed the rest.
+/// Applications keep up to `backlog` of what 600 clients get waiting, and shed the rest. By default
+/// the usual load is half of that rate.
 async fn flood(
     rig: &Rig,
     job: Job<impl Workload + 'static>,
     length: Duration,
     backlog: Duration,
+    usual: Option<f64>,
 ) -> Result<()> {
     rig.settle().await;
     let busy = saturate(rig, &job, 600).await?;
-    let (usual, top) = (busy / 2.0, top_rate(rig, &job, busy).await?);
+    let (usual, top) = (usual.unwrap_or(busy / 2.0), top_rate(rig, &job, busy).await?);
     let generation = rig.status().await.generation;
     let (from, until) = (SECOND + CALM, SECOND + CALM + length);
     let burst = Some(Burst { rate: 3.0 * top, from, until });
     let counted_share = job.workload.counted().map_or(1.0, |(_, share)| share);
     let in_flight_max = (busy / counted_share * backlog.as_secs_f64()) as usize;
-    let afterwards = 4 * SECOND + backlog;
+    let afterwards = 4 * SECOND + 6 * backlog;
     // Summing up takes seconds, so it must wait until all is over.
     let scenario = job.felt_during(async {
         sleep(from).await;
         let vitals = watch_vitals(rig, length).await;
-        sleep(afterwards + SECOND / 2).await;
+        sleep(afterwards + CALM).await;
         vitals
     });
     let pace = Pace::Open { rate: usual, in_flight_max, burst };
     let (felt, vitals) = job.audited(pace, scenario.map(Ok)).await?;
+    let Vitals { effort, status_max, commit_max, limit } = vitals?;
 
-    let (calm, flood) = (felt.within(SECOND..from).saves(), felt.within(from..until).saves());
-    println!("at the usual load: {calm}");
+    let before = felt.within(SECOND..from).saves();
+    let later = felt.within(until + afterwards..until + afterwards + CALM).saves();
+    println!("at the usual load, before: {before}\n  and long after: {later}");
+    let flood = felt.within(from..until).saves();
+    ensure!(flood.failed == 0, "errors reached the application");
     println!(
         "at three times {top:.0}, with {in_flight_max} in flight: {flood}, {:.2} attempts\n  \
-         goodput {:.0}% (target 85%)\n  {}",
+         goodput {:.0}% (target 85%)\n  {}\n  slowest status {status_max:.0?}, \
+         slowest system transaction {commit_max:.0?}; limited by: {}",
         flood.attempts,
         100.0 * flood.per_second / top,
-        vitals?,
+        effort.per_save(flood.per_second),
+        limit.as_deref().unwrap_or("nothing"),
     );
-    for start in (0..afterwards.as_secs()).map(|seconds| until + Duration::from_secs(seconds)) {
-        let saves = felt.within(start..start + SECOND).saves();
-        let (after, p50, attempts) = (start - until, saves.p50, saves.attempts);
-        println!("  from {after:?} after: {saves}, p50 {p50:.1?}, {attempts:.2} attempts");
-    }
-    let normal = calm.p99.mul_f64(NORMAL_FACTOR);
-    println!(
-        "p99 is back under {normal:.0?} after {:.1?} (target 2 s); \
-         at the goodput, what was waiting takes {:.1} s",
-        felt.within(until..until + afterwards).unsettled_for(normal, P99_WINDOW),
-        busy * backlog.as_secs_f64() / (flood.per_second - usual),
-    );
+    // Either may have been disturbed, which must not make the target easier.
+    let normal = before.p99.min(later.p99).mul_f64(NORMAL_FACTOR).min(NORMAL_MAX);
+    print_aftermath(&felt, until, afterwards, normal);
     println!("{} recoveries (target 0)", rig.status().await.generation - generation);
     print_memory("at the end", rig)
 }
 
+/// What applications kept waiting is slow by the time the load ends, and takes time to work off. So
+/// the saves that begin afterwards are also reported by themselves.
+fn print_aftermath(felt: &Felt, end: Duration, length: Duration, normal: Duration) {
+    let all = felt.within(end..end + length);
+    let new = all.begun_after(end);
+    for start in (0..length.as_secs()).map(|seconds| end + Duration::from_secs(seconds)) {
+        let [all, new] = [&all, &new].map(|felt| felt.within(start..start + SECOND).saves());
+        let (after, p50, p99) = (start - end, new.p50, new.p99);
+        println!("  from {after:?} after: {all}; of new ones, p50 {p50:.1?} and p99 {p99:.1?}");
+    }
+    let [all, new] = [all, new].map(|felt| felt.unsettled_from(end, normal, P99_WINDOW));
+    println!(
+        "p99 is back under {normal:.0?} after {all:.1?}, and that of new saves after {new:.1?} \
+         (target 2 s)"
+    );
+}
+
+struct Vitals {
+    effort: Effort,
+    status_max: Duration,
+    commit_max: Duration,
+    limit: Option<String>,
+}
+
 /// Asks for the status and commits a system transaction, over and over.
-async fn watch_vitals(rig: &Rig, length: Duration) -> Result<String> {
+async fn watch_vitals(rig: &Rig, length: Duration) -> Result<Vitals> {
     let (end, system) = (Instant::now() + length, rig.database().with_options(Options::system()));
+    let mut effort = Effort::begin(&rig.status().await);
     let (mut status_max, mut commit_max, mut limit) = (Duration::ZERO, Duration::ZERO, None);
-    let mut reads = 0;
     while Instant::now() < end {
         let began = Instant::now();
         let status = rig.status().await;
-        reads = reads_per_second(&status);
+        effort.observe(&status);
         limit = status.limited_by.or(limit);
         status_max = status_max.max(began.elapsed());
         let began = Instant::now();
@@ -146,11 +167,7 @@ async fn watch_vitals(rig: &Rig, length: Duration) -> Result<String> {
         commit_max = commit_max.max(began.elapsed());
         sleep((end - Instant::now()).min(SECOND / 2)).await;
     }
-    Ok(format!(
-        "{reads} reads/s; slowest status {status_max:.0?}, \
-         slowest system transaction {commit_max:.0?}; limited by: {}",
-        limit.as_deref().unwrap_or("nothing")
-    ))
+    Ok(Vitals { effort, status_max, commit_max, limit })
 }
 
 /// What normal work at half the top rate feels of others.
