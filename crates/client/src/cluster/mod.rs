@@ -5,8 +5,9 @@
 //! - `views` follows the cluster's record, and `locations` its shard map.
 //! - `server` keeps what is known of each server, and `hedge` asks a second if the first is slow.
 //! - `proxies` holds the ways into the pipeline, and `links` finds out which of them are cut.
-//! - `read_versions`, with its `shortcut` and `turns`, begins a transaction. `storage` serves its
-//!   reads, from servers that `alerts` may have woken, and `commits` ends it.
+//! - `read_versions`, with its `shortcut` and `turns`, begins a transaction, in the order that
+//!   `waiting` sets. `storage` serves its reads, from servers that `alerts` may have woken, and
+//!   `commits` ends it.
 
 mod alerts;
 mod commits;
@@ -20,6 +21,7 @@ mod shortcut;
 mod storage;
 mod turns;
 mod views;
+mod waiting;
 
 use std::sync::Arc;
 
@@ -54,7 +56,7 @@ impl Cluster {
             rpc,
             view,
             pipeline: Signal::default(),
-            read_versions: ReadVersions::default(),
+            read_versions: ReadVersions::new(),
             alerts: Alerts::default(),
             locations: Locations::default(),
         }

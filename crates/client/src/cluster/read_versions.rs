@@ -7,7 +7,6 @@
 //! they share their wake-ups and system calls, here and on the storage servers.
 
 use std::{
-    collections::VecDeque,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -16,8 +15,7 @@ use std::{
 };
 
 use futures::{
-    FutureExt, StreamExt,
-    channel::oneshot,
+    StreamExt,
     future::{BoxFuture, Shared, pending},
     stream::FuturesUnordered,
 };
@@ -28,9 +26,13 @@ use ledgerline_protocol::{
         resolver::Turn,
     },
 };
-use ledgerline_runtime::{Instant, Pacer, Signal, race};
+use ledgerline_runtime::{Pacer, Signal, race};
 
-use super::{Cluster, turns::Hold};
+use super::{
+    Cluster,
+    turns::Hold,
+    waiting::{Answer, Round, Waiting},
+};
 use crate::{Error, Result, error::Setback};
 
 /// A round waits for the one before it, which makes rounds grow with the load. But it waits no
@@ -41,22 +43,25 @@ const REST: Duration = Duration::from_millis(2);
 /// It counts as busy if its rounds hold about this many.
 const CROWD_TRANSACTIONS: usize = 3;
 const ROUNDS_IN_FLIGHT_MAX: usize = 8;
+/// While its queue stands, a client sends only these, and those that distance calls for. More would
+/// wait at the proxy's valve, where they all grow old.
+const ROUNDS_IN_FLIGHT_STANDING: usize = 2;
 /// With this many reads unanswered, more transactions would only queue behind them and grow old.
 /// They wait here instead, but not for ever, since those reads may all be for one dead shard.
 const READS_IN_FLIGHT_MAX: usize = 512;
+/// With fewer, there is room for some who have been passed over.
+const READS_IN_FLIGHT_FEW: usize = 64;
 const HOLD_BACK_MAX: Duration = Duration::from_millis(100);
 const HOLD_BACK_TICK: Duration = Duration::from_millis(1);
-/// A round's transactions all read at once, and others queue behind them. So batch work trickles.
-const BATCH_ROUND_TRANSACTIONS_MAX: u32 = 8;
 const HEDGE: Duration = Duration::from_millis(20);
 
-type Outcome = Result<Version, Setback>;
+pub(super) type Outcome = Result<Version, Setback>;
 
 /// A transaction's read version, or its place in the round that will bring it.
 #[derive(Clone)]
 pub(crate) enum ReadVersion {
     Given(Version),
-    Asked(Shared<oneshot::Receiver<Outcome>>),
+    Asked(Answer),
     InTurn(Shared<BoxFuture<'static, (Outcome, Option<Arc<Hold>>)>>),
 }
 
@@ -99,17 +104,24 @@ impl ReadVersion {
     }
 }
 
-#[derive(Default)]
 pub(super) struct ReadVersions {
-    /// For each priority, the rounds that have not been sent. The last can be joined until it is full.
-    unsent: [Signal<VecDeque<Round>>; 3],
+    /// For each priority.
+    waiting: [Signal<Waiting>; 3],
     reads_in_flight: AtomicUsize,
+    /// How many times [`GATHERING_MAX`] has fitted into even the quickest round.
+    distance: AtomicUsize,
 }
 
 /// Counts a read as in flight until it is dropped.
 pub(super) struct ReadInFlight<'a>(&'a AtomicUsize);
 
 impl ReadVersions {
+    pub fn new() -> Self {
+        let priorities = [Priority::Batch, Priority::Normal, Priority::System];
+        let waiting = priorities.map(|priority| Signal::new(Waiting::new(priority)));
+        Self { waiting, reads_in_flight: 0.into(), distance: ROUNDS_IN_FLIGHT_MAX.into() }
+    }
+
     pub fn begin_read(&self) -> ReadInFlight<'_> {
         self.reads_in_flight.fetch_add(1, Relaxed);
         ReadInFlight(&self.reads_in_flight)
@@ -122,87 +134,62 @@ impl Drop for ReadInFlight<'_> {
     }
 }
 
-struct Round {
-    transactions: u32,
-    last_joined: Instant,
-    sender: oneshot::Sender<Outcome>,
-    receiver: Shared<oneshot::Receiver<Outcome>>,
-}
-
-impl Round {
-    fn join(&mut self, now: Instant) -> ReadVersion {
-        self.last_joined = now;
-        self.transactions += 1;
-        ReadVersion::Asked(self.receiver.clone())
-    }
-
-    fn is_full(&self, priority: Priority) -> bool {
-        self.transactions
-            >= match priority {
-                Priority::Batch => BATCH_ROUND_TRANSACTIONS_MAX,
-                _ => GetReadVersion::TRANSACTIONS_MAX,
-            }
-    }
-
-    fn is_abandoned(&self) -> bool {
-        self.receiver.strong_count() == Some(1)
-    }
-}
-
 impl Cluster {
     /// A version at or above that of every commit acknowledged before this call.
     pub fn read_version(&self, priority: Priority) -> ReadVersion {
         let now = self.runtime().now();
-        self.read_versions.unsent[priority as usize].update(|rounds| {
-            if rounds.back().is_none_or(|round| round.is_full(priority)) {
-                while rounds.pop_front_if(|round| round.is_abandoned()).is_some() {}
-                let (sender, receiver) = oneshot::channel();
-                rounds.push_back(Round {
-                    transactions: 0,
-                    last_joined: now,
-                    sender,
-                    receiver: receiver.shared(),
-                });
-            }
-            rounds.back_mut().expect("one was just added").join(now)
-        })
+        ReadVersion::Asked(self.waiting(priority).update(|waiting| waiting.join(now)))
     }
 
     /// Likewise, for a transaction that has waited behind all the others once already.
     pub fn read_version_for_retry(&self, priority: Priority) -> ReadVersion {
         let now = self.runtime().now();
-        let joined = self.read_versions.unsent[priority as usize].update(|rounds| {
-            let has_room =
-                |round: &&mut Round| round.transactions < 2 * GetReadVersion::TRANSACTIONS_MAX;
-            rounds.iter_mut().find(has_room).map(|round| round.join(now))
-        });
-        joined.unwrap_or_else(|| self.read_version(priority))
+        ReadVersion::Asked(self.waiting(priority).update(|waiting| waiting.join_again(now)))
+    }
+
+    fn waiting(&self, priority: Priority) -> &Signal<Waiting> {
+        &self.read_versions.waiting[priority as usize]
     }
 
     pub(super) async fn serve_rounds(&self, priority: Priority) {
-        let unsent = &self.read_versions.unsent[priority as usize];
+        let waiting = self.waiting(priority);
         let mut in_flight = FuturesUnordered::new();
         let mut pacer = Pacer::new(REST, CROWD_TRANSACTIONS);
         loop {
             let ready = async {
-                unsent.wait_until(|rounds| !rounds.is_empty()).await;
+                waiting.wait_until(|waiting| !waiting.is_empty()).await;
                 self.hold_back(priority).await;
             };
             beside(&mut in_flight, ready).await;
-            let (round, is_backlog) = unsent.update(|all| (all.pop_front(), !all.is_empty()));
-            let round = round.expect("only this loop takes the last round");
             let now = self.runtime().now();
+            let has_spare = self.read_versions.reads_in_flight.load(Relaxed) < READS_IN_FLIGHT_FEW;
+            let (round, is_backlog, is_standing) = waiting.update(|waiting| {
+                (waiting.next_round(now, has_spare), !waiting.is_empty(), waiting.is_standing(now))
+            });
+            let Some(round) = round else {
+                beside(&mut in_flight, self.runtime().sleep(HOLD_BACK_TICK)).await;
+                continue;
+            };
             let rest = pacer.on_round(round.transactions as usize, round.last_joined, now);
             in_flight.push(self.serve(priority, round));
 
-            if in_flight.len() >= ROUNDS_IN_FLIGHT_MAX {
-                one_ends(&mut in_flight).await;
+            let rounds_max =
+                if is_standing { self.rounds_while_standing() } else { ROUNDS_IN_FLIGHT_MAX };
+            if in_flight.len() >= rounds_max {
+                while in_flight.len() >= rounds_max {
+                    one_ends(&mut in_flight).await;
+                }
             } else if self.runtime().timeout(GATHERING_MAX, one_ends(&mut in_flight)).await.is_ok()
                 && let Some(rest) = rest.filter(|_| !is_backlog && in_flight.is_empty())
             {
                 self.runtime().sleep_exactly(rest).await;
             }
         }
+    }
+
+    fn rounds_while_standing(&self) -> usize {
+        let distance = self.read_versions.distance.load(Relaxed);
+        ROUNDS_IN_FLIGHT_MAX.min(ROUNDS_IN_FLIGHT_STANDING + distance)
     }
 
     async fn hold_back(&self, priority: Priority) {
@@ -220,8 +207,11 @@ impl Cluster {
     }
 
     async fn serve(&self, priority: Priority, round: Round) {
-        let Round { transactions, sender, .. } = round;
-        _ = sender.send(self.fetch_read_version(priority, transactions).await);
+        let began = self.runtime().now();
+        let outcome = self.fetch_read_version(priority, round.transactions).await;
+        let distance = (self.runtime().now() - began).div_duration_f32(GATHERING_MAX) as usize;
+        self.read_versions.distance.fetch_min(distance, Relaxed);
+        round.answer(&outcome);
     }
 
     async fn fetch_read_version(&self, priority: Priority, transactions: u32) -> Outcome {

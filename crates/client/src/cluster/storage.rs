@@ -162,7 +162,7 @@ impl Cluster {
                 }
             }
             drop(replies);
-            match self.read_version(Priority::Normal).get().await {
+            match self.read_version_for_retry(Priority::Normal).get().await {
                 Ok(version) => request.version = version,
                 Err(error) if error.kind() == ErrorKind::Fatal => return Err(error),
                 Err(_) => self.runtime().sleep(EXCUSES_MAX).await,
