@@ -22,12 +22,18 @@ struct Reading {
     at: Instant,
     clients: Duration,
     nodes: Vec<Duration>,
+    /// How far the last replica is behind the first.
+    lag: Duration,
 }
 
 impl Reading {
     fn of(status: &Status) -> Self {
         let nodes = status.nodes.iter().map(|node| node.report.cpu).collect();
-        Self { at: Instant::now(), clients: real::runtime(None).usage().cpu, nodes }
+        let storage = status.nodes.iter().flat_map(|node| &node.report.storage);
+        let applied = storage.filter(|it| it.holds_shards).map(|it| it.applied.version);
+        let lag = applied.clone().max().zip(applied.min()).map(|(a, z)| a.time_since(z));
+        let clients = real::runtime(None).usage().cpu;
+        Self { at: Instant::now(), clients, nodes, lag: lag.unwrap_or_default() }
     }
 }
 
@@ -62,6 +68,6 @@ impl Effort {
             clients * 1e6 / saves_per_second,
         );
         nodes.iter().for_each(|cores| _ = write!(text, " {cores:.2}"));
-        text
+        text + &format!("; a replica ended {:.1} s behind", last.lag.as_secs_f64())
     }
 }
