@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use futures::{FutureExt, future::join_all};
 use ledgerline_cli::local::Plan;
 use ledgerline_client::{Database, Options, Priority, Scan};
+use ledgerline_server::pipeline_nodes_wanted;
 use ledgerline_workloads::{
     Burst, Pace, Workload,
     large::Large,
@@ -63,7 +64,8 @@ pub async fn run(
     usual: Option<f64>,
     is_mix: bool,
 ) -> Result<()> {
-    let rig = Rig::start(|plan| Plan { nodes, ..plan }).await?;
+    let pipeline_nodes = pipeline_nodes_wanted(nodes);
+    let rig = Rig::start(|plan| Plan { nodes, pipeline_nodes, ..plan }).await?;
     if is_mix {
         let mix = Job::of(&rig, Mix::new(rand::random(), Style::NinetyTen, MIX_ROWS));
         flood(&rig, mix.loaded().await?, length, backlog, usual).await
