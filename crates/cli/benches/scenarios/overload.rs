@@ -91,7 +91,7 @@ async fn flood(
     let burst = Some(Burst { rate: 3.0 * top, from, until });
     let counted_share = job.workload.counted().map_or(1.0, |(_, share)| share);
     let in_flight_max = (busy / counted_share * backlog.as_secs_f64()) as usize;
-    let afterwards = 4 * SECOND + 6 * backlog;
+    let afterwards = 4 * SECOND + 12 * backlog;
     // Summing up takes seconds, so it must wait until all is over.
     let scenario = job.felt_during(async {
         sleep(from).await;
@@ -129,7 +129,7 @@ async fn flood(
 fn print_aftermath(felt: &Felt, end: Duration, length: Duration, normal: Duration) {
     let all = felt.within(end..end + length);
     let new = all.begun_after(end);
-    for start in (0..length.as_secs()).map(|seconds| end + Duration::from_secs(seconds)) {
+    for start in (0..4).map(|seconds| end + seconds * SECOND) {
         let [all, new] = [&all, &new].map(|felt| felt.within(start..start + SECOND).saves());
         let (after, p50, p99) = (start - end, new.p50, new.p99);
         println!("  from {after:?} after: {all}; of new ones, p50 {p50:.1?} and p99 {p99:.1?}");

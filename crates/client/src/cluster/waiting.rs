@@ -4,7 +4,7 @@
 //! But a queue that *stands* makes every transaction old, and old ones are worth less and cost more:
 //! their callers may have given up, and what they knew when they began is out of date. So then the
 //! newest go first, and are served almost as if there were no queue. Those who have been passed
-//! over get what is to spare, and the oldest keep a small share, so that nobody waits for ever.
+//! over get some of what is to spare, and the oldest keep a small share, so that nobody waits for ever.
 //!
 //! Retries have waited once already, and go with the next round whatever the order.
 
@@ -25,6 +25,9 @@ const WAIT_LONG: Duration = Duration::from_millis(100);
 const STANDING_AFTER: Duration = Duration::from_secs(2);
 /// The oldest then get one place in so many, and wait at most that many times as long as in order.
 const PLACES_FOR_EACH_OLDEST: i64 = 128;
+/// Other parties that have been passed over go this far apart. They are late anyway, and to hurry
+/// them would keep the newcomers' latency high after the overload has ended.
+const SPARE_PLACE_INTERVAL: Duration = Duration::from_millis(4);
 /// If nobody has come for this long, there is nobody to give way to.
 const COMPANY_LASTS: Duration = Duration::from_millis(50);
 
@@ -36,6 +39,7 @@ pub(super) struct Waiting {
     first_attempts: VecDeque<Party>,
     retries: VecDeque<Party>,
     last_arrival: Instant,
+    next_spare_place: Instant,
     long_since: Option<Instant>,
     /// Rises as the newest go, and falls faster as the oldest do.
     owed_to_oldest: i64,
@@ -66,6 +70,7 @@ impl Waiting {
             first_attempts,
             retries,
             last_arrival,
+            next_spare_place: Instant::default(),
             long_since: None,
             owed_to_oldest: 0,
         }
@@ -90,7 +95,7 @@ impl Waiting {
         join_last(&mut self.retries, now)
     }
 
-    /// There is none if all who wait have been passed over, and the client has nothing to spare.
+    /// There is none if all who wait have been passed over, and must go on waiting.
     pub fn next_round(&mut self, now: Instant, has_spare: bool) -> Option<Round> {
         let is_long = self.first_attempts.front().is_some_and(|oldest| oldest.is_old(now));
         self.long_since = is_long.then(|| self.long_since.unwrap_or(now));
@@ -116,7 +121,8 @@ impl Waiting {
         let parties = &mut self.first_attempts;
         let oldest = round.fill(PARTY_MAX, || parties.pop_front_if(|_| self.owed_to_oldest > 0));
         let mut others = round.fill(places - oldest, || parties.pop_back_if(|it| !it.is_old(now)));
-        if has_spare && oldest + others + PARTY_MAX <= places {
+        if has_spare && now >= self.next_spare_place && oldest + others + PARTY_MAX <= places {
+            self.next_spare_place = now + SPARE_PLACE_INTERVAL;
             others += round.fill(PARTY_MAX, || parties.pop_back());
         }
         self.owed_to_oldest += i64::from(others) - i64::from(oldest) * (PLACES_FOR_EACH_OLDEST - 1);
@@ -242,12 +248,12 @@ mod tests {
     }
 
     #[test]
-    fn those_passed_over_get_what_is_to_spare_or_all_if_nobody_comes() {
+    fn those_passed_over_trickle_while_others_come() {
         let mut door = Door::with_backlog(Priority::Normal, 110 * PLACES);
         door.run(2300, PLACES, false);
         door.run(100, 8, false);
         assert!(door.run(100, 8, false).len() <= 800 + 16);
-        assert!(door.run(100, 8, true).len() >= 800 + 800);
+        assert!(door.run(100, 8, true).len() >= 800 + 200);
         door.run(200, 0, false);
         assert!(door.waiting.is_empty() && !door.waiting.is_standing(door.now()));
     }
