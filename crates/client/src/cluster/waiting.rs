@@ -28,8 +28,9 @@ const PLACES_FOR_EACH_OLDEST: i64 = 128;
 /// Other parties that have been passed over go this far apart. They are late anyway, and to hurry
 /// them would keep the newcomers' latency high after the overload has ended.
 const SPARE_PLACE_INTERVAL: Duration = Duration::from_millis(4);
-/// If nobody has come for this long, there is nobody to give way to.
-const COMPANY_LASTS: Duration = Duration::from_millis(50);
+/// If nobody has come for this long, there is nobody to give way to. It must outlast a slow round,
+/// since callers who wait for their answers come only when one ends.
+const COMPANY_LASTS: Duration = Duration::from_millis(250);
 
 pub(super) type Answer = Shared<oneshot::Receiver<Outcome>>;
 
@@ -254,7 +255,7 @@ mod tests {
         door.run(100, 8, false);
         assert!(door.run(100, 8, false).len() <= 800 + 16);
         assert!(door.run(100, 8, true).len() >= 800 + 200);
-        door.run(200, 0, false);
+        door.run(400, 0, false);
         assert!(door.waiting.is_empty() && !door.waiting.is_standing(door.now()));
     }
 
