@@ -26,7 +26,7 @@ use ledgerline_protocol::{
         resolver::Turn,
     },
 };
-use ledgerline_runtime::{Pacer, Signal, race};
+use ledgerline_runtime::{Instant, Pacer, Signal, race};
 
 use super::{
     Cluster,
@@ -108,8 +108,6 @@ pub(super) struct ReadVersions {
     /// For each priority.
     waiting: [Signal<Waiting>; 3],
     reads_in_flight: AtomicUsize,
-    /// How many times [`GATHERING_MAX`] has fitted into even the quickest round.
-    distance: AtomicUsize,
 }
 
 /// Counts a read as in flight until it is dropped.
@@ -119,7 +117,7 @@ impl ReadVersions {
     pub fn new() -> Self {
         let priorities = [Priority::Batch, Priority::Normal, Priority::System];
         let waiting = priorities.map(|priority| Signal::new(Waiting::new(priority)));
-        Self { waiting, reads_in_flight: 0.into(), distance: ROUNDS_IN_FLIGHT_MAX.into() }
+        Self { waiting, reads_in_flight: 0.into() }
     }
 
     pub fn begin_read(&self) -> ReadInFlight<'_> {
@@ -163,8 +161,8 @@ impl Cluster {
             beside(&mut in_flight, ready).await;
             let now = self.runtime().now();
             let has_spare = self.read_versions.reads_in_flight.load(Relaxed) < READS_IN_FLIGHT_FEW;
-            let (round, is_backlog, is_standing) = waiting.update(|waiting| {
-                (waiting.next_round(now, has_spare), !waiting.is_empty(), waiting.is_standing(now))
+            let (round, is_backlog, rounds_max) = waiting.update(|waiting| {
+                (waiting.next_round(now, has_spare), !waiting.is_empty(), rounds_max(waiting, now))
             });
             let Some(round) = round else {
                 beside(&mut in_flight, self.runtime().sleep(HOLD_BACK_TICK)).await;
@@ -173,8 +171,6 @@ impl Cluster {
             let rest = pacer.on_round(round.transactions as usize, round.last_joined, now);
             in_flight.push(self.serve(priority, round));
 
-            let rounds_max =
-                if is_standing { self.rounds_while_standing() } else { ROUNDS_IN_FLIGHT_MAX };
             if in_flight.len() >= rounds_max {
                 while in_flight.len() >= rounds_max {
                     one_ends(&mut in_flight).await;
@@ -185,11 +181,6 @@ impl Cluster {
                 self.runtime().sleep_exactly(rest).await;
             }
         }
-    }
-
-    fn rounds_while_standing(&self) -> usize {
-        let distance = self.read_versions.distance.load(Relaxed);
-        ROUNDS_IN_FLIGHT_MAX.min(ROUNDS_IN_FLIGHT_STANDING + distance)
     }
 
     async fn hold_back(&self, priority: Priority) {
@@ -209,8 +200,10 @@ impl Cluster {
     async fn serve(&self, priority: Priority, round: Round) {
         let began = self.runtime().now();
         let outcome = self.fetch_read_version(priority, round.transactions).await;
-        let distance = (self.runtime().now() - began).div_duration_f32(GATHERING_MAX) as usize;
-        self.read_versions.distance.fetch_min(distance, Relaxed);
+        let (took, waiting) = (self.runtime().now() - began, self.waiting(priority));
+        if waiting.read(|waiting| waiting.is_quickest(took)) {
+            waiting.update(|waiting| waiting.set_round_trip(took));
+        }
         round.answer(&outcome);
     }
 
@@ -226,6 +219,14 @@ impl Cluster {
         let granted = self.ask_proxies(HEDGE, request).await?;
         self.note_quiet(granted.is_quiet);
         Ok(granted.version)
+    }
+}
+
+fn rounds_max(waiting: &Waiting, now: Instant) -> usize {
+    let for_distance = waiting.round_trip().div_duration_f32(GATHERING_MAX) as usize;
+    match waiting.is_standing(now) {
+        true => ROUNDS_IN_FLIGHT_MAX.min(ROUNDS_IN_FLIGHT_STANDING + for_distance),
+        false => ROUNDS_IN_FLIGHT_MAX,
     }
 }
 

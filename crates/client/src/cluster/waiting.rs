@@ -44,6 +44,8 @@ pub(super) struct Waiting {
     long_since: Option<Instant>,
     /// Rises as the newest go, and falls faster as the oldest do.
     owed_to_oldest: i64,
+    /// That of the quickest round so far, which no queue had a part in.
+    round_trip: Option<Duration>,
 }
 
 /// Transactions that came together, and will share an answer.
@@ -74,6 +76,7 @@ impl Waiting {
             next_spare_place: Instant::default(),
             long_since: None,
             owed_to_oldest: 0,
+            round_trip: None,
         }
     }
 
@@ -85,6 +88,18 @@ impl Waiting {
     pub fn is_standing(&self, now: Instant) -> bool {
         self.priority == Priority::Normal
             && self.long_since.is_some_and(|since| now - since > STANDING_AFTER)
+    }
+
+    pub fn round_trip(&self) -> Duration {
+        self.round_trip.unwrap_or_default()
+    }
+
+    pub fn is_quickest(&self, took: Duration) -> bool {
+        self.round_trip.is_none_or(|quickest| took < quickest)
+    }
+
+    pub fn set_round_trip(&mut self, took: Duration) {
+        self.round_trip = Some(took);
     }
 
     pub fn join(&mut self, now: Instant) -> Answer {
@@ -119,9 +134,12 @@ impl Waiting {
 
     fn fill_newest_first(&mut self, round: &mut Round, places: u32, now: Instant, has_spare: bool) {
         probe("client: served the newest first");
+        // Far from the cluster, even a newcomer may have to wait for a round to come back.
+        let wait_max = WAIT_LONG + self.round_trip();
+        let is_new = |party: &mut Party| now - party.began <= wait_max;
         let parties = &mut self.first_attempts;
         let oldest = round.fill(PARTY_MAX, || parties.pop_front_if(|_| self.owed_to_oldest > 0));
-        let mut others = round.fill(places - oldest, || parties.pop_back_if(|it| !it.is_old(now)));
+        let mut others = round.fill(places - oldest, || parties.pop_back_if(is_new));
         if has_spare && now >= self.next_spare_place && oldest + others + PARTY_MAX <= places {
             self.next_spare_place = now + SPARE_PLACE_INTERVAL;
             others += round.fill(PARTY_MAX, || parties.pop_back());
