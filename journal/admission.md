@@ -276,6 +276,7 @@ On an idle 32-core VM (AMD EPYC) with a real disk, the `release` build, servers 
 
 **Quillbox misses its goodput.** The reads fit [the explanation above](#the-overload-scenario-flattered-us-twice), that it gets heavier as it waits, but this run was not profiled. Status blamed the commit pipeline's
 processor in both. Quillbox's p99 before the overload was over three times what it was afterwards, for a reason that we do not know, so its "normal" was a lax 93 ms.
+[overload.md](overload.md) has since explained both, and mended the goodput.
 The mix lost nothing, but its top rate was lower than in the two earlier runs on five nodes that gave 82 and 78%.
 
 **`lag --rate 2500 --length 15s`.** No error reached the application, and the replicas agreed.
