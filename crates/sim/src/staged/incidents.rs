@@ -554,7 +554,7 @@ fn a_server_that_stopped_in_the_middle_of_a_freight_finds_its_parcels_long_after
             )
             .await?;
         // The distributor must hear of that write too.
-        cluster.sleep(SECOND).await;
+        cluster.sleep(2 * SECOND).await;
         cluster.take_down(node);
         cluster.sleep(20 * SECOND).await;
         cluster.bring_up(node);
