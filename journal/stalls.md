@@ -89,7 +89,7 @@ the teams, and the best member of the worst team decides. More than a tenth of t
 machines that is the old rule. We had thought of sending only the teams of servers that lag, but that takes a round trip, and all the teams are no larger than the list of servers already sent.
 
 Left as it is: after the crowd
-and the load, a few nodes with a budget of 128 MiB had 200 to 450 MB resident, the coordinators above all. We have not looked into that.
+and the load, a few nodes with a budget of 128 MiB had 200 to 450 MB resident, the coordinators above all. [That was the allocator, and buffers](footprint.md).
 
 ## The worst spans of a long run
 

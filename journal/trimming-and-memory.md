@@ -72,7 +72,7 @@ smaller run (4 GB before copies, 286 MiB a node, a server down for 40 s) peaked 
 With the cache at 37%, at 99d2e1e, on an idle 32-core VM with a real disk, `memory --data 4GB --outage 10s` peaked at **0.94 of the budget**: 222 to 269 MiB of 286, all
 by the end of the bulk load. The server caught up in 0.4 s, the audit passed and all replicas agreed. That is one run, and little is left in hand.
 
-A budget of 256 MiB or less has not been measured, and is unlikely to hold under a bulk load.
+A budget of 256 MiB or less did not hold, and [now has rules of its own](footprint.md#keeping-a-small-budget).
 
 ## The log's index
 
