@@ -148,3 +148,27 @@ all 100,000 from 32,000,000 passed. The fourteen mutants of recovery were run ag
 first, since a transplant or a wipe can still strike a third coordinator.
 
 At facb23f, 49,999 of 50,000 passed, from 33,000,000. The other was [a rebuild that never ended](bugs.md#a-server-that-was-always-receiving-shards-kept-the-store-that-it-had-set-aside).
+
+## Looking for the next failure
+
+Each sweep of 100,000 had found one or two, so we tried to make them less rare, by changes to the weather that are not committed.
+
+| seeds | code | failures |
+|---|---|---|
+| 40,000 as shipped, from 40,000,000 | 26503d0 | none |
+| 10,000 as shipped, from 40,080,000 | 3b5882c | none |
+| 24,000 as shipped, from 43,000,000 | 252bfb6 | none |
+| 24,000 with storms twice as long, mostly of faults that lose data, and shards of 4 or 16 kB | 26503d0, and shortly after | none |
+| about 9,300 with dense storms on one of five themes, such as destruction, twins and exclusions | 296e59a | one, [a wiped node that never rejoined](bugs.md#a-wiped-node-could-not-find-its-cluster-though-the-controller-knew-where-it-was) |
+
+Most rare failures have been of progress, so in the last 34,000 ordinary seeds we also printed how much of each 60 s allowance was used. Healing took over 15 s in
+about one seed of fifty, over 30 s in fewer than one of 2,000, and 36 s at worst. The slow ones that we read were chains of moves, each of which waits for a window of 5 s
+to become durable. None was stuck. The slowest first commit that we saw took 19 s, while the operator declared two machines lost by turns.
+
+A seed now also draws the size from which a resolver keeps writes in a list. No seed had reached that code, and a third now find a write there.
+
+## All the mutants again
+
+At 0d7a5c6 all 45 were caught, and every patch applied. The simulator caught 37, each within seeds 0 to 830, which the unchanged tree passes. The latest were
+`read-shortcut-unconfirmed` (830), `unknown-expired-is-no` (694) and `read-unconfirmed` (597). The new `commit-lists-unread` fails at seed 3. The eight that the table above
+gives to the model check or a unit test got only 20 seeds, and were caught that way again.
