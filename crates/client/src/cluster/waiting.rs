@@ -104,11 +104,11 @@ impl Waiting {
 
     pub fn join(&mut self, now: Instant) -> Answer {
         self.last_arrival = now;
-        join_last(&mut self.first_attempts, now)
+        join_last(&mut self.first_attempts, self.priority, now)
     }
 
     pub fn join_again(&mut self, now: Instant) -> Answer {
-        join_last(&mut self.retries, now)
+        join_last(&mut self.retries, self.priority, now)
     }
 
     /// There is none if all who wait have been passed over, and must go on waiting.
@@ -148,8 +148,11 @@ impl Waiting {
     }
 }
 
-fn join_last(parties: &mut VecDeque<Party>, now: Instant) -> Answer {
-    if parties.back().is_none_or(|party| party.transactions == PARTY_MAX || party.is_old(now)) {
+fn join_last(parties: &mut VecDeque<Party>, priority: Priority, now: Instant) -> Answer {
+    // Without a queue there is no order to choose, and one party for the whole round is cheaper.
+    let is_alone = parties.len() == 1 && priority != Priority::Batch;
+    let size_max = if is_alone { GetReadVersion::TRANSACTIONS_MAX } else { PARTY_MAX };
+    if parties.back().is_none_or(|party| party.transactions >= size_max || party.is_old(now)) {
         while parties.pop_front_if(|party| party.is_abandoned()).is_some() {}
         parties.push_back(Party::new(now));
     }
