@@ -52,7 +52,7 @@ We chose the second: they are late anyway. `client/src/cluster/waiting.rs` has t
 
 **The scenario measured two things wrongly.** Its "normal" came from the seconds straight after saturation. It is now 1.5 times the p99 of the quicker of two calm spells, and at most 25 ms.
 And it took the p99 of all saves that *end* in a window. That counts the overload's own saves, which are slow before the load ends, so it mostly tells how much the application chose to keep waiting: with `--backlog 2s`, no store could pass.
-It now prints that and the p99 of the saves that begin afterwards. **By the old measure we have become worse,** from 2 or 3 s to 10 or more.
+It now prints that and the p99 of the saves that begin afterwards. **By the old measure we have become worse,** from 2 to 4 s to 10 or more.
 
 ## Results
 
@@ -63,11 +63,26 @@ One run of each. Every audit passed, with no recovery and no failed transaction.
 | Quillbox, five nodes, 60 s | **95%** of 28,022 | **not in 16 s**: see below | not in 16 s |
 | the same for 30 s on a real disk, before the 4 ms | 98% of 25,613 | not in 10 s | not in 10 s |
 | Quillbox, ten nodes, 12 s | **103%** of 41,811 | **0.6 s**, to under 11 ms | over 9 s |
+| the same for 60 s, at 6ca3a44 | **79%** of 50,325 | **12.2 s**: 606 ms in the 2nd second, 21 in the 3rd, 14 in the 4th | 12.2 s |
+| the same for 12 s, in order of arrival | 60% of 41,893 | 3.6 s | 3.6 s |
 | the mix, five nodes, 20 s | **99%** of 138,551 | **1.2 s**, to under 10 ms | 11.6 s |
+
+**The longer run on ten nodes misses both targets.** Its 39,973 saves a second are 95% of the two other runs' top rates. Its own top came from 6 s in which a save cost the servers 166 µs, where the others had 202 and 217,
+so the machine was probably quicker just then. A build and another cluster ran beside its aftermath. It needs repeating on an idle machine, and for the full five minutes.
+
+Without a standing queue nothing should change. The old client and the new took turns on one cluster, on 8 cores, twice each for 5 s:
+
+| | old | new |
+|---|---|---|
+| save p99 at 12,000 a second, ms | 27; 18 | 18; 23 |
+| saves a second with 2,400 clients | 20,190; 22,780 | 23,993; 20,210 |
+| their p99, ms | 197; 145 | 241; 234 |
+
+We do not know whether the last row is noise. When all parties held 8, it was 181 and 188 against 206 and 166, but the rate was 4% lower.
 
 Beside 5,000 clients of batch priority, on 8 cores, Quillbox kept 100% of its rate with a p99 of 1.14 times.
 
-A staged test with a client 100 ms from the cluster found two faults after these runs. Its callers came only when a round ended, so it seemed to have no newcomers and kept to the order of arrival. Then it took them all for old, and its rounds went a quarter empty.
+A staged test with a client 100 ms from the cluster found two faults, which were mended by 6ca3a44. Its callers came only when a round ended, so it seemed to have no newcomers and kept to the order of arrival. Then it took them all for old, and its rounds went a quarter empty.
 
 **The price:**
 
