@@ -2,14 +2,16 @@
 //!
 //! One replica that is behind needs no slowing, since its teammates serve its reads. So of storage,
 //! the best member of the worst team decides. Every commit passes through the pipeline, so there
-//! the worst processor does, and the proxies' usual queue.
+//! the worst processor does, and the proxies' usual queue. In a small cluster the sequencer's node
+//! has a replica too, and that one must keep up: while it catches up, every commit waits for it.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use ledgerline_protocol::{
     Address, Machine, NodeId, Record, Version,
     limits::COPIES,
     messages::control::{Admission, Space},
+    status::StorageReport,
 };
 use ledgerline_runtime::Instant;
 
@@ -24,6 +26,9 @@ const WAIT_NEGLIGIBLE: Duration = Duration::from_millis(10);
 const LAG_NEGLIGIBLE: Duration = Duration::from_millis(400);
 /// Storage catches up only a little faster than it follows, so its lag counts for less.
 const LAG_DIVISOR: u32 = 3;
+/// The sequencer's replica is waited for between these lags. Overload alone does not put it further
+/// behind: it has been away, and the cluster cannot wait for that.
+const LAGS_BESIDE_SEQUENCER: Range<Duration> = Duration::from_millis(100)..Duration::from_secs(2);
 /// Between these shares of the memory for versions that are not in the engine yet, the backlog is
 /// taken to rise from nothing to a second.
 const FULLNESS_SHARES: (f32, f32) = (0.7, 0.98);
@@ -74,8 +79,10 @@ pub fn assess(
     let pipeline = generation.flat_map(|generation| generation.processes());
     let pipeline = pipeline.filter_map(|process| saturation(roster.get(&process.address)?));
 
+    let beside_sequencer = lag_beside_sequencer(roster, record, watermark, now);
+    let others = [commit_queues(roster, record), storage, beside_sequencer].into_iter().flatten();
     let Some(Strain { space, backlog, cause, node }) =
-        full_logs.chain(pipeline).chain(commit_queues(roster, record)).chain(storage).max()
+        full_logs.chain(pipeline).chain(others).max()
     else {
         return Throttle::default();
     };
@@ -133,6 +140,25 @@ fn commit_queues<'a>(roster: &'a Roster, record: &Record) -> Option<Strain<'a>> 
         .then(|| strain(middle, wait, "commits are queueing for the logs, at the proxy"))
 }
 
+fn lag_beside_sequencer<'a>(
+    roster: &'a Roster,
+    record: &Record,
+    watermark: Version,
+    now: Instant,
+) -> Option<Strain<'a>> {
+    let member = roster.get(&record.generation.as_ref()?.sequencer.address)?;
+    let storage = member.report.storage.as_ref().filter(|storage| storage.holds_shards)?;
+    let lag = lag(member, storage, watermark, now);
+    let backlog = lag.saturating_sub(LAGS_BESIDE_SEQUENCER.start) / LAG_DIVISOR;
+    (member.report.busy > BUSY_CROWDED && LAGS_BESIDE_SEQUENCER.contains(&lag))
+        .then(|| strain(member, backlog, "storage is behind, beside the sequencer"))
+}
+
+/// The least that it can be, given the age of the report.
+fn lag(member: &Member, storage: &StorageReport, watermark: Version, now: Instant) -> Duration {
+    watermark.time_since(storage.applied.version).saturating_sub(now - member.heard)
+}
+
 fn storage_strain<'a>(
     member: &'a Member,
     settings: &Settings,
@@ -140,8 +166,7 @@ fn storage_strain<'a>(
     now: Instant,
 ) -> Option<Strain<'a>> {
     let storage = member.report.storage.as_ref().filter(|storage| storage.holds_shards)?;
-    let lag = watermark.time_since(storage.applied.version);
-    let lag = lag.saturating_sub(now - member.heard + LAG_NEGLIGIBLE);
+    let lag = lag(member, storage, watermark, now).saturating_sub(LAG_NEGLIGIBLE);
     let (low, high) = FULLNESS_SHARES;
     let fullness = ((storage.window_fullness - low) / (high - low)).clamp(0.0, 1.0);
     let refusals = BACKLOG_WHEN_REFUSING_READS * u32::from(storage.is_refusing_reads);
