@@ -516,6 +516,11 @@ fn a_server_that_needs_an_entry_which_all_logs_have_lost_copies_afresh() {
 
 #[test]
 fn a_server_that_stopped_in_the_middle_of_a_freight_finds_its_parcels_long_after() {
+    // With the first seed alone, a margin of nothing would pass.
+    (1..=3).for_each(stop_in_the_middle_of_a_freight);
+}
+
+fn stop_in_the_middle_of_a_freight(seed: u64) {
     let mut scenario = Scenario::calm(6);
     scenario.machines[..3].fill(vec![NodeClass::Storage]);
     scenario.machines[3..].fill(vec![NodeClass::Pipeline]);
@@ -523,7 +528,7 @@ fn a_server_that_stopped_in_the_middle_of_a_freight_finds_its_parcels_long_after
     // Each freight takes half a second, and the logs soon forget all that they may.
     (scenario.settings.batch_bytes, scenario.settings.freight_bytes_min) = (5000, 5000);
     scenario.settings.log_retention_versions = scenario.settings.window_versions;
-    let report = run(1, scenario, async |cluster, history| {
+    let report = run(seed, scenario, async |cluster, history| {
         let story = Story::found(cluster.clone(), history).await?;
         story.heal().await?;
         let (node, deliveries) = (&cluster.nodes()[2], RefCell::new(Vec::new()));
