@@ -152,3 +152,39 @@ Two things are left open:
 - **The harness failed once.** In seed 1210300 at 99d2e1e, a hung disk began to fail requests after 29 s, so its file system went read-only and
   a later fault could not erase it. The audit was clean. We do not know why: a bare cable hung for 48 s without that.
 - **A hung write is noticed after 15 s,** and only then does `--replace-after` begin. So such a coordinator is replaced 15 s later than a dead one.
+
+## The fourth time
+
+Since 6ff2dfc, logs had learnt to drop the tails of retried recoveries, idle batches had become rarer, an overloaded client had begun to serve the newest first, and admission had changed twice.
+We ran the harness at cb17b8f on 21 fresh seeds (1300000 to 1300503), once each, with the same mixes as the third time, on one busy machine and with disk images in memory. **All passed.**
+
+They had 261 faults of 28 kinds, 4.3 million acknowledged commits, 196,000 unknown ones and 10.2 million reads compared. Of the large attempts, 619 committed, 1,144 were refused and 60 were unknown.
+To commit and read every key took at most 4.3 s, and with two hung disks the longest gap was 0.8 s.
+
+### On separate machines
+
+On one machine, all nodes share a kernel and a clock. So we also ran `record` and `check` against seven virtual machines of two nodes each, without TLS, with the clients on an eighth.
+Shards were of 1 MiB, and `--replace-after` was 4 s. The machines had one core each at 252bfb6, and two at cb17b8f. Each recording was made once, and **every promise was kept.**
+
+The *round* is fifteen faults in 330 s:
+
+- power loss, which drops unsynced writes, on one machine, on two, and twice on all;
+- four partitions, of which two are one-way, and one parts three machines from four while the clients reach both;
+- a freeze of two machines, and of all;
+- a link that delays, loses, repeats and reorders packets, and disks held to 20 operations a second;
+- three clocks set wrong by one to three hours, and left so;
+- two machines back with disks 200 s old, and then two with empty ones.
+
+| commit | load | faults | acknowledged commits | unknown | reads compared | longest gap |
+|---|---|---|---|---|---|---|
+| 252bfb6 | 1,000 a second | the round | 188,000 | 5,500 | 513,000 | 7.1 s, with all frozen for 7 s |
+| 252bfb6 | the same, and large transactions | three coordinators killed, and two of them erased | 57,000 | 1,000 | 159,000 | 0.4 s |
+| cb17b8f | 3,000 a second, and large transactions | the round | 478,000 | 23,000 | 1.4 million | 7.1 s, likewise |
+| cb17b8f | 3,000 a second | two machines destroyed at once, one with the sequencer, and replaced by new ones | 259,000 | 10,000 | 773,000 | 0.5 s |
+| cb17b8f | 20,000 clients, offering 60,000 a second | power loss on two and on all, a partition, a freeze | 543,000 | 46,000 | 4.2 million | 3.0 s, with all off for 2 s |
+
+The last two overlapped for half a minute. At the end `ledgerline check` found all replicas alike, and no node had panicked or stopped by itself. Unless all were off or frozen, the longest gap was 2.3 s, with the bad link.
+
+Losing three coordinators went as [the guide](../docs/operations.md#three-coordinators-are-gone) says. Commits went on, a new client's too. One machine came back after 25 s, we declared the others lost, and five seconds later the cluster was healthy.
+
+One thing could mislead an operator. With three machines parted from four, `status` mostly called the cluster unavailable, while commits never paused for as long as 0.7 s. Its answer seems to be that of whichever side it asks.
