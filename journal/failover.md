@@ -137,3 +137,17 @@ We did not look into why the killed log took a third recovery.
 
 Six cases on our own machine, idle, with a real disk, at 27,000 saves a second. Three kills had gaps of 9 to 31 ms, and a slowest save of 101. Two freezes and a partition had
 407 to 501 ms, and a slowest save of 686. Roles were back within 2 s each time, so the new rule for [false alarms](starvation.md#sitting-still-after-false-alarms) did not get in the way.
+
+## At cb17b8f
+
+All 50 cases again, once each, on our own machine, idle, with a real disk and the `dist` build, at 27,400 saves a second. The audit and the replica check were clean, and p99 was back within 3 s.
+
+| fault | longest gap, ms | slowest save, ms |
+|---|---|---|
+| kill (targets 150 and 450) | 55 | 130 |
+| freeze (from here on, 1,000 and 3,000) | 532 | 713 |
+| isolate | 549 | 742 |
+| mute | 521 | 647 |
+| deafen | 629 | 798 |
+| split | 487 | 808 |
+| sever | 507 | 733 |

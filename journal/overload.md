@@ -107,4 +107,17 @@ It was 22 s behind after the flood of 60 s. **The logs keep all that it lacks:**
 | it rests between slices | p99 of 28 to 59 ms against 85, but a p50 of 12 to 18 ms, and it is slower to catch up |
 | clients count that node as 8 times as dear for reads | p99 of 10 to 12 ms against 11 to 18 once it has caught up; at 16 times it still fell behind |
 
-The cure is probably to give that node fewer shards, which we have not built.
+**So admission now waits for that one replica** (cb17b8f), while its node is saturated and it is under 2 s behind. A rate at which it falls behind was never one that the cluster could keep.
+Giving the node fewer shards would move data after every recovery, so we did not build that. Five nodes, floods of 30 s, on a busy machine:
+
+| lag counts from | goodput | it ends behind by | p99 of new saves is normal after |
+|---|---|---|---|
+| never (60 s) | 95% | 22 s | over 16 s |
+| 400 ms, as for teams | 97% | 0.8 s | 2.6 s |
+| **100 ms** | 101% | 0.7 s | 0.6 s, to a laxer 22 ms for 14 |
+
+A second reader's doubts stand. The rule lets go at 2 s, so a replica that overload takes past that falls behind as before. One that is catching up after an absence slows the cluster for its last two seconds.
+And no test but this scenario reaches the rule.
+
+## The full five minutes
+

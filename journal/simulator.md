@@ -172,3 +172,7 @@ A seed now also draws the size from which a resolver keeps writes in a list. No 
 At 0d7a5c6 all 45 were caught, and every patch applied. The simulator caught 37, each within seeds 0 to 830, which the unchanged tree passes. The latest were
 `read-shortcut-unconfirmed` (830), `unknown-expired-is-no` (694) and `read-unconfirmed` (597). The new `commit-lists-unread` fails at seed 3. The eight that the table above
 gives to the model check or a unit test got only 20 seeds, and were caught that way again.
+
+## The last sweep
+
+At cb17b8f all 100,000 seeds from 50,000,000 passed: 464 simulated hours, with 58 million reads and 27 million commits held against the model.
