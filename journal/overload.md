@@ -121,3 +121,15 @@ And no test but this scenario reaches the rule.
 
 ## The full five minutes
 
+
+At cb17b8f, in the `dist` build, on an idle machine with a real disk. One run of each, with no recovery and no failed transaction.
+
+| | top rate, for 6 s | goodput (85%) | servers' µs a save: at the top; in the flood | p99 is normal after (2 s): new saves | all saves | on disk at the end |
+|---|---|---|---|---|---|---|
+| five nodes | 30,453 | **83%** | 191; 218 | **4.2 s**, to under 24 ms | 8.6 s | 6.8 GiB |
+| ten nodes | 48,189 | 89% | 207; 209 | 1.4 s, to under 11 ms | 9.6 s | 7.8 GiB |
+
+**Where the limit is.** Every node of the five kept a core busy throughout, and a save took 1.03 attempts and 10.6 reads, so little is wasted. Each save just cost a seventh more than in the best six seconds.
+We take that to be compaction, which six seconds hardly start, but have not run five minutes of plain saturation to show it. Afterwards the sequencer's replica had 0.9 s to make up, beside the old saves: p99 was 37 ms after one second and 26 after three.
+
+The slowest save waited 251 s. That is the price of the new order, for an application that never gives up on a request.

@@ -174,3 +174,6 @@ The page is well below the 1,135 to 1,220 above, which were on another machine.
 
 `add --length 4s` gave pairs of 93.1, 94.6, 99.0 and 101.3%, at about 120,000 bystanders a second. That is **97.0% with a standard error of 1.9**, or 100% with the adds counted.
 It is over the target of 95%, but by only one standard error, and the twelve earlier pairs were under it.
+
+At cb17b8f, with a queue benchmark beside it, four more pairs gave 91.4, 92.5, 86.1 and 99.8%: **92.4% with a standard error of 2.8**, or 95.3% with the adds counted. All twenty pairs together
+make 93.4%, and about 96% with the adds. So the adds cost under 5% of all throughput, but take more than that from the others.
