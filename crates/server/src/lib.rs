@@ -7,6 +7,7 @@ mod advice;
 mod complaint;
 mod controller;
 mod coordinator;
+mod cursor;
 mod disk_health;
 mod distributor;
 #[doc(hidden)]

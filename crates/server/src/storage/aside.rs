@@ -37,6 +37,7 @@ use super::request::Read;
 use super::server::{Ending, Server};
 use super::size_sample::SizeSample;
 use super::{Storage, copy};
+use crate::cursor;
 use crate::host::Host;
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
@@ -91,7 +92,7 @@ impl Storage {
 
     async fn rebuilt(&self) {
         // A founder holds all the keys from the start, but as they were before the first commit.
-        let present = self.watermark().await;
+        let present = cursor::watermark(&self.host).await;
         let first = self.assignment.wait_for(Clone::clone).await;
         // It only shrinks, so that shards which keep arriving cannot put off the end for ever.
         let mut owed = RangeSet::clone(&first.ranges);

@@ -1,4 +1,4 @@
-//! Keeping the store up with the commit stream, from one generation's logs to the next's.
+//! Keeping the store up with the commit stream, which a [`Cursor`] reads from the logs.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -7,14 +7,12 @@ use futures::future::try_join_all;
 use ledgerline_client::Database;
 use ledgerline_engine::EngineError;
 use ledgerline_protocol::messages::log::{Entry, Freight};
-use ledgerline_protocol::{BatchNumber, Mutation, Mutations, Record, Version};
+use ledgerline_protocol::{BatchNumber, Mutation, Mutations, Version};
 use ledgerline_runtime::{Signal, probe, race, yield_now};
 
-use super::freight::Depot;
 use super::server::{Ending, Server};
 use super::store::{Bases, Parcels};
-use super::subscription::{NoEntry, Subscription};
-
+use crate::cursor::{Assembler, Cursor, NoEntry};
 use crate::host::Host;
 
 const INQUIRY_TIMEOUT: Duration = Duration::from_secs(60);
@@ -36,23 +34,15 @@ impl Server {
     /// Goes on asking for an entry that seems lost, and only notes the batch before it.
     async fn follow_logs(self: &Rc<Self>, lost_after: &Signal<Option<BatchNumber>>) -> Ending {
         loop {
-            let record = self
-                .host
-                .wait_for_record(|record| record.generation.is_some().then(|| record.clone()))
-                .await;
-            let from = self.store.borrow().applied().number.next();
-            let Some((logs, last)) = record.logs_holding(from) else { return Ending::Trimmed };
             let (edition, ranges) = self.followed.get();
-            let depot = Depot::new(self, &record, ranges.clone());
-            let subscription = Subscription::open(&self.host, logs, from, last, ranges);
+            let position = self.store.borrow().applied().number;
+            let cursor = Cursor::after(self.host.clone(), position, ranges);
             let outdated = async {
-                let ranges_changed = self.followed.wait_until(|(current, _)| *current != edition);
-                let logs_changed = |new: &_| (!has_same_logs(&record, new, from)).then_some(());
-                race(ranges_changed, self.host.wait_for_record(|new| logs_changed(new))).await;
+                self.followed.wait_until(|(current, _)| *current != edition).await;
                 Ok(())
             };
             // `outdated` is asked first, so no entry is applied that was filtered by other ranges.
-            match race(outdated, self.consume(subscription, depot)).await {
+            match race(outdated, self.consume(cursor)).await {
                 Err(NoEntry::Trimmed) => return Ending::Trimmed,
                 Err(NoEntry::Lost) => {
                     probe("storage: its logs seem to have lost an entry");
@@ -99,20 +89,17 @@ impl Server {
         matches!(self.host.runtime.timeout(INQUIRY_TIMEOUT, all).await, Ok(Ok(())))
     }
 
-    async fn consume(
-        self: &Rc<Self>,
-        mut subscription: Subscription<'_>,
-        mut depot: Depot<'_>,
-    ) -> Result<(), NoEntry> {
+    async fn consume(self: &Rc<Self>, mut cursor: Cursor) -> Result<(), NoEntry> {
+        let mut assembler = Assembler::new(self.store.borrow().budget_bytes());
         let mut bytes_in_a_row = 0;
         loop {
-            let entries = subscription.next(self).await?;
-            let Some(last) = entries.last() else { return Ok(()) };
+            let entries = cursor.next(&**self).await?;
+            let last = entries.last().expect("the cursor has no end");
             self.suffer_drill(last.mark.version).await;
             let mut applied = 0;
             for (index, entry) in entries.iter().enumerate() {
                 self.count_traffic(entry);
-                if let Some(parcels) = depot.on_entry(entry).await? {
+                if let Some(parcels) = assembler.on_entry(entry, &cursor, &**self).await? {
                     self.apply_all(&entries[applied..index]).await;
                     self.deliver(parcels, entry).await;
                     applied = index + 1;
@@ -248,10 +235,4 @@ impl Server {
             }
         }
     }
-}
-
-fn has_same_logs(old: &Record, new: &Record, number: BatchNumber) -> bool {
-    let logs =
-        |record: &Record| record.logs_holding(number).map(|(logs, last)| (logs.generation, last));
-    logs(old) == logs(new)
 }

@@ -1,7 +1,7 @@
 //! The storage role: holds some shards, follows the logs, and answers reads at recent versions.
 //!
 //! ```text
-//!  logs ─▶ subscription ─▶ follow ─▶ ┌ store ───────┐ ─▶ reads, watches
+//!  logs ───▶ cursor ─────▶ follow ─▶ ┌ store ───────┐ ─▶ reads, watches
 //!                                    │ held ranges  │
 //!  shard map ─▶ assignment ─▶ copy ─▶│ window       │ ─▶ persist ─▶ cache ─▶ engine
 //!                                    └──────────────┘
@@ -17,7 +17,6 @@ mod assignment;
 mod cache;
 mod copy;
 mod follow;
-mod freight;
 mod heads;
 mod persist;
 mod range_map;
@@ -26,7 +25,6 @@ mod request;
 mod server;
 mod size_sample;
 mod store;
-mod subscription;
 mod traffic;
 mod watches;
 mod window;
@@ -34,13 +32,11 @@ mod window;
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
 
 use ledgerline_client::{Database, Options};
 use ledgerline_engine::{Direction, Engine, EngineError, Limit, Pending};
 use ledgerline_protocol::codec::DecodeError;
 use ledgerline_protocol::messages::Request;
-use ledgerline_protocol::messages::sequencer::GetWatermark;
 use ledgerline_protocol::messages::storage::{
     Digest, Get, Holdings, Inventory, Measure, ReadError, Scan, Watch,
 };
@@ -58,11 +54,10 @@ use self::request::Read;
 use self::server::{Ending, Server};
 use self::size_sample::SizeSample;
 use self::store::Manifest;
+use crate::cursor::{self, Lag, Reader};
 use crate::host::Host;
 
 const CACHE_MEMORY_EIGHTHS: u64 = 3;
-const WATERMARK_RETRY_AFTER: Duration = Duration::from_millis(100);
-const WATERMARK_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct Storage {
     host: Rc<Host>,
@@ -141,7 +136,7 @@ impl Storage {
     /// Whether it is still opening, or refuses readers for lack of their versions.
     pub fn is_behind(&self) -> bool {
         match self.server() {
-            Ok(server) => server.lag() == subscription::Lag::Serious,
+            Ok(server) => server.lag() == Lag::Serious,
             Err(error) => error != ReadError::NotHere,
         }
     }
@@ -304,19 +299,7 @@ impl Storage {
         self.assignment
             .wait_until(|latest| latest.as_ref().is_some_and(|latest| !latest.ranges.is_empty()))
             .await;
-        Manifest { position: self.watermark().await, ..Manifest::default() }
-    }
-
-    async fn watermark(&self) -> Mark {
-        loop {
-            let generation = self.host.wait_for_record(|record| record.generation.clone()).await;
-            let request = GetWatermark { generation: generation.id() };
-            let reply = self.host.rpc.call(&generation.sequencer.address, &request);
-            match self.host.runtime.timeout(WATERMARK_TIMEOUT, reply).await {
-                Ok(Ok(watermark)) => return watermark,
-                _ => self.host.runtime.sleep(WATERMARK_RETRY_AFTER).await,
-            }
-        }
+        Manifest { position: cursor::watermark(&self.host).await, ..Manifest::default() }
     }
 
     async fn load_sizes(&self) -> Result<SizeSample, EngineError> {

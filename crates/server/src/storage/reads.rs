@@ -17,8 +17,8 @@ use ledgerline_runtime::{Instant, Signal, probe};
 
 use super::request::{Raw, Read};
 use super::server::Server;
-use super::subscription::Lag;
 use super::window::{Progress, Scan};
+use crate::cursor::{Hedges, Lag, Reader};
 
 /// A read is parked only if its version is this close. It is generous because an idle cluster's
 /// batches are a quarter of a second apart, and a recovery's may be more.
@@ -73,6 +73,28 @@ impl Waiting {
     }
 }
 
+impl Reader for Server {
+    fn lag(&self) -> Lag {
+        let wanted @ (_, since) = self.waiting.wanted.get();
+        if !self.still_lacks(wanted) {
+            Lag::Unknown
+        } else if self.host.runtime.now() - since < LAG_SERIOUS {
+            Lag::Slight
+        } else {
+            Lag::Serious
+        }
+    }
+
+    /// Ends once a reader has asked for a version that has not been applied.
+    async fn known_to_lag(&self) {
+        self.waiting.wanted.wait_until(|wanted| self.still_lacks(*wanted)).await;
+    }
+
+    fn hedges(&self) -> &Hedges {
+        &self.hedges
+    }
+}
+
 impl Server {
     pub fn on_read(self: &Rc<Self>, read: Read) {
         let age = self.store.borrow().applied().version.since(read.version());
@@ -116,22 +138,6 @@ impl Server {
             self.waiting.strain.set(Strain { since: now, before, ..Strain::default() });
         }
         self.waiting.strain.get().before
-    }
-
-    pub fn lag(&self) -> Lag {
-        let wanted @ (_, since) = self.waiting.wanted.get();
-        if !self.still_lacks(wanted) {
-            Lag::Unknown
-        } else if self.host.runtime.now() - since < LAG_SERIOUS {
-            Lag::Slight
-        } else {
-            Lag::Serious
-        }
-    }
-
-    /// Ends once a reader has asked for a version that has not been applied.
-    pub async fn known_to_lag(&self) {
-        self.waiting.wanted.wait_until(|wanted| self.still_lacks(*wanted)).await;
     }
 
     fn still_lacks(&self, (wanted, since): (Version, Instant)) -> bool {

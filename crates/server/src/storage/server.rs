@@ -16,9 +16,9 @@ use super::range_map::RangeSet;
 use super::reads::Waiting;
 use super::size_sample::SizeSample;
 use super::store::{Manifest, Store};
-use super::subscription::Hedges;
 use super::traffic::Traffic;
 use super::watches::Watches;
+use crate::cursor::Hedges;
 use crate::host::Host;
 
 const CUTS_MAX: u64 = 10_000;

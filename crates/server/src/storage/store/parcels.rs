@@ -11,6 +11,7 @@ use ledgerline_protocol::{
 use ledgerline_runtime::probe;
 
 use super::Store;
+use crate::cursor::Chunks;
 use crate::storage::window::{Key, LATEST, Segment};
 
 /// Each segment costs every read a search, so it takes this share of the window's budget to get one.
@@ -28,8 +29,8 @@ pub struct Parcels {
     is_blocked: bool,
 }
 
-impl Parcels {
-    pub fn new(budget_bytes: usize) -> Self {
+impl Chunks for Parcels {
+    fn new(budget_bytes: usize) -> Self {
         Self {
             parcels: Vec::new(),
             bytes: 0,
@@ -40,11 +41,11 @@ impl Parcels {
         }
     }
 
-    pub fn bytes(&self) -> usize {
+    fn bytes(&self) -> usize {
         self.bytes + self.segment.bytes()
     }
 
-    pub fn push(&mut self, parcel: Mutations) {
+    fn push(&mut self, parcel: Mutations) {
         self.bytes += parcel.packed().len();
         self.parcels.push(parcel);
         while self.bytes >= self.segment_bytes_min
@@ -59,7 +60,9 @@ impl Parcels {
             }
         }
     }
+}
 
+impl Parcels {
     /// The first and the last key of [`Self::prepared`], until they are adopted.
     pub fn ends(&self) -> Option<(Key, Key)> {
         let end = |direction| self.segment.keys(&[]..KEY_END, direction).next();

@@ -6,18 +6,18 @@
 
 use std::cell::Cell;
 use std::collections::VecDeque;
+use std::rc::Rc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::future::poll_fn;
-use ledgerline_protocol::limits::COPIES;
 use ledgerline_protocol::messages::Request;
 use ledgerline_protocol::messages::log::{Entry, Subscribe, Unserved};
-use ledgerline_protocol::{BatchNumber, LogSet, RangeList};
+use ledgerline_protocol::{BatchNumber, GenerationId, LogSet, RangeList};
 use ledgerline_rpc::Replies;
 use ledgerline_runtime::{Instant, probe, race};
 
-use super::server::Server;
+use super::{Lag, NoEntry, Reader};
 use crate::host::Host;
 
 /// How long to wait for an entry that is known to be committed before asking another member.
@@ -40,25 +40,7 @@ const REFUSALS_MAX: u32 = 300;
 const GROUP_BYTES: usize = 128 << 10;
 const GROUP_ENTRIES_MAX: usize = 1024;
 
-/// Why the wanted entry will never come.
-pub enum NoEntry {
-    /// The logs no longer reach back to it.
-    Trimmed,
-    /// The members of its team have lost it, or are gone. That can happen to an entry that all of
-    /// storage had made durable, and that a server needs again because its disk has gone back in
-    /// time.
-    Lost,
-}
-
-/// What the server has learnt from its readers about entries that it lacks.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Lag {
-    Unknown,
-    Slight,
-    Serious,
-}
-
-/// A server's recent hedges, in all its subscriptions, as the time when the last will be forgotten.
+/// A reader's recent hedges, in all its subscriptions, as the time when the last will be forgotten.
 #[derive(Default)]
 pub struct Hedges(Cell<Instant>);
 
@@ -75,9 +57,9 @@ impl Hedges {
 }
 
 /// The entries that one generation's logs hold for a fixed set of ranges.
-pub struct Subscription<'a> {
-    host: &'a Host,
-    logs: &'a LogSet,
+pub struct Subscription {
+    host: Rc<Host>,
+    logs: LogSet,
     /// `from` is the next number to hand over.
     request: Subscribe,
     lanes: Vec<Lane>,
@@ -90,34 +72,40 @@ struct Lane {
     streams: Vec<(usize, Replies<<Subscribe as Request>::Reply>)>,
     last_member: usize,
     /// The members that have failed since the last entry, and whether any said it was trimmed.
-    failed: [bool; COPIES],
+    failed: Vec<usize>,
     trimmed: bool,
     /// How often since then a member has answered that it does not have the entry.
     refusals: u32,
     slowness: Duration,
 }
 
-impl<'a> Subscription<'a> {
+impl Subscription {
     pub fn open(
-        host: &'a Host,
-        logs: &'a LogSet,
+        host: Rc<Host>,
+        logs: LogSet,
         from: BatchNumber,
         last: Option<BatchNumber>,
         ranges: RangeList,
     ) -> Self {
         let request = Subscribe { generation: logs.generation, team: 0, from, last, ranges };
         let mut subscription = Self { host, logs, request, lanes: Vec::new() };
-        for (team, members) in logs.teams.iter().enumerate() {
+        for team in 0..subscription.logs.teams.len() {
+            let (host, members) = (&subscription.host, &subscription.logs.teams[team]);
             let local = members.iter().position(|member| member.address == *host.address());
-            let member = local.unwrap_or_else(|| host.runtime.random_below(COPIES));
+            let member = local.unwrap_or_else(|| host.runtime.random_below(members.len()));
             subscription.lanes.push(Lane::default());
             subscription.ask(team, member);
         }
         subscription
     }
 
+    /// The generation that it reads, and the last batch that it will.
+    pub fn source(&self) -> (GenerationId, Option<BatchNumber>) {
+        (self.request.generation, self.request.last)
+    }
+
     /// The next entries, in order. There are none only when a retired generation has no more.
-    pub async fn next(&mut self, server: &Server) -> Result<Vec<Entry>, NoEntry> {
+    pub async fn next(&mut self, reader: &impl Reader) -> Result<Vec<Entry>, NoEntry> {
         let mut entries = Vec::new();
         let mut bytes = 0;
         while bytes < GROUP_BYTES && entries.len() < GROUP_ENTRIES_MAX {
@@ -132,33 +120,37 @@ impl<'a> Subscription<'a> {
                     entries.push(entry);
                     self.request.from = number.next();
                 }
-                None if entries.is_empty() => self.refill(team, server).await?,
+                None if entries.is_empty() => self.refill(team, reader).await?,
                 None => break,
             }
         }
         Ok(entries)
     }
 
-    async fn refill(&mut self, team: usize, server: &Server) -> Result<(), NoEntry> {
-        let (runtime, number) = (&self.host.runtime, self.request.from);
+    async fn refill(&mut self, team: usize, reader: &impl Reader) -> Result<(), NoEntry> {
+        let host = self.host.clone();
+        let (runtime, number) = (&host.runtime, self.request.from);
+        let members = self.logs.teams[team].len();
         if self.lanes[team].slowness > SLOWNESS_MAX {
-            probe("storage: left a slow log");
+            probe("cursor: left a slow log");
             self.lanes[team] =
                 Lane { last_member: self.lanes[team].last_member, ..Lane::default() };
+        }
+        if self.lanes[team].streams.is_empty() {
             self.ask_another(team);
         }
         let began = runtime.now();
         loop {
             let lane = &mut self.lanes[team];
-            let all_are_well = !lane.failed.contains(&true);
+            let all_are_well = lane.failed.is_empty();
             let overdue = async {
                 if self.request.last.is_none() {
                     let left = (began + HEDGE_UNPROMPTED_AFTER) - runtime.now();
-                    _ = runtime.timeout(left, server.known_to_lag()).await;
+                    _ = runtime.timeout(left, reader.known_to_lag()).await;
                 }
                 if all_are_well {
-                    runtime.sleep(server.hedges.delay(runtime.now())).await;
-                    server.hedges.note(runtime.now());
+                    runtime.sleep(reader.hedges().delay(runtime.now())).await;
+                    reader.hedges().note(runtime.now());
                 } else {
                     runtime.sleep(HEDGE_AFTER).await;
                 }
@@ -171,7 +163,7 @@ impl<'a> Subscription<'a> {
                     return Err(if lane.trimmed { NoEntry::Trimmed } else { NoEntry::Lost });
                 }
                 None => self.ask_another(team),
-                Some(false) if lane.failed.contains(&false) => self.ask_another(team),
+                Some(false) if lane.failed.len() < members => self.ask_another(team),
                 // Only when no member can serve us, because the answer costs us all our data.
                 Some(false) if lane.trimmed => return Err(NoEntry::Trimmed),
                 Some(false) => {
@@ -182,7 +174,7 @@ impl<'a> Subscription<'a> {
             }
         }
         let lane = &mut self.lanes[team];
-        lane.slowness = if server.lag() == Lag::Serious {
+        lane.slowness = if reader.lag() == Lag::Serious {
             lane.slowness + (runtime.now() - began)
         } else {
             Duration::ZERO
@@ -192,10 +184,12 @@ impl<'a> Subscription<'a> {
 
     /// Asks the next member that is not being asked already, if there is one.
     fn ask_another(&mut self, team: usize) {
-        let lane = &self.lanes[team];
+        let (lane, count) = (&self.lanes[team], self.logs.teams[team].len());
         let is_idle = |member: &usize| lane.streams.iter().all(|(asked, _)| asked != member);
-        let members = (1..=COPIES).map(|step| (lane.last_member + step) % COPIES);
-        if let Some(member) = members.filter(is_idle).min_by_key(|member| lane.failed[*member]) {
+        let members = (1..=count).map(|step| (lane.last_member + step) % count);
+        if let Some(member) =
+            members.filter(is_idle).min_by_key(|member| lane.failed.contains(member))
+        {
             self.ask(team, member);
         }
     }
@@ -232,8 +226,10 @@ impl Lane {
                     return Poll::Ready(true);
                 }
                 Poll::Ready(failure) => {
-                    probe("storage: a log failed its subscriber");
-                    self.failed[*member] = true;
+                    probe("cursor: a log failed its subscriber");
+                    if !self.failed.contains(member) {
+                        self.failed.push(*member);
+                    }
                     self.trimmed |= matches!(failure, Ok(Err(Unserved::Trimmed)));
                     self.refusals += u32::from(matches!(failure, Ok(Err(_))));
                     self.streams.remove(index);

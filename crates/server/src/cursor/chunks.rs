@@ -1,0 +1,98 @@
+//! Chunked commits: large transactions, whose mutations come ahead of their commits.
+//!
+//! An [`Assembler`] keeps the chunks until an entry commits them. It is only a cache: it lasts as
+//! long as one cursor, and holds a commit from its first chunk on or not at all. For a commit that
+//! it lacks, it reads those batches again.
+
+use ledgerline_protocol::messages::log::{Entry, Freight};
+use ledgerline_protocol::{BatchNumber, Mark, Mutations};
+use ledgerline_runtime::{probe, yield_now};
+
+use super::{Cursor, NoEntry, Reader};
+
+/// The share of the reader's memory that chunks may take, unless they are all of one commit.
+const BUDGET_DIVISOR: usize = 8;
+
+/// One commit's chunks so far, in whatever form their reader wants them.
+pub trait Chunks {
+    fn new(budget_bytes: usize) -> Self;
+    fn push(&mut self, chunk: Mutations);
+    fn bytes(&self) -> usize;
+}
+
+pub struct Assembler<C> {
+    /// The memory that the reader has for all its work.
+    budget_bytes: usize,
+    /// By the batch with the first chunk of each, oldest first.
+    commits: Vec<(Mark, C)>,
+}
+
+impl<C: Chunks> Assembler<C> {
+    pub fn new(budget_bytes: usize) -> Self {
+        Self { budget_bytes, commits: Vec::new() }
+    }
+
+    /// Must see every entry of `cursor`, in order. Returns the chunks that this one commits, which
+    /// apply before its own mutations.
+    pub async fn on_entry(
+        &mut self,
+        entry: &Entry,
+        cursor: &Cursor,
+        reader: &impl Reader,
+    ) -> Result<Option<C>, NoEntry> {
+        let versions_max = cursor.host.settings.freight_versions_max();
+        self.commits.retain(|(first, _)| entry.mark.version.since(first.version) <= versions_max);
+        match &entry.freight {
+            None => Ok(None),
+            Some(Freight::Parcel { first, mutations }) => {
+                if *first == entry.mark {
+                    self.commits.push((*first, C::new(self.budget_bytes)));
+                }
+                if let Some(index) = self.index_of(*first) {
+                    self.commits[index].1.push(mutations.clone());
+                }
+                while self.commits.len() > 1 && self.bytes() > self.budget_bytes / BUDGET_DIVISOR {
+                    self.commits.pop();
+                }
+                Ok(None)
+            }
+            Some(Freight::Delivery { first }) => Ok(Some(match self.index_of(*first) {
+                Some(index) => self.commits.remove(index).1,
+                None => self.fetch(*first, entry.mark.number.previous(), cursor, reader).await?,
+            })),
+        }
+    }
+
+    fn index_of(&self, first: Mark) -> Option<usize> {
+        self.commits.iter().position(|(mark, _)| *mark == first)
+    }
+
+    fn bytes(&self) -> usize {
+        self.commits.iter().map(|(_, chunks)| chunks.bytes()).sum()
+    }
+
+    async fn fetch(
+        &self,
+        wanted: Mark,
+        last: BatchNumber,
+        cursor: &Cursor,
+        reader: &impl Reader,
+    ) -> Result<C, NoEntry> {
+        probe("storage: asked for parcels again");
+        let mut chunks = C::new(self.budget_bytes);
+        let mut again = cursor.replay(wanted.number, last);
+        while let entries = again.next(reader).await?
+            && !entries.is_empty()
+        {
+            for entry in entries {
+                if let Some(Freight::Parcel { first, mutations }) = entry.freight
+                    && first == wanted
+                {
+                    chunks.push(mutations);
+                }
+            }
+            yield_now().await;
+        }
+        Ok(chunks)
+    }
+}
