@@ -4,14 +4,13 @@
 //! roles share one thread and one [`host::Host`].
 
 mod advice;
-mod complaint;
 mod controller;
 mod coordinator;
 mod cursor;
-mod disk_health;
 mod distributor;
 #[doc(hidden)]
 pub mod fuzzing;
+mod health;
 mod host;
 mod log;
 mod lost;

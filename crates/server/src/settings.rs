@@ -29,7 +29,7 @@ pub struct Settings {
     /// With less disk than this free, only clears and system transactions commit.
     pub disk_reserve_bytes: u64,
     /// The least silence that counts as a failure. The controller raises it after false alarms.
-    pub patience: Duration,
+    pub failure_timeout: Duration,
     /// Shards larger than this are split.
     pub shard_bytes_max: u64,
     /// How long a storage server or a coordinator may be down before it is replaced.
@@ -55,7 +55,7 @@ impl Default for Settings {
             freight_bytes_min: 1 << 20,
             list_bytes_min: ConflictRanges::SORTED_BYTES_MIN,
             disk_reserve_bytes: 512 << 20,
-            patience: Duration::from_millis(400),
+            failure_timeout: Duration::from_millis(400),
             shard_bytes_max: 250 << 20,
             replace_after: Duration::from_secs(20),
         }

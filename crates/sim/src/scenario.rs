@@ -121,7 +121,7 @@ fn draw_settings(dice: &Dice) -> Settings {
         log_segment_bytes: dice.pick(&[4 << 10, 32 << 10, 256 << 10]),
         batch_bytes: dice.pick(&[200, 10 << 10, shipped.batch_bytes]),
         disk_reserve_bytes: 1 << 20,
-        patience: dice.pick(&[Duration::from_millis(100), shipped.patience]),
+        failure_timeout: dice.pick(&[Duration::from_millis(100), shipped.failure_timeout]),
         shard_bytes_max: dice.pick(&[4 << 10, 16 << 10, 64 << 10, shipped.shard_bytes_max]),
         replace_after: dice.millis(500.0, 8000.0),
         ..shipped

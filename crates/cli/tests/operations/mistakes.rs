@@ -54,7 +54,7 @@ async fn values_that_cannot_work_are_refused() {
         ("bench hot --share 0.99999999999".into(), "from 0 to 0.99"),
         ("bench hot --share 0.99 --rate 1000000".into(), "lower --rate"),
         (format!("{node} db1:4500 --machine="), "--machine"),
-        (format!("{node} db1:4500 --patience 0s"), "10ms"),
+        (format!("{node} db1:4500 --failure-timeout 0s"), "10ms"),
         (format!("{node} db1:4500 --shard-size 0"), "4.0 KiB"),
         ("cluster-file db1:4500,db1:4500,db2:4500".into(), "at least 3"),
         ("bench quillbox --rate 1e12".into(), "10000000"),

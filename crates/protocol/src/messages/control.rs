@@ -103,7 +103,7 @@ pub struct Orders {
     /// The longest that the next heartbeat will be held.
     pub hold: Duration,
     /// How much silence beyond what is expected counts as a failure.
-    pub patience: Duration,
+    pub failure_timeout: Duration,
     /// How many needless recoveries there have been lately, for the next controller to know.
     pub false_alarms: u32,
     /// As in [`Membership::lost`], and likewise for the next controller.

@@ -68,7 +68,7 @@ impl Controller {
             let newer = |view: &Rc<View>| (view.edition != edition).then(|| View::clone(view));
             let view = self.host.runtime.timeout(hold, self.view.wait_for(newer)).await;
             let orders = self.orders_for(address);
-            let patience = orders.patience;
+            let patience = orders.failure_timeout;
             responder.send(&HeartbeatReply { view: view.ok(), orders });
             self.host.runtime.sleep_patiently(patience).await;
             ("has gone silent", Charge::Stuck)
@@ -80,13 +80,20 @@ impl Controller {
     fn orders_for(&self, address: &Address) -> Orders {
         let matters = || self.record().processes().any(|process| process.address == *address);
         let (hold, patience) = match !self.is_cluster_large() || matters() {
-            true => (HOLD, self.patience()),
-            false => (HOLD_LONG, self.patience() + HOLD_LONG),
+            true => (HOLD, self.failure_timeout()),
+            false => (HOLD_LONG, self.failure_timeout() + HOLD_LONG),
         };
         let admission = self.throttle.borrow().admission.clone();
         let false_alarms = self.patience.borrow().false_alarms;
         let lost = self.lost.borrow().clone();
-        Orders { hold, patience, false_alarms, lost, trim: self.trim.get(), admission }
+        Orders {
+            hold,
+            failure_timeout: patience,
+            false_alarms,
+            lost,
+            trim: self.trim.get(),
+            admission,
+        }
     }
 
     pub(super) fn is_cluster_large(&self) -> bool {
@@ -123,12 +130,12 @@ impl Controller {
         let limit = match Some(machine) == suspect.as_ref() {
             true => PREDECESSOR_TIMEOUT,
             // It may have failed along with the predecessor, and so have had one patience already.
-            false => self.patience() / 2,
+            false => self.failure_timeout() / 2,
         };
         let identity =
             self.host.runtime.patiently(limit, self.host.rpc.call(address, &Identify)).await;
         if matches!(identity, Ok(Ok(_))) {
-            let limit = HOLD_LONG + 2 * self.patience();
+            let limit = HOLD_LONG + 2 * self.failure_timeout();
             self.host.runtime.sleep_patiently(limit).await;
         }
         if self.roster.read(|roster| roster.health(&process)) == Health::Unheard {
@@ -136,7 +143,7 @@ impl Controller {
         }
     }
 
-    pub(super) fn patience(&self) -> Duration {
+    pub(super) fn failure_timeout(&self) -> Duration {
         self.patience.borrow().current()
     }
 

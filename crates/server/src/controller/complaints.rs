@@ -1,4 +1,4 @@
-//! Judging what the pipeline's roles [say of each other](crate::complaint).
+//! Judging what the pipeline's roles [say of each other](crate::health).
 //!
 //! A complaint that commits have stopped always starts a recovery. One that they are merely slow
 //! does so only if the next generation would do without the accused, and would fare better.
@@ -62,8 +62,9 @@ impl Controller {
     fn lay_charges(&self, complaint: &Complain) {
         let now = self.host.runtime.now();
         self.roster.update(|roster| {
-            let is_overdue =
-                |node| roster.get(node).is_some_and(|it| it.is_overdue(self.patience(), now));
+            let is_overdue = |node| {
+                roster.get(node).is_some_and(|it| it.is_overdue(self.failure_timeout(), now))
+            };
             let Complain { accuser, accused, .. } = complaint;
             match (is_overdue(accuser), is_overdue(accused)) {
                 _ if complaint.harm < Harm::Stopped => roster.charge(accused, Charge::Slow, now),

@@ -138,7 +138,7 @@ impl Controller {
             complaint: Cell::default(),
             changes: RefCell::default(),
             lost: orders.lost.clone().into(),
-            patience: Patience::inherit(host.settings.patience, &orders, now).into(),
+            patience: Patience::inherit(host.settings.failure_timeout, &orders, now).into(),
             distribution: RefCell::default(),
             trim: Cell::new(orders.trim),
             throttle: RefCell::default(),
@@ -208,7 +208,8 @@ impl Controller {
     }
 
     fn placement(&self, record: &Record) -> Option<Placement> {
-        let (own, patience, now) = (self.host.address(), self.patience(), self.host.runtime.now());
+        let (own, patience, now) =
+            (self.host.address(), self.failure_timeout(), self.host.runtime.now());
         self.roster.read(|roster| Placement::choose(roster, record, own, patience, now))
     }
 

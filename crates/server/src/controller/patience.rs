@@ -35,8 +35,11 @@ impl Patience {
     /// From the last controller's orders: a cluster so slow that it keeps losing controllers must
     /// grow patient too.
     pub fn inherit(least: Duration, orders: &Orders, now: Instant) -> Self {
-        let stall =
-            if orders.patience > least { orders.patience / STALLS_BORNE } else { Duration::ZERO };
+        let stall = if orders.failure_timeout > least {
+            orders.failure_timeout / STALLS_BORNE
+        } else {
+            Duration::ZERO
+        };
         Self { least, stall, false_alarms: orders.false_alarms, counted: now, last_alarm: None }
     }
 

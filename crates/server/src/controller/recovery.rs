@@ -82,7 +82,7 @@ impl Controller {
             GenerationId { ordinal: record.ordinal() + 1, attempt: self.host.runtime.random() };
         let mut patiences = 1;
         loop {
-            match self.attempt(record, id, self.patience() * patiences).await {
+            match self.attempt(record, id, self.failure_timeout() * patiences).await {
                 Ok(prepared) => return prepared,
                 Err(Setback::Fault(node, fault)) => {
                     probe("controller: an attempt to recover failed");
@@ -203,7 +203,7 @@ impl Controller {
         let declared_lost = async {
             self.host.lost.wait_until(|lost| lost.logs.contains(&log.machine)).await;
             // If the operator was wrong and it answers, its word is better than none.
-            self.host.runtime.sleep(self.patience()).await;
+            self.host.runtime.sleep(self.failure_timeout()).await;
             probe("controller: did without a lost log");
             Testimony::BLANK
         };

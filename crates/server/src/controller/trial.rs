@@ -71,7 +71,7 @@ impl Controller {
         let outward = self.reach(node, peers.iter().copied().cloned().collect());
         let inward = peers.iter().map(|peer| self.reach(peer, vec![node.clone()]));
         let all = try_join_all(inward.chain([outward]));
-        matches!(self.host.runtime.timeout(self.patience(), all).await, Ok(Ok(_)))
+        matches!(self.host.runtime.timeout(self.failure_timeout(), all).await, Ok(Ok(_)))
     }
 
     async fn reach(&self, from: &Address, to: Vec<Address>) -> Result<(), ()> {

@@ -14,7 +14,7 @@ use ledgerline_protocol::{
 use ledgerline_rpc::Responder;
 use ledgerline_runtime::{Disk, Tasks, probe};
 
-use crate::{disk_health::DiskHealth, host::Host, twin_file::TwinFile};
+use crate::{health::DiskHealth, host::Host, twin_file::TwinFile};
 
 /// How long a candidate's question waits for this node to notice that the controller is gone.
 const LOYALTY_WAIT: Duration = Duration::from_millis(150);

@@ -52,7 +52,7 @@ use self::{
     segment::{Frame, Location, Segment},
     store::{Store, Wanted},
 };
-use crate::{disk_health::DiskHealth, host::Host};
+use crate::{health::DiskHealth, host::Host};
 
 /// How often the log trims, and tries again a disk that has failed.
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(500);

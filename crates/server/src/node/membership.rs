@@ -143,7 +143,7 @@ impl Node {
         loop {
             let leaving = self.leaving.get();
             let (info, report) = (host.info.clone(), self.report());
-            let (hold, patience) = host.orders.read(|orders| (orders.hold, orders.patience));
+            let (hold, patience) = host.orders.read(|orders| (orders.hold, orders.failure_timeout));
             let reply = peer.call(&Heartbeat {
                 sent: host.runtime.now().0,
                 info,

@@ -211,7 +211,7 @@ async fn load_identity(
 fn new_host(rpc: Rpc, info: NodeInfo, settings: Settings, storage_lag: Signal<Duration>) -> Host {
     let orders = Orders {
         hold: Duration::ZERO,
-        patience: settings.patience,
+        failure_timeout: settings.failure_timeout,
         false_alarms: 0,
         lost: Default::default(),
         trim: BatchNumber(0),

@@ -15,7 +15,10 @@ impl Node {
     pub(super) async fn on_reach(&self, Reach(others): Reach) -> bool {
         let Host { rpc, runtime, orders, .. } = &*self.host;
         let answers = try_join_all(others.iter().map(|other| rpc.call(other, &Identify)));
-        matches!(runtime.timeout(orders.read(|orders| orders.patience), answers).await, Ok(Ok(_)))
+        matches!(
+            runtime.timeout(orders.read(|orders| orders.failure_timeout), answers).await,
+            Ok(Ok(_))
+        )
     }
 
     /// Only at addresses that the record names, so that nobody can make a node dial strangers.

@@ -75,7 +75,7 @@ impl Proxy {
 
     /// The sequencer complains after a few patiences without a batch.
     fn idle_interval(&self) -> Duration {
-        let patience = self.host.orders.read(|orders| orders.patience);
+        let patience = self.host.orders.read(|orders| orders.failure_timeout);
         patience.clamp(IDLE_BATCH_INTERVAL_MIN, IDLE_BATCH_INTERVAL)
     }
 

@@ -45,7 +45,7 @@ use self::{
     transaction::Transaction,
 };
 pub use self::{admission::permitted, transaction::validate};
-use crate::{complaint::Complainer, host::Host};
+use crate::{health::Complainer, host::Host};
 
 pub struct Proxy {
     host: Rc<Host>,

@@ -23,7 +23,7 @@ use ledgerline_rpc::{Feed, Responder};
 use ledgerline_runtime::{Instant, Signal, Tasks, probe};
 
 use self::pace::{BatchPace, WatermarkPace};
-use crate::{complaint::Complainer, host::Host};
+use crate::{health::Complainer, host::Host};
 
 /// Proxies have better evidence of who is at fault, so they get to complain first.
 const STALL_PATIENCES: f32 = 4.0;

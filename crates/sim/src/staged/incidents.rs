@@ -151,7 +151,7 @@ fn two_hung_disks_cost_an_attempt_each_however_many_nodes_share_them() {
         let mut scenario = Scenario::calm(5);
         scenario.machines.fill(vec![NodeClass::Any; 3]);
         // Longer than a probation, so that one failed attempt is forgiven during the next.
-        scenario.settings.patience = 3 * SECOND;
+        scenario.settings.failure_timeout = 3 * SECOND;
         stage(scenario, async move |cluster, story| {
             assert!(story.operator.configure(Configure::LogTeams(Some(3))).await);
             cluster.sleep(3 * SECOND).await;
@@ -356,7 +356,7 @@ fn large_commits_go_on_although_more_are_waiting_than_can_make_it_in_time() {
 #[test]
 fn freight_and_another_commit_of_the_largest_size_cause_no_recovery() {
     let mut scenario = Scenario::calm(3);
-    (scenario.settings.patience, scenario.settings.freight_bytes_min) = (5 * SECOND, 1);
+    (scenario.settings.failure_timeout, scenario.settings.freight_bytes_min) = (5 * SECOND, 1);
     stage(scenario, async |cluster, story| {
         let (database, before) = (&story.operator.database, story.operator.generation());
         let view = database.view().get().unwrap();

@@ -90,8 +90,8 @@ enum Class {
 #[command(next_help_heading = "Tuning (rarely needed; give every node the same)")]
 struct Tuning {
     /// The least silence that counts as a failure, such as 400ms
-    #[arg(long, value_name = "TIME", value_parser = parse_patience)]
-    patience: Option<Duration>,
+    #[arg(long, value_name = "TIME", value_parser = parse_failure_timeout)]
+    failure_timeout: Option<Duration>,
     /// How long a node may be down before its data is copied elsewhere, such as 20s
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     replace_after: Option<Duration>,
@@ -103,11 +103,11 @@ struct Tuning {
     disk_reserve: Option<ByteSize>,
 }
 
-fn parse_patience(text: &str) -> Result<Duration> {
-    let (patience, sensible) =
+fn parse_failure_timeout(text: &str) -> Result<Duration> {
+    let (timeout, sensible) =
         (humantime::parse_duration(text)?, Duration::from_millis(10)..=Duration::from_hours(1));
-    ensure!(sensible.contains(&patience), "expected from 10ms to 1h");
-    Ok(patience)
+    ensure!(sensible.contains(&timeout), "expected from 10ms to 1h");
+    Ok(timeout)
 }
 
 fn parse_shard_size(text: &str) -> Result<ByteSize> {
@@ -169,7 +169,7 @@ impl Node {
         );
         Ok(Settings {
             memory_bytes: memory_for_roles(memory.as_u64()),
-            patience: tuning.patience.unwrap_or(usual.patience),
+            failure_timeout: tuning.failure_timeout.unwrap_or(usual.failure_timeout),
             replace_after: tuning.replace_after.unwrap_or(usual.replace_after),
             shard_bytes_max: tuning.shard_size.map_or(usual.shard_bytes_max, |size| size.as_u64()),
             disk_reserve_bytes: tuning

@@ -22,16 +22,16 @@ pub struct Complainer {
 }
 
 impl Complainer {
-    /// Waits for `work`, complaining from the moment it has taken `patiences` until it ends.
+    /// Waits for `work`, and complains for as long as it has taken over `timeouts` failure timeouts.
     pub async fn watch<T>(
         &self,
         accused: &Address,
         offence: impl std::fmt::Display,
-        patiences: f32,
+        timeouts: f32,
         work: impl Future<Output = T>,
     ) -> T {
         race(work, async {
-            let limit = self.host.orders.read(|orders| orders.patience).mul_f32(patiences);
+            let limit = self.host.orders.read(|orders| orders.failure_timeout).mul_f32(timeouts);
             self.host.runtime.sleep_patiently(limit).await;
             match self.insist(accused, &offence.to_string()).await {}
         })
