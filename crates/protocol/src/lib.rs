@@ -14,6 +14,7 @@ mod range_list;
 mod record;
 pub mod shard_map;
 pub mod status;
+pub mod stored;
 
 pub use cluster_file::{ClusterFile, ClusterFileError};
 pub use conflict::{ConflictRange, ConflictRanges, ConflictRangesBuilder};

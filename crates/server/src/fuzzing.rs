@@ -1,11 +1,14 @@
 //! The way in to this crate's decoders for `ledgerline-fuzz`.
 
 use ledgerline_protocol::{
-    Mark, MutationKind, Trust, Versionstamp, atomic, codec, messages::proxy::Commit,
+    Mark, MutationKind, Trust, Versionstamp, atomic, codec, messages::proxy::Commit, stored,
 };
 
 use crate::{
-    coordinator::acceptor::Register, log::segment, node::Identity, proxy, storage, twin_file,
+    coordinator::acceptor::Register,
+    log::{index::Index, segment},
+    node::Identity,
+    proxy, storage, twin_file,
 };
 
 /// A commit from a client, and all that is done with one that passes the proxy's checks.
@@ -34,9 +37,10 @@ pub fn commit(bytes: &[u8]) {
 
 /// `bytes` as a segment, and as the body of a frame with good checksums.
 pub fn log_segment(bytes: &[u8]) {
+    _ = stored::decode::<Index>(bytes);
     let sealed = [&segment::header(bytes, 0)[..], bytes, bytes].concat();
-    for (frame, ..) in [bytes, &sealed].into_iter().flat_map(|content| segment::frames(content, 0))
-    {
+    let found = [bytes, &sealed].into_iter().flat_map(|content| segment::frames(0, content, 0));
+    for frame in found.filter_map(|(frame, ..)| frame.ok()) {
         frame.stripe.number_from(frame.watermark.number);
         frame.batch.iter().flat_map(|batch| batch.mutations.iter()).for_each(drop);
     }

@@ -11,7 +11,7 @@ use ledgerline_protocol::{
 use ledgerline_rpc::Rpc;
 use ledgerline_runtime::{Runtime, Signal};
 
-use crate::{Histogram, Metrics, Settings, lost::Lost};
+use crate::{Histogram, Metrics, Settings, halt::Halt, lost::Lost};
 
 /// What a node gives to each of its roles.
 pub struct Host {
@@ -27,6 +27,7 @@ pub struct Host {
     pub controller: Signal<Option<Address>>,
     /// What an operator has declared about the machines in `view`'s record.
     pub lost: Signal<Lost>,
+    pub halt: Halt,
     pub starvation: Cell<Starvation>,
     /// Zero except in drills.
     pub storage_lag: Signal<Duration>,

@@ -8,8 +8,10 @@ mod controller;
 mod coordinator;
 mod cursor;
 mod distributor;
+mod formats;
 #[doc(hidden)]
 pub mod fuzzing;
+mod halt;
 mod health;
 mod host;
 mod log;

@@ -1,15 +1,21 @@
 //! A small value that is replaced atomically with one sync.
 //!
-//! It is written to two files in turn, so a torn write leaves the value before it. Each file holds
-//! a length (4 bytes, little-endian) and a checked encoding of a sequence number and the value.
+//! It is written to two files in turn, so a torn write leaves the value before it. Each file holds,
+//! with numbers in little-endian:
+//!
+//! | bytes | field |
+//! |---|---|
+//! | 4 | the length of the rest |
+//! | … | the [stored](ledgerline_protocol::stored) value, which begins with its version |
+//! | 8 | a sequence number, which is higher in the newer file |
+//! | 8 | checksum of the value and the sequence number |
 
 use std::{io, marker::PhantomData, sync::Arc};
 
-use ledgerline_protocol::codec::{self, DecodeError};
+use ledgerline_protocol::stored::{self, FormatError, Stored};
 use ledgerline_runtime::{Disk, File};
-use serde::{Serialize, de::DeserializeOwned};
 
-const FORMAT: u8 = 1;
+use crate::halt::Unreadable;
 
 pub struct TwinFile<T> {
     files: [Arc<dyn File>; 2],
@@ -17,41 +23,45 @@ pub struct TwinFile<T> {
     value: PhantomData<T>,
 }
 
-impl<T: Serialize + DeserializeOwned> TwinFile<T> {
-    /// Also returns the newest intact value, if there is one.
+impl<T: Stored> TwinFile<T> {
+    /// Also returns the newest intact value, if there is one. Fails, and changes nothing, if either
+    /// file is intact but not understood: it may be the newer.
     pub async fn open(disk: &dyn Disk, name: &str) -> io::Result<(Self, Option<T>)> {
-        let existing = disk.list().await?;
-        let open = async |name: String| match existing.contains(&name) {
-            true => disk.open(&name).await,
-            false => disk.create(&name).await,
+        let (existing, names) = (disk.list().await?, [0, 1].map(|twin| format!("{name}.{twin}")));
+        let (mut files, mut copies) = ([None, None], Vec::new());
+        for (name, slot) in names.iter().zip(&mut files).filter(|(it, _)| existing.contains(it)) {
+            let file = slot.insert(disk.open(name).await?);
+            let Some(&len) = file.read(0, 4).await?.first_chunk() else { continue };
+            let bytes = file.read(4, u32::from_le_bytes(len) as usize).await?;
+            copies.extend(decode(&bytes).map_err(|reason| Unreadable::new(name, reason))?);
+        }
+        let mut open_or_create = async |twin: usize| match files[twin].take() {
+            Some(file) => Ok(file),
+            None => disk.create(&names[twin]).await,
         };
-        let files = [open(format!("{name}.0")).await?, open(format!("{name}.1")).await?];
-        let copies = [Self::read(&*files[0]).await?, Self::read(&*files[1]).await?];
-        let (sequence, value) = copies.into_iter().flatten().max_by_key(|copy| copy.0).unzip();
+        let files = [open_or_create(0).await?, open_or_create(1).await?];
+        let (sequence, value) = copies.into_iter().max_by_key(|copy| copy.0).unzip();
         Ok((Self { files, sequence: sequence.unwrap_or(0), value: PhantomData }, value))
-    }
-
-    async fn read(file: &dyn File) -> io::Result<Option<(u64, T)>> {
-        let Some(&len) = file.read(0, 4).await?.first_chunk() else { return Ok(None) };
-        let bytes = file.read(4, u32::from_le_bytes(len) as usize).await?;
-        decode(&bytes)
     }
 
     pub async fn save(&mut self, value: &T) -> io::Result<()> {
         let sequence = self.sequence + 1;
-        let checked = codec::encode_checked(FORMAT, &(sequence, value));
-        let bytes = [&(checked.len() as u32).to_le_bytes(), &checked[..]].concat();
-        self.files[sequence as usize % 2].write(0, bytes.into()).await?;
+        self.files[sequence as usize % 2].write(0, encode(sequence, value).into()).await?;
         self.sequence = sequence;
         Ok(())
     }
 }
 
-/// A sequence number and a value, or `None` if they are damaged.
-pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<Option<(u64, T)>> {
-    match codec::decode_checked(FORMAT, bytes) {
-        Ok(copy) => Ok(Some(copy)),
-        Err(error @ DecodeError::Format { .. }) => Err(io::Error::other(error)),
-        Err(_) => Ok(None),
-    }
+/// A whole file.
+pub fn encode(sequence: u64, value: &impl Stored) -> Vec<u8> {
+    let checked =
+        stored::with_checksum([&stored::encode(value), &sequence.to_le_bytes()[..]].concat());
+    [&(checked.len() as u32).to_le_bytes(), &checked[..]].concat()
+}
+
+/// The sequence number and the value in what follows a file's length, or `None` if it is damaged.
+pub fn decode<T: Stored>(bytes: &[u8]) -> Result<Option<(u64, T)>, FormatError> {
+    let Some(content) = stored::intact(bytes) else { return Ok(None) };
+    let (value, sequence) = content.split_last_chunk().ok_or(FormatError::malformed::<T>())?;
+    Ok(Some((u64::from_le_bytes(*sequence), stored::decode(value)?)))
 }

@@ -6,6 +6,7 @@ mod client;
 mod commands;
 mod damage;
 mod dead_owner;
+mod formats;
 mod hostile_port;
 mod mistakes;
 mod monitoring;

@@ -19,10 +19,9 @@ use ledgerline_protocol::{
     Ballot, BootId, Coordinators, Record,
     messages::coordinator::{Answer, Proposal, Question},
 };
-use serde::{Deserialize, Serialize};
 
 /// What must be durable before it shows in an answer.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Register {
     /// A chosen record that names this epoch's members.
     pub appointment: Arc<Record>,

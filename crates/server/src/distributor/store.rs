@@ -8,10 +8,9 @@ use std::time::Duration;
 
 use ledgerline_client::{Database, Options, Scan, Transaction};
 use ledgerline_protocol::{
-    BatchNumber, Key,
-    codec::DecodeError,
-    key_after,
+    BatchNumber, Key, key_after,
     shard_map::{self, SHARDS, Shard, TENURE_KEY, TRIM_KEY, Tenure},
+    stored::FormatError,
 };
 
 use super::plan::Edit;
@@ -25,7 +24,7 @@ pub enum StoreError {
     #[error("another distributor has taken over")]
     Deposed,
     #[error("the shard map cannot be read: {0}")]
-    Corrupt(#[from] DecodeError),
+    Corrupt(#[from] FormatError),
     #[error(transparent)]
     Transaction(#[from] ledgerline_client::Error),
 }

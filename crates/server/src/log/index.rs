@@ -6,18 +6,15 @@
 //! damaged since is found out when it is read.
 
 use ledgerline_protocol::{BatchNumber, GenerationId, Mark, messages::log::Stripe};
-use serde::{Deserialize, Serialize};
 
 use super::segment::{Frame, Location, SegmentName};
 
-#[derive(Serialize, Deserialize)]
 pub struct Index {
     pub segment: SegmentName,
-    listings: Vec<Listing>,
+    pub listings: Vec<Listing>,
 }
 
 /// The frames of one generation.
-#[derive(Serialize, Deserialize)]
 pub struct Listing {
     pub stripe: Stripe,
     /// The highest in any of them.

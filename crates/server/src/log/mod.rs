@@ -16,7 +16,7 @@
 mod archive;
 mod batch_cache;
 mod holding;
-mod index;
+pub mod index;
 mod inherit;
 pub mod segment;
 mod serve;
@@ -227,7 +227,7 @@ impl Log {
     }
 
     async fn load(&self) -> Store {
-        let Host { runtime, settings, .. } = &*self.host;
+        let Host { runtime, settings, halt, .. } = &*self.host;
         loop {
             let mut holdings = BTreeMap::new();
             let visit = |segment: &Rc<Segment>, index: &Index| {
@@ -242,7 +242,7 @@ impl Log {
                 }
             };
             let disk = self.disk.clone();
-            let opened = Store::open(runtime.clone(), disk, settings, visit).await;
+            let opened = Store::open(runtime.clone(), disk, settings, halt.clone(), visit).await;
             self.disk_health.note(opened.as_ref().err());
             if let Ok(store) = opened {
                 self.holdings.replace(holdings);

@@ -1,6 +1,6 @@
 //! The log's files.
 //!
-//! A segment is named `log-v2-SEQUENCE-SALT`, and holds frames. Each write is padded to whole
+//! A segment is named `log-v3-SEQUENCE-SALT`, and holds frames. Each write is padded to whole
 //! blocks, so that a torn one cannot harm an earlier one. A frame is:
 //!
 //! | bytes | field |
@@ -9,7 +9,7 @@
 //! | 4 | the length of the body |
 //! | 4 | checksum of the length |
 //! | 8 | checksum of the body |
-//! | … | body: a [`Frame`] |
+//! | … | body: a [stored] [`Frame`], which begins with its version |
 //!
 //! Before its frames, a segment may have the [`Index`] of the one before, laid out likewise under
 //! `LIdx`.
@@ -19,30 +19,29 @@
 //!
 //! A reader skips whatever does not check out, and carries on at the next frame that does. It need
 //! not tell a torn write from later damage: a log that restarts is never believed alone, and never
-//! writes to an old segment.
+//! writes to an old segment. But a frame that checks out and cannot be decoded stops the node.
 
-use std::{io, rc::Rc, sync::Arc};
+use std::{fmt, io, rc::Rc, sync::Arc};
 
 use bytes::{Buf, Bytes};
 use ledgerline_protocol::{
     Mark, codec,
-    messages::log::{Batch, Freight, Stripe},
+    messages::log::{Batch, Stripe},
+    stored::{self, FormatError, Stored},
 };
 use ledgerline_runtime::{BLOCK_BYTES, File};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::index::Index;
+use crate::halt::Halt;
 
-const PREFIX: &str = "log-";
-const FORMAT: &str = "v2";
-/// Its batches lack their last field. Its files are renamed, so that old builds then refuse them.
-const OLD_FORMAT: &str = "v1";
+const PREFIX: &str = "log-v";
+/// Of a segment's name, headers and checksums. Each body has a version of its own.
+const VERSION: u8 = 3;
 const MAGIC: &[u8; 4] = b"LLog";
 const INDEX_MAGIC: &[u8; 4] = b"LIdx";
 const HEADER_BYTES: usize = 20;
 
 /// Says all that a restarted log needs, so that no frame depends on another.
-#[derive(Serialize, Deserialize)]
 pub struct Frame {
     pub stripe: Stripe,
     pub watermark: Mark,
@@ -58,7 +57,7 @@ impl Frame {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SegmentName {
     pub sequence: u64,
     pub salt: u64,
@@ -66,26 +65,37 @@ pub struct SegmentName {
 
 impl SegmentName {
     /// `None` for a file that is not the log's.
-    pub fn parse(name: &str) -> Option<io::Result<Self>> {
-        let parts: Vec<_> = name.strip_prefix(PREFIX)?.split('-').collect();
-        let parsed = || match parts[..] {
-            [FORMAT | OLD_FORMAT, sequence, salt] => {
-                let salt = u64::from_str_radix(salt, 16).ok()?;
-                Some(Self { sequence: sequence.parse().ok()?, salt })
-            }
-            _ => None,
-        };
-        Some(parsed().ok_or_else(|| io::Error::other(format!("{name} is in an unknown format"))))
+    pub fn parse(file: &str) -> Option<Result<Self, FormatError>> {
+        let (version, rest) = file.strip_prefix(PREFIX)?.split_once('-')?;
+        let (name, found, known) = ("log-segment", version.parse().ok()?, VERSION);
+        if found != known {
+            return Some(Err(FormatError::Version { name, found, known }));
+        }
+        let parsed = rest.split_once('-').and_then(|(sequence, salt)| {
+            Some(Self {
+                sequence: sequence.parse().ok()?,
+                salt: u64::from_str_radix(salt, 16).ok()?,
+            })
+        });
+        let exact = parsed.filter(|parsed| parsed.file_name() == file);
+        Some(exact.ok_or(FormatError::Malformed { name, version: known }))
     }
 
     pub fn file_name(self) -> String {
-        format!("{PREFIX}{FORMAT}-{:010}-{:016x}", self.sequence, self.salt)
+        self.to_string()
+    }
+}
+
+impl fmt::Display for SegmentName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{PREFIX}{VERSION}-{:010}-{:016x}", self.sequence, self.salt)
     }
 }
 
 pub struct Segment {
     pub name: SegmentName,
     pub file: Arc<dyn File>,
+    pub halt: Halt,
 }
 
 /// Where one frame is, or a run of them.
@@ -99,8 +109,10 @@ pub struct Location {
 impl Location {
     /// Leaves out frames that are damaged, which all are if the file has been reused.
     pub async fn read(&self) -> io::Result<Vec<Frame>> {
-        let bytes = self.segment.file.read(self.offset, self.len).await?;
-        Ok(frames_from(self.offset, &bytes, self.segment.name.salt).map(|found| found.0).collect())
+        let Segment { name, file, halt } = &*self.segment;
+        let bytes = file.read(self.offset, self.len).await?;
+        let frames = frames(self.offset, &bytes, name.salt).map(|found| found.0).collect();
+        Ok(halt.unless_understood(name, frames).await)
     }
 
     /// The run that covers both, if they are that close.
@@ -146,10 +158,10 @@ impl Write {
         Bytes::from(self.buffer).slice(self.skipped..)
     }
 
-    fn push(&mut self, magic: &[u8; 4], body: &impl Serialize, segment_salt: u64) {
+    fn push(&mut self, magic: &[u8; 4], body: &impl Stored, segment_salt: u64) {
         let (at, salt) = (self.buffer.len(), segment_salt ^ self.end());
         self.buffer.extend([0; HEADER_BYTES]);
-        codec::encode_into(body, &mut self.buffer);
+        stored::encode_into(body, &mut self.buffer);
         let (space, body) = self.buffer[at..].split_at_mut(HEADER_BYTES);
         space.copy_from_slice(&header(body, salt));
         space[..magic.len()].copy_from_slice(magic);
@@ -175,34 +187,36 @@ impl Segment {
         if HEADER_BYTES + len > bytes.len() {
             bytes = self.file.read(0, HEADER_BYTES + len).await?;
         }
-        Ok(decode(&bytes, self.name.salt).map(|(index, _)| index))
+        let index = intact_body(&bytes, self.name.salt).map(stored::decode).transpose();
+        Ok(self.halt.unless_understood(self.name, index).await)
     }
 
     /// Reads it all, and lists the frames that are intact.
     pub async fn scan(self: &Rc<Self>) -> io::Result<Index> {
         let (content, mut index) = (self.file.read(0, usize::MAX).await?, Index::new(self.name));
-        for (frame, offset, len) in frames(&content, self.name.salt) {
+        for (frame, offset, len) in frames(0, &content, self.name.salt) {
+            let frame = self.halt.unless_understood(self.name, frame).await;
             index.note(&frame, &Location { segment: self.clone(), offset, len });
         }
         Ok(index)
     }
 }
 
-/// The intact frames in a segment's content, each with its offset and length.
-pub fn frames(content: &[u8], salt: u64) -> impl Iterator<Item = (Frame, u64, usize)> {
-    frames_from(0, content, salt)
-}
-
-/// Likewise, for the part of a segment that begins at `start`.
-fn frames_from(start: u64, content: &[u8], salt: u64) -> impl Iterator<Item = (Frame, u64, usize)> {
+/// The intact frames in the part of a segment that begins at `start`, each with its offset and
+/// length.
+pub fn frames(
+    start: u64,
+    content: &[u8],
+    salt: u64,
+) -> impl Iterator<Item = (Result<Frame, FormatError>, u64, usize)> {
     let mut at = 0;
     std::iter::from_fn(move || {
         loop {
             let offset = at + memchr::memmem::find(content.get(at..)?, MAGIC)?;
-            match decode(&content[offset..], salt ^ (start + offset as u64)) {
-                Some((frame, len)) => {
-                    at = offset + len;
-                    return Some((frame, start + offset as u64, len));
+            match intact_body(&content[offset..], salt ^ (start + offset as u64)) {
+                Some(body) => {
+                    at = offset + HEADER_BYTES + body.len();
+                    return Some((stored::decode(body), start + offset as u64, at - offset));
                 }
                 None => at = offset + 1,
             }
@@ -226,33 +240,40 @@ fn body_len(bytes: &[u8], salt: u64) -> Option<usize> {
     (codec::salted_checksum(salt, &len.to_le_bytes()) as u32 == checksum).then_some(len as usize)
 }
 
-fn decode<T: DeserializeOwned>(bytes: &[u8], salt: u64) -> Option<(T, usize)> {
+/// The body of the frame that `bytes` begin with, or `None` if it is damaged.
+fn intact_body(bytes: &[u8], salt: u64) -> Option<&[u8]> {
     let len = body_len(bytes, salt)?;
     let (header, body) = bytes.get(..HEADER_BYTES + len)?.split_at(HEADER_BYTES);
-    if header[12..] != codec::salted_checksum(salt, body).to_le_bytes() {
-        return None;
-    }
-    let in_old_format = |_| codec::decode(&[body, &codec::encode(&None::<Freight>)].concat());
-    Some((codec::decode(body).or_else(in_old_format).ok()?, HEADER_BYTES + len))
+    (header[12..] == codec::salted_checksum(salt, body).to_le_bytes()).then_some(body)
 }
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_protocol::{BatchNumber, CommitId, GenerationId, Mutation, Mutations};
+    use futures::{FutureExt, future::BoxFuture};
 
     use super::*;
 
+    struct Fixed(Bytes);
+
+    impl File for Fixed {
+        fn read(&self, _: u64, _: usize) -> BoxFuture<'static, io::Result<Bytes>> {
+            std::future::ready(Ok(self.0.clone())).boxed()
+        }
+
+        fn write(&self, _: u64, _: Bytes) -> BoxFuture<'static, io::Result<()>> {
+            unreachable!("it is only read")
+        }
+    }
+
+    /// A restart trusts a segment's index, so it is a subscriber's read that meets such a frame.
     #[test]
-    fn reads_a_frame_of_the_old_format() {
-        let generation = GenerationId { ordinal: 1, attempt: 1 };
-        let stripe = Stripe { generation, first: BatchNumber(1), stride: 1.try_into().unwrap() };
-        let set = Mutation::new(ledgerline_protocol::MutationKind::Set, b"key", b"value");
-        let mutations = Mutations::from_iter([set]);
-        let batch = (Mark::ORIGIN, Vec::<(CommitId, u16)>::new(), &mutations);
-        let mut write = Write::new(0, 0);
-        write.push(MAGIC, &(stripe, Mark::ORIGIN, Some(batch)), 7);
-        let (frame, ..) = frames(&write.into_bytes(), 7).next().unwrap();
-        let batch = frame.batch.unwrap();
-        assert_eq!((&batch.mutations, &batch.freight), (&mutations, &None));
+    fn reading_an_intact_frame_of_an_unknown_version_stops_the_node() {
+        let body = [Frame::VERSION + 1];
+        let content = Bytes::from([&header(&body, 7)[..], &body].concat());
+        let (name, halt) = (SegmentName { sequence: 1, salt: 7 }, Halt::default());
+        let (len, file) = (content.len(), Arc::new(Fixed(content)));
+        let segment = Rc::new(Segment { name, file, halt: halt.clone() });
+        assert!(Location { segment, offset: 0, len }.read().now_or_never().is_none());
+        assert!(halt.wait().now_or_never().unwrap().to_string().contains(&name.file_name()));
     }
 }

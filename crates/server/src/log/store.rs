@@ -18,7 +18,7 @@ use super::{
     index::Index,
     segment::{Frame, Location, Segment, SegmentName, Write},
 };
-use crate::Settings;
+use crate::{Settings, halt::Halt};
 
 /// Overwriting a file syncs faster than growing one, and removing one disturbs the whole device. So
 /// spent segments are kept for reuse: this many, and this share of those in use.
@@ -36,6 +36,7 @@ const OPENED_AT_ONCE: usize = 16;
 pub struct Store {
     runtime: Runtime,
     disk: Arc<dyn Disk>,
+    halt: Halt,
     segment_bytes: u64,
     reserve_bytes: u64,
     /// No longer written to, oldest first.
@@ -79,20 +80,19 @@ impl Store {
         runtime: Runtime,
         disk: Arc<dyn Disk>,
         settings: &Settings,
+        halt: Halt,
         mut visit: impl FnMut(&Rc<Segment>, &Index),
     ) -> io::Result<Self> {
         let mut names = Vec::new();
         for file in disk.list().await? {
-            let Some(name) = SegmentName::parse(&file).transpose()? else { continue };
-            if file != name.file_name() {
-                disk.rename(&file, &name.file_name()).await?;
-            }
-            names.push(name);
+            let Some(name) = SegmentName::parse(&file) else { continue };
+            names.push(halt.unless_understood(&file, name).await);
         }
         names.sort();
         let mut store = Self {
             runtime,
             disk: disk.clone(),
+            halt: halt.clone(),
             segment_bytes: settings.log_segment_bytes,
             reserve_bytes: settings.disk_reserve_bytes,
             closed: Vec::new(),
@@ -102,7 +102,8 @@ impl Store {
             last_sequence: names.last().map_or(0, |name| name.sequence),
         };
         let open = async |name: SegmentName| {
-            let segment = Rc::new(Segment { name, file: disk.open(&name.file_name()).await? });
+            let file = disk.open(&name.file_name()).await?;
+            let segment = Rc::new(Segment { name, file, halt: halt.clone() });
             io::Result::Ok((segment.predecessors_index().await?, segment))
         };
         let mut opened = stream::iter(names).map(open).buffered(OPENED_AT_ONCE).fuse();
@@ -182,7 +183,7 @@ impl Store {
             None => (self.disk.create(&name.file_name()).await?, 0),
         };
         Ok(Active {
-            segment: Rc::new(Segment { name, file }),
+            segment: Rc::new(Segment { name, file, halt: self.halt.clone() }),
             index: Index::new(name),
             end: 0,
             filled,

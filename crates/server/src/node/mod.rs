@@ -16,7 +16,7 @@ mod starvation;
 
 use std::{cell::Cell, io, rc::Rc, sync::Arc, time::Duration};
 
-use futures::StreamExt;
+use futures::{FutureExt, StreamExt};
 use ledgerline_client::Database;
 use ledgerline_engine::Engine;
 use ledgerline_protocol::{
@@ -32,7 +32,6 @@ use ledgerline_protocol::{
 };
 use ledgerline_rpc::{Intake, Rpc};
 use ledgerline_runtime::{Accepted, Disk, Listener, Runtime, Signal, Tasks, race};
-use serde::{Deserialize, Serialize};
 
 pub use self::observation::Observation;
 use self::{observation::Observers, pipeline::Pipeline, report::Load};
@@ -96,7 +95,7 @@ impl NodeHandle {
 
 #[derive(Debug, thiserror::Error)]
 pub enum NodeError {
-    #[error("cannot use the data folder: {0}")]
+    #[error("cannot use the data folder")]
     Disk(#[from] io::Error),
     #[error(
         "the data folder belongs to cluster {found}, but the cluster file names {expected}: \
@@ -106,12 +105,11 @@ pub enum NodeError {
 }
 
 /// What a node remembers of itself.
-#[derive(Serialize, Deserialize)]
 pub(crate) struct Identity {
-    cluster: ClusterId,
-    node: NodeId,
+    pub cluster: ClusterId,
+    pub node: NodeId,
     /// Chosen, but perhaps long ago. It helps to find the cluster when the seeds have left it.
-    record: Option<Arc<Record>>,
+    pub record: Option<Arc<Record>>,
 }
 
 struct Node {
@@ -131,7 +129,7 @@ struct Node {
     load: Cell<Load>,
 }
 
-/// Runs a node until it has left, or fails to start.
+/// Runs a node until it has left, fails to start, or finds data that it cannot understand.
 pub async fn run(
     options: NodeOptions,
     hardware: Hardware,
@@ -148,11 +146,12 @@ pub async fn run(
     identity.record.iter().for_each(|record| host.learn(record.clone()));
 
     Tasks::run(async |tasks| {
+        let coordinator = Coordinator::start(host.clone(), tasks.clone(), &*disk).await?;
         let database = Database::attach(host.rpc.clone(), host.view.clone());
         let storage =
             Storage::start(host.clone(), tasks.clone(), database.clone(), engine, disk.clone());
         let node = Rc::new(Node {
-            coordinator: Coordinator::start(host.clone(), tasks.clone(), &*disk).await?,
+            coordinator,
             controller: Signal::default(),
             pipeline: Signal::default(),
             log: Log::start(host.clone(), tasks.clone(), disk.clone()),
@@ -183,8 +182,8 @@ pub async fn run(
                 own.serve(Accepted { socket, trust: Trust::Node });
             }
         });
-        node.run_until_left().await;
-        Ok(())
+        let halted = async { Err(NodeError::Disk(node.host.halt.wait().await.into())) };
+        race(halted, node.run_until_left().map(Ok)).await
     })
     .await
 }
@@ -227,6 +226,7 @@ fn new_host(rpc: Rpc, info: NodeInfo, settings: Settings, storage_lag: Signal<Du
         orders: Signal::new(orders),
         controller: Signal::default(),
         lost: Signal::default(),
+        halt: Default::default(),
         starvation: Cell::default(),
         storage_lag,
     }

@@ -31,7 +31,7 @@ use ledgerline_protocol::{Key, KeyRange, Mark, key_after};
 use ledgerline_runtime::{Tasks, probe, race};
 
 use super::cache::Cache;
-use super::persist::{DISK_RETRY_AFTER, decode_manifest};
+use super::persist::{DISK_RETRY_AFTER, load_manifest};
 use super::range_map::RangeSet;
 use super::request::Read;
 use super::server::{Ending, Server};
@@ -76,6 +76,10 @@ impl Storage {
     pub(super) async fn keep_aside<T>(&self, engine: Option<Rc<dyn Engine>>) -> T {
         if let Some(engine) = engine {
             self.aside.replace(Aside::Opening);
+            // A store that is not understood must stop the node before it can be discarded.
+            if let Ok(Some(metadata)) = engine.open().await {
+                _ = load_manifest(&self.host.halt, &metadata).await;
+            }
             let needless = race(self.rebuilt(), self.vouched_for());
             race(needless, race(self.watch_free_space(), self.serve_aside(&engine))).await;
             self.aside.replace(Aside::Mute);
@@ -186,8 +190,7 @@ impl Storage {
     /// It takes no notice of assignments, and so neither copies nor sheds.
     async fn live_aside(&self, engine: &Rc<dyn Engine>) -> Result<Ending, Ending> {
         let metadata = engine.open().await?.ok_or(Ending::Emptied)?;
-        let manifest = decode_manifest(&metadata);
-        let manifest = manifest.map_err(|error| EngineError::Corrupt(error.to_string()))?;
+        let manifest = load_manifest(&self.host.halt, &metadata).await?;
         Ok(Tasks::run(async |tasks| {
             let (host, sizes) = (self.host.clone(), SizeSample::new());
             let server = Server::new(host, tasks.clone(), engine.clone(), manifest, sizes, true);

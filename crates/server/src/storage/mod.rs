@@ -35,7 +35,6 @@ use std::sync::Arc;
 
 use ledgerline_client::{Database, Options};
 use ledgerline_engine::{Direction, Engine, EngineError, Limit, Pending};
-use ledgerline_protocol::codec::DecodeError;
 use ledgerline_protocol::messages::Request;
 use ledgerline_protocol::messages::storage::{
     Digest, Get, Holdings, Inventory, Measure, ReadError, Scan, Watch,
@@ -258,13 +257,8 @@ impl Storage {
     async fn live(&self, may_found: bool) -> Result<Ending, Ending> {
         let metadata = self.engine.open().await?;
         self.state.replace(State::Opening(None));
-        let manifest = match metadata.as_deref().map(persist::decode_manifest) {
-            Some(Ok(manifest)) => manifest,
-            // Another release wrote it, and could still read it.
-            Some(Err(error @ DecodeError::Format { .. })) => {
-                Err(EngineError::Io(error.to_string()))?
-            }
-            Some(Err(error)) => Err(EngineError::Corrupt(error.to_string()))?,
+        let manifest = match &metadata {
+            Some(metadata) => persist::load_manifest(&self.host.halt, metadata).await?,
             None => self.first_manifest(may_found).await,
         };
         let sizes = self.load_sizes().await?;
@@ -316,7 +310,7 @@ impl Storage {
 #[doc(hidden)]
 pub mod parts {
     pub use super::cache::Cache;
-    pub use super::persist::decode_manifest;
+    pub use super::persist::{decode_manifest, encode_manifest};
     pub use super::size_sample::SizeSample;
     pub use super::store::{Bases, Manifest, Store, Unwritten};
     pub use super::window::{Progress, Scan};

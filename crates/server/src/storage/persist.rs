@@ -4,19 +4,30 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_engine::EngineError;
-use ledgerline_protocol::codec::{self, DecodeError};
+use ledgerline_protocol::stored::{self, FormatError};
 use ledgerline_runtime::{Instant, probe, yield_now};
 
 use super::server::{Ending, Server};
 use super::store::{Manifest, Source, Unwritten};
 use super::window::Segment;
+use crate::halt::Halt;
 
-const MANIFEST_FORMAT: u8 = 1;
 pub const DISK_RETRY_AFTER: Duration = Duration::from_secs(1);
 const COPY_SYNC_INTERVAL: Duration = Duration::from_millis(500);
 
-pub fn decode_manifest(metadata: &[u8]) -> Result<Manifest, DecodeError> {
-    codec::decode_checked(MANIFEST_FORMAT, metadata)
+pub fn encode_manifest(manifest: &Manifest) -> Vec<u8> {
+    stored::with_checksum(stored::encode(manifest))
+}
+
+/// `None` if it is damaged.
+pub fn decode_manifest(metadata: &[u8]) -> Result<Option<Manifest>, FormatError> {
+    stored::intact(metadata).map(stored::decode).transpose()
+}
+
+/// Stops the node if the manifest is intact but not understood.
+pub async fn load_manifest(halt: &Halt, metadata: &[u8]) -> Result<Manifest, EngineError> {
+    let manifest = halt.unless_understood("storage's manifest", decode_manifest(metadata)).await;
+    manifest.ok_or_else(|| EngineError::Corrupt("the manifest fails its checksum".into()))
 }
 
 impl Server {
@@ -28,7 +39,7 @@ impl Server {
             self.wait_for(|store| store.due().map(drop)).await;
             let unwritten = self.store.borrow_mut().begin_write().expect("it is due");
             written.advance(&unwritten.source);
-            let metadata = codec::encode_checked(MANIFEST_FORMAT, &written);
+            let metadata = encode_manifest(&written);
             let must_sync = self.is_worth_a_sync(&unwritten.source, synced_at);
             while let Err(error) = self.write(&unwritten, metadata.clone(), must_sync).await {
                 match self.reopen(error).await {

@@ -1,9 +1,8 @@
 use bytes::Bytes;
 use ledgerline_protocol::KeyRange;
-use serde::{Deserialize, Serialize};
 
 /// Disjoint key ranges in order, each with a value. Neighbours with equal values are joined.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RangeMap<V>(Vec<(KeyRange, V)>);
 
 pub type RangeSet = RangeMap<()>;
@@ -11,6 +10,10 @@ pub type RangeSet = RangeMap<()>;
 impl<V: Copy + Eq> RangeMap<V> {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    pub fn entries(&self) -> &[(KeyRange, V)] {
+        &self.0
     }
 
     pub fn ranges(&self) -> impl Iterator<Item = &KeyRange> {

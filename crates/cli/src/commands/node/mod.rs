@@ -153,8 +153,13 @@ impl Node {
         }
         tokio::spawn(leave_when_told(handle.clone())?);
         let running = ledgerline_server::run(options, hardware, handle);
-        running.await.with_context(|| self.data_dir.display().to_string())?;
-        exit()
+        match running.await.with_context(|| self.data_dir.display().to_string()) {
+            Ok(()) => stop(),
+            Err(error) => {
+                eprintln!("error: {error:#}");
+                exit(1)
+            }
+        }
     }
 
     fn settings(&self) -> Result<Settings> {
@@ -255,15 +260,19 @@ fn leave_when_told(handle: NodeHandle) -> Result<impl Future<Output = ()>> {
         handle.leave();
         tokio::time::sleep(HANDOVER_TIMEOUT).await;
         tracing::warn!("the roles were not taken over in time");
-        exit()
+        stop()
     })
+}
+
+fn stop() -> ! {
+    tracing::info!("stopped");
+    exit(0)
 }
 
 /// Without waiting for the engine's background work, none of which is needed. An ordinary exit
 /// would run RocksDB's static destructors under its running threads, which then abort.
 #[allow(unsafe_code, reason = "the standard library has no exit that skips C's handlers")]
-fn exit() -> ! {
-    tracing::info!("stopped");
+fn exit(code: i32) -> ! {
     // SAFETY: `_exit` has no preconditions.
-    unsafe { libc::_exit(0) }
+    unsafe { libc::_exit(code) }
 }

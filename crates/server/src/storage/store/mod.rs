@@ -19,7 +19,6 @@ use std::sync::Arc;
 
 use ledgerline_protocol::messages::storage::ReadError;
 use ledgerline_protocol::{KeyRange, Mark, Version};
-use serde::{Deserialize, Serialize};
 
 pub use self::apply::Bases;
 use self::copies::Flight;
@@ -29,7 +28,7 @@ use super::size_sample::SizeSample;
 use super::window::{Segment, Window};
 
 /// What the engine holds: each range as of the later of its own version and `position`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Manifest {
     pub position: Mark,
     pub held: RangeMap<Version>,

@@ -17,11 +17,14 @@
 //! need only watch its stamp, and read its assignments when that changes. Splits and merges rewrite
 //! assignments without touching a stamp. Node ids and numbers are eight bytes, big-endian.
 
+mod layout;
+
 use serde::{Deserialize, Serialize};
 
+pub use self::layout::ReplicaLayout;
 use crate::{
     Address, Key, KeyRange, Machine, NodeId, Value,
-    codec::{self, DecodeError},
+    stored::{self, FormatError},
 };
 
 pub const SHARDS: KeyRange = KeyRange::of_static(b"\xff/shards/", b"\xff/shards0");
@@ -33,13 +36,11 @@ pub const TENURE_KEY: &[u8] = b"\xff/distributor";
 const ASSIGNED: &[u8] = b"\xff/assigned/";
 const STAMPS: &[u8] = b"\xff/stamp/";
 
-const FORMAT: u8 = 1;
-
 /// Counts the changes to the map, from 1.
 pub type Revision = u64;
 
 /// Who may change the map.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Tenure {
     /// Drawn by a distributor when it takes over.
     pub holder: u64,
@@ -54,7 +55,7 @@ pub struct Replica {
     pub machine: Machine,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Shard {
     pub range: KeyRange,
     /// Each has made all of the range durable. Clients read from these.
@@ -62,7 +63,7 @@ pub struct Shard {
     pub moving: Option<Move>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Move {
     /// The change that began it, and stamped its destinations.
     pub id: Revision,
@@ -99,17 +100,17 @@ pub fn encode_number(number: u64) -> [u8; 8] {
     number.to_be_bytes()
 }
 
-pub fn decode_number(value: &[u8]) -> Result<u64, DecodeError> {
-    value.try_into().map(u64::from_be_bytes).map_err(|_| DecodeError::Malformed)
+pub fn decode_number(value: &[u8]) -> Result<u64, FormatError> {
+    value.try_into().map(u64::from_be_bytes).map_err(|_| FormatError::malformed::<Tenure>())
 }
 
 impl Tenure {
     pub fn encode(&self) -> Vec<u8> {
-        codec::encode_checked(FORMAT, self)
+        stored::encode(self)
     }
 
-    pub fn decode(value: &[u8]) -> Result<Self, DecodeError> {
-        codec::decode_checked(FORMAT, value)
+    pub fn decode(value: &[u8]) -> Result<Self, FormatError> {
+        stored::decode(value)
     }
 }
 
@@ -126,10 +127,10 @@ impl Shard {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        codec::encode_checked(FORMAT, self)
+        stored::encode(self)
     }
 
-    pub fn decode(value: &[u8]) -> Result<Self, DecodeError> {
-        codec::decode_checked(FORMAT, value)
+    pub fn decode(value: &[u8]) -> Result<Self, FormatError> {
+        stored::decode(value)
     }
 }

@@ -1,0 +1,94 @@
+//! The stored form of the shard map's values. They need no checksum: the log and the engine have
+//! their own.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{Move, Replica, Shard, Tenure};
+use crate::{Address, KeyRange, Machine, NodeId, stored::Stored};
+
+#[derive(Serialize, Deserialize)]
+pub struct TenureLayout {
+    holder: u64,
+    revision: u64,
+}
+
+/// A distributor reads the tenure before all else. So its version also covers what has no room for
+/// one: the map's keys, the assignments, the stamps and the trim point.
+impl Stored for Tenure {
+    const NAME: &'static str = "shard-map";
+    const VERSION: u8 = 2;
+    type Layout = TenureLayout;
+
+    fn to_layout(&self) -> TenureLayout {
+        let Self { holder, revision } = *self;
+        TenureLayout { holder, revision }
+    }
+
+    fn from_layout(TenureLayout { holder, revision }: TenureLayout) -> Option<Self> {
+        Some(Self { holder, revision })
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ShardLayout {
+    begin: Bytes,
+    end: Bytes,
+    owners: Vec<ReplicaLayout>,
+    moving: Option<MoveLayout>,
+}
+
+impl Stored for Shard {
+    const NAME: &'static str = "shard";
+    const VERSION: u8 = 2;
+    type Layout = ShardLayout;
+
+    fn to_layout(&self) -> ShardLayout {
+        let Self { range, owners, moving } = self;
+        ShardLayout {
+            begin: range.begin.clone(),
+            end: range.end.clone(),
+            owners: owners.iter().map(Into::into).collect(),
+            moving: moving.as_ref().map(|Move { id, team }| MoveLayout {
+                id: *id,
+                team: team.iter().map(Into::into).collect(),
+            }),
+        }
+    }
+
+    fn from_layout(ShardLayout { begin, end, owners, moving }: ShardLayout) -> Option<Self> {
+        Some(Self {
+            range: KeyRange { begin, end },
+            owners: owners.into_iter().map(Into::into).collect(),
+            moving: moving.map(|MoveLayout { id, team }| Move {
+                id,
+                team: team.into_iter().map(Into::into).collect(),
+            }),
+        })
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct MoveLayout {
+    id: u64,
+    team: Vec<ReplicaLayout>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ReplicaLayout {
+    node: u64,
+    address: String,
+    machine: String,
+}
+
+impl From<&Replica> for ReplicaLayout {
+    fn from(Replica { node, address, machine }: &Replica) -> Self {
+        Self { node: node.0, address: address.to_string(), machine: machine.to_string() }
+    }
+}
+
+impl From<ReplicaLayout> for Replica {
+    fn from(ReplicaLayout { node, address, machine }: ReplicaLayout) -> Self {
+        Self { node: NodeId(node), address: Address::new(address), machine: Machine::new(machine) }
+    }
+}

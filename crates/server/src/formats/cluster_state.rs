@@ -1,0 +1,227 @@
+//! The cluster's state as the `identity` and `register` formats hold it, and the ids that other
+//! formats share with it.
+
+use bytes::Bytes;
+use ledgerline_protocol::{
+    Address, BatchNumber, BootId, Configuration, Coordinators, Generation, GenerationId, LogSet,
+    Machine, Mark, Process, Record, ResolverSeat, Version, shard_map::ReplicaLayout,
+};
+use serde::{Deserialize, Serialize};
+
+#[derive(Serialize, Deserialize)]
+pub struct ClusterStateLayout {
+    revision: u64,
+    coordinators: CoordinatorsLayout,
+    configuration: ConfigurationLayout,
+    founders: Vec<ReplicaLayout>,
+    retired: Vec<LogSetLayout>,
+    generation: Option<GenerationLayout>,
+}
+
+impl From<&Record> for ClusterStateLayout {
+    fn from(state: &Record) -> Self {
+        let Record { revision, coordinators, configuration, founders, retired, generation } = state;
+        Self {
+            revision: *revision,
+            coordinators: coordinators.into(),
+            configuration: configuration.into(),
+            founders: convert_all(founders),
+            retired: convert_all(retired),
+            generation: generation.as_ref().map(Into::into),
+        }
+    }
+}
+
+impl ClusterStateLayout {
+    /// `None` if no node could act on it.
+    pub fn load(self) -> Option<Record> {
+        let Self { revision, coordinators, configuration, founders, retired, generation } = self;
+        Some(Record {
+            revision,
+            coordinators: coordinators.into(),
+            configuration: configuration.into(),
+            founders: convert_all(founders),
+            retired: retired.into_iter().map(LogSetLayout::load).collect::<Option<_>>()?,
+            generation: match generation {
+                Some(generation) => Some(generation.load()?),
+                None => None,
+            },
+        })
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct CoordinatorsLayout {
+    epoch: u64,
+    members: Vec<ProcessLayout>,
+}
+
+impl From<&Coordinators> for CoordinatorsLayout {
+    fn from(Coordinators { epoch, members }: &Coordinators) -> Self {
+        Self { epoch: *epoch, members: convert_all(members) }
+    }
+}
+
+impl From<CoordinatorsLayout> for Coordinators {
+    fn from(CoordinatorsLayout { epoch, members }: CoordinatorsLayout) -> Self {
+        Self { epoch, members: convert_all(members) }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct ConfigurationLayout {
+    proxies: Option<u32>,
+    resolvers: Option<u32>,
+    log_teams: Option<u32>,
+    excluded: Vec<String>,
+}
+
+impl From<&Configuration> for ConfigurationLayout {
+    fn from(configuration: &Configuration) -> Self {
+        let Configuration { proxies, resolvers, log_teams, ref excluded } = *configuration;
+        let excluded = excluded.iter().map(Machine::to_string).collect();
+        Self { proxies, resolvers, log_teams, excluded }
+    }
+}
+
+impl From<ConfigurationLayout> for Configuration {
+    fn from(layout: ConfigurationLayout) -> Self {
+        let ConfigurationLayout { proxies, resolvers, log_teams, excluded } = layout;
+        let excluded = excluded.into_iter().map(Machine::new).collect();
+        Self { proxies, resolvers, log_teams, excluded }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct GenerationLayout {
+    sequencer: ProcessLayout,
+    proxies: Vec<ProcessLayout>,
+    /// Each with the first key that it checks.
+    resolvers: Vec<(Bytes, ProcessLayout)>,
+    logs: LogSetLayout,
+}
+
+impl From<&Generation> for GenerationLayout {
+    fn from(Generation { sequencer, proxies, resolvers, logs }: &Generation) -> Self {
+        let resolver =
+            |ResolverSeat { begin, process }: &ResolverSeat| (begin.clone(), process.into());
+        Self {
+            sequencer: sequencer.into(),
+            proxies: convert_all(proxies),
+            resolvers: resolvers.iter().map(resolver).collect(),
+            logs: logs.into(),
+        }
+    }
+}
+
+impl GenerationLayout {
+    fn load(self) -> Option<Generation> {
+        let Self { sequencer, proxies, resolvers, logs } = self;
+        let resolver =
+            |(begin, process): (_, ProcessLayout)| ResolverSeat { begin, process: process.into() };
+        Some(Generation {
+            sequencer: sequencer.into(),
+            proxies: non_empty(convert_all(proxies))?,
+            resolvers: non_empty(resolvers.into_iter().map(resolver).collect())?,
+            logs: logs.load()?,
+        })
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct LogSetLayout {
+    generation: GenerationIdLayout,
+    predecessor: Option<GenerationIdLayout>,
+    first: u64,
+    opening: BatchIdLayout,
+    teams: Vec<Vec<ProcessLayout>>,
+}
+
+impl From<&LogSet> for LogSetLayout {
+    fn from(&LogSet { generation, predecessor, first, opening, ref teams }: &LogSet) -> Self {
+        Self {
+            generation: generation.into(),
+            predecessor: predecessor.map(Into::into),
+            first: first.0,
+            opening: opening.into(),
+            teams: teams.iter().map(convert_all).collect(),
+        }
+    }
+}
+
+impl LogSetLayout {
+    fn load(self) -> Option<LogSet> {
+        let Self { generation, predecessor, first, opening, teams } = self;
+        let team = |members| convert_all::<_, Process>(members).try_into().ok();
+        Some(LogSet {
+            generation: generation.into(),
+            predecessor: predecessor.map(Into::into),
+            first: BatchNumber(first),
+            opening: opening.into(),
+            teams: non_empty(teams.into_iter().map(team).collect::<Option<_>>()?)?,
+        })
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct ProcessLayout {
+    address: String,
+    machine: String,
+    boot: u64,
+}
+
+impl From<&Process> for ProcessLayout {
+    fn from(Process { address, machine, boot }: &Process) -> Self {
+        Self { address: address.to_string(), machine: machine.to_string(), boot: boot.0 }
+    }
+}
+
+impl From<ProcessLayout> for Process {
+    fn from(ProcessLayout { address, machine, boot }: ProcessLayout) -> Self {
+        Self { address: Address::new(address), machine: Machine::new(machine), boot: BootId(boot) }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct GenerationIdLayout {
+    ordinal: u64,
+    attempt: u64,
+}
+
+impl From<GenerationId> for GenerationIdLayout {
+    fn from(GenerationId { ordinal, attempt }: GenerationId) -> Self {
+        Self { ordinal, attempt }
+    }
+}
+
+impl From<GenerationIdLayout> for GenerationId {
+    fn from(GenerationIdLayout { ordinal, attempt }: GenerationIdLayout) -> Self {
+        Self { ordinal, attempt }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct BatchIdLayout {
+    number: u64,
+    version: u64,
+}
+
+impl From<Mark> for BatchIdLayout {
+    fn from(Mark { number, version }: Mark) -> Self {
+        Self { number: number.0, version: version.0 }
+    }
+}
+
+impl From<BatchIdLayout> for Mark {
+    fn from(BatchIdLayout { number, version }: BatchIdLayout) -> Self {
+        Self { number: BatchNumber(number), version: Version(version) }
+    }
+}
+
+fn convert_all<I: IntoIterator<Item: Into<T>>, T>(items: I) -> Vec<T> {
+    items.into_iter().map(Into::into).collect()
+}
+
+fn non_empty<T>(items: Vec<T>) -> Option<Vec<T>> {
+    (!items.is_empty()).then_some(items)
+}

@@ -1,0 +1,23 @@
+//! The layout of everything that a node stores. See [`ledgerline_protocol::stored`].
+//!
+//! | format | where | layout in |
+//! |---|---|---|
+//! | `identity`, `register` | [twin files](crate::twin_file) | [`node`], [`cluster_state`] |
+//! | `log-frame`, `log-index` | [log segments](crate::log::segment) | [`log`] |
+//! | `manifest` | the engine's metadata | [`storage`] |
+//! | `shard`, `shard-map` | system keys | [`ledgerline_protocol::shard_map`], as clients read them |
+//!
+//! `samples/` has a file for each version of each format, with its schema and the bytes of some
+//! values. The tests compare this build with them, and they are never edited. To change a format:
+//!
+//! 1. Change its layout. Conversions name every field, so a new field of a role's type does not
+//!    compile until it is stored or left out on purpose.
+//! 2. Raise the `VERSION` of each format that contains the layout. The tests tell which.
+//! 3. Give the new field a value in `tests.rs`, and run the tests, which write the new samples.
+
+mod cluster_state;
+mod log;
+mod node;
+mod storage;
+#[cfg(test)]
+mod tests;

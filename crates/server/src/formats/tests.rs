@@ -1,0 +1,228 @@
+//! Compares each format with its committed sample.
+
+use std::{fmt::Write as _, fs, path::Path, rc::Rc, sync::Arc};
+
+use ledgerline_protocol::{
+    Address, Ballot, BatchNumber, BootId, ClusterId, CommitId, Configuration, Coordinators,
+    Generation, GenerationId, KeyRange, LogSet, Machine, Mark, Mutation, MutationKind, Mutations,
+    NodeId, Process, Record, ResolverSeat, Version,
+    messages::{
+        coordinator::Proposal,
+        log::{Batch, Freight, Stripe},
+    },
+    shard_map::{self, Move, Replica, Shard, Tenure},
+    stored::{self, FormatError, Stored},
+};
+use serde_reflection::{ContainerFormat, Format, Tracer, TracerConfig};
+
+use crate::{
+    coordinator::acceptor::Register,
+    log::{
+        index::{Index, Listing},
+        segment::{self, Frame, SegmentName},
+    },
+    node::Identity,
+    storage::parts::{Manifest, SizeSample, encode_manifest},
+    twin_file,
+};
+
+const SAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/src/formats/samples");
+
+/// `context` is whatever else the format's version covers, such as the file around a value.
+fn check<T: Stored>(values: &[T], context: &[(&str, Vec<u8>)]) {
+    let mut sample = schema::<T>();
+    for value in values {
+        let bytes = stored::encode(value);
+        assert_eq!(stored::encode(&stored::decode::<T>(&bytes).unwrap()), bytes);
+        check_refusals::<T>(&bytes);
+        writeln!(sample, "\nvalue {}", hex(&bytes)).unwrap();
+    }
+    for (name, bytes) in context {
+        writeln!(sample, "\n{name} {}", hex(bytes)).unwrap();
+    }
+
+    let path = Path::new(SAMPLES).join(format!("{}.v{}.txt", T::NAME, T::VERSION));
+    let Ok(committed) = fs::read_to_string(&path) else {
+        fs::write(&path, sample).unwrap();
+        panic!("wrote the sample of a new version: read {}, and commit it", path.display());
+    };
+    let change = committed.lines().zip(sample.lines()).find(|(old, new)| old != new);
+    assert!(committed == sample, "the {} format changed: raise its VERSION. {change:#?}", T::NAME);
+}
+
+fn check_refusals<T: Stored>(bytes: &[u8]) {
+    let refusal = |bytes: &[u8]| stored::decode::<T>(bytes).err();
+    let (name, known) = (T::NAME, T::VERSION);
+    let newer = [&[known + 1], &bytes[1..]].concat();
+    assert_eq!(refusal(&newer), Some(FormatError::Version { name, found: known + 1, known }));
+    assert_eq!(refusal(&[bytes, &[0]].concat()), Some(FormatError::malformed::<T>()));
+    assert_eq!(refusal(&bytes[..bytes.len() - 1]), Some(FormatError::malformed::<T>()));
+}
+
+/// Shows what sample bytes cannot: a wider integer, a variant that no sample has, a field in a list
+/// that is empty in all of them.
+fn schema<T: Stored>() -> String {
+    let mut tracer = Tracer::new(TracerConfig::default());
+    tracer.trace_simple_type::<T::Layout>().unwrap();
+    let mut schema = String::new();
+    for (name, container) in tracer.registry().unwrap() {
+        assert!(name.ends_with("Layout"), "{name} is stored, but is not a layout");
+        let ContainerFormat::Struct(fields) = container else {
+            writeln!(schema, "{name} {container:?}").unwrap();
+            continue;
+        };
+        writeln!(schema, "{name}").unwrap();
+        for field in fields {
+            writeln!(schema, "    {}: {}", field.name, type_name(&field.value)).unwrap();
+        }
+    }
+    schema
+}
+
+fn type_name(format: &Format) -> String {
+    match format {
+        Format::TypeName(name) => name.clone(),
+        Format::Option(inner) => format!("Option<{}>", type_name(inner)),
+        Format::Seq(inner) => format!("Vec<{}>", type_name(inner)),
+        Format::Tuple(parts) => {
+            format!("({})", Vec::from_iter(parts.iter().map(type_name)).join(", "))
+        }
+        Format::TupleArray { content, size } => format!("[{}; {size}]", type_name(content)),
+        primitive => format!("{primitive:?}"),
+    }
+}
+
+fn hex(bytes: &[u8]) -> String {
+    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+// Every field of a sample differs from its neighbours, so that swapping two changes the bytes.
+
+fn process(n: u64) -> Process {
+    let (address, machine) = (Address::new(format!("h{n}:45")), Machine::new(format!("m{n}")));
+    Process { address, machine, boot: BootId(1000 + n) }
+}
+
+fn replica(n: u64) -> Replica {
+    let Process { address, machine, .. } = process(n);
+    Replica { node: NodeId(2000 + n), address, machine }
+}
+
+fn batch_id(n: u64) -> Mark {
+    Mark { number: BatchNumber(n), version: Version(n * 1_000_000) }
+}
+
+fn generation_id(ordinal: u64) -> GenerationId {
+    GenerationId { ordinal, attempt: u64::MAX - ordinal }
+}
+
+fn log_set(ordinal: u64) -> LogSet {
+    LogSet {
+        generation: generation_id(ordinal),
+        predecessor: (ordinal > 1).then(|| generation_id(ordinal - 1)),
+        first: BatchNumber(ordinal * 100),
+        opening: batch_id(ordinal * 100 + 5),
+        teams: vec![[1, 2, 3].map(process), [4, 5, 6].map(process)],
+    }
+}
+
+fn cluster_state(revision: u64) -> Arc<Record> {
+    Arc::new(Record {
+        revision,
+        coordinators: Coordinators { epoch: 4, members: vec![process(7), process(8)] },
+        configuration: Configuration {
+            proxies: Some(1),
+            resolvers: Some(2),
+            log_teams: None,
+            excluded: vec![Machine::new("gone")],
+        },
+        founders: vec![replica(1)],
+        retired: vec![log_set(1)],
+        generation: Some(Generation {
+            sequencer: process(9),
+            proxies: vec![process(10)],
+            resolvers: vec![ResolverSeat { begin: "k".into(), process: process(11) }],
+            logs: log_set(2),
+        }),
+    })
+}
+
+fn stripe() -> Stripe {
+    Stripe { generation: generation_id(2), first: BatchNumber(7), stride: 3.try_into().unwrap() }
+}
+
+#[test]
+fn identity() {
+    let identity = |record| Identity { cluster: ClusterId(11), node: NodeId(12), record };
+    let file = twin_file::encode(5, &identity(None));
+    check(&[identity(None), identity(Some(cluster_state(30)))], &[("twin-file", file)]);
+}
+
+#[test]
+fn register() {
+    let ballot = |round| Ballot { round, boot: BootId(round + 100) };
+    let accepted = Proposal { ballot: ballot(5), record: cluster_state(31) };
+    let register = Register { appointment: cluster_state(30), promised: ballot(6), accepted };
+    assert_eq!(stored::decode(&stored::encode(&register)).as_ref(), Ok(&register));
+    check(&[register], &[]);
+}
+
+#[test]
+fn log_frame() {
+    let kinds = (0..=u8::MAX).filter_map(MutationKind::from_byte);
+    let mutations = Mutations::from_iter(kinds.map(|kind| Mutation::new(kind, b"key", b"operand")));
+    let frame = |batch| Frame { stripe: stripe(), watermark: batch_id(9), batch };
+    let with_batch = |freight| {
+        let commits = vec![(CommitId { client: 21, attempt: 22 }, 23)];
+        let mutations = mutations.clone();
+        frame(Some(Rc::new(Batch { mark: batch_id(10), commits, mutations, freight })))
+    };
+    let frames = [
+        frame(None),
+        with_batch(None),
+        with_batch(Some(Freight::Parcel { first: batch_id(4), mutations: mutations.clone() })),
+        with_batch(Some(Freight::Delivery { first: batch_id(4) })),
+    ];
+    let name = SegmentName { sequence: 3, salt: 4 }.file_name().into_bytes();
+    check(&frames, &[("file-name", name), ("header", segment::header(b"body", 4).to_vec())]);
+}
+
+#[test]
+fn log_index() {
+    let batches = vec![(batch_id(10), 4096, 300)];
+    let listings = vec![Listing { stripe: stripe(), watermark: batch_id(9), batches }];
+    check(&[Index { segment: SegmentName { sequence: 3, salt: 4 }, listings }], &[]);
+}
+
+#[test]
+fn manifest() {
+    let mut manifest = Manifest { position: batch_id(9), ..Manifest::default() };
+    manifest.held.insert(KeyRange::new("a", "b"), Version(5));
+    manifest.held.insert(KeyRange::new("b", "d"), Version(6));
+    let mut context = vec![("metadata", encode_manifest(&manifest))];
+    SizeSample::new().on_put(b"key", Some(1000), &mut |key, value| {
+        context.extend([("size-key", key.to_vec()), ("size-value", value.unwrap().to_vec())]);
+    });
+    check(&[manifest], &context);
+}
+
+#[test]
+fn shard() {
+    let (range, owners) = (KeyRange::new("a", "b"), vec![replica(1), replica(2)]);
+    let still = Shard { range, owners, moving: None };
+    let moving = Shard { moving: Some(Move { id: 7, team: vec![replica(3)] }), ..still.clone() };
+    check(&[still, moving], &[]);
+}
+
+#[test]
+fn shard_map() {
+    let context = [
+        ("shard-key", shard_map::shard_key(b"begin").to_vec()),
+        ("assignment-key", shard_map::assignment_key(NodeId(1), b"begin").to_vec()),
+        ("stamp-key", shard_map::stamp_key(NodeId(1)).to_vec()),
+        ("trim-key", shard_map::TRIM_KEY.to_vec()),
+        ("tenure-key", shard_map::TENURE_KEY.to_vec()),
+        ("number", shard_map::encode_number(258).to_vec()),
+    ];
+    check(&[Tenure { holder: 1, revision: 2 }], &context);
+}
