@@ -107,13 +107,15 @@ impl Node {
     }
 
     fn route_to_controller(&self, incoming: Incoming) -> Option<()> {
+        // Opened first, so that every node tells a caller who lacks the right, not the controller alone.
+        if incoming.tag() == Configure::TAG {
+            let (ask, reply) = incoming.call()?;
+            return self.controller.get().map(|controller| controller.on_configure(ask, reply));
+        }
         let controller = self.controller.get()?;
         match incoming.tag() {
             Heartbeat::TAG => {
                 incoming.call().map(|(beat, reply)| controller.on_heartbeat(beat, reply))
-            }
-            Configure::TAG => {
-                incoming.call().map(|(ask, reply)| controller.on_configure(ask, reply))
             }
             Complain::TAG => incoming.call().map(|(complaint, reply)| {
                 controller.on_complaint(complaint);
