@@ -29,7 +29,7 @@ A backlog of 20 ms with 192 reads made no difference that we could see, and was 
 
 ## Overload
 
-`cargo bench -p ledgerline-cli --bench scenarios -- overload --backlog 500ms`: Quillbox at three times its rate
+`ledgerline-bench overload --backlog 500ms`: Quillbox at three times its rate
 at saturation, for five minutes, on 5 nodes of 1 GiB. A quiet machine with a real disk, `46b0074`.
 
 | | target | measured |

@@ -3,7 +3,7 @@
 The design is in [generations.md](generations.md). The targets: at 70% of the top rate, no gap in commits over
 150 ms after a kill or 1 s after a freeze or a partition, and no save slower than three times that.
 
-`cargo bench -p ledgerline-cli --bench scenarios -- failover --rate 18000 --cases ...`: Quillbox on 16 nodes with default
+`ledgerline-bench failover --rate 18000 --cases ...`: Quillbox on 16 nodes with default
 settings, which shared 16 cores with the clients, data in memory (tmpfs), at cf41c92. That rate is 90% of the 20,000 that we
 call the top rate. Each fault once, for three seconds; the figures include the return of the machine and of its roles.
 No error reached the application, and the audits passed. A role shares its node with others, so a row may hit more than it names.

@@ -45,7 +45,7 @@ p99 of head reads 3 s after the overload from 27 ms to 6 ms (one run each).
 
 ## The first results
 
-`cargo bench -p ledgerline-cli --bench scenarios -- hot --length 4s`, 5 nodes.
+`ledgerline-bench hot --length 4s`, 5 nodes.
 
 | | target | quiet machine, real disk (`46b0074`) | busy machine, tmpfs (about `e2f6e37`) |
 |---|---|---|---|

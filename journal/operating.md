@@ -2,7 +2,7 @@
 
 ## Restarting in turn
 
-`cargo bench -p ledgerline-cli --bench scenarios -- rolling --nodes 5 --rate 3000 --data 100MB` stops
+`ledgerline-bench rolling --nodes 5 --rate 3000 --data 100MB` stops
 each node with SIGTERM, starts it again, and waits as the guide says to, under Quillbox with TLS.
 One run, just before d1eef93, on a busy machine:
 

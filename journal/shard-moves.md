@@ -1,6 +1,6 @@
 # The pace of moves, and large maps
 
-Figures are from `cargo bench -p ledgerline-cli --bench scenarios`, one run each. "Busy" is a 32-core
+Figures are from `ledgerline-bench`, one run each. "Busy" is a 32-core
 machine shared with builds, at a load average of 30 to 60. "Quiet" is one that ran nothing else. In
 both, all nodes share one disk.
 

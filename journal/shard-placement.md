@@ -7,7 +7,7 @@ shards on 1,000. It must then leave the data alone, and a lost server must have 
 copied from, but not so many that any three failures lose data.
 
 Planning has no I/O (`distributor/plan`), so most of this was settled against a model cluster in its
-tests, before any node ran. Real figures are from `cargo bench -p ledgerline-cli --bench scenarios`.
+tests, before any node ran. Real figures are from `ledgerline-bench`.
 
 ## Shard size follows the data
 

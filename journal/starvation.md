@@ -3,7 +3,7 @@
 One overload run on a starved machine had 9 recoveries and 21% goodput ([admission.md](admission.md)). The aim: when detection
 misfires it adapts, and the cluster never loops in recovery.
 
-Two tools. `cargo bench -p ledgerline-cli --bench scenarios -- starvation --rate 3000` stops and continues five real nodes by
+Two tools. `ledgerline-bench starvation --rate 3000` stops and continues five real nodes by
 turns, or runs them at the lowest priority beside busy loops. The simulator's `famine` story draws stalls of 30 ms to 2 s for one, two
 or all machines, gives the cluster a minute, and then allows 9 recoveries in three minutes. Starvation is in its random storms too.
 

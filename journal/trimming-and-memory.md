@@ -41,7 +41,7 @@ three. Random storms seldom go so far: 26 seeds in 2,000 called on a stand-in. 4
 
 ## Memory
 
-`cargo bench -p ledgerline-cli --bench scenarios -- memory` loads eight nodes whose budgets add up to a
+`ledgerline-bench memory` loads eight nodes whose budgets add up to a
 fifth of the data with its copies, and keeps one down for five minutes without replacing it. The figures
 are the kernel's high-water marks, with a budget of about 430 MiB.
 

@@ -10,7 +10,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
     console,
-    local::{LocalCluster, Plan},
+    local::{Cores, Delay, LocalCluster, Plan, parse_round_trip},
 };
 
 const SLOW_START: Duration = Duration::from_secs(30);
@@ -38,6 +38,18 @@ pub struct Dev {
     /// Make certificates, and use TLS on every connection
     #[arg(long)]
     tls: bool,
+    /// Delay all traffic, so that any two nodes, and a node and a client, are this round trip apart
+    #[arg(long, value_name = "MS", value_parser = parse_round_trip)]
+    round_trip: Option<Duration>,
+    /// Keep the nodes to these cores, such as 0-15
+    #[arg(long, value_name = "CORES")]
+    node_cores: Option<Cores>,
+    /// Keep the processes that make the round trip to these cores, one on each
+    #[arg(long, value_name = "CORES", requires = "round_trip")]
+    forwarder_cores: Option<Cores>,
+    /// Run the nodes of this `ledgerline` binary, to compare another build [default: this one]
+    #[arg(long, value_name = "FILE")]
+    program: Option<PathBuf>,
     /// More arguments for every `ledgerline node`
     #[arg(last = true)]
     node_arguments: Vec<String>,
@@ -56,7 +68,10 @@ impl Dev {
     }
 
     fn plan(self) -> Result<Plan> {
-        let new = Plan::new(std::env::current_exe()?, self.dir);
+        let own = std::env::current_exe()?;
+        let new = Plan::new(std::path::absolute(self.program.as_ref().unwrap_or(&own))?, self.dir);
+        let cores = self.forwarder_cores.unwrap_or_default().0;
+        let round_trip = self.round_trip.filter(|it| !it.is_zero());
         let old = Plan::recall(&new.dir).unwrap_or_else(|| {
             let nodes = self.nodes.map_or(new.nodes, usize::from);
             Plan { pipeline_nodes: ledgerline_server::pipeline_nodes_wanted(nodes), ..new.clone() }
@@ -69,6 +84,8 @@ impl Dev {
             metrics_base_port: self.metrics_base_port,
             tls: self.tls,
             node_arguments: self.node_arguments,
+            node_cores: self.node_cores.unwrap_or_default().0,
+            delay: round_trip.map(|round_trip| Delay { round_trip, program: own, cores }),
             ..new
         })
     }

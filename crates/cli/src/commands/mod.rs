@@ -5,6 +5,7 @@ mod bench;
 mod check;
 mod declare_lost;
 mod dev;
+mod drill;
 mod machines;
 mod node;
 mod prepare;
@@ -31,6 +32,11 @@ use crate::files;
 pub enum Command {
     /// Run a whole cluster on this machine
     Dev(dev::Dev),
+    /// Make one node of such a cluster lose packets, freeze, or have a slow disk
+    Drill(drill::RunDrill),
+    /// Delay the traffic of some nodes of such a cluster, which starts this by itself
+    #[command(hide = true)]
+    Forward(drill::Forward),
     /// Say how a cluster is doing, and what to do next
     Status(status::ShowStatus),
     /// Read and write keys at a prompt
@@ -64,6 +70,8 @@ impl Command {
         crate::heap::use_huge_pages(!matches!(self, Self::Node(_)));
         match self {
             Self::Dev(command) => block_on(command.run()),
+            Self::Drill(command) => block_on(command.run()),
+            Self::Forward(command) => command.run(),
             Self::Status(command) => block_on(command.run()),
             Self::Shell(command) => block_on(command.run()),
             Self::Bench(command) => block_on(command.run()),

@@ -1,13 +1,21 @@
 //! A cluster of real processes on this machine, for `ledgerline dev`, tests and fault runs.
+//!
+//! It is started through its program's command line alone, so that may be another build's. Only
+//! the methods that use a client need it to speak our protocol.
 
 mod drill;
+pub mod forwarder;
+mod forwarders;
 mod node;
 mod plan;
+mod program;
 
-use std::{fs, path::PathBuf, time::Duration};
+use std::{cell::OnceCell, fs, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 pub use drill::Drill;
+pub use forwarders::Forwarders;
+use futures::FutureExt;
 use ledgerline_client::{Database, admin};
 use ledgerline_protocol::{
     ClusterFile, ClusterId, Trust, limits::failures_survivable_max, status::Status,
@@ -17,9 +25,14 @@ use ledgerline_runtime::{
     real::{self, CERTIFICATE_FILE, Tls},
 };
 pub use node::LocalNode;
-pub use plan::{Namespace, Plan};
+pub use plan::{Cores, Delay, Namespace, Plan, parse_round_trip, pinned};
+pub use program::{NodeSummary, Summary};
 pub use rustix::process::Signal;
-use tokio::time::{sleep, timeout};
+use tokio::{
+    io::AsyncReadExt,
+    net::TcpStream,
+    time::{sleep, timeout},
+};
 
 use crate::{
     authority::{Authority, DAY},
@@ -42,9 +55,9 @@ const SETTLE_TIMEOUT: Duration = Duration::from_secs(15);
 pub struct LocalCluster {
     plan: Plan,
     nodes: Vec<LocalNode>,
+    forwarders: Forwarders,
     tls: Option<Tls>,
-    file: ClusterFile,
-    database: Database,
+    client: OnceCell<(ClusterFile, Database)>,
     _lock: fs::File,
 }
 
@@ -57,14 +70,14 @@ impl LocalCluster {
         check_for_strangers(&plan)?;
         // Were a port another cluster's, its node would be mistaken for ours.
         for index in (0..plan.nodes).filter(|&index| plan.namespace(index).is_none()) {
-            let address = plan.address(index).as_str().parse()?;
+            let address = plan.public_address(index);
             resources::bind(address, || std::net::TcpListener::bind(address)).await?;
         }
-        let (file, tls) = prepare(&plan)?;
+        let tls = prepare(&plan).await?;
         let founded = plan.dir.join(FOUNDED_FILE);
         let has_data = founded.exists() && (0..plan.nodes).any(|i| plan.data_dir(i).exists());
-        let database = Database::connect(real::runtime(tls.clone()), &file);
-        let mut cluster = Self { plan, nodes: Vec::new(), tls, file, database, _lock: lock };
+        let (nodes, forwarders, client) = Default::default();
+        let mut cluster = Self { plan, nodes, forwarders, tls, client, _lock: lock };
 
         cluster.start_wave().await?;
         if !has_data {
@@ -74,11 +87,12 @@ impl LocalCluster {
         while cluster.nodes.len() < cluster.plan.nodes {
             cluster.start_wave().await?;
         }
-        let database = cluster.database.clone();
-        race(commit_once(&database), cluster.fail_on_exit()).await?;
-        _ = timeout(SETTLE_TIMEOUT, cluster.wait_for_full_strength()).await;
+        let plan = cluster.plan.clone();
+        race(commit_once(&plan), cluster.fail_on_exit()).await?;
+        let settled = cluster.wait_for_summary(|summary| cluster.is_at_full_strength(summary));
+        _ = timeout(SETTLE_TIMEOUT, settled).await;
         cluster.write_nodes_file()?;
-        files::write(&cluster.cluster_file(), format!("{}\n", cluster.file))?;
+        files::write(&cluster.cluster_file(), fs::read_to_string(plan.nodes_cluster_file())?)?;
         Ok(cluster)
     }
 
@@ -87,7 +101,7 @@ impl LocalCluster {
     }
 
     pub fn id(&self) -> ClusterId {
-        self.file.id
+        self.client().0.id
     }
 
     pub fn cluster_file(&self) -> PathBuf {
@@ -96,7 +110,20 @@ impl LocalCluster {
 
     /// A client with an operator's rights.
     pub fn database(&self) -> &Database {
-        &self.database
+        &self.client().1
+    }
+
+    fn client(&self) -> &(ClusterFile, Database) {
+        self.client.get_or_init(|| {
+            let file = files::read_cluster_file(&self.plan.nodes_cluster_file());
+            let file = file.expect("the cluster is of this build");
+            let database = Database::connect(real::runtime(self.tls.clone()), &file);
+            (file, database)
+        })
+    }
+
+    pub fn forwarders(&self) -> &Forwarders {
+        &self.forwarders
     }
 
     pub fn nodes(&self) -> &[LocalNode] {
@@ -120,6 +147,7 @@ impl LocalCluster {
         let index = self.nodes.len();
         self.plan.nodes += 1;
         self.plan.remember()?;
+        self.forwarders.start(&self.plan, index..index + 1)?;
         self.nodes.push(LocalNode::start(&self.plan, index)?);
         self.wait_until_listening(index).await?;
         self.write_nodes_file()?;
@@ -129,7 +157,7 @@ impl LocalCluster {
     /// Waits, without limit, for a status of which `holds` is true.
     pub async fn wait_for(&self, holds: impl Fn(&Status) -> bool) -> Status {
         loop {
-            match admin::status(self.database.rpc(), &self.file).await {
+            match admin::status(self.database().rpc(), &self.client().0).await {
                 Ok(status) if holds(&status) => return status,
                 _ => sleep(5 * POLL).await,
             }
@@ -146,8 +174,25 @@ impl LocalCluster {
         .await
     }
 
+    /// Like [`Self::wait_for`], for nodes of any build.
+    pub async fn wait_for_summary(&self, holds: impl Fn(&Summary) -> bool) -> Summary {
+        loop {
+            match self.plan.summary().await {
+                Ok(summary) if holds(&summary) => return summary,
+                _ => sleep(5 * POLL).await,
+            }
+        }
+    }
+
+    pub fn is_at_full_strength(&self, summary: &Summary) -> bool {
+        summary.available
+            && summary.nodes.iter().filter(|node| node.up).count() >= self.nodes.len()
+            && summary.failures_survivable >= failures_survivable_max(self.nodes.len())
+    }
+
     async fn start_wave(&mut self) -> Result<()> {
         let wave = self.nodes.len()..self.plan.nodes.min(self.nodes.len() + WAVE_NODES);
+        self.forwarders.start(&self.plan, wave.clone())?;
         for index in wave.clone() {
             self.nodes.push(LocalNode::start(&self.plan, index)?);
         }
@@ -158,19 +203,24 @@ impl LocalCluster {
     }
 
     async fn found(&self) -> Result<()> {
-        match admin::found(self.database.rpc(), &self.file).await {
-            // An earlier start was cut short just after it.
-            Err(admin::AdminError::AlreadyFounded) => Ok(()),
-            outcome => outcome.context("cannot found the cluster"),
-        }
+        let failure = async {
+            let outcome = self.plan.operate(&["init"]).await;
+            // The machine may be slow, or an earlier start may have ended just after founding.
+            sleep(SETTLE_TIMEOUT).await;
+            outcome.context("cannot found the cluster").map(drop)
+        };
+        race(failure, self.wait_for_summary(|summary| summary.available).map(|_| Ok(()))).await
     }
 
     async fn wait_until_listening(&mut self, index: usize) -> Result<()> {
+        let round_trip = self.plan.delay.as_ref().map_or(Duration::ZERO, |it| it.round_trip);
         let node = &mut self.nodes[index];
         loop {
             node.check_running()?;
-            let connecting = real::connect(&node.address, self.tls.as_ref());
-            if let Ok(Ok(_)) = timeout(50 * POLL, connecting).await {
+            // A forwarder accepts for a dead node too, but only a node speaks.
+            let greeting =
+                async { TcpStream::connect(node.address.as_str()).await?.read_u8().await };
+            if let Ok(Ok(_)) = timeout(50 * POLL + 2 * round_trip, greeting).await {
                 return Ok(());
             }
             sleep(POLL).await;
@@ -223,33 +273,30 @@ fn check_for_strangers(plan: &Plan) -> Result<()> {
 }
 
 /// Makes the files that nodes need, unless an earlier start has.
-fn prepare(plan: &Plan) -> Result<(ClusterFile, Option<Tls>)> {
+async fn prepare(plan: &Plan) -> Result<Option<Tls>> {
     plan.remember()?;
+    forwarder::loss::clear(plan);
     for stale in [CLUSTER_FILE, NODES_FILE] {
         _ = fs::remove_file(plan.dir.join(stale));
     }
     let path = plan.nodes_cluster_file();
-    let id =
-        if path.exists() { files::read_cluster_file(&path)?.id } else { ClusterId(rand::random()) };
-    let file = ClusterFile { id, seeds: plan.seeds() };
-    files::write(&path, format!("{file}\n"))?;
+    if !path.exists() {
+        plan.write_cluster_file(&path).await?;
+    } else if let Ok(file) = files::read_cluster_file(&path) {
+        files::write(&path, format!("{}\n", ClusterFile { seeds: plan.seeds(), ..file }))?;
+    }
     let beside = plan.dir.join(CERTIFICATE_FILE);
     if !plan.tls {
         _ = fs::remove_file(beside);
-        return Ok((file, None));
+        return Ok(None);
     }
     Authority::open(&plan.certificates())?.issue_all(&plan.certificates(), 365 * DAY)?;
     files::write_secret(&beside, fs::read_to_string(plan.certificate(Trust::Operator))?)?;
-    Ok((file, Some(Tls::load(&beside)?)))
+    Ok(Some(Tls::load(&beside)?))
 }
 
-/// Commits a transaction that changes nothing, but goes through the whole pipeline.
-async fn commit_once(database: &Database) -> Result<()> {
-    const KEY: &[u8] = b"ledgerline is ready";
-    let commit = database.run(|transaction| async move {
-        transaction.get(KEY).await?;
-        transaction.add_write_conflict_key(KEY);
-        Ok(())
-    });
-    commit.await.context("the first commit failed")
+/// Commits a transaction that changes no application's data, but goes through the whole pipeline.
+async fn commit_once(plan: &Plan) -> Result<()> {
+    let command = ["shell", "--timeout", "1day", "--exec", "clear ledgerline-is-ready"];
+    plan.operate(&command).await.context("the first commit failed").map(drop)
 }

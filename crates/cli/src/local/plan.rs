@@ -1,11 +1,13 @@
 use std::{
     fs,
-    net::Ipv4Addr,
+    net::{Ipv4Addr, SocketAddr},
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use anyhow::{Result, ensure};
 use ledgerline_protocol::{Address, Machine, Trust, limits::COPIES};
+use procfs::process::Process;
 use serde::{Deserialize, Serialize};
 
 use crate::{authority, files, heap, resources};
@@ -38,6 +40,20 @@ pub struct Plan {
     pub tls: bool,
     /// More arguments for every `ledgerline node`.
     pub node_arguments: Vec<String>,
+    /// The cores that the nodes share. If none are named, they share all.
+    #[serde(default)]
+    pub node_cores: Vec<usize>,
+    pub delay: Option<Delay>,
+}
+
+/// A round trip between any two processes, made by a forwarder in front of each node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Delay {
+    pub round_trip: Duration,
+    /// The `ledgerline` binary that forwards, which need not be the nodes'.
+    pub program: PathBuf,
+    /// Each forwarder is kept to one of these, if any are named.
+    pub cores: Vec<usize>,
 }
 
 /// A network namespace that somebody else has made, so that a machine can be cut off.
@@ -62,6 +78,8 @@ impl Plan {
             memory_bytes: None,
             tls: false,
             node_arguments: Vec::new(),
+            node_cores: Vec::new(),
+            delay: None,
         }
     }
 
@@ -104,8 +122,38 @@ impl Plan {
     }
 
     pub fn address(&self, index: usize) -> Address {
-        let host = self.namespace(index).map_or(self.host, |namespace| namespace.host);
-        Address::new(format!("{host}:{}", usize::from(self.base_port) + index))
+        Address::new(self.public_address(index).to_string())
+    }
+
+    pub fn public_address(&self, index: usize) -> SocketAddr {
+        (self.host_of(index), self.base_port + index as u16).into()
+    }
+
+    /// Behind a forwarder, a node listens on the same port of another loopback address.
+    pub fn listen_address(&self, index: usize) -> SocketAddr {
+        let (mut address, [_, _, c, d]) =
+            (self.public_address(index), self.host_of(index).octets());
+        if self.delay.is_some() {
+            address.set_ip(Ipv4Addr::new(127, 255, c, d).into());
+        }
+        address
+    }
+
+    fn host_of(&self, index: usize) -> Ipv4Addr {
+        self.namespace(index).map_or(self.host, |namespace| namespace.host)
+    }
+
+    /// A node's process, whoever started it.
+    pub fn find_process(&self, index: usize) -> Option<Process> {
+        let flag = ["--data-dir".to_string(), self.data_dir(index).to_string_lossy().into_owned()];
+        let is_it = |argv: Vec<String>| argv.windows(2).any(|pair| pair == flag);
+        procfs::process::all_processes().ok()?.flatten().find(|it| it.cmdline().is_ok_and(is_it))
+    }
+
+    /// What to put before a command, so that it runs in a node's network.
+    pub(super) fn enter_namespace(&self, index: usize) -> Vec<String> {
+        let enter = |it: &Namespace| vec!["nsenter".into(), format!("--net={}", it.path.display())];
+        self.namespace(index).map(enter).unwrap_or_default()
     }
 
     pub(super) fn namespace(&self, index: usize) -> Option<&Namespace> {
@@ -157,6 +205,7 @@ impl Plan {
             ("--cluster", Some(text(self.nodes_cluster_file()))),
             ("--data-dir", Some(text(self.data_dir(index)))),
             ("--address", Some(self.address(index).to_string())),
+            ("--listen", self.delay.as_ref().map(|_| self.listen_address(index).to_string())),
             ("--machine", Some(self.machine(index).to_string())),
             ("--memory", Some(self.node_memory_bytes().to_string())),
             ("--class", (index < self.pipeline_nodes).then(|| "pipeline".into())),
@@ -164,9 +213,7 @@ impl Plan {
             ("--certificate", self.tls.then(|| text(self.certificate(Trust::Node)))),
         ];
         let flags = flags.into_iter().filter_map(|(flag, value)| Some([flag.into(), value?]));
-        let enter = self.namespace(index).into_iter().flat_map(|namespace| {
-            ["nsenter".into(), format!("--net={}", namespace.path.display())]
-        });
+        let enter = self.enter_namespace(index).into_iter().chain(pinned(&self.node_cores));
         let command = enter.chain([text(self.program.clone()), "node".into()]);
         command.chain(flags.flatten()).chain(self.node_arguments.clone()).collect()
     }
@@ -177,4 +224,35 @@ impl Plan {
             share.clamp(heap::BUDGET_BYTES_MIN, NODE_MEMORY_BYTES_MAX)
         })
     }
+}
+
+/// What to put before a command, so that it runs on these cores alone, if any are named.
+pub fn pinned(cores: &[usize]) -> Vec<String> {
+    let list: Vec<_> = cores.iter().map(usize::to_string).collect();
+    if list.is_empty() { Vec::new() } else { vec!["taskset".into(), "-c".into(), list.join(",")] }
+}
+
+/// A list of cores, as `taskset` writes them: `0-3,8`.
+#[derive(Clone, Debug, Default)]
+pub struct Cores(pub Vec<usize>);
+
+impl std::str::FromStr for Cores {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let range = |part: &str| {
+            let (first, last) = part.split_once('-').unwrap_or((part, part));
+            let (first, last) = (first.parse::<u16>().ok()?, last.parse::<u16>().ok()?);
+            (first <= last).then_some(usize::from(first)..=usize::from(last))
+        };
+        let ranges: Option<Vec<_>> = text.split(',').map(range).collect();
+        Ok(Self(ranges.ok_or("expected cores, such as 0-3,8")?.into_iter().flatten().collect()))
+    }
+}
+
+/// Reads a round trip in milliseconds.
+pub fn parse_round_trip(text: &str) -> Result<Duration, &'static str> {
+    let milliseconds = text.parse::<f64>().ok().filter(|it| (0.0..=10_000.0).contains(it));
+    let milliseconds = milliseconds.ok_or("expected from 0 to 10000 milliseconds, such as 0.5")?;
+    Ok(Duration::from_secs_f64(milliseconds / 1000.0))
 }

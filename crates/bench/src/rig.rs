@@ -3,6 +3,7 @@
 use std::{
     fs,
     ops::{Deref, DerefMut},
+    path::PathBuf,
     time::{Duration, Instant},
 };
 
@@ -25,7 +26,7 @@ impl Rig {
     pub async fn start(shape: impl FnOnce(Plan) -> Plan) -> Result<Self> {
         let dir = tempfile::tempdir()?;
         let program = std::env::var_os("LEDGERLINE_PROGRAM");
-        let program = program.unwrap_or(env!("CARGO_BIN_EXE_ledgerline").into());
+        let program = program.map_or_else(|| own_build("ledgerline"), |it| Ok(it.into()))?;
         let plan = Plan::for_test(program, dir.path());
         let plan = shape(Plan { memory_bytes: Some(1 << 30), ..plan });
         Ok(Self { cluster: LocalCluster::start(plan).await?, _dir: dir })
@@ -92,6 +93,13 @@ impl Rig {
         let is_it = |index: &usize| self.plan().address(*index) == node.info.process.address;
         (0..self.nodes().len()).find(is_it).expect("the cluster has only our nodes")
     }
+}
+
+/// A file that was built together with this program.
+pub fn own_build(name: &str) -> Result<PathBuf> {
+    let path = std::env::current_exe()?.with_file_name(name);
+    ensure!(path.exists(), "{} is missing: run `cargo build --release`", path.display());
+    Ok(path)
 }
 
 fn peak_over_mean(amounts: &[u64]) -> f64 {

@@ -1,6 +1,6 @@
 //! Scenarios that put a cluster of real processes through trouble, and measure what clients feel.
 //!
-//!     cargo bench -p ledgerline-cli --bench scenarios -- --help
+//!     cargo build --release && target/release/ledgerline-bench --help
 //!
 //! Each prints its figures beside their targets. A wrong answer, or replicas that differ, end it
 //! with an error. Data goes in a temporary folder, which `TMPDIR` chooses. To compare with another
@@ -102,9 +102,6 @@ struct Arguments {
     /// The crowd scenario passes this to the processes that hold its clients
     #[arg(long, hide = true)]
     visit: Option<std::path::PathBuf>,
-    /// Cargo passes this
-    #[arg(long, hide = true)]
-    bench: bool,
 }
 
 #[tokio::main(flavor = "current_thread")]
