@@ -15,8 +15,12 @@ const HEADER: u8 = 0;
 const RECORDS: u8 = 1;
 const BY_TIME: u8 = 2;
 const BY_TITLE: u8 = 3;
-const CHANGES: u8 = 4;
-const COUNTERS: u8 = 5;
+const BY_TAG: u8 = 4;
+const CHANGES: u8 = 5;
+const COUNTERS: u8 = 6;
+
+/// What a record has beside the note's body: its stamp, title and tags.
+const HEAD_BYTES: usize = 45;
 
 pub enum Read {
     Get(Vec<u8>),
@@ -26,6 +30,9 @@ pub enum Read {
 #[derive(Clone, Copy, Default)]
 struct Note {
     saved: u64,
+    /// When the title and the first tag last changed.
+    titled: u64,
+    tagged: u64,
     parts: u64,
 }
 
@@ -49,8 +56,10 @@ impl Job {
         job
     }
 
-    pub fn fill(&mut self, folder: usize, version: Version, out: &mut MutationsBuilder) {
-        out.push(Mutation::new(MutationKind::Set, &key(folder, HEADER, &[]), &[1; 20]));
+    /// Loads the folder whose turn this is. The order is scattered, as with many loaders.
+    pub fn fill(&mut self, turn: usize, version: Version, out: &mut MutationsBuilder) {
+        let folder = self.scatter(turn);
+        out.push(Mutation::new(MutationKind::Set, &key(folder, HEADER, &[]), &[1; 65]));
         (0..NOTES).for_each(|note| self.write(folder, note, version, out));
     }
 
@@ -58,10 +67,11 @@ impl Job {
         let (folder, note) = self.editors.pop_front().expect("there is an editor");
         let next = if self.random.random_bool(0.1) { self.pick() } else { (folder, note) };
         self.editors.push_back(next);
-        self.write(folder, note, version, out);
-        if self.random.random_bool(0.07) {
-            (1..9).for_each(|step| self.write(folder, (note + step) % NOTES, version, out));
-        }
+        let (folder, note, notes) = match self.random.random_bool(0.07) {
+            true => (self.pick().0, self.pick().1, 9),
+            false => (folder, note, 1),
+        };
+        (0..notes).for_each(|step| self.write(folder, (note + 7 * step) % NOTES, version, out));
         for counter in 1..3 {
             out.push(Mutation::new(MutationKind::Add, &key(folder, COUNTERS, &[counter]), &[1; 8]));
         }
@@ -105,10 +115,16 @@ impl Job {
 
     fn write(&mut self, folder: usize, note: usize, version: Version, out: &mut MutationsBuilder) {
         let normal: f64 = (0..12).map(|_| self.random.random::<f64>()).sum::<f64>() - 6.0;
-        let bytes = ((700.0 * (1.29 * normal).exp()) as usize).clamp(1, 200_000);
+        let bytes = HEAD_BYTES + ((700.0 * (1.29 * normal).exp()) as usize).min(200_000);
         let body = &self.noise[self.random.random_range(0..self.noise.len() - bytes)..][..bytes];
-        let new = Note { saved: version.0, parts: bytes.div_ceil(PART_BYTES) as u64 };
-        let old = std::mem::replace(&mut self.folders[folder][note], new);
+        let old = self.folders[folder][note];
+        let mut changed = |chance, last| {
+            if old.parts == 0 || self.random.random_bool(chance) { version.0 } else { last }
+        };
+        let (titled, tagged) = (changed(0.45, old.titled), changed(0.5, old.tagged));
+        let parts = bytes.div_ceil(PART_BYTES) as u64;
+        let new = Note { saved: version.0, titled, tagged, parts };
+        self.folders[folder][note] = new;
         let id = note as u64;
         let mut push = |kind, key: Vec<u8>, value| out.push(Mutation::new(kind, &key, value));
         for (part, value) in (0..).zip(body.chunks(PART_BYTES)) {
@@ -117,23 +133,32 @@ impl Job {
         for part in new.parts..old.parts {
             push(MutationKind::Clear, key(folder, RECORDS, &[id, part]), &[]);
         }
-        let title = |saved: u64| saved.wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        for (index, from, to) in [
-            (BY_TIME, old.saved, new.saved),
-            (BY_TITLE, title(old.saved), title(new.saved)),
-            (CHANGES, old.saved, new.saved),
+        let word = |since: u64| (since + id).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        for (index, from, to, value) in [
+            (BY_TIME, old.saved, new.saved, &[][..]),
+            (BY_TITLE, word(old.titled), word(new.titled), &[]),
+            (BY_TAG, word(old.tagged) >> 48, word(new.tagged) >> 48, &[]),
+            (BY_TAG, word(0) >> 48, word(0) >> 48, &[]),
+            (CHANGES, old.saved, new.saved, &[1; 3]),
         ] {
-            if old.parts > 0 {
+            if old.parts > 0 && from != to {
                 push(MutationKind::Clear, key(folder, index, &[from, id]), &[]);
             }
-            push(MutationKind::Set, key(folder, index, &[to, id]), &[]);
+            if old.parts == 0 || from != to {
+                push(MutationKind::Set, key(folder, index, &[to, id]), value);
+            }
         }
     }
 
     /// Squaring a uniform draw gives Zipf 0.5.
     fn pick(&mut self) -> (usize, usize) {
         let rank = (self.random.random::<f64>().powi(2) * self.folders.len() as f64) as usize;
-        (rank * 7919 % self.folders.len(), self.random.random_range(0..NOTES))
+        (self.scatter(rank), self.random.random_range(0..NOTES))
+    }
+
+    fn scatter(&self, rank: usize) -> usize {
+        const PRIME: usize = 1_000_000_007;
+        rank * PRIME % self.folders.len()
     }
 }
 
@@ -142,6 +167,11 @@ fn key(folder: usize, kind: u8, numbers: &[u64]) -> Vec<u8> {
     key.extend(b"\x02quillbox\0\x1c12345678");
     key.extend((folder as u32).to_be_bytes());
     key.push(kind);
-    numbers.iter().for_each(|number| key.extend(number.to_be_bytes()));
+    // As in a tuple: a length, and no leading zeros.
+    for number in numbers {
+        let digits = &number.to_be_bytes()[number.leading_zeros() as usize / 8..];
+        key.push(0x14 + digits.len() as u8);
+        key.extend(digits);
+    }
     key
 }

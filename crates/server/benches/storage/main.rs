@@ -1,194 +1,113 @@
-//! The processor time that one storage server spends on a save, without the network.
+//! What one storage server spends on a save: processor time, disk writes, disk reads and space.
 //!
-//!     cargo bench -p ledgerline-server --features rocksdb --bench storage -- [DATA_MB [MEMORY_MB [SECONDS]]]
+//!     cargo bench -p ledgerline-server --features rocksdb --bench storage -- --help
 //!
-//! Versions advance as if 6,000 saves arrived each second, however fast they are in fact applied.
-//! That is one of ten servers' share of 20,000. Linux only: it asks /proc about its threads.
+//! Versions advance as if saves arrived at `--rate`, however fast they are in fact applied. Files go
+//! where `TMPDIR` says. Linux only: it asks /proc about its threads and its I/O.
+#![allow(clippy::disallowed_methods, reason = "it runs on the real clock")]
 
 mod job;
+mod meter;
+mod server;
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::time::Duration;
+use std::path::Path;
+use std::time::{Duration, Instant};
 
-use futures::FutureExt;
-use futures::executor::block_on;
-use futures::future::LocalBoxFuture;
-use job::{Job, Read};
-use ledgerline_engine::{Cached, Engine, Limit, Pending, RocksEngine, Rows};
-use ledgerline_protocol::limits::{VERSIONS_PER_SECOND, WINDOW_VERSIONS};
-use ledgerline_protocol::messages::log::Entry;
-use ledgerline_protocol::{KeyRange, Mark, MutationsBuilder, Version};
-use ledgerline_server::storage::parts::{
-    Bases, Cache, Manifest, Progress, Scan, SizeSample, Store, Unwritten,
-};
-
-use rustix::time::{ClockId, clock_gettime};
+use bytesize::ByteSize;
+use clap::Parser;
+use job::Job;
+use ledgerline_engine::{Engine, RocksEngine};
+use meter::Reading;
+use server::{BATCHES_PER_SECOND, Server, wait};
 
 /// As in the `ledgerline` binary.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const BATCHES_PER_SECOND: u64 = 1_000;
-const SAVES_PER_BATCH: u64 = 6;
-/// How many steps of a write a real event loop would find time for between two batches.
-const STEPS_IN_A_TURN: usize = 4;
-const WARM_UP_SECONDS: u64 = 20;
-
-struct Server {
-    store: Store,
-    engine: Cache,
-    filling: LocalBoxFuture<'static, ()>,
-    writing: Option<(Unwritten, Pending<()>)>,
-    freeing: Option<Box<dyn Iterator<Item = ()>>>,
-    cold_reads: u64,
+#[derive(Parser)]
+struct Options {
+    /// How much to load
+    #[arg(long, default_value = "100MB")]
+    data: ByteSize,
+    /// The memory that the node's roles share
+    #[arg(long, default_value = "2GiB")]
+    memory: ByteSize,
+    /// Saves a second. The default is one of ten servers' share of 20,000
+    #[arg(long, default_value_t = 6000)]
+    rate: u64,
+    /// How long to run, in the job's time
+    #[arg(long, default_value_t = 120)]
+    seconds: u64,
+    /// Print a line for every so many of those seconds
+    #[arg(long, default_value_t = 40)]
+    interval: u64,
+    /// Run at most this many times as fast as the job's time, so that background work keeps up
+    #[arg(long, default_value_t = 20)]
+    speed: u32,
+    /// Leave out the job's reads
+    #[arg(long)]
+    writes_only: bool,
+    /// Cargo passes this
+    #[arg(long, hide = true)]
+    bench: bool,
 }
 
 fn main() {
-    let mut numbers = std::env::args().filter_map(|argument| argument.parse::<usize>().ok());
-    let [data_mb, memory_mb, seconds] =
-        [100, 2048, 100].map(|default| numbers.next().unwrap_or(default));
+    let options = Options::parse();
     let folder = tempfile::tempdir().expect("a temporary folder");
-    let engine = RocksEngine::new(folder.path(), (memory_mb << 20) / 4);
-    let engine = Cache::new(std::rc::Rc::new(engine), (memory_mb << 20) / 8 * 3);
-    let filling = engine.clone().keep_filling().boxed_local();
-    block_on(engine.open()).expect("the engine opens");
-    let manifest = Manifest { position: Mark::ORIGIN, held: [KeyRange::ALL].into_iter().collect() };
-    let store = Store::new(manifest, SizeSample::new(), WINDOW_VERSIONS, (memory_mb << 20) / 4);
-    let mut server = Server { store, engine, filling, writing: None, freeing: None, cold_reads: 0 };
+    let memory = options.memory.as_u64() as usize;
+    let engine = || RocksEngine::new(folder.path(), memory / 4);
+    let mut server = Server::new(engine(), memory / 8 * 3, memory / 4);
 
-    let folders = (data_mb << 20) / job::FOLDER_BYTES;
+    let folders = options.data.as_u64() as usize / job::FOLDER_BYTES;
     let mut job = Job::new(folders);
-    (0..folders).for_each(|folder| server.commit(|version, out| job.fill(folder, version, out)));
-    server.run(&mut job, WARM_UP_SECONDS);
-    server.cold_reads = 0;
-    let before = thread_times();
-    let turns = server.run(&mut job, seconds as u64);
+    let before = Reading::take(&server);
+    (0..folders).for_each(|turn| server.commit(|version, out| job.fill(turn, version, out)));
+    println!("load, for each folder: {}", before.until_now(&server, folders as u64));
 
-    let saves = (seconds as u64 * BATCHES_PER_SECOND * SAVES_PER_BATCH) as f64;
-    let mut total = 0.0;
-    print!("µs a save:");
-    for (name, time) in thread_times() {
-        let micros =
-            (time - before.get(&name).copied().unwrap_or_default()).as_secs_f64() * 1e6 / saves;
-        total += micros;
-        print!(" {name} {micros:.1},");
+    let mut turns = Vec::new();
+    for second in (0..options.seconds).step_by(options.interval as usize) {
+        let before = Reading::take(&server);
+        let space = run(&options, &mut server, &mut job, folder.path(), &mut turns);
+        let costs = before.until_now(&server, options.interval * options.rate);
+        println!("from {second:4} s: files at most {space:.2} times the data; {costs}");
     }
-    println!(" total {total:.1}; cold reads a save: {:.3}", server.cold_reads as f64 / saves);
-    let [median, rare, longest] =
-        [0.5, 0.999, 1.0].map(|rank| turns[((turns.len() - 1) as f64 * rank) as usize]);
-    println!("a turn of the event loop: p50 {median:.1?}, p99.9 {rare:.1?}, longest {longest:.1?}");
+    turns.sort();
+    if let Some(longest) = turns.last() {
+        let [median, rare] = [0.5, 0.999].map(|rank| turns[(turns.len() as f64 * rank) as usize]);
+        println!("an event loop's turn: p50 {median:.1?}, p99.9 {rare:.1?}, longest {longest:.1?}");
+    }
+
+    drop(server);
+    let (engine, began) = (engine(), Instant::now());
+    wait(engine.open());
+    println!("opening again: {:.1?}", began.elapsed());
 }
 
-/// The processor time of each kind of thread. The main one's includes making up the job.
-fn thread_times() -> BTreeMap<String, Duration> {
-    let mut times = BTreeMap::new();
-    for task in std::fs::read_dir("/proc/self/task").expect("Linux").flatten() {
-        let read = |name| std::fs::read_to_string(task.path().join(name)).unwrap_or_default();
-        let stat = read("stat");
-        let ticks: u64 =
-            stat.split(' ').skip(13).take(2).filter_map(|field| field.parse::<u64>().ok()).sum();
-        *times.entry(read("comm").trim().to_string()).or_default() +=
-            Duration::from_millis(10 * ticks);
-    }
-    times
-}
-
-fn own_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is positive")
-}
-
-fn wait<T>(pending: Pending<T>) -> T {
-    block_on(pending).expect("the engine works")
-}
-
-impl Server {
-    /// Returns the processor time of each batch with its reads, shortest first.
-    fn run(&mut self, job: &mut Job, seconds: u64) -> Vec<Duration> {
-        let mut turns = Vec::new();
-        for _ in 0..seconds * BATCHES_PER_SECOND {
-            let began = own_time();
-            self.commit(|version, out| (0..SAVES_PER_BATCH).for_each(|_| job.save(version, out)));
-            for read in (0..SAVES_PER_BATCH).flat_map(|_| job.reads()) {
-                self.read(read);
-            }
-            turns.push(own_time() - began);
+/// Runs one interval. Adds each batch's processor time to `turns`, and returns the highest ratio of
+/// files to data.
+fn run(
+    options: &Options,
+    server: &mut Server,
+    job: &mut Job,
+    folder: &Path,
+    turns: &mut Vec<Duration>,
+) -> f64 {
+    let (start, mut space) = (Instant::now(), 0.0);
+    for batch in 0..options.interval * BATCHES_PER_SECOND {
+        let saves_until = |batch| batch * options.rate / BATCHES_PER_SECOND;
+        let saves = saves_until(batch)..saves_until(batch + 1);
+        let began = meter::own_time();
+        server.commit(|version, out| saves.clone().for_each(|_| job.save(version, out)));
+        for read in saves.filter(|_| !options.writes_only).flat_map(|_| job.reads()) {
+            server.read(read);
         }
-        turns.sort();
-        turns
-    }
-
-    fn commit(&mut self, build: impl FnOnce(Version, &mut MutationsBuilder)) {
-        let Mark { number, version } = self.store.applied();
-        let mark = Mark {
-            number: number.next(),
-            version: version.plus(VERSIONS_PER_SECOND / BATCHES_PER_SECOND),
-        };
-        let mut mutations = MutationsBuilder::default();
-        build(mark.version, &mut mutations);
-        let entries = [Entry { freight: None, mark, mutations: mutations.finish() }];
-        let mut bases = Bases::default();
-        loop {
-            let cold =
-                self.store.gather(&entries, &self.engine, &mut bases).expect("the engine works");
-            if cold.is_empty() {
-                break;
-            }
-            self.cold_reads += cold.len() as u64;
-            let values = wait(self.engine.get(cold.iter().map(|key| key.to_vec()).collect()));
-            cold.into_iter().zip(values).for_each(|(key, value)| bases.insert(key, value));
-        }
-        self.store.apply(&entries, &bases);
-        self.persist();
-    }
-
-    /// A real server would have seconds for each write, so this one waits after one of its own.
-    fn persist(&mut self) {
-        (&mut self.filling).now_or_never();
-        self.freeing.take_if(|steps| steps.next().is_none());
-        let is_late = self.store.is_full()
-            || self.store.applied().number.0.is_multiple_of(BATCHES_PER_SECOND);
-        if let Some((unwritten, mut write)) = self.writing.take() {
-            match (0..STEPS_IN_A_TURN).find_map(|_| (&mut write).now_or_never()) {
-                Some(result) => result.expect("the engine works"),
-                None if is_late => wait(write),
-                None => return self.writing = Some((unwritten, write)),
-            }
-            self.store.finish_write(&unwritten);
-            self.freeing = Arc::into_inner(unwritten.segment)
-                .map(|segment| Box::new(segment.dismantle()) as _);
-        }
-        if let Some(unwritten) = self.store.begin_write() {
-            let (engine, write) =
-                (self.engine.clone(), self.engine.write(unwritten.segment.clone(), Vec::new()));
-            self.writing = Some((
-                unwritten,
-                Box::pin(async move { write.await.and(engine.make_durable().await) }),
-            ));
+        turns.push(meter::own_time() - began);
+        if batch.is_multiple_of(BATCHES_PER_SECOND) {
+            space = f64::max(space, meter::file_bytes(folder) as f64 / server.data_bytes() as f64);
+            let due = Duration::from_secs(batch / BATCHES_PER_SECOND) / options.speed;
+            std::thread::sleep(due.saturating_sub(start.elapsed()));
         }
     }
-
-    fn read(&mut self, read: Read) {
-        let version = self.store.applied().version;
-        match read {
-            Read::Get(key) => {
-                if self.store.window.get(&key, version).is_none()
-                    && self.engine.get_cached(&key, &mut Vec::new()) == Ok(Cached::Cold)
-                {
-                    self.cold_reads += 1;
-                    wait(self.engine.get(vec![key]));
-                }
-            }
-            Read::Scan(range, direction, rows) => {
-                let (limit, mut rows) = (Limit { rows, bytes: 1 << 20 }, Rows::default());
-                let mut scan = Scan::new(&range.start..&range.end, direction, version, limit);
-                let mut progress = scan.run(&mut self.store.window, &self.engine, &mut rows);
-                while progress == Ok(Progress::Cold) {
-                    self.cold_reads += 1;
-                    let found = wait(self.engine.scan(scan.rest(), direction, limit));
-                    progress = scan.resume(&mut self.store.window, &self.engine, &found, &mut rows);
-                }
-            }
-        }
-    }
+    space
 }

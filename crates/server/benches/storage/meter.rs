@@ -1,0 +1,85 @@
+//! The kernel's counts of what this process has used.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::server::Server;
+
+pub struct Reading {
+    /// By the name of the thread. Threads that have ended count only in the total.
+    times: BTreeMap<String, Duration>,
+    total_time: Duration,
+    /// What was given to `write`, so that a memory-backed disk counts too.
+    written_bytes: u64,
+    disk_read_bytes: u64,
+    cold_reads: u64,
+    sent_bytes: u64,
+}
+
+impl Reading {
+    pub fn take(server: &Server) -> Self {
+        let io = fs::read_to_string("/proc/self/io").expect("Linux");
+        let count = |name| io.lines().find_map(|line| line.strip_prefix(name)?.parse().ok());
+        Self {
+            times: thread_times(),
+            total_time: time(ClockId::ProcessCPUTime),
+            written_bytes: count("wchar: ").unwrap_or(0),
+            disk_read_bytes: count("read_bytes: ").unwrap_or(0),
+            cold_reads: server.cold_reads,
+            sent_bytes: server.sent_bytes,
+        }
+    }
+
+    /// Describes what has been used since, for each of `count` operations.
+    pub fn until_now(&self, server: &Server, count: u64) -> String {
+        let now = Self::take(server);
+        let each = |field: fn(&Self) -> u64| (field(&now) - field(self)) as f64 / count as f64;
+        let micros = |time: Duration| time.as_secs_f64() * 1e6 / count as f64;
+        let threads = now.times.iter().map(|(name, time)| {
+            let before = self.times.get(name).copied().unwrap_or_default();
+            format!("{name} {:.1}", micros(time.saturating_sub(before)))
+        });
+        format!(
+            "{:.0} B sent, written {:.2} times; {:.2} cold reads, {:.0} B from disk; {:.1} µs ({})",
+            each(|reading| reading.sent_bytes),
+            each(|reading| reading.written_bytes) / each(|reading| reading.sent_bytes),
+            each(|reading| reading.cold_reads),
+            each(|reading| reading.disk_read_bytes),
+            micros(now.total_time - self.total_time),
+            threads.collect::<Vec<_>>().join(", "),
+        )
+    }
+}
+
+/// The main thread's includes making up the job.
+fn thread_times() -> BTreeMap<String, Duration> {
+    let mut times = BTreeMap::new();
+    for task in fs::read_dir("/proc/self/task").expect("Linux").flatten() {
+        let read = |name| fs::read_to_string(task.path().join(name)).unwrap_or_default();
+        let nanos = read("schedstat").split(' ').next().and_then(|field| field.parse().ok());
+        *times.entry(read("comm").trim().to_string()).or_default() +=
+            Duration::from_nanos(nanos.unwrap_or(0));
+    }
+    times
+}
+
+pub fn own_time() -> Duration {
+    time(ClockId::ThreadCPUTime)
+}
+
+fn time(clock: ClockId) -> Duration {
+    clock_gettime(clock).try_into().expect("it is positive")
+}
+
+pub fn file_bytes(folder: &Path) -> u64 {
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    let bytes = |entry: fs::DirEntry| match entry.metadata().ok()? {
+        folder if folder.is_dir() => Some(file_bytes(&entry.path())),
+        file => Some(file.len()),
+    };
+    entries.filter_map(bytes).sum()
+}
