@@ -81,6 +81,8 @@ impl Shape {
 pub struct Quillbox {
     seed: u64,
     shape: Shape,
+    /// Whether the data is there already, and loading only reads it.
+    is_resumed: bool,
     space: Subspace,
     models: Vec<Mutex<model::Folder>>,
     frontier: Frontier,
@@ -98,6 +100,7 @@ impl Quillbox {
         Self {
             seed,
             shape,
+            is_resumed: false,
             space: Subspace::from(("quillbox", seed)),
             models: (0..shape.folders()).map(model).collect(),
             frontier: Frontier::default(),
@@ -105,6 +108,11 @@ impl Quillbox {
             syncs: AtomicU64::new(0),
             empty_syncs: AtomicU64::new(0),
         }
+    }
+
+    /// Goes on with the data that a run with the same seed and shape has left.
+    pub fn resume(seed: u64, shape: Shape) -> Self {
+        Self { is_resumed: true, ..Self::new(seed, shape) }
     }
 
     async fn save(
@@ -156,7 +164,11 @@ impl Workload for Quillbox {
     }
 
     async fn load(&self, store: &impl Store, folder: usize) -> Result<()> {
-        let loaded = store.retry(async |tx| self.open(tx, folder).fill().await).await?;
+        let load = async |tx: &_| match self.is_resumed {
+            true => self.open(tx, folder).adopt().await,
+            false => self.open(tx, folder).fill().await,
+        };
+        let loaded = store.retry(load).await?;
         self.models[folder].lock().synced = loaded;
         Ok(())
     }
@@ -231,6 +243,17 @@ impl<T: Transaction> Visit<'_, T> {
         }
         self.records.create(self.transaction, &self.label());
         self.commit(ids.into_iter().map(Slot::vacant).collect(), Effect::Save).await
+    }
+
+    /// Fills the model from the folder as it is.
+    async fn adopt(&self) -> Result<Version> {
+        let (at, slots) = self.with_header(self.records.audit(self.transaction)).await?;
+        for slot in &slots {
+            let time = slot.record.as_ref().map_or(0, |note| note.time);
+            self.job.clock.fetch_max(time + 1, Relaxed);
+            slot.change().into_iter().for_each(|change| self.model.lock().adopt(change, time));
+        }
+        Ok(at)
     }
 
     async fn save(&self, ids: &[RecordId], effect: Effect) -> Result<Version> {

@@ -62,6 +62,14 @@ impl Folder {
         }
     }
 
+    /// Takes a note's last change, which an earlier run made, as acknowledged.
+    pub fn adopt(&mut self, change: Change, time: u64) {
+        let Change { at, revision, deleted } = change;
+        let write = Write { id: at.id, revision, time, deleted };
+        self.latest[at.id as usize] = Acknowledged { write, version: at.stamp.version };
+        self.acknowledged_writes += revision;
+    }
+
     /// The first note from `id` on that has not been deleted, or `id` if all have.
     pub fn live_note_from(&self, id: RecordId) -> RecordId {
         let mut ids = (id..self.latest.len() as RecordId).chain(0..id);

@@ -61,6 +61,9 @@ enum Job {
         /// How much data to load, before copies
         #[arg(long, default_value = "325MB")]
         size: ByteSize,
+        /// Load nothing, but go on with what a run with this seed, --keep and the same --size left
+        #[arg(long, value_name = "SEED", value_parser = hexadecimal)]
+        resume: Option<u64>,
         #[command(flatten)]
         options: Options,
     },
@@ -195,10 +198,14 @@ impl Bench {
         crate::heap::keep_freed_memory();
         let seed = rand::random();
         match self.job {
-            Job::Quillbox { size, options } => {
+            Job::Quillbox { size, resume, options } => {
                 check_model_fits("--size", size.as_u64() / MODEL_DIVISOR)?;
                 let shape = quillbox::Shape::with_bytes(size.as_u64());
-                options.run("quillbox", seed, Quillbox::new(seed, shape)).await
+                let (seed, job) = match resume {
+                    Some(seed) => (seed, Quillbox::resume(seed, shape)),
+                    None => (seed, Quillbox::new(seed, shape)),
+                };
+                options.run("quillbox", seed, job).await
             }
             Job::Hot { style, share, options } => {
                 let mut rates = options.rate.iter().chain(&options.burst_rate);
@@ -295,6 +302,10 @@ fn check_model_fits(flag: &str, bytes: u64) -> Result<()> {
 fn count_up_to<const MAX: usize>(text: &str) -> Result<NonZeroUsize, String> {
     let count = text.parse().ok().filter(|count: &NonZeroUsize| count.get() <= MAX);
     count.ok_or_else(|| format!("expected a whole number from 1 to {MAX}"))
+}
+
+fn hexadecimal(text: &str) -> Result<u64, &'static str> {
+    u64::from_str_radix(text, 16).map_err(|_| "expected the seed as a report prints it")
 }
 
 fn positive(text: &str) -> Result<f64, &'static str> {
