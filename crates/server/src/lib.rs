@@ -16,6 +16,7 @@ mod health;
 mod host;
 mod log;
 mod lost;
+pub mod memory;
 mod metrics;
 #[cfg(test)]
 mod model_check;

@@ -5,12 +5,13 @@ use ledgerline_protocol::{
     limits::{VERSIONS_PER_SECOND, WINDOW_VERSIONS},
 };
 
+use crate::memory::Share;
+
 /// The few numbers that are not constants: an operator sets the memory, and the simulator shrinks
 /// the others to reach in seconds what takes production hours.
 #[derive(Clone, Debug)]
 pub struct Settings {
-    /// What the roles may count on. Storage's engine, cache and window get 25% each, and the log
-    /// 10%.
+    /// What the roles share: see [`Self::memory`].
     pub memory_bytes: u64,
     /// Keeps storage's cache below its share, so that a small store can overflow it.
     pub cache_bytes_max: u64,
@@ -37,6 +38,10 @@ pub struct Settings {
 }
 
 impl Settings {
+    pub fn memory(&self, share: Share) -> usize {
+        share.of(self.memory_bytes)
+    }
+
     /// The most from a freight's first parcel to its delivery.
     pub fn freight_versions_max(&self) -> u64 {
         self.window_versions / 5

@@ -17,6 +17,7 @@ use bytesize::ByteSize;
 use clap::Parser;
 use job::Job;
 use ledgerline_engine::{Engine, RocksEngine};
+use ledgerline_server::memory::{Share, roles_bytes};
 use meter::Reading;
 use server::{BATCHES_PER_SECOND, Server, wait};
 
@@ -29,7 +30,7 @@ struct Options {
     /// How much to load
     #[arg(long, default_value = "100MB")]
     data: ByteSize,
-    /// The memory that the node's roles share
+    /// The node's memory budget
     #[arg(long, default_value = "2GiB")]
     memory: ByteSize,
     /// Saves a second. The default is one of ten servers' share of 20,000
@@ -55,9 +56,9 @@ struct Options {
 fn main() {
     let options = Options::parse();
     let folder = tempfile::tempdir().expect("a temporary folder");
-    let memory = options.memory.as_u64() as usize;
-    let engine = || RocksEngine::new(folder.path(), memory / 4);
-    let mut server = Server::new(engine(), memory / 8 * 3, memory / 4);
+    let memory = roles_bytes(options.memory.as_u64());
+    let engine = || RocksEngine::new(folder.path(), Share::Engine.of(memory));
+    let mut server = Server::new(engine(), Share::Cache.of(memory), Share::Window.of(memory));
 
     let folders = options.data.as_u64() as usize / job::FOLDER_BYTES;
     let mut job = Job::new(folders);

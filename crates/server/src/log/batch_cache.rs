@@ -5,9 +5,8 @@ use std::collections::VecDeque;
 use ledgerline_protocol::{BatchNumber, GenerationId, messages::log::Batch};
 
 use super::Log;
+use crate::memory::Share;
 
-/// The share of the node's memory that recent batches may take.
-const MEMORY_DIVISOR: u64 = 10;
 /// Only a subscriber that has fallen behind wants older ones, and it can have them from disk.
 const BYTES_MAX: usize = 128 << 20;
 /// What a cached batch costs beyond its mutations and ids.
@@ -35,8 +34,7 @@ impl BatchCache {
 impl Log {
     /// Lets go of the batches that are trimmed or do not fit, unless their holding must keep them.
     pub(super) fn shrink_cache(&self) {
-        let share = self.host.settings.memory_bytes / MEMORY_DIVISOR;
-        let bytes_max = BYTES_MAX.min(share as usize);
+        let bytes_max = BYTES_MAX.min(self.host.settings.memory(Share::LogCache));
         let mut cache = self.cache.borrow_mut();
         for _ in 0..cache.batches.len() {
             let oldest @ (generation, number, bytes) = cache.batches[0];

@@ -42,6 +42,7 @@ use crate::{
     distributor,
     host::Host,
     log::Log,
+    memory::Share,
     storage::Storage,
     twin_file::TwinFile,
 };
@@ -52,9 +53,8 @@ const LEAVE_TIMEOUT: Duration = Duration::from_secs(3);
 const LEAVE_LINGER: Duration = Duration::from_millis(100);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const SAVE_RETRY_DELAY: Duration = Duration::from_secs(1);
-/// The share of the node's memory that half-received requests may take, and the least.
-const INTAKE_MEMORY_DIVISOR: u64 = 8;
-const INTAKE_BYTES_MIN: u64 = 32 << 20;
+/// However small their share of memory, a few of the largest requests must fit.
+const INTAKE_BYTES_MIN: usize = 32 << 20;
 
 pub struct NodeOptions {
     pub cluster: ClusterFile,
@@ -156,10 +156,8 @@ pub async fn run(
             pipeline: Signal::default(),
             log: Log::start(host.clone(), tasks.clone(), disk.clone()),
             load: Cell::new(Load::new(&runtime)),
-            intake: Intake::new(
-                (host.settings.memory_bytes / INTAKE_MEMORY_DIVISOR).max(INTAKE_BYTES_MIN) as usize,
-            )
-            .favouring(&[Append::TAG, CheckBatch::TAG]),
+            intake: Intake::new(host.settings.memory(Share::Intake).max(INTAKE_BYTES_MIN))
+                .favouring(&[Append::TAG, CheckBatch::TAG]),
             leaving: handle.leaving,
             remembered: Signal::default(),
             tasks: tasks.clone(),

@@ -32,9 +32,8 @@ use super::{
     transaction::{Transaction, validate},
     valve::{self, Valve},
 };
+use crate::memory::Share;
 
-/// The share of the node's memory that waiting commits may take.
-const QUEUE_MEMORY_DIVISOR: u64 = 16;
 const OVERLOADED: Refusal = Refusal::Overloaded { retry_after: Duration::from_millis(50) };
 /// How often valves are looked at while somebody waits at them.
 const VALVE_TICK: Duration = Duration::from_millis(2);
@@ -105,7 +104,7 @@ impl Proxy {
     }
 
     pub(super) fn enqueue(&self, transaction: Transaction, priority: Priority) {
-        let bytes_max = (self.host.settings.memory_bytes / QUEUE_MEMORY_DIVISOR) as usize;
+        let bytes_max = self.host.settings.memory(Share::CommitQueue);
         let now = self.host.runtime.now();
         self.count_commit_bytes(transaction.bytes(), now);
         let is_large = priority < Priority::System

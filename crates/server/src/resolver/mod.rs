@@ -34,6 +34,7 @@ use meter::Meter;
 use turns::Horizon;
 
 use crate::host::Host;
+use crate::memory::Share;
 
 const REPORT_PERIOD: Duration = Duration::from_secs(1);
 
@@ -59,7 +60,7 @@ struct State {
 impl Resolver {
     pub fn start(host: Rc<Host>, tasks: Tasks, generation: &Generation, seat: usize) -> Rc<Self> {
         let opening = generation.logs.opening;
-        let history_bytes_max = host.settings.memory_bytes / 5;
+        let history_bytes_max = host.settings.memory(Share::Resolver) as u64;
         let state = State {
             checked: opening,
             early: BTreeMap::new(),

@@ -55,8 +55,7 @@ use self::size_sample::SizeSample;
 use self::store::Manifest;
 use crate::cursor::{self, Lag, Reader};
 use crate::host::Host;
-
-const CACHE_MEMORY_EIGHTHS: u64 = 3;
+use crate::memory::Share;
 
 pub struct Storage {
     host: Rc<Host>,
@@ -89,7 +88,7 @@ impl Storage {
         let database = database.with_options(Options::system());
         let assignment = Signal::default();
         tasks.spawn(assignment::track(host.clone(), database.clone(), assignment.clone()));
-        let share = host.settings.memory_bytes / 8 * CACHE_MEMORY_EIGHTHS;
+        let share = host.settings.memory(Share::Cache) as u64;
         let cache = Cache::new(engine, share.min(host.settings.cache_bytes_max) as usize);
         tasks.spawn(cache.clone().keep_filling());
         let storage = Rc::new(Self {

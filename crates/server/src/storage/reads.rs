@@ -19,6 +19,7 @@ use super::request::{Raw, Read};
 use super::server::Server;
 use super::window::{Progress, Scan};
 use crate::cursor::{Hedges, Lag, Reader};
+use crate::memory::Share;
 
 /// A read is parked only if its version is this close. It is generous because an idle cluster's
 /// batches are a quarter of a second apart, and a recovery's may be more.
@@ -31,8 +32,7 @@ const LAG_SERIOUS: Duration = Duration::from_millis(100);
 /// Keeps one reader's absurd version from counting as a lag for ever.
 const WANTED_FOR: Duration = Duration::from_secs(2);
 
-/// Memory for cold reads, as a share of the node's, and the least that one is taken to need.
-const COLD_MEMORY_SHARE: u64 = 32;
+/// The least memory that a cold read is taken to need.
 const COLD_BYTES_MIN: usize = 16 << 10;
 /// Cold gets that arrive together share a trip to the engine's threads, up to this many.
 const COLD_GETS_IN_A_GROUP: usize = 8;
@@ -314,8 +314,7 @@ impl Server {
 
     fn reserve_cold(&self, bytes: usize) -> bool {
         let used = self.waiting.cold_bytes.get();
-        let has_room =
-            (used as u64) < (self.host.settings.memory_bytes / COLD_MEMORY_SHARE).max(4 << 20);
+        let has_room = used < self.host.settings.memory(Share::ColdReads).max(4 << 20);
         self.waiting.cold_bytes.set(if has_room { used + bytes } else { used });
         self.waiting.strain.update(|s| Strain { any_refused: s.any_refused || !has_room, ..s });
         has_room

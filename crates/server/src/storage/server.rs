@@ -20,6 +20,7 @@ use super::traffic::Traffic;
 use super::watches::Watches;
 use crate::cursor::Hedges;
 use crate::host::Host;
+use crate::memory::Share;
 
 const CUTS_MAX: u64 = 10_000;
 
@@ -79,7 +80,7 @@ impl Server {
         sizes: SizeSample,
         is_aside: bool,
     ) -> Rc<Self> {
-        let budget_bytes = (host.settings.memory_bytes / 4) as usize;
+        let budget_bytes = host.settings.memory(Share::Window);
         Rc::new(Self {
             store: RefCell::new(Store::new(
                 manifest.clone(),

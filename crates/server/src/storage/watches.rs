@@ -12,14 +12,14 @@ use ledgerline_rpc::Feed;
 use ledgerline_runtime::Signal;
 
 use super::server::Server;
+use crate::memory::Share;
 
 /// How often a watch makes sure that the server is still following the stream.
 const PROGRESS_TICK: Duration = Duration::from_secs(3);
 /// How long, and in what steps, a watch waits for its version to arrive.
 const ARRIVAL_TICK: Duration = Duration::from_millis(5);
 const ARRIVAL_TICKS_MAX: u32 = 10;
-/// Memory for watches, as a share of the node's, and what each takes beyond its key and value.
-const MEMORY_SHARE: u64 = 16;
+/// What each watch takes beyond its key and value.
 const OVERHEAD_BYTES: usize = 1024;
 
 #[derive(Default)]
@@ -92,9 +92,7 @@ impl Drop for Registration<'_> {
 
 impl Server {
     pub fn on_watch(self: &Rc<Self>, watch: Watch, feed: Feed<Watch>) {
-        if self.watches.bytes.get() as u64
-            > (self.host.settings.memory_bytes / MEMORY_SHARE).max(1 << 20)
-        {
+        if self.watches.bytes.get() > self.host.settings.memory(Share::Watches).max(1 << 20) {
             return feed.finish(&Err(ReadError::Overloaded));
         }
         let server = self.clone();

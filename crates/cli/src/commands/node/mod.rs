@@ -17,6 +17,7 @@ use ledgerline_protocol::{
 use ledgerline_rpc::{Rpc, RpcError};
 use ledgerline_runtime::Disk;
 use ledgerline_runtime::real::{self, TcpListener, Tls};
+use ledgerline_server::memory::{Share, roles_bytes};
 use ledgerline_server::{Hardware, NodeHandle, NodeOptions, Settings};
 use time::OffsetDateTime;
 use tokio::signal::unix::{SignalKind, signal};
@@ -131,7 +132,7 @@ impl Node {
         }
         tokio::spawn(heap::follow_load(runtime.clone(), self.memory.as_u64()));
         let listener = resources::bind(listen, || TcpListener::bind(listen, tls.clone())).await?;
-        let engine_bytes = (settings.memory_bytes / 4) as usize;
+        let engine_bytes = settings.memory(Share::Engine);
         let engine =
             RocksEngine::tidying(self.data_dir.join("storage"), engine_bytes, heap::tidy_thread);
         let (handle, mut disk) = (NodeHandle::default(), Arc::new(disk) as Arc<dyn Disk>);
@@ -173,7 +174,7 @@ impl Node {
             "a node cannot keep within {memory}: give --memory {least} or more"
         );
         Ok(Settings {
-            memory_bytes: memory_for_roles(memory.as_u64()),
+            memory_bytes: roles_bytes(memory.as_u64()),
             failure_timeout: tuning.failure_timeout.unwrap_or(usual.failure_timeout),
             replace_after: tuning.replace_after.unwrap_or(usual.replace_after),
             shard_bytes_max: tuning.shard_size.map_or(usual.shard_bytes_max, |size| size.as_u64()),
@@ -207,13 +208,6 @@ impl From<Class> for NodeClass {
             Class::Pipeline => Self::Pipeline,
         }
     }
-}
-
-/// What is left of a budget for resident memory, after what no role counts: the program, the free
-/// pages that the allocator keeps, and the copies that data passes through on its way to disk.
-fn memory_for_roles(budget_bytes: u64) -> u64 {
-    const FIXED_BYTES: u64 = 160 << 20;
-    (budget_bytes.saturating_sub(FIXED_BYTES) / 10 * 7).max(budget_bytes / 4)
 }
 
 /// Returns when it expires.
