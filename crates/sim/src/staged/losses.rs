@@ -9,7 +9,7 @@ use ledgerline_protocol::{
     status::NodeClass,
 };
 
-use super::incidents::{SECOND, stage};
+use super::incidents::{SECOND, seed, stage};
 use crate::{
     cluster::{Cluster, Machine},
     run::run,
@@ -72,7 +72,7 @@ fn a_declaration_reaches_the_distributor_even_if_there_was_no_controller() {
 #[test]
 fn coordinators_whose_disks_fail_one_after_another_are_replaced() {
     for trouble in [DiskTrouble::Failing(1.0), DiskTrouble::Slow(HOUR)] {
-        let report = run(1, Scenario::calm(8), async move |cluster, history| {
+        let report = run(seed(), Scenario::calm(8), async move |cluster, history| {
             let story = Story::found(cluster.clone(), history).await?;
             story.heal().await?;
             for (member, proxies) in record(&story).coordinators.members.iter().zip(1..=3) {

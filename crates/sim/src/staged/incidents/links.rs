@@ -1,0 +1,48 @@
+//! Links between machines that break and mend.
+
+use ledgerline_protocol::status::NodeClass;
+
+use super::{SECOND, stage};
+use crate::{scenario::Scenario, world::Link};
+
+#[test]
+fn a_coordinator_that_was_cut_off_does_not_depose_the_controller() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        let view = || story.operator.database.view().get().unwrap();
+        let before = view();
+        let mut machines = cluster.machines();
+        machines.sort_by_key(|m| Some(&m.nodes[0].address) == before.controller.as_ref());
+        let links = machines[1..].iter().map(|to| Link { from: machines[0].id, to: to.id });
+        let links: Vec<_> = links.flat_map(Link::both_ways).collect();
+        cluster.network.cut(&links);
+        cluster.sleep(3 * SECOND).await;
+        cluster.network.mend(&links);
+        cluster.sleep(5 * SECOND).await;
+        assert_eq!(view().edition.0, before.edition.0);
+    });
+}
+
+#[test]
+fn roles_come_back_to_a_pipeline_machine_but_not_across_a_broken_link() {
+    let mut scenario = Scenario::calm(8);
+    scenario.machines[..4].fill(vec![NodeClass::Pipeline]);
+    stage(scenario, async |cluster, story| {
+        let roles = || {
+            let record = story.operator.database.view().get().unwrap().record.clone();
+            let processes = record.generation.iter().flat_map(|it| it.processes());
+            processes.map(|it| cluster.machine_at(&it.address).unwrap().id).collect::<Vec<_>>()
+        };
+        let before = roles();
+        let link = Link { from: before[0], to: before[before.len() - 1] };
+        let links = link.both_ways();
+        cluster.network.cut(&links);
+        cluster.sleep(10 * SECOND).await;
+        let settled = story.operator.generation();
+        cluster.sleep(30 * SECOND).await;
+        assert_eq!(story.operator.generation(), settled);
+        assert!(roles().iter().any(|machine| !before.contains(machine)));
+        cluster.network.mend(&links);
+        cluster.sleep(8 * SECOND).await;
+        assert!(roles().iter().all(|machine| before.contains(machine)));
+    });
+}

@@ -1,0 +1,42 @@
+//! Short staged stories, each a test, by subject.
+
+mod founding;
+mod full_disks;
+mod large_commits;
+mod links;
+mod overload;
+mod slow_disks;
+mod storage;
+
+use std::{rc::Rc, time::Duration};
+
+use ledgerline_client::Database;
+use ledgerline_protocol::Trust;
+
+use crate::{cluster::Cluster, run::run, scenario::Scenario, story::Story};
+
+pub(super) const SECOND: Duration = Duration::from_secs(1);
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// The suite plays each story on one seed, and `scripts/stories` on many. Each must pass on all.
+pub(super) fn seed() -> u64 {
+    std::env::var("STORY_SEED").map_or(1, |seed| seed.parse().expect("STORY_SEED is a number"))
+}
+
+/// Plays `incident` on a cluster that has settled.
+pub(super) fn stage(
+    scenario: Scenario,
+    incident: impl AsyncFnOnce(&Rc<Cluster>, &Story) + 'static,
+) {
+    let report = run(seed(), scenario, async |cluster, history| {
+        let story = Story::found(cluster.clone(), history).await?;
+        story.heal().await?;
+        cluster.sleep(3 * SECOND).await;
+        story.within(PATIENCE, "get through the incident", incident(&cluster, &story)).await
+    });
+    assert_eq!(report.violation, None);
+}
+
+fn application(cluster: &Cluster) -> Database {
+    cluster.connect(&cluster.director, cluster.network.add_machine(), Trust::Client)
+}

@@ -1,0 +1,122 @@
+//! Disks that are slow, or hang.
+
+use std::time::Duration;
+
+use ledgerline_client::Transaction;
+use ledgerline_protocol::{
+    Process, limits::VALUE_BYTES_MAX, messages::control::Configure, status::NodeClass,
+};
+use ledgerline_runtime::race;
+
+use super::{SECOND, stage};
+use crate::{
+    scenario::Scenario,
+    world::{DiskTrouble, Latency},
+};
+
+#[test]
+fn two_hung_disks_cost_an_attempt_each_however_many_nodes_share_them() {
+    for pair in (0..5).flat_map(|second| (0..second).map(move |first| [first, second])) {
+        let mut scenario = Scenario::calm(5);
+        scenario.machines.fill(vec![NodeClass::Any; 3]);
+        // Longer than a probation, so that one failed attempt is forgiven during the next.
+        scenario.settings.failure_timeout = 3 * SECOND;
+        stage(scenario, async move |cluster, story| {
+            assert!(story.operator.configure(Configure::LogTeams(Some(3))).await);
+            cluster.sleep(3 * SECOND).await;
+            let machines = cluster.machines();
+            for node in pair.iter().flat_map(|&index| &machines[index].nodes) {
+                node.drive.borrow().set_trouble(Some(DiskTrouble::Slow(3600 * SECOND)));
+            }
+            // Long enough for every probation to end, and roles to be placed anew.
+            for _ in 0..30 {
+                story.within(16 * SECOND, "commit", story.commit()).await.unwrap();
+                cluster.sleep(SECOND).await;
+            }
+        });
+    }
+}
+
+#[test]
+fn attempts_to_recover_that_fail_leave_only_one_copy_of_the_tail() {
+    const TAIL_BYTES: usize = 5 * VALUE_BYTES_MAX;
+    let mut scenario = Scenario::calm(3);
+    scenario.settings.memory_bytes = 4 << 20;
+    stage(scenario, async |cluster, story| {
+        let controller = story.operator.database.view().get().unwrap().controller.clone();
+        let mut nodes = cluster.nodes();
+        nodes.sort_by_key(|node| Some(&node.address) == controller.as_ref());
+        let (hung, sound) = (&nodes[0], &nodes[1]);
+        let commit = story.operator.database.run(async |transaction: Transaction| {
+            transaction.read_version().await?;
+            hung.drive.borrow().set_trouble(Some(DiskTrouble::Slow(3600 * SECOND)));
+            (0..5).for_each(|key| transaction.set([key], vec![0; VALUE_BYTES_MAX]));
+            Ok(())
+        });
+        race(async { _ = commit.await }, cluster.sleep(40 * SECOND)).await;
+
+        let queues = sound.handle().unwrap().observe().await.unwrap().queues;
+        let cached = queues.iter().find(|(name, _)| *name == "log_cached_bytes").unwrap().1;
+        // The generation's own copy, and the last attempt's.
+        assert_eq!(cached / TAIL_BYTES, 2);
+    });
+}
+
+#[test]
+fn a_second_somewhat_slow_log_is_put_up_with_unless_there_is_a_spare() {
+    for (pipeline_machines, recoveries) in [(4, 1), (6, 2)] {
+        let mut scenario = Scenario::calm(9);
+        scenario.machines.fill(vec![NodeClass::Storage]);
+        scenario.machines[..pipeline_machines].fill(vec![NodeClass::Pipeline]);
+        scenario.hardware.disk = Latency::steady(Duration::from_millis(5));
+        stage(scenario, async move |cluster, story| {
+            let before = story.operator.generation();
+            for _ in 0..2 {
+                let record = story.operator.database.view().get().unwrap().record.clone();
+                let logs = record.generation.as_ref().unwrap().logs.teams[0].iter();
+                let mut nodes =
+                    logs.map(|log| cluster.machine_at(&log.address).unwrap().nodes[0].clone());
+                let node = nodes.find(|node| node.class == NodeClass::Pipeline).unwrap();
+                node.drive.borrow().set_trouble(Some(DiskTrouble::Slow(Duration::from_millis(30))));
+                cluster.sleep(5 * SECOND).await;
+            }
+            assert_eq!(story.operator.generation(), before + recoveries);
+        });
+    }
+}
+
+#[test]
+fn false_alarms_do_not_keep_a_slow_log_in_its_place() {
+    // Of five machines, both spares are on probation, and the slow one must first earn more blame.
+    for (machines, place, limit) in (0..3).flat_map(|place| [(6, place, 2), (5, place, 5)]) {
+        stage(Scenario::calm(machines), async move |cluster, story| {
+            let view = || story.operator.database.view().get().unwrap();
+            let logs = || view().record.generation.as_ref().unwrap().logs.teams[0].clone();
+            let node_of =
+                |log: &Process| cluster.machine_at(&log.address).unwrap().nodes[0].clone();
+            let work = async {
+                loop {
+                    story.commit().await;
+                }
+            };
+            let trouble = async {
+                for _ in 0..2 {
+                    let is_ordinary =
+                        |log: &Process| view().controller != Some(log.address.clone());
+                    let log = logs().into_iter().find(is_ordinary).unwrap();
+                    let process = node_of(&log).process().unwrap();
+                    process.pause();
+                    cluster.sleep(Duration::from_millis(600)).await;
+                    process.resume();
+                    cluster.sleep(4 * SECOND).await;
+                }
+                let slow = logs()[place].clone();
+                let delay = DiskTrouble::Slow(Duration::from_millis(50));
+                node_of(&slow).drive.borrow().set_trouble(Some(delay));
+                cluster.sleep(limit * SECOND).await;
+                assert!(!logs().contains(&slow));
+            };
+            race(trouble, work).await;
+        });
+    }
+}

@@ -1,0 +1,114 @@
+//! Storage servers whose rows or logs are damaged or missing.
+
+use ledgerline_client::{Transaction, check};
+use ledgerline_engine::Fault;
+use ledgerline_protocol::{
+    Version,
+    messages::{
+        control::Configure,
+        storage::{Get, ReadError},
+    },
+    status::NodeClass,
+};
+
+use super::{PATIENCE, SECOND, application, seed, stage};
+use crate::{
+    run::run,
+    scenario::Scenario,
+    story::Story,
+    world::{DiskImage, DiskTrouble},
+};
+
+#[test]
+fn a_blank_log_in_an_outage_costs_no_other_server_its_store() {
+    let report = run(seed(), Scenario::calm(3), async |cluster, history| {
+        let story = Story::found(cluster.clone(), history).await?;
+        story.heal().await?;
+        let nodes = cluster.nodes();
+        nodes[1..].iter().for_each(|node| cluster.take_down(node));
+        nodes[1].drive.borrow_mut().restore(&DiskImage::default());
+        cluster.bring_up(&nodes[1]);
+        cluster.sleep(20 * SECOND).await;
+        cluster.bring_up(&nodes[2]);
+        story.conclude(&[]).await
+    });
+    assert_eq!(report.violation, None);
+    assert!(report.probes.contains_key("storage: its logs seem to have lost an entry"));
+    assert!(!report.probes.contains_key("storage: gave up on an entry that its logs had lost"));
+}
+
+#[test]
+fn one_read_at_an_absurd_version_does_not_leave_a_server_unready() {
+    stage(Scenario::calm(3), async |cluster, _| {
+        let node = &cluster.nodes()[0];
+        let get = Get { version: Version(u64::MAX), key: "key".into() };
+        let reply = application(cluster).rpc().call(&node.address, &get).await;
+        assert!(matches!(reply, Ok(Err(ReadError::Behind(_)))));
+        cluster.sleep(10 * SECOND).await;
+        assert_eq!(node.handle().unwrap().observe().await.unwrap().unready, None);
+    });
+}
+
+#[test]
+fn a_check_finds_a_bad_block_under_rows_that_are_in_memory() {
+    stage(Scenario::calm(3), async |cluster, story| {
+        story.commit().await;
+        cluster.sleep(15 * SECOND).await;
+        let node = &cluster.nodes()[0];
+        node.drive.borrow().corrupt_engine(Fault::CorruptRange("p".into().."q".into()));
+        check::check(&story.operator.database, |_| {}).await.unwrap();
+        cluster.sleep(20 * SECOND).await;
+        assert!(!node.drive.borrow().is_corrupt());
+    });
+}
+
+#[test]
+fn a_rebuild_ends_although_shards_keep_arriving() {
+    let mut scenario = Scenario::calm(7);
+    (scenario.settings.shard_bytes_max, scenario.settings.cache_bytes_max) = (4096, 0);
+    stage(scenario, async |cluster, story| {
+        let (operator, machines) = (&story.operator, cluster.machines());
+        let fill = |transaction: Transaction| async move {
+            (0..300).for_each(|row| transaction.set(format!("row/{row:03}"), vec![0; 1000]));
+            Ok(())
+        };
+        operator.database.run(fill).await.unwrap();
+        cluster.sleep(15 * SECOND).await;
+        let drive = &machines[0].nodes[0].drive;
+        drive.borrow().corrupt_engine(Fault::CorruptRange("row/".into().."row0".into()));
+        // Each drain sends it more shards, before it has made the last ones durable.
+        drive.borrow().set_trouble(Some(DiskTrouble::Slow(SECOND / 5)));
+        for other in machines[1..].iter().cycle().take_while(|_| drive.borrow().is_corrupt()) {
+            let names = || vec![other.name.clone()];
+            assert!(operator.configure(Configure::Exclude(names())).await);
+            cluster.sleep(SECOND).await;
+            assert!(operator.configure(Configure::Include(names())).await);
+        }
+    });
+}
+
+#[test]
+fn a_server_that_needs_an_entry_which_all_logs_have_lost_copies_afresh() {
+    let mut scenario = Scenario::calm(8);
+    scenario.machines[..5].fill(vec![NodeClass::Pipeline]);
+    scenario.settings.replace_after = 10 * PATIENCE;
+    let report = run(seed(), scenario, async |cluster, history| {
+        let story = Story::found(cluster.clone(), history).await?;
+        story.heal().await?;
+        cluster.sleep(15 * SECOND).await;
+        let absent = &cluster.nodes()[7];
+        cluster.take_down(absent);
+        let record = story.operator.database.view().get().unwrap().record.clone();
+        for log in &record.generation.as_ref().unwrap().logs.teams[0] {
+            cluster.sleep(15 * SECOND).await;
+            let node = &cluster.machine_at(&log.address).unwrap().nodes[0];
+            cluster.take_down(node);
+            node.drive.borrow_mut().restore(&DiskImage::default());
+            cluster.bring_up(node);
+        }
+        cluster.bring_up(absent);
+        story.conclude(&[]).await
+    });
+    assert_eq!(report.violation, None);
+    assert!(report.probes.contains_key("storage: gave up on an entry that its logs had lost"));
+}
