@@ -402,7 +402,7 @@ Seen in the logs of seed 1210300 of the check from outside. It took a second rep
 In seed 31030601 at 6ff2dfc, one of five machines was destroyed. Status said, rightly, that one more failure could be survived. The storm took four machines for healed
 all the same, and destroyed two more, 4.4 s after the first and before that one had been replaced as a coordinator. The cluster then stayed down, even once all three were
 declared lost. It must, since the newest record may have been on those three alone. The storm now spares a third coordinator, and does all else as before.
-There is no tool that forces such a cluster to go on.
+Forcing such a cluster to go on came later: see [foundings](foundings.md).
 
 ## A move looked for its only source at an old address
 

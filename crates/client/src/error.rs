@@ -64,7 +64,8 @@ pub enum Error {
     WatchesDisabled,
     #[error("the cluster rejected the transaction: {0}")]
     Rejected(String),
-    /// The cluster file names another cluster, or a certificate or protocol version is wrong.
+    /// The cluster file names another cluster, a certificate or protocol version is wrong, or the
+    /// cluster has been founded again since this client connected.
     #[error("the cluster refuses this client: {0}")]
     Refused(String),
     #[error("the shard map is damaged, or was written by a newer release")]

@@ -32,6 +32,7 @@ pub mod check;
 mod cluster;
 mod database;
 mod error;
+pub mod founding;
 mod options;
 mod scan;
 mod transaction;

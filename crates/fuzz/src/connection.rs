@@ -19,7 +19,7 @@ use ledgerline_protocol::{
         storage::Watch,
     },
 };
-use ledgerline_rpc::{Incoming, Intake, Rpc};
+use ledgerline_rpc::{Affiliation, Incoming, Intake, Rpc};
 use ledgerline_runtime::{Accepted, Environment, Instant, Runtime, Socket, Usage};
 use parking_lot::Mutex;
 
@@ -41,7 +41,13 @@ pub fn callee(input: &[u8]) {
             Learn::TAG => assert!(incoming.call::<Learn>().is_none(), "a client is no operator"),
             _ => {}
         };
-        run_to_end(ledgerline_rpc::serve(&runtime, CLUSTER, &intake, accepted, handle));
+        run_to_end(ledgerline_rpc::serve(
+            &runtime,
+            &Affiliation::new(CLUSTER),
+            &intake,
+            accepted,
+            handle,
+        ));
     }
 }
 

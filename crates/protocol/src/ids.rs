@@ -69,6 +69,10 @@ number!(
     ClusterId, "{:016x}"
 );
 number!(
+    /// Tells apart clusters that were founded with the same cluster file. See [`crate::Founding`].
+    FoundingId, "{:016x}"
+);
+number!(
     /// Drawn when a node finds its disk empty, and kept on that disk.
     NodeId, "{:016x}"
 );

@@ -19,13 +19,13 @@ pub mod stored;
 pub use cluster_file::{ClusterFile, ClusterFileError};
 pub use conflict::{ConflictRange, ConflictRanges, ConflictRangesBuilder};
 pub use ids::{
-    Address, BatchNumber, BootId, ClusterId, CommitId, Machine, Mark, NodeId, Process, Trust,
-    Version, Versionstamp,
+    Address, BatchNumber, BootId, ClusterId, CommitId, FoundingId, Machine, Mark, NodeId, Process,
+    Trust, Version, Versionstamp,
 };
 pub use keys::{KEYSPACE_END, Key, KeyRange, METADATA_VERSION_KEY, SYSTEM_BEGIN, Value, key_after};
 pub use mutation::{Mutation, MutationKind, Mutations, MutationsBuilder};
 pub use range_list::RangeList;
 pub use record::{
-    Ballot, Configuration, Coordinators, Generation, GenerationId, LogSet, LogTeam, Record,
-    ResolverSeat, View,
+    Ballot, Configuration, Coordinators, Founding, Generation, GenerationId, LogSet, LogTeam,
+    Record, ResolverSeat, View,
 };

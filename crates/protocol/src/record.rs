@@ -5,7 +5,8 @@ use std::{collections::BTreeSet, fmt, sync::Arc};
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
 
 use crate::{
-    Address, BatchNumber, BootId, Key, Machine, Mark, Process, limits::COPIES, shard_map::Replica,
+    Address, BatchNumber, BootId, FoundingId, Key, Machine, Mark, NodeId, Process, codec,
+    limits::COPIES, shard_map::Replica, status::NodeInfo,
 };
 
 /// Orders would-be controllers. The boot id keeps any two from using the same one.
@@ -19,6 +20,8 @@ pub struct Ballot {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Record {
+    /// Records of different foundings cannot be compared.
+    pub founding: Founding,
     /// Rises with every change, so the newer of two chosen records has the higher one.
     pub revision: u64,
     pub coordinators: Coordinators,
@@ -33,6 +36,19 @@ pub struct Record {
 }
 
 impl Record {
+    /// The record that founds an empty cluster.
+    pub fn first(coordinators: Coordinators) -> Self {
+        Self {
+            founding: Founding::new(&coordinators, None),
+            revision: 0,
+            coordinators,
+            configuration: Configuration::default(),
+            founders: Vec::new(),
+            retired: Vec::new(),
+            generation: None,
+        }
+    }
+
     /// Every set of logs, oldest first. Each holds the batches up to the next one's `first`.
     pub fn log_sets(&self) -> impl DoubleEndedIterator<Item = &LogSet> {
         self.retired.iter().chain(self.generation.as_ref().map(|generation| &generation.logs))
@@ -80,17 +96,49 @@ impl Record {
     }
 }
 
+/// One life of a cluster, begun by `init` or by a forced recovery.
+///
+/// A process belongs to one founding for as long as it runs, and talks to no process of another.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Founding {
+    pub id: FoundingId,
+    /// After a forced recovery: the founding whose data this one took over, as of which revision.
+    pub predecessor: Option<(FoundingId, u64)>,
+}
+
+impl Founding {
+    /// The id comes from the first coordinators' random boot ids. So two operators who give the
+    /// same command at once make one founding, and do not split the nodes between two.
+    pub fn new(coordinators: &Coordinators, predecessor: Option<(FoundingId, u64)>) -> Self {
+        let boots = BTreeSet::from_iter(coordinators.members.iter().map(|member| member.boot));
+        Self { id: FoundingId(codec::checksum(&codec::encode(&(boots, predecessor)))), predecessor }
+    }
+
+    /// Whether a node of founding `other` may move to this one with its data. It may not if it
+    /// knows a later `revision`, since it may then hold commits that this founding has dropped.
+    pub fn succeeds(&self, other: FoundingId, revision: Option<u64>) -> bool {
+        self.predecessor.is_some_and(|(id, last)| id == other && revision <= Some(last))
+    }
+}
+
 /// The nodes that keep the record. Each new set has a new epoch, and a register of its own.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Coordinators {
     pub epoch: u64,
     /// The processes that were appointed. A later boot at the same address must catch up first.
     pub members: Vec<Process>,
+    /// The disk that each member had then. A member that has another has lost its votes.
+    pub disks: Vec<NodeId>,
 }
 
 impl Coordinators {
     /// Enough to lose two.
     pub const WANTED: usize = 5;
+
+    pub fn new<'a>(epoch: u64, nodes: impl IntoIterator<Item = &'a NodeInfo>) -> Self {
+        let (members, disks) = nodes.into_iter().map(|it| (it.process.clone(), it.id)).unzip();
+        Self { epoch, members, disks }
+    }
 
     pub fn majority(&self) -> usize {
         self.members.len() / 2 + 1

@@ -167,6 +167,9 @@ pub struct Status {
     pub failures_survivable: u32,
     /// In plain words, what an unavailable cluster is waiting for.
     pub waiting_for: Option<String>,
+    /// Too many coordinators are silent or have lost their disks for the rest to prove that they
+    /// have the newest record. Unless some come back, only a forced recovery can go on.
+    pub is_quorum_lost: bool,
     /// In plain words, why transactions are being slowed.
     pub limited_by: Option<String>,
     /// The ordinal of the current generation, which rises by one with each recovery.

@@ -22,6 +22,7 @@ use parking_lot::Mutex;
 use tokio::io::AsyncRead;
 
 use crate::{
+    Affiliation,
     frame::{self, FRAME_BYTES_MAX, FrameReader, Header, Hello, Kind},
     intake::{Claim, Intake},
     outbox::Outbox,
@@ -56,7 +57,7 @@ pub(crate) fn stream_cost(body_bytes: usize) -> usize {
 /// Hands each request on one connection to `handle`, until the connection ends.
 pub async fn serve(
     runtime: &Runtime,
-    cluster: ClusterId,
+    affiliation: &Affiliation,
     intake: &Intake,
     accepted: Accepted,
     handle: impl FnMut(Incoming),
@@ -73,7 +74,8 @@ pub async fn serve(
         closed: Signal::new(false),
     }));
     let session = &session.0;
-    let read = async { session.read(runtime, cluster, intake, reader, handle).await.unwrap_err() };
+    let read =
+        async { session.read(runtime, affiliation, intake, reader, handle).await.unwrap_err() };
     let io = race(read, session.outbox.drain_into(runtime, writer));
     let evicted = async {
         session.evicted.wait_until(|evicted| *evicted).await;
@@ -118,18 +120,16 @@ impl Session {
     async fn read(
         self: &Arc<Self>,
         runtime: &Runtime,
-        cluster: ClusterId,
+        affiliation: &Affiliation,
         intake: &Intake,
         socket: impl AsyncRead + Unpin,
         mut handle: impl FnMut(Incoming),
     ) -> io::Result<Infallible> {
         let mut reader = FrameReader::new(socket);
-        if let Some(reason) = Self::greet(runtime, &mut reader, cluster).await? {
-            self.outbox.push(Header::new(Kind::Refuse, 0), &reason);
-            runtime.sleep(REFUSAL_LINGER).await;
-            return Err(io::Error::other(reason));
+        if let Some(reason) = Self::greet(runtime, &mut reader, affiliation.cluster).await? {
+            return Err(self.refuse(runtime, reason).await);
         }
-        let (mut in_a_row, mut unread) = (0, None);
+        let (mut in_a_row, mut unread, mut founding) = (0, None, None);
         loop {
             unread = self.count_unread_replies(runtime, intake, unread);
             self.outbox.below(QUEUED_BYTES_MAX).await;
@@ -137,7 +137,13 @@ impl Session {
                 self.is_vital.store(true, Relaxed);
             }
             match reader.next(FRAME_BYTES_MAX)? {
-                Some((header, body)) => self.on_frame(runtime, header, body, &mut handle)?,
+                Some((Header { kind: Kind::Founding, .. }, body)) => {
+                    founding = Some(codec::decode(&body).map_err(io::Error::other)?);
+                }
+                Some((header, body)) => match affiliation.objection_to(founding) {
+                    Some(reason) => return Err(self.refuse(runtime, reason).await),
+                    None => self.on_frame(runtime, header, body, &mut handle)?,
+                },
                 None if reader.unfinished().1 > UNCOUNTED_FRAME_BYTES_MAX => {
                     self.fill_large_frame(runtime, intake, &mut reader).await?
                 }
@@ -148,6 +154,12 @@ impl Session {
                 yield_now().await;
             }
         }
+    }
+
+    async fn refuse(&self, runtime: &Runtime, reason: String) -> io::Error {
+        self.outbox.push(Header::new(Kind::Refuse, 0), &reason);
+        runtime.sleep(REFUSAL_LINGER).await;
+        io::Error::other(reason)
     }
 
     fn claim(&self, runtime: &Runtime, intake: &Intake, bytes: usize) -> Claim {

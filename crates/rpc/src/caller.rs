@@ -6,7 +6,7 @@ use std::{
     panic::{AssertUnwindSafe, resume_unwind},
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     task::Waker,
     time::Duration,
@@ -15,7 +15,7 @@ use std::{
 use bytes::Bytes;
 use futures::{FutureExt, Stream, channel::mpsc};
 use ledgerline_protocol::{
-    Address, ClusterId, codec,
+    Address, ClusterId, FoundingId, codec,
     messages::{self, Request},
 };
 use ledgerline_runtime::{Runtime, Socket, race};
@@ -24,7 +24,7 @@ use rustc_hash::FxHashMap;
 use tokio::io::AsyncRead;
 
 use crate::{
-    PendingReply, Replies, RpcError,
+    Affiliation, PendingReply, Replies, RpcError,
     frame::{self, FRAME_BYTES_MAX, FrameReader, Header, Hello, Kind},
     outbox::Outbox,
 };
@@ -51,7 +51,7 @@ pub struct Rpc {
 
 struct Dialer {
     runtime: Runtime,
-    cluster: ClusterId,
+    affiliation: Affiliation,
     loopback: Option<Loopback>,
 }
 
@@ -62,7 +62,7 @@ struct Loopback {
 
 impl Rpc {
     pub fn new(runtime: Runtime, cluster: ClusterId) -> Self {
-        Self::with(Dialer { runtime, cluster, loopback: None })
+        Self::with(Dialer { runtime, affiliation: Affiliation::new(cluster), loopback: None })
     }
 
     /// For a node, whose calls to its own `address` need no kernel. It must serve the sockets that
@@ -74,7 +74,7 @@ impl Rpc {
     ) -> (Self, impl Stream<Item = Box<dyn Socket>> + Unpin) {
         let (sender, sockets) = mpsc::channel(1);
         let loopback = Some(Loopback { address, sockets: Mutex::new(sender) });
-        (Self::with(Dialer { runtime, cluster, loopback }), sockets)
+        (Self::with(Dialer { runtime, affiliation: Affiliation::new(cluster), loopback }), sockets)
     }
 
     fn with(dialer: Dialer) -> Self {
@@ -83,6 +83,20 @@ impl Rpc {
 
     pub fn runtime(&self) -> &Runtime {
         &self.dialer.runtime
+    }
+
+    pub fn affiliation(&self) -> &Affiliation {
+        &self.dialer.affiliation
+    }
+
+    /// The founding that this process has joined, if any.
+    pub fn founding(&self) -> Option<FoundingId> {
+        self.affiliation().founding()
+    }
+
+    /// Separate connections, which belong to no founding yet and so may reach any.
+    pub fn unaffiliated(&self) -> Self {
+        Self::new(self.runtime().clone(), self.affiliation().cluster)
     }
 
     /// Keep the result to spare a hot path the lookup.
@@ -175,16 +189,19 @@ impl Peer {
     }
 
     fn open_slot(&self) -> (Arc<Connection>, u64) {
+        let affiliation = &self.0.dialer.affiliation;
         let mut current = self.0.connection.lock();
         if let Some(connection) = &*current
             && let Some(id) = connection.open_slot()
         {
+            connection.name_founding(affiliation);
             return (connection.clone(), id);
         }
         let connection = current.insert(Arc::default()).clone();
         let id = connection.open_slot().expect("a new connection is open");
-        let hello = Hello { protocol: codec::PROTOCOL_VERSION, cluster: self.0.dialer.cluster };
+        let hello = Hello { protocol: codec::PROTOCOL_VERSION, cluster: affiliation.cluster };
         connection.outbox.push(Header::new(Kind::Hello, 0), &hello);
+        connection.name_founding(affiliation);
         drop(current);
         self.0.dialer.runtime.spawn(connection.clone().run(self.0.clone()));
         (connection, id)
@@ -209,6 +226,7 @@ impl Dialer {
 pub(crate) struct Connection {
     pub outbox: Outbox,
     pub calls: Mutex<Calls>,
+    has_named_founding: AtomicBool,
 }
 
 #[derive(Default)]
@@ -260,6 +278,16 @@ impl Slot {
 }
 
 impl Connection {
+    /// Call it under the peer's lock, so that no request overtakes it.
+    fn name_founding(&self, affiliation: &Affiliation) {
+        if !self.has_named_founding.load(Relaxed)
+            && let Some(founding) = affiliation.founding()
+        {
+            self.has_named_founding.store(true, Relaxed);
+            self.outbox.push(Header::new(Kind::Founding, 0), &founding);
+        }
+    }
+
     fn open_slot(&self) -> Option<u64> {
         let mut calls = self.calls.lock();
         if calls.failure.is_some() {

@@ -46,12 +46,17 @@ pub(crate) enum Kind {
     Refuse,
     /// An urgent request is due within the time given. There is no reply.
     Alert,
+    /// The caller's founding, for all frames from here on.
+    Founding,
 }
 
 impl Kind {
     fn from_byte(byte: u8) -> Option<Self> {
         use Kind::*;
-        let all = [Hello, Ping, Call, OpenStream, Credit, Cancel, Pong, Reply, End, Refuse, Alert];
+        let all = [
+            Hello, Ping, Call, OpenStream, Credit, Cancel, Pong, Reply, End, Refuse, Alert,
+            Founding,
+        ];
         all.get(usize::from(byte)).copied()
     }
 }

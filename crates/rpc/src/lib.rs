@@ -11,6 +11,7 @@
 //! stops reading from a caller that does not read its replies, [`Intake`] bounds what callers have
 //! half sent, and a stream sends only what its receiver has room for.
 
+mod affiliation;
 mod callee;
 mod caller;
 mod frame;
@@ -19,6 +20,7 @@ mod lease;
 mod outbox;
 mod replies;
 
+pub use affiliation::Affiliation;
 pub use callee::{Feed, Incoming, Responder, StreamClosed, serve};
 pub use caller::{Peer, Rpc};
 pub use frame::count_frames;

@@ -10,17 +10,17 @@ pub fn start_or_declare_lost(silent: &[&Process]) -> String {
     )
 }
 
-/// The newest record may be on any three coordinators alone, so they cannot do without that many.
-pub fn on_silent_coordinators(silent: &[&Process]) -> String {
-    if silent.len() < COPIES {
-        return start_or_declare_lost(silent);
-    }
+/// The newest record may be on any three coordinators alone, so the rest cannot do without that many.
+pub fn on_lost_quorum(silent: &[&Process], blank: &[&Process]) -> String {
+    let causes = [(blank, "Back with an empty disk:"), (silent, "No answer from")];
+    let causes = causes.iter().filter(|(nodes, _)| !nodes.is_empty());
+    let causes = causes.map(|(nodes, cause)| format!("{cause} {}. ", names(nodes)));
     format!(
-        "No answer from {}. At least {} of those must come back, with its data and at its address: \
-         the cluster cannot do without three coordinators, even if they are declared lost. See \
-         \"Three coordinators are gone\" in the operations guide",
-        names(silent),
-        silent.len() + 1 - COPIES
+        "coordinators that can prove that they have the newest state. {}At least {} of those must \
+         come back with its data. If that cannot be, run `ledgerline force-recover`, which goes on \
+         from what is left, and first says what may be lost",
+        causes.collect::<String>(),
+        silent.len() + blank.len() + 1 - COPIES
     )
 }
 

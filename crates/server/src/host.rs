@@ -22,6 +22,8 @@ pub struct Host {
     pub metrics: Metrics,
     /// Only ever replaced by a newer one. `None` until the node has heard of any record.
     pub view: Signal<Option<Arc<View>>>,
+    /// A record of a founding that the node has not joined, but might: see `node::founding`.
+    pub offered: Signal<Option<Arc<Record>>>,
     pub orders: Signal<Orders>,
     /// The controller that is answering this node's heartbeats, if any is.
     pub controller: Signal<Option<Address>>,
@@ -66,14 +68,26 @@ impl Host {
         Consult { known, question, asker: self.info.process.machine.clone() }
     }
 
-    /// Takes in a view, unless a newer one is known.
+    /// Takes in a view, unless a newer one is known, or it is of another founding.
     pub fn learn_view(&self, new: View) {
+        if self.rpc.founding() != Some(new.record.founding.id) {
+            if self.may_move_to(&new.record) {
+                self.offered.set(Some(new.record));
+            }
+            return;
+        }
         match self.view.get() {
             Some(old) if old.recency() >= new.recency() => return,
             Some(old) => self.lost.update(|lost| lost.on_record(&old.record, &new.record)),
             None => self.lost.set(Lost::default()),
         }
         self.view.set(Some(Arc::new(new)));
+    }
+
+    /// Whether the node could join the founding of `record`, which is not its own.
+    pub fn may_move_to(&self, record: &Record) -> bool {
+        let revision = self.record().map(|own| own.revision);
+        self.rpc.founding().is_none_or(|own| record.founding.succeeds(own, revision))
     }
 
     /// Takes in a chosen record, keeping the hints that are known.

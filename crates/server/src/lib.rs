@@ -30,5 +30,5 @@ mod twin_file;
 
 pub use controller::pipeline_nodes_wanted;
 pub use metrics::{Histogram, Metrics};
-pub use node::{Hardware, NodeError, NodeHandle, NodeOptions, Observation, run};
+pub use node::{Exit, Hardware, NodeError, NodeHandle, NodeOptions, Observation, run};
 pub use settings::Settings;

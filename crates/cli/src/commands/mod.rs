@@ -6,6 +6,7 @@ mod check;
 mod declare_lost;
 mod dev;
 mod drill;
+mod force_recover;
 mod machines;
 mod node;
 mod prepare;
@@ -61,6 +62,8 @@ pub enum Command {
     Configure(admin::ConfigureCounts),
     /// Let a cluster stop waiting for a machine whose disks are gone for good
     DeclareLost(declare_lost::DeclareLost),
+    /// Go on from what is left after three coordinators have lost their disks. May lose commits
+    ForceRecover(force_recover::ForceRecover),
 }
 
 impl Command {
@@ -84,6 +87,7 @@ impl Command {
             Self::Check(command) => block_on(command.run()),
             Self::Configure(command) => block_on(command.run()),
             Self::DeclareLost(command) => block_on(command.run()),
+            Self::ForceRecover(command) => block_on(command.run()),
         }
     }
 }

@@ -7,6 +7,7 @@ mod commands;
 mod damage;
 mod dead_owner;
 mod formats;
+mod foundings;
 mod hostile_port;
 mod mistakes;
 mod monitoring;

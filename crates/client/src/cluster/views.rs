@@ -9,7 +9,7 @@ use ledgerline_runtime::{Instant, race};
 use parking_lot::Mutex;
 
 use super::Cluster;
-use crate::backoff::Backoff;
+use crate::{backoff::Backoff, founding};
 
 /// How long a node may lag behind the others, or give no view at all, before another is tried.
 const LAG_MAX: Duration = Duration::from_secs(1);
@@ -41,7 +41,7 @@ impl Cluster {
                 continue;
             };
             let began = self.runtime().now();
-            let ended = self.follow(&node, sources).await;
+            let ended = self.follow(&node, seeds, sources).await;
             let now = self.runtime().now();
             sources.lock().followed.retain(|followed| *followed != node);
             if let Err(error) = ended {
@@ -84,7 +84,12 @@ impl Cluster {
     }
 
     /// Ends well if the node is no coordinator, and should make way for one.
-    async fn follow(&self, node: &Address, sources: &Mutex<Sources>) -> Result<(), RpcError> {
+    async fn follow(
+        &self,
+        node: &Address,
+        seeds: &[Address],
+        sources: &Mutex<Sources>,
+    ) -> Result<(), RpcError> {
         // Other nodes may share a machine, and so all be cut off by one or two failures.
         let make_way = async {
             let is_outsider = |view: &Arc<View>| !is_coordinator(view, node);
@@ -92,10 +97,15 @@ impl Cluster {
             self.runtime().sleep(GRUDGE).await;
             Ok(())
         };
-        race(make_way, self.take_views(node, sources)).await
+        race(make_way, self.take_views(node, seeds, sources)).await
     }
 
-    async fn take_views(&self, node: &Address, sources: &Mutex<Sources>) -> Result<(), RpcError> {
+    async fn take_views(
+        &self,
+        node: &Address,
+        seeds: &[Address],
+        sources: &Mutex<Sources>,
+    ) -> Result<(), RpcError> {
         let is_first_contact = self.view.read(Option::is_none);
         let mut views = self.rpc.stream(node, &FollowView);
         let mut last = None;
@@ -108,6 +118,11 @@ impl Cluster {
                 Err(RpcError::Lost)
             };
             let view = Arc::new(race(views.next(), lagging).await?);
+            founding::join(&self.rpc, seeds, Some(view.record.founding.id)).await;
+            if self.rpc.founding() != Some(view.record.founding.id) {
+                // The next request names our founding, and the node then explains its refusal.
+                return Err(RpcError::Lost);
+            }
             sources.lock().failures.remove(node);
             self.set_refusal(None);
             if self.view.read(|newest| is_newer(Some(&view), newest.as_ref())) {
@@ -126,18 +141,23 @@ impl Cluster {
 
     /// Transactions fail, instead of waiting, once every candidate has failed and some have
     /// refused us. One refusal among nodes that are down may be a reused address, so
-    /// after first contact it takes a majority of all.
+    /// after first contact it takes a majority of all, or of the seeds.
     fn note_refusal(&self, seeds: &[Address], sources: &Mutex<Sources>) {
         let candidates = self.candidates(seeds);
         let sources = sources.lock();
         let failures = candidates.keys().map(|node| Some((node, &sources.failures.get(node)?.1)));
         let Some(failures) = failures.collect::<Option<Vec<_>>>() else { return };
-        let mut refusals = failures.iter().filter_map(|(node, error)| match error {
-            RpcError::Refused(reason) => Some(format!("{node}: {reason}")),
+        let refusals = failures.iter().filter_map(|(node, error)| match error {
+            RpcError::Refused(reason) => Some((*node, reason)),
             _ => None,
         });
-        let tolerated = if self.view.read(Option::is_some) { candidates.len() / 2 } else { 0 };
-        self.set_refusal(refusals.nth(tolerated));
+        let refusals: Vec<_> = refusals.collect();
+        let from_seeds = refusals.iter().filter(|(node, _)| seeds.contains(node)).count();
+        let is_refused = self.view.read(Option::is_none)
+            || refusals.len() > candidates.len() / 2
+            || from_seeds > seeds.len() / 2;
+        let refusal = refusals.first().filter(|_| is_refused);
+        self.set_refusal(refusal.map(|(node, reason)| format!("{node}: {reason}")));
     }
 }
 

@@ -321,7 +321,12 @@ impl World {
         let proxies = self.proxies.iter().copied().map(process).collect();
         let record = Record {
             revision: self.ordinal,
-            coordinators: Coordinators { epoch: 0, members: (0..NODES).map(process).collect() },
+            coordinators: Coordinators {
+                epoch: 0,
+                members: (0..NODES).map(process).collect(),
+                disks: Vec::new(),
+            },
+            founding: Default::default(),
             configuration: Configuration::default(),
             founders: Vec::new(),
             retired: Vec::new(),
@@ -399,7 +404,8 @@ impl Environment for FakeCluster {
             let handle = |incoming| _ = tokio::spawn(this.clone().handle(node, incoming));
             this.world.update(|world| world.connections += 1);
             let intake = ledgerline_rpc::Intake::new(usize::MAX);
-            let serving = serve(&runtime, CLUSTER, &intake, accepted, handle);
+            let affiliation = ledgerline_rpc::Affiliation::new(CLUSTER);
+            let serving = serve(&runtime, &affiliation, &intake, accepted, handle);
             let mut serving = std::pin::pin!(race(this.world.wait_until(is_dead), serving));
             let is_cut_off = |world: &World| world.health[node] == Health::CutOff;
             while race(

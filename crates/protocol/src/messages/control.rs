@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Ballot, BatchNumber, BootId, GenerationId, Machine, Record, View,
+    Address, Ballot, BatchNumber, BootId, FoundingId, GenerationId, Machine, Record, View,
     status::{Distribution, NodeInfo, NodeReport, NodeStatus},
 };
 
@@ -20,6 +20,10 @@ pub struct GetStatus {
     pub forwarded: bool,
 }
 
+/// To any node: the founding that it belongs to, unless it has joined none yet.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetFounding;
+
 /// To any node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Identify;
@@ -27,12 +31,14 @@ pub struct Identify;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Identity {
     pub info: NodeInfo,
+    pub founding: Option<FoundingId>,
     /// The newest chosen record that it knows.
     pub record: Option<Arc<Record>>,
 }
 
 /// To any node: this record is chosen. A cluster is founded by telling its seeds the first.
-/// Answered once the node would remember it after a power cut.
+/// Answered once the node would remember it after a power cut, or with `false` if it has joined
+/// another founding.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Learn(pub Arc<Record>);
 

@@ -47,6 +47,8 @@ pub struct Answer {
     pub boot: BootId,
     /// Unless it has caught up since it started, it changed nothing and may have forgotten much.
     pub caught_up: bool,
+    /// It has lost its disk in this epoch, and not caught up since. It vouches for nothing.
+    pub is_blank: bool,
     pub promised: Ballot,
     pub accepted: Proposal,
 }

@@ -55,7 +55,7 @@ requests! {
     1  Client   Stream control::FollowView => crate::View;
     2  Client   Call   control::GetStatus => crate::status::Status;
     3  Operator Call   control::Identify => control::Identity;
-    4  Operator Call   control::Learn => ();
+    4  Operator Call   control::Learn => bool;
     5  Operator Call   control::DeclareLost => ();
     6  Operator Call   control::Configure => Result<(), String>;
     7  Node     Call   control::FindController => control::Sighting;
@@ -64,6 +64,7 @@ requests! {
     10 Node     Call   control::ReportDistribution => control::Membership;
     11 Node     Call   control::Reach => bool;
     12 Operator Call   control::Seek => bool;
+    18 Client   Call   control::GetFounding => Option<crate::FoundingId>;
 
     20 Node     Call   coordinator::Consult => coordinator::Consulted;
 

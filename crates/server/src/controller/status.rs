@@ -31,6 +31,7 @@ impl Controller {
                 distribution.as_ref().is_some_and(|d| is_unused(&view, d, machine))
             };
             Status {
+                is_quorum_lost: false,
                 available: waiting_for.is_none(),
                 failures_survivable: survivable
                     .map_or(0, |d| failures_survivable(roster, record, d)),

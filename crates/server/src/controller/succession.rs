@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use ledgerline_protocol::{Coordinators, Process, Record, limits::COPIES};
+use ledgerline_protocol::{Coordinators, Process, Record, limits::COPIES, status::NodeInfo};
 use ledgerline_runtime::Instant;
 
 use super::{
@@ -29,17 +29,17 @@ impl Controller {
     pub(super) fn with_better_coordinators(&self, record: &Record) -> Option<Record> {
         let old = &record.coordinators;
         let members = self.roster.read(|roster| self.best_coordinators(roster, record))?;
-        let addresses: BTreeSet<_> = members.iter().map(|member| &member.address).collect();
+        let addresses: BTreeSet<_> = members.iter().map(|it| &it.process.address).collect();
         let is_due = addresses != old.addresses().collect()
             || self.host.lost.read(|lost| lost.depletes(record));
         (is_due && members.len() >= COPIES).then(|| {
-            let coordinators = Coordinators { epoch: old.epoch + 1, members };
+            let coordinators = Coordinators::new(old.epoch + 1, &members);
             Record { coordinators, ..record.clone() }
         })
     }
 
     /// `None` if this is no time to choose.
-    fn best_coordinators(&self, roster: &Roster, record: &Record) -> Option<Vec<Process>> {
+    fn best_coordinators(&self, roster: &Roster, record: &Record) -> Option<Vec<NodeInfo>> {
         let (old, now) = (&record.coordinators.members, self.host.runtime.now());
         let (mut staying, mut disabled) = (Vec::new(), Vec::new());
         for coordinator in old {
@@ -62,9 +62,9 @@ impl Controller {
         });
         let mut machines = BTreeSet::new();
         let members: Vec<_> = (staying.into_iter().chain(spares).chain(disabled))
-            .map(Member::process)
-            .filter(|process| !record.configuration.excluded.contains(&process.machine))
-            .filter(|process| machines.insert(&process.machine))
+            .map(|member| &member.info)
+            .filter(|info| !record.configuration.excluded.contains(&info.process.machine))
+            .filter(|info| machines.insert(&info.process.machine))
             .take(Coordinators::WANTED)
             .cloned()
             .collect();

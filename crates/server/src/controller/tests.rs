@@ -88,9 +88,7 @@ fn roster(nodes: u64, machines: u64) -> Roster {
 }
 
 fn record(configuration: Configuration) -> Record {
-    let coordinators = Coordinators { epoch: 0, members: Vec::new() };
-    let (founders, retired) = Default::default();
-    Record { revision: 0, coordinators, configuration, founders, retired, generation: None }
+    Record { configuration, ..Record::first(Coordinators::new(0, [])) }
 }
 
 fn place(roster: &Roster, configuration: Configuration) -> Option<Placement> {

@@ -5,7 +5,9 @@
 //! acceptor trusts its own. It votes again only after it has *caught up*, by hearing from
 //!
 //! - a majority made of caught-up others, which meets every majority that it was ever part of, or
-//! - every other member. A chosen record was on three of five disks, and at most two go bad.
+//! - every other member, if fewer than three of all are *blank* or declared lost. A chosen record
+//!   was on three disks, and at most two go bad. An old disk cannot be told from a good one, but an
+//!   empty one can, and with three of those nothing is proved: see `ledgerline force-recover`.
 //!
 //! That still lets a vote be counted after its voter has forgotten it, if the others had not voted
 //! yet when it caught up. The controller closes that hole by asking twice; see its `quorum`.
@@ -16,7 +18,8 @@
 use std::sync::Arc;
 
 use ledgerline_protocol::{
-    Ballot, BootId, Coordinators, Record,
+    Ballot, BootId, Coordinators, NodeId, Record,
+    limits::COPIES,
     messages::coordinator::{Answer, Proposal, Question},
 };
 
@@ -27,6 +30,9 @@ pub struct Register {
     pub appointment: Arc<Record>,
     pub promised: Ballot,
     pub accepted: Proposal,
+    /// This is not the disk that was appointed, and it has not caught up since. Durable, or an
+    /// empty disk would pass for a good one after one more restart.
+    pub is_blank: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -38,10 +44,12 @@ pub struct Acceptor {
 
 impl Acceptor {
     /// For a member that has no register for the epoch of the chosen `record`.
-    pub fn appointed(record: Arc<Record>, boot: BootId) -> Self {
+    pub fn appointed(record: Arc<Record>, boot: BootId, disk: NodeId) -> Self {
         let caught_up = record.coordinators.members.iter().any(|member| member.boot == boot);
         let accepted = Proposal { ballot: Ballot::default(), record: record.clone() };
-        let register = Register { appointment: record, promised: Ballot::default(), accepted };
+        let is_blank = !record.coordinators.disks.contains(&disk);
+        let register =
+            Register { appointment: record, promised: Ballot::default(), accepted, is_blank };
         Self { boot, caught_up, register }
     }
 
@@ -54,7 +62,7 @@ impl Acceptor {
     }
 
     pub fn answer(&mut self, question: &Question) -> Answer {
-        let Register { promised, accepted, .. } = &mut self.register;
+        let Register { promised, accepted, is_blank, .. } = &mut self.register;
         match question {
             _ if !self.caught_up => {}
             Question::Prepare(ballot) => *promised = (*ballot).max(*promised),
@@ -67,7 +75,13 @@ impl Acceptor {
             Question::Accept(_) | Question::Inspect | Question::Canvass => {}
         }
         let (promised, accepted) = (*promised, accepted.clone());
-        Answer { boot: self.boot, caught_up: self.caught_up, promised, accepted }
+        Answer {
+            boot: self.boot,
+            caught_up: self.caught_up,
+            is_blank: *is_blank,
+            promised,
+            accepted,
+        }
     }
 
     /// Catches up if `answers` suffice. They come from different other members, all asked since
@@ -76,7 +90,9 @@ impl Acceptor {
         let coordinators = self.coordinators();
         let voters = answers.iter().filter(|answer| answer.caught_up).count();
         let all_answered = answers.len() + lost + 1 == coordinators.members.len();
-        if voters < coordinators.majority() && !all_answered {
+        let blank = answers.iter().filter(|answer| answer.is_blank).count();
+        let has_witness = usize::from(self.register.is_blank) + blank + lost < COPIES;
+        if voters < coordinators.majority() && !(all_answered && has_witness) {
             return;
         }
         let Register { promised, accepted, .. } = &mut self.register;
@@ -86,6 +102,7 @@ impl Acceptor {
                 *accepted = answer.accepted.clone();
             }
         }
+        self.register.is_blank = false;
         self.caught_up = true;
     }
 }

@@ -3,7 +3,13 @@
 
 pub mod acceptor;
 
-use std::{cell::RefCell, io, rc::Rc, sync::Arc, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    io,
+    rc::Rc,
+    sync::Arc,
+    time::Duration,
+};
 
 use acceptor::{Acceptor, Register};
 use futures::{StreamExt, lock::Mutex, stream::FuturesUnordered};
@@ -29,6 +35,8 @@ pub struct Coordinator {
     acceptor: RefCell<Option<Acceptor>>,
     /// The file, and the register that it holds.
     saved: Mutex<(TwinFile<Register>, Option<Register>)>,
+    /// Whether that register is blank, so that a restart would undo the catching up.
+    is_saved_blank: Cell<bool>,
     pub disk_health: DiskHealth,
 }
 
@@ -44,6 +52,7 @@ impl Coordinator {
             host,
             tasks: tasks.clone(),
             acceptor: RefCell::new(acceptor),
+            is_saved_blank: Cell::new(register.as_ref().is_none_or(|it| it.is_blank)),
             saved: Mutex::new((file, register)),
         });
         tasks.spawn(this.clone().stay_caught_up());
@@ -53,8 +62,8 @@ impl Coordinator {
     /// The epoch in which this node may vote, and its promise there.
     pub fn voting(&self) -> Option<(u64, Ballot)> {
         let acceptor = self.acceptor.borrow();
-        let acceptor =
-            acceptor.as_ref().filter(|a| a.caught_up && self.disk_health.error().is_none())?;
+        let is_sound = self.disk_health.error().is_none() && !self.is_saved_blank.get();
+        let acceptor = acceptor.as_ref().filter(|a| a.caught_up && is_sound)?;
         Some((acceptor.coordinators().epoch, acceptor.register.promised))
     }
 
@@ -76,7 +85,7 @@ impl Coordinator {
                 return Some(Consulted::Loyal);
             }
         }
-        let record = self.host.record()?;
+        let record = self.host.record().filter(|own| own.founding == known.founding)?;
         if record.revision > known.revision {
             return Some(Consulted::Superseded(record));
         }
@@ -100,8 +109,12 @@ impl Coordinator {
             return None;
         }
         let mut acceptor = self.acceptor.borrow_mut();
-        if acceptor.as_ref().is_none_or(|old| old.coordinators().epoch < epoch) {
-            *acceptor = Some(Acceptor::appointed(record.clone(), self.host.info.process.boot));
+        let is_outdated = |old: &Acceptor| {
+            old.register.appointment.founding != record.founding || old.coordinators().epoch < epoch
+        };
+        if acceptor.as_ref().is_none_or(is_outdated) {
+            let info = &self.host.info;
+            *acceptor = Some(Acceptor::appointed(record.clone(), info.process.boot, info.id));
         }
         acceptor.as_mut().filter(|acceptor| acceptor.coordinators().epoch == epoch).map(action)
     }
@@ -113,7 +126,12 @@ impl Coordinator {
         let Some(register) = register.filter(|register| saved.as_ref() != Some(register)) else {
             return true;
         };
-        self.disk_health.watch(file.save(&register)).await.map(|()| *saved = Some(register)).is_ok()
+        if self.disk_health.watch(file.save(&register)).await.is_err() {
+            return false;
+        }
+        self.is_saved_blank.set(register.is_blank);
+        *saved = Some(register);
+        true
     }
 
     async fn stay_caught_up(self: Rc<Self>) {

@@ -3,13 +3,17 @@
 
 use bytes::Bytes;
 use ledgerline_protocol::{
-    Address, BatchNumber, BootId, Configuration, Coordinators, Generation, GenerationId, LogSet,
-    Machine, Mark, Process, Record, ResolverSeat, Version, shard_map::ReplicaLayout,
+    Address, BatchNumber, BootId, Configuration, Coordinators, Founding, FoundingId, Generation,
+    GenerationId, LogSet, Machine, Mark, NodeId, Process, Record, ResolverSeat, Version,
+    shard_map::ReplicaLayout,
 };
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
 pub struct ClusterStateLayout {
+    founding: u64,
+    /// A founding, and its last revision.
+    predecessor: Option<(u64, u64)>,
     revision: u64,
     coordinators: CoordinatorsLayout,
     configuration: ConfigurationLayout,
@@ -20,8 +24,18 @@ pub struct ClusterStateLayout {
 
 impl From<&Record> for ClusterStateLayout {
     fn from(state: &Record) -> Self {
-        let Record { revision, coordinators, configuration, founders, retired, generation } = state;
+        let Record {
+            founding: Founding { id, predecessor },
+            revision,
+            coordinators,
+            configuration,
+            founders,
+            retired,
+            generation,
+        } = state;
         Self {
+            founding: id.0,
+            predecessor: predecessor.map(|(id, revision)| (id.0, revision)),
             revision: *revision,
             coordinators: coordinators.into(),
             configuration: configuration.into(),
@@ -35,8 +49,19 @@ impl From<&Record> for ClusterStateLayout {
 impl ClusterStateLayout {
     /// `None` if no node could act on it.
     pub fn load(self) -> Option<Record> {
-        let Self { revision, coordinators, configuration, founders, retired, generation } = self;
+        let Self {
+            founding,
+            predecessor,
+            revision,
+            coordinators,
+            configuration,
+            founders,
+            retired,
+            generation,
+        } = self;
+        let predecessor = predecessor.map(|(id, revision)| (FoundingId(id), revision));
         Some(Record {
+            founding: Founding { id: FoundingId(founding), predecessor },
             revision,
             coordinators: coordinators.into(),
             configuration: configuration.into(),
@@ -54,17 +79,26 @@ impl ClusterStateLayout {
 struct CoordinatorsLayout {
     epoch: u64,
     members: Vec<ProcessLayout>,
+    disks: Vec<u64>,
 }
 
 impl From<&Coordinators> for CoordinatorsLayout {
-    fn from(Coordinators { epoch, members }: &Coordinators) -> Self {
-        Self { epoch: *epoch, members: convert_all(members) }
+    fn from(Coordinators { epoch, members, disks }: &Coordinators) -> Self {
+        Self {
+            epoch: *epoch,
+            members: convert_all(members),
+            disks: disks.iter().map(|id| id.0).collect(),
+        }
     }
 }
 
 impl From<CoordinatorsLayout> for Coordinators {
-    fn from(CoordinatorsLayout { epoch, members }: CoordinatorsLayout) -> Self {
-        Self { epoch, members: convert_all(members) }
+    fn from(CoordinatorsLayout { epoch, members, disks }: CoordinatorsLayout) -> Self {
+        Self {
+            epoch,
+            members: convert_all(members),
+            disks: disks.into_iter().map(NodeId).collect(),
+        }
     }
 }
 

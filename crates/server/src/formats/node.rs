@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ledgerline_protocol::{
-    Ballot, BootId, ClusterId, NodeId, messages::coordinator::Proposal, stored::Stored,
+    Ballot, BootId, ClusterId, FoundingId, NodeId, messages::coordinator::Proposal, stored::Stored,
 };
 use serde::{Deserialize, Serialize};
 
@@ -13,30 +13,34 @@ use crate::{coordinator::acceptor::Register, node::Identity};
 #[derive(Serialize, Deserialize)]
 pub struct IdentityLayout {
     cluster: u64,
+    founding: Option<u64>,
     node: u64,
     state: Option<ClusterStateLayout>,
 }
 
 impl Stored for Identity {
     const NAME: &'static str = "identity";
-    const VERSION: u8 = 2;
+    const VERSION: u8 = 3;
     type Layout = IdentityLayout;
 
     fn to_layout(&self) -> IdentityLayout {
-        let Self { cluster, node, record } = self;
+        let Self { cluster, founding, node, record } = self;
         IdentityLayout {
             cluster: cluster.0,
+            founding: founding.map(|id| id.0),
             node: node.0,
             state: record.as_deref().map(Into::into),
         }
     }
 
-    fn from_layout(IdentityLayout { cluster, node, state }: IdentityLayout) -> Option<Self> {
+    fn from_layout(layout: IdentityLayout) -> Option<Self> {
+        let IdentityLayout { cluster, founding, node, state } = layout;
         let record = match state {
             Some(state) => Some(Arc::new(state.load()?)),
             None => None,
         };
-        Some(Self { cluster: ClusterId(cluster), node: NodeId(node), record })
+        let founding = founding.map(FoundingId);
+        Some(Self { cluster: ClusterId(cluster), founding, node: NodeId(node), record })
     }
 }
 
@@ -46,25 +50,28 @@ pub struct RegisterLayout {
     promised: BallotLayout,
     accepted_ballot: BallotLayout,
     accepted_state: ClusterStateLayout,
+    is_blank: bool,
 }
 
 impl Stored for Register {
     const NAME: &'static str = "register";
-    const VERSION: u8 = 2;
+    const VERSION: u8 = 3;
     type Layout = RegisterLayout;
 
     fn to_layout(&self) -> RegisterLayout {
-        let Self { appointment, promised, accepted: Proposal { ballot, record } } = self;
+        let Self { appointment, promised, accepted: Proposal { ballot, record }, is_blank } = self;
         RegisterLayout {
             appointment: (&**appointment).into(),
             promised: (*promised).into(),
             accepted_ballot: (*ballot).into(),
             accepted_state: (&**record).into(),
+            is_blank: *is_blank,
         }
     }
 
     fn from_layout(layout: RegisterLayout) -> Option<Self> {
-        let RegisterLayout { appointment, promised, accepted_ballot, accepted_state } = layout;
+        let RegisterLayout { appointment, promised, accepted_ballot, accepted_state, is_blank } =
+            layout;
         Some(Self {
             appointment: Arc::new(appointment.load()?),
             promised: promised.into(),
@@ -72,6 +79,7 @@ impl Stored for Register {
                 ballot: accepted_ballot.into(),
                 record: Arc::new(accepted_state.load()?),
             },
+            is_blank,
         })
     }
 }

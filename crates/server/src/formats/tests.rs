@@ -4,8 +4,8 @@ use std::{fmt::Write as _, fs, path::Path, rc::Rc, sync::Arc};
 
 use ledgerline_protocol::{
     Address, Ballot, BatchNumber, BootId, ClusterId, CommitId, Configuration, Coordinators,
-    Generation, GenerationId, KeyRange, LogSet, Machine, Mark, Mutation, MutationKind, Mutations,
-    NodeId, Process, Record, ResolverSeat, Version,
+    Founding, FoundingId, Generation, GenerationId, KeyRange, LogSet, Machine, Mark, Mutation,
+    MutationKind, Mutations, NodeId, Process, Record, ResolverSeat, Version,
     messages::{
         coordinator::Proposal,
         log::{Batch, Freight, Stripe},
@@ -128,8 +128,13 @@ fn log_set(ordinal: u64) -> LogSet {
 
 fn cluster_state(revision: u64) -> Arc<Record> {
     Arc::new(Record {
+        founding: Founding { id: FoundingId(13), predecessor: Some((FoundingId(14), 15)) },
         revision,
-        coordinators: Coordinators { epoch: 4, members: vec![process(7), process(8)] },
+        coordinators: Coordinators {
+            epoch: 4,
+            members: vec![process(7), process(8)],
+            disks: vec![NodeId(2007), NodeId(2008)],
+        },
         configuration: Configuration {
             proxies: Some(1),
             resolvers: Some(2),
@@ -153,7 +158,12 @@ fn stripe() -> Stripe {
 
 #[test]
 fn identity() {
-    let identity = |record| Identity { cluster: ClusterId(11), node: NodeId(12), record };
+    let identity = |record: Option<Arc<Record>>| Identity {
+        cluster: ClusterId(11),
+        founding: record.as_ref().map(|record| record.founding.id),
+        node: NodeId(12),
+        record,
+    };
     let file = twin_file::encode(5, &identity(None));
     check(&[identity(None), identity(Some(cluster_state(30)))], &[("twin-file", file)]);
 }
@@ -162,7 +172,8 @@ fn identity() {
 fn register() {
     let ballot = |round| Ballot { round, boot: BootId(round + 100) };
     let accepted = Proposal { ballot: ballot(5), record: cluster_state(31) };
-    let register = Register { appointment: cluster_state(30), promised: ballot(6), accepted };
+    let register =
+        Register { appointment: cluster_state(30), promised: ballot(6), accepted, is_blank: true };
     assert_eq!(stored::decode(&stored::encode(&register)).as_ref(), Ok(&register));
     check(&[register], &[]);
 }

@@ -19,7 +19,7 @@ mod subscription;
 
 use std::{fmt::Debug, hash::Hash};
 
-use ledgerline_protocol::{Address, BootId, Configuration, Coordinators, Machine, Process, Record};
+use ledgerline_protocol::{Address, BootId, Coordinators, Machine, NodeId, Process, Record};
 use stateright::{Checker, HasDiscoveries, Model};
 
 /// All that the checker asks of a model.
@@ -57,12 +57,6 @@ fn process(node: usize, boot: BootId) -> Process {
 }
 
 fn first_record(members: Vec<Process>) -> Record {
-    Record {
-        revision: 0,
-        coordinators: Coordinators { epoch: 0, members },
-        configuration: Configuration::default(),
-        founders: Vec::new(),
-        retired: Vec::new(),
-        generation: None,
-    }
+    let disks = members.iter().map(|member| NodeId(member.boot.0)).collect();
+    Record::first(Coordinators { epoch: 0, members, disks })
 }

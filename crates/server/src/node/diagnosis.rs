@@ -5,15 +5,17 @@ use std::{sync::Arc, time::Duration};
 use futures::future::join_all;
 use ledgerline_protocol::{
     Process, Record,
+    limits::COPIES,
     messages::{
         control::GetStatus,
         coordinator::{Consulted, Question},
     },
     status::{NodeStatus, Role, Status},
 };
+use ledgerline_rpc::RpcError;
 
 use super::Node;
-use crate::advice::on_silent_coordinators;
+use crate::advice;
 
 const TIMEOUT: Duration = Duration::from_millis(700);
 
@@ -49,24 +51,34 @@ impl Node {
         let replies = members.iter().map(|member| {
             self.host.runtime.timeout(TIMEOUT, self.host.rpc.call(&member.address, &inspect))
         });
-        let (mut voters, mut silent) = (0, Vec::<&Process>::new());
+        let (mut voters, mut refusal) = (0, None);
+        let (mut silent, mut blank) = (Vec::<&Process>::new(), Vec::new());
         for (member, reply) in members.iter().zip(join_all(replies).await) {
             match reply {
+                Ok(Ok(Consulted::Answer(answer))) if answer.is_blank => blank.push(member),
                 Ok(Ok(Consulted::Answer(answer))) => voters += usize::from(answer.caught_up),
                 Ok(Ok(_)) => voters += 1,
+                Ok(Err(error @ RpcError::Refused(_))) => {
+                    refusal = Some(format!(". {} {error}", member.address));
+                    silent.push(member);
+                }
                 _ => silent.push(member),
             }
         }
         let (count, needed) = (members.len(), record.coordinators.votes_needed());
-        status.waiting_for = Some(if voters >= needed || silent.is_empty() {
+        status.is_quorum_lost = silent.len() + blank.len() >= COPIES;
+        let reason = if status.is_quorum_lost {
+            advice::on_lost_quorum(&silent, &blank)
+        } else if voters >= needed || silent.is_empty() {
             "the coordinators to elect a controller".into()
         } else {
             format!(
                 "coordinators: {voters} of {count} can vote, and {needed} must. One that has \
                  restarted votes again only after hearing from {needed} that can, or from all. {}",
-                on_silent_coordinators(&silent)
+                advice::start_or_declare_lost(&silent)
             )
-        });
+        };
+        status.waiting_for = Some(reason + &refusal.unwrap_or_default());
         status.generation = record.ordinal();
         status.configuration = record.configuration.clone();
         status.unheard = silent.iter().map(|member| member.address.clone()).collect();

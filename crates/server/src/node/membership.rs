@@ -93,7 +93,7 @@ impl Node {
     }
 
     async fn ask_until_found(&self, address: &Address) -> Address {
-        let (mut warned, mut needs_record) = (false, false);
+        let mut needs_record = false;
         loop {
             let record = self.host.record();
             let revision = record.as_ref().map(|record| record.revision);
@@ -101,15 +101,20 @@ impl Node {
             match self.host.rpc.call(address, &request).await {
                 Ok(Sighting { record, is_behind, is_controller }) => {
                     needs_record = is_behind;
-                    record.into_iter().for_each(|record| self.host.learn(record));
+                    if let Some(record) = record {
+                        self.host.learn(record.clone());
+                        // It may take a moment to join, or the record may be of another founding.
+                        let joined = self.host.wait_for_record(|own| Some(own.founding.id));
+                        if joined.await != record.founding.id {
+                            continue;
+                        }
+                    }
                     if is_controller && !is_behind {
                         return address.clone();
                     }
                 }
                 Err(error @ RpcError::Refused(_)) => {
-                    if !std::mem::replace(&mut warned, true) {
-                        tracing::error!("{address} {error}");
-                    }
+                    self.on_refused(address, error).await;
                     self.host.runtime.sleep(SIGHTING_HOLD).await;
                 }
                 Err(_) => self.host.runtime.sleep(REDIAL_DELAY).await,

@@ -5,6 +5,7 @@
 //! [`membership`] keeps the node in touch with the controller.
 
 mod diagnosis;
+mod founding;
 mod membership;
 mod observation;
 mod pipeline;
@@ -20,8 +21,8 @@ use futures::{FutureExt, StreamExt};
 use ledgerline_client::Database;
 use ledgerline_engine::Engine;
 use ledgerline_protocol::{
-    Address, BatchNumber, BootId, ClusterFile, ClusterId, Machine, NodeId, Process, Record, Trust,
-    View,
+    Address, BatchNumber, BootId, ClusterFile, ClusterId, FoundingId, Machine, NodeId, Process,
+    Record, Trust, View,
     messages::{
         Request,
         control::{Admission, Orders},
@@ -31,7 +32,7 @@ use ledgerline_protocol::{
     status::{NodeClass, NodeInfo},
 };
 use ledgerline_rpc::{Intake, Rpc};
-use ledgerline_runtime::{Accepted, Disk, Listener, Runtime, Signal, Tasks, race};
+use ledgerline_runtime::{Accepted, Disk, Instant, Listener, Runtime, Signal, Tasks, race};
 
 pub use self::observation::Observation;
 use self::{observation::Observers, pipeline::Pipeline, report::Load};
@@ -52,7 +53,6 @@ const LEAVE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Lets the last answers, and the view that replaces this node, reach its clients.
 const LEAVE_LINGER: Duration = Duration::from_millis(100);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-const SAVE_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// However small their share of memory, a few of the largest requests must fit.
 const INTAKE_BYTES_MIN: usize = 32 << 20;
 
@@ -107,6 +107,8 @@ pub enum NodeError {
 /// What a node remembers of itself.
 pub(crate) struct Identity {
     pub cluster: ClusterId,
+    /// `None` until the node has joined one, and the folder holds nothing else until then.
+    pub founding: Option<FoundingId>,
     pub node: NodeId,
     /// Chosen, but perhaps long ago. It helps to find the cluster when the seeds have left it.
     pub record: Option<Arc<Record>>,
@@ -119,8 +121,11 @@ struct Node {
     disk: Arc<dyn Disk>,
     intake: Intake,
     leaving: Signal<bool>,
-    /// The revision of the record that is on disk.
-    remembered: Signal<Option<u64>>,
+    /// The record that is on disk.
+    remembered: Signal<Option<Arc<Record>>>,
+    /// Reaches nodes of other foundings.
+    unaffiliated: Rpc,
+    refusal_logged: Cell<Option<Instant>>,
     coordinator: Rc<Coordinator>,
     controller: Signal<Option<Rc<Controller>>>,
     pipeline: Signal<Rc<Pipeline>>,
@@ -129,16 +134,26 @@ struct Node {
     load: Cell<Load>,
 }
 
-/// Runs a node until it has left, fails to start, or finds data that it cannot understand.
+/// Why a node has stopped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Exit {
+    /// It was told to.
+    Left,
+    /// Its folder has moved to a new founding, and it must be started again.
+    Restart,
+}
+
+/// Runs a node until it stops, fails to start, or finds data that it cannot understand.
 pub async fn run(
     options: NodeOptions,
     hardware: Hardware,
     handle: NodeHandle,
-) -> Result<(), NodeError> {
+) -> Result<Exit, NodeError> {
     let NodeOptions { cluster, address, machine, class, settings } = options;
     let Hardware { runtime, listener, disk, engine } = hardware;
     let (file, identity) = load_identity(&runtime, &*disk, cluster.id).await?;
     let (rpc, mut loopback) = Rpc::with_loopback(runtime.clone(), cluster.id, address.clone());
+    identity.founding.inspect(|&founding| rpc.affiliation().join(founding));
     let process = Process { address, machine, boot: BootId(runtime.random()) };
     let info = NodeInfo { id: identity.node, process, class };
     tracing::info!(node = %info.id, boot = %info.process.boot, "starting");
@@ -160,6 +175,8 @@ pub async fn run(
                 .favouring(&[Append::TAG, CheckBatch::TAG]),
             leaving: handle.leaving,
             remembered: Signal::default(),
+            unaffiliated: host.rpc.unaffiliated(),
+            refusal_logged: Cell::default(),
             tasks: tasks.clone(),
             host,
             cluster,
@@ -172,7 +189,6 @@ pub async fn run(
         tasks.spawn(node.clone().keep_seeds_informed());
         tasks.spawn(node.clone().follow_generations());
         tasks.spawn(node.clone().distribute_when_named(database));
-        tasks.spawn(node.clone().remember_records(file, identity));
         tasks.spawn(node.clone().answer_observers(handle.observers));
         let own = node.clone();
         tasks.spawn(async move {
@@ -181,7 +197,12 @@ pub async fn run(
             }
         });
         let halted = async { Err(NodeError::Disk(node.host.halt.wait().await.into())) };
-        race(halted, node.run_until_left().map(Ok)).await
+        let moved = async {
+            node.keep_identity(file, identity).await;
+            runtime.sleep(LEAVE_LINGER).await;
+            Exit::Restart
+        };
+        race(halted, race(moved, node.run_until_left().map(|()| Exit::Left)).map(Ok)).await
     })
     .await
 }
@@ -197,8 +218,8 @@ async fn load_identity(
         }
         (file, Some(identity)) => Ok((file, identity)),
         (mut file, None) => {
-            let identity =
-                Identity { cluster: expected, node: NodeId(runtime.random()), record: None };
+            let node = NodeId(runtime.random());
+            let identity = Identity { cluster: expected, founding: None, node, record: None };
             file.save(&identity).await?;
             Ok((file, identity))
         }
@@ -221,6 +242,7 @@ fn new_host(rpc: Rpc, info: NodeInfo, settings: Settings, storage_lag: Signal<Du
         settings,
         metrics: Default::default(),
         view: Signal::default(),
+        offered: Signal::default(),
         orders: Signal::new(orders),
         controller: Signal::default(),
         lost: Signal::default(),
@@ -265,7 +287,7 @@ impl Node {
             let route = |incoming| _ = this.route(incoming);
             ledgerline_rpc::serve(
                 &this.host.runtime,
-                this.cluster.id,
+                this.host.rpc.affiliation(),
                 &this.intake,
                 accepted,
                 route,
@@ -283,25 +305,6 @@ impl Node {
             view.wait_until(named).await;
             let distribute = distributor::run(self.host.clone(), database.clone());
             race(view.wait_until(|view| !named(view)), distribute).await;
-        }
-    }
-
-    /// Keeps the newest chosen record on disk.
-    async fn remember_records(
-        self: Rc<Self>,
-        mut file: TwinFile<Identity>,
-        mut identity: Identity,
-    ) {
-        loop {
-            let saved = identity.record.as_ref().map(|record| record.revision);
-            self.remembered.set(saved);
-            let newer =
-                |record: &Arc<Record>| (Some(record.revision) > saved).then(|| record.clone());
-            identity.record = Some(self.host.wait_for_record(newer).await);
-            if file.save(&identity).await.is_err() {
-                identity.record = None;
-                self.host.runtime.sleep(SAVE_RETRY_DELAY).await;
-            }
         }
     }
 }

@@ -1,15 +1,15 @@
 //! Takes each request to the role that answers it. If the node has no such role, the request is
 //! dropped, which its caller sees at once.
 
-use std::{rc::Rc, sync::Arc, time::Duration};
+use std::{rc::Rc, sync::Arc};
 
 use ledgerline_protocol::{
     View,
     messages::{
         Request,
         control::{
-            Complain, Configure, DeclareLost, FindController, FollowView, GetStatus, Heartbeat,
-            Identify, Identity, Learn, Reach, ReportDistribution, Seek,
+            Complain, Configure, DeclareLost, FindController, FollowView, GetFounding, GetStatus,
+            Heartbeat, Identify, Identity, Learn, Reach, ReportDistribution, Seek,
         },
         coordinator::Consult,
         proxy::{Commit, GetReadVersion, ResolveCommits},
@@ -22,12 +22,11 @@ use ledgerline_rpc::{Feed, Incoming, Responder};
 use super::{Node, pipeline::Pipeline, relay::Relayable};
 use crate::proxy::Proxy;
 
-/// A seed is told the record every few seconds, and its disk may never take it.
-const REMEMBER_TIMEOUT: Duration = Duration::from_secs(10);
-
 impl Node {
     pub(super) fn route(self: &Rc<Self>, incoming: Incoming) -> Option<()> {
         match incoming.tag() {
+            // A request that waited here could be of another founding than the node then joins.
+            30.. if self.host.rpc.founding().is_none() => None,
             70.. => {
                 self.storage.handle(incoming);
                 Some(())
@@ -148,12 +147,16 @@ impl Node {
                 self.tasks.spawn(async move { reply.send(&this.on_seek(ask).await) })
             }),
             Identify::TAG => incoming.call().map(|(Identify, reply)| {
-                reply.send(&Identity { info: host.info.clone(), record: host.record() })
+                let (info, founding) = (host.info.clone(), host.rpc.founding());
+                reply.send(&Identity { info, founding, record: host.record() })
             }),
+            GetFounding::TAG => {
+                incoming.call().map(|(GetFounding, reply)| reply.send(&host.rpc.founding()))
+            }
             Learn::TAG => incoming.call().map(|(Learn(record), reply)| {
-                let revision = record.revision;
-                host.learn(record);
-                self.tasks.spawn(this.reply_once_remembered(revision, reply));
+                self.tasks.spawn(async move {
+                    this.on_learn(record).await.inspect(|has_joined| reply.send(has_joined));
+                })
             }),
             DeclareLost::TAG => incoming.call().map(|(DeclareLost(machine), reply)| {
                 host.declare_lost(&machine);
@@ -161,13 +164,6 @@ impl Node {
                 reply.send(&());
             }),
             _ => None,
-        }
-    }
-
-    async fn reply_once_remembered(self: Rc<Self>, revision: u64, reply: Responder<Learn>) {
-        let remembered = self.remembered.wait_until(|saved| *saved >= Some(revision));
-        if self.host.runtime.timeout(REMEMBER_TIMEOUT, remembered).await.is_ok() {
-            reply.send(&());
         }
     }
 

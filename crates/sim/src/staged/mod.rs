@@ -4,11 +4,13 @@
 //! - `dead_owner`: a storage server dies, and no other can take its place.
 //! - `famine`: machines are starved of processor time for minutes.
 //! - `scale`: a cluster of up to a thousand nodes forms, works and loses a log.
-//! - `incidents` and `losses`: many short ones, as tests.
+//! - `foundings`, `incidents` and `losses`: many short ones, as tests.
 
 mod bad_blocks;
 mod dead_owner;
 mod famine;
+#[cfg(test)]
+mod foundings;
 #[cfg(test)]
 mod incidents;
 #[cfg(test)]

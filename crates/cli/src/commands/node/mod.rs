@@ -4,7 +4,10 @@ mod drill;
 mod logging;
 mod monitor;
 
-use std::{net::SocketAddr, path::PathBuf, rc::Rc, sync::Arc, time::Duration};
+use std::{
+    env, net::SocketAddr, os::unix::process::CommandExt, path::PathBuf, process::Command, rc::Rc,
+    sync::Arc, time::Duration,
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
@@ -18,7 +21,7 @@ use ledgerline_rpc::{Rpc, RpcError};
 use ledgerline_runtime::Disk;
 use ledgerline_runtime::real::{self, TcpListener, Tls};
 use ledgerline_server::memory::{Share, roles_bytes};
-use ledgerline_server::{Hardware, NodeHandle, NodeOptions, Settings};
+use ledgerline_server::{Exit, Hardware, NodeHandle, NodeOptions, Settings};
 use time::OffsetDateTime;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -155,7 +158,8 @@ impl Node {
         tokio::spawn(leave_when_told(handle.clone())?);
         let running = ledgerline_server::run(options, hardware, handle);
         match running.await.with_context(|| self.data_dir.display().to_string()) {
-            Ok(()) => stop(),
+            Ok(Exit::Left) => stop(),
+            Ok(Exit::Restart) => restart(),
             Err(error) => {
                 eprintln!("error: {error:#}");
                 exit(1)
@@ -261,6 +265,14 @@ fn leave_when_told(handle: NodeHandle) -> Result<impl Future<Output = ()>> {
 fn stop() -> ! {
     tracing::info!("stopped");
     exit(0)
+}
+
+/// Replaces this process by a new one with the same id and arguments.
+fn restart() -> ! {
+    let exec = |program| Command::new(program).args(env::args_os().skip(1)).exec();
+    let error = env::current_exe().map_or_else(|error| error, exec);
+    eprintln!("error: the node must be started again: {error}");
+    exit(1)
 }
 
 /// Without waiting for the engine's background work, none of which is needed. An ordinary exit

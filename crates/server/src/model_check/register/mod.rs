@@ -14,7 +14,7 @@ mod tests;
 use std::sync::Arc;
 
 use ledgerline_protocol::{
-    Ballot, BootId, Coordinators, Record,
+    Ballot, BootId, Coordinators, NodeId, Record,
     messages::coordinator::{Answer, Proposal, Question},
 };
 use stateright::{Model, Property};
@@ -48,6 +48,8 @@ struct Register {
     restarts: u8,
     /// How many of the restarts come with an old or empty disk.
     bad_disks: u8,
+    /// No bad disk is old. The acceptors can see such disks, so any number of them must be safe.
+    only_empty_disks: bool,
     /// Every node may restart at once. This does not count against `restarts`.
     power_cut: bool,
     /// The last two nodes may be destroyed, and then declared lost.
@@ -69,6 +71,10 @@ enum Flaw {
     RenumbersUnfinished,
     /// A member with no register takes itself for newly appointed, whatever its boot.
     AnyBootIsAppointed,
+    /// It is enough that all members answer, however many have empty disks.
+    BlanksAreWitnesses,
+    /// A member does not remember over a restart that its disk was empty.
+    BlankUntilRestart,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -128,8 +134,10 @@ impl Model for Register {
         let record = Arc::new(first_record(members));
         let node = |node| Node {
             restarts: 0,
-            acceptor: (node < self.members)
-                .then(|| Acceptor::appointed(record.clone(), boot_id(node, 0))),
+            disk: NodeId(boot_id(node, 0).0),
+            acceptor: (node < self.members).then(|| {
+                Acceptor::appointed(record.clone(), boot_id(node, 0), NodeId(boot_id(node, 0).0))
+            }),
             heard: Vec::new(),
         };
         let mut state = State {
@@ -235,6 +243,9 @@ impl Register {
             return;
         }
         actions.extend((0..state.chosen.len()).map(|known| Action::RestartEmpty { node, known }));
+        if self.only_empty_disks {
+            return;
+        }
         let now = (acceptor.coordinators().epoch, acceptor.register.accepted.rank());
         for (term, Term { asked, .. }) in state.terms.iter().enumerate() {
             for (question, (known, asked)) in asked.iter().enumerate() {
@@ -298,6 +309,7 @@ impl Register {
             Action::RestartEmpty { node, known } => {
                 let known = state.chosen[known].clone();
                 self.lose_disk(state, node);
+                state.nodes[node].disk = NodeId(boot_id(node, state.nodes[node].restarts).0);
                 self.consult(state, node, &known, &Question::Inspect)?;
             }
             Action::RestartOld { node, term, question } => {
@@ -305,7 +317,9 @@ impl Register {
                 member_place(&known, node)?;
                 self.lose_disk(state, node);
                 let boot = boot_id(node, state.nodes[node].restarts);
-                let mut old = Acceptor { caught_up: true, ..Acceptor::appointed(known, boot) };
+                let disk = known.coordinators.disks[0];
+                let mut old =
+                    Acceptor { caught_up: true, ..Acceptor::appointed(known, boot, disk) };
                 old.answer(&question);
                 old.caught_up = self.flaw == Some(Flaw::NoCatchUp);
                 state.nodes[node].acceptor = Some(old);
@@ -335,7 +349,9 @@ impl Register {
         member_place(known, node)?;
         let (epoch, this) = (known.coordinators.epoch, &mut state.nodes[node]);
         if this.acceptor.as_ref().is_none_or(|old| old.coordinators().epoch < epoch) {
-            let mut new = Acceptor::appointed(known.clone(), boot_id(node, this.restarts));
+            let mut new =
+                Acceptor::appointed(known.clone(), boot_id(node, this.restarts), this.disk);
+            new.register.is_blank &= self.flaw != Some(Flaw::BlanksAreWitnesses);
             new.caught_up |= matches!(self.flaw, Some(Flaw::NoCatchUp | Flaw::AnyBootIsAppointed));
             (this.acceptor, this.heard) = (Some(new), Vec::new());
         }
@@ -361,12 +377,13 @@ impl Register {
     }
 
     fn restart(&self, state: &mut State, node: usize) {
-        let Node { restarts, acceptor, heard } = &mut state.nodes[node];
+        let Node { restarts, acceptor, heard, .. } = &mut state.nodes[node];
         *restarts += 1;
         heard.clear();
         *acceptor = acceptor.take().map(|old| {
             let mut new = Acceptor::restarted(old.register, boot_id(node, *restarts));
             new.caught_up |= self.flaw == Some(Flaw::NoCatchUp);
+            new.register.is_blank &= self.flaw != Some(Flaw::BlankUntilRestart);
             new
         });
     }
@@ -417,7 +434,8 @@ impl Register {
         if self.replacement && term == 0 {
             let current = |node: usize| process(node, boot_id(node, state.nodes[node].restarts));
             let members = (1..=self.members).map(current).collect();
-            new.coordinators = Coordinators { epoch: 1, members };
+            let disks = (1..=self.members).map(|node| state.nodes[node].disk).collect();
+            new.coordinators = Coordinators { epoch: 1, members, disks };
         }
         new
     }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use ledgerline_protocol::{
-    BootId, Machine, Record,
+    BootId, Machine, NodeId, Record,
     messages::coordinator::{Answer, Proposal, Question},
 };
 
@@ -35,6 +35,8 @@ pub struct State {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Node {
     pub restarts: u8,
+    /// Changes when the node comes back empty.
+    pub disk: NodeId,
     pub acceptor: Option<Acceptor>,
     /// The answers so far to its catching up.
     pub heard: Vec<(usize, Answer)>,
@@ -75,21 +77,24 @@ impl State {
 
     /// All that bears on the future and concerns this node alone.
     fn digest(&self, node: usize) -> u64 {
-        let Node { restarts, acceptor, heard } = &self.nodes[node];
+        let Node { restarts, disk, acceptor, heard } = &self.nodes[node];
         let register = acceptor.as_ref().map(|Acceptor { caught_up, register, .. }| {
             let appointment = record_digest(&register.appointment);
-            (caught_up, appointment, register.promised.round, proposal_digest(&register.accepted))
+            let votes = (register.promised.round, proposal_digest(&register.accepted));
+            (caught_up, register.is_blank, appointment, votes)
         });
         // Catching up takes the greatest of the answers, whoever gave it.
         let answers = || heard.iter().map(|(_, answer)| answer);
         let promised = answers().map(|answer| answer.promised.round).max();
         let accepted = answers().map(|answer| &answer.accepted).max_by_key(|a| a.rank());
         let voters = answers().filter(|answer| answer.caught_up).count();
+        let blanks = answers().filter(|answer| answer.is_blank).count();
         let mut hasher = hasher();
         // A boot matters only if it may be named in a record, and otherwise by being a vote's or
         // not.
-        let named = (!self.symmetric).then_some(restarts);
-        (named, register, promised, accepted.map(proposal_digest), voters).hash(&mut hasher);
+        let named = (!self.symmetric).then_some((restarts, disk));
+        (named, register, promised, accepted.map(proposal_digest), voters, blanks)
+            .hash(&mut hasher);
 
         for Term { asked, tally } in &self.terms {
             let (Some(tally), Some((known, question))) = (tally, asked.last()) else { continue };

@@ -65,6 +65,17 @@ fn the_survivors_of_four_go_on_once_two_are_declared_lost() {
     .assert_safe();
 }
 
+/// The fourth may have missed the newest record.
+fn three_of_four_come_back_empty() -> Register {
+    let four = Register { members: 4, miniature: false, incumbent: true, ..three() };
+    Register { restarts: 3, bad_disks: 3, only_empty_disks: true, power_cut: true, ..four }
+}
+
+#[test]
+fn three_empty_disks_may_stop_the_coordinators_but_never_roll_them_back() {
+    three_of_four_come_back_empty().assert_safe();
+}
+
 fn assert_needed(flaw: Flaw, model: Register) {
     Register { flaw: Some(flaw), ..model }.assert_breaks(ONE_HISTORY);
 }
@@ -77,6 +88,16 @@ fn a_restarted_coordinator_must_catch_up() {
 #[test]
 fn all_must_answer_when_too_few_are_caught_up() {
     assert_needed(Flaw::CatchUpFromAnyone, five());
+}
+
+#[test]
+fn an_empty_disk_is_no_witness() {
+    assert_needed(Flaw::BlanksAreWitnesses, three_of_four_come_back_empty());
+}
+
+#[test]
+fn an_empty_disk_must_be_remembered_over_a_restart() {
+    assert_needed(Flaw::BlankUntilRestart, three_of_four_come_back_empty());
 }
 
 #[test]

@@ -1,18 +1,23 @@
 //! Operating a cluster. Nothing here needs transactions to work, and nothing waits for long.
 
+mod forced_recovery;
+
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use ledgerline_protocol::{
-    Address, ClusterFile, Coordinators, Machine, Process, Record, View,
+    Address, ClusterFile, Coordinators, Machine, Record, View,
     limits::COPIES,
     messages::{
         Call,
-        control::{Configure, DeclareLost, FollowView, GetStatus, Identify, Learn, Seek},
+        control::{Configure, DeclareLost, FollowView, GetStatus, Identify, Identity, Learn, Seek},
     },
     status::Status,
 };
 use ledgerline_rpc::{Rpc, RpcError};
+
+pub use self::forced_recovery::ForcedRecovery;
+use crate::founding;
 
 const PATIENCE: Duration = Duration::from_secs(4);
 /// How long a first answer waits for a better one.
@@ -24,6 +29,11 @@ const CONFIGURE_RETRY: Duration = Duration::from_millis(100);
 pub enum AdminError {
     #[error("the cluster has been founded already")]
     AlreadyFounded,
+    #[error(
+        "meanwhile a seed has joined an earlier founding, some of whose nodes still run. To start \
+         afresh, stop all nodes and erase their data folders"
+    )]
+    JoinedAnother,
     #[error("the cluster file's nodes span {0} machines, and a cluster needs at least {COPIES}")]
     TooFewMachines(usize),
     #[error("{address} {reason}")]
@@ -37,34 +47,36 @@ pub enum AdminError {
 /// Makes a cluster of the nodes that the file names. All must be up, and none may be part of one.
 pub async fn found(rpc: &Rpc, cluster: &ClusterFile) -> Result<(), AdminError> {
     let identities = join_all(cluster.seeds.iter().map(|seed| call(rpc, seed, &Identify))).await;
-    if identities.iter().flatten().any(|identity| identity.record.is_some()) {
+    if identities.iter().flatten().any(|identity| identity.founding.is_some()) {
         return Err(AdminError::AlreadyFounded);
     }
-    let mut members: Vec<Process> = Vec::new();
-    for identity in identities {
-        let process = identity?.info.process;
-        if members.iter().all(|member| member.machine != process.machine) {
-            members.push(process);
-        }
+    let identities = identities.into_iter().collect::<Result<Vec<_>, _>>()?;
+    let learn = Learn(Arc::new(Record::first(appoint(0, identities.iter())?)));
+    let joined = join_all(cluster.seeds.iter().map(|seed| call(rpc, seed, &learn))).await;
+    if joined.contains(&Ok(false)) {
+        return Err(AdminError::JoinedAnother);
     }
-    if members.len() < COPIES {
-        return Err(AdminError::TooFewMachines(members.len()));
-    }
-    members.truncate(Coordinators::WANTED);
-    let learn = Learn(Arc::new(Record {
-        revision: 0,
-        coordinators: Coordinators { epoch: 0, members },
-        configuration: Default::default(),
-        founders: Vec::new(),
-        retired: Vec::new(),
-        generation: None,
-    }));
     // One node that has learned the record is enough: it tells the others.
-    any_success(join_all(cluster.seeds.iter().map(|seed| call(rpc, seed, &learn))).await).map(drop)
+    any_success(joined).map(drop)
+}
+
+/// The first of `nodes` that are on different machines, as coordinators.
+fn appoint<'a>(
+    epoch: u64,
+    nodes: impl Iterator<Item = &'a Identity>,
+) -> Result<Coordinators, AdminError> {
+    let mut machines = BTreeSet::new();
+    let nodes = nodes.map(|node| &node.info).filter(|info| machines.insert(&info.process.machine));
+    let coordinators = Coordinators::new(epoch, nodes.take(Coordinators::WANTED));
+    match coordinators.members.len() {
+        count if count < COPIES => Err(AdminError::TooFewMachines(count)),
+        _ => Ok(coordinators),
+    }
 }
 
 /// The controller's account, or if there is none, that of the best-informed node that answers.
 pub async fn status(rpc: &Rpc, cluster: &ClusterFile) -> Result<Status, AdminError> {
+    founding::join(rpc, &cluster.seeds, None).await;
     let request = GetStatus { forwarded: false };
     // The first request finds out that its connection led to a node that has since restarted.
     let ask = async |seed| match rpc.call(seed, &request).await {
@@ -141,6 +153,7 @@ async fn known_nodes(rpc: &Rpc, cluster: &ClusterFile) -> BTreeSet<Address> {
 
 /// The newest view that any node in the cluster file has.
 pub async fn newest_view(rpc: &Rpc, cluster: &ClusterFile) -> Result<View, AdminError> {
+    founding::join(rpc, &cluster.seeds, None).await;
     let views = cluster.seeds.iter().map(|seed| async move {
         answer_of(rpc, seed, rpc.stream(seed, &FollowView).next()).await
     });
@@ -189,7 +202,7 @@ async fn best_answer<T, K: Ord>(
     Ok(best)
 }
 
-fn any_success(results: Vec<Result<(), AdminError>>) -> Result<usize, AdminError> {
+fn any_success<T>(results: Vec<Result<T, AdminError>>) -> Result<usize, AdminError> {
     match results.iter().flatten().count() {
         0 => Err(most_telling(results.into_iter().filter_map(Result::err).collect())),
         successes => Ok(successes),

@@ -1,0 +1,76 @@
+//! Founding a cluster a second time, with `init` or with `force-recover`.
+
+use std::fs;
+
+use ledgerline_client::Error;
+use ledgerline_protocol::status::Role;
+
+use crate::{Fixture, eventually, increment};
+
+async fn erase_and_restart(fixture: &mut Fixture, nodes: &[usize]) {
+    for &node in nodes {
+        fs::remove_dir_all(&fixture.cluster.nodes()[node].data_dir).unwrap();
+        fixture.cluster.restart(node).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_node_and_a_client_of_an_earlier_founding_are_refused() {
+    let mut fixture = Fixture::start(|_| {}).await;
+    let straggler = fixture.cluster.add_node().await.unwrap();
+    eventually(fixture.cluster.wait_for_full_strength()).await;
+    increment(fixture.cluster.database()).await;
+    (0..=straggler).for_each(|node| fixture.cluster.node(node).kill());
+    erase_and_restart(&mut fixture, &[0, 1, 2]).await;
+    fixture.run(&["init"]).await.output();
+    fixture.shell("set founding second").await.output();
+
+    fixture.cluster.restart(straggler).await.unwrap();
+    let log = &fixture.cluster.nodes()[straggler].log_file;
+    eventually(async {
+        while !fs::read_to_string(log).unwrap().contains("the cluster was founded again") {
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        }
+    })
+    .await;
+    let stale = fixture.cluster.database().run(|tx| async move { tx.get("count").await });
+    let stale = eventually(stale).await;
+    assert!(
+        matches!(&stale, Err(Error::Refused(why)) if why.contains("founded again")),
+        "{stale:?}"
+    );
+    assert!(fixture.shell("get founding").await.output().contains("second"));
+}
+
+#[tokio::test]
+async fn after_three_coordinators_lose_their_disks_only_a_forced_recovery_goes_on() {
+    let mut fixture = Fixture::start(|plan| plan.nodes = 5).await;
+    fixture.shell("set kept yes").await.output();
+    fixture.run(&["force-recover", "--yes"]).await.fails_with(&["does not need"]);
+    let status = eventually(fixture.cluster.wait_for_full_strength()).await;
+    let has = |node: usize, role| {
+        let address = &fixture.cluster.nodes()[node].address;
+        status
+            .nodes
+            .iter()
+            .any(|it| it.info.process.address == *address && it.roles.contains(&role))
+    };
+    let record = fixture.cluster.database().view().get().unwrap().record.clone();
+    // A copy of the data and a log are spared.
+    let mut nodes = [0, 1, 2, 3, 4];
+    nodes.sort_by_key(|&node| fixture.cluster.nodes()[node].address != record.founders[0].address);
+    nodes[1..].sort_by_key(|&node| !has(node, Role::Log));
+    nodes.iter().for_each(|&node| fixture.cluster.node(node).kill());
+    erase_and_restart(&mut fixture, &nodes[2..]).await;
+    for &node in &nodes[..2] {
+        fixture.cluster.restart(node).await.unwrap();
+    }
+
+    let names_the_cure = |why: &String| why.contains("empty disk") && !why.contains("No answer");
+    eventually(fixture.cluster.wait_for(|it| it.waiting_for.iter().any(names_the_cure))).await;
+    let unconfirmed = fixture.run(&["force-recover"]).await;
+    assert!(unconfirmed.stdout.contains("is lost"), "{unconfirmed:?}");
+    unconfirmed.fails_with(&["nothing was changed", "--yes"]);
+    fixture.run(&["force-recover", "--yes"]).await.output();
+    assert!(fixture.shell("get kept; set more yes").await.output().contains("yes"));
+}

@@ -1,0 +1,96 @@
+//! Which founding a node belongs to, and keeping that and the newest record on its disk.
+//!
+//! - A data folder holds data of one founding, and names it durably before it holds any. Until then
+//!   the node learns no record and takes no request for a role.
+//! - A node with an empty folder joins the founding of its seeds, whoever spoke to it first.
+//! - A running node never changes its founding. To follow a forced recovery, it rewrites its folder
+//!   and restarts.
+
+use std::{sync::Arc, time::Duration};
+
+use ledgerline_client::founding;
+use ledgerline_protocol::{Address, Record, messages::control::Identify};
+use ledgerline_rpc::RpcError;
+use ledgerline_runtime::{probe, race};
+
+use super::{Identity, Node};
+use crate::twin_file::TwinFile;
+
+const SAVE_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A seed is told the record every few seconds, and its disk may never take it.
+const REMEMBER_TIMEOUT: Duration = Duration::from_secs(10);
+const INQUIRY_TIMEOUT: Duration = Duration::from_secs(1);
+const REFUSAL_LOGGED_EVERY: Duration = Duration::from_secs(60);
+
+impl Node {
+    /// Ends when the folder has moved to another founding, and the node must restart.
+    pub(super) async fn keep_identity(&self, mut file: TwinFile<Identity>, mut identity: Identity) {
+        let host = &self.host;
+        if identity.founding.is_none() {
+            let offered = host.offered.wait_for(Option::clone).await;
+            let founding = founding::of_seeds(&host.rpc, &self.cluster.seeds).await;
+            let founding = founding.unwrap_or(offered.founding.id);
+            identity.founding = Some(founding);
+            self.save_both_copies(&mut file, &identity).await;
+            tracing::info!(%founding, "joined the cluster");
+            host.rpc.affiliation().join(founding);
+            let latest = host.offered.update(Option::take);
+            [offered].into_iter().chain(latest).for_each(|record| host.learn(record));
+        }
+        loop {
+            let saved = identity.record.as_ref().map(|record| record.revision);
+            self.remembered.set(identity.record.clone());
+            let newer = |it: &Arc<Record>| (Some(it.revision) > saved).then(|| it.clone());
+            let successor = |it: &Option<Arc<Record>>| it.clone().filter(|it| host.may_move_to(it));
+            let record = race(host.wait_for_record(newer), host.offered.wait_for(successor)).await;
+            identity.record = Some(record.clone());
+            if identity.founding.replace(record.founding.id) != Some(record.founding.id) {
+                self.save_both_copies(&mut file, &identity).await;
+                probe("node: followed a forced recovery");
+                tracing::warn!(founding = %record.founding.id, "a recovery was forced: restarting");
+                return self.remembered.set(Some(record));
+            }
+            if file.save(&identity).await.is_err() {
+                identity.record = None;
+                host.runtime.sleep(SAVE_RETRY_DELAY).await;
+            }
+        }
+    }
+
+    /// So that damage to one cannot take the folder back to before its founding.
+    async fn save_both_copies(&self, file: &mut TwinFile<Identity>, identity: &Identity) {
+        for _ in 0..2 {
+            while file.save(identity).await.is_err() {
+                self.host.runtime.sleep(SAVE_RETRY_DELAY).await;
+            }
+        }
+    }
+
+    /// Says whether the node is of the record's founding, once it has the record on its disk.
+    /// `None` if that takes too long.
+    pub(super) async fn on_learn(&self, record: Arc<Record>) -> Option<bool> {
+        let (host, founding) = (&self.host, record.founding.id);
+        host.learn(record.clone());
+        let outcome = self.remembered.wait_for(|saved| match saved {
+            Some(saved) if saved.founding.id == founding => {
+                (saved.revision >= record.revision).then_some(true)
+            }
+            _ => (host.rpc.founding() != Some(founding) && !host.may_move_to(&record))
+                .then_some(false),
+        });
+        host.runtime.timeout(REMEMBER_TIMEOUT, outcome).await.ok()
+    }
+
+    /// A node that refuses this one may have moved to a founding that this one can follow it to.
+    pub(super) async fn on_refused(&self, by: &Address, error: RpcError) {
+        let (host, now) = (&self.host, self.host.runtime.now());
+        if self.refusal_logged.get().is_none_or(|last| now - last >= REFUSAL_LOGGED_EVERY) {
+            self.refusal_logged.set(Some(now));
+            tracing::error!("{by} {error}");
+        }
+        let inquiry = self.unaffiliated.call(by, &Identify);
+        if let Ok(Ok(identity)) = host.runtime.timeout(INQUIRY_TIMEOUT, inquiry).await {
+            identity.record.into_iter().for_each(|record| host.learn(record));
+        }
+    }
+}

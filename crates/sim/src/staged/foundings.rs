@@ -1,0 +1,211 @@
+//! Stories in which a cluster is founded a second time, or loses more than it can survive.
+
+use std::{rc::Rc, sync::Arc, time::Duration};
+
+use ledgerline_client::{Database, Error, Transaction, admin::ForcedRecovery};
+use ledgerline_protocol::{Record, Trust, messages::control::Configure, status::NodeClass};
+
+use super::incidents::SECOND;
+use crate::{
+    cluster::{Cluster, Machine},
+    model::History,
+    operator::Operator,
+    run::run,
+    scenario::Scenario,
+    story::Story,
+    world::DiskImage,
+};
+
+const SEEDS: u64 = 40;
+const STORY_TIMEOUT: Duration = Duration::from_secs(300);
+
+fn on_every_seed(scenario: Scenario, plot: impl AsyncFn(&Rc<Cluster>, &Story) + Copy + 'static) {
+    for seed in 0..SEEDS {
+        let report = run(seed, scenario.clone(), async move |cluster, history| {
+            let story = Story::found(cluster.clone(), history).await?;
+            story.heal().await?;
+            story.within(STORY_TIMEOUT, "get through the story", plot(&cluster, &story)).await
+        });
+        assert_eq!(report.violation, None, "seed {seed}");
+    }
+}
+
+fn record(database: &Database) -> Arc<Record> {
+    database.view().get().unwrap().record.clone()
+}
+
+fn application(cluster: &Cluster) -> Database {
+    cluster.connect(&cluster.director, cluster.network.add_machine(), Trust::Client)
+}
+
+async fn set(database: &Database, value: &str) -> Result<(), Error> {
+    let write = async |tx: Transaction| {
+        tx.set("k", value);
+        Ok(())
+    };
+    database.run(write).await
+}
+
+async fn get(database: &Database) -> Result<Option<String>, Error> {
+    let value = database.run(async |tx: Transaction| tx.get("k").await).await?;
+    Ok(value.map(|value| String::from_utf8_lossy(&value).into_owned()))
+}
+
+fn erase(machine: &Machine) {
+    machine.nodes.iter().for_each(|node| node.drive.borrow_mut().restore(&DiskImage::default()));
+}
+
+async fn generation_at(machine: &Machine) -> u64 {
+    machine.nodes[0].handle().unwrap().observe().await.unwrap().generation
+}
+
+fn assert_refused<T: std::fmt::Debug>(outcome: Result<T, Error>) {
+    let is_explained =
+        matches!(&outcome, Err(Error::Refused(why)) if why.contains("founded again"));
+    assert!(is_explained, "{outcome:?}");
+}
+
+/// Of six machines, makes the one that is no seed a coordinator, and stops it. Then founds the
+/// cluster again on the others, erased, with the same file.
+async fn found_again(cluster: &Rc<Cluster>, story: &Story) -> (Story, Rc<Machine>) {
+    let is_seed = |it: &Rc<Machine>| cluster.file().seeds.contains(&it.nodes[0].address);
+    let (seeds, mut rest): (Vec<_>, Vec<_>) = cluster.machines().into_iter().partition(is_seed);
+    let (straggler, old) = (rest.remove(0), &story.operator.database);
+    set(old, "first").await.unwrap();
+    assert!(story.operator.configure(Configure::Exclude(vec![seeds[0].name.clone()])).await);
+    while !record(old).coordinators.includes(&straggler.nodes[0].address) {
+        cluster.sleep(SECOND).await;
+    }
+    cluster.sleep(SECOND).await;
+    cluster.machines().iter().for_each(|machine| cluster.cut_power(machine));
+    for seed in &seeds {
+        erase(seed);
+        cluster.restore_power(seed);
+    }
+    let second = Story::found(cluster.clone(), History::default()).await.unwrap();
+    set(&second.operator.database, "second").await.unwrap();
+    (second, straggler)
+}
+
+#[test]
+fn a_node_of_an_earlier_founding_is_refused_and_neither_side_changes() {
+    on_every_seed(Scenario::calm(6), async |cluster, story| {
+        let (second, straggler) = found_again(cluster, story).await;
+        cluster.restore_power(&straggler);
+        cluster.sleep(10 * SECOND).await;
+        assert_eq!(get(&application(cluster)).await, Ok(Some("second".into())));
+        assert_eq!(generation_at(&straggler).await, story.operator.generation());
+        assert_eq!(second.operator.with_status(|status| status.nodes.len()), Some(5));
+
+        cluster.cut_power(&straggler);
+        erase(&straggler);
+        cluster.restore_power(&straggler);
+        second.heal().await.unwrap();
+    });
+}
+
+#[test]
+fn a_client_that_outlives_its_founding_is_refused() {
+    on_every_seed(Scenario::calm(6), async |cluster, story| {
+        let (second, _) = found_again(cluster, story).await;
+        assert_refused(set(&story.operator.database, "stale").await);
+        assert_refused(get(&story.operator.database).await);
+        assert_eq!(get(&second.operator.database).await, Ok(Some("second".into())));
+    });
+}
+
+#[test]
+fn newcomers_join_the_founding_of_most_seeds_whoever_speaks_first() {
+    on_every_seed(Scenario::calm(5), async |cluster, _| {
+        let machines = cluster.machines();
+        let old_disk = machines[0].nodes[0].drive.borrow().image();
+        machines.iter().for_each(|machine| cluster.cut_power(machine));
+        machines.iter().for_each(|machine| erase(machine));
+        machines.iter().for_each(|machine| cluster.restore_power(machine));
+        let second = Story::found(cluster.clone(), History::default()).await.unwrap();
+        set(&second.operator.database, "second").await.unwrap();
+
+        machines[..2].iter().for_each(|machine| cluster.cut_power(machine));
+        machines[0].nodes[0].drive.borrow_mut().restore(&old_disk);
+        erase(&machines[1]);
+        machines[..2].iter().for_each(|machine| cluster.restore_power(machine));
+        for _ in 0..5 {
+            assert_eq!(get(&application(cluster)).await, Ok(Some("second".into())));
+        }
+        cluster.sleep(5 * SECOND).await;
+        assert_eq!(generation_at(&machines[1]).await, second.operator.generation());
+    });
+}
+
+/// Stops two of the five coordinators, which have a copy of the data and a log between them.
+/// The rest commit, and then the other three coordinators come back empty from a power cut.
+/// Machines beyond the five are left without power.
+async fn lose_the_newest_record(cluster: &Rc<Cluster>, story: &Story, latecomers: usize) {
+    let database = &story.operator.database;
+    set(database, "old").await.unwrap();
+    let (before, mut five) = (record(database), cluster.machines());
+    let logs = &before.generation.as_ref().unwrap().logs.teams[0];
+    let has_log = |it: &Machine| logs.iter().any(|log| log.machine == it.name);
+    five.sort_by_key(|it| before.founders.iter().all(|founder| founder.machine != it.name));
+    five[1..].sort_by_key(|it| !has_log(it));
+    let ids: Vec<_> = five.iter().map(|machine| machine.id).collect();
+    five[..2].iter().for_each(|machine| cluster.cut_power(machine));
+    cluster.sleep(3 * SECOND).await;
+    set(database, "acknowledged").await.unwrap();
+    for _ in 0..latecomers {
+        cluster.add_machine(&[NodeClass::Any]);
+    }
+    cluster.sleep(SECOND).await;
+
+    let is_down = |it: &Machine| ids[..2].contains(&it.id);
+    cluster.machines().iter().filter(|it| !is_down(it)).for_each(|it| cluster.cut_power(it));
+    five[2..].iter().for_each(|machine| erase(machine));
+    five.iter().for_each(|machine| cluster.restore_power(machine));
+    cluster.sleep(10 * SECOND).await;
+    // An empty disk must not pass for a good one after a restart.
+    five.iter().for_each(|machine| cluster.cut_power(machine));
+    five.iter().for_each(|machine| cluster.restore_power(machine));
+    cluster.sleep(10 * SECOND).await;
+}
+
+async fn force_recovery(cluster: &Rc<Cluster>) {
+    let (operator, file) = (Operator::new(cluster), cluster.file());
+    let rpc = operator.database.rpc();
+    ForcedRecovery::plan(rpc, &file).await.unwrap().carry_out(rpc, &file).await.unwrap();
+}
+
+#[test]
+fn three_empty_coordinators_stop_the_cluster_until_a_recovery_is_forced() {
+    on_every_seed(Scenario::calm(5), async |cluster, story| {
+        let rpc = story.operator.database.rpc();
+        assert!(ForcedRecovery::plan(rpc, &cluster.file()).await.is_err());
+        lose_the_newest_record(cluster, story, 0).await;
+        let reader = application(cluster);
+        let read = story.within(10 * SECOND, "answer", get(&reader)).await;
+        assert!(read.is_err(), "rolled back in silence, to {read:?}");
+        let said = story.operator.with_status(|status| status.waiting_for.clone());
+        let said = said.flatten().unwrap();
+        assert!(said.contains("empty disk") && said.contains("force-recover"), "{said}");
+
+        force_recovery(cluster).await;
+        let newcomer = application(cluster);
+        assert_eq!(get(&newcomer).await, Ok(Some("old".into())));
+        set(&newcomer, "new").await.unwrap();
+        assert_refused(get(&story.operator.database).await);
+    });
+}
+
+#[test]
+fn a_node_that_knows_the_dropped_history_stays_out() {
+    on_every_seed(Scenario::calm(5), async |cluster, story| {
+        lose_the_newest_record(cluster, story, 1).await;
+        force_recovery(cluster).await;
+        let (newcomer, witness) = (application(cluster), cluster.machines().pop().unwrap());
+        set(&newcomer, "new").await.unwrap();
+        cluster.restore_power(&witness);
+        cluster.sleep(10 * SECOND).await;
+        assert_eq!(get(&newcomer).await, Ok(Some("new".into())));
+        let seen = witness.nodes[0].handle().unwrap().observe().await.unwrap();
+        assert_eq!(seen.unready, Some("it is not in touch with a controller"));
+    });
+}
