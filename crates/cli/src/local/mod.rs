@@ -164,12 +164,15 @@ impl LocalCluster {
         }
     }
 
-    /// Waits until every node is up, and as many could be lost as their number allows.
+    /// Waits until every node is up, the shard map is written, and as many could be lost as their number allows.
     pub async fn wait_for_full_strength(&self) -> Status {
         let survivable = failures_survivable_max(self.nodes.len());
         self.wait_for(|status| {
             let up = status.nodes.iter().filter(|node| node.down_for.is_none()).count();
-            status.available && up >= self.nodes.len() && status.failures_survivable >= survivable
+            status.available
+                && status.distribution.is_some()
+                && up >= self.nodes.len()
+                && status.failures_survivable >= survivable
         })
         .await
     }
