@@ -201,7 +201,7 @@ impl Felt {
         self.summary(|kind| self.is_save(kind))
     }
 
-    /// When the saves' p99 first came back under `limit`, to stay there for four of these windows.
+    /// The end of the last `window` in which the saves' p99 was above `limit`, from the start.
     pub fn unsettled_for(&self, limit: Duration, window: Duration) -> Duration {
         let start = self.samples.iter().map(|sample| sample.finished).min().unwrap_or_default();
         self.unsettled_from(start, limit, window)
@@ -215,9 +215,8 @@ impl Felt {
             let (all, slow) = windows.entry(number).or_default();
             (*all, *slow) = (*all + 1, *slow + usize::from(save.latency > limit));
         }
-        let is_good = |number| windows.get(&number).is_some_and(|(all, slow)| 100 * slow <= *all);
-        let end = windows.keys().last().map_or(0, |last| last + 1);
-        window * (0..end).find(|&first| (first..end.min(first + 4)).all(is_good)).unwrap_or(end)
+        let last = windows.into_iter().rfind(|(_, (all, slow))| 100 * slow > *all);
+        last.map_or(Duration::ZERO, |(number, _)| window * (number + 1))
     }
 
     fn is_save(&self, kind: usize) -> bool {
