@@ -11,10 +11,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use futures::future::try_join_all;
-use ledgerline_cli::{
-    local::{Plan, Signal},
-    resources::raise_open_files_limit,
-};
+use ledgerline_cli::local::{Plan, Signal};
 use ledgerline_client::Database;
 use ledgerline_protocol::status::{Role, Status};
 use tokio::{io::AsyncReadExt, process::Command, time::sleep};
@@ -29,7 +26,6 @@ const CLIENTS: usize = 2000;
 const VISITOR_PROCESSES: usize = 8;
 
 pub async fn run(nodes: usize, bytes: u64, rate: f64) -> Result<()> {
-    raise_open_files_limit();
     let began = Instant::now();
     let memory_bytes = Some(NODE_MEMORY_BYTES);
     let mut rig = Rig::start(|plan| Plan { nodes, memory_bytes, ..plan }).await?;
@@ -111,7 +107,7 @@ async fn connect_a_crowd(rig: &Rig) -> Result<()> {
     let began = Instant::now();
     let start = |_| {
         let mut command = Command::new(std::env::current_exe()?);
-        command.arg("--visit").arg(rig.cluster_file());
+        command.arg("visit").arg(rig.cluster_file());
         command.stdout(Stdio::piped()).kill_on_drop(true).spawn()
     };
     let mut visitors = (0..VISITOR_PROCESSES).map(start).collect::<Result<Vec<_>, _>>()?;
@@ -125,7 +121,6 @@ async fn connect_a_crowd(rig: &Rig) -> Result<()> {
 
 /// One process's part of the crowd. It prints a line when it is done, and waits to be killed.
 pub async fn visit(cluster_file: &Path) -> Result<()> {
-    raise_open_files_limit();
     let clients = (0..CLIENTS / VISITOR_PROCESSES).map(|_| Database::open(cluster_file));
     let clients = clients.collect::<Result<Vec<_>, _>>()?;
     let visits = clients.iter().enumerate().map(|(index, client)| {

@@ -1,4 +1,4 @@
-//! Kills, freezes and cuts off each role's machine, and pairs of machines, and measures the pause.
+//! Kills, freezes, stalls and cuts off each role's machine, and pairs of machines, and measures the pause.
 
 use std::{
     collections::BTreeMap,
@@ -6,26 +6,31 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use ledgerline_cli::local::{Plan, Signal};
-use ledgerline_protocol::status::{
-    NodeClass,
-    Role::{self, *},
-    Status,
-};
+use bytesize::ByteSize;
+use clap::Args;
+use ledgerline_cli::local::{Drill, NodeSummary, Plan, Signal, Summary, forwarder::loss};
+use ledgerline_protocol::status::Role::{self, *};
 use ledgerline_workloads::Pace;
 use tokio::time::{sleep, timeout};
 
 use self::Fault::*;
 use crate::{
-    job::Job,
+    Cases,
+    clients::{Clients, Work},
     network::{Cut, Host, Network},
+    quillbox::open_loop,
     rig::Rig,
+    testbed::Testbed,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Fault {
     Kill,
     Freeze,
+    /// The disk of its log and its coordinator hangs.
+    Stall,
+    /// It loses [`LOSS_PERCENT`] of its packets.
+    Lossy,
     /// Each victim is cut off from everybody, clients too.
     Isolate,
     /// All that a victim sends is lost.
@@ -40,7 +45,7 @@ enum Fault {
 
 impl Fault {
     fn is_partition(self) -> bool {
-        !matches!(self, Kill | Freeze)
+        !matches!(self, Kill | Freeze | Stall | Lossy)
     }
 }
 
@@ -57,6 +62,7 @@ const EVERY_ROLE: &[&[Role]] = &[
     &[Controller, Sequencer],
     &[Controller, Log],
     &[Proxy, Log],
+    &[Sequencer, Log],
     &[Storage, Storage],
 ];
 const SINGLES: &[&[Role]] = &[&[Log], &[Proxy], &[Controller], &[Storage]];
@@ -66,6 +72,8 @@ const LINKS: &[&[Role]] =
 const CASES: &[(Fault, &[&[Role]])] = &[
     (Kill, EVERY_ROLE),
     (Freeze, EVERY_ROLE),
+    (Stall, &[&[Log], &[Log, Log]]),
+    (Lossy, &[&[Log], &[Sequencer], &[Proxy], &[Controller], &[Storage]]),
     (Isolate, SINGLES),
     (Isolate, PAIRS),
     (Mute, SINGLES),
@@ -84,13 +92,32 @@ const RETURN_MAX: Duration = Duration::from_secs(3);
 /// The p99 is back when it stays under twice what it was without faults, or the main job's limit.
 const P99_LIMIT: Duration = Duration::from_millis(25);
 const P99_WINDOW: Duration = Duration::from_millis(250);
+/// A save that takes longer has noticed the fault.
+const NOTICEABLE: Duration = Duration::from_millis(100);
+const LOSS_PERCENT: f64 = 3.0;
+const CALM: Duration = Duration::from_secs(3);
 
-pub struct Layout {
-    pub nodes: usize,
-    pub pipeline_nodes: Option<usize>,
-    pub nodes_per_machine: usize,
-    /// What each machine can send in a second.
-    pub link_bytes: Option<u64>,
+#[derive(Args)]
+pub struct Arguments {
+    /// Saves a second [default: 70% of what 600 clients get]
+    #[arg(long)]
+    rate: Option<f64>,
+    /// How much data to load, before copies
+    #[arg(long, default_value = "325MB")]
+    data: ByteSize,
+    /// How long each fault lasts
+    #[arg(long, default_value = "3s", value_name = "TIME")]
+    length: humantime::Duration,
+    #[command(flatten)]
+    cases: Cases,
+    /// How many nodes fail together
+    #[arg(long, default_value = "1")]
+    nodes_per_machine: usize,
+    /// What each machine can send in a second [default: no limit]
+    #[arg(long)]
+    link: Option<ByteSize>,
+    #[command(flatten)]
+    testbed: Testbed,
 }
 
 struct Case {
@@ -100,51 +127,52 @@ struct Case {
     roles: &'static [Role],
 }
 
-pub async fn run(
-    layout: Layout,
-    bytes: u64,
-    rate: Option<f64>,
-    length: Duration,
-    is_wanted: impl Fn(&str) -> bool,
-) -> Result<()> {
-    let cases: Vec<_> = all_cases().filter(|case| is_wanted(&case.name)).collect();
-    ensure!(!cases.is_empty(), "no case has such a name");
-    let mut stage =
-        Stage::build(layout, cases.iter().any(|case| case.fault.is_partition())).await?;
-    let job = Job::load(&stage.rig, bytes).await?;
+pub async fn run(arguments: Arguments) -> Result<()> {
+    let is_wanted = arguments.cases.filter();
+    let mut cases: Vec<_> = all_cases().filter(|case| is_wanted(&case.name)).collect();
+    let mut stage = Stage::build(&arguments, &cases).await?;
+    // Forwarders lose the packets.
+    cases.retain(|case| case.fault != Lossy || stage.rig.plan().delay.is_some());
+    ensure!(!cases.is_empty(), "no case has such a name, or it needs a round trip");
+    let work = Work::Quillbox { bytes: arguments.data.as_u64() };
+    let clients = Clients::start(&stage.rig, arguments.testbed.clients()?, work).await?;
     stage.rig.settle().await;
-    let saturate = async {
-        job.saves_for(1).await;
-        Ok(job.saves_for(3).await)
+    let calm_saves = async || {
+        clients.felt_for(CALM).await;
+        anyhow::Ok(clients.felt_for(CALM).await.saves())
     };
-    let top = job.drive(Pace::Closed { clients: 600 }, saturate).await?;
-    println!("at saturation, with 600 clients: {top}");
-    let rate = rate.unwrap_or(SHARE_OF_SATURATION * top.per_second);
+    let rate = match arguments.rate {
+        Some(rate) => rate,
+        None => {
+            let (_, top) = clients.drive(Pace::Closed { clients: 600 }, calm_saves()).await?;
+            println!("with 600 clients: {top}");
+            SHARE_OF_SATURATION * top.per_second
+        }
+    };
     let scenario = async {
-        job.saves_for(3).await;
-        let calm = job.saves_for(3).await;
-        stage.roles_beside_storage = roles_beside_storage(&stage.rig.status().await);
+        let calm = calm_saves().await?;
+        stage.roles_beside_storage = roles_beside_storage(&stage.summary().await);
         let p99_limit = P99_LIMIT.max(2 * calm.p99);
         println!("without faults: {calm}. The p99 counts as back under {p99_limit:.0?}");
-        println!("{:31}     gap  slowest  p99 back  roles back  recoveries  saves/s", "");
+        println!(
+            "{:31}     gap  slowest  p99 back  roles back  recoveries  saves/s  over 100 ms  victims",
+            ""
+        );
         let mut worst = BTreeMap::<Fault, (Duration, Duration)>::new();
         for case in &cases {
-            let (gap, slowest) = stage.measure(&job, case, length, p99_limit).await?;
+            let (gap, slowest) =
+                stage.measure(&clients, case, *arguments.length, p99_limit).await?;
             let worst = worst.entry(case.fault).or_default();
             *worst = (worst.0.max(gap), worst.1.max(slowest));
         }
         for (fault, (gap, slowest)) in worst {
-            let target = if fault == Kill { 150 } else { 1000 };
-            println!(
-                "{fault:?}: longest gap {gap:.0?} (target {target} ms), \
-                 slowest save {} ms (target {} ms)",
-                slowest.as_millis(),
-                3 * target
-            );
+            println!("{fault:?}: longest gap {gap:.0?}, slowest save {slowest:.0?}");
         }
         Ok(())
     };
-    job.during(rate, scenario).await?;
+    clients.drive(open_loop(rate), scenario).await?;
+    clients.audit().await?;
+    println!("every answer was right, and so is the audit");
     stage.rig.settle().await;
     stage.rig.check().await
 }
@@ -166,53 +194,57 @@ struct Stage {
 }
 
 impl Stage {
-    async fn build(layout: Layout, needs_network: bool) -> Result<Self> {
-        let Layout { nodes, pipeline_nodes, nodes_per_machine, link_bytes } = layout;
-        let machines = nodes.div_ceil(nodes_per_machine);
+    async fn build(arguments: &Arguments, cases: &[Case]) -> Result<Self> {
+        let Arguments { testbed, nodes_per_machine, link, .. } = arguments;
+        let (machines, link_bytes) =
+            (testbed.nodes.div_ceil(*nodes_per_machine), link.map(|it| it.as_u64()));
+        let needs_network = cases.iter().any(|case| case.fault.is_partition());
         let network = (needs_network || link_bytes.is_some()).then(|| Network::build(machines));
         let network = network.transpose()?;
         if let Some((network, bytes)) = network.as_ref().zip(link_bytes) {
             network.limit(bytes)?;
         }
-        let rig = Rig::start(|plan| Plan {
-            nodes,
-            pipeline_nodes: pipeline_nodes
-                .unwrap_or(ledgerline_server::pipeline_nodes_wanted(nodes)),
-            nodes_per_machine: Some(nodes_per_machine),
+        let flags = ["--drills"].into_iter().chain(network.iter().map(|_| "--insecure"));
+        let rig = testbed.start(|plan| Plan {
+            nodes_per_machine: Some(*nodes_per_machine),
             namespaces: network.iter().flat_map(Network::namespaces).collect(),
-            node_arguments: network.iter().map(|_| "--insecure".into()).collect(),
+            node_arguments: flags.map(String::from).chain(plan.node_arguments).collect(),
             ..plan
         });
         Ok(Self { rig: rig.await?, network, roles_beside_storage: 0 })
     }
 
+    async fn summary(&self) -> Summary {
+        self.rig.wait_for_summary(|summary| summary.copies_min.is_some()).await
+    }
+
     /// Prints one case's row, and returns its longest gap and its slowest save.
     async fn measure(
         &mut self,
-        job: &Job,
+        clients: &Clients,
         case: &Case,
         length: Duration,
         p99_limit: Duration,
     ) -> Result<(Duration, Duration)> {
-        self.rig.wait_for_full_strength().await;
+        self.rig.wait_for_summary(|summary| self.rig.is_at_full_strength(summary)).await;
+        let before = self.summary().await;
+        let (victims, their_roles) = self.victims(&before, case.roles);
         let outage = async {
             sleep(MARGIN).await;
-            let before = self.rig.status().await;
-            let victims = self.victims(&before, case.roles);
-            self.strike(case.fault, &victims)?;
+            self.strike(case.fault, &victims, length)?;
             sleep(length).await;
             self.undo(case.fault, &victims).await?;
             let undone = Instant::now();
-            let is_back = |now: &Status| roles_beside_storage(now) <= self.roles_beside_storage;
-            let back = timeout(RETURN_MAX, self.rig.wait_for(is_back)).await;
+            let is_back = |now: &Summary| roles_beside_storage(now) <= self.roles_beside_storage;
+            let back = timeout(RETURN_MAX, self.rig.wait_for_summary(is_back)).await;
             let back = back.map_or("later".into(), |_| seconds(undone.elapsed()));
             sleep(RETURN.saturating_sub(undone.elapsed()).max(2 * MARGIN)).await;
-            anyhow::Ok((back, self.rig.status().await.generation - before.generation))
+            anyhow::Ok((back, self.summary().await.generation - before.generation))
         };
-        let (felt, outcome) = job.felt_during(outage).await;
+        let (felt, outcome) = clients.felt_during(outage).await;
         let (saves, (roles_back, recoveries)) = (felt.saves(), outcome?);
         println!(
-            "{:31} {:>4} ms {:>5} ms {:>9} {:>11} {:>11} {:>8.0}",
+            "{:31} {:>4} ms {:>5} ms {:>9} {:>11} {:>11} {:>8.0} {:>12}  {their_roles}",
             case.name,
             saves.gap.as_millis(),
             saves.slowest.as_millis(),
@@ -220,21 +252,29 @@ impl Stage {
             roles_back,
             recoveries,
             saves.per_second,
+            felt.saves_slower_than(NOTICEABLE),
         );
         ensure!(saves.failed == 0, "errors reached the application");
         Ok((saves.gap, saves.slowest))
     }
 
-    /// A different machine for each role, as far as there are any.
-    fn victims(&self, status: &Status, roles: &[Role]) -> Vec<usize> {
-        let machine = |node| self.rig.plan().machine_number(self.rig.index_of(node));
-        let mut victims = Vec::new();
-        for role in roles {
-            let holders = status.nodes.iter().filter(|node| node.roles.contains(role));
+    /// A different machine for each role, as far as there are any, and all that those nodes do.
+    fn victims(&self, summary: &Summary, roles: &[Role]) -> (Vec<usize>, String) {
+        let plan = self.rig.plan();
+        let machine = |node: &NodeSummary| {
+            let index = (0..plan.nodes).find(|&index| plan.address(index).as_str() == node.address);
+            plan.machine_number(index.expect("the cluster has only our nodes"))
+        };
+        let (mut victims, mut names) = (Vec::new(), Vec::new());
+        for &role in roles {
+            let holders = summary.nodes.iter().filter(|node| has_role(node, role));
             let fresh = holders.filter(|node| !victims.contains(&machine(node)));
-            victims.extend(fresh.min_by_key(|node| node.roles.len()).map(machine));
+            if let Some(node) = fresh.min_by_key(|node| node.roles.len()) {
+                victims.push(machine(node));
+                names.push(node.roles.join("+").to_lowercase());
+            }
         }
-        victims
+        (victims, names.join(", "))
     }
 
     fn nodes_on(&self, machines: &[usize]) -> Vec<usize> {
@@ -242,15 +282,25 @@ impl Stage {
         (0..plan.nodes).filter(|&node| machines.contains(&plan.machine_number(node))).collect()
     }
 
-    fn strike(&mut self, fault: Fault, victims: &[usize]) -> Result<()> {
+    fn strike(&mut self, fault: Fault, victims: &[usize], length: Duration) -> Result<()> {
         if let Some(network) = self.network.as_ref().filter(|_| fault.is_partition()) {
             let links = network.hosts().flat_map(|from| network.hosts().map(move |to| (from, to)));
             let cuts: Vec<_> = links.filter(|&link| is_cut(fault, victims, link)).collect();
             return network.cut(&cuts);
         }
-        let signal = if fault == Kill { Signal::KILL } else { Signal::STOP };
-        self.nodes_on(victims).into_iter().for_each(|node| self.rig.node(node).signal(signal));
+        for node in self.nodes_on(victims) {
+            match fault {
+                Kill => self.rig.node(node).signal(Signal::KILL),
+                Stall => self.delay_disk(node, length)?,
+                Lossy => loss::set(self.rig.plan(), node, LOSS_PERCENT)?,
+                _ => self.rig.node(node).signal(Signal::STOP),
+            }
+        }
         Ok(())
+    }
+
+    fn delay_disk(&self, node: usize, disk_delay: Duration) -> Result<()> {
+        Drill { disk_delay, ..Drill::default() }.write(&self.rig.plan().data_dir(node))
     }
 
     async fn undo(&mut self, fault: Fault, victims: &[usize]) -> Result<()> {
@@ -260,6 +310,8 @@ impl Stage {
         for node in self.nodes_on(victims) {
             match fault {
                 Kill => self.rig.restart(node).await?,
+                Stall => self.delay_disk(node, Duration::ZERO)?,
+                Lossy => loss::set(self.rig.plan(), node, 0.0)?,
                 _ => self.rig.node(node).signal(Signal::CONT),
             }
         }
@@ -271,7 +323,7 @@ fn is_cut(fault: Fault, victims: &[usize], (from, to): Cut) -> bool {
     let is_victim = |host| matches!(host, Host::Machine(machine) if victims.contains(&machine));
     let (is_sender, is_receiver) = (is_victim(from), is_victim(to));
     match fault {
-        Kill | Freeze => false,
+        Kill | Freeze | Stall | Lossy => false,
         Isolate => is_sender || is_receiver,
         Mute => is_sender,
         Deafen => is_receiver,
@@ -281,10 +333,15 @@ fn is_cut(fault: Fault, victims: &[usize], (from, to): Cut) -> bool {
 }
 
 /// How many nodes have both shards and a part in the commit pipeline.
-fn roles_beside_storage(status: &Status) -> usize {
-    let in_pipeline = |role: &Role| matches!(role, Log | Proxy | Resolver | Sequencer);
-    let stores = status.nodes.iter().filter(|node| node.info.class != NodeClass::Pipeline);
-    stores.filter(|node| node.roles.iter().any(in_pipeline)).count()
+fn roles_beside_storage(summary: &Summary) -> usize {
+    let is_for_pipeline = |class: &String| class.eq_ignore_ascii_case("pipeline");
+    let stores = summary.nodes.iter().filter(|node| !node.class.iter().any(is_for_pipeline));
+    let pipeline = [Log, Proxy, Resolver, Sequencer];
+    stores.filter(|node| pipeline.iter().any(|&role| has_role(node, role))).count()
+}
+
+fn has_role(node: &NodeSummary, role: Role) -> bool {
+    node.roles.iter().any(|name| name.eq_ignore_ascii_case(&format!("{role:?}")))
 }
 
 fn seconds(duration: Duration) -> String {

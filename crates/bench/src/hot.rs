@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use clap::Args;
 use ledgerline_cli::local::Plan;
 use ledgerline_workloads::{
     Pace,
@@ -10,58 +11,68 @@ use ledgerline_workloads::{
 };
 
 use crate::{
-    job::{Job, Saves},
+    clients::{Clients, Layout, Work},
+    felt::Saves,
+    job::Job,
+    quillbox::open_loop,
     rig::Rig,
+    testbed::Testbed,
 };
 
 const SHARE: f64 = 0.03;
 const COUNTERS: usize = 100_000;
-const CLIENTS: Pace = Pace::Closed { clients: 500 };
+const CLIENTS: Pace = Pace::Closed { clients: 512 };
 /// Long enough for the line at the hot range to form.
-const WARM_UP: u64 = 2;
+const WARM_UP: Duration = Duration::from_secs(4);
 /// Storage pays for a write until it leaves the window. So each spell runs this many seconds before
 /// it is measured, or the cost of one would fall on the next.
 const LEAD_IN: u64 = 5;
 const PAIRS: usize = 4;
 
-/// `rate` counts the bystanders of the open loop. A thirtieth of it must be too much for one key.
-pub async fn run(nodes: usize, rate: f64, length: Duration) -> Result<()> {
-    let rig = Rig::start(|plan| Plan { nodes, ..plan }).await?;
+#[derive(Args)]
+pub struct Arguments {
+    /// Bystanders a second, in the open loop. A thirtieth of it should be too much for one key
+    #[arg(long, default_value = "50000")]
+    rate: f64,
+    /// How long to measure each of the four runs
+    #[arg(long, default_value = "10s", value_name = "TIME")]
+    length: humantime::Duration,
+    /// Scan one index page and insert into it, in place of incrementing one counter
+    #[arg(long)]
+    page: bool,
+    #[command(flatten)]
+    testbed: Testbed,
+}
+
+pub async fn run(arguments: Arguments) -> Result<()> {
+    let Arguments { rate, length, page, testbed } = arguments;
+    let style = if page { Style::Page } else { Style::Counter };
+    let (rig, layout) = (testbed.start(|plan| plan).await?, testbed.clients()?);
+    // All clients want the same key, so they must share one model of it.
+    let layout = Layout { processes: 1, threads: layout.processes * layout.threads, ..layout };
     rig.settle().await;
-    let measure = async |style, share, pace| -> Result<[Saves; 2]> {
-        let job = Job::of(&rig, Hot::new(rand::random(), style, share, COUNTERS));
+    let measure = async |share, pace| -> Result<[Saves; 2]> {
+        let clients = Clients::start(&rig, layout.clone(), Work::Hot { style, share }).await?;
         let watch = async {
-            job.saves_for(WARM_UP).await;
-            let (felt, ()) = job.felt_during(tokio::time::sleep(length)).await;
-            Ok([felt.of_kind("bystander"), felt.of_kind("hot")])
+            clients.felt_for(WARM_UP).await;
+            Ok(clients.felt_for(*length).await)
         };
-        job.audited(pace, watch).await
+        let (_, felt) = clients.drive(pace, watch).await?;
+        clients.audit().await?;
+        Ok([felt.of_kind("bystander"), felt.of_kind("hot")])
     };
 
-    for style in [Style::Counter, Style::Page] {
-        let [_, hot] = measure(style, SHARE, CLIENTS).await?;
+    let open = (format!("{rate:.0} bystanders a second"), open_loop(rate));
+    for (name, pace) in [("512 clients".into(), CLIENTS), open] {
+        let ([calm, _], [others, hot]) = (measure(0.0, pace).await?, measure(SHARE, pace).await?);
+        let Saves { per_second, attempts, p50, p99, slowest, .. } = hot;
         println!(
-            "{style:?}, 500 clients: {:.0} hot commits/s (target 750), {:.2} attempts (target 2.5), \
-             p50 {:.0?}, p99 {:.2} times that (target 3)",
-            hot.per_second,
-            hot.attempts,
-            hot.p50,
-            hot.p99.div_duration_f64(hot.p50),
+            "{name}: {per_second:.0} hot commits/s, {attempts:.2} attempts each, p50 {p50:.0?}, \
+             p99 {p99:.0?}, slowest {slowest:.0?}; the others keep {}",
+            others.against(&calm),
         );
     }
-
-    let open = Pace::Open { rate, in_flight_max: 10_000, burst: None };
-    for style in [Style::Counter, Style::Page] {
-        let [calm, _] = measure(style, 0.0, open).await?;
-        let [bystanders, hot] = measure(style, SHARE, open).await?;
-        println!(
-            "{style:?}, open loop: {:.0} hot commits/s of {:.0} offered; the others keep {} \
-             (targets 95% and 1.25)",
-            hot.per_second,
-            rate * SHARE / (1.0 - SHARE),
-            bystanders.against(&calm),
-        );
-    }
+    println!("every answer was right, and so are the audits");
     Ok(())
 }
 

@@ -11,7 +11,8 @@ use ledgerline_protocol::status::{NodeStatus, Role, Status};
 use tokio::time::sleep;
 
 use crate::{
-    job::{Felt, Job, Saves},
+    felt::{Felt, Saves},
+    job::Job,
     rig::Rig,
 };
 

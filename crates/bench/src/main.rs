@@ -1,15 +1,19 @@
-//! Scenarios that put a cluster of real processes through trouble, and measure what clients feel.
+//! Benchmarks that start a cluster of real processes, load it, put it through trouble, and measure
+//! what clients feel.
 //!
 //!     cargo build --release && target/release/ledgerline-bench --help
 //!
-//! Each prints its figures beside their targets. A wrong answer, or replicas that differ, end it
-//! with an error. Data goes in a temporary folder, which `TMPDIR` chooses. To compare with another
-//! build, name its `ledgerline` in `LEDGERLINE_PROGRAM`.
+//! A wrong answer, or replicas that differ, end one with an error. Data goes in a temporary folder,
+//! which `TMPDIR` chooses. Those that take a [`testbed::Testbed`] have a real network's round trip,
+//! run their [`clients`] through the C API, and can measure any build. The others use the Rust
+//! client on loopback (see [`job`]), with the nodes of `LEDGERLINE_PROGRAM` if that is set.
 #![allow(clippy::disallowed_methods, reason = "this runs on the real clock")]
 
+mod clients;
 mod crowd;
 mod effort;
 mod failover;
+mod felt;
 mod growth;
 mod hot;
 mod job;
@@ -19,127 +23,164 @@ mod memory;
 mod moves;
 mod network;
 mod overload;
+mod quillbox;
 mod rig;
 mod rolling;
 mod spread;
 mod starvation;
+mod testbed;
 
-use std::time::Duration;
+use std::{path::PathBuf, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use bytesize::ByteSize;
-use clap::{Parser, ValueEnum};
+use clap::{Args, Parser};
+use ledgerline_runtime::race;
+use tokio::signal::unix::{SignalKind, signal};
 
-#[derive(Clone, Copy, ValueEnum)]
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Starts a cluster on this machine, loads it, and measures what clients feel.
+#[derive(Parser)]
 enum Scenario {
-    /// The pause when each role, and each two nodes, are killed, frozen or cut off under load
-    Failover,
-    /// Nodes that get little of a processor: one or all, steadily or in spells
-    Starvation,
-    /// The pause when each node in turn is stopped cleanly and started again, with TLS
-    Rolling,
-    /// How soon a new cluster spreads a bulk load, and whether it then leaves the data alone
-    Spread,
+    /// The main job at a list of rates: latency, where it goes, and CPU
+    Quillbox(quillbox::Arguments),
+    /// The pause when each role, and each two machines, are killed, frozen, stalled or cut off
+    Failover(failover::Arguments),
+    /// A hot counter or index page, in closed and open loop
+    Hot(hot::Arguments),
+    /// What a hot counter costs with atomic add [5 nodes, 10s]
+    Add(Scale),
+    /// Nodes that get little of a processor: one or all, steadily or in spells [5 nodes, 20s]
+    Starvation(Scale),
+    /// The pause when each node in turn is stopped cleanly and started again, with TLS [16 nodes]
+    Rolling(Scale),
+    /// How soon a new cluster spreads a bulk load, and whether it then leaves the data alone [16 nodes]
+    Spread(Scale),
     /// Grow from 5 to 16 nodes under load, wipe two, and then wipe two others
-    Growth,
+    Growth(Scale),
     /// How fast a new node is filled, and what clients feel of it
-    Moves,
-    /// Resident memory with five times as much on disk, while a server is down and after
-    Memory,
+    Moves(Scale),
+    /// Resident memory with five times as much on disk, while a server is down and after [5min]
+    Memory(Scale),
     /// The pause of a recovery with 160,000 shards, against that with two
     LargeMap,
-    /// A hot counter and a hot index page, in closed and open loop
-    Hot,
-    /// What the same counter costs with atomic add
-    Add,
-    /// Replicas that freeze or fall behind, and a log on a slow disk
-    Lag,
-    /// Three times the top rate
-    Overload,
-    /// What normal work feels of batch work, 10 MB transactions, and a client that stops reading
-    Neighbours,
-    /// Many nodes (try --nodes 1000) and 2,000 clients: forming, idling, working and recovering
-    Crowd,
+    /// Replicas that freeze or fall behind, and a log on a slow disk [5 nodes, 1min]
+    Lag(Scale),
+    /// Three times the top rate. --rate is the usual one [5 nodes, 5min, half of what 600 clients get]
+    Overload {
+        #[command(flatten)]
+        scale: Scale,
+        /// How much work applications keep waiting before they shed the rest
+        #[arg(long, default_value = "1s")]
+        backlog: humantime::Duration,
+        /// Run the 90/10 mix in place of Quillbox
+        #[arg(long)]
+        mix: bool,
+    },
+    /// What normal work feels of batch work, 10 MB transactions, and a client that stops reading [5 nodes]
+    Neighbours(Scale),
+    /// Many nodes (try --nodes 1000) and 2,000 clients: forming, idling, working and recovering [16 nodes]
+    Crowd(Scale),
+    /// One process of the crowd
+    #[command(hide = true)]
+    Visit { cluster_file: PathBuf },
+    /// One process of a test bed's clients
+    #[command(hide = true)]
+    Client,
 }
 
-#[derive(Parser)]
-struct Arguments {
-    #[arg(default_value = "growth")]
-    scenario: Scenario,
+/// Each scenario has its own defaults, and ignores what does not apply to it.
+#[derive(Args)]
+struct Scale {
     /// How much data to load, before copies
     #[arg(long)]
     data: Option<ByteSize>,
-    /// Saves a second [default: 1500; for failover, 70% of saturation; for hot, 50000 bystanders; for overload, half of what 600 clients get]
+    /// Saves a second [default: 1500]
     #[arg(long)]
     rate: Option<f64>,
-    /// The size of the cluster, where the scenario leaves it open [default: 16 for failover, rolling, spread and crowd, else 5]
+    /// The size of the cluster
     #[arg(long)]
     nodes: Option<usize>,
-    /// In failover, starvation, lag and neighbours, only the cases whose names hold one of these
-    #[arg(long, value_delimiter = ',')]
-    cases: Vec<String>,
-    /// In failover, how many nodes hold no shards [default: as many as the roles need]
-    #[arg(long)]
-    pipeline_nodes: Option<usize>,
-    /// In failover, how many nodes fail together
-    #[arg(long, default_value = "1")]
-    nodes_per_machine: usize,
-    /// In failover, what each machine can send in a second [default: no limit]
-    #[arg(long)]
-    link: Option<ByteSize>,
-    /// How long the memory scenario keeps its server down
-    #[arg(long, default_value = "5min")]
-    outage: humantime::Duration,
-    /// How long the trouble lasts [default: 3s for failover, 10s for hot and add, 20s for starvation, 1min for lag, 5min for overload]
+    /// How long the trouble lasts
     #[arg(long)]
     length: Option<humantime::Duration>,
-    /// In overload, how much work applications keep waiting before they shed the rest
-    #[arg(long, default_value = "1s")]
-    backlog: humantime::Duration,
-    /// In overload, run the 90/10 mix in place of Quillbox
-    #[arg(long)]
-    mix: bool,
-    /// The crowd scenario passes this to the processes that hold its clients
-    #[arg(long, hide = true)]
-    visit: Option<std::path::PathBuf>,
+    #[command(flatten)]
+    cases: Cases,
+}
+
+#[derive(Args)]
+struct Cases {
+    /// Only the cases whose names hold one of these
+    #[arg(long, value_delimiter = ',')]
+    cases: Vec<String>,
+}
+
+impl Cases {
+    fn filter(&self) -> impl Fn(&str) -> bool {
+        |name| self.cases.is_empty() || self.cases.iter().any(|part| name.contains(part))
+    }
+}
+
+impl Scale {
+    fn bytes(&self, default_megabytes: u64) -> u64 {
+        self.data.unwrap_or(ByteSize::mb(default_megabytes)).as_u64()
+    }
+
+    fn rate(&self) -> f64 {
+        self.rate.unwrap_or(1500.0)
+    }
+
+    fn nodes(&self, default: usize) -> usize {
+        self.nodes.unwrap_or(default)
+    }
+
+    fn length(&self, default_seconds: u64) -> Duration {
+        self.length.map_or(Duration::from_secs(default_seconds), Into::into)
+    }
 }
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
-    let arguments = Arguments::parse();
-    let Arguments { scenario, data, rate, nodes, outage, length, backlog, .. } = arguments;
-    let Arguments { cases, pipeline_nodes, nodes_per_machine, link, visit, .. } = arguments;
-    let is_wanted = |name: &str| cases.is_empty() || cases.iter().any(|part| name.contains(part));
-    if let Some(cluster_file) = visit {
-        return crowd::visit(&cluster_file).await;
-    }
-    let (bystanders, rate) = (rate.unwrap_or(50_000.0), rate.unwrap_or(1500.0));
-    let (few_nodes, nodes) = (nodes.unwrap_or(5), nodes.unwrap_or(16));
-    let length = |seconds| length.map_or(Duration::from_secs(seconds), Into::into);
-    let bytes = |megabytes| data.unwrap_or(ByteSize::mb(megabytes)).as_u64();
+    ledgerline_cli::resources::raise_open_files_limit();
+    let scenario = Scenario::parse();
+    // Ending in this way stops the nodes, and removes their data.
+    let (mut interrupt, mut terminate) =
+        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let stopped = async {
+        race(interrupt.recv(), terminate.recv()).await;
+        bail!("interrupted")
+    };
+    race(stopped, run(scenario)).await
+}
+
+async fn run(scenario: Scenario) -> Result<()> {
+    use Scenario::*;
     match scenario {
-        Scenario::Failover => {
-            let link_bytes = link.map(|link| link.as_u64());
-            let layout = failover::Layout { nodes, pipeline_nodes, nodes_per_machine, link_bytes };
-            failover::run(layout, bytes(325), arguments.rate, length(3), is_wanted).await
+        Quillbox(arguments) => quillbox::run(arguments).await,
+        Failover(arguments) => failover::run(arguments).await,
+        Hot(arguments) => hot::run(arguments).await,
+        Add(it) => hot::atomic_add(it.nodes(5), it.length(10)).await,
+        Starvation(it) => {
+            let cases = it.cases.filter();
+            starvation::run(it.nodes(5), it.bytes(100), it.rate(), it.length(20), cases).await
         }
-        Scenario::Starvation => {
-            starvation::run(few_nodes, bytes(100), rate, length(20), is_wanted).await
+        Rolling(it) => rolling::run(it.nodes(16), it.bytes(325), it.rate()).await,
+        Spread(it) => spread::run(it.nodes(16), it.bytes(325), it.rate()).await,
+        Growth(it) => growth::run(it.bytes(325), it.rate()).await,
+        Moves(it) => moves::run(it.bytes(1500), it.rate()).await,
+        Memory(it) => memory::run(it.bytes(6800), it.rate(), it.length(300)).await,
+        LargeMap => large_map::run().await,
+        Lag(it) => {
+            lag::run(it.nodes(5), it.bytes(325), it.rate(), it.length(60), it.cases.filter()).await
         }
-        Scenario::Rolling => rolling::run(nodes, bytes(325), rate).await,
-        Scenario::Spread => spread::run(nodes, bytes(325), rate).await,
-        Scenario::Growth => growth::run(bytes(325), rate).await,
-        Scenario::Moves => moves::run(bytes(1500), rate).await,
-        Scenario::Memory => memory::run(bytes(6800), rate, outage.into()).await,
-        Scenario::LargeMap => large_map::run().await,
-        Scenario::Hot => hot::run(few_nodes, bystanders, length(10)).await,
-        Scenario::Add => hot::atomic_add(few_nodes, length(10)).await,
-        Scenario::Lag => lag::run(few_nodes, bytes(325), rate, length(60), is_wanted).await,
-        Scenario::Overload => {
-            let Arguments { rate: usual, mix, .. } = arguments;
-            overload::run(few_nodes, bytes(325), length(300), backlog.into(), usual, mix).await
+        Overload { scale: it, backlog, mix } => {
+            overload::run(it.nodes(5), it.bytes(325), it.length(300), *backlog, it.rate, mix).await
         }
-        Scenario::Neighbours => overload::neighbours(few_nodes, bytes(325), is_wanted).await,
-        Scenario::Crowd => crowd::run(nodes, bytes(100), rate).await,
+        Neighbours(it) => overload::neighbours(it.nodes(5), it.bytes(325), it.cases.filter()).await,
+        Crowd(it) => crowd::run(it.nodes(16), it.bytes(100), it.rate()).await,
+        Visit { cluster_file } => crowd::visit(&cluster_file).await,
+        Client => clients::serve().await,
     }
 }

@@ -16,7 +16,8 @@ use tokio::{task, time::sleep};
 
 use crate::{
     effort::Effort,
-    job::{Felt, Job, Saves},
+    felt::{Felt, Saves},
+    job::Job,
     memory::print_memory,
     rig::Rig,
 };

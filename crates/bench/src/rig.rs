@@ -9,8 +9,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
-use ledgerline_cli::local::{LocalCluster, Plan};
-use ledgerline_client::check::check;
+use ledgerline_cli::local::{LocalCluster, Plan, Summary};
 use ledgerline_protocol::status::{NodeStatus, Status};
 use tempfile::TempDir;
 
@@ -40,16 +39,14 @@ impl Rig {
     /// it took until the last move was over.
     pub async fn settle(&self) -> Duration {
         let began = Instant::now();
-        let is_at_rest = |status: &Status| {
-            status
-                .distribution
-                .as_ref()
-                .is_some_and(|of| of.shards_moving == 0 && of.copies_min == 3)
-        };
+        let is_at_rest = |it: &Summary| it.shards_moving == 0 && it.copies_min == Some(3);
         loop {
-            self.wait_for(is_at_rest).await;
+            self.wait_for_summary(is_at_rest).await;
             let took = began.elapsed();
-            if tokio::time::timeout(QUIET, self.wait_for(|now| !is_at_rest(now))).await.is_err() {
+            if tokio::time::timeout(QUIET, self.wait_for_summary(|now| !is_at_rest(now)))
+                .await
+                .is_err()
+            {
                 return took;
             }
         }
@@ -83,9 +80,7 @@ impl Rig {
     }
 
     pub async fn check(&mut self) -> Result<()> {
-        let findings = check(self.database(), |_| {}).await?;
-        ensure!(findings.is_clean(), "{findings:?}");
-        println!("all replicas of {} agree", ByteSize(findings.bytes));
+        print!("{}", String::from_utf8_lossy(&self.plan().operate(&["check"]).await?));
         (0..self.nodes().len()).try_for_each(|index| self.node(index).check_running())
     }
 

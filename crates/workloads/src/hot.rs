@@ -17,6 +17,7 @@ use ledgerline_layers::{
     Error, Result, Scan, Store, Transaction, ensure, range_of, tuple::Subspace,
 };
 use rand::{Rng, rngs::SmallRng};
+use serde::{Deserialize, Serialize};
 
 use crate::{Call, Kind, Workload, workload::Tally};
 
@@ -33,7 +34,7 @@ const PAGE_ROWS: u64 = 20;
 const COUNTERS_PER_PART: usize = 200;
 
 /// What the hot transactions do.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Style {
     /// Read the counter, and write it back.
     Counter,

@@ -12,9 +12,11 @@ pub mod hot;
 pub mod large;
 pub mod mix;
 pub mod quillbox;
+mod trace;
 mod worker;
 mod workload;
 
 pub use ledgerline_layers::{Error, Result};
+pub use trace::{Breakdown, Waits};
 pub use worker::{Burst, Ending, Pace, Plan, Progress, Sample, Worker};
 pub use workload::{Call, Kind, Workload};

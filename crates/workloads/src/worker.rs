@@ -5,7 +5,7 @@
 //! delays, including those that the worker itself was too busy to start.
 
 use std::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     future::pending,
     sync::{
         Arc,
@@ -20,8 +20,13 @@ use ledgerline_runtime::{Instant, Runtime, race};
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rand_distr::Exp1;
+use serde::{Deserialize, Serialize};
 
-use crate::{Call, Workload, workload::scatter};
+use crate::{
+    Call, Waits, Workload,
+    trace::{Trace, Traced},
+    workload::scatter,
+};
 
 /// How many parts one worker loads or audits at once.
 const PARTS_IN_FLIGHT: usize = 8;
@@ -31,9 +36,11 @@ const SLEEP_MIN: Duration = Duration::from_micros(100);
 const SLEEP_MAX: Duration = Duration::from_millis(100);
 /// Keeps a closed-loop client from spinning on an error that comes at once.
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(10);
+/// One transaction in so many is traced.
+const TRACE_EVERY: u64 = 10;
 
 /// The load of all workers together.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Pace {
     /// So many a second of the transactions that the workload counts. Beyond `in_flight_max`,
     /// arrivals wait for their turn while their latency runs.
@@ -43,14 +50,14 @@ pub enum Pace {
 }
 
 /// A different rate for a while. What has not started by its end never does.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Burst {
     pub rate: f64,
     pub from: Duration,
     pub until: Duration,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Plan {
     pub pace: Pace,
     pub length: Duration,
@@ -59,7 +66,7 @@ pub struct Plan {
 }
 
 /// One finished transaction.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Sample {
     pub kind: usize,
     /// Counted from the start of the drive.
@@ -68,15 +75,25 @@ pub struct Sample {
     pub attempts: u32,
     /// Whether an error reached the application.
     pub failed: bool,
+    pub waits: Option<Waits>,
 }
 
 /// What a drive left undone.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Ending {
     /// Overdue arrivals that were given up because too many were in flight.
     pub unstarted: u64,
     /// Transactions still running after the grace period.
     pub abandoned: u64,
+}
+
+impl std::iter::Sum for Ending {
+    fn sum<I: Iterator<Item = Self>>(endings: I) -> Self {
+        endings.fold(Self::default(), |sum, ending| Self {
+            unstarted: sum.unstarted + ending.unstarted,
+            abandoned: sum.abandoned + ending.abandoned,
+        })
+    }
 }
 
 /// Where one worker leaves its results, for an onlooker on any thread.
@@ -109,6 +126,11 @@ impl Progress {
         self.stopped.store(true, Ordering::Relaxed);
     }
 
+    /// Lets later drives run again.
+    pub fn resume(&self) {
+        self.stopped.store(false, Ordering::Relaxed);
+    }
+
     pub fn is_stopped(&self) -> bool {
         self.stopped.load(Ordering::Relaxed)
     }
@@ -123,14 +145,15 @@ pub struct Worker<W: Workload, S> {
     client: RefCell<W::Client>,
     progress: Arc<Progress>,
     wrong_answer: RefCell<Option<Error>>,
+    calls: Cell<u64>,
 }
 
 impl<W: Workload, S: Store> Worker<W, S> {
     /// Worker number `index` of `workers`.
     pub fn new(workload: Arc<W>, store: S, runtime: Runtime, index: usize, workers: usize) -> Self {
         let client = workload.client(SmallRng::seed_from_u64(runtime.random()), workers).into();
-        let (progress, wrong_answer) = Default::default();
-        Self { workload, store, runtime, index, workers, client, progress, wrong_answer }
+        let (progress, wrong_answer, calls) = Default::default();
+        Self { workload, store, runtime, index, workers, client, progress, wrong_answer, calls }
     }
 
     pub fn progress(&self) -> &Arc<Progress> {
@@ -248,13 +271,17 @@ impl<W: Workload, S: Store> Worker<W, S> {
     }
 
     async fn call(&self, start: Instant, due: Duration) -> Sample {
-        let (store, runtime) = (&self.store, &self.runtime);
+        let (runtime, number) = (&self.runtime, self.calls.replace(self.calls.get() + 1));
+        let is_traced = self.workload.is_traced() && number.is_multiple_of(TRACE_EVERY);
+        let trace = is_traced.then(|| RefCell::new(Trace::begin(runtime, start + due)));
+        let store = &Traced { inner: &self.store, trace: trace.as_ref() };
         let mut call = Call { store, runtime, due, kind: 0, attempts: 0, timed: None };
         let result = self.workload.transact(&mut call, &self.client).await;
         let finished = runtime.now() - start;
         let Call { kind, attempts, timed, .. } = call;
         let latency = timed.unwrap_or(finished.saturating_sub(due));
-        let sample = Sample { kind, finished, latency, attempts, failed: result.is_err() };
+        let waits = trace.as_ref().map(|trace| trace.borrow_mut().finish());
+        let sample = Sample { kind, finished, latency, attempts, failed: result.is_err(), waits };
         self.progress.samples.lock().push(sample);
         match result {
             Ok(()) => {}

@@ -64,6 +64,12 @@ pub trait Workload: Send + Sync {
         None
     }
 
+    /// Whether to trace some of its transactions. That asks for their read versions, which
+    /// changes nothing only if the workload asks for them anyway.
+    fn is_traced(&self) -> bool {
+        false
+    }
+
     /// Figures that show whether the job had its intended shape.
     fn facts(&self) -> Vec<(&'static str, f64)> {
         Vec::new()

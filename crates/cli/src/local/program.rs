@@ -24,6 +24,7 @@ pub struct Summary {
 #[derive(Deserialize)]
 pub struct NodeSummary {
     pub address: String,
+    pub class: Option<String>,
     pub up: bool,
     pub roles: Vec<String>,
 }

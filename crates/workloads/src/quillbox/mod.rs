@@ -151,6 +151,10 @@ impl Workload for Quillbox {
         Some((SAVE, people::SAVE_SHARE))
     }
 
+    fn is_traced(&self) -> bool {
+        true
+    }
+
     fn space(&self) -> &Subspace {
         &self.space
     }

@@ -6,13 +6,14 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use ledgerline_loadgen::{
+    process_cpu,
+    report::{Cpu, ServerCpu},
+};
 use ledgerline_protocol::status::NodeStatus;
 use ledgerline_runtime::real;
 
-use super::{
-    Options,
-    report::{Cpu, ServerCpu},
-};
+use super::Options;
 use crate::commands::{Cluster, status::role_names};
 
 pub enum Meter {
@@ -90,16 +91,12 @@ fn node(node: &NodeStatus) -> Server {
 
 /// Its role is whatever follows `--class` in its command line.
 fn process(pid: u32) -> Option<Server> {
-    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-    // After the name, which may hold spaces, the 12th and 13th fields are user and kernel time.
-    let fields = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
-    let ticks: u64 = fields.map(|field| field.parse::<u64>().ok()).sum::<Option<_>>()?;
     let command = fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap_or_default();
     let class = command.split('\0').skip_while(|word| *word != "--class").nth(1);
     Some(Server {
         name: format!("pid {pid}"),
         boot: String::new(),
         roles: class.unwrap_or("any").into(),
-        cpu: Duration::from_secs(ticks) / rustix::param::clock_ticks_per_second() as u32,
+        cpu: process_cpu(pid)?,
     })
 }

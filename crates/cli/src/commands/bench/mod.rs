@@ -1,22 +1,18 @@
 //! `ledgerline bench`: runs a workload that checks its answers, and reports how fast it went.
 //!
-//! The `crew` of threads does the work, through the Rust client or a C `library`. This thread
-//! takes it through the `session`'s phases, keeps the `tally`, meters `cpu` and writes the `report`.
+//! The load generator's threads do the work. This one takes them through the `session`'s phases,
+//! and meters `cpu`.
 
 mod cpu;
-mod crew;
-mod library;
-mod report;
 mod session;
-mod tally;
 
 use std::{num::NonZeroUsize, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Result, bail, ensure};
 use bytesize::ByteSize;
 use clap::{Args, Subcommand, ValueEnum};
-use crew::Crew;
 use ledgerline_client::{Database, Priority};
+use ledgerline_loadgen::{Library, Workers};
 use ledgerline_protocol::limits::{TRANSACTION_BYTES_MAX, VALUE_BYTES_MAX};
 use ledgerline_runtime::real;
 use ledgerline_workloads::{
@@ -27,7 +23,6 @@ use ledgerline_workloads::{
     mix::{self, Mix},
     quillbox::{self, Quillbox},
 };
-use library::Library;
 use session::Session;
 
 use super::ClusterArgs;
@@ -256,8 +251,8 @@ impl Bench {
 impl Options {
     async fn run(&self, name: &str, seed: u64, workload: impl Workload + 'static) -> Result<()> {
         let workload = Arc::new(workload);
-        let crew = self.start_crew(&workload).await?;
-        let mut report = Session::new(self, &*workload, &crew)?.run(name, seed).await;
+        let workers = self.start_workers(&workload).await?;
+        let mut report = Session::new(self, &*workload, &workers)?.run(name, seed).await;
         report.facts = workload.facts().into_iter().collect();
         match self.json {
             true => say!("{}", serde_json::to_string(&report)?)?,
@@ -269,7 +264,7 @@ impl Options {
         }
     }
 
-    async fn start_crew(&self, workload: &Arc<impl Workload + 'static>) -> Result<Crew> {
+    async fn start_workers(&self, workload: &Arc<impl Workload + 'static>) -> Result<Workers> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let threads = self.threads.map_or((cores / 4).clamp(1, 8), usize::from);
         let Some(path) = &self.client_lib else {
@@ -279,12 +274,12 @@ impl Options {
             let connect = move |_| {
                 Ok(Database::connect(real::runtime(tls.clone()), &file).with_options(options))
             };
-            return Crew::start(workload, threads, connect).await;
+            return Workers::start(workload, threads, connect).await;
         };
         let copies = self.network_threads.map_or(threads, usize::from).min(threads);
         let libraries = Library::load_copies(path, copies)?;
         let cluster = self.cluster.cluster.clone();
-        Crew::start(workload, threads, move |thread| libraries[thread % copies].open(&cluster))
+        Workers::start(workload, threads, move |thread| libraries[thread % copies].open(&cluster))
             .await
     }
 }

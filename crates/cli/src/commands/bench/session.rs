@@ -7,17 +7,15 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use futures::future::try_join;
+use ledgerline_loadgen::{
+    Order, Tally, Workers,
+    report::{Report, Step},
+};
 use ledgerline_runtime::race;
 use ledgerline_workloads::{Burst, Error, Kind, Pace, Plan, Workload};
 use tokio::{signal::ctrl_c, time::sleep};
 
-use super::{
-    Options,
-    cpu::Meter,
-    crew::{Crew, Order},
-    report::{Report, Step},
-    tally::Tally,
-};
+use super::{Options, cpu::Meter};
 use crate::console::{Progress, note};
 
 /// How long a cluster may make no headway before we give up on it.
@@ -32,7 +30,7 @@ const SEARCH_HALVINGS: usize = 3;
 
 pub struct Session<'a> {
     options: &'a Options,
-    crew: &'a Crew,
+    workers: &'a Workers,
     meter: Meter,
     kinds: &'static [Kind],
     counted: Option<usize>,
@@ -41,17 +39,21 @@ pub struct Session<'a> {
 }
 
 impl<'a> Session<'a> {
-    pub fn new(options: &'a Options, workload: &impl Workload, crew: &'a Crew) -> Result<Self> {
+    pub fn new(
+        options: &'a Options,
+        workload: &impl Workload,
+        workers: &'a Workers,
+    ) -> Result<Self> {
         let (kinds, counted) = (workload.kinds(), workload.counted().map(|(kind, _)| kind));
         let report = Report {
             counted: counted.map_or("transaction", |kind| kinds[kind].name),
             client_lib: options.client_lib.clone(),
-            threads: crew.progress.len(),
+            threads: workers.progress.len(),
             p99_limit_ms: options.p99_ms,
             ..Report::default()
         };
         let meter = Meter::new(options)?;
-        Ok(Self { options, crew, meter, kinds, counted, parts: workload.parts(), report })
+        Ok(Self { options, workers, meter, kinds, counted, parts: workload.parts(), report })
     }
 
     pub async fn run(mut self, name: &str, seed: u64) -> Report {
@@ -149,7 +151,7 @@ impl<'a> Session<'a> {
             }
         };
         let drive =
-            async { anyhow::Ok((self.crew.order(Order::Drive(plan)).await?, start.elapsed())) };
+            async { anyhow::Ok((self.workers.order(Order::Drive(plan)).await?, start.elapsed())) };
         let measure = async {
             sleep(warm_up).await;
             let before = self.meter.read().await;
@@ -170,7 +172,7 @@ impl<'a> Session<'a> {
     }
 
     fn collect(&self, tally: &mut Tally, step: &mut Step, now: Duration) {
-        for progress in &self.crew.progress {
+        for progress in &self.workers.progress {
             progress.take_samples().into_iter().for_each(|sample| tally.record(sample));
             if let Some(error) = progress.take_error() {
                 step.last_error = Some(error.to_string());
@@ -189,7 +191,8 @@ impl<'a> Session<'a> {
             let (mut done, mut since) = (0, Instant::now());
             while since.elapsed() < PATIENCE {
                 sleep(Duration::from_secs(1)).await;
-                let now: usize = self.crew.progress.iter().map(|progress| progress.parts()).sum();
+                let now: usize =
+                    self.workers.progress.iter().map(|progress| progress.parts()).sum();
                 if std::mem::replace(&mut done, now) != now {
                     since = Instant::now();
                 }
@@ -197,11 +200,14 @@ impl<'a> Session<'a> {
             }
             bail!("no headway for {PATIENCE:?}; is the cluster available?")
         };
-        race(self.crew.order(order), show).await.map(drop).with_context(|| format!("while {doing}"))
+        race(self.workers.order(order), show)
+            .await
+            .map(drop)
+            .with_context(|| format!("while {doing}"))
     }
 
     fn stop_on_interrupt(&self) {
-        let workers: Vec<Arc<_>> = self.crew.progress.clone();
+        let workers: Vec<Arc<_>> = self.workers.progress.clone();
         tokio::spawn(async move {
             if ctrl_c().await.is_ok() {
                 note("stopping, and auditing; interrupt again to quit at once");
@@ -213,6 +219,6 @@ impl<'a> Session<'a> {
     }
 
     fn is_stopped(&self) -> bool {
-        self.crew.progress.iter().any(|progress| progress.is_stopped())
+        self.workers.progress.iter().any(|progress| progress.is_stopped())
     }
 }

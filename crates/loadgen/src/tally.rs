@@ -3,9 +3,9 @@
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use hdrhistogram::Histogram;
-use ledgerline_workloads::{Kind, Sample};
+use ledgerline_workloads::{Breakdown, Kind, Sample, Waits};
 
-use super::report::{Figures, Interval, Step};
+use crate::report::{Figures, Interval, Step};
 
 /// How long after an interval's end its last samples may still be on their way.
 const SAMPLE_DELAY: Duration = Duration::from_millis(20);
@@ -16,6 +16,8 @@ pub struct Tally {
     whole: Vec<Counts>,
     /// For each millisecond of the window, whether a commit was acknowledged in it.
     commits: Vec<bool>,
+    /// For each kind, in the window.
+    traces: Vec<Vec<Waits>>,
     interval: Range<Duration>,
     current: Vec<Counts>,
     /// Samples that belong to later intervals.
@@ -39,6 +41,7 @@ impl Tally {
             window,
             whole: vec![Counts::new(); kinds.len()],
             commits: Vec::new(),
+            traces: vec![Vec::new(); kinds.len()],
             interval: Duration::ZERO..interval,
             current: vec![Counts::new(); kinds.len()],
             early: Vec::new(),
@@ -49,6 +52,7 @@ impl Tally {
     pub fn record(&mut self, sample: Sample) {
         if let Some(into_window) = sample.finished.checked_sub(self.window.start) {
             self.whole[sample.kind].record(sample, sample.finished < self.window.end);
+            self.traces[sample.kind].extend(sample.waits);
             if self.kinds[sample.kind].commits && !sample.failed {
                 let millisecond = into_window.as_millis() as usize;
                 self.commits.resize(self.commits.len().max(millisecond + 1), false);
@@ -70,6 +74,9 @@ impl Tally {
         let length = now.min(self.window.end).saturating_sub(self.window.start);
         step.seconds = length.as_secs_f64();
         step.kinds = figures(self.kinds, &self.whole, length);
+        let traces = self.kinds.iter().zip(&mut self.traces).filter(|(kind, _)| kind.judged);
+        step.waits_ms =
+            traces.filter_map(|(kind, it)| Some((kind.name, Breakdown::of(it)?))).collect();
         if self.kinds.iter().any(|kind| kind.commits && step.kinds.contains_key(kind.name)) {
             self.commits.resize(self.commits.len().max(length.as_millis() as usize), false);
             let gaps = self.commits.split(|&committed| committed);
@@ -147,7 +154,14 @@ mod tests {
         for due in 0..3000 {
             let finished = ms(if (1500..2000).contains(&due) { 2000 } else { due });
             let latency = finished - ms(due);
-            tally.record(Sample { kind: 0, finished, latency, attempts: 1, failed: false });
+            tally.record(Sample {
+                kind: 0,
+                finished,
+                latency,
+                attempts: 1,
+                failed: false,
+                waits: None,
+            });
         }
         let mut step = Step::new(Pace::Closed { clients: 1 });
         tally.finish(ms(3001), &mut step);

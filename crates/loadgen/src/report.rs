@@ -1,8 +1,8 @@
 //! What a run found. These types are the JSON, and their `Display` is the text.
 
-use std::{collections::BTreeMap, fmt, path::PathBuf, time::SystemTime};
+use std::{collections::BTreeMap, fmt, path::PathBuf};
 
-use ledgerline_workloads::{Ending, Kind, Pace};
+use ledgerline_workloads::{Breakdown, Ending, Kind, Pace};
 use serde::Serialize;
 
 #[derive(Default, Serialize)]
@@ -37,7 +37,9 @@ pub struct Step {
     /// Whether every transaction succeeded, and those that are judged kept within the p99 limit.
     pub sustained: bool,
     pub kinds: BTreeMap<&'static str, Figures>,
+    pub waits_ms: BTreeMap<&'static str, Breakdown>,
     pub longest_commit_gap_ms: Option<usize>,
+    pub recoveries: Option<u64>,
     /// Errors that reached the application.
     pub errors: u64,
     pub last_error: Option<String>,
@@ -77,6 +79,8 @@ pub struct Cpu {
     /// A process's time cannot be split, so these are by combination of roles.
     pub cores_by_roles: BTreeMap<String, f64>,
     pub servers: Vec<ServerCpu>,
+    /// Of each process that makes the round trip. One that nears a whole core adds delay.
+    pub forwarder_cores: Vec<f64>,
 }
 
 #[derive(Serialize)]
@@ -92,11 +96,10 @@ impl Step {
             Pace::Open { rate, .. } => (Some(rate), None),
             Pace::Closed { clients } => (None, Some(clients)),
         };
-        let started = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         Self {
             offered_rate,
             clients,
-            started_unix_seconds: started.as_secs_f64(),
+            started_unix_seconds: crate::unix_time().as_secs_f64(),
             ..Self::default()
         }
     }
@@ -134,8 +137,13 @@ impl Step {
         };
     }
 
+    pub fn display(&self, counted: &str) -> impl fmt::Display {
+        fmt::from_fn(move |f| self.write(f, counted))
+    }
+
     fn write(&self, f: &mut fmt::Formatter<'_>, counted: &str) -> fmt::Result {
-        writeln!(f, "\n{}, for {:.0} s", self.title(counted), self.seconds)?;
+        let verdict = if self.sustained { "sustained" } else { "not sustained" };
+        writeln!(f, "\n{}, for {:.0} s: {verdict}", self.title(counted), self.seconds)?;
         write!(f, "  {:12} {:>9}", "", "a second")?;
         for heading in ["p50 ms", "p99 ms", "p99.9 ms", "max ms", "attempts", "errors"] {
             write!(f, " {heading:>9}")?;
@@ -149,6 +157,12 @@ impl Step {
             write!(f, " {:9}", kind.errors)?;
         }
         writeln!(f)?;
+        for (name, waits) in &self.waits_ms {
+            writeln!(f, "  {:12} {waits}", format!("a {name}'s ms"))?;
+        }
+        if let Some(recoveries @ 1..) = self.recoveries {
+            writeln!(f, "  recoveries: {recoveries}")?;
+        }
         if let Some(gap) = self.longest_commit_gap_ms {
             writeln!(f, "  longest gap in commits: {gap} ms")?;
         }
@@ -175,13 +189,17 @@ impl Cpu {
     fn write(&self, f: &mut fmt::Formatter<'_>, counted: &str) -> fmt::Result {
         let Self { client_cores, client_ms_each, .. } = self;
         writeln!(f, "  client CPU: {client_cores:.2} cores, {client_ms_each:.3} ms per {counted}")?;
+        if !self.forwarder_cores.is_empty() {
+            writeln!(f, "  forwarders' CPU: {:.2?} cores", self.forwarder_cores)?;
+        }
         let (Some(cores), Some(each)) = (self.server_cores, self.per_server_cpu_second) else {
             return writeln!(f, "  server CPU: unknown; name the processes with --server-pids");
         };
         writeln!(f, "  server CPU: {cores:.2} cores, {each:.0} {counted}s per CPU-second")?;
         for (roles, cores) in &self.cores_by_roles {
-            let count = self.servers.iter().filter(|server| server.roles == *roles).count();
-            writeln!(f, "    {cores:5.2}  {count} x {roles}")?;
+            let servers = self.servers.iter().filter(|server| server.roles == *roles);
+            let (count, most) = (servers.clone().count(), servers.fold(0.0, |a, b| b.cores.max(a)));
+            writeln!(f, "    {cores:5.2}  {count:2} x {roles}, at most {most:.2}")?;
         }
         Ok(())
     }
