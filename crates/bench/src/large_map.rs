@@ -94,13 +94,7 @@ async fn write_map(rig: &Rig) -> Result<()> {
     let database = rig.database().with_options(Options::system());
     let nodes = rig.status().await.nodes;
     let servers = nodes.iter().map(|node| &node.info).filter(|of| of.class != NodeClass::Pipeline);
-    let servers: Vec<Replica> = servers
-        .map(|info| Replica {
-            node: info.id,
-            address: info.process.address.clone(),
-            machine: info.process.machine.clone(),
-        })
-        .collect();
+    let servers: Vec<Replica> = servers.map(|info| info.replica()).collect();
     let runs: Vec<usize> = (0..SHARDS).step_by(SHARDS_PER_RUN).collect();
     for runs in runs.chunks(RUNS_PER_TRANSACTION) {
         let deal = |rest: Shard, id| {

@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use ledgerline_client::{ClusterFile, Database};
+use ledgerline_client::{ClusterFile, Database, Zone};
 use ledgerline_runtime::{Instant, real};
 use parking_lot::Mutex;
 
@@ -73,7 +73,7 @@ impl FDBDatabase {
         let mut defaults = Settings::default();
         defaults.ports_in_addresses = network::api_version()? >= 630;
         Ok(Self {
-            client: Database::connect(real::runtime(tls), &cluster),
+            client: Database::connect_with(tls, &cluster),
             cluster,
             cluster_path,
             defaults: Mutex::new(defaults),
@@ -88,6 +88,10 @@ impl FDBDatabase {
             Some(DatabaseOption::Every(option)) => self.defaults.lock().apply(option, value)?,
             Some(DatabaseOption::MaxWatches) => {
                 self.watches_max.store(integer(value, 0..=WATCHES_MAX_LIMIT)? as usize, Relaxed);
+            }
+            Some(DatabaseOption::DatacenterId) => {
+                let zone = Zone::new(String::from_utf8_lossy(value));
+                self.client.set_zone((!value.is_empty()).then_some(zone));
             }
             None => {}
         }

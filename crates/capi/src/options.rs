@@ -54,6 +54,8 @@ pub enum TransactionOption {
 #[derive(Clone, Copy)]
 pub enum DatabaseOption {
     MaxWatches,
+    /// Names the zone whose replicas are preferred.
+    DatacenterId,
     /// Sets an option on every transaction that is created or reset from now on.
     Every(TransactionOption),
 }
@@ -116,6 +118,7 @@ pub const TRANSACTION: Options<TransactionOption> = Options {
 pub const DATABASE: Options<DatabaseOption> = Options {
     honoured: &[
         ("MAX_WATCHES", 20, MaxWatches),
+        ("DATACENTER_ID", 22, DatacenterId),
         ("SNAPSHOT_RYW_ENABLE", 26, Every(SnapshotRywEnable)),
         ("SNAPSHOT_RYW_DISABLE", 27, Every(SnapshotRywDisable)),
         ("TRANSACTION_TIMEOUT", 500, Every(Timeout)),
@@ -135,7 +138,6 @@ pub const DATABASE: Options<DatabaseOption> = Options {
     ignored: &[
         ("LOCATION_CACHE_SIZE", 10),
         ("MACHINE_ID", 21),
-        ("DATACENTER_ID", 22),
         ("TRANSACTION_LOGGING_MAX_FIELD_LENGTH", 405),
         ("TRANSACTION_CAUSAL_READ_RISKY", 504),
         ("TRANSACTION_AUTOMATIC_IDEMPOTENCY", 506),

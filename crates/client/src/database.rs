@@ -4,7 +4,7 @@ use std::{
 };
 
 use futures::{FutureExt, channel::oneshot};
-use ledgerline_protocol::{ClusterFile, View};
+use ledgerline_protocol::{ClusterFile, View, Zone};
 use ledgerline_rpc::Rpc;
 use ledgerline_runtime::{Runtime, Signal, race};
 
@@ -54,6 +54,12 @@ impl Database {
     /// The same connection, with other defaults for its transactions.
     pub fn with_options(&self, options: Options) -> Self {
         Self { connection: self.connection.clone(), options }
+    }
+
+    /// Has reads go to the replicas in `zone`, for as long as those answer promptly. It holds for
+    /// every handle on this connection.
+    pub fn set_zone(&self, zone: Option<Zone>) {
+        self.cluster().set_zone(zone);
     }
 
     pub fn options(&self) -> &Options {
@@ -132,7 +138,9 @@ mod open {
 
     use ledgerline_runtime::real;
 
-    use super::{ClusterFile, Database};
+    use super::{ClusterFile, Database, Zone};
+
+    const ZONE_VARIABLE: &str = "LEDGERLINE_ZONE";
 
     #[derive(Debug, thiserror::Error)]
     #[error("cannot open the cluster file {}: {reason}", .path.display())]
@@ -145,14 +153,22 @@ mod open {
         /// Connects to the cluster that a cluster file names. Call it inside a tokio runtime.
         ///
         /// It uses TLS if `$LEDGERLINE_CERTIFICATE` names a certificate, or if `ledgerline.pem`
-        /// lies beside the cluster file.
+        /// lies beside the cluster file. `$LEDGERLINE_ZONE` may name the zone that it runs in.
         pub fn open(path: impl AsRef<Path>) -> Result<Self, OpenError> {
             let path = path.as_ref();
             let open = || {
                 let cluster: ClusterFile = std::fs::read_to_string(path)?.parse()?;
-                Ok(Self::connect(real::runtime(real::Tls::find(path)?), &cluster))
+                Ok(Self::connect_with(real::Tls::find(path)?, &cluster))
             };
             open().map_err(|reason| OpenError { path: path.into(), reason })
+        }
+
+        /// Likewise, for a caller that has read the files.
+        pub fn connect_with(tls: Option<real::Tls>, cluster: &ClusterFile) -> Self {
+            let database = Self::connect(real::runtime(tls), cluster);
+            let zone = std::env::var(ZONE_VARIABLE).ok().filter(|zone| !zone.is_empty());
+            database.set_zone(zone.map(Zone::new));
+            database
         }
     }
 }

@@ -43,8 +43,8 @@ pub use database::Database;
 pub use database::OpenError;
 pub use error::{BodyError, Error, ErrorKind, Result};
 pub use ledgerline_protocol::{
-    Address, ClusterFile, Key, KeyRange, MutationKind, Value, Version, Versionstamp, key_after,
-    messages::proxy::Priority,
+    Address, ClusterFile, Key, KeyRange, MutationKind, Value, Version, Versionstamp, Zone,
+    key_after, messages::proxy::Priority,
 };
 pub use options::{Options, SystemKeys};
 pub use scan::{KeySelector, Page, Scan};

@@ -88,6 +88,10 @@ name!(
     /// Nodes that name the same machine may fail together, and never hold the same data.
     Machine
 );
+name!(
+    /// Machines that name the same zone may all fail together. See [`crate::FailureDomain`].
+    Zone
+);
 
 impl Version {
     pub fn plus(self, versions: u64) -> Self {

@@ -5,6 +5,7 @@ pub mod atomic;
 mod cluster_file;
 pub mod codec;
 mod conflict;
+mod failure_domain;
 mod ids;
 mod keys;
 pub mod limits;
@@ -18,9 +19,10 @@ pub mod stored;
 
 pub use cluster_file::{ClusterFile, ClusterFileError};
 pub use conflict::{ConflictRange, ConflictRanges, ConflictRangesBuilder};
+pub use failure_domain::{FailureDomain, spread};
 pub use ids::{
     Address, BatchNumber, BootId, ClusterId, CommitId, FoundingId, Machine, Mark, NodeId, Process,
-    Trust, Version, Versionstamp,
+    Trust, Version, Versionstamp, Zone,
 };
 pub use keys::{KEYSPACE_END, Key, KeyRange, METADATA_VERSION_KEY, SYSTEM_BEGIN, Value, key_after};
 pub use mutation::{Mutation, MutationKind, Mutations, MutationsBuilder};

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Address, BatchNumber, Configuration, Key, KeyRange, Machine, Mark, NodeId, Process, Version,
-    shard_map::Replica,
+    Zone, shard_map::Replica,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -39,6 +39,15 @@ pub struct NodeInfo {
     pub id: NodeId,
     pub process: Process,
     pub class: NodeClass,
+    pub zone: Option<Zone>,
+}
+
+impl NodeInfo {
+    /// The node as the shard map names it.
+    pub fn replica(&self) -> Replica {
+        let Process { address, machine, .. } = self.process.clone();
+        Replica { node: self.id, address, machine, zone: self.zone.clone() }
+    }
 }
 
 /// Sent with every heartbeat, so it must stay small.

@@ -9,7 +9,7 @@ use std::{
 
 use ledgerline_client::Database;
 use ledgerline_protocol::{
-    self as protocol, Address, ClusterFile, ClusterId, Trust, status::NodeClass,
+    self as protocol, Address, ClusterFile, ClusterId, Trust, Zone, status::NodeClass,
 };
 use ledgerline_runtime::probe;
 use ledgerline_server::{Hardware, NodeHandle, NodeOptions};
@@ -46,6 +46,7 @@ pub struct Machine {
 pub struct Node {
     pub address: Address,
     pub class: NodeClass,
+    pub zone: Option<Zone>,
     pub drive: RefCell<Drive>,
     machine: (protocol::Machine, MachineId),
     running: RefCell<Option<(Process, NodeHandle)>>,
@@ -122,11 +123,13 @@ impl Cluster {
     fn install(&self, classes: &[NodeClass]) -> Rc<Machine> {
         let (id, hardware) = (self.network.add_machine(), &self.scenario.hardware);
         let name = protocol::Machine::new(format!("m{:03}", id.0));
+        let zone = self.machines.borrow().len().checked_rem(self.scenario.zones);
         let node = |(index, &class)| {
             let (director, timeline) = (self.director.clone(), self.timeline().clone());
             Rc::new(Node {
                 address: Address::new(format!("{name}:{}", FIRST_PORT + index)),
                 class,
+                zone: zone.map(|zone| Zone::new(format!("z{zone}"))),
                 drive: Drive::new(director, timeline, hardware.disk, hardware.cold_chance).into(),
                 machine: (name.clone(), id),
                 running: RefCell::new(None),
@@ -155,6 +158,7 @@ impl Cluster {
             cluster: self.file(),
             address: node.address.clone(),
             machine,
+            zone: node.zone.clone(),
             class: node.class,
             settings: self.scenario.settings.clone(),
         };

@@ -17,6 +17,8 @@ const MEMORY_BYTES_MIN: u64 = 1 << 20;
 pub struct Scenario {
     /// The classes of each machine's nodes. The first three machines can hold data.
     pub machines: Vec<Vec<NodeClass>>,
+    /// Machines are dealt out to this many zones in turn, or name none if this is zero.
+    pub zones: usize,
     /// How many machines the cluster file names.
     pub seeds: usize,
     pub settings: Settings,
@@ -45,6 +47,7 @@ impl Scenario {
     pub fn calm(machines: usize) -> Self {
         Self {
             machines: vec![vec![NodeClass::Any]; machines],
+            zones: 0,
             seeds: machines.min(5),
             settings: Settings::default(),
             hardware: Hardware {
@@ -79,6 +82,7 @@ impl Scenario {
         let mut scenario = Self {
             seeds: dice.within(COPIES..=machines.len()),
             machines,
+            zones: 0,
             settings,
             hardware: Hardware::draw(dice),
             clients,
@@ -93,6 +97,7 @@ impl Scenario {
         scenario.settings.freight_bytes_min = dice.pick(&[40, 200, 2000, shipped]);
         let shipped = scenario.settings.list_bytes_min;
         scenario.settings.list_bytes_min = dice.pick(&[1, 40, 100, shipped]);
+        scenario.zones = dice.pick(&[0, 0, 0, 1, 2, 3, 3, 4]);
         scenario
     }
 }

@@ -23,6 +23,9 @@ pub struct Dev {
     /// How many node processes to start [default: 5, or as last time]
     #[arg(long, value_parser = clap::value_parser!(u16).range(3..=1000))]
     nodes: Option<u16>,
+    /// Deal the nodes out to this many zones [default: none, or as last time]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..))]
+    zones: Option<u16>,
     /// The first node's port; the others follow it [default: 4500, or as last time]
     #[arg(long, value_name = "PORT")]
     base_port: Option<u16>,
@@ -78,6 +81,7 @@ impl Dev {
         });
         Ok(Plan {
             nodes: self.nodes.map_or(old.nodes, usize::from),
+            zones: self.zones.map(usize::from).or(old.zones),
             base_port: self.base_port.unwrap_or(old.base_port),
             pipeline_nodes: self.pipeline_nodes.unwrap_or(old.pipeline_nodes),
             memory_bytes: self.memory.map(|size| size.as_u64()),

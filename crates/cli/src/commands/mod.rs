@@ -20,7 +20,7 @@ use clap::{Args, Parser};
 use ledgerline_client::{Database, admin::AdminError};
 use ledgerline_protocol::{Address, ClusterFile, status::Status};
 use ledgerline_rpc::RpcError;
-use ledgerline_runtime::real::{self, Tls};
+use ledgerline_runtime::real::Tls;
 use tokio::runtime::Builder;
 
 use crate::files;
@@ -130,7 +130,7 @@ impl ClusterArgs {
     /// A client on the current tokio runtime.
     fn connect(&self) -> Result<Cluster> {
         let (file, tls) = self.load()?;
-        Ok(Cluster { database: Database::connect(real::runtime(tls), &file), file })
+        Ok(Cluster { database: Database::connect_with(tls, &file), file })
     }
 }
 

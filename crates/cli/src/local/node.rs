@@ -5,7 +5,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-use ledgerline_protocol::{Address, Machine};
+use ledgerline_protocol::{Address, Machine, Zone};
 use ledgerline_runtime::real::CERTIFICATE_VARIABLE;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
@@ -17,6 +17,7 @@ use super::Plan;
 pub struct LocalNode {
     pub address: Address,
     pub machine: Machine,
+    pub zone: Option<Zone>,
     pub data_dir: PathBuf,
     pub log_file: PathBuf,
     pub pid: u32,
@@ -40,7 +41,16 @@ impl LocalNode {
             .with_context(|| format!("cannot run {}", argv[0]))?;
         let (address, machine) = (plan.address(index), plan.machine(index));
         let data_dir = plan.data_dir(index);
-        Ok(Self { address, machine, data_dir, log_file, pid: child.id(), argv, child })
+        Ok(Self {
+            address,
+            machine,
+            zone: plan.zone(index),
+            data_dir,
+            log_file,
+            pid: child.id(),
+            argv,
+            child,
+        })
     }
 
     /// Does nothing to a node that has ended, whose pid may be another's by now.

@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use ledgerline_protocol::{Address, Machine, Trust, limits::COPIES};
+use ledgerline_protocol::{Address, Machine, Trust, Zone, limits::COPIES};
 use procfs::process::Process;
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +26,8 @@ pub struct Plan {
     pub nodes: usize,
     /// How many nodes in a row count as one machine, if more than one.
     pub nodes_per_machine: Option<usize>,
+    /// Machines are dealt out to this many zones in turn.
+    pub zones: Option<usize>,
     pub host: Ipv4Addr,
     /// For each machine, a network to use instead of `host`.
     #[serde(default)]
@@ -70,6 +72,7 @@ impl Plan {
             dir: dir.into(),
             nodes: 5,
             nodes_per_machine: None,
+            zones: None,
             host: Ipv4Addr::LOCALHOST,
             namespaces: Vec::new(),
             base_port: 4500,
@@ -172,6 +175,10 @@ impl Plan {
         Machine::new(format!("node-{}", self.machine_number(index)))
     }
 
+    pub fn zone(&self, index: usize) -> Option<Zone> {
+        Some(Zone::new(format!("zone-{}", self.machine_number(index) % self.zones?)))
+    }
+
     pub fn data_dir(&self, index: usize) -> PathBuf {
         self.dir.join(format!("node-{index}"))
     }
@@ -207,6 +214,7 @@ impl Plan {
             ("--address", Some(self.address(index).to_string())),
             ("--listen", self.delay.as_ref().map(|_| self.listen_address(index).to_string())),
             ("--machine", Some(self.machine(index).to_string())),
+            ("--zone", self.zone(index).map(|zone| zone.to_string())),
             ("--memory", Some(self.node_memory_bytes().to_string())),
             ("--class", (index < self.pipeline_nodes).then(|| "pipeline".into())),
             ("--metrics", self.metrics_address(index)),

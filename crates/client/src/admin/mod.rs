@@ -12,6 +12,7 @@ use ledgerline_protocol::{
         Call,
         control::{Configure, DeclareLost, FollowView, GetStatus, Identify, Identity, Learn, Seek},
     },
+    spread,
     status::Status,
 };
 use ledgerline_rpc::{Rpc, RpcError};
@@ -60,14 +61,15 @@ pub async fn found(rpc: &Rpc, cluster: &ClusterFile) -> Result<(), AdminError> {
     any_success(joined).map(drop)
 }
 
-/// The first of `nodes` that are on different machines, as coordinators.
+/// The first of `nodes` that are on different machines, as coordinators, spread over the zones.
 fn appoint<'a>(
     epoch: u64,
     nodes: impl Iterator<Item = &'a Identity>,
 ) -> Result<Coordinators, AdminError> {
     let mut machines = BTreeSet::new();
     let nodes = nodes.map(|node| &node.info).filter(|info| machines.insert(&info.process.machine));
-    let coordinators = Coordinators::new(epoch, nodes.take(Coordinators::WANTED));
+    let coordinators =
+        Coordinators::new(epoch, spread(nodes).into_iter().take(Coordinators::WANTED));
     match coordinators.members.len() {
         count if count < COPIES => Err(AdminError::TooFewMachines(count)),
         _ => Ok(coordinators),

@@ -16,7 +16,7 @@ use std::{
 
 use futures::future::{try_join, try_join_all};
 use ledgerline_protocol::{
-    Address, Key, KeyRange, SYSTEM_BEGIN, Value, Version, View, codec, key_after,
+    Address, Key, KeyRange, SYSTEM_BEGIN, Value, Version, View, Zone, codec, key_after,
     messages::proxy::Priority,
     shard_map::{SHARDS, Shard, shard_key},
 };
@@ -96,6 +96,8 @@ pub(super) struct Locations {
     wanted: Signal<BTreeSet<Key>>,
     servers: Mutex<BTreeMap<Address, Arc<Server>>>,
     uses_homes: AtomicBool,
+    /// The client's own.
+    zone: Mutex<Option<Zone>>,
 }
 
 #[derive(Default)]
@@ -220,12 +222,35 @@ impl Cluster {
         }
     }
 
-    fn team_at(&self, Location { range, addresses }: Location) -> Team {
+    pub fn set_zone(&self, zone: Option<Zone>) {
+        let mut own = self.locations.zone.lock();
+        *own = zone;
+        self.locations.servers.lock().values().for_each(|server| server.rank_for(own.as_ref()));
+    }
+
+    fn server_at(&self, address: Address) -> Arc<Server> {
         let mut known = self.locations.servers.lock();
-        let server = |address| {
-            known.entry(address).or_insert_with_key(|to| Server::new(self.rpc.peer(to))).clone()
-        };
-        let mut servers: Vec<_> = addresses.into_iter().map(server).collect();
+        known.entry(address).or_insert_with_key(|to| Server::new(self.rpc.peer(to))).clone()
+    }
+
+    /// Reads a row of the shard map, and notes its owners' zones.
+    fn decode(&self, (_, value): &(Key, Value)) -> Result<Location> {
+        let Shard { range, owners, .. } =
+            Shard::decode(value).map_err(|_| Error::CorruptShardMap)?;
+        if range.is_empty() || owners.is_empty() {
+            return Err(Error::CorruptShardMap);
+        }
+        let own = self.locations.zone.lock();
+        for owner in &owners {
+            let server = self.server_at(owner.address.clone());
+            server.set_zone(owner.zone.clone());
+            server.rank_for(own.as_ref());
+        }
+        Ok(Location { range, addresses: owners.into_iter().map(|owner| owner.address).collect() })
+    }
+
+    fn team_at(&self, Location { range, addresses }: Location) -> Team {
+        let mut servers: Vec<_> = addresses.into_iter().map(|at| self.server_at(at)).collect();
         // Ties go to the first, and all clients must not start with the same one.
         let first = self.runtime().random_below(servers.len());
         servers.rotate_left(first);
@@ -288,7 +313,7 @@ impl Cluster {
             self.scan(version, &after, wanted(false)),
         )
         .await?;
-        before.rows.iter().chain(&after.rows).map(decode).collect()
+        before.rows.iter().chain(&after.rows).map(|row| self.decode(row)).collect()
     }
 
     /// No shards at all means that there is no map.
@@ -325,12 +350,4 @@ impl Cluster {
         }
         Ok(shards)
     }
-}
-
-fn decode((_, value): &(Key, Value)) -> Result<Location> {
-    let Shard { range, owners, .. } = Shard::decode(value).map_err(|_| Error::CorruptShardMap)?;
-    if range.is_empty() || owners.is_empty() {
-        return Err(Error::CorruptShardMap);
-    }
-    Ok(Location { range, addresses: owners.into_iter().map(|owner| owner.address).collect() })
 }

@@ -7,6 +7,7 @@ use std::{
 };
 
 use futures::future::poll_fn;
+use ledgerline_protocol::Zone;
 use ledgerline_rpc::Peer;
 use ledgerline_runtime::Instant;
 use parking_lot::Mutex;
@@ -44,6 +45,10 @@ struct Health {
     shunned_until: Instant,
     failures_in_a_row: u32,
     is_cut_off: bool,
+    /// Known only of the owners of shards.
+    zone: Option<Zone>,
+    /// The client has named its zone, and the server is not known to be in it.
+    is_remote: bool,
     /// Waits for the next request.
     watcher: Option<Waker>,
 }
@@ -52,6 +57,7 @@ struct Health {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Standing {
     pub is_suspect: bool,
+    is_remote: bool,
     cost: u64,
     pub latency: Duration,
 }
@@ -76,9 +82,20 @@ impl Server {
         let believed = believed * if shares_a_write { 1 } else { OWN_WRITE_FACTOR };
         Standing {
             is_suspect: health.overdue > 0 || now < health.shunned_until,
+            is_remote: health.is_remote,
             cost: believed * u64::from(IN_FLIGHT_TO_DOUBLE + health.in_flight),
             latency: health.latency,
         }
+    }
+
+    pub fn set_zone(&self, zone: Option<Zone>) {
+        self.health.lock().zone = zone;
+    }
+
+    /// Puts the server behind those in the client's zone, unless it is there too.
+    pub fn rank_for(&self, client: Option<&Zone>) {
+        let mut health = self.health.lock();
+        health.is_remote = client.is_some() && health.zone.as_ref() != client;
     }
 
     pub fn is_cut_off(&self) -> bool {

@@ -369,7 +369,12 @@ fn process(node: usize) -> Process {
 }
 
 fn replica(node: usize) -> Replica {
-    Replica { node: NodeId(node as u64), address: address(node), machine: process(node).machine }
+    Replica {
+        node: NodeId(node as u64),
+        address: address(node),
+        machine: process(node).machine,
+        zone: None,
+    }
 }
 
 impl Environment for FakeCluster {

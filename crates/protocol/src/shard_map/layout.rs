@@ -5,7 +5,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Move, Replica, Shard, Tenure};
-use crate::{Address, KeyRange, Machine, NodeId, stored::Stored};
+use crate::{Address, KeyRange, Machine, NodeId, Zone, stored::Stored};
 
 #[derive(Serialize, Deserialize)]
 pub struct TenureLayout {
@@ -40,7 +40,7 @@ pub struct ShardLayout {
 
 impl Stored for Shard {
     const NAME: &'static str = "shard";
-    const VERSION: u8 = 2;
+    const VERSION: u8 = 3;
     type Layout = ShardLayout;
 
     fn to_layout(&self) -> ShardLayout {
@@ -79,16 +79,24 @@ pub struct ReplicaLayout {
     node: u64,
     address: String,
     machine: String,
+    zone: Option<String>,
 }
 
 impl From<&Replica> for ReplicaLayout {
-    fn from(Replica { node, address, machine }: &Replica) -> Self {
-        Self { node: node.0, address: address.to_string(), machine: machine.to_string() }
+    fn from(Replica { node, address, machine, zone }: &Replica) -> Self {
+        let zone = zone.as_ref().map(Zone::to_string);
+        Self { node: node.0, address: address.to_string(), machine: machine.to_string(), zone }
     }
 }
 
 impl From<ReplicaLayout> for Replica {
-    fn from(ReplicaLayout { node, address, machine }: ReplicaLayout) -> Self {
-        Self { node: NodeId(node), address: Address::new(address), machine: Machine::new(machine) }
+    fn from(ReplicaLayout { node, address, machine, zone }: ReplicaLayout) -> Self {
+        let zone = zone.map(Zone::new);
+        Self {
+            node: NodeId(node),
+            address: Address::new(address),
+            machine: Machine::new(machine),
+            zone,
+        }
     }
 }

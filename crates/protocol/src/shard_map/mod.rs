@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::layout::ReplicaLayout;
 use crate::{
-    Address, Key, KeyRange, Machine, NodeId, Value,
+    Address, Key, KeyRange, Machine, NodeId, Value, Zone,
     stored::{self, FormatError},
 };
 
@@ -53,6 +53,7 @@ pub struct Replica {
     pub node: NodeId,
     pub address: Address,
     pub machine: Machine,
+    pub zone: Option<Zone>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

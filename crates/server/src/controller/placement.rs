@@ -6,8 +6,8 @@ use std::{
 };
 
 use ledgerline_protocol::{
-    Address, Generation, Key, LogTeam, Machine, Process, Record, ResolverSeat, limits::COPIES,
-    shard_map::Replica, status::NodeClass,
+    Address, Generation, Key, LogTeam, Process, Record, ResolverSeat, limits::COPIES,
+    shard_map::Replica, spread, status::NodeClass,
 };
 use ledgerline_runtime::Instant;
 
@@ -286,20 +286,14 @@ fn resolver_begins(roster: &Roster, record: &Record, resolvers: usize) -> Vec<Ke
     [Key::new()].into_iter().chain((1..resolvers).map(cut)).collect()
 }
 
-/// Three storage servers on different machines.
+/// Three storage servers on different machines, and if possible in different zones.
 pub fn founders(roster: &Roster) -> Option<Vec<Replica>> {
-    let mut by_machine = BTreeMap::<&Machine, Replica>::new();
-    for member in roster.up().filter(|member| member.info.class != NodeClass::Pipeline) {
-        let Process { address, machine, .. } = member.process();
-        let (node, address) = (member.info.id, address.clone());
-        // Copies of one data folder have one id, and the shard map would take them for one server.
-        if by_machine.values().all(|founder| founder.node != node) {
-            by_machine.entry(machine).or_insert(Replica {
-                node,
-                address,
-                machine: machine.clone(),
-            });
-        }
-    }
-    (by_machine.len() >= COPIES).then(|| by_machine.into_values().take(COPIES).collect())
+    let (mut machines, mut ids) = (BTreeSet::new(), BTreeSet::new());
+    let servers = roster.up().map(|member| &member.info);
+    let servers = servers.filter(|info| info.class != NodeClass::Pipeline);
+    // Copies of one data folder have one id, and the shard map would take them for one server.
+    let servers = servers.filter(|info| {
+        !ids.contains(&info.id) && machines.insert(&info.process.machine) && ids.insert(info.id)
+    });
+    Some(spread(servers).get(..COPIES)?.iter().map(|info| info.replica()).collect())
 }

@@ -74,7 +74,7 @@ fn the_end_is_the_first_gap_in_any_team() {
 }
 
 fn heartbeat(process: Process, class: NodeClass) -> Heartbeat {
-    let info = NodeInfo { id: NodeId(process.boot.0), process, class };
+    let info = NodeInfo { id: NodeId(process.boot.0), process, class, zone: None };
     let (report, edition, hold) = Default::default();
     Heartbeat { sent: Duration::ZERO, info, report, edition, hold, leaving: false }
 }

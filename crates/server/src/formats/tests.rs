@@ -5,7 +5,7 @@ use std::{fmt::Write as _, fs, path::Path, rc::Rc, sync::Arc};
 use ledgerline_protocol::{
     Address, Ballot, BatchNumber, BootId, ClusterId, CommitId, Configuration, Coordinators,
     Founding, FoundingId, Generation, GenerationId, KeyRange, LogSet, Machine, Mark, Mutation,
-    MutationKind, Mutations, NodeId, Process, Record, ResolverSeat, Version,
+    MutationKind, Mutations, NodeId, Process, Record, ResolverSeat, Version, Zone,
     messages::{
         coordinator::Proposal,
         log::{Batch, Freight, Stripe},
@@ -105,7 +105,12 @@ fn process(n: u64) -> Process {
 
 fn replica(n: u64) -> Replica {
     let Process { address, machine, .. } = process(n);
-    Replica { node: NodeId(2000 + n), address, machine }
+    Replica {
+        node: NodeId(2000 + n),
+        address,
+        machine,
+        zone: (n % 2 == 1).then(|| Zone::new(format!("z{n}"))),
+    }
 }
 
 fn batch_id(n: u64) -> Mark {

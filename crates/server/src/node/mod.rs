@@ -22,7 +22,7 @@ use ledgerline_client::Database;
 use ledgerline_engine::Engine;
 use ledgerline_protocol::{
     Address, BatchNumber, BootId, ClusterFile, ClusterId, FoundingId, Machine, NodeId, Process,
-    Record, Trust, View,
+    Record, Trust, View, Zone,
     messages::{
         Request,
         control::{Admission, Orders},
@@ -61,6 +61,7 @@ pub struct NodeOptions {
     /// Where others reach this node.
     pub address: Address,
     pub machine: Machine,
+    pub zone: Option<Zone>,
     pub class: NodeClass,
     pub settings: Settings,
 }
@@ -149,13 +150,13 @@ pub async fn run(
     hardware: Hardware,
     handle: NodeHandle,
 ) -> Result<Exit, NodeError> {
-    let NodeOptions { cluster, address, machine, class, settings } = options;
+    let NodeOptions { cluster, address, machine, zone, class, settings } = options;
     let Hardware { runtime, listener, disk, engine } = hardware;
     let (file, identity) = load_identity(&runtime, &*disk, cluster.id).await?;
     let (rpc, mut loopback) = Rpc::with_loopback(runtime.clone(), cluster.id, address.clone());
     identity.founding.inspect(|&founding| rpc.affiliation().join(founding));
     let process = Process { address, machine, boot: BootId(runtime.random()) };
-    let info = NodeInfo { id: identity.node, process, class };
+    let info = NodeInfo { id: identity.node, process, class, zone };
     tracing::info!(node = %info.id, boot = %info.process.boot, "starting");
     let host = Rc::new(new_host(rpc, info, settings, handle.storage_lag.clone()));
     identity.record.iter().for_each(|record| host.learn(record.clone()));

@@ -15,7 +15,7 @@ use clap::{Args, ValueEnum, builder::NonEmptyStringValueParser};
 use futures::{StreamExt, stream::FuturesUnordered};
 use ledgerline_engine::RocksEngine;
 use ledgerline_protocol::{
-    Address, ClusterFile, Machine, Trust, messages::control::Identify, status::NodeClass,
+    Address, ClusterFile, Machine, Trust, Zone, messages::control::Identify, status::NodeClass,
 };
 use ledgerline_rpc::{Rpc, RpcError};
 use ledgerline_runtime::Disk;
@@ -55,6 +55,10 @@ pub struct Node {
     #[arg(long, env = "LEDGERLINE_MACHINE", value_name = "NAME")]
     #[arg(value_parser = NonEmptyStringValueParser::new())]
     machine: Option<String>,
+    /// Machines in one zone may all fail together. Copies, logs and coordinators are spread over zones
+    #[arg(long, env = "LEDGERLINE_ZONE", value_name = "NAME")]
+    #[arg(value_parser = NonEmptyStringValueParser::new())]
+    zone: Option<String>,
     /// What this node's hardware is good for
     #[arg(long, env = "LEDGERLINE_CLASS", value_enum, default_value_t = Class::Any)]
     class: Class,
@@ -148,6 +152,7 @@ impl Node {
             cluster,
             address: self.address.clone(),
             machine: Machine::new(self.machine.clone().unwrap_or_else(resources::host_name)),
+            zone: self.zone.as_ref().map(Zone::new),
             class: self.class.into(),
             settings,
         };

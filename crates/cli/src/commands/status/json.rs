@@ -64,6 +64,7 @@ fn node(status: &Status, node: &NodeStatus) -> Value {
     json!({
         "address": node.info.process.address,
         "machine": node.info.process.machine,
+        "zone": node.info.zone,
         "id": node.info.id.to_string(),
         "class": node.info.class,
         "up": node.down_for.is_none(),

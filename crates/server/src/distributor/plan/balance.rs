@@ -13,7 +13,7 @@ use ledgerline_runtime::Instant;
 use super::{
     Planner,
     map::{Entry, Load, includes},
-    moves::{Urgency, is_apart},
+    moves::Urgency,
 };
 
 /// Balancing starts when a server is this far from the mean, and goes on while moves pay.
@@ -143,12 +143,12 @@ impl Planner {
     ) -> Vec<Vec<Replica>> {
         let owners = &entry.shard.owners;
         let mut teams: Vec<_> =
-            receivers.iter().filter_map(|receiver| swapped(owners, giver, receiver)).collect();
+            receivers.iter().filter_map(|receiver| self.swapped(owners, giver, receiver)).collect();
         let mut team = teams.first().cloned();
         for owner in owners.iter().filter(|owner| owner.node != giver) {
             let Some(base) = &team else { break };
             let strangers = receivers.iter().filter(|receiver| !includes(owners, receiver.node));
-            let options = strangers.filter_map(|to| swapped(base, owner.node, to));
+            let options = strangers.filter_map(|to| self.swapped(base, owner.node, to));
             let pays =
                 |next: &Vec<_>| self.gain(entry, next, scales) > self.gain(entry, base, scales);
             if let Some(next) = options.filter(pays).min_by_key(|next| self.familiarity(next)) {
@@ -205,16 +205,22 @@ impl Planner {
                     && (exists || self.may_join_new_team(newcomer.node, newcomers.clone().count()))
             })
     }
-}
 
-/// `team` with `newcomer` in the place of `leaver`, if that keeps the copies apart.
-fn swapped(team: &[Replica], leaver: NodeId, newcomer: &Replica) -> Option<Vec<Replica>> {
-    let mut team: Vec<_> = team.iter().filter(|member| member.node != leaver).cloned().collect();
-    (newcomer.node != leaver && is_apart(&team, newcomer)).then(|| {
-        team.push(newcomer.clone());
-        team.sort();
-        team
-    })
+    /// `team` with `newcomer` in the place of `leaver`, if that keeps the copies apart.
+    fn swapped(
+        &self,
+        team: &[Replica],
+        leaver: NodeId,
+        newcomer: &Replica,
+    ) -> Option<Vec<Replica>> {
+        let mut team: Vec<_> =
+            team.iter().filter(|member| member.node != leaver).cloned().collect();
+        (newcomer.node != leaver && self.is_apart(&team, newcomer)).then(|| {
+            team.push(newcomer.clone());
+            team.sort();
+            team
+        })
+    }
 }
 
 impl Scales {

@@ -13,6 +13,7 @@ mod pace;
 mod repair;
 mod resize;
 mod roster;
+mod spread;
 mod summary;
 mod survey;
 #[cfg(test)]
@@ -44,6 +45,8 @@ pub struct Planner {
     is_acquainted: bool,
     map: Map,
     roster: Roster,
+    /// How many failure domains each team must span.
+    domains: usize,
     demand: pace::Demand,
     retention: trim::Retention,
     surveyor: survey::Surveyor,
@@ -69,6 +72,7 @@ impl Planner {
             is_acquainted: false,
             map: Map::new(revision, trim),
             roster: Roster::new(settings),
+            domains: 0,
             demand: pace::Demand::default(),
             retention: trim::Retention::new(settings.log_retention_versions),
             surveyor: survey::Surveyor::default(),
@@ -151,6 +155,7 @@ impl Planner {
         let (shares, committed) = (self.map.shares(), &self.committed.servers);
         let in_use = |node| shares.contains_key(&node) || committed.contains(&node);
         self.roster.review(in_use, self.retention.version(), now);
+        self.domains = self.count_domains();
         self.is_acquainted = self.is_acquainted || self.roster.has_asked_all();
     }
 

@@ -146,8 +146,3 @@ impl Urgency {
         }
     }
 }
-
-/// Whether `newcomer` shares a machine with no member.
-pub fn is_apart(team: &[Replica], newcomer: &Replica) -> bool {
-    team.iter().all(|member| member.machine != newcomer.machine)
-}

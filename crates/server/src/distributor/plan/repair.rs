@@ -20,8 +20,9 @@ use ledgerline_runtime::probe;
 use super::{
     Planner,
     map::{Entry, Team, includes},
-    moves::{Urgency, is_apart},
+    moves::Urgency,
     roster::Server,
+    spread::is_on_another_machine,
 };
 
 /// A destination in trouble has nothing worth waiting for, so it gets this part of the time that
@@ -81,7 +82,7 @@ impl Planner {
                 server.is_staying()
                     && !server.is_stand_in()
                     && server.replica == *member
-                    && is_apart(&team[..index], member)
+                    && self.is_apart(&team[..index], member)
             })
     }
 
@@ -144,7 +145,7 @@ impl Planner {
             for &assignee in ranked.iter().filter(|it| kind.fits(self.roster.server(it.node))) {
                 if team.len() < COPIES
                     && self.may_keep(assignee, entry)
-                    && is_apart(&team, assignee)
+                    && self.is_apart(&team, assignee)
                 {
                     team.push(assignee.clone());
                 }
@@ -164,7 +165,8 @@ impl Planner {
         // A dead owner keeps the logs as a copy on a third machine. A live one's neighbour does not.
         for is_fussy in [true, false] {
             for &owner in ranked.iter().filter(|assignee| includes(&shard.owners, assignee.node)) {
-                let is_new = is_apart(&team, owner) || !is_fussy && !includes(&team, owner.node);
+                let is_new = is_on_another_machine(&team, owner)
+                    || !is_fussy && !includes(&team, owner.node);
                 if team.len() < COPIES && is_new && !is_written_off(owner) {
                     team.push(owner.clone());
                 }
@@ -185,7 +187,7 @@ impl Planner {
         self.roster.servers().any(|server| {
             kind.fits(server)
                 && server.is_staying()
-                && is_apart(team, &server.replica)
+                && self.is_apart(team, &server.replica)
                 && entry.load.bytes < self.spare_bytes(server)
         })
     }
@@ -211,7 +213,7 @@ impl Planner {
             let Replica { node, .. } = server.replica;
             kind.fits(server)
                 && self.has_room(node, entry.load.bytes, Urgency::Repair)
-                && is_apart(team, &server.replica)
+                && self.is_apart(team, &server.replica)
                 && !is_assigned(&entry.shard, &server.replica)
         };
         let best = self.roster.servers().filter(is_free).min_by_key(|server| {

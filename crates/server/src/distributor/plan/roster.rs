@@ -135,7 +135,7 @@ impl Server {
     }
 
     fn on_status(&mut self, status: &NodeStatus, now: Instant) {
-        self.replica = replica_of(status);
+        self.replica = status.info.replica();
         self.gone = false;
         self.is_stand_in = status.info.class == NodeClass::Pipeline;
         self.up = status.down_for.is_none() && status.report.disk_error.is_none();
@@ -188,7 +188,7 @@ impl Roster {
                 *latest = status;
             }
             if status.down_for.is_none() {
-                self.enlist(&replica_of(status), now);
+                self.enlist(&status.info.replica(), now);
             }
         }
         let taken = |replica: &Replica| {
@@ -242,10 +242,4 @@ impl Roster {
             in_use || server.up
         });
     }
-}
-
-fn replica_of(status: &NodeStatus) -> Replica {
-    let process = &status.info.process;
-    let (address, machine) = (process.address.clone(), process.machine.clone());
-    Replica { node: status.info.id, address, machine }
 }

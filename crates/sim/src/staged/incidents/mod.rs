@@ -7,6 +7,7 @@ mod links;
 mod overload;
 mod slow_disks;
 mod storage;
+mod zones;
 
 use std::{rc::Rc, time::Duration};
 

@@ -324,14 +324,14 @@ impl Model {
 
 pub fn replica(index: usize) -> Replica {
     let (address, machine) = (Address::new(format!("n{index}:1")), format!("m{index}"));
-    Replica { node: NodeId(index as u64), address, machine: Machine::new(machine) }
+    Replica { node: NodeId(index as u64), address, machine: Machine::new(machine), zone: None }
 }
 
 pub fn status(replica: &Replica, watermark: Mark) -> NodeStatus {
-    let Replica { node: id, address, machine } = replica.clone();
+    let Replica { node: id, address, machine, zone } = replica.clone();
     let process = Process { address, machine, boot: BootId(0) };
     let report = NodeReport { disk_free_bytes: 1 << 50, watermark, ..NodeReport::default() };
-    let info = NodeInfo { id, process, class: NodeClass::Any };
+    let info = NodeInfo { id, process, class: NodeClass::Any, zone };
     NodeStatus { info, down_for: None, roles: Vec::new(), report }
 }
 
