@@ -23,4 +23,3 @@ mod settings;
 mod special_keys;
 mod tasks;
 mod transaction;
-mod vigil;

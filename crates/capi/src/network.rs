@@ -16,7 +16,6 @@ use tokio::{
 use crate::{
     error::{Code, Result},
     tasks::Tasks,
-    vigil,
 };
 
 pub const API_VERSIONS: RangeInclusive<c_int> = 610..=730;
@@ -88,7 +87,6 @@ impl Network {
         block_sigpipe();
         IS_NETWORK_THREAD.set(true);
         event_loop.spawn(tokio::task::unconstrained(self.tasks.run()));
-        event_loop.spawn(vigil::keep_vigils());
         event_loop.block_on(self.stopped.wait());
         // Dropping a task cancels its future: nobody is left waiting.
         self.tasks.stop();

@@ -15,8 +15,6 @@ use parking_lot::Mutex;
 use pin_project_lite::pin_project;
 use slab::Slab;
 
-use crate::vigil::Waiting;
-
 pub struct Tasks {
     ready: Mutex<Ready>,
     /// Every task that has had to wait, so that none is left waiting when the network stops.
@@ -44,7 +42,6 @@ pin_project! {
 struct Entry {
     tasks: &'static Tasks,
     key: usize,
-    _waiting: Waiting,
 }
 
 impl Tasks {
@@ -61,7 +58,7 @@ impl Tasks {
 
     fn enter(&'static self, task: &Waker) -> Option<Entry> {
         let key = self.unfinished.lock().as_mut()?.insert(task.clone());
-        Some(Entry { tasks: self, key, _waiting: Waiting::begin() })
+        Some(Entry { tasks: self, key })
     }
 
     fn schedule(&self, task: Runnable) {

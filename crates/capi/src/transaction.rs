@@ -23,7 +23,6 @@ use crate::{
     range::RangeRead,
     settings::Settings,
     special_keys::{self, is_special},
-    vigil,
 };
 
 pub type Started = Result<Arc<FDBFuture>>;
@@ -104,7 +103,6 @@ impl Session {
             attempt.mark_committed();
             Ok(Answer::Nothing)
         };
-        vigil::skip_next();
         self.start(OnCancel::Abandon, commit.boxed())
     }
 

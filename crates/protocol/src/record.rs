@@ -239,12 +239,6 @@ impl Generation {
         self.logs.generation
     }
 
-    /// The sequencer's node always runs a proxy, which reaches the sequencer without the network.
-    /// Unless it is among `proxies`, it is the *near proxy*, for use only while it is quiet.
-    pub fn near_proxy(&self) -> Option<&Process> {
-        Some(&self.sequencer).filter(|sequencer| !self.proxies.contains(sequencer))
-    }
-
     /// Every process with a role, once for each role.
     pub fn processes(&self) -> impl Iterator<Item = &Process> {
         let resolvers = self.resolvers.iter().map(|seat| &seat.process);

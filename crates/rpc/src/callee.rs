@@ -42,7 +42,6 @@ const UNCOUNTED_FRAME_BYTES_MAX: usize = 32 << 10;
 const UNCOUNTED_UNSENT_BYTES_MAX: usize = 256 << 10;
 /// A ping cannot overtake a large frame, so while one arrives, pongs go unasked this often.
 const LARGE_FRAME_PONG: Duration = Duration::from_millis(100);
-const VIGIL_MAX: Duration = Duration::from_millis(2);
 const HELLO_BYTES_MAX: usize = 256;
 const SILENCE_TICK: Duration = Duration::from_secs(10);
 const SILENT_TICKS_MAX: u32 = 6;
@@ -142,7 +141,7 @@ impl Session {
                 }
                 Some((header, body)) => match affiliation.objection_to(founding) {
                     Some(reason) => return Err(self.refuse(runtime, reason).await),
-                    None => self.on_frame(runtime, header, body, &mut handle)?,
+                    None => self.on_frame(header, body, &mut handle)?,
                 },
                 None if reader.unfinished().1 > UNCOUNTED_FRAME_BYTES_MAX => {
                     self.fill_large_frame(runtime, intake, &mut reader).await?
@@ -240,7 +239,6 @@ impl Session {
 
     fn on_frame(
         self: &Arc<Self>,
-        runtime: &Runtime,
         Header { kind, tag, id }: Header,
         body: Bytes,
         handle: &mut impl FnMut(Incoming),
@@ -266,10 +264,6 @@ impl Session {
             Kind::Credit => {
                 let bytes: usize = codec::decode(&body).map_err(io::Error::other)?;
                 self.update_window(id, |w| w.unconsumed_bytes -= bytes.min(w.unconsumed_bytes));
-            }
-            Kind::Alert => {
-                let length: Duration = codec::decode(&body).map_err(io::Error::other)?;
-                runtime.keep_vigil(length.min(VIGIL_MAX));
             }
             Kind::Cancel => self.update_window(id, |window| window.closed = true),
             Kind::Ping => _ = self.outbox.push(Header::new(Kind::Pong, id), &()),

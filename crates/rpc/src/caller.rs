@@ -31,8 +31,6 @@ use crate::{
 
 /// Beyond this, new requests fail at once instead of queueing.
 const QUEUED_BYTES_MAX: usize = 128 << 20;
-/// Beyond this, the peer has enough to keep it awake.
-const BACKLOG_BYTES: usize = 64 << 10;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const KEEPALIVE_TICK: Duration = Duration::from_secs(1);
 /// A peer that owes replies and stays silent for this many ticks is given up.
@@ -154,15 +152,6 @@ impl Peer {
         let (connection, id) = self.open_slot();
         connection.outbox.push(Header::new(Kind::Ping, id), &());
         PendingReply::new(connection, id)
-    }
-
-    /// Asks the peer to keep a vigil of this length. It is only a hint, so it opens no connection,
-    /// and joins no backlog.
-    pub fn alert(&self, length: Duration) {
-        let connection = self.0.connection.lock().clone();
-        if let Some(connection) = connection.filter(|it| it.outbox.queued_bytes() < BACKLOG_BYTES) {
-            connection.outbox.push(Header::new(Kind::Alert, 0), &length);
-        }
     }
 
     /// Sends the request now, whether or not the reply is ever awaited.

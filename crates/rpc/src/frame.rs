@@ -44,8 +44,6 @@ pub(crate) enum Kind {
     End,
     /// With a reason. Under id zero, for the whole connection.
     Refuse,
-    /// An urgent request is due within the time given. There is no reply.
-    Alert,
     /// The caller's founding, for all frames from here on.
     Founding,
 }
@@ -53,10 +51,8 @@ pub(crate) enum Kind {
 impl Kind {
     fn from_byte(byte: u8) -> Option<Self> {
         use Kind::*;
-        let all = [
-            Hello, Ping, Call, OpenStream, Credit, Cancel, Pong, Reply, End, Refuse, Alert,
-            Founding,
-        ];
+        let all =
+            [Hello, Ping, Call, OpenStream, Credit, Cancel, Pong, Reply, End, Refuse, Founding];
         all.get(usize::from(byte)).copied()
     }
 }

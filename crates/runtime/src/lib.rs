@@ -35,8 +35,6 @@ pub trait Environment: Send + Sync + 'static {
     fn sleep_exactly(&self, duration: Duration) -> BoxFuture<'static, ()> {
         self.sleep(duration)
     }
-    /// Keeps the event loop from sleeping for this long, if that would make it quicker to answer.
-    fn keep_vigil(&self, _length: Duration) {}
     /// Runs `task` until it ends or the process does. May be called from any thread.
     fn spawn(&self, task: BoxFuture<'static, ()>);
     fn random(&self) -> u64;
@@ -74,12 +72,6 @@ impl Runtime {
     /// For a short wait that must not overrun. It is costly to abandon, so it makes a poor timeout.
     pub fn sleep_exactly(&self, duration: Duration) -> BoxFuture<'static, ()> {
         self.0.sleep_exactly(duration)
-    }
-
-    /// For when a message is due that a whole chain of work waits for. The event loop polls for this
-    /// long instead of sleeping, which takes a core.
-    pub fn keep_vigil(&self, length: Duration) {
-        self.0.keep_vigil(length);
     }
 
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {

@@ -158,7 +158,7 @@ async fn a_client_certificate_is_good_for_transactions_and_nothing_else() {
         let commit = Commit {
             ordinal,
             priority: Priority::System,
-            turn: None,
+            holds_turn: false,
             id: CommitId { client: 1, attempt: node as u64 },
             read_version: operator.begin().read_version().await.unwrap(),
             reads: Default::default(),

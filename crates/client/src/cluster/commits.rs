@@ -53,7 +53,7 @@ impl Cluster {
         let attempt = self.doubts.next_attempt.fetch_add(1, Relaxed);
         let commit = build(proxies.ordinal, CommitId { client: self.doubts.client, attempt });
         let now = self.runtime().now();
-        let (attempt, proxy) = ((commit.id, commit.read_version), proxies.for_commit(now));
+        let (attempt, proxy) = ((commit.id, commit.read_version), proxies.last_to_answer());
         let mut answer = proxy.peer.call(&commit).map(definite);
         drop(commit);
         // Commits that wait at a proxy steer the next read version, and so the next commits, away.

@@ -146,12 +146,6 @@ impl Cache {
     }
 }
 
-impl Locations {
-    pub fn cached(&self, spot: Spot<'_>) -> Option<Arc<Team>> {
-        self.cache.read(|cache| cache.find(spot).cloned())
-    }
-}
-
 impl Cluster {
     pub(super) async fn locate(&self, spot: Spot<'_>) -> Result<Arc<Team>> {
         let mut first_round = None;

@@ -5,11 +5,9 @@
 //! - `views` follows the cluster's record, and `locations` its shard map.
 //! - `server` keeps what is known of each server, and `hedge` asks a second if the first is slow.
 //! - `proxies` holds the ways into the pipeline, and `links` finds out which of them are cut.
-//! - `read_versions`, with its `shortcut` and `turns`, begins a transaction, in the order that
-//!   `waiting` sets. `storage` serves its reads, from servers that `alerts` may have woken, and
-//!   `commits` ends it.
+//! - `read_versions`, with `turns`, begins a transaction, in the order that `waiting` keeps.
+//!   `storage` serves its reads, and `commits` ends it.
 
-mod alerts;
 mod commits;
 mod hedge;
 mod links;
@@ -17,7 +15,6 @@ mod locations;
 mod proxies;
 mod read_versions;
 mod server;
-mod shortcut;
 mod storage;
 mod turns;
 mod views;
@@ -34,17 +31,13 @@ pub(crate) use read_versions::ReadVersion;
 pub(crate) use storage::Wanted;
 pub(crate) use turns::Claim;
 
-use self::{
-    alerts::Alerts, commits::Doubts, locations::Locations, proxies::Pipeline,
-    read_versions::ReadVersions,
-};
+use self::{commits::Doubts, locations::Locations, proxies::Pipeline, read_versions::ReadVersions};
 
 pub(crate) struct Cluster {
     pub rpc: Rpc,
     pub view: Signal<Option<Arc<View>>>,
     pipeline: Signal<Pipeline>,
     read_versions: ReadVersions,
-    alerts: Alerts,
     doubts: Doubts,
     locations: Locations,
 }
@@ -57,7 +50,6 @@ impl Cluster {
             view,
             pipeline: Signal::default(),
             read_versions: ReadVersions::new(),
-            alerts: Alerts::default(),
             locations: Locations::default(),
         }
     }

@@ -15,13 +15,12 @@ use ledgerline_protocol::{
     Address, Key, View,
     messages::{Call, proxy::Refusal},
 };
-use ledgerline_runtime::{Instant, probe, race};
+use ledgerline_runtime::{probe, race};
 
 use super::{
     Cluster,
     hedge::{Patience, Reply},
     server::Server,
-    shortcut::Shortcut,
 };
 use crate::{Error, Result, backoff::Backoff, error::Setback};
 
@@ -53,7 +52,6 @@ struct Ways {
     relays: Vec<Arc<Server>>,
     /// Each with its first key. A client asks them only for turns.
     resolvers: Vec<(Key, Arc<Server>)>,
-    shortcut: Option<Shortcut>,
 }
 
 impl Proxies {
@@ -68,11 +66,6 @@ impl Proxies {
     }
 
     /// A commit cannot be hedged, so it goes to the proxy that was last seen to be well.
-    pub fn for_commit(&self, now: Instant) -> &Arc<Server> {
-        let near = self.shortcut().and_then(|shortcut| shortcut.near_proxy_for_commit(now));
-        near.unwrap_or_else(|| self.last_to_answer())
-    }
-
     pub fn last_to_answer(&self) -> &Arc<Server> {
         &self.servers[self.last_to_answer.load(Relaxed)]
     }
@@ -80,16 +73,11 @@ impl Proxies {
     /// Every server whose link is watched.
     pub fn watched(&self) -> impl Iterator<Item = &Arc<Server>> {
         let Ways { proxies, relays, resolvers, .. } = &*self.ways;
-        let near = self.shortcut().and_then(Shortcut::near_proxy);
-        proxies.iter().chain(near).chain(relays).chain(resolvers.iter().map(|(_, it)| it))
+        proxies.iter().chain(relays).chain(resolvers.iter().map(|(_, it)| it))
     }
 
     pub fn resolver_for(&self, key: &Key) -> Option<&Arc<Server>> {
         self.ways.resolvers.iter().rfind(|(begin, _)| begin <= key).map(|(_, resolver)| resolver)
-    }
-
-    pub fn shortcut(&self) -> Option<&Shortcut> {
-        self.ways.shortcut.as_ref()
     }
 }
 
@@ -108,7 +96,6 @@ impl Cluster {
             resolvers: (generation.resolvers.iter())
                 .map(|seat| (seat.begin.clone(), Server::new(self.rpc.peer(&seat.process.address))))
                 .collect(),
-            shortcut: Shortcut::new(&self.rpc, generation),
         };
         self.pipeline
             .update(|pipeline| pipeline.proxies = Some(Proxies::new(ordinal, ways.into())));

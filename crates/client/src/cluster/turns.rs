@@ -6,50 +6,21 @@
 //!
 //! The ordinary one comes first. Under overload it can take a second, for which a transaction that
 //! already had its turn would hold up the whole line.
-//!
-//! An *early* turn brings a version that is not committed yet, and that a recovery may pass over.
-//! Reads can use it all the same: storage answers only once it has applied every commit up to it,
-//! and no later commit can then fall below it. So an answer is a final snapshot, and no transaction
-//! that begins afterwards gets an older one. But the bare number must stay here until the cluster
-//! has reached it. Otherwise the application could get an older read version next, and a commit in
-//! doubt could not be fenced.
 
 use std::{sync::Arc, time::Duration};
 
-use futures::{
-    FutureExt,
-    future::{BoxFuture, Shared},
-};
+use futures::FutureExt;
 use ledgerline_protocol::{
     Version,
-    messages::{
-        proxy::Priority,
-        resolver::{AwaitTurn, Turn},
-    },
+    messages::{proxy::Priority, resolver::AwaitTurn},
 };
 use ledgerline_rpc::Replies;
 use ledgerline_runtime::{probe, race};
 
 use super::{Cluster, ReadVersion, server::Errand};
-use crate::{Result, backoff::Backoff};
 
-const REACH_RETRY: Backoff = Backoff::from_millis(2, 100);
-
-/// Keeps the turn for as long as the attempt has its read version.
-pub(crate) struct Hold {
-    pub turn: Turn,
-    /// Ends once the turn's version is committed.
-    reached: Shared<BoxFuture<'static, (Result<()>, Stream)>>,
-}
-
-/// The turn lasts while this is kept.
-type Stream = Arc<Replies<Turn>>;
-
-impl Hold {
-    pub(super) async fn reached(&self) -> Result<()> {
-        self.reached.clone().await.0
-    }
-}
+/// The resolver's stream, which keeps the turn for as long as the attempt has its read version.
+pub(crate) type Turn = Arc<Replies<Version>>;
 
 /// What a transaction that has lost a conflict should wait for.
 #[derive(Clone)]
@@ -68,8 +39,8 @@ impl Cluster {
                 Ok(ordinary) => ordinary,
                 refused => return (refused, None),
             };
-            match this.runtime().timeout(claim.wait_max, this.turn(&claim, priority)).await {
-                Ok(Some(hold)) => (Ok(ordinary.max(hold.turn.version)), Some(hold.into())),
+            match this.runtime().timeout(claim.wait_max, this.turn(&claim)).await {
+                Ok(Some((version, turn))) => (Ok(ordinary.max(version)), Some(turn)),
                 _ => {
                     probe("client: went without a turn");
                     (this.read_version_for_retry(priority).outcome().await, None)
@@ -79,7 +50,7 @@ impl Cluster {
         ReadVersion::InTurn(version.boxed().shared())
     }
 
-    async fn turn(self: &Arc<Self>, claim: &Claim, priority: Priority) -> Option<Hold> {
+    async fn turn(&self, claim: &Claim) -> Option<(Version, Turn)> {
         let proxies = self.proxies().await.ok()?;
         let resolver = proxies.resolver_for(&claim.request.ranges[0].begin)?;
         if resolver.is_cut_off() {
@@ -89,7 +60,7 @@ impl Cluster {
         let request = AwaitTurn { ordinal: proxies.ordinal, ..claim.request.clone() };
         let mut stream = resolver.peer.stream(&request);
         // A link is watched only while a request is out on it.
-        let errand = Errand::begin(resolver, self.runtime().now());
+        let _errand = Errand::begin(resolver, self.runtime().now());
         let called = async {
             let turn = stream.next().await.ok();
             if turn.is_none() {
@@ -97,29 +68,7 @@ impl Cluster {
             }
             turn
         };
-        let turn = race(called, self.server_lost(proxies.ordinal, resolver).map(|()| None)).await?;
-        if turn.is_rushed {
-            self.runtime().keep_vigil(Turn::VIGIL);
-        }
-        let (this, ordinal, resolver) = (self.clone(), proxies.ordinal, resolver.clone());
-        let reached = async move {
-            let lost = this.server_lost(ordinal, &resolver).map(|()| false);
-            let is_told =
-                turn.is_committed || race(stream.next().map(|word| word.is_ok()), lost).await;
-            drop(errand);
-            let reached = if is_told { Ok(()) } else { this.reach(turn.version, priority).await };
-            (reached, Arc::new(stream))
-        };
-        Some(Hold { turn, reached: reached.boxed().shared() })
-    }
-
-    /// Waits until read versions have reached `version`. Even an idle cluster's rise, so this ends.
-    async fn reach(&self, version: Version, priority: Priority) -> Result<()> {
-        probe("client: lost the resolver of an early turn");
-        let mut backoff = REACH_RETRY;
-        while self.read_version_for_retry(priority).get().await? < version {
-            backoff.wait(self.runtime()).await;
-        }
-        Ok(())
+        let lost = self.server_lost(proxies.ordinal, resolver).map(|()| None);
+        Some((race(called, lost).await?, Arc::new(stream)))
     }
 }

@@ -143,7 +143,7 @@ impl Sealed {
         let (mut is_sent, mut watched) = (false, None);
         let outcome = ticket
             .in_time(pin!(async {
-                let read_version = version.clone().get_committed().await?;
+                let read_version = version.clone().get().await?;
                 watched = Some((read_version, watched_values(&ticket, &version, &watches).await?));
                 // An attempt that was abandoned meanwhile must not land behind its successor's back.
                 ticket.with_attempt(|_| {})?;
@@ -155,7 +155,7 @@ impl Sealed {
                     Commit {
                         ordinal,
                         priority,
-                        turn: version.turn(),
+                        holds_turn: version.holds_turn(),
                         id,
                         read_version,
                         reads,

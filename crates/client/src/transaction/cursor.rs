@@ -85,9 +85,7 @@ impl Lens {
                         rows: page.rows_left.saturating_add(rows_wasted),
                         bytes: if rows_wasted == 0 { page.bytes_left } else { usize::MAX },
                     };
-                    let first = if cursor.reverse { &range.end } else { &range.begin };
-                    let version =
-                        cluster.version_for_read(&self.version, first, cursor.reverse).await?;
+                    let version = self.version.clone().get().await?;
                     let stored = Box::pin(cluster.scan(version, &range, wanted)).await?;
                     let fetched = stored.rows.len();
                     let rows =

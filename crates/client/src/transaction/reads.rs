@@ -128,7 +128,7 @@ impl Transaction {
         let state = &mut *self.state();
         let ticket = self.ticket(state);
         let version = state.attempt.read_version(self.database().cluster(), &state.options);
-        Box::pin(async move { ticket?.in_time(pin!(version.get_committed())).await })
+        Box::pin(async move { ticket?.in_time(pin!(version.get())).await })
     }
 
     /// Reads at `version`, which must be from the last five seconds, instead of at the newest.
@@ -222,7 +222,7 @@ pub(super) async fn value_of(
     let stored = match &effect {
         Some(effect) if effect.is_settled() => None,
         _ => {
-            let version = cluster.version_for_read(&version, &key, false).await?;
+            let version = version.get().await?;
             // Boxed only now, and so by the thread that will use it, which keeps its memory warm.
             Box::pin(cluster.get(version, key)).await?
         }

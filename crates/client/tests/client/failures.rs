@@ -8,7 +8,6 @@ use ledgerline_protocol::{
     ClusterId,
     messages::{
         Request,
-        log::ConfirmUnsealed,
         proxy::{Abort, Commit, GetReadVersion, Refusal, ResolveCommits},
         storage,
     },
@@ -102,24 +101,6 @@ async fn a_client_that_is_cut_off_from_its_proxies_goes_round_and_comes_back() {
         increment(&db).await.unwrap();
         assert!(proxies.contains(&last_to_get::<Commit>(&cluster)));
         assert_eq!(counter(&db).await, 103, "the commit that was held up must not land late");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_client_of_a_quiet_proxy_asks_the_logs_itself_and_heeds_each() {
-    let (cluster, db) = stage([]);
-    for (is_quiet, confirmations) in [(false, 0), (true, 3), (false, 0), (true, 3)] {
-        cluster.world.update(|world| world.is_quiet = is_quiet);
-        counter(&db).await;
-        cluster.take_count::<ConfirmUnsealed>();
-        counter(&db).await;
-        assert_eq!(cluster.take_count::<ConfirmUnsealed>(), confirmations);
-    }
-    for log in 0..3 {
-        cluster.world.update(|world| world.sealed = Some(log));
-        assert!(tokio::time::timeout(millis(5000), db.begin().read_version()).await.is_err());
-        cluster.world.update(|world| world.sealed = None);
-        counter(&db).await;
     }
 }
 

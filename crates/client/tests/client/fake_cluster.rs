@@ -16,13 +16,7 @@ use futures::{
 };
 use ledgerline_client::Database;
 use ledgerline_protocol::{
-    messages::{
-        Call, Request,
-        control::FollowView,
-        log::{ConfirmUnsealed, LogError},
-        proxy::*,
-        storage::*,
-    },
+    messages::{Call, Request, control::FollowView, proxy::*, storage::*},
     shard_map::{Replica, Shard, shard_key},
     *,
 };
@@ -62,10 +56,7 @@ pub struct World {
     pub health: [Health; NODES],
     pub mishaps: VecDeque<Mishap>,
     pub logs_are_trimmed: bool,
-    pub is_quiet: bool,
     pub is_beyond_memory: bool,
-    /// The log that a recovery has sealed. Nodes 0 to 2 are the logs.
-    pub sealed: Option<usize>,
     /// The tag of every request so far, and the node that got it.
     pub requests: Vec<(u8, usize)>,
     pub connections: usize,
@@ -149,14 +140,6 @@ impl FakeCluster {
         match incoming.tag() {
             FollowView::TAG => self.follow_view(node, incoming).await,
             Watch::TAG => self.watch(node, incoming).await,
-            ConfirmUnsealed::TAG => {
-                let confirm = |world: &mut World, ConfirmUnsealed { generation }| {
-                    let is_sealed =
-                        world.sealed == Some(node) || generation.ordinal < world.ordinal;
-                    if is_sealed { Err(LogError::Sealed) } else { Ok(()) }
-                };
-                self.answer(incoming, confirm).await;
-            }
             Commit::TAG => self.commit(incoming).await,
             GetReadVersion::TAG => self.answer(incoming, World::grant).await,
             ResolveCommits::TAG => self.answer(incoming, World::resolve).await,
@@ -294,12 +277,11 @@ impl World {
     }
 
     /// Any node answers, as a proxy or as a relay.
-    fn grant(&mut self, request: GetReadVersion) -> Result<Granted, Refusal> {
-        let is_deposed = self.sealed.is_some() && request.confirming.is_none();
-        if is_deposed || self.proxies.iter().all(|&proxy| self.health[proxy] == Health::Dead) {
+    fn grant(&mut self, _: GetReadVersion) -> Result<Version, Refusal> {
+        if self.proxies.iter().all(|&proxy| self.health[proxy] == Health::Dead) {
             return Err(Refusal::Unavailable);
         }
-        Ok(Granted { version: self.version(), is_quiet: self.is_quiet })
+        Ok(self.version())
     }
 
     fn resolve(&mut self, request: ResolveCommits) -> Result<Vec<Resolution>, Refusal> {

@@ -68,7 +68,7 @@ requests! {
 
     20 Node     Call   coordinator::Consult => coordinator::Consulted;
 
-    30 Client   Call   proxy::GetReadVersion => Result<proxy::Granted, proxy::Refusal>;
+    30 Client   Call   proxy::GetReadVersion => Result<crate::Version, proxy::Refusal>;
     31 Client   Call   proxy::Commit => proxy::CommitOutcome;
     32 Client   Call   proxy::ResolveCommits => Result<Vec<proxy::Resolution>, proxy::Refusal>;
 
@@ -78,11 +78,11 @@ requests! {
     43 Node     Stream sequencer::FollowWatermark => crate::Mark;
 
     50 Node     Call   resolver::CheckBatch => Vec<resolver::Verdict>;
-    51 Client   Stream resolver::AwaitTurn => resolver::Turn;
+    51 Client   Stream resolver::AwaitTurn => crate::Version;
 
     60 Node     Call   log::Open => Result<(), log::LogError>;
     61 Node     Call   log::Append => Result<(), log::LogError>;
-    62 Client   Call   log::ConfirmUnsealed => Result<(), log::LogError>;
+    62 Node     Call   log::ConfirmUnsealed => Result<(), log::LogError>;
     63 Node     Call   log::Seal => log::Testimony;
     64 Node     Call   log::FetchBatch => Option<log::Batch>;
     65 Node     Stream log::Subscribe => Result<Vec<log::Entry>, log::Unserved>;

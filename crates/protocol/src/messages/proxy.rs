@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::resolver::Turn;
-use crate::{CommitId, ConflictRanges, GenerationId, KeyRange, Mutations, Version, Versionstamp};
+use crate::{CommitId, ConflictRanges, KeyRange, Mutations, Version, Versionstamp};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Priority {
@@ -36,21 +35,11 @@ pub struct GetReadVersion {
     pub priority: Priority,
     /// How many transactions will share the answer.
     pub transactions: u32,
-    /// The client is itself asking a team of this generation's logs whether they are sealed, and
-    /// will use the version only if none is.
-    pub confirming: Option<GenerationId>,
 }
 
 impl GetReadVersion {
     /// Transactions are admitted a request at a time, so requests must stay small.
     pub const TRANSACTIONS_MAX: u32 = 128;
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Granted {
-    pub version: Version,
-    /// So few transactions begin that the logs can afford to confirm each by itself.
-    pub is_quiet: bool,
 }
 
 /// One attempt to commit. It must never be sent twice.
@@ -60,7 +49,7 @@ pub struct Commit {
     pub ordinal: u64,
     pub priority: Priority,
     /// Others may be waiting in line for this one, so it goes first and waits for no batch to fill.
-    pub turn: Option<Turn>,
+    pub holds_turn: bool,
     pub id: CommitId,
     /// Even a blind write has one: it bounds how late the attempt can land.
     pub read_version: Version,

@@ -1,7 +1,5 @@
 //! To resolvers: batches from proxies, and from clients the wait for a turn at a hot range.
 
-use std::time::Duration;
-
 use serde::{Deserialize, Serialize};
 
 use crate::{ConflictRanges, GenerationId, KeyRange, Mark, Version};
@@ -34,9 +32,9 @@ pub enum Verdict {
     TooOld,
 }
 
-/// From a client whose transaction lost a conflict over a range that it also writes. The first
-/// reply comes when it is this transaction's turn. The turn lasts until one of the ranges is
-/// written, or the client ends the stream.
+/// From a client whose transaction lost a conflict over a range that it also writes. The reply,
+/// a committed version to read at, comes when it is this transaction's turn. The turn lasts until
+/// one of the ranges is written, or the client ends the stream.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AwaitTurn {
     /// The generation in which the client believes the node to be a resolver.
@@ -54,23 +52,4 @@ pub struct AwaitTurn {
 
 impl AwaitTurn {
     pub const RANGES_MAX: usize = 64;
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Turn {
-    /// The version to read at.
-    pub version: Version,
-    /// If false, the turn is early: the version should commit in a moment, and a second reply
-    /// says when it has.
-    pub is_committed: bool,
-    /// Somebody else is in line already.
-    pub is_followed: bool,
-    /// The line is long and its rounds are quick, so that waking up is much of a round. Everyone on
-    /// the holder's way keeps a vigil.
-    pub is_rushed: bool,
-}
-
-impl Turn {
-    /// About one round of a rushed line.
-    pub const VIGIL: Duration = Duration::from_micros(1200);
 }

@@ -5,9 +5,8 @@ mod alarm;
 mod folder;
 mod tcp;
 mod tls;
-mod vigil;
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, time::Duration};
 
 pub use folder::Folder;
 use futures::future::BoxFuture;
@@ -17,7 +16,7 @@ pub use tcp::{TcpListener, connect};
 pub use tls::{CERTIFICATE_FILE, CERTIFICATE_VARIABLE, Tls, certificate_name};
 use tokio::runtime::Handle;
 
-use self::{alarm::Alarms, vigil::Vigils};
+use self::alarm::Alarms;
 use crate::{Environment, Instant, Runtime, Socket, Usage};
 
 /// A runtime whose tasks, timers and sockets live on the current tokio runtime, whichever thread
@@ -32,7 +31,6 @@ pub fn runtime(tls: Option<Tls>) -> Runtime {
         start: std::time::Instant::now(),
         tls,
         alarms: Alarms::default(),
-        vigils: Vigils::new(Handle::current()),
     })
 }
 
@@ -41,7 +39,6 @@ struct Real {
     start: std::time::Instant,
     tls: Option<Tls>,
     alarms: Alarms,
-    vigils: Arc<Vigils>,
 }
 
 impl Environment for Real {
@@ -57,10 +54,6 @@ impl Environment for Real {
     fn sleep_exactly(&self, duration: Duration) -> BoxFuture<'static, ()> {
         let _inside = self.tokio.enter();
         self.alarms.sleep(duration).unwrap_or_else(|_| self.sleep(duration))
-    }
-
-    fn keep_vigil(&self, length: Duration) {
-        self.vigils.keep(length);
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {
@@ -82,6 +75,9 @@ impl Environment for Real {
 
     fn usage(&self) -> Usage {
         let cpu = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
-        Usage { cpu, busy: self.vigils.busy() }
+        let metrics = self.tokio.metrics();
+        let workers = 0..metrics.num_workers();
+        let busy: Duration = workers.map(|w| metrics.worker_total_busy_duration(w)).sum();
+        Usage { cpu, busy: busy / metrics.num_workers() as u32 }
     }
 }

@@ -49,7 +49,7 @@ impl Node {
             generation: Some(generation.id()),
             sequencer: (generation.sequencer == *own)
                 .then(|| Sequencer::start(host.clone(), scope.clone(), generation)),
-            proxy: (generation.proxies.contains(own) || generation.near_proxy() == Some(own))
+            proxy: (generation.proxies.contains(own))
                 .then(|| Proxy::start(host.clone(), self.tasks.clone(), generation)),
             resolver: seat
                 .map(|seat| Resolver::start(host.clone(), scope.clone(), generation, seat)),

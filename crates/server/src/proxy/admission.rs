@@ -27,7 +27,6 @@ use super::{
     drag::Drag,
     freight::Shipment,
     queue::Queue,
-    read_version::Reader,
     refused,
     transaction::{Transaction, validate},
     valve::{self, Valve},
@@ -50,7 +49,7 @@ const COMPANY_LASTS: Duration = Duration::from_millis(200);
 /// Those who have not been let in yet.
 pub(super) struct Lobby {
     /// For batch and for normal priority.
-    valves: Signal<[Valve<Reader>; 2]>,
+    valves: Signal<[Valve<Responder<GetReadVersion>>; 2]>,
     large: Signal<VecDeque<Transaction>>,
     /// Until then, small commits count as being about, and large ones must wait.
     company_until: Cell<Instant>,
@@ -77,19 +76,15 @@ impl Proxy {
     pub fn on_get_read_version(&self, request: GetReadVersion, reply: Responder<GetReadVersion>) {
         let priority = permitted(request.priority, reply.trust());
         let transactions = request.transactions.clamp(1, GetReadVersion::TRANSACTIONS_MAX);
-        let reader = Reader { reply, is_confirming: request.confirming == Some(self.id()) };
         if self.failed.get() {
-            return reader.reply.send(&Err(Refusal::Unavailable));
+            return reply.send(&Err(Refusal::Unavailable));
         } else if priority == Priority::System {
-            return self.admit_reader(transactions, reader);
+            return self.admit_reader(reply);
         }
-        match self
-            .lobby
-            .valves
-            .update(|valves| valves[priority as usize].push(transactions, reader))
+        match self.lobby.valves.update(|valves| valves[priority as usize].push(transactions, reply))
         {
             Ok(()) => self.open_valves(),
-            Err(Reader { reply, .. }) => {
+            Err(reply) => {
                 reply.send(&Err(Refusal::Overloaded { retry_after: valve::WAIT_MAX / 2 }))
             }
         }
@@ -106,7 +101,6 @@ impl Proxy {
     pub(super) fn enqueue(&self, transaction: Transaction, priority: Priority) {
         let bytes_max = self.host.settings.memory(Share::CommitQueue);
         let now = self.host.runtime.now();
-        self.count_commit_bytes(transaction.bytes(), now);
         let is_large = priority < Priority::System
             && (transaction.bytes() > self.host.settings.batch_bytes / LARGE_DIVISOR
                 || self.is_freight(&transaction));
@@ -174,7 +168,7 @@ impl Proxy {
     pub(super) fn clear_lobby(&self) {
         let readers: Vec<_> =
             self.lobby.valves.update(|v| v.iter_mut().flat_map(Valve::drain).collect());
-        readers.into_iter().for_each(|reader| reader.reply.send(&Err(Refusal::Unavailable)));
+        readers.into_iter().for_each(|reader| reader.send(&Err(Refusal::Unavailable)));
         for transaction in self.lobby.large.update(std::mem::take) {
             transaction.answer(&self.host, refused(Refusal::Unavailable));
         }
@@ -194,8 +188,8 @@ impl Proxy {
         let drag = self.lobby.drag.borrow().get(now);
         self.lobby.valves.update(|valves| {
             for valve in valves {
-                while let Some((transactions, reader)) = valve.pop(now, &admission, drag) {
-                    self.admit_reader(transactions, reader);
+                while let Some((_, reader)) = valve.pop(now, &admission, drag) {
+                    self.admit_reader(reader);
                 }
             }
         });

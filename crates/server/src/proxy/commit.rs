@@ -12,12 +12,12 @@ use ledgerline_protocol::{
     messages::{
         log::{Append, Batch, Freight, LogError},
         proxy::{Abort, CommitOutcome, Refusal},
-        resolver::{CheckBatch, Turn, Verdict},
+        resolver::{CheckBatch, Verdict},
         sequencer::ReportDurable,
     },
 };
 use ledgerline_rpc::{PendingReply, RpcError};
-use ledgerline_runtime::{probe, race};
+use ledgerline_runtime::probe;
 
 use super::{Failed, Proxy, queue::Load, refused, shares::Share, transaction::Transaction};
 
@@ -32,15 +32,12 @@ impl Proxy {
     pub(super) async fn commit_batch(self: Rc<Self>, mark: Mark, load: Load) {
         let (began, bytes) = (self.host.runtime.now(), load.bytes());
         let Load { transactions, parcel } = load;
-        if transactions.iter().any(|t| t.turn.is_some_and(|turn| turn.is_rushed)) {
-            self.alert_pipeline(mark);
-        }
         let checked =
             self.host.timed(&self.host.metrics.stages.resolve, self.check(mark, &transactions));
-        match self.unless_over(checked).await {
+        match self.unless_failed(checked).await {
             Ok(aborts) => {
                 let batch = winners(mark, &transactions, &aborts, parcel);
-                let committed = match self.unless_over(self.make_durable(batch)).await {
+                let committed = match self.unless_failed(self.make_durable(batch)).await {
                     Ok(()) => Some(true),
                     Err(Failed) => self.survived(mark).await,
                 };
@@ -62,25 +59,6 @@ impl Proxy {
                 .for_each(|t| t.answer(&self.host, refused(Refusal::Unavailable))),
         }
         self.queue.update(|queue| queue.on_batch_over(bytes, self.host.runtime.now() - began));
-    }
-
-    /// The logs wake while the batch is checked, and stay awake until it has reached storage.
-    fn alert_pipeline(&self, mark: Mark) {
-        probe("proxy: rushed a batch");
-        let team = &self.log_teams[self.generation.logs.team_of(mark.number)];
-        team.iter().chain([&self.sequencer]).for_each(|peer| peer.alert(Turn::VIGIL));
-        self.host.runtime.keep_vigil(Turn::VIGIL);
-    }
-
-    async fn unless_over<T>(
-        &self,
-        work: impl Future<Output = Result<T, Failed>>,
-    ) -> Result<T, Failed> {
-        race(work, async {
-            self.failed.wait_until(|failed| *failed).await;
-            Err(Failed)
-        })
-        .await
     }
 
     /// For each transaction, why it must abort, if it must.

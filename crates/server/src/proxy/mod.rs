@@ -37,15 +37,15 @@ use ledgerline_rpc::Peer;
 use ledgerline_runtime::{Signal, Tasks, race};
 
 use self::{
-    admission::Lobby,
-    laggard::Laggards,
-    queue::Queue,
-    read_version::{Arrivals, Reader},
-    shares::Seats,
+    admission::Lobby, laggard::Laggards, queue::Queue, read_version::Readers, shares::Seats,
     transaction::Transaction,
 };
 pub use self::{admission::permitted, transaction::validate};
 use crate::{health::Complainer, host::Host};
+
+/// Each proxy's rounds, of read versions and of commits, are this far apart for every proxy that
+/// there is. So the sequencer gets as many messages in a large cluster as in a small one.
+const INTERVAL_FOR_EACH_PROXY: Duration = Duration::from_micros(250);
 
 pub struct Proxy {
     host: Rc<Host>,
@@ -61,8 +61,7 @@ pub struct Proxy {
     /// The highest that the sequencer has told this proxy of.
     watermark: Cell<Mark>,
     lobby: Lobby,
-    readers: Signal<Vec<Reader>>,
-    arrivals: Cell<Arrivals>,
+    readers: Signal<Readers>,
     queue: Signal<Queue>,
     last_commit_wait: Cell<Duration>,
     laggards: RefCell<Laggards>,
@@ -87,7 +86,6 @@ impl Proxy {
             watermark: generation.logs.opening.into(),
             lobby: Lobby::new(host.runtime.now()),
             readers: Signal::default(),
-            arrivals: Cell::default(),
             queue: Signal::default(),
             last_commit_wait: Cell::default(),
             laggards: RefCell::default(),
@@ -109,8 +107,8 @@ impl Proxy {
         .await;
         self.failed.set(true);
         self.clear_lobby();
-        for reader in self.readers.update(std::mem::take) {
-            reader.reply.send(&Err(Refusal::Unavailable));
+        for reader in self.readers.update(|readers| std::mem::take(&mut readers.waiting)) {
+            reader.send(&Err(Refusal::Unavailable));
         }
         for transaction in self.queue.update(Queue::take_all) {
             transaction.answer(&self.host, refused(Refusal::Unavailable));
@@ -122,7 +120,7 @@ impl Proxy {
     /// however long batches take: letting in less would not make them quicker.
     pub fn commit_wait(&self) -> Duration {
         let oldest = self.queue.read(|queue| {
-            let waiting = queue.transactions.iter().filter(|t| t.turn.is_none());
+            let waiting = queue.transactions.iter().filter(|t| !t.holds_turn);
             let is_backlog = queue.bytes > self.host.settings.batch_bytes;
             waiting.filter_map(Transaction::arrival).next().filter(|_| is_backlog)
         });
@@ -132,12 +130,27 @@ impl Proxy {
 
     pub fn queues(&self) -> [(&'static str, usize); 3] {
         let (commits, batches) = self.queue.read(|q| (q.transactions.len(), q.batches_in_flight));
-        let readers = self.readers.read(Vec::len) + self.lobby.readers();
+        let readers = self.readers.read(|readers| readers.waiting.len()) + self.lobby.readers();
         [("proxy_commits", commits), ("proxy_batches", batches), ("proxy_read_versions", readers)]
     }
 
     fn id(&self) -> GenerationId {
         self.generation.id()
+    }
+
+    fn interval(&self) -> Duration {
+        INTERVAL_FOR_EACH_PROXY * self.generation.proxies.len().max(2) as u32
+    }
+
+    async fn unless_failed<T>(
+        &self,
+        work: impl Future<Output = Result<T, Failed>>,
+    ) -> Result<T, Failed> {
+        race(work, async {
+            self.failed.wait_until(|failed| *failed).await;
+            Err(Failed)
+        })
+        .await
     }
 
     /// Waits for `peer`'s `reply`, complaining if it is late, and failing the proxy if it is bad.

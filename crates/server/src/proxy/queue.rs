@@ -12,13 +12,8 @@ use super::{freight::Shipment, transaction::Transaction};
 use crate::Settings;
 
 /// These bound the tail that a recovery must copy: in batches, and in bytes as so many full ones.
-const BATCHES_IN_FLIGHT_MAX: usize = 8;
-const FULL_BATCHES_IN_FLIGHT: usize = 4;
-/// Where batches take longer than this, as on a slow network, those bytes would limit the rate. So
-/// they grow with the time, up to a full batch for every place.
-const QUICK_BATCH_MAX: Duration = Duration::from_millis(15);
-/// A batch's usual time is averaged over about this many.
-const SMOOTHING: u32 = 16;
+const BATCHES_IN_FLIGHT_MAX: usize = 32;
+const FULL_BATCHES_IN_FLIGHT_MAX: usize = 8;
 /// A versionstamp's index has 16 bits.
 const BATCH_TRANSACTIONS_MAX: usize = 1 << 15;
 /// Beside more freight than this, the largest transaction would not fit into one message.
@@ -37,7 +32,6 @@ pub(super) struct Queue {
     bytes_in_flight: usize,
     /// How long the last two batches took.
     batch_times: [Duration; 2],
-    usual_batch_time: Duration,
 }
 
 /// What goes into one batch.
@@ -56,8 +50,8 @@ impl Load {
 impl Queue {
     pub fn push(&mut self, transaction: Transaction, priority: Priority) {
         self.bytes += transaction.bytes();
-        self.is_urgent |= transaction.turn.is_some();
-        match priority == Priority::System || transaction.turn.is_some() {
+        self.is_urgent |= transaction.holds_turn;
+        match priority == Priority::System || transaction.holds_turn {
             true => self.transactions.push_front(transaction),
             false => self.transactions.push_back(transaction),
         }
@@ -70,9 +64,7 @@ impl Queue {
     }
 
     pub fn has_room_in_flight(&self, batch_bytes: usize) -> bool {
-        let stretch = self.usual_batch_time.div_duration_f32(QUICK_BATCH_MAX).max(1.0);
-        let full_batches = (FULL_BATCHES_IN_FLIGHT as f32 * stretch) as usize;
-        let bytes_max = full_batches.min(BATCHES_IN_FLIGHT_MAX) * batch_bytes;
+        let bytes_max = FULL_BATCHES_IN_FLIGHT_MAX * batch_bytes;
         self.batches_in_flight < BATCHES_IN_FLIGHT_MAX && self.bytes_in_flight < bytes_max
     }
 
@@ -107,8 +99,5 @@ impl Queue {
         self.batches_in_flight -= 1;
         self.bytes_in_flight -= bytes;
         self.batch_times = [self.batch_times[1], time];
-        // One stall, or one very large commit, must not make room for a longer tail.
-        let sample = self.batch_times[0].min(time).min(4 * QUICK_BATCH_MAX);
-        self.usual_batch_time = (self.usual_batch_time * (SMOOTHING - 1) + sample) / SMOOTHING;
     }
 }

@@ -8,7 +8,7 @@ use ledgerline_protocol::{
     limits::{self, TRANSACTION_BYTES_MAX, VALUE_BYTES_MAX},
     messages::{
         proxy::{Commit, CommitOutcome, Priority},
-        resolver::{Footprint, Turn},
+        resolver::Footprint,
     },
 };
 use ledgerline_rpc::Responder;
@@ -23,7 +23,7 @@ pub(super) struct Transaction {
     /// The attempt and its read version. A fence has neither.
     pub attempt: Option<(CommitId, Version)>,
     pub priority: Priority,
-    pub turn: Option<Turn>,
+    pub holds_turn: bool,
     reads: ConflictRanges,
     writes: ConflictRanges,
     mutations: Mutations,
@@ -43,12 +43,13 @@ enum Asker {
 
 impl Transaction {
     pub fn of_client(commit: Commit, responder: Responder<Commit>, now: Instant) -> Self {
-        let Commit { id, priority, turn, read_version, reads, writes, mutations, .. } = commit;
+        let Commit { id, priority, holds_turn, read_version, reads, writes, mutations, .. } =
+            commit;
         let asker = Asker::Client(responder, now);
         Self {
             attempt: Some((id, read_version)),
             priority,
-            turn,
+            holds_turn,
             reads,
             writes,
             mutations,
@@ -66,7 +67,7 @@ impl Transaction {
         let fence = Self {
             attempt: None,
             priority: Priority::System,
-            turn: None,
+            holds_turn: false,
             reads: ConflictRanges::default(),
             writes: keys.iter().map(|key| ConflictRange::Key(key)).collect(),
             mutations: Mutations::default(),
@@ -108,11 +109,6 @@ impl Transaction {
     pub fn rely_on_parcels(&mut self, first: Option<Mark>) {
         self.first_parcel = first;
         self.sent_bytes = first.map_or(0, |_| self.sent_bytes);
-    }
-
-    /// Whether the next in its line will commit as soon as it can read this one.
-    pub fn is_followed(&self) -> bool {
-        self.turn.is_some_and(|turn| turn.is_followed)
     }
 
     pub fn only_clears(&self) -> bool {
@@ -165,7 +161,7 @@ impl Transaction {
         let read_version = self.attempt.map(|(_, read_version)| read_version);
         Footprint {
             read_version,
-            holds_turn: self.turn.is_some(),
+            holds_turn: self.holds_turn,
             reads: reads.finish(),
             writes: writes.finish(),
         }

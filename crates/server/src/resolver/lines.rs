@@ -169,12 +169,6 @@ impl Place {
         claims.get_mut(&self.rank).expect("one claim a place").watcher = Some(watcher);
         async { _ = dropped.await }
     }
-
-    /// How many wait in the longest of its lines.
-    pub fn followers(&self) -> usize {
-        let State { lines, claims, .. } = &*self.lines.0.borrow();
-        claims[&self.rank].lines.iter().map(|begin| lines[begin].waiting.len()).max().unwrap_or(0)
-    }
 }
 
 impl Drop for Place {
@@ -217,7 +211,6 @@ mod tests {
         let lines = Lines::default();
         let (first, other, _second) =
             (join(&lines, "b", 1), join(&lines, "d", 2), join(&lines, "b", 3));
-        assert_eq!((first.followers(), other.followers()), (1, 0));
         let written = [first.next_write(), other.next_write()];
         lines.on_writes([b"a", b"b", b"e"].into_iter().map(|key| ConflictRange::Key(key)));
         assert_eq!(written.map(futures::FutureExt::now_or_never), [Some(()), None]);

@@ -3,9 +3,7 @@
 //! One range admits one read-modify-write for each round of read and commit. If all the losers try
 //! again together, all but one lose again. So they wait in a line, and each is sent a read version
 //! at the moment when the write before it commits. The resolver sees that write pass, a whole disk
-//! sync earlier, so the next in line is ready by then. Where the line is long and commits are
-//! quick, it is sent the version *early*, so that its reads are waiting at storage when the version
-//! arrives.
+//! sync earlier, so the next in line is ready by then.
 //!
 //! A wide or slow transaction can lose even with a turn, to newcomers that have never had to wait.
 //! The next time it *insists*, and those newcomers are refused instead.
@@ -13,8 +11,8 @@
 //! A slow cluster has thousands of short lines. So a batch or a watermark wakes only those whom it
 //! concerns: otherwise the lines slow the resolver, which makes more conflicts and more lines.
 //!
-//! No promise rests on any of this. A turn gives only a number: storage answers for it once it has
-//! been committed, and the holder is checked like anyone else. The client's `turns` has the rest.
+//! No promise rests on any of this. A turn gives only a committed version, and the holder is
+//! checked like anyone else. The client's `turns` has the rest.
 
 use std::{rc::Rc, time::Duration};
 
@@ -23,7 +21,7 @@ use ledgerline_protocol::{
     ConflictRange, KeyRange, Version,
     limits::SYSTEM_KEY_BYTES_MAX,
     messages::{
-        resolver::{AwaitTurn, Footprint, Turn},
+        resolver::{AwaitTurn, Footprint},
         sequencer::FollowWatermark,
     },
 };
@@ -36,10 +34,6 @@ use super::Resolver;
 /// a slow or frozen client does not hold up a line.
 const TURN_ATTEMPTS: u32 = 2;
 const TURN_BOUNDS: (Duration, Duration) = (Duration::from_millis(100), Duration::from_millis(500));
-/// A turn comes early if the watermark is this close. Reads that wait longer are hedged.
-const EARLY_MAX: Duration = Duration::from_millis(3);
-/// A rushed line takes several cores, so a line that chance has made must not be rushed.
-const RUSHING_FOLLOWERS: usize = 32;
 /// Blind writes may keep a range from ever being at rest. After so many, a turn begins anyway.
 const COMMITS_AWAITED_MAX: usize = 3;
 
@@ -68,25 +62,11 @@ impl Resolver {
         let last_took = self.state.borrow().checked.version.time_since(*lost_with);
         let mut place = self.lines.join(ranges, *seniority, *insists)?;
         (&mut place.called).await.ok()?;
-        let watermark = watermark_from(&self.horizon, Version::default()).await?;
-        let is_near = |checked: &Version| checked.time_since(watermark) <= EARLY_MAX;
-        let (version, is_committed) = match self.checked_if_written_after(ranges, watermark) {
-            None => (watermark, true),
-            Some(checked) if is_near(&checked) && place.followers() > 0 => (checked, false),
-            Some(checked) => (self.version_at_rest(ranges, checked).await?, true),
-        };
+        let version = self.version_at_rest(ranges).await?;
         // Once a range is written, this transaction has either won or is sure to lose.
         let written = place.next_write();
-        let followers = place.followers();
-        let is_rushed = !is_committed && followers >= RUSHING_FOLLOWERS;
-        let turn = Turn { version, is_committed, is_followed: followers > 0, is_rushed };
-        feed.send(&turn).await.ok()?;
+        feed.send(&version).await.ok()?;
         probe("resolver: gave a turn");
-        if !is_committed {
-            probe("resolver: gave a turn early");
-            watermark_from(&self.horizon, version).await?;
-            feed.send(&Turn { is_committed: true, ..turn }).await.ok()?;
-        }
 
         let length = last_took.saturating_mul(TURN_ATTEMPTS).clamp(TURN_BOUNDS.0, TURN_BOUNDS.1);
         if self.host.runtime.timeout(length, written).await.is_err() {
@@ -96,9 +76,9 @@ impl Resolver {
     }
 
     /// A watermark that covers every write to `ranges` that has passed.
-    async fn version_at_rest(&self, ranges: &[KeyRange], least: Version) -> Option<Version> {
-        let mut version = watermark_from(&self.horizon, least).await?;
-        for _ in 1..COMMITS_AWAITED_MAX {
+    async fn version_at_rest(&self, ranges: &[KeyRange]) -> Option<Version> {
+        let mut version = watermark_from(&self.horizon, Version::default()).await?;
+        for _ in 0..COMMITS_AWAITED_MAX {
             let Some(checked) = self.checked_if_written_after(ranges, version) else { break };
             version = watermark_from(&self.horizon, checked).await?;
         }

@@ -17,7 +17,7 @@ pub async fn commit(worker: &Worker) {
         let commit = Commit {
             ordinal: generation.id().ordinal,
             priority: Default::default(),
-            turn: None,
+            holds_turn: false,
             id: CommitId { client: dice.u64(), attempt: 0 },
             read_version: history.version_seen().max(generation.logs.opening.version),
             reads: Default::default(),

@@ -96,7 +96,7 @@ fn freight_and_another_commit_of_the_largest_size_cause_no_recovery() {
             let commit = Commit {
                 ordinal: before,
                 priority: Priority::Normal,
-                turn: None,
+                holds_turn: false,
                 id: CommitId { client: 0, attempt },
                 read_version,
                 reads: std::iter::repeat_n(ConflictRange::Key(&key), reads).collect(),
