@@ -10,6 +10,9 @@ pub const TRANSACTION_BYTES_MAX: usize = 10_000_000;
 /// Copies of everything, each on a different machine.
 pub const COPIES: usize = 3;
 
+/// A team of logs has one member more than it needs, so that no commit waits for the slowest.
+pub const LOG_TEAM_SIZE: usize = COPIES + 1;
+
 /// The most failures that so many machines can survive, with no data lost and commits going on.
 pub fn failures_survivable_max(machines: usize) -> u32 {
     machines.saturating_sub(COPIES).min(COPIES - 1) as u32

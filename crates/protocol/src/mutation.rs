@@ -30,7 +30,7 @@ pub enum MutationKind {
     AppendIfFits = 9,
     Max = 12,
     Min = 13,
-    /// The key ends in the 4-byte offset of its versionstamp. A proxy turns it into a `Set`.
+    /// The key ends in the 4-byte offset of its versionstamp. A log turns it into a `Set`.
     SetVersionstampedKey = 14,
     /// Likewise, in the operand.
     SetVersionstampedValue = 15,

@@ -6,7 +6,9 @@ use serde::{Deserialize, Deserializer, Serialize, de::Error};
 
 use crate::{
     Address, BatchNumber, BootId, FoundingId, Key, Machine, Mark, NodeId, Process, codec,
-    limits::COPIES, shard_map::Replica, status::NodeInfo,
+    limits::{COPIES, LOG_TEAM_SIZE},
+    shard_map::Replica,
+    status::NodeInfo,
 };
 
 /// Orders would-be controllers. The boot id keeps any two from using the same one.
@@ -65,12 +67,6 @@ impl Record {
             last = Some(logs.first.previous());
         }
         None
-    }
-
-    /// The last batch that `generation` committed, if it is over and this record still tells.
-    pub fn end_of(&self, generation: GenerationId) -> Option<Mark> {
-        let successor = self.log_sets().find(|logs| logs.predecessor == Some(generation));
-        successor.map(|logs| logs.opening)
     }
 
     /// Every process with a role in the current generation, once for each role.
@@ -254,7 +250,9 @@ pub struct ResolverSeat {
     pub process: Process,
 }
 
-pub type LogTeam = [Process; COPIES];
+/// On different machines. A batch is committed once [`COPIES`] members have it on disk. There are
+/// [`LOG_TEAM_SIZE`] of them, or one fewer where machines are short.
+pub type LogTeam = Vec<Process>;
 
 /// A generation's logs. No process is in two teams.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -265,7 +263,7 @@ pub struct LogSet {
     pub first: BatchNumber,
     /// The predecessor's end, and this generation's first watermark.
     pub opening: Mark,
-    #[serde(deserialize_with = "at_least_one")]
+    #[serde(deserialize_with = "whole_teams")]
     pub teams: Vec<LogTeam>,
 }
 
@@ -282,6 +280,12 @@ fn at_least_one<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
 ) -> Result<Vec<T>, D::Error> {
     let roles = Some(Vec::deserialize(deserializer)?).filter(|roles| !roles.is_empty());
     roles.ok_or_else(|| D::Error::custom("a generation lacks a role"))
+}
+
+fn whole_teams<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<LogTeam>, D::Error> {
+    let teams: Vec<LogTeam> = at_least_one(deserializer)?;
+    let are_whole = teams.iter().all(|team| (COPIES..=LOG_TEAM_SIZE).contains(&team.len()));
+    are_whole.then_some(teams).ok_or_else(|| D::Error::custom("a team of logs has the wrong size"))
 }
 
 /// A chosen record, and the controller's hints on where to find things. Only the record is a
@@ -330,7 +334,7 @@ mod tests {
                 predecessor: None,
                 first: BatchNumber(1),
                 opening: Mark::ORIGIN,
-                teams: vec![std::array::from_fn(|_| process.clone())],
+                teams: vec![vec![process.clone(); COPIES]],
             },
         };
         let decodes_after = |change: fn(&mut Generation)| {
@@ -342,5 +346,6 @@ mod tests {
         assert!(!decodes_after(|generation| generation.proxies.clear()));
         assert!(!decodes_after(|generation| generation.resolvers.clear()));
         assert!(!decodes_after(|generation| generation.logs.teams.clear()));
+        assert!(!decodes_after(|generation| generation.logs.teams[0].truncate(2)));
     }
 }

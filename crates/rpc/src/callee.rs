@@ -244,7 +244,7 @@ impl Session {
         handle: &mut impl FnMut(Incoming),
     ) -> io::Result<()> {
         match kind {
-            Kind::Call | Kind::OpenStream => {
+            Kind::Call | Kind::OpenStream | Kind::Notice => {
                 let open = self.open_requests.fetch_add(1, Relaxed);
                 let window = (kind == Kind::OpenStream).then(Signal::default);
                 if let Some(window) = &window {
@@ -256,7 +256,8 @@ impl Session {
                         }
                     }
                 }
-                let ticket = Ticket { session: self.clone(), id, window, answered: false };
+                let answered = kind == Kind::Notice;
+                let ticket = Ticket { session: self.clone(), id, window, answered };
                 if open < OPEN_REQUESTS_MAX {
                     handle(Incoming { tag, body, ticket });
                 }
@@ -335,6 +336,11 @@ impl Incoming {
         let (request, ticket) = self.decode()?;
         let window = ticket.window.clone()?;
         Some((request, Feed { ticket, window, request: PhantomData }))
+    }
+
+    /// Likewise, for a notice.
+    pub fn notice<R: messages::Notice>(self) -> Option<R> {
+        self.decode().map(|(request, _)| request)
     }
 
     fn decode<R: Request>(self) -> Option<(R, Ticket)> {

@@ -160,6 +160,12 @@ impl Peer {
         PendingReply::new(connection, id)
     }
 
+    /// Sends the request now. Nothing tells whether it arrives.
+    pub fn notify<R: messages::Notice>(&self, request: &R) {
+        let (connection, id) = self.send(Kind::Notice, request);
+        connection.calls.lock().slots.remove(&id);
+    }
+
     /// Sends the request now. Dropping the result ends the stream.
     pub fn stream<R: messages::Stream>(&self, request: &R) -> Replies<R::Reply> {
         let (connection, id) = self.send(Kind::OpenStream, request);

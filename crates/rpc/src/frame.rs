@@ -46,13 +46,17 @@ pub(crate) enum Kind {
     Refuse,
     /// The caller's founding, for all frames from here on.
     Founding,
+    /// A request with no reply.
+    Notice,
 }
 
 impl Kind {
     fn from_byte(byte: u8) -> Option<Self> {
         use Kind::*;
-        let all =
-            [Hello, Ping, Call, OpenStream, Credit, Cancel, Pong, Reply, End, Refuse, Founding];
+        let all = [
+            Hello, Ping, Call, OpenStream, Credit, Cancel, Pong, Reply, End, Refuse, Founding,
+            Notice,
+        ];
         all.get(usize::from(byte)).copied()
     }
 }

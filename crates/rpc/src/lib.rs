@@ -1,4 +1,4 @@
-//! Calls and streams between processes.
+//! Calls, streams and notices between processes.
 //!
 //! A process keeps one connection to each peer that it calls. Whatever its tasks send in one turn
 //! of the event loop leaves in one write, which is where most of our batching comes from.

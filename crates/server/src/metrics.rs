@@ -31,12 +31,14 @@ pub struct Commits {
 pub struct Stages {
     /// A proxy's round of read versions.
     pub read_version: Histogram,
-    /// One commit, from its arrival at a proxy to its answer. The next four are its batch's steps.
+    /// One commit, from its arrival at a proxy to its answer.
     pub commit: Histogram,
+    /// At the sequencer, a payload's wait for three logs to hold it, and then for the next round.
     pub sequence: Histogram,
+    /// A batch's check by the resolvers.
     pub resolve: Histogram,
+    /// From a batch's decision to its third log's sync.
     pub append: Histogram,
-    pub watermark: Histogram,
     pub log_sync: Histogram,
     /// A read's wait for its version to reach storage.
     pub read_parked: Histogram,
@@ -70,14 +72,13 @@ impl Commits {
 }
 
 impl Stages {
-    pub fn by_name(&self) -> [(&'static str, &Histogram); 11] {
+    pub fn by_name(&self) -> [(&'static str, &Histogram); 10] {
         [
             ("read_version", &self.read_version),
             ("commit", &self.commit),
             ("sequence", &self.sequence),
             ("resolve", &self.resolve),
             ("append", &self.append),
-            ("watermark", &self.watermark),
             ("log_sync", &self.log_sync),
             ("read_parked", &self.read_parked),
             ("read_cold", &self.read_cold),

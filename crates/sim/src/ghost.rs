@@ -23,7 +23,8 @@ pub async fn haunt(cluster: Rc<Cluster>, operator: Rc<Operator>) {
             continue;
         };
         let request = ConfirmUnsealed { generation: *generation };
-        let answers = join_all(dice.pick(teams).map(|log| rpc.call(&log.address, &request)));
+        let answers =
+            join_all(dice.pick(teams).into_iter().map(|log| rpc.call(&log.address, &request)));
         if let Ok(answers) = runtime.timeout(ANSWER_TIMEOUT, answers).await {
             let vouched = answers.iter().all(|answer| matches!(answer, Ok(Ok(()))));
             assert!(!vouched, "P2: generation {generation} is over, but could give a read version");

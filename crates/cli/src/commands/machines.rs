@@ -38,7 +38,8 @@ impl Cluster {
 
 fn find(status: &Status, record: Option<&Record>, name: &str) -> Result<Machine> {
     let coordinators = record.iter().flat_map(|record| &record.coordinators.members);
-    let logs = record.into_iter().flat_map(Record::log_sets).flat_map(|it| it.teams.as_flattened());
+    let logs =
+        record.into_iter().flat_map(Record::log_sets).flat_map(|it| it.teams.iter().flatten());
     let heard = status.nodes.iter().map(|node| &node.info.process);
     let processes = heard.chain(coordinators).chain(logs);
     let processes = processes.map(|process| (&process.machine, process.address.as_str()));

@@ -298,7 +298,7 @@ impl World {
             predecessor: None,
             first: BatchNumber(1),
             opening: Mark::ORIGIN,
-            teams: vec![[0, 1, 2].map(process)],
+            teams: vec![[0, 1, 2].map(process).into()],
         };
         let proxies = self.proxies.iter().copied().map(process).collect();
         let record = Record {

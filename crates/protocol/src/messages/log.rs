@@ -79,13 +79,83 @@ pub struct Open {
     pub stripe: Stripe,
 }
 
-/// Answered once the batch is durable.
+/// Names a payload within its generation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PayloadId {
+    /// The proxy's place among the generation's.
+    pub proxy: usize,
+    pub sequence: u64,
+}
+
+/// The mutations of some transactions from one proxy, before they are ordered or checked.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Payload {
+    /// Only a fence has no id.
+    pub transactions: Vec<(Option<CommitId>, Mutations)>,
+    pub freight: Option<StagedFreight>,
+}
+
+impl Payload {
+    /// Of its mutations, a parcel's included.
+    pub fn bytes(&self) -> usize {
+        let parcel = match &self.freight {
+            Some(StagedFreight::Parcel { mutations, .. }) => Some(mutations),
+            _ => None,
+        };
+        let all = self.transactions.iter().map(|(_, mutations)| mutations).chain(parcel);
+        all.map(|mutations| mutations.packed().len()).sum()
+    }
+}
+
+/// What becomes a batch's [`Freight`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum StagedFreight {
+    /// The first parcel has no `first`: that is the batch which it is about to join.
+    Parcel { first: Option<Mark>, mutations: Mutations },
+    /// Of the payload's first transaction, if that commits.
+    Delivery { first: Mark },
+}
+
+/// Has a log keep a payload in memory until an [`Append`] names it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Stage {
+    pub generation: GenerationId,
+    pub id: PayloadId,
+    /// No commit waits any more for this proxy's payloads with lower sequence numbers.
+    pub settled_below: u64,
+    pub payload: Payload,
+}
+
+/// The payloads that the log has lately staged, and then others as they come. Some may be repeated.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FollowStaged {
+    pub generation: GenerationId,
+}
+
+/// Has a log make a batch from staged payloads. Answered once the batch is durable.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Append {
     pub generation: GenerationId,
     /// Stored with the batch, so that a restarted log knows where its tail begins.
     pub watermark: Mark,
-    pub batch: Batch,
+    pub decision: Decision,
+}
+
+/// All that the sequencer adds to payloads to make them a batch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Decision {
+    pub mark: Mark,
+    /// Their transactions take the indexes from zero up, in this order.
+    pub payloads: Vec<PayloadId>,
+    /// The indexes of those that must be left out, in order.
+    pub aborted: Vec<u16>,
+}
+
+/// The watermark has moved.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Advance {
+    pub generation: GenerationId,
+    pub watermark: Mark,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -101,6 +171,9 @@ pub enum LogError {
     Disk(String),
     #[error("could not fetch a batch of the tail")]
     Unfetched,
+    /// It lacks a payload, or its disk is far behind. It may well take the next batch.
+    #[error("has skipped a batch")]
+    Skipped,
 }
 
 /// Ends a log's part in a generation: it takes no more batches and confirms no read version.
@@ -141,7 +214,7 @@ pub struct FetchBatch {
     pub number: BatchNumber,
 }
 
-/// An [`Append`] of a batch of the last generation's tail, which the log must get for itself.
+/// Has a log get a batch of the last generation's tail. Answered once the batch is durable.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Inherit {
     pub generation: GenerationId,
@@ -210,6 +283,8 @@ pub struct FoundCommits {
     /// Every batch of the stripe above this version was searched. It is above `after` if the
     /// search ran into a gap or the trim point.
     pub searched_above: Version,
+    /// The batch that this log lacks, at which the search stopped.
+    pub gap: Option<BatchNumber>,
     /// It was the trim point, so no other log can be expected to do better.
     pub trimmed: bool,
 }

@@ -26,6 +26,9 @@ pub trait Call: Request {}
 /// A request with any number of replies, which goes on until either side ends it.
 pub trait Stream: Request {}
 
+/// A request with no reply.
+pub trait Notice: Request {}
+
 macro_rules! requests {
     ($($tag:literal $trust:ident $shape:ident $request:ty => $reply:ty;)*) => {
         $(
@@ -50,7 +53,7 @@ macro_rules! requests {
     };
 }
 
-// A node routes by the tens: 30s to its proxy, 40s sequencer, 60s log, and from 70 up storage.
+// A node routes by these ranges: 30s to its proxy, 40s sequencer, 55 to 69 log, 70 and up storage.
 requests! {
     1  Client   Stream control::FollowView => crate::View;
     2  Client   Call   control::GetStatus => crate::status::Status;
@@ -72,14 +75,16 @@ requests! {
     31 Client   Call   proxy::Commit => proxy::CommitOutcome;
     32 Client   Call   proxy::ResolveCommits => Result<Vec<proxy::Resolution>, proxy::Refusal>;
 
-    40 Node     Call   sequencer::NextBatch => crate::Mark;
-    41 Node     Call   sequencer::ReportDurable => ();
+    40 Node     Call   sequencer::Order => Result<sequencer::Ordered, sequencer::Unstaged>;
     42 Node     Call   sequencer::GetWatermark => crate::Mark;
     43 Node     Stream sequencer::FollowWatermark => crate::Mark;
 
-    50 Node     Call   resolver::CheckBatch => Vec<resolver::Verdict>;
+    50 Node     Call   resolver::CheckBatch => Vec<(u16, proxy::Abort)>;
     51 Client   Stream resolver::AwaitTurn => crate::Version;
 
+    57 Node     Notice log::Stage => ();
+    58 Node     Stream log::FollowStaged => Vec<log::PayloadId>;
+    59 Node     Notice log::Advance => ();
     60 Node     Call   log::Open => Result<(), log::LogError>;
     61 Node     Call   log::Append => Result<(), log::LogError>;
     62 Node     Call   log::ConfirmUnsealed => Result<(), log::LogError>;

@@ -55,7 +55,7 @@ pub struct Commit {
     pub read_version: Version,
     /// The proxy adds the id's fence key.
     pub reads: ConflictRanges,
-    /// The proxy adds versionstamped keys, once it knows them.
+    /// Versionstamped keys are added once they are known.
     pub writes: ConflictRanges,
     pub mutations: Mutations,
 }
@@ -65,7 +65,7 @@ pub enum CommitOutcome {
     Committed(Versionstamp),
     /// It took no effect and never will.
     NotCommitted(Abort),
-    /// The proxy could not learn its generation's end. Ask with [`ResolveCommits`].
+    /// The proxy's generation failed with the commit under way. Ask with [`ResolveCommits`].
     Unknown,
 }
 

@@ -1,16 +1,30 @@
-//! To resolvers: batches from proxies, and from clients the wait for a turn at a hot range.
+//! To resolvers: batches from the sequencer, and from clients the wait for a turn at a hot range.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{ConflictRanges, GenerationId, KeyRange, Mark, Version};
+use crate::{ConflictRanges, GenerationId, Key, KeyRange, Mark, Version};
 
-/// Every resolver gets every batch, in any order, and checks them in number order.
+/// Every resolver gets every batch, in any order, and checks them in number order. It answers with
+/// the transactions that must abort, by the index in their versionstamps.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckBatch {
     pub generation: GenerationId,
     pub mark: Mark,
-    /// Only those that touch this resolver's keys.
-    pub transactions: Vec<Footprint>,
+    /// For each payload, the index of its first transaction, and this resolver's encoded [`Share`].
+    pub shares: Vec<(u16, Bytes)>,
+}
+
+/// The transactions of one payload that touch one resolver's keys.
+pub type Share = Vec<Check>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Check {
+    /// In its payload.
+    pub place: u16,
+    pub footprint: Footprint,
+    /// The templates of the versionstamped keys that it writes, which the resolver fills in.
+    pub stamped_keys: Vec<Key>,
 }
 
 /// Those of a transaction's ranges that touch one resolver's keys.

@@ -1,22 +1,46 @@
-//! To the sequencer: numbering batches, and moving and learning the watermark.
+//! To the sequencer: giving payloads their place in the order, and learning the watermark.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::log::Stripe;
-use crate::{Address, BatchNumber, GenerationId};
+use super::{log::PayloadId, proxy::Abort};
+use crate::{Address, GenerationId, Mark, Version};
 
-/// The number and version for a proxy's next batch. Held back if batches come too fast.
+/// Asks for a payload to be put in a batch, once three of its team's logs hold it. Sent once, and
+/// answered when the watermark has reached that batch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct NextBatch {
+pub struct Order {
     pub generation: GenerationId,
-    pub proxy: Address,
+    pub payload: PayloadId,
+    /// The proxy has had the answers for all its payloads with lower sequence numbers.
+    pub settled_below: u64,
+    pub team: usize,
+    pub transactions: u16,
+    pub bytes: usize,
+    /// Others wait in line for one of its transactions.
+    pub is_urgent: bool,
+    /// Such a payload comes first in its batch, and no other like it follows.
+    pub has_freight: bool,
+    /// If its batch has a later version, its first transaction is too old.
+    pub deadline: Option<Version>,
+    /// For each resolver, an encoded [`Share`](super::resolver::Share), which only that one opens.
+    pub shares: Vec<Bytes>,
 }
 
-/// This batch is on all three of its logs. Answered once the watermark has reached it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReportDurable {
-    pub generation: GenerationId,
-    pub number: BatchNumber,
+pub struct Ordered {
+    pub mark: Mark,
+    /// The index, in its versionstamp, of the payload's first transaction.
+    pub first_index: u16,
+    /// The transactions that did not commit, by that index and in its order.
+    pub aborts: Vec<(u16, Abort)>,
+}
+
+/// The payload has not reached three logs in time, and will never be in a batch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Unstaged {
+    /// One of the logs that lack it.
+    pub log: Address,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -28,6 +52,4 @@ pub struct GetWatermark {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FollowWatermark {
     pub generation: GenerationId,
-    /// Only when it passes a batch of this stripe, which is all that one log needs to hear.
-    pub passing: Option<Stripe>,
 }

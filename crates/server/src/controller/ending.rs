@@ -1,15 +1,17 @@
 //! Where a generation ends.
 //!
-//! An acknowledged batch was on all three logs of its team, so any one log that has forgotten
-//! nothing can vouch for it. A team has a *witness* once
+//! An acknowledged batch was on three logs of its team. Call a set of members *blocking* if fewer
+//! than three are left without it: one of a team of three, or two of four. Such a set has a member
+//! that held the batch. So a team has a *witness* once
 //!
-//! - a member that has run without a break has answered, or
-//! - all three have answered, at least one from its disk. Any of those disks may be old, but at
-//!   most two are.
+//! - a blocking set has answered, whose members have all run without a break, or
+//! - all members have answered, and those that are not blank are a blocking set. Any of those disks
+//!   may be old, but at most two are, and the batch was on three.
 //!
-//! Either way a member is now sealed, so the team can complete no further batch. The generation
-//! ends just before the first number that no answering member of its team holds. Batches up to
-//! there that were never acknowledged are kept, which is allowed: they had passed the resolvers.
+//! Either way a blocking set is now sealed, so the team can complete no further batch and confirm
+//! no read version. The generation ends just before the first number that no answering member of
+//! its team holds. Batches up to there that were never acknowledged are kept, which is allowed:
+//! they hold only transactions that had passed the resolvers.
 
 use ledgerline_protocol::{
     LogSet, Mark,
@@ -18,7 +20,7 @@ use ledgerline_protocol::{
 };
 
 /// One team's answers, by member. A machine that is declared lost counts as a blank one.
-pub type Testimonies = [Option<Testimony>; COPIES];
+pub type Testimonies = Vec<Option<Testimony>>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Ending {
@@ -35,8 +37,10 @@ impl Ending {
 }
 
 pub fn has_witness(team: &Testimonies) -> bool {
-    let any = |memory| team.iter().flatten().any(|testimony| testimony.memory == memory);
-    any(Memory::Unbroken) || (team.iter().all(Option::is_some) && any(Memory::FromDisk))
+    let count = |memory| team.iter().flatten().filter(|it| it.memory == memory).count();
+    let is_blocking = |members: usize| team.len() - members < COPIES;
+    let (unbroken, from_disk) = (count(Memory::Unbroken), count(Memory::FromDisk));
+    is_blocking(unbroken) || (team.iter().all(Option::is_some) && is_blocking(unbroken + from_disk))
 }
 
 /// `None` until every team has a witness.

@@ -6,8 +6,11 @@ use std::{
 };
 
 use ledgerline_protocol::{
-    Address, Generation, Key, LogTeam, Process, Record, ResolverSeat, limits::COPIES,
-    shard_map::Replica, spread, status::NodeClass,
+    Address, Generation, Key, LogTeam, Process, Record, ResolverSeat,
+    limits::{COPIES, LOG_TEAM_SIZE},
+    shard_map::Replica,
+    spread,
+    status::NodeClass,
 };
 use ledgerline_runtime::Instant;
 
@@ -36,6 +39,7 @@ pub struct Flaws {
     pub unwelcome: usize,
     pub full_logs: usize,
     misshapen: usize,
+    missing_logs: usize,
     misclassed: usize,
     crowded: usize,
     beside_shards: usize,
@@ -95,27 +99,37 @@ impl Placement {
             !is_stuck(member)
                 && doubts(member) < Doubts { blame: BLAME_OF_A_FAULT, ..Doubts::default() }
         };
-        let teams = casting.cast_teams(shape.teams, rank_as_log, is_spare)?;
+        let mut teams = casting.cast_teams(shape.teams, rank_as_log, is_spare)?;
 
         // A cluster that needs several proxies would be held back by a node with two roles.
         let rank = |member: &Member, roles: usize| {
             let (doubts, is_storage, roles, is_any) = rank(member, roles);
             (doubts, if together { 0 } else { roles }, is_storage, roles, is_any)
         };
-        // A proxy sends every byte three times, so two are too many for one machine's network.
+        // A proxy sends every byte four times, so two are too many for one machine's network.
         casting.sort(rank);
         casting.spread();
-        let proxies = early.or_else(|| casting.cast(shape.proxies, rank, |_| true))?;
-        let resolvers = match together && shape.resolvers == 1 {
-            true => proxies.clone(),
-            false => casting.cast(shape.resolvers, rank, |_| true)?,
+        let front = match together {
+            true => Some(early.or_else(|| casting.cast(1, rank, |_| true))?.pop()?),
+            false => None,
         };
-        let sequencer = match resolvers.len() {
-            _ if together => proxies[0].clone(),
-            1 => resolvers[0].clone(),
-            // Every commit waits for it three times, so it must not wait for a busy resolver.
+        // Everybody waits for the sequencer and the resolvers, so they choose before the proxies.
+        let resolvers = match &front {
+            Some(front) if shape.resolvers == 1 => vec![front.clone()],
+            _ => casting.cast(shape.resolvers, rank, |_| true)?,
+        };
+        let sequencer = match (&front, &resolvers[..]) {
+            (Some(only), _) | (None, [only]) => only.clone(),
             _ => casting.cast(1, rank, |_| true)?.pop()?,
         };
+        let proxies = match front {
+            Some(front) => vec![front],
+            None => casting.cast(shape.proxies, rank, |_| true)?,
+        };
+        // A fourth log lets its team do without any one member, but not without the sequencer.
+        let is_vital = |process: &Process| *process == sequencer || resolvers.contains(process);
+        casting
+            .add_fourth_logs(&mut teams, rank_as_log, |it| is_spare(it) && !is_vital(it.process()));
         let begins = resolver_begins(roster, record, resolvers.len());
         let resolvers = begins.into_iter().zip(resolvers);
         let resolvers = resolvers.map(|(begin, process)| ResolverSeat { begin, process }).collect();
@@ -142,6 +156,7 @@ impl Placement {
             misshapen: shape.proxies.abs_diff(self.proxies.len())
                 + shape.resolvers.abs_diff(self.resolvers.len())
                 + shape.teams.abs_diff(self.teams.len()),
+            missing_logs: self.teams.iter().map(|team| LOG_TEAM_SIZE - team.len()).sum(),
             misclassed: members().filter(|member| member.info.class == NodeClass::Storage).count(),
             crowded: roles.values().map(|count| count - 1).sum(),
             beside_shards: members().filter(|member| member.info.class == NodeClass::Any).count(),
@@ -243,13 +258,30 @@ impl<'a> Casting<'a> {
                     && (teams.is_empty() || is_spare(member))
                     && machines.insert(member.process().machine.clone())
             });
-            match team.and_then(|team| team.try_into().ok()) {
+            match team {
                 Some(team) => teams.push(team),
                 None if teams.is_empty() => return None,
                 None => break,
             }
         }
         Some(teams)
+    }
+
+    fn add_fourth_logs<K: Ord>(
+        &mut self,
+        teams: &mut [LogTeam],
+        rank: impl Fn(&Member, usize) -> K,
+        is_spare: impl Fn(&Member) -> bool,
+    ) {
+        for team in 0..teams.len() {
+            let fourth = self.cast(LOG_TEAM_SIZE - COPIES, &rank, |member| {
+                member.report.disk_error.is_none()
+                    && is_spare(member)
+                    && !teams.iter().flatten().any(|log| log == member.process())
+                    && teams[team].iter().all(|log| log.machine != member.process().machine)
+            });
+            teams[team].extend(fourth.into_iter().flatten());
+        }
     }
 }
 

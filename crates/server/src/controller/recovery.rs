@@ -160,7 +160,7 @@ impl Controller {
         self.waiting_for.replace(waited_for);
         ending.ok_or_else(|| {
             Setback::Waiting(
-                "a log's disk: all three logs of a team have come back without their data, which \
+                "a log's disk: three logs of a team have come back without their data, which \
                  is more than the cluster can survive. Put one of those disks back"
                     .into(),
             )
@@ -173,10 +173,10 @@ impl Controller {
             let seal = Seal { generation: logs.generation, team };
             (team, member, self.testimony(&logs.teams[team][member], &seal).await)
         };
-        let seats =
-            (0..logs.teams.len()).flat_map(|team| (0..COPIES).map(move |member| (team, member)));
+        let members = logs.teams.iter().enumerate();
+        let seats = members.flat_map(|(team, logs)| (0..logs.len()).map(move |at| (team, at)));
         let mut answers: FuturesUnordered<_> = seats.map(ask).collect();
-        let mut teams = vec![Testimonies::default(); logs.teams.len()];
+        let mut teams = Vec::from_iter(logs.teams.iter().map(|team| vec![None; team.len()]));
         loop {
             self.waiting_for.replace(Some(describe_silent(logs, &teams)));
             let (team, member, testimony) = answers.next().await?;
@@ -184,7 +184,7 @@ impl Controller {
             if let Some(ending) = ending::decide(logs, &teams) {
                 let unbroken = |t: &Testimony| t.memory == Memory::Unbroken;
                 if teams.iter().any(|team| !team.iter().flatten().any(unbroken)) {
-                    probe("controller: three restarted logs were a witness");
+                    probe("controller: a team of restarted logs was a witness");
                 }
                 return Some(ending);
             }

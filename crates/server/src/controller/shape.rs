@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use ledgerline_protocol::{Generation, Process, Record, limits::COPIES, status::NodeClass};
+use ledgerline_protocol::{Generation, Process, Record, limits::LOG_TEAM_SIZE, status::NodeClass};
 
 use super::roster::{Member, Roster};
 
@@ -59,7 +59,7 @@ impl Shape {
                 generation.resolvers.iter().map(|s| s.process.clone()).collect();
             shape.proxies = shape.proxies.max(load.calls_for(&generation.proxies, 1));
             shape.teams =
-                shape.teams.max(load.calls_for(generation.logs.teams.as_flattened(), COPIES));
+                shape.teams.max(load.calls_for(&generation.logs.teams.concat(), LOG_TEAM_SIZE));
             // A resolver that shares the only proxy's node gets its own when a second proxy comes.
             if generation.proxies.len() > 1 {
                 shape.resolvers = shape.resolvers.max(load.calls_for(&resolvers, 1));
@@ -81,7 +81,7 @@ impl Shape {
 pub fn pipeline_nodes_wanted(nodes: usize) -> usize {
     let Shape { proxies, resolvers, teams } = Shape::for_size(nodes);
     let front = if proxies == 1 { 1 } else { proxies + resolvers + usize::from(resolvers > 1) };
-    if nodes < 10 { 0 } else { front + teams * COPIES }
+    if nodes < 10 { 0 } else { front + teams * LOG_TEAM_SIZE }
 }
 
 struct Load<'a> {
@@ -98,13 +98,13 @@ impl Load<'_> {
         if members.clone().flatten().any(|member| !is_dedicated(member)) {
             return 0;
         }
-        let now = holders.len() / group;
+        let now = holders.len().div_ceil(group);
         let loads = members.map(|member| member?.load.average());
         let Some(total) = loads.sum::<Option<f32>>() else { return now };
         let fitting = (total / group as f32 / LOAD_WANTED).ceil() as usize;
         match total / holders.len() as f32 {
             LOAD_HIGH.. => {
-                let more = (fitting - now).min(self.idle / group);
+                let more = fitting.saturating_sub(now).min(self.idle / group);
                 self.idle -= more * group;
                 now + more
             }

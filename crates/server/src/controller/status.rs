@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use ledgerline_protocol::{
-    Address, LogSet, Machine, Process, Record, View,
+    Address, LogSet, LogTeam, Machine, Record, View,
     limits::COPIES,
     shard_map::Replica,
     status::{Distribution, NodeStatus, Role, Status},
@@ -130,8 +130,8 @@ fn failures_survivable(roster: &Roster, record: &Record, distribution: &Distribu
     // Until storage has a batch on disk, its logs hold the only copies. A restarted one may not.
     let current = record.generation.iter().map(|generation| &generation.logs);
     let needed = still_needed(record, distribution).chain(current);
-    let intact = |team: &[Process; COPIES]| {
-        team.iter().filter(|log| roster.health(log) == Health::Up).count()
+    let intact = |team: &LogTeam| {
+        COPIES.saturating_sub(team.iter().filter(|log| roster.health(log) != Health::Up).count())
     };
     let log_copies = needed.flat_map(|logs| &logs.teams).map(intact).min().unwrap_or(0);
 

@@ -42,13 +42,14 @@ fn logs(teams: usize) -> LogSet {
         predecessor: None,
         first: BatchNumber(1),
         opening: mark(2),
-        teams: vec![[0, 1, 2].map(|n| process(n, n)); teams],
+        teams: vec![[0, 1, 2].map(|n| process(n, n)).into(); teams],
     }
 }
 
 /// The watermark and the end that these answers give.
-fn ends(teams: &[ending::Testimonies]) -> Option<(u64, u64)> {
-    let ending = ending::decide(&logs(teams.len()), teams)?;
+fn ends<const N: usize>(teams: &[[Option<Testimony>; N]]) -> Option<(u64, u64)> {
+    let teams = Vec::from_iter(teams.iter().map(Vec::from));
+    let ending = ending::decide(&logs(teams.len()), &teams)?;
     Some((ending.watermark.number.0, ending.end().number.0))
 }
 
@@ -56,6 +57,17 @@ fn ends(teams: &[ending::Testimonies]) -> Option<(u64, u64)> {
 fn one_unbroken_log_is_a_witness() {
     assert_eq!(ends(&[[None, said(Unbroken, 4, &[5, 6, 8]), None]]), Some((4, 6)));
     assert_eq!(ends(&[[said(Unbroken, 0, &[1, 2]), None, None]]), Some((2, 2)));
+}
+
+#[test]
+fn a_team_of_four_needs_two_witnesses() {
+    let (behind, ahead) = (|| said(Unbroken, 4, &[]), || said(Unbroken, 4, &[5, 6]));
+    let (old, blank) = (|| said(FromDisk, 3, &[4]), || said(Blank, 0, &[]));
+    assert_eq!(ends(&[[behind(), None, None, None]]), None);
+    assert_eq!(ends(&[[behind(), old(), old(), None]]), None);
+    assert_eq!(ends(&[[behind(), None, ahead(), None]]), Some((4, 6)));
+    assert_eq!(ends(&[[ahead(), old(), blank(), blank()]]), Some((4, 6)));
+    assert_eq!(ends(&[[behind(), blank(), blank(), blank()]]), None);
 }
 
 #[test]
@@ -105,11 +117,12 @@ fn every_team_spans_three_machines_and_no_log_is_in_two() {
     let teams = place(&roster(12, 4), Configuration { log_teams: Some(9), ..Default::default() });
     let teams = teams.unwrap().teams;
     assert!(teams.len() >= 3);
-    for [a, b, c] in &teams {
-        assert!(a.machine != b.machine && b.machine != c.machine && a.machine != c.machine);
+    for team in &teams {
+        let machines: std::collections::BTreeSet<_> = team.iter().map(|log| &log.machine).collect();
+        assert!(machines.len() == team.len() && team.len() >= 3);
     }
     let logs: std::collections::BTreeSet<_> = teams.iter().flatten().collect();
-    assert_eq!(logs.len(), teams.len() * 3);
+    assert_eq!(logs.len(), teams.concat().len());
 }
 
 #[test]

@@ -5,6 +5,7 @@ use bytes::Bytes;
 use ledgerline_protocol::{
     Address, BatchNumber, BootId, Configuration, Coordinators, Founding, FoundingId, Generation,
     GenerationId, LogSet, Machine, Mark, NodeId, Process, Record, ResolverSeat, Version,
+    limits::{COPIES, LOG_TEAM_SIZE},
     shard_map::ReplicaLayout,
 };
 use serde::{Deserialize, Serialize};
@@ -186,7 +187,10 @@ impl From<&LogSet> for LogSetLayout {
 impl LogSetLayout {
     fn load(self) -> Option<LogSet> {
         let Self { generation, predecessor, first, opening, teams } = self;
-        let team = |members| convert_all::<_, Process>(members).try_into().ok();
+        let team = |members| {
+            Some(convert_all::<_, Process>(members))
+                .filter(|team| (COPIES..=LOG_TEAM_SIZE).contains(&team.len()))
+        };
         Some(LogSet {
             generation: generation.into(),
             predecessor: predecessor.map(Into::into),

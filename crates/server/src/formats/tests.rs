@@ -127,7 +127,7 @@ fn log_set(ordinal: u64) -> LogSet {
         predecessor: (ordinal > 1).then(|| generation_id(ordinal - 1)),
         first: BatchNumber(ordinal * 100),
         opening: batch_id(ordinal * 100 + 5),
-        teams: vec![[1, 2, 3].map(process), [4, 5, 6].map(process)],
+        teams: vec![[1, 2, 3].map(process).into(), [4, 5, 6].map(process).into()],
     }
 }
 

@@ -111,7 +111,7 @@ async fn read(
     batches.sort_by_key(|batch| batch.mark.number);
     if batches.iter().all(|batch| batch.mark.number != wanted) {
         probe("log: found a damaged batch");
-        tracing::error!(number = %wanted, "a batch in the log is damaged; its teammates have copies");
+        tracing::warn!(number = %wanted, "a batch was skipped or is damaged; other logs have it");
     }
     Some(batches.into())
 }

@@ -12,7 +12,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::Signal;
 
-use super::{archive::Archive, segment::Location, sieve::Sieve};
+use super::{archive::Archive, segment::Location, sieve::Sieve, staging::Staging};
 
 pub struct Holding {
     pub stripe: Stripe,
@@ -20,6 +20,9 @@ pub struct Holding {
     pub sealed: Cell<bool>,
     /// The highest heard of.
     pub watermark: Signal<Mark>,
+    pub staging: Signal<Staging>,
+    /// The batch that it took last.
+    pub latest: Signal<BatchNumber>,
     pub sieve: Sieve,
     batches: RefCell<BTreeMap<BatchNumber, Held>>,
     /// Takes over the oldest of `batches`, once they are committed and only on disk.
@@ -40,6 +43,8 @@ impl Holding {
             memory,
             sealed: Cell::new(memory != Memory::Unbroken),
             watermark: Signal::default(),
+            staging: Signal::default(),
+            latest: Signal::default(),
             sieve: Sieve::default(),
             batches: RefCell::default(),
             archive: Archive::new(stripe.generation),
@@ -56,6 +61,18 @@ impl Holding {
         let Mark { number, version } = batch.mark;
         let held = Held { version, cached: Some(batch), location: None };
         self.batches.borrow_mut().insert(number, held);
+        self.latest.set(number);
+    }
+
+    /// Gives up a batch that this log has not written, and that three others have.
+    pub fn skip(&self, number: BatchNumber) {
+        assert!(number <= self.watermark.get().number, "skipped a batch that a recovery may need");
+        self.batches.borrow_mut().remove(&number);
+    }
+
+    /// Whether it is in memory, or was a moment ago.
+    pub fn has_recent(&self, number: BatchNumber) -> bool {
+        self.batches.borrow().contains_key(&number)
     }
 
     pub fn insert_location(&self, Mark { number, version }: Mark, location: Location) {
@@ -112,10 +129,16 @@ impl Holding {
         frame?.batch
     }
 
+    /// From now on it takes no batch and confirms no read version.
+    pub fn close(&self) {
+        self.sealed.set(true);
+        self.staging.update(Staging::clear);
+    }
+
     /// Covers batches whose write is still under way, so it holds all that will ever be
     /// acknowledged.
     pub fn seal(&self) -> Testimony {
-        self.sealed.set(true);
+        self.close();
         let watermark = self.watermark.get();
         let batches = self.batches.borrow();
         let tail = batches.range(watermark.number.next()..);

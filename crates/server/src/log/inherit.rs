@@ -6,7 +6,7 @@
 use std::rc::Rc;
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use ledgerline_protocol::messages::log::{Append, Batch, FetchBatch, Inherit, LogError};
+use ledgerline_protocol::messages::log::{Batch, FetchBatch, Inherit, LogError};
 use ledgerline_rpc::Responder;
 use ledgerline_runtime::probe;
 
@@ -20,7 +20,7 @@ impl Log {
             own => own.inspect(|_| probe("log: had its part of the tail already")),
         };
         let Some(batch) = batch else { return reply.send(&Err(LogError::Unfetched)) };
-        self.accept(Append { generation, watermark, batch }, Waiter::Inherit(reply));
+        self.accept(generation, watermark, batch, Waiter::Inherit(reply));
     }
 
     /// A generation has only one batch of each number, so any copy is the right one.

@@ -3,6 +3,7 @@
 //! Every node has one, which holds a stripe of each generation that recruited it. Invariants:
 //!
 //! - A batch is acknowledged only once it is durable. Batches may arrive in any order.
+//! - A log that falls behind its team may skip batches, but none that it has acknowledged.
 //! - Nothing is delivered above the watermark, or above the chosen end of a retired generation.
 //! - A sealed stripe takes no batch and confirms no read version, and stays sealed. A restart seals
 //!   every stripe, so sealing needs no write.
@@ -10,8 +11,8 @@
 //!   even if its disk has failed.
 //! - A disk that cannot be read is never taken for an empty one.
 //!
-//! Each stripe is a [`holding`]. On disk they share one [`store`] of [`segment`]s, and [`serve`]
-//! reads them back out.
+//! Each stripe is a [`holding`], whose batches are made in [`staging`]. On disk they share one
+//! [`store`] of [`segment`]s, and [`serve`] reads them back out.
 
 mod archive;
 mod batch_cache;
@@ -21,6 +22,7 @@ mod inherit;
 pub mod segment;
 mod serve;
 mod sieve;
+mod staging;
 mod store;
 
 use std::{
@@ -36,10 +38,9 @@ use ledgerline_protocol::{
     messages::{
         Request,
         log::{
-            Append, ConfirmUnsealed, FetchBatch, FindCommits, Inherit, LogError, Memory, Open,
-            Seal, Subscribe, Testimony,
+            Advance, Append, Batch, ConfirmUnsealed, FetchBatch, FindCommits, FollowStaged,
+            Inherit, LogError, Memory, Open, Seal, Stage, Subscribe, Testimony,
         },
-        sequencer::FollowWatermark,
     },
 };
 use ledgerline_rpc::{Incoming, Responder};
@@ -56,7 +57,10 @@ use crate::{health::DiskHealth, host::Host};
 
 /// How often the log trims, and tries again a disk that has failed.
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(500);
-const REFOLLOW_DELAY: Duration = Duration::from_millis(50);
+/// With more unwritten batches than this, or the bytes of so many full payloads, the log skips
+/// those that its teammates have committed.
+const UNWRITTEN_BATCHES_MAX: usize = 1 << 10;
+const UNWRITTEN_FULL_PAYLOADS_MAX: usize = 16;
 
 pub struct Log {
     host: Rc<Host>,
@@ -65,7 +69,7 @@ pub struct Log {
     /// Whether the disk has been read. Until then the log cannot say what it lacks.
     loaded: Signal<bool>,
     holdings: RefCell<BTreeMap<GenerationId, Rc<Holding>>>,
-    /// Bounded by the batches that proxies keep in flight.
+    /// Bounded by the batches in flight, and by [`Self::skip_backlog`].
     unwritten: Signal<Vec<(Frame, Waiter)>>,
     cache: RefCell<BatchCache>,
     trim: Cell<BatchNumber>,
@@ -102,7 +106,7 @@ impl Log {
             trim: Cell::default(),
         });
         tasks.spawn(this.clone().write());
-        tasks.spawn(this.clone().follow_watermarks());
+        tasks.spawn(this.clone().follow_generations());
         this
     }
 
@@ -136,9 +140,18 @@ impl Log {
         let this = self.clone();
         match incoming.tag() {
             Open::TAG => incoming.call().map(|(open, reply)| self.on_open(open, reply)),
-            Append::TAG => {
-                incoming.call().map(|(append, reply)| self.accept(append, Waiter::Append(reply)))
+            Stage::TAG => incoming.notice().map(|stage| self.on_stage(stage)),
+            FollowStaged::TAG => {
+                incoming.stream().and_then(|(FollowStaged { generation }, feed)| {
+                    let holding = self.unsealed(generation).ok()?;
+                    self.tasks.spawn(async move { _ = Self::feed_arrivals(holding, feed).await });
+                    Some(())
+                })
             }
+            Append::TAG => incoming.call().map(|(append, reply)| self.on_append(append, reply)),
+            Advance::TAG => incoming.notice().and_then(|Advance { generation, watermark }| {
+                self.holding(generation).map(|holding| holding.raise_watermark(watermark))
+            }),
             Inherit::TAG => {
                 incoming.call().map(|(ask, reply)| self.tasks.spawn(this.inherit(ask, reply)))
             }
@@ -188,7 +201,7 @@ impl Log {
         self.unwritten.update(|unwritten| unwritten.push((frame, Waiter::Open(reply))));
     }
 
-    fn accept(&self, Append { generation, watermark, batch }: Append, waiter: Waiter) {
+    fn accept(&self, generation: GenerationId, watermark: Mark, batch: Batch, waiter: Waiter) {
         let holding = match self.unsealed(generation) {
             Ok(holding) => holding,
             Err(error) => return waiter.answer(&Err(error)),
@@ -200,6 +213,31 @@ impl Log {
         let watermark = holding.watermark.get();
         let frame = Frame { stripe: holding.stripe, watermark, batch: Some(batch) };
         self.unwritten.update(|unwritten| unwritten.push((frame, waiter)));
+        self.skip_backlog(&holding);
+    }
+
+    /// Nobody waits for a log whose disk has stalled, so nothing else would stop its memory filling.
+    fn skip_backlog(&self, holding: &Holding) {
+        let bytes_max = UNWRITTEN_FULL_PAYLOADS_MAX * self.host.settings.batch_bytes;
+        let is_long = self.unwritten.read(|unwritten| {
+            let bytes = unwritten.iter().map(|(frame, _)| frame.bytes_expected());
+            unwritten.len() > UNWRITTEN_BATCHES_MAX || bytes.sum::<usize>() > bytes_max
+        });
+        if !is_long {
+            return;
+        }
+        let committed = holding.watermark.get().number;
+        let is_committed = |(frame, waiter): &mut (Frame, Waiter)| {
+            matches!(waiter, Waiter::Append(_))
+                && frame.stripe == holding.stripe
+                && frame.batch.as_ref().is_some_and(|batch| batch.mark.number <= committed)
+        };
+        let skipped: Vec<_> = self.unwritten.update(|it| it.extract_if(.., is_committed).collect());
+        for (frame, waiter) in skipped {
+            probe("log: skipped a batch to catch up with its team");
+            frame.batch.inspect(|batch| holding.skip(batch.mark.number));
+            waiter.answer(&Err(LogError::Skipped));
+        }
     }
 
     fn seal(&self, Seal { generation, team }: Seal) -> Testimony {
@@ -258,6 +296,11 @@ impl Log {
         let write = self.disk_health.watch(store.append(&frames));
         let written = self.host.timed(&self.host.metrics.stages.log_sync, write).await;
         let reply = written.as_ref().map(drop).map_err(|error| LogError::Disk(error.to_string()));
+        if written.is_err() {
+            // Its batches stay in memory, so it must take no more.
+            let holdings = frames.iter().filter_map(|frame| self.holding(frame.stripe.generation));
+            holdings.for_each(|holding| holding.close());
+        }
         for (frame, location) in frames.iter().zip(written.unwrap_or_default()) {
             if let (Some(holding), Some(batch)) =
                 (self.holding(frame.stripe.generation), &frame.batch)
@@ -298,8 +341,8 @@ impl Log {
         }
     }
 
-    /// Appends carry the watermark too, but a subscriber must not have to wait for the next one.
-    async fn follow_watermarks(self: Rc<Self>) {
+    /// Opens each generation at its first watermark, and closes it when the next is chosen.
+    async fn follow_generations(self: Rc<Self>) {
         let mut ordinal = 0;
         loop {
             let newer = |r: &Arc<Record>| r.generation.clone().filter(|_| r.ordinal() > ordinal);
@@ -307,19 +350,8 @@ impl Log {
             ordinal = generation.id().ordinal;
             let Ok(holding) = self.unsealed(generation.id()) else { continue };
             holding.raise_watermark(generation.logs.opening);
-            let follow = async {
-                let request =
-                    FollowWatermark { generation: generation.id(), passing: Some(holding.stripe) };
-                while !holding.sealed.get() {
-                    let mut marks = self.host.rpc.stream(&generation.sequencer.address, &request);
-                    while let Ok(watermark) = marks.next().await {
-                        holding.raise_watermark(watermark);
-                    }
-                    self.host.runtime.sleep(REFOLLOW_DELAY).await;
-                }
-            };
-            race(self.host.superseded(generation.id()), follow).await;
-            holding.sealed.set(true);
+            self.host.superseded(generation.id()).await;
+            holding.close();
         }
     }
 }

@@ -1,5 +1,7 @@
 //! Reading committed batches back out: for subscribers, and for clients that lost an answer.
 
+use std::time::Duration;
+
 use ledgerline_protocol::{
     BatchNumber, Mark, RangeList, Version, Versionstamp,
     messages::log::{Entry, FindCommits, FoundCommits, Subscribe, Unserved},
@@ -13,6 +15,8 @@ use super::{Log, holding::Holding, sieve::sift_freight};
 const SCAN_BYTES_MAX: usize = 256 << 10;
 /// What a batch counts for against that, beyond its mutations.
 const SCAN_OVERHEAD_BYTES: usize = 128;
+/// How long a subscriber is kept waiting for a committed batch that this log may yet get.
+const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(50);
 
 impl Log {
     pub(super) async fn feed_subscriber(
@@ -35,6 +39,15 @@ impl Log {
             };
             let entries = entries(&holding, &mut next, committed, &request.ranges).await;
             if entries.is_empty() {
+                // The other three logs can commit a batch a moment before it comes here.
+                let comes = holding.latest.wait_until(|_| holding.has_recent(next));
+                if !holding.sealed.get()
+                    && !holding.has_recent(next)
+                    && next > self.trim.get()
+                    && self.host.runtime.timeout(STRAGGLER_TIMEOUT, comes).await.is_ok()
+                {
+                    continue;
+                }
                 return feed.send(&Err(self.why_unserved(next))).await;
             }
             feed.send(&Ok(entries)).await?;
@@ -50,8 +63,12 @@ impl Log {
 
     pub(super) async fn find_commits(&self, request: FindCommits) -> Option<FoundCommits> {
         let holding = self.holding_for(request.generation, request.team)?;
-        let mut search =
-            FoundCommits { found: Vec::new(), searched_above: Version(u64::MAX), trimmed: false };
+        let mut search = FoundCommits {
+            found: Vec::new(),
+            searched_above: Version(u64::MAX),
+            gap: None,
+            trimmed: false,
+        };
         let mut number = holding.stripe.number_from(request.last.next());
         while number > holding.stripe.first {
             number = BatchNumber(number.0.saturating_sub(holding.stripe.stride.get()));
@@ -59,7 +76,7 @@ impl Log {
                 break;
             }
             let Some(batch) = holding.batch(number).await else {
-                search.trimmed = number <= self.trim.get();
+                (search.gap, search.trimmed) = (Some(number), number <= self.trim.get());
                 return Some(search);
             };
             let version = batch.mark.version;

@@ -26,8 +26,9 @@ use ledgerline_protocol::{
     messages::{
         Request,
         control::{Admission, Orders},
-        log::Append,
+        log::Stage,
         resolver::CheckBatch,
+        sequencer::Order,
     },
     status::{NodeClass, NodeInfo},
 };
@@ -173,7 +174,7 @@ pub async fn run(
             log: Log::start(host.clone(), tasks.clone(), disk.clone()),
             load: Cell::new(Load::new(&runtime)),
             intake: Intake::new(host.settings.memory(Share::Intake).max(INTAKE_BYTES_MIN))
-                .favouring(&[Append::TAG, CheckBatch::TAG]),
+                .favouring(&[Stage::TAG, Order::TAG, CheckBatch::TAG]),
             leaving: handle.leaving,
             remembered: Signal::default(),
             unaffiliated: host.rpc.unaffiliated(),

@@ -49,8 +49,8 @@ impl Node {
             generation: Some(generation.id()),
             sequencer: (generation.sequencer == *own)
                 .then(|| Sequencer::start(host.clone(), scope.clone(), generation)),
-            proxy: (generation.proxies.contains(own))
-                .then(|| Proxy::start(host.clone(), self.tasks.clone(), generation)),
+            proxy: (generation.proxies.iter().position(|proxy| proxy == own))
+                .map(|seat| Proxy::start(host.clone(), self.tasks.clone(), generation, seat)),
             resolver: seat
                 .map(|seat| Resolver::start(host.clone(), scope.clone(), generation, seat)),
             _tasks: Some(scope),

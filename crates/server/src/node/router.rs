@@ -14,7 +14,7 @@ use ledgerline_protocol::{
         coordinator::Consult,
         proxy::{Commit, GetReadVersion, ResolveCommits},
         resolver::{AwaitTurn, CheckBatch},
-        sequencer::{FollowWatermark, GetWatermark, NextBatch, ReportDurable},
+        sequencer::{FollowWatermark, GetWatermark, Order},
     },
 };
 use ledgerline_rpc::{Feed, Incoming, Responder};
@@ -31,7 +31,7 @@ impl Node {
                 self.storage.handle(incoming);
                 Some(())
             }
-            60..70 => {
+            55..70 => {
                 self.log.handle(incoming);
                 Some(())
             }
@@ -58,18 +58,15 @@ impl Node {
     fn route_to_sequencer(&self, incoming: Incoming) -> Option<()> {
         let role: fn(&Pipeline) -> &_ = |pipeline| &pipeline.sequencer;
         match incoming.tag() {
-            NextBatch::TAG => incoming.call().map(|(ask, reply): (NextBatch, _)| {
-                self.with_role(ask.generation, role, |s| s.on_next_batch(ask, reply))
-            }),
-            ReportDurable::TAG => incoming.call().map(|(report, reply): (ReportDurable, _)| {
-                self.with_role(report.generation, role, |s| s.on_durable(report, reply))
+            Order::TAG => incoming.call().map(|(order, reply): (Order, _)| {
+                self.with_role(order.generation, role, |s| s.on_order(order, reply))
             }),
             GetWatermark::TAG => incoming.call().map(|(GetWatermark { generation }, reply)| {
                 self.with_role(generation, role, |s| s.on_get_watermark(reply))
             }),
             FollowWatermark::TAG => {
-                incoming.stream().map(|(FollowWatermark { generation, passing }, feed)| {
-                    self.with_role(generation, role, move |s| s.on_follow(passing, feed))
+                incoming.stream().map(|(FollowWatermark { generation }, feed)| {
+                    self.with_role(generation, role, |s| s.on_follow(feed))
                 })
             }
             _ => None,

@@ -9,6 +9,7 @@ use std::{
     cell::{Cell, RefCell},
     collections::VecDeque,
     convert::Infallible,
+    rc::Rc,
     time::Duration,
 };
 
@@ -25,7 +26,6 @@ use ledgerline_runtime::{Instant, Signal, probe, race};
 use super::{
     Proxy,
     drag::Drag,
-    freight::Shipment,
     queue::Queue,
     refused,
     transaction::{Transaction, validate},
@@ -160,7 +160,7 @@ impl Proxy {
     }
 
     /// Lets in those who wait, as their time comes.
-    pub(super) async fn tend_lobby(&self) -> Infallible {
+    pub(super) async fn tend_lobby(self: &Rc<Self>) -> Infallible {
         race(self.tend_valves(), self.space_out_large_commits()).await
     }
 
@@ -195,7 +195,7 @@ impl Proxy {
         });
     }
 
-    async fn space_out_large_commits(&self) -> Infallible {
+    async fn space_out_large_commits(self: &Rc<Self>) -> Infallible {
         let runtime = &self.host.runtime;
         loop {
             self.lobby.large.wait_until(|large| !large.is_empty()).await;
@@ -207,10 +207,10 @@ impl Proxy {
             }
             probe("proxy: spaced out a large commit");
             let (began, answered) = (runtime.now(), transaction.hold_back());
-            self.queue.update(|queue| match self.is_freight(&transaction) {
-                true => queue.shipment = Some(Shipment::new(transaction)),
-                false => queue.push(transaction, Priority::Normal),
-            });
+            match self.is_freight(&transaction) {
+                true => self.tasks.spawn(self.clone().commit_as_freight(transaction)),
+                false => self.queue.update(|queue| queue.push(transaction, Priority::Normal)),
+            }
             answered.await;
             let rest = match self.host.orders.read(|orders| orders.admission.backlog.is_zero()) {
                 true => ((runtime.now() - began) * REST_FACTOR).min(REST_MAX),

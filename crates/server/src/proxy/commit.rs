@@ -1,178 +1,154 @@
-//! A batch's way, once it has its number: resolvers, logs, watermark, answers.
+//! A payload's way: its mutations to a team of logs, its conflict ranges to the sequencer, and the
+//! answers back to the clients.
 //!
-//! A transaction that a resolver refuses never reaches a log, but for parcels that nothing will
-//! deliver, so no recovery can revive it. One that has been sent to a log is answered only from the
-//! watermark or from the chosen end of this proxy's own generation.
+//! Both go at once, and the proxy has no part in anything after that. So no other proxy's commit
+//! ever waits for this one.
 
-use std::{rc::Rc, time::Duration};
+use std::{convert::Infallible, rc::Rc};
 
-use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use ledgerline_protocol::{
-    Mark, MutationsBuilder, Versionstamp,
+    Versionstamp, codec,
     messages::{
-        log::{Append, Batch, Freight, LogError},
-        proxy::{Abort, CommitOutcome, Refusal},
-        resolver::{CheckBatch, Verdict},
-        sequencer::ReportDurable,
+        log::{Payload, PayloadId, Stage, StagedFreight},
+        proxy::{CommitOutcome, Refusal},
+        sequencer::{Order, Ordered, Unstaged},
     },
 };
-use ledgerline_rpc::{PendingReply, RpcError};
-use ledgerline_runtime::probe;
+use ledgerline_runtime::{Pacer, probe};
 
-use super::{Failed, Proxy, queue::Load, refused, shares::Share, transaction::Transaction};
+use super::{
+    Failed, Proxy,
+    queue::{FULL_PAYLOADS_IN_FLIGHT_MAX, Queue},
+    refused,
+    transaction::Transaction,
+};
 
-/// How long a failed proxy waits to learn its generation's end before it answers "unknown".
-const END_TIMEOUT: Duration = Duration::from_secs(5);
-/// A resolver may be waiting for another proxy's batch, so it gets longer than the others.
-const RESOLVER_PATIENCES: f32 = 1.5;
-/// When no log of a team answers, the cause is most likely shared, and a recovery no cure.
-const WHOLE_TEAM_PATIENCES: f32 = 3.0;
+/// The sequencer has better evidence of who holds a commit up, so it gets to complain first.
+const ORDER_PATIENCES: f32 = 6.0;
+
+/// Why a payload is not known to have committed. Either way, the proxy has failed.
+pub(super) enum Unordered {
+    /// It is in no batch, and never will be.
+    Never,
+    /// It may be in a batch, and that may survive the recovery.
+    Unknown,
+}
 
 impl Proxy {
-    pub(super) async fn commit_batch(self: Rc<Self>, mark: Mark, load: Load) {
-        let (began, bytes) = (self.host.runtime.now(), load.bytes());
-        let Load { transactions, parcel } = load;
-        let checked =
-            self.host.timed(&self.host.metrics.stages.resolve, self.check(mark, &transactions));
-        match self.unless_failed(checked).await {
-            Ok(aborts) => {
-                let batch = winners(mark, &transactions, &aborts, parcel);
-                let committed = match self.unless_failed(self.make_durable(batch)).await {
-                    Ok(()) => Some(true),
-                    Err(Failed) => self.survived(mark).await,
-                };
-                // Losers too are answered only now, so that their retry sees what beat them.
-                for ((stamp, transaction), abort) in stamps(mark).zip(transactions).zip(aborts) {
-                    transaction.answer(
-                        &self.host,
-                        match (abort, committed) {
-                            (Some(abort), _) => CommitOutcome::NotCommitted(abort),
-                            (None, Some(true)) => CommitOutcome::Committed(stamp),
-                            (None, Some(false)) => refused(Refusal::Unavailable),
-                            (None, None) => CommitOutcome::Unknown,
-                        },
-                    );
-                }
-            }
-            Err(Failed) => transactions
-                .into_iter()
-                .for_each(|t| t.answer(&self.host, refused(Refusal::Unavailable))),
+    pub(super) async fn send_payloads(self: &Rc<Self>) -> Result<Infallible, Failed> {
+        let full_bytes = self.host.settings.batch_bytes;
+        let mut pacer = Pacer::new(&self.host.runtime, self.interval());
+        loop {
+            self.queue.wait_until(|queue| !queue.transactions.is_empty()).await;
+            let is_urgent = |queue: &Queue| queue.is_urgent || queue.bytes >= full_bytes;
+            pacer.wait_unless(self.queue.wait_until(is_urgent)).await;
+            self.queue.wait_until(|queue| queue.has_room_in_flight(full_bytes)).await;
+            let transactions = self.queue.update(|queue| queue.take(full_bytes));
+            self.observe_ages(&transactions);
+            self.tasks.spawn(self.commit(transactions, None));
         }
-        self.queue.update(|queue| queue.on_batch_over(bytes, self.host.runtime.now() - began));
     }
 
-    /// For each transaction, why it must abort, if it must.
-    async fn check(
-        &self,
-        mark: Mark,
-        transactions: &[Transaction],
-    ) -> Result<Vec<Option<Abort>>, Failed> {
-        let is_from_future =
-            |t: &Transaction| t.attempt.is_some_and(|(_, read)| read >= mark.version);
-        let footprints = stamps(mark).zip(transactions).map(|(stamp, t)| t.footprint(stamp));
-        let shares = self.seats.deal(footprints);
-        let replies = self.resolvers.iter().zip(shares).map(|(resolver, share)| {
-            let Share { footprints: transactions, places } = share;
-            let reply = resolver.call(&CheckBatch { generation: self.id(), mark, transactions });
-            let reply = self.expect(resolver, "resolver", RESOLVER_PATIENCES, reply);
-            async { Ok((places, reply.await?)) }
-        });
-
-        let mut aborts: Vec<_> = transactions
-            .iter()
-            .map(|t| is_from_future(t).then_some(Abort::FutureVersion))
-            .collect();
-        for (places, verdicts) in try_join_all(replies).await? {
-            assert_eq!(verdicts.len(), places.len(), "a verdict for each footprint");
-            for (place, verdict) in places.into_iter().zip(verdicts) {
-                let abort = &mut aborts[place];
-                match verdict {
-                    Verdict::Conflict(conflict) if abort.is_none() => {
-                        *abort = Some(Abort::Conflict(conflict))
+    /// Sends the transactions now, as one payload. The future answers them.
+    pub(super) fn commit(
+        self: &Rc<Self>,
+        transactions: Vec<Transaction>,
+        delivery: Option<StagedFreight>,
+    ) -> impl Future<Output = ()> + use<> {
+        let (ordered, this) = (self.send(&transactions, delivery), self.clone());
+        async move {
+            let Ordered { mark, first_index, aborts } = match ordered.await {
+                Ok(ordered) => ordered,
+                Err(unordered) => {
+                    let outcome = || match unordered {
+                        Unordered::Never => refused(Refusal::Unavailable),
+                        Unordered::Unknown => CommitOutcome::Unknown,
+                    };
+                    return transactions.into_iter().for_each(|t| t.answer(&this.host, outcome()));
+                }
+            };
+            let mut aborts = aborts.into_iter().peekable();
+            for (transaction, index) in transactions.into_iter().zip(first_index..=u16::MAX) {
+                let outcome = match aborts.next_if(|(aborted, _)| *aborted == index) {
+                    Some((_, abort)) => CommitOutcome::NotCommitted(abort),
+                    None => {
+                        this.host.metrics.committed_bytes.add(transaction.mutation_bytes());
+                        CommitOutcome::Committed(Versionstamp { version: mark.version, index })
                     }
-                    Verdict::TooOld => *abort = Some(Abort::TooOld),
-                    Verdict::Pass | Verdict::Conflict(_) => {}
-                }
+                };
+                transaction.answer(&this.host, outcome);
             }
         }
-        Ok(aborts)
     }
 
-    /// Ends once the watermark has reached the batch.
-    async fn make_durable(&self, batch: Batch) -> Result<(), Failed> {
-        let (generation, mark) = (self.id(), batch.mark);
-        let (metrics, bytes) = (&self.host.metrics, batch.bytes());
-        let append = self.append(Append { generation, watermark: self.watermark.get(), batch });
-        self.host.timed(&metrics.stages.append, append).await?;
-        // This waits for other proxies' batches too, so its delays are for the sequencer to blame.
-        let reached = self.sequencer.call(&ReportDurable { generation, number: mark.number });
-        let reached = self.host.timed(&metrics.stages.watermark, reached).await;
-        reached.map_err(|error| self.fail(&self.sequencer, format!("{error}, as sequencer")))?;
-        metrics.committed_bytes.add(bytes);
-        self.watermark.set(self.watermark.get().max(mark));
-        Ok(())
-    }
+    /// Sends a payload now. The future ends once its batch is committed.
+    pub(super) fn send(
+        self: &Rc<Self>,
+        transactions: &[Transaction],
+        freight: Option<StagedFreight>,
+    ) -> impl Future<Output = Result<Ordered, Unordered>> + use<> {
+        let (generation, began) = (self.id(), self.host.runtime.now());
+        let deadline = match freight {
+            Some(StagedFreight::Delivery { first }) => {
+                Some(first.version.plus(self.host.settings.freight_versions_max()))
+            }
+            _ => None,
+        };
+        let has_freight = freight.is_some();
+        let payload = Payload {
+            transactions: transactions.iter().map(Transaction::writes).collect(),
+            freight,
+        };
+        let bytes = payload.bytes().max(transactions.iter().map(Transaction::bytes).sum());
+        let (sequence, settled_below) = self.queue.update(|queue| queue.on_sending(bytes));
+        let id = PayloadId { proxy: self.seat, sequence };
+        let team = (sequence as usize + self.seat) % self.log_teams.len();
+        self.stage(team, &Stage { generation, id, settled_below, payload });
 
-    async fn append(&self, append: Append) -> Result<(), Failed> {
-        let team = &self.log_teams[self.generation.logs.team_of(append.batch.mark.number)];
-        let start = self.host.runtime.now();
-        let mut silent: Vec<_> = team.iter().map(|log| log.address()).collect();
-        let mut replies: FuturesUnordered<_> = (team.iter().map(|log| (log, log.call(&append))))
-            .map(|(log, reply)| async move { (log, log_result(reply).await) })
-            .collect();
-        let mut times = Vec::with_capacity(team.len());
-        while let Some(&suspect) = silent.first() {
-            let patiences = if times.is_empty() { WHOLE_TEAM_PATIENCES } else { 1.0 };
-            let next =
-                self.complainer.watch(suspect, "is stuck, as log", patiences, replies.next());
-            let (log, reply) = next.await.expect("a reply for each silent log");
-            reply.map_err(|error| self.fail(log, format!("{error}, as log")))?;
-            silent.retain(|other| *other != log.address());
-            times.push((log.address(), self.host.runtime.now() - start));
-        }
-        let now = self.host.runtime.now();
-        if let Some((log, harm)) = self.laggards.borrow_mut().observe(&times, now) {
-            self.complainer.grumble(log, "is far slower than its team, as log", harm);
-        }
-        Ok(())
-    }
-
-    /// Whether a batch that was in flight when the generation failed is committed.
-    async fn survived(&self, mark: Mark) -> Option<bool> {
-        self.host.runtime.timeout(END_TIMEOUT, self.host.superseded(self.id())).await.ok()?;
-        let survived = mark.number <= self.host.record()?.end_of(self.id())?.number;
-        probe(match survived {
-            true => "proxy: a batch survived its generation",
-            false => "proxy: a batch died with its generation",
+        let checks = (0..).zip(transactions).map(|(place, transaction)| transaction.check(place));
+        let shares = self.seats.deal(checks).into_iter();
+        let reply = self.sequencer.call(&Order {
+            generation,
+            payload: id,
+            settled_below,
+            team,
+            transactions: transactions.len().try_into().expect("a payload is within its limit"),
+            bytes,
+            is_urgent: transactions.iter().any(|transaction| transaction.holds_turn),
+            has_freight,
+            deadline,
+            shares: shares.map(|share| codec::encode(&share).into()).collect(),
         });
-        Some(survived)
-    }
-}
 
-fn stamps(mark: Mark) -> impl Iterator<Item = Versionstamp> {
-    (0..).map(move |index| Versionstamp { version: mark.version, index })
-}
-
-fn winners(
-    mark: Mark,
-    transactions: &[Transaction],
-    aborts: &[Option<Abort>],
-    parcel: Option<Freight>,
-) -> Batch {
-    let mut commits = Vec::with_capacity(transactions.len());
-    let mut mutations =
-        MutationsBuilder::with_capacity(transactions.iter().map(Transaction::bytes).sum());
-    for ((stamp, transaction), abort) in stamps(mark).zip(transactions).zip(aborts) {
-        if abort.is_none() {
-            commits.extend(transaction.attempt.map(|(id, _)| (id, stamp.index)));
-            transaction.append_mutations(stamp, &mut mutations);
+        let this = self.clone();
+        async move {
+            let reply = this.expect(&this.sequencer, "sequencer", ORDER_PATIENCES, reply);
+            let reply = this.unless_failed(reply).await;
+            this.queue.update(|it| it.on_settled(sequence, this.host.runtime.now() - began));
+            match reply {
+                Ok(Ok(ordered)) => {
+                    this.raise_watermark(ordered.mark);
+                    Ok(ordered)
+                }
+                Ok(Err(Unstaged { log })) => {
+                    this.fail(&this.host.rpc.peer(&log), "gets no payloads, as log".into());
+                    Err(Unordered::Never)
+                }
+                Err(Failed) => Err(Unordered::Unknown),
+            }
         }
     }
-    let shipped = transactions.first().filter(|_| aborts[0].is_none());
-    let freight = parcel.or_else(|| Some(Freight::Delivery { first: shipped?.first_parcel? }));
-    Batch { mark, commits, mutations: mutations.finish(), freight }
-}
 
-pub(super) async fn log_result(reply: PendingReply<Result<(), LogError>>) -> Result<(), String> {
-    reply.await.map_err(|error: RpcError| error.to_string())?.map_err(|error| error.to_string())
+    /// A log that has far more unread than is in flight is behind the three that commit, and goes
+    /// without, so that it cannot fill this node's memory.
+    fn stage(&self, team: usize, stage: &Stage) {
+        let slack = FULL_PAYLOADS_IN_FLIGHT_MAX * self.host.settings.batch_bytes;
+        let unsent_max = self.queue.read(Queue::bytes_in_flight) + slack;
+        for log in &self.log_teams[team] {
+            match log.unsent_bytes() < unsent_max {
+                true => log.notify(stage),
+                false => probe("proxy: left out a log that was far behind"),
+            }
+        }
+    }
 }

@@ -1,20 +1,17 @@
 //! The proxy: the clients' door to one generation's pipeline.
 //!
-//! It hands out read versions ([`read_version`]), gathers commits into batches ([`batching`]) and
-//! sees each through the resolvers and logs ([`commit`]), and finds out what became of commits
-//! whose answer was lost ([`resolve`]). Under load, [`admission`] decides who waits, and very large
-//! commits go as [`freight`].
+//! It hands out read versions ([`read_version`]), gathers commits into payloads ([`queue`]) for the
+//! logs and the sequencer ([`commit`]), and finds out what became of commits whose answer was lost
+//! ([`resolve`]). Under load, [`admission`] decides who waits, and very large commits go as
+//! [`freight`].
 //!
 //! A proxy never retries. The first thing that goes wrong *fails* it: it complains to the
-//! controller, refuses new work, and waits for the next generation, whose record tells which of its
-//! batches survived.
+//! controller, refuses new work, and answers "unknown" for the commits that are under way.
 
 mod admission;
-mod batching;
 mod commit;
 mod drag;
 mod freight;
-mod laggard;
 mod queue;
 mod read_version;
 mod resolve;
@@ -22,12 +19,7 @@ mod shares;
 mod transaction;
 mod valve;
 
-use std::{
-    cell::{Cell, RefCell},
-    fmt::Display,
-    rc::Rc,
-    time::Duration,
-};
+use std::{cell::Cell, fmt::Display, rc::Rc, time::Duration};
 
 use ledgerline_protocol::{
     Generation, GenerationId, Mark,
@@ -37,8 +29,7 @@ use ledgerline_rpc::Peer;
 use ledgerline_runtime::{Signal, Tasks, race};
 
 use self::{
-    admission::Lobby, laggard::Laggards, queue::Queue, read_version::Readers, shares::Seats,
-    transaction::Transaction,
+    admission::Lobby, queue::Queue, read_version::Readers, shares::Seats, transaction::Transaction,
 };
 pub use self::{admission::permitted, transaction::validate};
 use crate::{health::Complainer, host::Host};
@@ -49,12 +40,13 @@ const INTERVAL_FOR_EACH_PROXY: Duration = Duration::from_micros(250);
 
 pub struct Proxy {
     host: Rc<Host>,
-    /// The node's own, because batches in flight outlive the generation.
+    /// The node's own, because commits under way are answered after the generation has ended.
     tasks: Tasks,
     generation: Generation,
+    /// Its place among the generation's proxies.
+    seat: usize,
     complainer: Complainer,
     sequencer: Peer,
-    resolvers: Vec<Peer>,
     seats: Seats,
     log_teams: Vec<Vec<Peer>>,
     failed: Signal<bool>,
@@ -64,22 +56,21 @@ pub struct Proxy {
     readers: Signal<Readers>,
     queue: Signal<Queue>,
     last_commit_wait: Cell<Duration>,
-    laggards: RefCell<Laggards>,
 }
 
 /// The proxy has failed, and has already complained.
 struct Failed;
 
 impl Proxy {
-    pub fn start(host: Rc<Host>, tasks: Tasks, generation: &Generation) -> Rc<Self> {
+    pub fn start(host: Rc<Host>, tasks: Tasks, generation: &Generation, seat: usize) -> Rc<Self> {
         let peer = |process: &ledgerline_protocol::Process| host.rpc.peer(&process.address);
         let teams = generation.logs.teams.iter();
         let this = Rc::new(Self {
             tasks: tasks.clone(),
             generation: generation.clone(),
+            seat,
             complainer: Complainer { host: host.clone(), generation: generation.id() },
             sequencer: peer(&generation.sequencer),
-            resolvers: generation.resolvers.iter().map(|seat| peer(&seat.process)).collect(),
             seats: Seats(generation.resolvers.iter().map(|seat| seat.begin.clone()).collect()),
             log_teams: teams.map(|team| team.iter().map(peer).collect()).collect(),
             failed: Signal::new(false),
@@ -88,7 +79,6 @@ impl Proxy {
             readers: Signal::default(),
             queue: Signal::default(),
             last_commit_wait: Cell::default(),
-            laggards: RefCell::default(),
             host,
         });
         tasks.spawn(this.clone().run());
@@ -96,7 +86,7 @@ impl Proxy {
     }
 
     async fn run(self: Rc<Self>) {
-        let work = race(self.serve_read_versions(), self.form_batches());
+        let work = race(self.serve_read_versions(), self.send_payloads());
         let work = race(work, async { match self.tend_lobby().await {} });
         race(
             race(self.host.superseded(self.id()), self.failed.wait_until(|failed| *failed)),
@@ -115,9 +105,9 @@ impl Proxy {
         }
     }
 
-    /// How long the oldest commit that waits for a batch has done so, now or when last asked,
-    /// whichever is less: one slow sync is no backlog. Nor is what the next batch will clear,
-    /// however long batches take: letting in less would not make them quicker.
+    /// How long the oldest commit that waits for a payload has done so, now or when last asked,
+    /// whichever is less: one slow sync is no backlog. Nor is what the next payload will clear,
+    /// however long commits take: letting in less would not make them quicker.
     pub fn commit_wait(&self) -> Duration {
         let oldest = self.queue.read(|queue| {
             let waiting = queue.transactions.iter().filter(|t| !t.holds_turn);
@@ -129,13 +119,18 @@ impl Proxy {
     }
 
     pub fn queues(&self) -> [(&'static str, usize); 3] {
-        let (commits, batches) = self.queue.read(|q| (q.transactions.len(), q.batches_in_flight));
+        let (commits, payloads) =
+            self.queue.read(|q| (q.transactions.len(), q.payloads_in_flight()));
         let readers = self.readers.read(|readers| readers.waiting.len()) + self.lobby.readers();
-        [("proxy_commits", commits), ("proxy_batches", batches), ("proxy_read_versions", readers)]
+        [("proxy_commits", commits), ("proxy_payloads", payloads), ("proxy_read_versions", readers)]
     }
 
     fn id(&self) -> GenerationId {
         self.generation.id()
+    }
+
+    fn raise_watermark(&self, watermark: Mark) {
+        self.watermark.update(|known| known.max(watermark));
     }
 
     fn interval(&self) -> Duration {

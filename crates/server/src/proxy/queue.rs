@@ -1,25 +1,21 @@
-//! The commits that wait for a batch, and the account of the batches in flight.
+//! The commits that wait for a payload, and the account of the payloads in flight.
 
-use std::{collections::VecDeque, time::Duration};
-
-use ledgerline_protocol::{
-    Mark,
-    limits::TRANSACTION_BYTES_MAX,
-    messages::{log::Freight, proxy::Priority},
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
 };
 
-use super::{freight::Shipment, transaction::Transaction};
-use crate::Settings;
+use ledgerline_protocol::messages::proxy::Priority;
 
-/// These bound the tail that a recovery must copy: in batches, and in bytes as so many full ones.
-const BATCHES_IN_FLIGHT_MAX: usize = 32;
-const FULL_BATCHES_IN_FLIGHT_MAX: usize = 8;
+use super::transaction::Transaction;
+
+const PAYLOADS_IN_FLIGHT_MAX: usize = 64;
+/// Bounds what logs keep staged, and the tail that a recovery must copy.
+pub const FULL_PAYLOADS_IN_FLIGHT_MAX: usize = 8;
 /// A versionstamp's index has 16 bits.
-const BATCH_TRANSACTIONS_MAX: usize = 1 << 15;
-/// Beside more freight than this, the largest transaction would not fit into one message.
-const SHARED_FREIGHT_BYTES_MAX: usize = TRANSACTION_BYTES_MAX;
-/// Batches that take longer than this are slow. In a large cluster the cause may be their number.
-const SLOW_BATCH: Duration = Duration::from_millis(10);
+const PAYLOAD_TRANSACTIONS_MAX: usize = 1 << 15;
+/// Payloads that take longer than this to commit are slow.
+const SLOW_PAYLOAD: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub(super) struct Queue {
@@ -27,24 +23,12 @@ pub(super) struct Queue {
     pub bytes: usize,
     /// One of them holds a turn at a hot range.
     pub is_urgent: bool,
-    pub shipment: Option<Shipment>,
-    pub batches_in_flight: usize,
+    next_sequence: u64,
+    /// The bytes of each payload in flight, by sequence number.
+    in_flight: BTreeMap<u64, usize>,
     bytes_in_flight: usize,
-    /// How long the last two batches took.
-    batch_times: [Duration; 2],
-}
-
-/// What goes into one batch.
-pub(super) struct Load {
-    pub transactions: Vec<Transaction>,
-    pub parcel: Option<Freight>,
-}
-
-impl Load {
-    pub fn bytes(&self) -> usize {
-        let parcel = self.parcel.as_ref().map_or(0, Freight::bytes);
-        parcel + self.transactions.iter().map(Transaction::bytes).sum::<usize>()
-    }
+    /// How long the last two payloads took.
+    times: [Duration; 2],
 }
 
 impl Queue {
@@ -57,47 +41,56 @@ impl Queue {
         }
     }
 
-    /// By how much the last two batches were both slow.
+    /// By how much the last two payloads were both slow.
     pub fn slowness(&self) -> Duration {
-        let [before, last] = self.batch_times;
-        before.min(last).saturating_sub(SLOW_BATCH)
+        let [before, last] = self.times;
+        before.min(last).saturating_sub(SLOW_PAYLOAD)
     }
 
-    pub fn has_room_in_flight(&self, batch_bytes: usize) -> bool {
-        let bytes_max = FULL_BATCHES_IN_FLIGHT_MAX * batch_bytes;
-        self.batches_in_flight < BATCHES_IN_FLIGHT_MAX && self.bytes_in_flight < bytes_max
+    pub fn payloads_in_flight(&self) -> usize {
+        self.in_flight.len()
     }
 
-    pub fn take_batch(&mut self, mark: Mark, settings: &Settings) -> Load {
-        let parcel = self.shipment.as_mut().and_then(|it| it.next_parcel(mark, settings));
-        let shipped = self.shipment.take_if(|_| parcel.is_none());
-        let transactions = Vec::from_iter(shipped.map(|it| it.finish(mark, settings)));
-        let mut load = Load { transactions, parcel };
-        let (has_room, mut bytes) = (load.bytes() <= SHARED_FREIGHT_BYTES_MAX, 0);
-        while has_room
-            && bytes < settings.batch_bytes
-            && load.transactions.len() < BATCH_TRANSACTIONS_MAX
+    pub fn bytes_in_flight(&self) -> usize {
+        self.bytes_in_flight
+    }
+
+    pub fn has_room_in_flight(&self, full_bytes: usize) -> bool {
+        self.in_flight.len() < PAYLOADS_IN_FLIGHT_MAX
+            && self.bytes_in_flight < FULL_PAYLOADS_IN_FLIGHT_MAX * full_bytes
+    }
+
+    /// The transactions of the next payload.
+    pub fn take(&mut self, full_bytes: usize) -> Vec<Transaction> {
+        let (mut taken, mut bytes) = (Vec::with_capacity(self.transactions.len()), 0);
+        while bytes < full_bytes
+            && taken.len() < PAYLOAD_TRANSACTIONS_MAX
             && let Some(transaction) = self.transactions.pop_front()
         {
             bytes += transaction.bytes();
-            load.transactions.push(transaction);
+            taken.push(transaction);
         }
         self.bytes -= bytes;
         self.is_urgent = false;
-        self.batches_in_flight += 1;
-        self.bytes_in_flight += load.bytes();
-        load
+        taken
     }
 
     pub fn take_all(&mut self) -> Vec<Transaction> {
-        let shipped = self.shipment.take().map(|shipment| shipment.transaction);
-        self.transactions.drain(..).chain(shipped).collect()
+        self.bytes = 0;
+        self.transactions.drain(..).collect()
     }
 
-    /// A batch of so many bytes is over, and took this long.
-    pub fn on_batch_over(&mut self, bytes: usize, time: Duration) {
-        self.batches_in_flight -= 1;
-        self.bytes_in_flight -= bytes;
-        self.batch_times = [self.batch_times[1], time];
+    /// Returns the new payload's sequence number, and that of the oldest in flight.
+    pub fn on_sending(&mut self, bytes: usize) -> (u64, u64) {
+        let sequence = self.next_sequence;
+        self.next_sequence += 1;
+        self.in_flight.insert(sequence, bytes);
+        self.bytes_in_flight += bytes;
+        (sequence, *self.in_flight.keys().next().expect("one was just added"))
+    }
+
+    pub fn on_settled(&mut self, sequence: u64, time: Duration) {
+        self.bytes_in_flight -= self.in_flight.remove(&sequence).expect("settled once");
+        self.times = [self.times[1], time];
     }
 }

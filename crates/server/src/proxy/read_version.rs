@@ -1,25 +1,27 @@
 //! Read versions.
 //!
 //! The sequencer's watermark covers every acknowledged commit, unless a later generation has taken
-//! over behind its back. A recovery seals at least one log of every team first, so one team whose
-//! logs are all unsealed rules that out. Both facts must date from after the client asked: a
-//! request never joins a round that is under way, and no watermark is ever cached.
+//! over behind its back. A recovery first seals so many logs of every team that fewer than three
+//! are left, so three unsealed logs of one team rule that out. Both facts must date from after the
+//! client asked: a request never joins a round that is under way, and no watermark is ever cached.
+//! Rounds overlap instead.
 
 use std::{convert::Infallible, rc::Rc};
 
-use futures::future::{try_join, try_join_all};
+use futures::{FutureExt, StreamExt, future::try_join, stream::FuturesUnordered};
 use ledgerline_protocol::{
     Mark,
+    limits::COPIES,
     messages::{
         log::ConfirmUnsealed,
         proxy::{GetReadVersion, Refusal},
         sequencer::GetWatermark,
     },
 };
-use ledgerline_rpc::Responder;
+use ledgerline_rpc::{Peer, Responder};
 use ledgerline_runtime::Pacer;
 
-use super::{Failed, Proxy, commit::log_result};
+use super::{Failed, Proxy};
 
 const ROUNDS_IN_FLIGHT_MAX: usize = 256;
 
@@ -60,17 +62,31 @@ impl Proxy {
     }
 
     async fn confirmed_watermark(&self) -> Result<Mark, Failed> {
-        let generation = self.id();
-        let team = &self.log_teams[self.host.runtime.random_below(self.log_teams.len())];
-        let unsealed = team.iter().map(|log| {
-            self.expect(log, "log", 1.0, log_result(log.call(&ConfirmUnsealed { generation })))
-        });
-        let unsealed = try_join_all(unsealed);
-        Ok(try_join(self.sequencers_watermark(), unsealed).await?.0)
+        let watermark = self.sequencer.call(&GetWatermark { generation: self.id() });
+        let watermark = self.expect(&self.sequencer, "sequencer", 1.0, watermark);
+        let (watermark, ()) = try_join(watermark, self.confirm_unsealed()).await?;
+        self.raise_watermark(watermark);
+        Ok(watermark)
     }
 
-    async fn sequencers_watermark(&self) -> Result<Mark, Failed> {
-        let watermark = self.sequencer.call(&GetWatermark { generation: self.id() });
-        self.expect(&self.sequencer, "sequencer", 1.0, watermark).await
+    async fn confirm_unsealed(&self) -> Result<(), Failed> {
+        let request = ConfirmUnsealed { generation: self.id() };
+        let team = &self.log_teams[self.host.runtime.random_below(self.log_teams.len())];
+        let ask = |(member, log): (usize, &Peer)| log.call(&request).map(move |it| (member, it));
+        let mut replies: FuturesUnordered<_> = team.iter().enumerate().map(ask).collect();
+        let (mut silent, mut confirmed) = (Vec::from_iter(0..team.len()), 0);
+        while confirmed < COPIES {
+            let (suspect, late) = (team[silent[0]].address(), "keeps a proxy waiting, as log");
+            let reply = self.complainer.watch(suspect, late, 1.0, replies.next()).await;
+            let (member, reply) = reply.expect("enough logs may still answer");
+            silent.retain(|&other| other != member);
+            match reply.map_err(|it| it.to_string()).and_then(|it| it.map_err(|it| it.to_string()))
+            {
+                Ok(()) => confirmed += 1,
+                Err(_) if confirmed + silent.len() >= COPIES => {}
+                Err(error) => return Err(self.fail(&team[member], format!("{error}, as log"))),
+            }
+        }
+        Ok(())
     }
 }

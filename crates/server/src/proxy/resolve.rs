@@ -36,10 +36,9 @@ impl Proxy {
         let Ok(CommitOutcome::Committed(fence)) = outcome.await else {
             return Err(Refusal::Unavailable);
         };
-        // A fence that committed only through a recovery is not covered by the watermark.
         let watermark = self.watermark.get();
-        let record = self.host.record().filter(|_| watermark.version >= fence.version);
-        let record = record.ok_or(Refusal::Unavailable)?;
+        assert!(watermark.version >= fence.version, "a fence was answered before it committed");
+        let record = self.host.record().ok_or(Refusal::Unavailable)?;
 
         let after = attempts.iter().map(|&(_, read)| read).min().unwrap_or(fence.version);
         let searches = self.search(&record, after, watermark.number, &ids).await?;
@@ -86,28 +85,46 @@ impl Proxy {
         try_join_all(searches).await
     }
 
-    /// The first answer that no teammate could improve on.
+    /// Each member may lack some batches, so where one stops, the others are asked to go on.
     async fn search_team(
         &self,
         team: &LogTeam,
-        request: FindCommits,
+        mut request: FindCommits,
+    ) -> Result<FoundCommits, Refusal> {
+        let (mut found, mut searched_above) = (Vec::new(), Version(u64::MAX));
+        loop {
+            let search = self.search_members(team, &request).await?;
+            let has_advanced = search.searched_above < searched_above;
+            searched_above = searched_above.min(search.searched_above);
+            found.extend(search.found);
+            match search.gap.filter(|_| has_advanced && !search.trimmed) {
+                Some(gap) => request.last = gap,
+                None => return Ok(FoundCommits { found, searched_above, ..search }),
+            }
+            probe("proxy: went on with a search where a log had a gap");
+        }
+    }
+
+    /// The first answer that has searched anything, or else the word of all that they cannot.
+    async fn search_members(
+        &self,
+        team: &LogTeam,
+        request: &FindCommits,
     ) -> Result<FoundCommits, Refusal> {
         let mut replies: FuturesUnordered<_> =
-            team.iter().map(|log| self.host.rpc.call(&log.address, &request)).collect();
-        // Members with gaps in different places may each find some, but cannot prove any absent.
-        let mut partial = Vec::new();
+            team.iter().map(|log| self.host.rpc.call(&log.address, request)).collect();
+        let mut fruitless = Vec::new();
         while let Some(reply) = replies.next().await {
             match reply {
-                Ok(Some(search)) if search.searched_above <= request.after || search.trimmed => {
+                Ok(Some(search)) if search.searched_above < Version(u64::MAX) || search.trimmed => {
                     return Ok(search);
                 }
-                Ok(search) => partial.push(search),
+                Ok(search) => fruitless.push(search),
                 Err(_) => {}
             }
         }
-        let all_answered = partial.len() == team.len();
-        let best = partial.into_iter().flatten().min_by_key(|search| search.searched_above);
-        best.filter(|_| all_answered).ok_or(Refusal::Unavailable)
+        let all_answered = fruitless.len() == team.len();
+        fruitless.into_iter().flatten().next().filter(|_| all_answered).ok_or(Refusal::Unavailable)
     }
 }
 

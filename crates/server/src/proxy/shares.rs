@@ -1,4 +1,4 @@
-//! Dealing a batch's footprints out to the resolvers.
+//! Dealing a payload's footprints out to the resolvers.
 //!
 //! A resolver hears only of the transactions that touch its keys, so adding resolvers divides the
 //! work. The invariant: a read and a write that intersect meet at some resolver.
@@ -6,45 +6,40 @@
 //! Every attempt reads its fence key, and those all lie beyond the last stored key, where they
 //! would bring every transaction to the last resolver. Writes there are rare, so they go to every
 //! resolver, and such a read can then go to one that the transaction visits anyway.
+//!
+//! A versionstamped key is not known yet, so it goes to every resolver whose keys it could be among.
 
 use std::ops::RangeInclusive;
 
 use ledgerline_protocol::{
-    ConflictRange, ConflictRanges, KEYSPACE_END, Key, messages::resolver::Footprint,
+    ConflictRange, ConflictRanges, KEYSPACE_END, Key, Mutation, Version, Versionstamp,
+    messages::resolver::{Check, Footprint, Share},
 };
-
-/// What one resolver checks of a batch.
-#[derive(Default)]
-pub(super) struct Share {
-    pub footprints: Vec<Footprint>,
-    /// For each footprint, its transaction's place in the batch.
-    pub places: Vec<usize>,
-}
 
 /// The first key of each resolver, in order, beginning with the empty key.
 pub(super) struct Seats(pub Vec<Key>);
 
 impl Seats {
     /// One share for each seat.
-    pub fn deal(&self, footprints: impl Iterator<Item = Footprint>) -> Vec<Share> {
-        let mut shares: Vec<_> = self.0.iter().map(|_| Share::default()).collect();
-        for (place, whole) in footprints.enumerate() {
-            let mut give = |seat: usize, footprint| {
-                shares[seat].footprints.push(footprint);
-                shares[seat].places.push(place);
-            };
+    pub fn deal(&self, checks: impl Iterator<Item = Check>) -> Vec<Share> {
+        let mut shares = vec![Share::new(); self.0.len()];
+        for whole in checks {
             let (home, last) = self.visited_by(&whole).into_inner();
             if home == last {
-                give(home, whole);
+                shares[home].push(whole);
                 continue;
             }
-            for seat in home..=last {
-                let reads = keep(&whole.reads, |read| {
+            let Check { place, footprint, stamped_keys } = whole;
+            for (seat, share) in shares.iter_mut().enumerate().take(last + 1).skip(home) {
+                let reads = keep(&footprint.reads, |read| {
                     self.of_read(read).map_or(seat == home, |seats| seats.contains(&seat))
                 });
-                let writes = keep(&whole.writes, |write| self.of_write(write).contains(&seat));
-                if !(reads.is_empty() && writes.is_empty()) {
-                    give(seat, Footprint { reads, writes, ..whole.clone() });
+                let writes = keep(&footprint.writes, |write| self.of_write(write).contains(&seat));
+                let is_here = |template: &&Key| self.of_template(template).contains(&seat);
+                let stamped_keys = Vec::from_iter(stamped_keys.iter().filter(is_here).cloned());
+                if !(reads.is_empty() && writes.is_empty() && stamped_keys.is_empty()) {
+                    let footprint = Footprint { reads, writes, ..footprint.clone() };
+                    share.push(Check { place, footprint, stamped_keys });
                 }
             }
         }
@@ -52,13 +47,23 @@ impl Seats {
     }
 
     /// From the first seat that a transaction needs to the last.
-    fn visited_by(&self, footprint: &Footprint) -> RangeInclusive<usize> {
+    fn visited_by(&self, Check { footprint, stamped_keys, .. }: &Check) -> RangeInclusive<usize> {
         if self.0.len() == 1 {
             return 0..=0;
         }
         let reads = footprint.reads.iter().filter_map(|read| self.of_read(read));
         let all = reads.chain(footprint.writes.iter().map(|write| self.of_write(write)));
+        let all = all.chain(stamped_keys.iter().map(|template| self.of_template(template)));
         all.reduce(|a, b| *a.start().min(b.start())..=*a.end().max(b.end())).unwrap_or(0..=0)
+    }
+
+    fn of_template(&self, template: &[u8]) -> RangeInclusive<usize> {
+        let [first, last] = [(0, 0), (u64::MAX, u16::MAX)].map(|(version, index)| {
+            let stamp = Versionstamp { version: Version(version), index };
+            let key = Mutation::stamped(template, stamp).expect("validated on arrival");
+            self.of_write(ConflictRange::Key(&key))
+        });
+        *first.start().min(last.start())..=*last.end()
     }
 
     /// `None` if any one will do.
@@ -115,12 +120,27 @@ mod tests {
             let pair = pair.map(|(reads, writes)| {
                 Footprint { read_version: None, holds_turn: false, reads, writes }
             });
-            let shares = seats.deal(pair.clone().into_iter());
-            let meet = |share: &Share| matches!(&share.footprints[..], [a, b] if clash(a, b));
+            let checks = (0..).zip(pair.clone());
+            let shares = seats.deal(checks.map(|(place, footprint)| {
+                Check { place, footprint, stamped_keys: Vec::new() }
+            }));
+            let meet =
+                |share: &Share| matches!(&share[..], [a, b] if clash(&a.footprint, &b.footprint));
             prop_assert_eq!(shares.iter().any(meet), clash(&pair[0], &pair[1]));
             for place in 0..2 {
-                prop_assert!(shares.iter().any(|share| share.places.contains(&place)));
+                prop_assert!(shares.iter().flatten().any(|check| check.place == place));
             }
         }
+    }
+
+    #[test]
+    fn a_versionstamped_key_goes_wherever_it_could_fall() {
+        let seats = Seats([&b""[..], b"log/", b"log/\x01", b"m"].map(Key::from).into());
+        let template = [&b"log/"[..], &[0; Versionstamp::BYTES], &4u32.to_le_bytes()].concat();
+        let (reads, writes) = Default::default();
+        let footprint = Footprint { read_version: None, holds_turn: false, reads, writes };
+        let check = Check { place: 0, footprint, stamped_keys: vec![template.into()] };
+        let shares = seats.deal([check].into_iter());
+        assert_eq!(Vec::from_iter(shares.iter().map(Vec::len)), [0, 1, 1, 0]);
     }
 }

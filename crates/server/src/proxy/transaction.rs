@@ -3,12 +3,12 @@
 use futures::channel::oneshot;
 use ledgerline_protocol::{
     CommitId, ConflictRange, ConflictRanges, ConflictRangesBuilder, KEYSPACE_END,
-    METADATA_VERSION_KEY, Mark, Mutation, MutationKind, Mutations, MutationsBuilder, SYSTEM_BEGIN,
-    Trust, Version, Versionstamp,
+    METADATA_VERSION_KEY, Mutation, MutationKind, Mutations, SYSTEM_BEGIN, Trust, Version,
+    Versionstamp,
     limits::{self, TRANSACTION_BYTES_MAX, VALUE_BYTES_MAX},
     messages::{
         proxy::{Commit, CommitOutcome, Priority},
-        resolver::Footprint,
+        resolver::{Check, Footprint},
     },
 };
 use ledgerline_rpc::Responder;
@@ -27,9 +27,8 @@ pub(super) struct Transaction {
     reads: ConflictRanges,
     writes: ConflictRanges,
     mutations: Mutations,
-    /// How many bytes of those have gone ahead in parcels, and in which batch they began.
+    /// How many bytes of those have gone ahead in parcels.
     sent_bytes: usize,
-    pub first_parcel: Option<Mark>,
     asker: Asker,
     /// Of one that was held back: is dropped with its answer.
     watcher: Option<oneshot::Sender<()>>,
@@ -54,7 +53,6 @@ impl Transaction {
             writes,
             mutations,
             sent_bytes: 0,
-            first_parcel: None,
             asker,
             watcher: None,
         }
@@ -72,7 +70,6 @@ impl Transaction {
             writes: keys.iter().map(|key| ConflictRange::Key(key)).collect(),
             mutations: Mutations::default(),
             sent_bytes: 0,
-            first_parcel: None,
             asker: Asker::Proxy(sender),
             watcher: None,
         };
@@ -88,14 +85,14 @@ impl Transaction {
         self.mutations.packed().len()
     }
 
-    /// The next parcel, after which about `bytes` have gone in all, and whether it is the last.
+    /// The next parcel, of about `bytes` or so that `total` have gone, and whether it is the last.
     /// Mutations from the first versionstamp on must wait for their batch.
-    pub fn send_ahead(&mut self, bytes: usize) -> (Mutations, bool) {
+    pub fn send_ahead(&mut self, bytes: usize, total: usize) -> (Mutations, bool) {
         use MutationKind::{SetVersionstampedKey, SetVersionstampedValue};
         let is_stamped =
             |m: Mutation| matches!(m.kind, SetVersionstampedKey | SetVersionstampedValue);
         let unsent = self.mutations.slice(self.sent_bytes..);
-        let due = bytes.saturating_sub(self.sent_bytes);
+        let due = bytes.max(total.saturating_sub(self.sent_bytes)).max(1);
         let stop = unsent.placed().find(|(next, place)| is_stamped(*next) || place.start >= due);
         let (end, is_last) = match stop {
             Some((next, place)) => (place.start, is_stamped(next)),
@@ -105,10 +102,9 @@ impl Transaction {
         (unsent.slice(..end), is_last)
     }
 
-    /// With `None`, its parcels will not be delivered, and its batch must have it all.
-    pub fn rely_on_parcels(&mut self, first: Option<Mark>) {
-        self.first_parcel = first;
-        self.sent_bytes = first.map_or(0, |_| self.sent_bytes);
+    /// Its parcels will not be delivered, so its payload must have it all.
+    pub fn forget_parcels(&mut self) {
+        self.sent_bytes = 0;
     }
 
     pub fn only_clears(&self) -> bool {
@@ -142,48 +138,29 @@ impl Transaction {
         }
     }
 
-    /// All that the resolvers must check, if the transaction is to commit at `stamp`.
-    pub fn footprint(&self, stamp: Versionstamp) -> Footprint {
-        let extended = |ranges: &ConflictRanges| {
-            let mut builder = ConflictRangesBuilder::with_capacity(ranges.packed().len() + 128);
-            builder.extend(ranges);
-            builder
-        };
-        let (mut reads, mut writes) = (extended(&self.reads), extended(&self.writes));
+    /// Its part of a payload.
+    pub fn writes(&self) -> (Option<CommitId>, Mutations) {
+        (self.attempt.map(|(id, _)| id), self.mutations.slice(self.sent_bytes..))
+    }
+
+    /// All that the resolvers must check, for the transaction at `place` in its payload.
+    pub fn check(&self, place: u16) -> Check {
+        let mut reads = ConflictRangesBuilder::with_capacity(self.reads.packed().len() + 32);
+        reads.extend(&self.reads);
         if let Some((id, _)) = self.attempt {
             reads.push(ConflictRange::Key(&id.fence_key()));
         }
-        for mutation in self.mutations.iter_from(self.sent_bytes) {
-            if mutation.kind == MutationKind::SetVersionstampedKey {
-                writes.push(ConflictRange::Key(&stamped(mutation.key, stamp)));
-            }
-        }
-        let read_version = self.attempt.map(|(_, read_version)| read_version);
-        Footprint {
-            read_version,
+        let footprint = Footprint {
+            read_version: self.attempt.map(|(_, read_version)| read_version),
             holds_turn: self.holds_turn,
             reads: reads.finish(),
-            writes: writes.finish(),
-        }
+            writes: self.writes.clone(),
+        };
+        let unsent = self.mutations.iter_from(self.sent_bytes);
+        let stamped = unsent.filter(|it| it.kind == MutationKind::SetVersionstampedKey);
+        let stamped_keys = stamped.map(|it| self.mutations.packed().slice_ref(it.key)).collect();
+        Check { place, footprint, stamped_keys }
     }
-
-    pub fn append_mutations(&self, stamp: Versionstamp, out: &mut MutationsBuilder) {
-        use MutationKind::{Set, SetVersionstampedKey, SetVersionstampedValue};
-        for mutation @ Mutation { kind, key, operand } in self.mutations.iter_from(self.sent_bytes)
-        {
-            match kind {
-                SetVersionstampedKey => out.push(Mutation::new(Set, &stamped(key, stamp), operand)),
-                SetVersionstampedValue => {
-                    out.push(Mutation::new(Set, key, &stamped(operand, stamp)))
-                }
-                _ => out.push(mutation),
-            }
-        }
-    }
-}
-
-fn stamped(template: &[u8], stamp: Versionstamp) -> Vec<u8> {
-    Mutation::stamped(template, stamp).expect("validated on arrival")
 }
 
 /// Our own client checks all this first, with better errors. Nothing behind a proxy checks again.

@@ -1,7 +1,7 @@
 //! The resolver: refuses each transaction that read something which was written after its read
 //! version.
 //!
-//! Batches come from all proxies in any order, and are checked strictly in number order. The
+//! Batches may come in any order, and are checked strictly in number order. The
 //! resolver keeps nothing on disk. A new generation's resolvers start with no history, and refuse
 //! every read version from before the generation's opening.
 //!
@@ -23,8 +23,12 @@ use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
 
 pub use checker::Checker;
 use ledgerline_protocol::{
-    BatchNumber, Generation, GenerationId, Mark,
-    messages::resolver::{CheckBatch, Verdict},
+    BatchNumber, ConflictRange, ConflictRangesBuilder, Generation, GenerationId, Mark, Mutation,
+    Versionstamp, codec,
+    messages::{
+        proxy::Abort,
+        resolver::{Check, CheckBatch, Footprint, Verdict},
+    },
     status::ResolverReport,
 };
 use ledgerline_rpc::{Peer, Responder};
@@ -98,14 +102,17 @@ impl Resolver {
         }
         state.early.entry(number).or_insert((batch, responder));
         while let Some((batch, responder)) = state.early.remove(&state.checked.number.next()) {
-            let verdicts =
-                state
-                    .checker
-                    .check_unless(batch.mark.version, &batch.transactions, |t| self.trespass(t));
-            responder.send(&verdicts);
-            state.meter.observe(&batch.transactions, &verdicts);
+            let Some((indexes, transactions)) = unpack(&batch) else { return };
+            let version = batch.mark.version;
+            let verdicts = state.checker.check_unless(version, &transactions, |t| self.trespass(t));
+            let judged = transactions.iter().zip(&verdicts);
+            let aborts = indexes.into_iter().zip(judged.clone());
+            let aborts = aborts.filter_map(|(index, (transaction, verdict))| {
+                Some((index, abort(batch.mark, transaction, verdict)?))
+            });
+            responder.send(&aborts.collect());
+            state.meter.observe(&transactions, &verdicts);
             state.checked = batch.mark;
-            let judged = batch.transactions.iter().zip(&verdicts);
             let passed = judged.filter(|(_, verdict)| **verdict == Verdict::Pass);
             self.lines.on_writes(passed.flat_map(|(transaction, _)| transaction.writes.iter()));
         }
@@ -123,5 +130,42 @@ impl Resolver {
             let elapsed = runtime.now() - began;
             self.report.replace(self.state.borrow_mut().meter.take_report(elapsed));
         }
+    }
+}
+
+/// The batch's footprints, with versionstamped keys filled in, and the index of each. `None` if a
+/// share is malformed.
+fn unpack(batch: &CheckBatch) -> Option<(Vec<u16>, Vec<Footprint>)> {
+    let (mut indexes, mut footprints) = (Vec::new(), Vec::new());
+    for (first_index, share) in &batch.shares {
+        for Check { place, mut footprint, stamped_keys } in
+            codec::decode::<Vec<Check>>(share).ok()?
+        {
+            let index = first_index.checked_add(place)?;
+            if !stamped_keys.is_empty() {
+                let stamp = Versionstamp { version: batch.mark.version, index };
+                let bytes = footprint.writes.packed().len() + 2 * stamped_keys[0].len();
+                let mut writes = ConflictRangesBuilder::with_capacity(bytes);
+                writes.extend(&footprint.writes);
+                for template in &stamped_keys {
+                    let key = Mutation::stamped(template, stamp)?;
+                    u16::try_from(key.len()).ok()?;
+                    writes.push(ConflictRange::Key(&key));
+                }
+                footprint.writes = writes.finish();
+            }
+            indexes.push(index);
+            footprints.push(footprint);
+        }
+    }
+    Some((indexes, footprints))
+}
+
+fn abort(batch: Mark, transaction: &Footprint, verdict: &Verdict) -> Option<Abort> {
+    match verdict {
+        Verdict::TooOld => Some(Abort::TooOld),
+        _ if transaction.read_version >= Some(batch.version) => Some(Abort::FutureVersion),
+        Verdict::Conflict(range) => Some(Abort::Conflict(range.clone())),
+        Verdict::Pass => None,
     }
 }

@@ -95,7 +95,7 @@ impl Resolver {
     }
 
     pub(super) async fn follow_watermark(self: Rc<Self>) {
-        let request = FollowWatermark { generation: self.generation, passing: None };
+        let request = FollowWatermark { generation: self.generation };
         loop {
             self.horizon.wait_until(|horizon| !horizon.waiting.is_empty()).await;
             let mut marks = self.sequencer.stream(&request);

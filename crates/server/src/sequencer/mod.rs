@@ -1,77 +1,105 @@
-//! The sequencer: gives each batch its number and version, and owns the watermark.
+//! The sequencer: puts payloads in order, sees each batch through the resolvers and logs, and owns
+//! the watermark.
 //!
-//! The watermark is the last batch such that it and all before it are durable on all their logs.
-//! Nothing above it is acknowledged, read or delivered to storage, so no recovery ever has to take
-//! anything back.
+//! Whatever has a number is waited for by everything after it. So a payload gets one only when
+//! nothing is left for its proxy to do: its conflict ranges are here, and three logs hold its
+//! mutations ([`intake`]). From then on, only small messages move ([`round`]), and the first three
+//! logs of each team to sync are enough. A slow proxy delays only its own clients, and a slow log
+//! nobody.
 //!
-//! Each step of the watermark costs every storage server a message from every team whose batches it
-//! passes. With many teams that is a great many small messages, so there it takes fewer, longer
-//! steps: see [`pace`].
+//! Invariants:
+//!
+//! - Batch numbers have no gaps, and versions rise with them. A payload is in at most one batch.
+//! - The watermark is the last batch such that it and all before it are durable on three logs.
+//!   Nothing above it is acknowledged, read or delivered to storage, so no recovery ever has to
+//!   take anything back.
 
-mod pace;
+mod intake;
+mod laggard;
+mod round;
 
-use std::{cell::RefCell, collections::VecDeque, rc::Rc};
+use std::{cell::RefCell, collections::VecDeque, rc::Rc, time::Duration};
 
 use ledgerline_protocol::{
-    Address, Generation, Mark,
+    Address, Generation, GenerationId, LogSet, Mark, Process,
     messages::{
-        log::Stripe,
-        sequencer::{FollowWatermark, GetWatermark, NextBatch, ReportDurable},
+        log::{Advance, FollowStaged},
+        sequencer::{FollowWatermark, GetWatermark, Order, Ordered, Unstaged},
     },
 };
-use ledgerline_rpc::{Feed, Responder};
-use ledgerline_runtime::{Instant, Signal, Tasks, probe};
+use ledgerline_rpc::{Feed, Peer, Responder};
+use ledgerline_runtime::{Instant, Pacer, Signal, Tasks, probe};
 
-use self::pace::{BatchPace, WatermarkPace};
+use self::{
+    intake::{Intake, Request},
+    laggard::Laggards,
+};
 use crate::{health::Complainer, host::Host};
 
-/// Proxies have better evidence of who is at fault, so they get to complain first.
-const STALL_PATIENCES: f32 = 4.0;
+/// A round costs every storage server a message from each team, so rounds are this far apart for
+/// every team that there is.
+const INTERVAL_FOR_EACH_TEAM: Duration = Duration::from_micros(500);
+/// An idle cluster still commits, to keep versions moving and to notice faults.
+const IDLE_INTERVAL: Duration = Duration::from_millis(250);
+/// Bounds the batches that a recovery must copy. The proxies bound their bytes.
+const ROUNDS_IN_FLIGHT_MAX: usize = 32;
+/// A batch takes no more payloads once it has the bytes of so many full ones.
+const FULL_PAYLOADS_IN_A_BATCH: usize = 4;
+/// A log that has left this much unread is sent nothing more, and goes without those batches.
+const UNSENT_BYTES_MAX: usize = 1 << 20;
+const REFOLLOW_DELAY: Duration = Duration::from_millis(50);
 
 pub struct Sequencer {
     host: Rc<Host>,
     tasks: Tasks,
+    logs: LogSet,
+    complainer: Complainer,
+    resolvers: Vec<Peer>,
+    teams: Vec<Vec<Peer>>,
+    intake: Signal<Intake<Responder<Order>>>,
+    /// The rounds above the watermark, oldest first.
+    in_flight: Signal<VecDeque<InFlight>>,
     watermark: Signal<Mark>,
-    state: RefCell<State>,
-}
-
-struct State {
-    /// The last mark given out, and when.
-    last: (Mark, Instant),
-    batch_pace: BatchPace,
-    watermark_pace: WatermarkPace,
-    /// The watermark will take its next step when a timer ends.
-    is_resting: bool,
-    /// The batches above the watermark, in order.
-    in_flight: VecDeque<InFlight>,
+    laggards: RefCell<Laggards>,
+    /// The first node to have made this generation unfit to go on, and how.
+    fault: Signal<Option<(Address, String)>>,
 }
 
 struct InFlight {
-    mark: Mark,
-    proxy: Address,
-    began: Instant,
-    /// Set once the batch is durable.
-    waiting: Option<Responder<ReportDurable>>,
+    /// Its last batch.
+    end: Mark,
+    /// Set once all its batches are durable.
+    answers: Option<Vec<(Responder<Order>, Ordered)>>,
 }
 
 impl Sequencer {
     pub fn start(host: Rc<Host>, tasks: Tasks, generation: &Generation) -> Rc<Self> {
-        let (opening, now) = (generation.logs.opening, host.runtime.now());
-        let state = State {
-            last: (opening, now),
-            batch_pace: BatchPace::default(),
-            watermark_pace: WatermarkPace::new(generation.logs.teams.len()),
-            is_resting: false,
-            in_flight: VecDeque::new(),
-        };
-        let complainer = Complainer { host: host.clone(), generation: generation.id() };
+        let peer = |process: &Process| host.rpc.peer(&process.address);
+        let logs = generation.logs.clone();
+        let batch_bytes = FULL_PAYLOADS_IN_A_BATCH * host.settings.batch_bytes;
         let this = Rc::new(Self {
-            host,
             tasks: tasks.clone(),
-            watermark: Signal::new(opening),
-            state: RefCell::new(state),
+            complainer: Complainer { host: host.clone(), generation: generation.id() },
+            resolvers: generation.resolvers.iter().map(|seat| peer(&seat.process)).collect(),
+            teams: logs.teams.iter().map(|team| team.iter().map(peer).collect()).collect(),
+            intake: Signal::new(Intake::new(
+                generation.proxies.len(),
+                logs.teams.len(),
+                batch_bytes,
+            )),
+            in_flight: Signal::default(),
+            watermark: Signal::new(logs.opening),
+            laggards: RefCell::default(),
+            fault: Signal::default(),
+            logs,
+            host,
         });
-        tasks.spawn(this.clone().watch_progress(complainer, generation.proxies[0].address.clone()));
+        for (team, members) in this.teams.iter().enumerate() {
+            (0..members.len()).for_each(|at| tasks.spawn(this.clone().follow_staged(team, at)));
+        }
+        tasks.spawn(this.clone().begin_rounds());
+        tasks.spawn(this.clone().expire_unstaged());
+        tasks.spawn(this.clone().report_fault());
         this
     }
 
@@ -79,62 +107,10 @@ impl Sequencer {
         self.watermark.get()
     }
 
-    pub fn on_next_batch(self: &Rc<Self>, request: NextBatch, responder: Responder<NextBatch>) {
-        let wait = self.state.borrow_mut().batch_pace.wait(self.host.runtime.now());
-        if wait.is_zero() {
-            return responder.send(&self.next_mark(request.proxy));
-        }
-        let this = self.clone();
-        self.tasks.spawn(async move {
-            this.host.runtime.sleep(wait).await;
-            responder.send(&this.next_mark(request.proxy));
-        });
-    }
-
-    fn next_mark(&self, proxy: Address) -> Mark {
-        let (mut state, now) = (self.state.borrow_mut(), self.host.runtime.now());
-        let (last, then) = state.last;
-        // A leap of the clock must not make every transaction too old.
-        let step_max = self.host.settings.window_versions / 8;
-        let step = ((now - then).as_micros() as u64).min(step_max).max(1);
-        let mark = Mark { number: last.number.next(), version: last.version.plus(step) };
-        state.last = (mark, now);
-        state.in_flight.push_back(InFlight { mark, proxy, began: now, waiting: None });
-        mark
-    }
-
-    pub fn on_durable(self: &Rc<Self>, report: ReportDurable, responder: Responder<ReportDurable>) {
-        let mut state = self.state.borrow_mut();
-        let State { in_flight, watermark_pace, is_resting, .. } = &mut *state;
-        let Some(batch) = in_flight.iter_mut().find(|b| b.mark.number == report.number) else {
-            return;
-        };
-        batch.waiting = Some(responder);
-        watermark_pace.observe(self.host.runtime.now() - batch.began);
-        if !*is_resting {
-            self.advance(&mut state);
-        }
-    }
-
-    /// Takes the watermark as far as it can go.
-    fn advance(self: &Rc<Self>, state: &mut State) {
-        let State { in_flight, watermark_pace, is_resting, .. } = state;
-        // Logs hear first, so that storage has a version before anyone can ask to read at it.
-        let durable = in_flight.iter().take_while(|batch| batch.waiting.is_some()).count();
-        if let Some(last) = durable.checked_sub(1) {
-            self.watermark.set(in_flight[last].mark);
-        }
-        in_flight.drain(..durable).flat_map(|batch| batch.waiting).for_each(|r| r.send(&()));
-
-        let rest = watermark_pace.rest_after(durable, self.host.runtime.now());
-        *is_resting = !rest.is_zero();
-        if *is_resting {
-            probe("sequencer: rested the watermark");
-            let this = self.clone();
-            self.tasks.spawn(async move {
-                this.host.runtime.sleep(rest).await;
-                this.advance(&mut this.state.borrow_mut());
-            });
+    pub fn on_order(&self, order: Order, reply: Responder<Order>) {
+        if order.shares.len() == self.resolvers.len() {
+            let request = Request { order, reply, arrival: self.host.runtime.now() };
+            self.intake.update(|intake| intake.on_order(request));
         }
     }
 
@@ -142,14 +118,12 @@ impl Sequencer {
         responder.send(&self.watermark.get());
     }
 
-    pub fn on_follow(&self, passing: Option<Stripe>, feed: Feed<FollowWatermark>) {
+    pub fn on_follow(&self, feed: Feed<FollowWatermark>) {
         let watermark = self.watermark.clone();
         self.tasks.spawn(async move {
             loop {
                 let sent = watermark.get();
-                let next = sent.number.next();
-                let due = passing.map_or(next, |stripe| stripe.number_from(next));
-                let advanced = watermark.wait_until(|mark| mark.number >= due);
+                let advanced = watermark.wait_until(|mark| *mark > sent);
                 if feed.send(&sent).await.is_err() || feed.while_open(advanced).await.is_err() {
                     return;
                 }
@@ -157,14 +131,105 @@ impl Sequencer {
         });
     }
 
-    /// Even an idle cluster commits empty batches, so a watermark that stays put is always a fault.
-    async fn watch_progress(self: Rc<Self>, complainer: Complainer, first_proxy: Address) {
+    fn generation(&self) -> GenerationId {
+        self.logs.generation
+    }
+
+    async fn follow_staged(self: Rc<Self>, team: usize, member: usize) {
+        let request = FollowStaged { generation: self.generation() };
         loop {
-            let seen = self.watermark.get();
-            let oldest = self.state.borrow().in_flight.front().map(|batch| batch.proxy.clone());
-            let proxy = oldest.unwrap_or_else(|| first_proxy.clone());
-            let advanced = self.watermark.wait_until(|mark| *mark > seen);
-            complainer.watch(&proxy, "holds up the watermark", STALL_PATIENCES, advanced).await;
+            let mut staged = self.teams[team][member].stream(&request);
+            while let Ok(payloads) = staged.next().await {
+                self.intake
+                    .update(|it| payloads.into_iter().for_each(|id| it.on_staged(id, member)));
+            }
+            self.host.runtime.sleep(REFOLLOW_DELAY).await;
         }
+    }
+
+    /// A *round* is one batch for each team, empty or not, so that no team's number is skipped.
+    async fn begin_rounds(self: Rc<Self>) {
+        let runtime = &self.host.runtime;
+        let mut pacer = Pacer::new(runtime, INTERVAL_FOR_EACH_TEAM * self.teams.len() as u32);
+        let mut clock = VersionClock {
+            last: self.logs.opening,
+            read: runtime.now(),
+            step_max: self.host.settings.window_versions / 8,
+        };
+        loop {
+            _ = runtime.timeout(IDLE_INTERVAL, self.intake.wait_until(Intake::has_ready)).await;
+            pacer.wait_unless(self.intake.wait_until(Intake::is_urgent)).await;
+            self.in_flight.wait_until(|rounds| rounds.len() < ROUNDS_IN_FLIGHT_MAX).await;
+            let now = runtime.now();
+            let marks = self.teams.iter().map(|_| clock.next(now));
+            let batches = self.intake.update(|intake| {
+                marks.map(|mark| (mark, intake.take(self.logs.team_of(mark.number)))).collect()
+            });
+            let round = InFlight { end: clock.last, answers: None };
+            self.in_flight.update(|rounds| rounds.push_back(round));
+            self.tasks.spawn(self.clone().commit_round(batches));
+        }
+    }
+
+    /// Takes the watermark as far as it can go, now that the round which ends at `end` is durable.
+    fn on_durable(&self, end: Mark, answers: Vec<(Responder<Order>, Ordered)>) {
+        let committed = self.in_flight.update(|rounds| {
+            let round = rounds.iter_mut().find(|round| round.end == end);
+            round.expect("a round is in flight until it is durable").answers = Some(answers);
+            Vec::from_iter(std::iter::from_fn(|| rounds.pop_front_if(|it| it.answers.is_some())))
+        });
+        let Some(&InFlight { end: watermark, .. }) = committed.last() else { return };
+        assert!(watermark > self.watermark.get(), "the watermark went back");
+        self.watermark.set(watermark);
+        // Logs hear first, so that storage has a version before anyone can ask to read at it.
+        let advance = Advance { generation: self.generation(), watermark };
+        let logs = self.teams.iter().flatten();
+        logs.filter(|log| is_reading(log)).for_each(|log| log.notify(&advance));
+        for (reply, ordered) in committed.into_iter().flat_map(|round| round.answers).flatten() {
+            reply.send(&Ok(ordered));
+        }
+    }
+
+    /// The proxy then complains. It may be the one at fault, and if it is frozen, no log is blamed.
+    async fn expire_unstaged(self: Rc<Self>) {
+        loop {
+            let timeout = self.host.orders.read(|orders| orders.failure_timeout);
+            self.host.runtime.sleep_patiently(timeout).await;
+            for (request, member) in self.intake.update(Intake::expire) {
+                probe("sequencer: gave up on a payload that too few logs had");
+                let log = self.teams[request.order.team][member].address().clone();
+                request.reply.send(&Err(Unstaged { log }));
+            }
+        }
+    }
+
+    fn on_fault(&self, node: &Peer, offence: String) {
+        self.fault.update(|first| _ = first.get_or_insert((node.address().clone(), offence)));
+    }
+
+    async fn report_fault(self: Rc<Self>) {
+        let (node, offence) = self.fault.wait_for(Option::clone).await;
+        match self.complainer.insist(&node, &offence).await {}
+    }
+}
+
+fn is_reading(log: &Peer) -> bool {
+    log.unsent_bytes() < UNSENT_BYTES_MAX
+}
+
+/// Gives out versions at the pace of the clock, which no promise rests on.
+struct VersionClock {
+    last: Mark,
+    read: Instant,
+    /// A leap of the clock must not make every transaction too old.
+    step_max: u64,
+}
+
+impl VersionClock {
+    fn next(&mut self, now: Instant) -> Mark {
+        let elapsed = now - std::mem::replace(&mut self.read, now);
+        let step = (elapsed.as_micros() as u64).min(self.step_max).max(1);
+        self.last = Mark { number: self.last.number.next(), version: self.last.version.plus(step) };
+        self.last
     }
 }

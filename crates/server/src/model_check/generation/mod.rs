@@ -4,7 +4,8 @@
 //! Each controller makes one attempt, on any generation that it knows to be chosen, so two may race
 //! or follow one another. Old generations keep running for as long as their logs let them. Any
 //! message may be lost or late, and any machine may restart any number of times, which includes
-//! a power cut. A role that has died is one that happens to do nothing more.
+//! a power cut. A role that has died is one that happens to do nothing more, and a log that lacks a
+//! payload is one that never receives the batch.
 
 mod recovery;
 mod state;
@@ -20,13 +21,13 @@ use super::Checkable;
 
 const NEVER_TAKEN_BACK: &str = "a batch that was visible stays committed";
 const DURABLE: &str = "the logs that the record names have each visible batch, and no impostor";
-const TRUE_ANSWERS: &str = "a surviving proxy's answers are true";
 const FRESH_READS: &str = "a read version covers all that was visible when it was asked for";
 const NO_MISSED_CONFLICT: &str = "a new resolver passes nothing that missed a write";
 
 #[derive(Clone, Copy, Default)]
 struct Generations {
     teams: usize,
+    team_size: usize,
     /// How many batches the first generation makes, and those after it.
     batches: [u8; 3],
     controllers: u8,
@@ -44,7 +45,8 @@ struct Generations {
 #[derive(Clone, Copy, PartialEq)]
 enum Flaw {
     NoConfirmation,
-    OneLogConfirms,
+    TwoLogsConfirm,
+    TwoLogsCommit,
     JoinsRoundUnderWay,
     CachedWatermark,
     /// A generation starts before its record is chosen.
@@ -63,8 +65,8 @@ enum Flaw {
     TailHasOneCopy,
     WatermarkStartsBeforeTail,
     HistoryStartsBeforeTail,
-    /// A proxy answers from the end of the newest retired generation, whichever that is.
-    AnswersFromLatestEnd,
+    /// One log that has run without a break is a witness, as in a team of three.
+    OneLogIsWitness,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -75,6 +77,12 @@ enum Action {
         machine: usize,
     },
     SyncAndAcknowledge {
+        generation: u8,
+        number: u8,
+        machine: usize,
+    },
+    /// The log gives up a batch that it has received and not yet synced.
+    Skip {
         generation: u8,
         number: u8,
         machine: usize,
@@ -139,7 +147,7 @@ impl Model for Generations {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let mut state = State { chosen: vec![0], ..State::default() };
+        let mut state = State { team_size: self.team_size, chosen: vec![0], ..State::default() };
         state.attempts[0] = Attempt { stage: Stage::Chosen, first: 1, ..Attempt::default() };
         self.machines().for_each(|machine| state.logs[0][machine].memory = Memory::Unbroken);
         vec![state]
@@ -182,6 +190,9 @@ impl Model for Generations {
                 self.log(state, generation, machine).durable[number as usize] = Some(generation);
                 state.attempts[generation as usize].acknowledgements[number as usize] |=
                     1 << machine;
+            }
+            Action::Skip { generation, number, machine } => {
+                self.log(state, generation, machine).received[number as usize] = None;
             }
             Action::AdvanceWatermark { generation } => self.advance_watermark(state, generation),
             Action::AskReadVersion => state.reader.must_see = Some(state.last_visible()),
@@ -227,7 +238,6 @@ impl Model for Generations {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(NEVER_TAKEN_BACK, |_, s: &State| s.broken != Some(NEVER_TAKEN_BACK)),
-            Property::always(TRUE_ANSWERS, |_, s: &State| s.broken != Some(TRUE_ANSWERS)),
             Property::always(FRESH_READS, |_, s: &State| s.broken != Some(FRESH_READS)),
             Property::always(NO_MISSED_CONFLICT, |_, s: &State| {
                 s.broken != Some(NO_MISSED_CONFLICT)
@@ -249,12 +259,16 @@ impl Generations {
     }
 
     fn machines(&self) -> Range<usize> {
-        0..self.teams * COPIES
+        0..self.teams * self.team_size
     }
 
     /// The machines of the team that holds this batch.
     fn team_of(&self, number: u8) -> Range<usize> {
-        members(usize::from(number) % self.teams)
+        self.members(usize::from(number) % self.teams)
+    }
+
+    fn members(&self, team: usize) -> Range<usize> {
+        team * self.team_size..(team + 1) * self.team_size
     }
 
     fn may_go_bad(&self, state: &State, machine: usize) -> bool {
@@ -289,11 +303,15 @@ impl Generations {
                 let log = &state.logs[self.shelf(state, generation)][machine];
                 if log.received[number as usize] == Some(generation) {
                     actions.push(Action::SyncAndAcknowledge { generation, number, machine });
+                    if log.is_open() && number <= attempt.watermark {
+                        actions.push(Action::Skip { generation, number, machine });
+                    }
                 } else if log.is_open() {
                     actions.push(Action::Receive { generation, number, machine });
                 }
             }
-            if number == attempt.watermark + 1 && acknowledgements.count_ones() as usize == COPIES {
+            let needed = if self.has(Flaw::TwoLogsCommit) { 2 } else { COPIES as u32 };
+            if number == attempt.watermark + 1 && acknowledgements.count_ones() >= needed {
                 actions.push(Action::AdvanceWatermark { generation });
             }
         }
@@ -330,7 +348,7 @@ impl Generations {
         if watermark.is_none() && (asked || caches) {
             actions.push(Action::GetWatermark);
         }
-        for machine in members(team).filter(|m| confirmed & 1 << m == 0 && (asked || joins)) {
+        for machine in self.members(team).filter(|m| confirmed & 1 << m == 0 && (asked || joins)) {
             if state.logs[self.shelf(state, generation)][machine].is_open() {
                 actions.push(Action::ConfirmUnsealed { machine });
             }
@@ -340,7 +358,7 @@ impl Generations {
     fn answer_reader(&self, state: &mut State) {
         let needed = match self.flaw {
             Some(Flaw::NoConfirmation) => 0,
-            Some(Flaw::OneLogConfirms) => 1,
+            Some(Flaw::TwoLogsConfirm) => 2,
             _ => COPIES as u32,
         };
         let Reader { must_see, watermark, confirmed, .. } = state.reader;
@@ -370,8 +388,4 @@ impl Generations {
                 && copies.all(|maker| Some(maker) == state.visible[number as usize])
         })
     }
-}
-
-fn members(team: usize) -> Range<usize> {
-    team * COPIES..(team + 1) * COPIES
 }

@@ -1,16 +1,16 @@
 //! The controller's steps, in the order of `controller::recovery`.
 
 use ledgerline_protocol::{
-    ConflictRange, ConflictRanges, Record, Version,
-    limits::{COPIES, WINDOW_VERSIONS},
+    ConflictRange, ConflictRanges, Version,
+    limits::WINDOW_VERSIONS,
     messages::{
-        log::Memory,
+        log::{Memory, Testimony},
         resolver::{Footprint, Verdict},
     },
 };
 
 use super::{
-    Action, Flaw, Generations, NEVER_TAKEN_BACK, NO_MISSED_CONFLICT, TRUE_ANSWERS,
+    Action, Flaw, Generations, NEVER_TAKEN_BACK, NO_MISSED_CONFLICT,
     state::{Attempt, Batches, Stage, State, Statement, mark},
 };
 use crate::{
@@ -73,14 +73,25 @@ impl Generations {
         let Stage::Sealing(statements) = &mut attempt.stage else { unreachable!() };
         statements[machine] = Some(statement);
         let testimonies = |team: &[Option<Statement>]| -> Testimonies {
-            std::array::from_fn(|member| team[member].as_ref().map(Statement::testimony))
+            let mut said =
+                Vec::from_iter(team.iter().map(|it| it.as_ref().map(Statement::testimony)));
+            let has_answered = said.iter().flatten().next().cloned();
+            let is_unbroken = |it: &Testimony| it.memory == Memory::Unbroken;
+            if let Some(lone) = has_answered.filter(is_unbroken)
+                && self.has(Flaw::OneLogIsWitness)
+            {
+                said.iter_mut()
+                    .for_each(|it| _ = it.get_or_insert(Testimony { tail: Vec::new(), ..lone }));
+            }
+            said
         };
-        let teams: Vec<_> = statements.chunks(COPIES).take(self.teams).map(testimonies).collect();
+        let teams = statements.chunks(self.team_size).take(self.teams);
+        let teams: Vec<_> = teams.map(testimonies).collect();
         let Some(ending) = ending::decide(&old, &teams) else { return };
 
         for (mark, holders) in &ending.tail {
             let number = mark.number.0 as usize;
-            let holder = statements[old.team_of(mark.number) * COPIES + holders[0]];
+            let holder = statements[old.team_of(mark.number) * self.team_size + holders[0]];
             attempt.tail[number] = holder.and_then(|statement| statement.held[number]);
         }
         attempt.stage = Stage::Decided;
@@ -100,7 +111,7 @@ impl Generations {
                 log.memory = Memory::Unbroken;
             }
         }
-        let copies = if self.has(Flaw::TailHasOneCopy) { 1 } else { COPIES };
+        let copies = if self.has(Flaw::TailHasOneCopy) { 1 } else { self.team_size };
         for number in first..=opening {
             for machine in self.team_of(number).take(copies) {
                 let (log, number) = (self.log(state, attempt, machine), number as usize);
@@ -110,7 +121,7 @@ impl Generations {
         state.attempts[attempt as usize].stage = Stage::Copied;
     }
 
-    /// Proxies and resolvers act on the record alone, so all that they will ever make of it can be
+    /// Resolvers act on the record alone, so all that they will ever make of it can be
     /// checked here.
     pub(super) fn swap(&self, state: &mut State, attempt: u8) {
         state.attempts[attempt as usize].stage = Stage::Chosen;
@@ -129,26 +140,10 @@ impl Generations {
         }
         let promises = [
             (NEVER_TAKEN_BACK, !taken_back),
-            (TRUE_ANSWERS, self.answers_are_true(state, &record)),
             (NO_MISSED_CONFLICT, self.refuses_stale_reads(first, opening)),
         ];
         let broken = promises.into_iter().find(|(_, kept)| !kept).map(|(promise, _)| promise);
         state.broken = state.broken.or(broken);
-    }
-
-    fn answers_are_true(&self, state: &State, record: &Record) -> bool {
-        let retired = &state.chosen[..state.chosen.len() - 1];
-        retired.iter().all(|&generation| {
-            let asks_about = match self.has(Flaw::AnswersFromLatestEnd) {
-                true => retired[retired.len() - 1],
-                false => generation,
-            };
-            let end = record.end_of(state.id(asks_about)).expect("nothing is trimmed");
-            self.own_numbers(&state.attempts[generation as usize]).all(|number| {
-                let survived = mark(number).number <= end.number;
-                survived == (state.visible[number as usize] == Some(generation))
-            })
-        })
     }
 
     /// Takes every batch to have written the one key, and reads it at each earlier version.

@@ -8,14 +8,14 @@ use std::hash::{Hash, Hasher};
 
 use ledgerline_protocol::{
     BatchNumber, BootId, Generation, GenerationId, LogSet, Mark, Record, Version,
-    limits::COPIES,
+    limits::LOG_TEAM_SIZE,
     messages::log::{Memory, Testimony},
 };
 
 use crate::model_check::{first_record, process};
 
 pub const ATTEMPTS_MAX: usize = 3;
-pub const MACHINES_MAX: usize = 2 * COPIES;
+pub const MACHINES_MAX: usize = 2 * LOG_TEAM_SIZE;
 /// Numbers count from 1.
 pub const NUMBERS: usize = 5;
 
@@ -24,6 +24,7 @@ pub type Batches = [Option<u8>; NUMBERS];
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct State {
+    pub team_size: usize,
     pub attempts: [Attempt; ATTEMPTS_MAX],
     pub logs: [[Log; MACHINES_MAX]; ATTEMPTS_MAX],
     /// The generations that were chosen, in order. The register's own model shows that they do form
@@ -136,7 +137,7 @@ impl State {
             predecessor: depth.checked_sub(1).map(|depth| self.id(self.chosen[depth as usize])),
             first: mark(first).number,
             opening: mark(opening),
-            teams: vec![std::array::from_fn(|_| log.clone()); teams],
+            teams: vec![vec![log; self.team_size]; teams],
         }
     }
 
@@ -157,7 +158,7 @@ impl State {
 impl Hash for State {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         let mut machines: [u128; MACHINES_MAX] = std::array::from_fn(|m| self.digest(m));
-        machines.chunks_mut(COPIES).for_each(<[u128]>::sort_unstable);
+        machines.chunks_mut(self.team_size).for_each(<[u128]>::sort_unstable);
         machines.hash(hasher);
         for Attempt { stage, depth, first, opening, tail, watermark, .. } in &self.attempts {
             std::mem::discriminant(stage).hash(hasher);

@@ -1,11 +1,17 @@
-use super::{
-    DURABLE, FRESH_READS, Flaw, Generations, NEVER_TAKEN_BACK, NO_MISSED_CONFLICT, TRUE_ANSWERS,
-};
+use super::{DURABLE, FRESH_READS, Flaw, Generations, NEVER_TAKEN_BACK, NO_MISSED_CONFLICT};
 use crate::model_check::Checkable;
 
-/// One team, one batch and one recovery, with no faults.
+const TEAM_SIZES: [usize; 2] = [3, 4];
+
+/// One team of four, one batch and one recovery, with no faults.
 fn calm() -> Generations {
-    Generations { teams: 1, batches: [1, 0, 0], controllers: 1, ..Generations::default() }
+    Generations {
+        teams: 1,
+        team_size: 4,
+        batches: [1, 0, 0],
+        controllers: 1,
+        ..Generations::default()
+    }
 }
 
 fn bad_disks() -> Generations {
@@ -24,34 +30,38 @@ fn three_empty_disks() -> Generations {
     Generations { bad_disks: 3, old_disks: false, ..bad_disks() }
 }
 
+fn assert_safe(model: Generations) {
+    TEAM_SIZES.into_iter().for_each(|team_size| Generations { team_size, ..model }.assert_safe());
+}
+
 #[test]
 fn slow_syncs_out_of_order_with_two_bad_disks() {
-    Generations { batches: [2, 0, 0], slow_sync: true, ..bad_disks() }.assert_safe();
+    assert_safe(Generations { batches: [2, 0, 0], slow_sync: true, ..bad_disks() });
 }
 
 #[test]
 fn two_controllers_race_or_follow_with_two_bad_disks() {
-    Generations { batches: [1, 1, 0], controllers: 2, ..bad_disks() }.assert_safe();
+    assert_safe(Generations { batches: [1, 1, 0], controllers: 2, ..bad_disks() });
 }
 
 #[test]
 fn two_teams_with_a_bad_disk() {
-    Generations { teams: 2, batches: [2, 0, 0], bad_disks: 1, ..bad_disks() }.assert_safe();
+    assert_safe(Generations { teams: 2, batches: [2, 0, 0], bad_disks: 1, ..bad_disks() });
 }
 
 #[test]
 fn read_versions_with_two_bad_disks() {
-    Generations { batches: [1, 1, 0], reader: true, ..bad_disks() }.assert_safe();
+    assert_safe(Generations { batches: [1, 1, 0], reader: true, ..bad_disks() });
 }
 
 #[test]
 fn read_versions_with_two_teams() {
-    Generations { teams: 2, batches: [2, 1, 0], ..reader() }.assert_safe();
+    assert_safe(Generations { teams: 2, batches: [2, 1, 0], ..reader() });
 }
 
 #[test]
 fn three_empty_disks_stop_the_cluster_and_never_shorten_its_history() {
-    three_empty_disks().assert_safe();
+    assert_safe(three_empty_disks());
 }
 
 fn assert_needed(flaw: Flaw, model: Generations, promise: &'static str) {
@@ -59,9 +69,9 @@ fn assert_needed(flaw: Flaw, model: Generations, promise: &'static str) {
 }
 
 #[test]
-fn a_read_version_must_be_confirmed_by_a_whole_team() {
+fn a_read_version_must_be_confirmed_by_three_logs() {
     assert_needed(Flaw::NoConfirmation, reader(), FRESH_READS);
-    assert_needed(Flaw::OneLogConfirms, reader(), FRESH_READS);
+    assert_needed(Flaw::TwoLogsConfirm, reader(), FRESH_READS);
 }
 
 #[test]
@@ -130,6 +140,11 @@ fn the_new_resolvers_history_must_start_at_the_end() {
 }
 
 #[test]
-fn a_proxy_must_answer_from_its_own_generations_end() {
-    assert_needed(Flaw::AnswersFromLatestEnd, two_controllers(), TRUE_ANSWERS);
+fn a_commit_must_wait_for_three_logs() {
+    assert_needed(Flaw::TwoLogsCommit, calm(), NEVER_TAKEN_BACK);
+}
+
+#[test]
+fn one_log_of_four_is_no_witness() {
+    assert_needed(Flaw::OneLogIsWitness, calm(), NEVER_TAKEN_BACK);
 }

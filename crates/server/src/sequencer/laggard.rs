@@ -1,4 +1,5 @@
-//! Finding a log that is much slower than its team, batch after batch, and so slows every commit.
+//! Finding a log that is much slower than its team, batch after batch. A team of three waits for
+//! it, and a team of four has nobody left to spare.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -20,7 +21,7 @@ const DOUBT_MAX: Duration = Duration::from_millis(200);
 const LATE_SHARE_DIVISOR: u32 = 2;
 
 #[derive(Default)]
-pub(super) struct Laggards {
+pub struct Laggards {
     streaks: BTreeMap<Address, Streak>,
 }
 

@@ -1,0 +1,175 @@
+//! Payloads that wait in memory for the sequencer's decision, and how the two become a batch.
+//!
+//! Nothing here is on disk or counts for anything: only a decision makes a payload part of a batch,
+//! and every log of the team makes the same batch from it. A log that lacks a payload skips the
+//! batch, and leaves it to its three teammates.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    rc::Rc,
+    time::Duration,
+};
+
+use ledgerline_protocol::{
+    Mutation, MutationKind, MutationsBuilder, Versionstamp,
+    messages::log::{
+        Append, Batch, Decision, FollowStaged, Freight, LogError, Payload, PayloadId, Stage,
+        StagedFreight,
+    },
+};
+use ledgerline_rpc::{Feed, Responder, StreamClosed};
+use ledgerline_runtime::probe;
+
+use super::{Log, Waiter, holding::Holding};
+
+/// Payloads that no commit waits for are dropped beyond the bytes of so many full ones. The others
+/// are bounded by what the proxies keep in flight.
+const FULL_PAYLOADS_KEPT: usize = 16;
+/// What a payload costs beyond its mutations.
+const OVERHEAD_BYTES: usize = 1 << 10;
+/// Far more than can be in flight.
+const ARRIVALS_KEPT: usize = 1 << 12;
+/// How long a decision waits for a payload that the other logs already had.
+const PAYLOAD_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct Staging {
+    payloads: BTreeMap<PayloadId, Payload>,
+    bytes: usize,
+    /// For each proxy.
+    settled_below: BTreeMap<usize, u64>,
+    /// The latest to arrive, oldest first, and how many ever have.
+    arrivals: VecDeque<PayloadId>,
+    arrived: usize,
+}
+
+impl Staging {
+    fn insert(&mut self, Stage { id, settled_below, payload, .. }: Stage, bytes_max: usize) {
+        self.settled_below.insert(id.proxy, settled_below);
+        if self.bytes > bytes_max {
+            let is_settled = |id: &PayloadId| id.sequence < self.settled_below[&id.proxy];
+            for (_, settled) in self.payloads.extract_if(.., |id, _| is_settled(id)) {
+                self.bytes -= cost(&settled);
+            }
+        }
+        self.bytes += cost(&payload);
+        self.bytes -= self.payloads.insert(id, payload).as_ref().map_or(0, cost);
+        if self.arrivals.len() == ARRIVALS_KEPT {
+            self.arrivals.pop_front();
+        }
+        self.arrivals.push_back(id);
+        self.arrived += 1;
+    }
+
+    /// Those after the first `told`, and how many that makes.
+    fn arrivals_after(&self, told: usize) -> Option<(Vec<PayloadId>, usize)> {
+        let new = self.arrivals.range(self.arrivals.len().saturating_sub(self.arrived - told)..);
+        (self.arrived > told).then(|| (new.copied().collect(), self.arrived))
+    }
+
+    fn has_all(&self, decision: &Decision) -> bool {
+        decision.payloads.iter().all(|id| self.payloads.contains_key(id))
+    }
+
+    fn take(&mut self, decision: &Decision) -> Option<Vec<Payload>> {
+        let take = |id| self.payloads.remove(id).inspect(|payload| self.bytes -= cost(payload));
+        decision.payloads.iter().map(take).collect()
+    }
+
+    pub fn clear(&mut self) {
+        (self.payloads, self.bytes) = Default::default();
+    }
+}
+
+fn cost(payload: &Payload) -> usize {
+    payload.bytes() + OVERHEAD_BYTES
+}
+
+impl Log {
+    pub(super) fn on_stage(&self, stage: Stage) {
+        if let Ok(holding) = self.unsealed(stage.generation) {
+            let bytes_max = FULL_PAYLOADS_KEPT * self.host.settings.batch_bytes;
+            holding.staging.update(|staging| staging.insert(stage, bytes_max));
+        }
+    }
+
+    pub(super) async fn feed_arrivals(
+        holding: Rc<Holding>,
+        feed: Feed<FollowStaged>,
+    ) -> Result<(), StreamClosed> {
+        let mut told = 0;
+        loop {
+            let arrivals;
+            let news = holding.staging.wait_for(|staging| staging.arrivals_after(told));
+            (arrivals, told) = feed.while_open(news).await?;
+            feed.send(&arrivals).await?;
+        }
+    }
+
+    pub(super) fn on_append(self: &Rc<Self>, append: Append, reply: Responder<Append>) {
+        let holding = match self.unsealed(append.generation) {
+            Ok(holding) => holding,
+            Err(error) => return reply.send(&Err(error)),
+        };
+        holding.raise_watermark(append.watermark);
+        if holding.staging.read(|staging| staging.has_all(&append.decision)) {
+            return self.append(&holding, &append, reply);
+        }
+        probe("log: had a decision before its payloads");
+        let this = self.clone();
+        self.tasks.spawn(async move {
+            let staged = holding.staging.wait_until(|staging| staging.has_all(&append.decision));
+            _ = this.host.runtime.timeout(PAYLOAD_TIMEOUT, staged).await;
+            this.append(&holding, &append, reply);
+        });
+    }
+
+    fn append(&self, holding: &Holding, append: &Append, reply: Responder<Append>) {
+        let Append { generation, watermark, ref decision } = *append;
+        let payloads = holding.staging.update(|staging| staging.take(decision));
+        match payloads.and_then(|payloads| assemble(decision, payloads)) {
+            Some(batch) => self.accept(generation, watermark, batch, Waiter::Append(reply)),
+            None => {
+                probe("log: skipped a batch for want of a payload");
+                reply.send(&Err(LogError::Skipped))
+            }
+        }
+    }
+}
+
+/// The transactions that were not aborted, with their versionstamps filled in. `None` if a payload
+/// is malformed.
+fn assemble(decision: &Decision, mut payloads: Vec<Payload>) -> Option<Batch> {
+    use MutationKind::{Set, SetVersionstampedKey, SetVersionstampedValue};
+    let Decision { mark, ref aborted, .. } = *decision;
+    let commits_at = |index: &u16| aborted.binary_search(index).is_err();
+    let freight = match payloads.first_mut().and_then(|first| first.freight.take()) {
+        Some(StagedFreight::Parcel { first, mutations }) => {
+            Some(Freight::Parcel { first: first.unwrap_or(mark), mutations })
+        }
+        Some(StagedFreight::Delivery { first }) if commits_at(&0) => {
+            Some(Freight::Delivery { first })
+        }
+        Some(StagedFreight::Delivery { .. }) | None => None,
+    };
+    if payloads.iter().any(|payload| payload.freight.is_some()) {
+        return None;
+    }
+
+    let mut commits = Vec::with_capacity(payloads.iter().map(|it| it.transactions.len()).sum());
+    let mut out = MutationsBuilder::with_capacity(payloads.iter().map(Payload::bytes).sum());
+    let transactions = (0..=u16::MAX).zip(payloads.iter().flat_map(|it| &it.transactions));
+    for (index, (id, mutations)) in transactions.filter(|(index, _)| commits_at(index)) {
+        commits.extend(id.map(|id| (id, index)));
+        let stamped =
+            |template| Mutation::stamped(template, Versionstamp { version: mark.version, index });
+        for mutation @ Mutation { kind, key, operand } in mutations.iter() {
+            match kind {
+                SetVersionstampedKey => out.push(Mutation::new(Set, &stamped(key)?, operand)),
+                SetVersionstampedValue => out.push(Mutation::new(Set, key, &stamped(operand)?)),
+                _ => out.push(mutation),
+            }
+        }
+    }
+    Some(Batch { mark, commits, mutations: out.finish(), freight })
+}

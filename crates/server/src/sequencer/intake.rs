@@ -1,0 +1,183 @@
+//! The payloads that wait for a batch.
+//!
+//! A payload is *ready* once its proxy's [`Order`] has come and three logs have said that they hold
+//! it. Those messages arrive in any order, and a log's may be late or repeated.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use ledgerline_protocol::{
+    limits::COPIES,
+    messages::{log::PayloadId, sequencer::Order},
+};
+use ledgerline_runtime::Instant;
+
+/// A proxy's oldest payload is given up after this many failure timeouts,
+const TIMEOUTS_MAX: usize = 2;
+/// and one more for every so many of its bytes.
+const BYTES_FOR_EACH_TIMEOUT: usize = 2 << 20;
+
+/// `R` is the way to answer.
+pub struct Request<R> {
+    pub order: Order,
+    pub reply: R,
+    pub arrival: Instant,
+}
+
+pub struct Intake<R> {
+    proxies: Vec<FromProxy<R>>,
+    /// For each team, oldest first. Bounded by what the proxies keep in flight.
+    ready: Vec<VecDeque<Request<R>>>,
+    batch_bytes: usize,
+}
+
+struct FromProxy<R> {
+    settled_below: u64,
+    /// By sequence number.
+    unready: BTreeMap<u64, Unready<R>>,
+}
+
+struct Unready<R> {
+    request: Option<Request<R>>,
+    /// A bit for each member of its team that holds it.
+    holders: u8,
+    timeouts: usize,
+}
+
+impl<R> Intake<R> {
+    pub fn new(proxies: usize, teams: usize, batch_bytes: usize) -> Self {
+        let proxy = |_| FromProxy { settled_below: 0, unready: BTreeMap::new() };
+        Self {
+            proxies: (0..proxies).map(proxy).collect(),
+            ready: (0..teams).map(|_| VecDeque::new()).collect(),
+            batch_bytes,
+        }
+    }
+
+    pub fn on_order(&mut self, request: Request<R>) {
+        let Order { payload, settled_below, team, .. } = request.order;
+        let Some(proxy) = self.proxies.get_mut(payload.proxy) else { return };
+        proxy.settled_below = proxy.settled_below.max(settled_below);
+        proxy.unready.retain(|&sequence, _| sequence >= settled_below);
+        if team < self.ready.len() {
+            self.change(payload, |unready| unready.request = Some(request));
+        }
+    }
+
+    pub fn on_staged(&mut self, payload: PayloadId, member: usize) {
+        self.change(payload, |unready| unready.holders |= 1 << member);
+    }
+
+    fn change(&mut self, payload: PayloadId, change: impl FnOnce(&mut Unready<R>)) {
+        let proxy = self.proxies.get_mut(payload.proxy);
+        let Some(proxy) = proxy.filter(|it| payload.sequence >= it.settled_below) else { return };
+        let unheard = Unready { request: None, holders: 0, timeouts: 0 };
+        let unready = proxy.unready.entry(payload.sequence).or_insert(unheard);
+        change(unready);
+        if unready.holders.count_ones() as usize >= COPIES
+            && let Some(request) = unready.request.take()
+        {
+            self.ready[request.order.team].push_back(request);
+        }
+    }
+
+    pub fn has_ready(&self) -> bool {
+        self.ready.iter().any(|team| !team.is_empty())
+    }
+
+    /// Whether the next round should not wait for more: others wait for it, or a batch is full.
+    pub fn is_urgent(&self) -> bool {
+        self.ready.iter().any(|team| {
+            team.iter().any(|request| request.order.is_urgent)
+                || team.iter().map(|it| it.order.bytes).sum::<usize>() >= self.batch_bytes
+        })
+    }
+
+    /// The payloads of the team's next batch, in their order there.
+    pub fn take(&mut self, team: usize) -> Vec<Request<R>> {
+        let mut batch = Vec::<Request<R>>::new();
+        let (mut bytes, mut transactions) = (0, 0u16);
+        while let Some(Request { order, .. }) = self.ready[team].front()
+            && bytes < self.batch_bytes
+            && let Some(with_these) = transactions.checked_add(order.transactions)
+            && !(order.has_freight && batch.first().is_some_and(|first| first.order.has_freight))
+        {
+            (bytes, transactions) = (bytes.saturating_add(order.bytes), with_these);
+            let place = if order.has_freight { 0 } else { batch.len() };
+            batch.insert(place, self.ready[team].pop_front().expect("it has a front"));
+        }
+        batch
+    }
+
+    /// Call it once in each failure timeout. Returns the requests that have waited too long for
+    /// their logs, each with a member that lacks its payload. Only a proxy's oldest is counted,
+    /// since the others queue behind it.
+    pub fn expire(&mut self) -> Vec<(Request<R>, usize)> {
+        let expired = self.proxies.iter_mut().filter_map(|proxy| {
+            let oldest = proxy.unready.values_mut().find(|it| it.request.is_some())?;
+            oldest.timeouts += 1;
+            let allowed = |it: &Request<R>| TIMEOUTS_MAX + it.order.bytes / BYTES_FOR_EACH_TIMEOUT;
+            let request = oldest.request.take_if(|request| oldest.timeouts > allowed(request))?;
+            Some((request, oldest.holders.trailing_ones() as usize))
+        });
+        expired.collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_protocol::GenerationId;
+
+    use super::*;
+
+    fn id(proxy: usize, sequence: u64) -> PayloadId {
+        PayloadId { proxy, sequence }
+    }
+
+    fn request(payload: PayloadId, has_freight: bool) -> Request<()> {
+        let order = Order {
+            generation: GenerationId { ordinal: 1, attempt: 0 },
+            payload,
+            settled_below: 0,
+            team: 0,
+            transactions: 1,
+            bytes: 100,
+            is_urgent: false,
+            has_freight,
+            deadline: None,
+            shares: Vec::new(),
+        };
+        Request { order, reply: (), arrival: Instant::default() }
+    }
+
+    fn taken(intake: &mut Intake<()>) -> Vec<PayloadId> {
+        intake.take(0).iter().map(|request| request.order.payload).collect()
+    }
+
+    #[test]
+    fn a_payload_waits_for_three_logs_and_holds_up_no_other() {
+        let mut intake = Intake::new(2, 1, 1000);
+        intake.on_order(request(id(0, 0), false));
+        [0, 2, 2].into_iter().for_each(|member| intake.on_staged(id(0, 0), member));
+        (1..4).for_each(|member| intake.on_staged(id(1, 0), member));
+        intake.on_order(request(id(1, 0), false));
+        assert_eq!(taken(&mut intake), [id(1, 0)]);
+        (0..4).for_each(|member| intake.on_staged(id(1, 0), member));
+        assert!(!intake.has_ready(), "ordered twice");
+
+        assert!((0..TIMEOUTS_MAX).all(|_| intake.expire().is_empty()));
+        assert!(matches!(intake.expire()[..], [(_, 1)]));
+        intake.on_staged(id(0, 0), 1);
+        assert!(!intake.has_ready(), "ordered after its proxy was told that it never would be");
+    }
+
+    #[test]
+    fn freight_comes_first_and_alone() {
+        let mut intake = Intake::new(3, 1, 1000);
+        for (proxy, has_freight) in [false, true, true].into_iter().enumerate() {
+            intake.on_order(request(id(proxy, 0), has_freight));
+            (0..COPIES).for_each(|member| intake.on_staged(id(proxy, 0), member));
+        }
+        assert_eq!(taken(&mut intake), [id(1, 0), id(0, 0)]);
+        assert_eq!(taken(&mut intake), [id(2, 0)]);
+    }
+}

@@ -1,0 +1,161 @@
+//! A round's way, once its batches have their numbers: resolvers, logs, watermark.
+//!
+//! A transaction that a resolver refuses is left out by the logs before they write, so no recovery
+//! can revive it. Nothing here is retried. If a batch cannot be completed, the watermark stops
+//! before it, and a complaint brings the recovery that decides its fate.
+
+use std::{collections::BTreeMap, future::pending, rc::Rc};
+
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use ledgerline_protocol::{
+    Mark,
+    limits::COPIES,
+    messages::{
+        log::{Append, Decision, LogError},
+        proxy::Abort,
+        resolver::CheckBatch,
+        sequencer::{Order, Ordered},
+    },
+};
+use ledgerline_rpc::Responder;
+use ledgerline_runtime::probe;
+
+use super::{Sequencer, intake, is_reading};
+
+/// When no log of a team answers, the cause is most likely shared, and a recovery no cure.
+const WHOLE_TEAM_PATIENCES: f32 = 3.0;
+
+type Request = intake::Request<Responder<Order>>;
+
+impl Sequencer {
+    pub(super) async fn commit_round(self: Rc<Self>, batches: Vec<(Mark, Vec<Request>)>) {
+        let (end, _) = *batches.last().expect("a batch for each team");
+        let answers = batches.into_iter().map(|(mark, requests)| self.commit_batch(mark, requests));
+        self.on_durable(end, join_all(answers).await.into_iter().flatten().collect());
+    }
+
+    /// Ends once the batch is durable, with the answers that are due when it is committed. Losers
+    /// too are answered only then, so that their retry sees what beat them.
+    async fn commit_batch(
+        self: &Rc<Self>,
+        mark: Mark,
+        requests: Vec<Request>,
+    ) -> Vec<(Responder<Order>, Ordered)> {
+        let (stages, now) = (&self.host.metrics.stages, self.host.runtime.now());
+        let mut next_index = 0;
+        let first_indexes = Vec::from_iter(requests.iter().map(|request| {
+            stages.sequence.record(now - request.arrival);
+            next_index += request.order.transactions;
+            next_index - request.order.transactions
+        }));
+        let check = self.check(mark, &requests, &first_indexes);
+        let mut aborts = self.host.timed(&stages.resolve, check).await;
+        if requests.first().and_then(|it| it.order.deadline).is_some_and(|it| mark.version > it) {
+            probe("sequencer: refused freight that came too late");
+            aborts.insert(0, Abort::TooOld);
+        }
+        let payloads = requests.iter().map(|request| request.order.payload).collect();
+        let decision = Decision { mark, payloads, aborted: aborts.keys().copied().collect() };
+        self.host.timed(&stages.append, self.append(decision)).await;
+
+        let last_first = requests.into_iter().zip(first_indexes).rev();
+        let answer = |(request, first_index): (Request, u16)| {
+            let aborts = aborts.split_off(&first_index).into_iter().collect();
+            (request.reply, Ordered { mark, first_index, aborts })
+        };
+        last_first.map(answer).collect()
+    }
+
+    /// A transaction needs every resolver's consent.
+    async fn check(
+        &self,
+        mark: Mark,
+        requests: &[Request],
+        first_indexes: &[u16],
+    ) -> BTreeMap<u16, Abort> {
+        let replies = self.resolvers.iter().enumerate().map(|(seat, resolver)| {
+            let shares = requests.iter().map(|request| request.order.shares[seat].clone());
+            let shares = first_indexes.iter().copied().zip(shares).collect();
+            let reply = resolver.call(&CheckBatch { generation: self.generation(), mark, shares });
+            async move {
+                let late = "keeps the sequencer waiting, as resolver";
+                match self.complainer.watch(resolver.address(), late, 1.0, reply).await {
+                    Ok(aborts) => return aborts,
+                    Err(error) => self.on_fault(resolver, format!("{error}, as resolver")),
+                }
+                pending().await
+            }
+        });
+        let mut aborts = BTreeMap::new();
+        for (index, abort) in join_all(replies).await.into_iter().flatten() {
+            if abort == Abort::TooOld || !aborts.contains_key(&index) {
+                aborts.insert(index, abort);
+            }
+        }
+        aborts
+    }
+
+    /// Ends once three logs have the batch on disk.
+    async fn append(self: &Rc<Self>, decision: Decision) {
+        let team = self.logs.team_of(decision.mark.number);
+        let (runtime, logs) = (&self.host.runtime, &self.teams[team]);
+        let append =
+            Append { generation: self.generation(), watermark: self.watermark(), decision };
+        let began = runtime.now();
+        let ask = |member: usize| {
+            let reply = is_reading(&logs[member]).then(|| logs[member].call(&append));
+            let this = self.clone();
+            async move {
+                let log = &this.teams[team][member];
+                let Some(reply) = reply else { return Err((member, "reads nothing".to_string())) };
+                match reply.await {
+                    Ok(Ok(())) => Ok(member),
+                    Ok(Err(error @ LogError::Skipped)) => Err((member, error.to_string())),
+                    Ok(Err(lasting)) => {
+                        this.on_fault(log, format!("{lasting}, as log"));
+                        Err((member, lasting.to_string()))
+                    }
+                    Err(error) => Err((member, error.to_string())),
+                }
+            }
+        };
+        let mut replies: FuturesUnordered<_> = (0..logs.len()).map(ask).collect();
+        let mut lacking = Vec::from_iter(0..logs.len());
+        let mut times = Vec::with_capacity(logs.len());
+        while times.len() < COPIES {
+            let patiences = if times.is_empty() { WHOLE_TEAM_PATIENCES } else { 1.0 };
+            let (suspect, offence) = (logs[lacking[0]].address(), "is stuck, as log");
+            match self.complainer.watch(suspect, offence, patiences, replies.next()).await {
+                Some(Ok(member)) => {
+                    lacking.retain(|&other| other != member);
+                    times.push((member, runtime.now() - began));
+                }
+                Some(Err((member, error))) if times.len() + replies.len() < COPIES => {
+                    self.on_fault(&logs[member], format!("{error}, as log"));
+                    pending().await
+                }
+                // The last one that may still answer is the one to wait for.
+                Some(Err((member, _))) => lacking.sort_by_key(|&other| other == member),
+                None => unreachable!("enough logs may still answer"),
+            }
+        }
+
+        let this = self.clone();
+        self.tasks.spawn(async move {
+            if let Some(&member) = lacking.first() {
+                let limit = this.host.orders.read(|orders| orders.failure_timeout);
+                let reply = this.host.runtime.timeout(limit, replies.next()).await;
+                let has_it = matches!(reply, Ok(Some(Ok(_))));
+                if !has_it {
+                    probe("sequencer: committed a batch without one of its logs");
+                }
+                times.push((member, if has_it { this.host.runtime.now() - began } else { limit }));
+            }
+            let address = |&(member, time): &(usize, _)| (this.teams[team][member].address(), time);
+            let (times, now) = (Vec::from_iter(times.iter().map(address)), this.host.runtime.now());
+            if let Some((log, harm)) = this.laggards.borrow_mut().observe(&times, now) {
+                this.complainer.grumble(log, "is far slower than its team, as log", harm);
+            }
+        });
+    }
+}
