@@ -4,7 +4,7 @@
 use std::{rc::Rc, time::Duration};
 
 use futures::future::join_all;
-use ledgerline_protocol::{LogSet, Trust, messages::log::ConfirmUnsealed};
+use ledgerline_protocol::{LogSet, Process, Trust, limits::COPIES, messages::log::ConfirmUnsealed};
 use ledgerline_rpc::Rpc;
 
 use crate::{cluster::Cluster, operator::Operator};
@@ -12,7 +12,7 @@ use crate::{cluster::Cluster, operator::Operator};
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// # Panics
-/// If a whole team vouches for a generation after its successor was chosen.
+/// If three logs of a team vouch for a generation after its successor was chosen.
 pub async fn haunt(cluster: Rc<Cluster>, operator: Rc<Operator>) {
     let runtime = cluster.director.runtime(&cluster.network, operator.machine, Trust::Node);
     let (rpc, dice) = (Rpc::new(runtime.clone(), cluster.file().id), cluster.dice.fork());
@@ -23,11 +23,12 @@ pub async fn haunt(cluster: Rc<Cluster>, operator: Rc<Operator>) {
             continue;
         };
         let request = ConfirmUnsealed { generation: *generation };
-        let answers =
-            join_all(dice.pick(teams).into_iter().map(|log| rpc.call(&log.address, &request)));
-        if let Ok(answers) = runtime.timeout(ANSWER_TIMEOUT, answers).await {
-            let vouched = answers.iter().all(|answer| matches!(answer, Ok(Ok(()))));
-            assert!(!vouched, "P2: generation {generation} is over, but could give a read version");
-        }
+        let ask = |log: Process| runtime.timeout(ANSWER_TIMEOUT, rpc.call(&log.address, &request));
+        let answers = join_all(dice.pick(teams).into_iter().map(ask)).await;
+        let vouching = answers.iter().filter(|answer| matches!(answer, Ok(Ok(Ok(()))))).count();
+        assert!(
+            vouching < COPIES,
+            "P2: generation {generation} is over, but could give a read version"
+        );
     }
 }
