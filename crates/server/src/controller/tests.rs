@@ -195,7 +195,7 @@ fn a_second_slow_log_is_replaced_only_by_a_spare_pipeline_node() {
         assert!(accuse_a_log(&mut roster));
         accuse_a_log(&mut roster)
     };
-    assert_eq!([4, 5, 6].map(replaces_a_second), [false, false, true]);
+    assert_eq!([5, 6, 7].map(replaces_a_second), [false, false, true]);
 }
 
 #[test]
@@ -255,6 +255,6 @@ fn a_large_cluster_short_of_pipeline_nodes_borrows_storage_nodes() {
         roster.charge(&process(blamed + 2, 0).address, Charge::Stuck, Instant::default());
         let placement = place(&roster, Configuration::default()).unwrap();
         assert_ne!(placement.proxies[0].machine, placement.proxies[1].machine);
-        assert_eq!(placement.processes().len(), 6, "three logs, two proxies and a resolver");
+        assert_eq!(placement.processes().len(), 7, "four logs, two proxies and a resolver");
     }
 }

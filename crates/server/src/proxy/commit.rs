@@ -4,7 +4,7 @@
 //! Both go at once, and the proxy has no part in anything after that. So no other proxy's commit
 //! ever waits for this one.
 
-use std::{convert::Infallible, rc::Rc};
+use std::rc::Rc;
 
 use ledgerline_protocol::{
     Versionstamp, codec,
@@ -14,7 +14,7 @@ use ledgerline_protocol::{
         sequencer::{Order, Ordered, Unstaged},
     },
 };
-use ledgerline_runtime::{Pacer, probe};
+use ledgerline_runtime::probe;
 
 use super::{
     Failed, Proxy,
@@ -35,20 +35,6 @@ pub(super) enum Unordered {
 }
 
 impl Proxy {
-    pub(super) async fn send_payloads(self: &Rc<Self>) -> Result<Infallible, Failed> {
-        let full_bytes = self.host.settings.batch_bytes;
-        let mut pacer = Pacer::new(&self.host.runtime, self.interval());
-        loop {
-            self.queue.wait_until(|queue| !queue.transactions.is_empty()).await;
-            let is_urgent = |queue: &Queue| queue.is_urgent || queue.bytes >= full_bytes;
-            pacer.wait_unless(self.queue.wait_until(is_urgent)).await;
-            self.queue.wait_until(|queue| queue.has_room_in_flight(full_bytes)).await;
-            let transactions = self.queue.update(|queue| queue.take(full_bytes));
-            self.observe_ages(&transactions);
-            self.tasks.spawn(self.commit(transactions, None));
-        }
-    }
-
     /// Sends the transactions now, as one payload. The future answers them.
     pub(super) fn commit(
         self: &Rc<Self>,
@@ -102,7 +88,7 @@ impl Proxy {
         let bytes = payload.bytes().max(transactions.iter().map(Transaction::bytes).sum());
         let (sequence, settled_below) = self.queue.update(|queue| queue.on_sending(bytes));
         let id = PayloadId { proxy: self.seat, sequence };
-        let team = (sequence as usize + self.seat) % self.log_teams.len();
+        let team = self.team_in_turn();
         self.stage(team, &Stage { generation, id, settled_below, payload });
 
         let checks = (0..).zip(transactions).map(|(place, transaction)| transaction.check(place));

@@ -19,14 +19,14 @@ mod shares;
 mod transaction;
 mod valve;
 
-use std::{cell::Cell, fmt::Display, rc::Rc, time::Duration};
+use std::{cell::Cell, convert::Infallible, fmt::Display, rc::Rc, time::Duration};
 
 use ledgerline_protocol::{
     Generation, GenerationId, Mark,
     messages::proxy::{Abort, CommitOutcome, Refusal},
 };
 use ledgerline_rpc::Peer;
-use ledgerline_runtime::{Signal, Tasks, race};
+use ledgerline_runtime::{Pacer, Signal, Tasks, race};
 
 use self::{
     admission::Lobby, queue::Queue, read_version::Readers, shares::Seats, transaction::Transaction,
@@ -34,7 +34,7 @@ use self::{
 pub use self::{admission::permitted, transaction::validate};
 use crate::{health::Complainer, host::Host};
 
-/// Each proxy's rounds, of read versions and of commits, are this far apart for every proxy that
+/// Each proxy's rounds are this far apart for every proxy that
 /// there is. So the sequencer gets as many messages in a large cluster as in a small one.
 const INTERVAL_FOR_EACH_PROXY: Duration = Duration::from_micros(250);
 
@@ -49,6 +49,7 @@ pub struct Proxy {
     sequencer: Peer,
     seats: Seats,
     log_teams: Vec<Vec<Peer>>,
+    rounds: Cell<usize>,
     failed: Signal<bool>,
     /// The highest that the sequencer has told this proxy of.
     watermark: Cell<Mark>,
@@ -73,6 +74,7 @@ impl Proxy {
             sequencer: peer(&generation.sequencer),
             seats: Seats(generation.resolvers.iter().map(|seat| seat.begin.clone()).collect()),
             log_teams: teams.map(|team| team.iter().map(peer).collect()).collect(),
+            rounds: Cell::default(),
             failed: Signal::new(false),
             watermark: generation.logs.opening.into(),
             lobby: Lobby::new(host.runtime.now()),
@@ -86,15 +88,9 @@ impl Proxy {
     }
 
     async fn run(self: Rc<Self>) {
-        let work = race(self.serve_read_versions(), self.send_payloads());
-        let work = race(work, async { match self.tend_lobby().await {} });
-        race(
-            race(self.host.superseded(self.id()), self.failed.wait_until(|failed| *failed)),
-            async {
-                let Err(Failed) = work.await;
-            },
-        )
-        .await;
+        let work = async { match race(self.begin_rounds(), self.tend_lobby()).await {} };
+        let failed = self.failed.wait_until(|failed| *failed);
+        race(race(self.host.superseded(self.id()), failed), work).await;
         self.failed.set(true);
         self.clear_lobby();
         for reader in self.readers.update(|readers| std::mem::take(&mut readers.waiting)) {
@@ -102,6 +98,28 @@ impl Proxy {
         }
         for transaction in self.queue.update(Queue::take_all) {
             transaction.answer(&self.host, refused(Refusal::Unavailable));
+        }
+    }
+
+    /// A round takes the read versions and the commits that wait, so that both share their writes to
+    /// the sequencer and the logs.
+    async fn begin_rounds(self: &Rc<Self>) -> Infallible {
+        let full_bytes = self.host.settings.batch_bytes;
+        let interval = INTERVAL_FOR_EACH_PROXY * self.generation.proxies.len().max(2) as u32;
+        let mut pacer = Pacer::new(&self.host.runtime, interval);
+        loop {
+            let commits = self.queue.wait_until(|queue| queue.can_send(full_bytes));
+            race(self.readers.wait_until(Readers::can_begin_round), commits).await;
+            pacer.wait_unless(self.queue.wait_until(|queue| queue.must_send(full_bytes))).await;
+            self.rounds.update(|rounds| rounds + 1);
+            if self.readers.read(Readers::can_begin_round) {
+                self.tasks.spawn(self.serve_readers());
+            }
+            if self.queue.read(|queue| queue.can_send(full_bytes)) {
+                let transactions = self.queue.update(|queue| queue.take(full_bytes));
+                self.observe_ages(&transactions);
+                self.tasks.spawn(self.commit(transactions, None));
+            }
         }
     }
 
@@ -129,12 +147,13 @@ impl Proxy {
         self.generation.id()
     }
 
-    fn raise_watermark(&self, watermark: Mark) {
-        self.watermark.update(|known| known.max(watermark));
+    /// The team that this round's messages go to.
+    fn team_in_turn(&self) -> usize {
+        (self.seat + self.rounds.get()) % self.log_teams.len()
     }
 
-    fn interval(&self) -> Duration {
-        INTERVAL_FOR_EACH_PROXY * self.generation.proxies.len().max(2) as u32
+    fn raise_watermark(&self, watermark: Mark) {
+        self.watermark.update(|known| known.max(watermark));
     }
 
     async fn unless_failed<T>(

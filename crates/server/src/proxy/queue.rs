@@ -22,7 +22,7 @@ pub(super) struct Queue {
     pub transactions: VecDeque<Transaction>,
     pub bytes: usize,
     /// One of them holds a turn at a hot range.
-    pub is_urgent: bool,
+    is_urgent: bool,
     next_sequence: u64,
     /// The bytes of each payload in flight, by sequence number.
     in_flight: BTreeMap<u64, usize>,
@@ -55,9 +55,15 @@ impl Queue {
         self.bytes_in_flight
     }
 
-    pub fn has_room_in_flight(&self, full_bytes: usize) -> bool {
-        self.in_flight.len() < PAYLOADS_IN_FLIGHT_MAX
+    pub fn can_send(&self, full_bytes: usize) -> bool {
+        !self.transactions.is_empty()
+            && self.in_flight.len() < PAYLOADS_IN_FLIGHT_MAX
             && self.bytes_in_flight < FULL_PAYLOADS_IN_FLIGHT_MAX * full_bytes
+    }
+
+    /// Whether the next payload should not wait for more: others wait for it, or it is full.
+    pub fn must_send(&self, full_bytes: usize) -> bool {
+        (self.is_urgent || self.bytes >= full_bytes) && self.can_send(full_bytes)
     }
 
     /// The transactions of the next payload.

@@ -6,20 +6,18 @@
 //! client asked: a request never joins a round that is under way, and no watermark is ever cached.
 //! Rounds overlap instead.
 
-use std::{convert::Infallible, rc::Rc};
+use std::rc::Rc;
 
 use futures::{FutureExt, StreamExt, future::try_join, stream::FuturesUnordered};
 use ledgerline_protocol::{
-    Mark,
     limits::COPIES,
     messages::{
-        log::ConfirmUnsealed,
+        log::{ConfirmUnsealed, LogError},
         proxy::{GetReadVersion, Refusal},
         sequencer::GetWatermark,
     },
 };
-use ledgerline_rpc::{Peer, Responder};
-use ledgerline_runtime::Pacer;
+use ledgerline_rpc::{PendingReply, Responder};
 
 use super::{Failed, Proxy};
 
@@ -31,53 +29,62 @@ pub(super) struct Readers {
     rounds_in_flight: usize,
 }
 
+impl Readers {
+    pub fn can_begin_round(&self) -> bool {
+        !self.waiting.is_empty() && self.rounds_in_flight < ROUNDS_IN_FLIGHT_MAX
+    }
+}
+
 impl Proxy {
     pub(super) fn admit_reader(&self, reader: Responder<GetReadVersion>) {
         self.readers.update(|readers| readers.waiting.push(reader));
     }
 
-    pub(super) async fn serve_read_versions(self: &Rc<Self>) -> Result<Infallible, Failed> {
-        let mut pacer = Pacer::new(&self.host.runtime, self.interval());
-        loop {
-            let is_wanted =
-                |it: &Readers| !it.waiting.is_empty() && it.rounds_in_flight < ROUNDS_IN_FLIGHT_MAX;
-            self.readers.wait_until(is_wanted).await;
-            pacer.wait().await;
-            let round = self.readers.update(|readers| {
-                readers.rounds_in_flight += 1;
-                std::mem::take(&mut readers.waiting)
-            });
-            self.tasks.spawn(self.clone().serve_round(round));
+    /// Asks now, for all who wait. The future answers them.
+    pub(super) fn serve_readers(self: &Rc<Self>) -> impl Future<Output = ()> + use<> {
+        let round = self.readers.update(|readers| {
+            readers.rounds_in_flight += 1;
+            std::mem::take(&mut readers.waiting)
+        });
+        let (this, generation) = (self.clone(), self.id());
+        let watermark = self.sequencer.call(&GetWatermark { generation });
+        let team = self.team_in_turn();
+        let confirmations =
+            self.log_teams[team].iter().map(|log| log.call(&ConfirmUnsealed { generation }));
+        let confirmations = confirmations.collect();
+        async move {
+            let metrics = &this.host.metrics;
+            let watermark = this.expect(&this.sequencer, "sequencer", 1.0, watermark);
+            let confirmed = try_join(watermark, this.await_confirmations(team, confirmations));
+            let confirmed = this.host.timed(&metrics.stages.read_version, confirmed);
+            let version = match this.unless_failed(confirmed).await {
+                Ok((watermark, ())) => {
+                    this.raise_watermark(watermark);
+                    Ok(watermark.version)
+                }
+                Err(Failed) => Err(Refusal::Unavailable),
+            };
+            metrics.read_versions.add(round.len());
+            round.into_iter().for_each(|reader| reader.send(&version));
+            this.readers.update(|readers| readers.rounds_in_flight -= 1);
         }
     }
 
-    async fn serve_round(self: Rc<Self>, round: Vec<Responder<GetReadVersion>>) {
-        let metrics = &self.host.metrics;
-        let watermark = self.host.timed(&metrics.stages.read_version, self.confirmed_watermark());
-        let version = self.unless_failed(watermark).await.map(|watermark| watermark.version);
-        let version = version.map_err(|Failed| Refusal::Unavailable);
-        metrics.read_versions.add(round.len());
-        round.into_iter().for_each(|reader| reader.send(&version));
-        self.readers.update(|readers| readers.rounds_in_flight -= 1);
-    }
-
-    async fn confirmed_watermark(&self) -> Result<Mark, Failed> {
-        let watermark = self.sequencer.call(&GetWatermark { generation: self.id() });
-        let watermark = self.expect(&self.sequencer, "sequencer", 1.0, watermark);
-        let (watermark, ()) = try_join(watermark, self.confirm_unsealed()).await?;
-        self.raise_watermark(watermark);
-        Ok(watermark)
-    }
-
-    async fn confirm_unsealed(&self) -> Result<(), Failed> {
-        let request = ConfirmUnsealed { generation: self.id() };
-        let team = &self.log_teams[self.host.runtime.random_below(self.log_teams.len())];
-        let ask = |(member, log): (usize, &Peer)| log.call(&request).map(move |it| (member, it));
-        let mut replies: FuturesUnordered<_> = team.iter().enumerate().map(ask).collect();
+    /// Ends once three of the team's logs have said that they are not sealed.
+    async fn await_confirmations(
+        &self,
+        team: usize,
+        replies: Vec<PendingReply<Result<(), LogError>>>,
+    ) -> Result<(), Failed> {
+        let team = &self.log_teams[team];
+        let numbered =
+            |(member, reply): (usize, PendingReply<_>)| reply.map(move |it| (member, it));
+        let mut replies: FuturesUnordered<_> =
+            replies.into_iter().enumerate().map(numbered).collect();
         let (mut silent, mut confirmed) = (Vec::from_iter(0..team.len()), 0);
         while confirmed < COPIES {
             let (suspect, late) = (team[silent[0]].address(), "keeps a proxy waiting, as log");
-            let reply = self.complainer.watch(suspect, late, 1.0, replies.next()).await;
+            let reply = self.complainer.watch(suspect, late, 2.0, replies.next()).await;
             let (member, reply) = reply.expect("enough logs may still answer");
             silent.retain(|&other| other != member);
             match reply.map_err(|it| it.to_string()).and_then(|it| it.map_err(|it| it.to_string()))

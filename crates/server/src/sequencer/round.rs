@@ -123,7 +123,7 @@ impl Sequencer {
         let mut lacking = Vec::from_iter(0..logs.len());
         let mut times = Vec::with_capacity(logs.len());
         while times.len() < COPIES {
-            let patiences = if times.is_empty() { WHOLE_TEAM_PATIENCES } else { 1.0 };
+            let patiences = if times.is_empty() { WHOLE_TEAM_PATIENCES } else { 2.0 };
             let (suspect, offence) = (logs[lacking[0]].address(), "is stuck, as log");
             match self.complainer.watch(suspect, offence, patiences, replies.next()).await {
                 Some(Ok(member)) => {

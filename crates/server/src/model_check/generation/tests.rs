@@ -1,8 +1,6 @@
 use super::{DURABLE, FRESH_READS, Flaw, Generations, NEVER_TAKEN_BACK, NO_MISSED_CONFLICT};
 use crate::model_check::Checkable;
 
-const TEAM_SIZES: [usize; 2] = [3, 4];
-
 /// One team of four, one batch and one recovery, with no faults.
 fn calm() -> Generations {
     Generations {
@@ -31,7 +29,13 @@ fn three_empty_disks() -> Generations {
 }
 
 fn assert_safe(model: Generations) {
-    TEAM_SIZES.into_iter().for_each(|team_size| Generations { team_size, ..model }.assert_safe());
+    assert_safe_with_three(model);
+    model.assert_safe();
+}
+
+/// For models whose states are too many with teams of four.
+fn assert_safe_with_three(model: Generations) {
+    Generations { team_size: 3, ..model }.assert_safe();
 }
 
 #[test]
@@ -41,17 +45,26 @@ fn slow_syncs_out_of_order_with_two_bad_disks() {
 
 #[test]
 fn two_controllers_race_or_follow_with_two_bad_disks() {
-    assert_safe(Generations { batches: [1, 1, 0], controllers: 2, ..bad_disks() });
+    assert_safe_with_three(Generations { batches: [1, 1, 0], controllers: 2, ..bad_disks() });
+    two_controllers().assert_safe();
 }
 
 #[test]
 fn two_teams_with_a_bad_disk() {
-    assert_safe(Generations { teams: 2, batches: [2, 0, 0], bad_disks: 1, ..bad_disks() });
+    assert_safe_with_three(Generations {
+        teams: 2,
+        batches: [2, 0, 0],
+        bad_disks: 1,
+        ..bad_disks()
+    });
+    Generations { teams: 2, batches: [2, 0, 0], ..calm() }.assert_safe();
 }
 
 #[test]
 fn read_versions_with_two_bad_disks() {
-    assert_safe(Generations { batches: [1, 1, 0], reader: true, ..bad_disks() });
+    assert_safe_with_three(Generations { batches: [1, 1, 0], reader: true, ..bad_disks() });
+    Generations { batches: [1, 1, 0], reader: true, old_disks: false, bad_disks: 1, ..bad_disks() }
+        .assert_safe();
 }
 
 #[test]
