@@ -53,14 +53,13 @@ use self::{
     segment::{Frame, Location, Segment},
     store::{Store, Wanted},
 };
-use crate::{health::DiskHealth, host::Host};
+use crate::{health::DiskHealth, host::Host, memory::Share};
 
 /// How often the log trims, and tries again a disk that has failed.
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(500);
-/// With more unwritten batches than this, or the bytes of so many full payloads, the log skips
-/// those that its teammates have committed.
+/// With more unwritten batches than this, or than its memory holds, the log skips those that its
+/// teammates have committed.
 const UNWRITTEN_BATCHES_MAX: usize = 1 << 10;
-const UNWRITTEN_FULL_PAYLOADS_MAX: usize = 16;
 
 pub struct Log {
     host: Rc<Host>,
@@ -218,7 +217,7 @@ impl Log {
 
     /// Nobody waits for a log whose disk has stalled, so nothing else would stop its memory filling.
     fn skip_backlog(&self, holding: &Holding) {
-        let bytes_max = UNWRITTEN_FULL_PAYLOADS_MAX * self.host.settings.batch_bytes;
+        let bytes_max = self.host.settings.memory(Share::LogCache);
         let is_long = self.unwritten.read(|unwritten| {
             let bytes = unwritten.iter().map(|(frame, _)| frame.bytes_expected());
             unwritten.len() > UNWRITTEN_BATCHES_MAX || bytes.sum::<usize>() > bytes_max

@@ -21,10 +21,8 @@ use ledgerline_rpc::{Feed, Responder, StreamClosed};
 use ledgerline_runtime::probe;
 
 use super::{Log, Waiter, holding::Holding};
+use crate::memory::Share;
 
-/// Payloads that no commit waits for are dropped beyond the bytes of so many full ones. The others
-/// are bounded by what the proxies keep in flight.
-const FULL_PAYLOADS_KEPT: usize = 16;
 /// What a payload costs beyond its mutations.
 const OVERHEAD_BYTES: usize = 1 << 10;
 /// Far more than can be in flight.
@@ -44,6 +42,7 @@ pub struct Staging {
 }
 
 impl Staging {
+    /// Beyond `bytes_max`, it keeps only what a commit may wait for, which the proxies bound.
     fn insert(&mut self, Stage { id, settled_below, payload, .. }: Stage, bytes_max: usize) {
         self.settled_below.insert(id.proxy, settled_below);
         if self.bytes > bytes_max {
@@ -88,7 +87,7 @@ fn cost(payload: &Payload) -> usize {
 impl Log {
     pub(super) fn on_stage(&self, stage: Stage) {
         if let Ok(holding) = self.unsealed(stage.generation) {
-            let bytes_max = FULL_PAYLOADS_KEPT * self.host.settings.batch_bytes;
+            let bytes_max = self.host.settings.memory(Share::LogCache) / 2;
             holding.staging.update(|staging| staging.insert(stage, bytes_max));
         }
     }

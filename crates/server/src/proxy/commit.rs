@@ -8,6 +8,7 @@ use std::rc::Rc;
 
 use ledgerline_protocol::{
     Versionstamp, codec,
+    limits::COPIES,
     messages::{
         log::{Payload, PayloadId, Stage, StagedFreight},
         proxy::{CommitOutcome, Refusal},
@@ -16,15 +17,11 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::probe;
 
-use super::{
-    Failed, Proxy,
-    queue::{FULL_PAYLOADS_IN_FLIGHT_MAX, Queue},
-    refused,
-    transaction::Transaction,
-};
+use super::{Failed, Proxy, queue::Queue, refused, transaction::Transaction};
+use crate::memory::Share;
 
 /// The sequencer has better evidence of who holds a commit up, so it gets to complain first.
-const ORDER_PATIENCES: f32 = 6.0;
+const ORDER_TIMEOUTS: f32 = 6.0;
 
 /// Why a payload is not known to have committed. Either way, the proxy has failed.
 pub(super) enum Unordered {
@@ -108,7 +105,7 @@ impl Proxy {
 
         let this = self.clone();
         async move {
-            let reply = this.expect(&this.sequencer, "sequencer", ORDER_PATIENCES, reply);
+            let reply = this.expect(&this.sequencer, "sequencer", ORDER_TIMEOUTS, reply);
             let reply = this.unless_failed(reply).await;
             this.queue.update(|it| it.on_settled(sequence, this.host.runtime.now() - began));
             match reply {
@@ -125,15 +122,18 @@ impl Proxy {
         }
     }
 
-    /// A log that has far more unread than is in flight is behind the three that commit, and goes
-    /// without, so that it cannot fill this node's memory.
+    /// A fourth log that has far more unread than is in flight is behind the three that commit. It
+    /// goes without, so that it cannot fill this node's memory.
     fn stage(&self, team: usize, stage: &Stage) {
-        let slack = FULL_PAYLOADS_IN_FLIGHT_MAX * self.host.settings.batch_bytes;
+        let slack = self.host.settings.memory(Share::CommitQueue) / 2;
         let unsent_max = self.queue.read(Queue::bytes_in_flight) + slack;
+        let mut spare = self.log_teams[team].len() - COPIES;
         for log in &self.log_teams[team] {
-            match log.unsent_bytes() < unsent_max {
-                true => log.notify(stage),
-                false => probe("proxy: left out a log that was far behind"),
+            if spare > 0 && log.unsent_bytes() > unsent_max {
+                probe("proxy: left out a log that was far behind");
+                spare -= 1;
+            } else {
+                log.notify(stage);
             }
         }
     }

@@ -11,7 +11,7 @@ use super::transaction::Transaction;
 
 const PAYLOADS_IN_FLIGHT_MAX: usize = 64;
 /// Bounds what logs keep staged, and the tail that a recovery must copy.
-pub const FULL_PAYLOADS_IN_FLIGHT_MAX: usize = 8;
+const FULL_PAYLOADS_IN_FLIGHT_MAX: usize = 8;
 /// A versionstamp's index has 16 bits.
 const PAYLOAD_TRANSACTIONS_MAX: usize = 1 << 15;
 /// Payloads that take longer than this to commit are slow.

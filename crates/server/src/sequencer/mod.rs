@@ -3,7 +3,7 @@
 //!
 //! Whatever has a number is waited for by everything after it. So a payload gets one only when
 //! nothing is left for its proxy to do: its conflict ranges are here, and three logs hold its
-//! mutations ([`intake`]). From then on, only small messages move ([`round`]), and the first three
+//! mutations ([`pending`]). From then on, only small messages move ([`round`]), and the first three
 //! logs of each team to sync are enough. A slow proxy delays only its own clients, and a slow log
 //! nobody.
 //!
@@ -14,8 +14,8 @@
 //!   Nothing above it is acknowledged, read or delivered to storage, so no recovery ever has to
 //!   take anything back.
 
-mod intake;
 mod laggard;
+mod pending;
 mod round;
 
 use std::{cell::RefCell, collections::VecDeque, rc::Rc, time::Duration};
@@ -31,8 +31,8 @@ use ledgerline_rpc::{Feed, Peer, Responder};
 use ledgerline_runtime::{Instant, Pacer, Signal, Tasks, probe};
 
 use self::{
-    intake::{Intake, Request},
     laggard::Laggards,
+    pending::{Pending, Request},
 };
 use crate::{health::Complainer, host::Host};
 
@@ -45,8 +45,6 @@ const IDLE_INTERVAL: Duration = Duration::from_millis(250);
 const ROUNDS_IN_FLIGHT_MAX: usize = 32;
 /// A batch takes no more payloads once it has the bytes of so many full ones.
 const FULL_PAYLOADS_IN_A_BATCH: usize = 4;
-/// A log that has left this much unread is sent nothing more, and goes without those batches.
-const UNSENT_BYTES_MAX: usize = 1 << 20;
 const REFOLLOW_DELAY: Duration = Duration::from_millis(50);
 
 pub struct Sequencer {
@@ -56,7 +54,7 @@ pub struct Sequencer {
     complainer: Complainer,
     resolvers: Vec<Peer>,
     teams: Vec<Vec<Peer>>,
-    intake: Signal<Intake<Responder<Order>>>,
+    pending: Signal<Pending<Responder<Order>>>,
     /// The rounds above the watermark, oldest first.
     in_flight: Signal<VecDeque<InFlight>>,
     watermark: Signal<Mark>,
@@ -82,7 +80,7 @@ impl Sequencer {
             complainer: Complainer { host: host.clone(), generation: generation.id() },
             resolvers: generation.resolvers.iter().map(|seat| peer(&seat.process)).collect(),
             teams: logs.teams.iter().map(|team| team.iter().map(peer).collect()).collect(),
-            intake: Signal::new(Intake::new(
+            pending: Signal::new(Pending::new(
                 generation.proxies.len(),
                 logs.teams.len(),
                 batch_bytes,
@@ -110,7 +108,7 @@ impl Sequencer {
     pub fn on_order(&self, order: Order, reply: Responder<Order>) {
         if order.shares.len() == self.resolvers.len() {
             let request = Request { order, reply, arrival: self.host.runtime.now() };
-            self.intake.update(|intake| intake.on_order(request));
+            self.pending.update(|pending| pending.on_order(request));
         }
     }
 
@@ -140,7 +138,7 @@ impl Sequencer {
         loop {
             let mut staged = self.teams[team][member].stream(&request);
             while let Ok(payloads) = staged.next().await {
-                self.intake
+                self.pending
                     .update(|it| payloads.into_iter().for_each(|id| it.on_staged(id, member)));
             }
             self.host.runtime.sleep(REFOLLOW_DELAY).await;
@@ -157,13 +155,13 @@ impl Sequencer {
             step_max: self.host.settings.window_versions / 8,
         };
         loop {
-            _ = runtime.timeout(IDLE_INTERVAL, self.intake.wait_until(Intake::has_ready)).await;
-            pacer.wait_unless(self.intake.wait_until(Intake::is_urgent)).await;
+            _ = runtime.timeout(IDLE_INTERVAL, self.pending.wait_until(Pending::has_ready)).await;
+            pacer.wait_unless(self.pending.wait_until(Pending::is_urgent)).await;
             self.in_flight.wait_until(|rounds| rounds.len() < ROUNDS_IN_FLIGHT_MAX).await;
             let now = runtime.now();
             let marks = self.teams.iter().map(|_| clock.next(now));
-            let batches = self.intake.update(|intake| {
-                marks.map(|mark| (mark, intake.take(self.logs.team_of(mark.number)))).collect()
+            let batches = self.pending.update(|pending| {
+                marks.map(|mark| (mark, pending.take(self.logs.team_of(mark.number)))).collect()
             });
             let round = InFlight { end: clock.last, answers: None };
             self.in_flight.update(|rounds| rounds.push_back(round));
@@ -183,8 +181,7 @@ impl Sequencer {
         self.watermark.set(watermark);
         // Logs hear first, so that storage has a version before anyone can ask to read at it.
         let advance = Advance { generation: self.generation(), watermark };
-        let logs = self.teams.iter().flatten();
-        logs.filter(|log| is_reading(log)).for_each(|log| log.notify(&advance));
+        self.teams.iter().flatten().for_each(|log| log.notify(&advance));
         for (reply, ordered) in committed.into_iter().flat_map(|round| round.answers).flatten() {
             reply.send(&Ok(ordered));
         }
@@ -195,7 +192,7 @@ impl Sequencer {
         loop {
             let timeout = self.host.orders.read(|orders| orders.failure_timeout);
             self.host.runtime.sleep_patiently(timeout).await;
-            for (request, member) in self.intake.update(Intake::expire) {
+            for (request, member) in self.pending.update(Pending::expire) {
                 probe("sequencer: gave up on a payload that too few logs had");
                 let log = self.teams[request.order.team][member].address().clone();
                 request.reply.send(&Err(Unstaged { log }));
@@ -211,10 +208,6 @@ impl Sequencer {
         let (node, offence) = self.fault.wait_for(Option::clone).await;
         match self.complainer.insist(&node, &offence).await {}
     }
-}
-
-fn is_reading(log: &Peer) -> bool {
-    log.unsent_bytes() < UNSENT_BYTES_MAX
 }
 
 /// Gives out versions at the pace of the clock, which no promise rests on.

@@ -4,7 +4,7 @@
 //! can revive it. Nothing here is retried. If a batch cannot be completed, the watermark stops
 //! before it, and a complaint brings the recovery that decides its fate.
 
-use std::{collections::BTreeMap, future::pending, rc::Rc};
+use std::{collections::BTreeMap, rc::Rc};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use ledgerline_protocol::{
@@ -20,12 +20,14 @@ use ledgerline_protocol::{
 use ledgerline_rpc::Responder;
 use ledgerline_runtime::probe;
 
-use super::{Sequencer, intake, is_reading};
+use super::{Sequencer, pending};
 
+/// How many failure timeouts a batch waits for its third log. A disk may take longer than a node.
+const LOG_TIMEOUTS: f32 = 2.0;
 /// When no log of a team answers, the cause is most likely shared, and a recovery no cure.
-const WHOLE_TEAM_PATIENCES: f32 = 3.0;
+const WHOLE_TEAM_TIMEOUTS: f32 = 3.0;
 
-type Request = intake::Request<Responder<Order>>;
+type Request = pending::Request<Responder<Order>>;
 
 impl Sequencer {
     pub(super) async fn commit_round(self: Rc<Self>, batches: Vec<(Mark, Vec<Request>)>) {
@@ -83,7 +85,7 @@ impl Sequencer {
                     Ok(aborts) => return aborts,
                     Err(error) => self.on_fault(resolver, format!("{error}, as resolver")),
                 }
-                pending().await
+                std::future::pending().await
             }
         });
         let mut aborts = BTreeMap::new();
@@ -103,11 +105,10 @@ impl Sequencer {
             Append { generation: self.generation(), watermark: self.watermark(), decision };
         let began = runtime.now();
         let ask = |member: usize| {
-            let reply = is_reading(&logs[member]).then(|| logs[member].call(&append));
+            let reply = logs[member].call(&append);
             let this = self.clone();
             async move {
                 let log = &this.teams[team][member];
-                let Some(reply) = reply else { return Err((member, "reads nothing".to_string())) };
                 match reply.await {
                     Ok(Ok(())) => Ok(member),
                     Ok(Err(error @ LogError::Skipped)) => Err((member, error.to_string())),
@@ -123,16 +124,16 @@ impl Sequencer {
         let mut lacking = Vec::from_iter(0..logs.len());
         let mut times = Vec::with_capacity(logs.len());
         while times.len() < COPIES {
-            let patiences = if times.is_empty() { WHOLE_TEAM_PATIENCES } else { 2.0 };
+            let timeouts = if times.is_empty() { WHOLE_TEAM_TIMEOUTS } else { LOG_TIMEOUTS };
             let (suspect, offence) = (logs[lacking[0]].address(), "is stuck, as log");
-            match self.complainer.watch(suspect, offence, patiences, replies.next()).await {
+            match self.complainer.watch(suspect, offence, timeouts, replies.next()).await {
                 Some(Ok(member)) => {
                     lacking.retain(|&other| other != member);
                     times.push((member, runtime.now() - began));
                 }
                 Some(Err((member, error))) if times.len() + replies.len() < COPIES => {
                     self.on_fault(&logs[member], format!("{error}, as log"));
-                    pending().await
+                    std::future::pending().await
                 }
                 // The last one that may still answer is the one to wait for.
                 Some(Err((member, _))) => lacking.sort_by_key(|&other| other == member),

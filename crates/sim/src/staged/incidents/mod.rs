@@ -20,7 +20,12 @@ pub(super) const SECOND: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(60);
 
 /// The suite plays each story on one seed, and `scripts/stories` on many. Each must pass on all.
+/// `STORY_TRACE=info` prints what happens.
 pub(super) fn seed() -> u64 {
+    if let Ok(filter) = std::env::var("STORY_TRACE") {
+        static TRACING: std::sync::Once = std::sync::Once::new();
+        TRACING.call_once(|| crate::print_traces(filter.parse().expect("STORY_TRACE is a filter")));
+    }
     std::env::var("STORY_SEED").map_or(1, |seed| seed.parse().expect("STORY_SEED is a number"))
 }
 

@@ -23,7 +23,7 @@ pub struct Request<R> {
     pub arrival: Instant,
 }
 
-pub struct Intake<R> {
+pub struct Pending<R> {
     proxies: Vec<FromProxy<R>>,
     /// For each team, oldest first. Bounded by what the proxies keep in flight.
     ready: Vec<VecDeque<Request<R>>>,
@@ -43,7 +43,7 @@ struct Unready<R> {
     timeouts: usize,
 }
 
-impl<R> Intake<R> {
+impl<R> Pending<R> {
     pub fn new(proxies: usize, teams: usize, batch_bytes: usize) -> Self {
         let proxy = |_| FromProxy { settled_below: 0, unready: BTreeMap::new() };
         Self {
@@ -149,35 +149,35 @@ mod tests {
         Request { order, reply: (), arrival: Instant::default() }
     }
 
-    fn taken(intake: &mut Intake<()>) -> Vec<PayloadId> {
-        intake.take(0).iter().map(|request| request.order.payload).collect()
+    fn taken(pending: &mut Pending<()>) -> Vec<PayloadId> {
+        pending.take(0).iter().map(|request| request.order.payload).collect()
     }
 
     #[test]
     fn a_payload_waits_for_three_logs_and_holds_up_no_other() {
-        let mut intake = Intake::new(2, 1, 1000);
-        intake.on_order(request(id(0, 0), false));
-        [0, 2, 2].into_iter().for_each(|member| intake.on_staged(id(0, 0), member));
-        (1..4).for_each(|member| intake.on_staged(id(1, 0), member));
-        intake.on_order(request(id(1, 0), false));
-        assert_eq!(taken(&mut intake), [id(1, 0)]);
-        (0..4).for_each(|member| intake.on_staged(id(1, 0), member));
-        assert!(!intake.has_ready(), "ordered twice");
+        let mut pending = Pending::new(2, 1, 1000);
+        pending.on_order(request(id(0, 0), false));
+        [0, 2, 2].into_iter().for_each(|member| pending.on_staged(id(0, 0), member));
+        (1..4).for_each(|member| pending.on_staged(id(1, 0), member));
+        pending.on_order(request(id(1, 0), false));
+        assert_eq!(taken(&mut pending), [id(1, 0)]);
+        (0..4).for_each(|member| pending.on_staged(id(1, 0), member));
+        assert!(!pending.has_ready(), "ordered twice");
 
-        assert!((0..TIMEOUTS_MAX).all(|_| intake.expire().is_empty()));
-        assert!(matches!(intake.expire()[..], [(_, 1)]));
-        intake.on_staged(id(0, 0), 1);
-        assert!(!intake.has_ready(), "ordered after its proxy was told that it never would be");
+        assert!((0..TIMEOUTS_MAX).all(|_| pending.expire().is_empty()));
+        assert!(matches!(pending.expire()[..], [(_, 1)]));
+        pending.on_staged(id(0, 0), 1);
+        assert!(!pending.has_ready(), "ordered after its proxy was told that it never would be");
     }
 
     #[test]
     fn freight_comes_first_and_alone() {
-        let mut intake = Intake::new(3, 1, 1000);
+        let mut pending = Pending::new(3, 1, 1000);
         for (proxy, has_freight) in [false, true, true].into_iter().enumerate() {
-            intake.on_order(request(id(proxy, 0), has_freight));
-            (0..COPIES).for_each(|member| intake.on_staged(id(proxy, 0), member));
+            pending.on_order(request(id(proxy, 0), has_freight));
+            (0..COPIES).for_each(|member| pending.on_staged(id(proxy, 0), member));
         }
-        assert_eq!(taken(&mut intake), [id(1, 0), id(0, 0)]);
-        assert_eq!(taken(&mut intake), [id(2, 0)]);
+        assert_eq!(taken(&mut pending), [id(1, 0), id(0, 0)]);
+        assert_eq!(taken(&mut pending), [id(2, 0)]);
     }
 }
