@@ -141,7 +141,7 @@ fn a_generation_outlives_three_coordinators() {
     let mut scenario = Scenario::calm(5);
     scenario.machines.fill(vec![NodeClass::Storage]);
     stage(scenario, async |cluster, story| {
-        for _ in 0..4 {
+        for _ in 0..5 {
             cluster.add_machine(&[NodeClass::Pipeline]);
         }
         cluster.sleep(10 * SECOND).await;

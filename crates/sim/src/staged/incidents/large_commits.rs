@@ -16,7 +16,13 @@ use ledgerline_protocol::{
 use ledgerline_runtime::race;
 
 use super::{PATIENCE, SECOND, application, seed, stage};
-use crate::{cluster::Cluster, run::run, scenario::Scenario, story::Story, world::DiskTrouble};
+use crate::{
+    cluster::Cluster,
+    run::run,
+    scenario::Scenario,
+    story::Story,
+    world::{DiskTrouble, Latency},
+};
 
 /// Makes small commits for ever, beside which large ones are spaced out.
 async fn keep_company(cluster: &Cluster, story: &Story) {
@@ -137,6 +143,7 @@ fn stop_in_the_middle_of_a_freight(seed: u64) {
     scenario.settings.replace_after = 10 * PATIENCE;
     // Each freight takes half a second, and the logs soon forget all that they may.
     (scenario.settings.batch_bytes, scenario.settings.freight_bytes_min) = (5000, 5000);
+    scenario.hardware.disk = Latency::steady(SECOND / 100);
     scenario.settings.log_retention_versions = scenario.settings.window_versions;
     let report = run(seed, scenario, async |cluster, history| {
         let story = Story::found(cluster.clone(), history).await?;

@@ -24,8 +24,8 @@ fn a_coordinator_that_was_cut_off_does_not_depose_the_controller() {
 
 #[test]
 fn roles_come_back_to_a_pipeline_machine_but_not_across_a_broken_link() {
-    let mut scenario = Scenario::calm(8);
-    scenario.machines[..4].fill(vec![NodeClass::Pipeline]);
+    let mut scenario = Scenario::calm(9);
+    scenario.machines[..5].fill(vec![NodeClass::Pipeline]);
     stage(scenario, async |cluster, story| {
         let roles = || {
             let record = story.operator.database.view().get().unwrap().record.clone();

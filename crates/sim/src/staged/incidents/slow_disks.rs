@@ -64,8 +64,8 @@ fn attempts_to_recover_that_fail_leave_only_one_copy_of_the_tail() {
 
 #[test]
 fn a_second_somewhat_slow_log_is_put_up_with_unless_there_is_a_spare() {
-    for (pipeline_machines, recoveries) in [(4, 1), (6, 2)] {
-        let mut scenario = Scenario::calm(9);
+    for (pipeline_machines, recoveries) in [(5, 1), (7, 2)] {
+        let mut scenario = Scenario::calm(10);
         scenario.machines.fill(vec![NodeClass::Storage]);
         scenario.machines[..pipeline_machines].fill(vec![NodeClass::Pipeline]);
         scenario.hardware.disk = Latency::steady(Duration::from_millis(5));
