@@ -75,7 +75,7 @@ requests! {
     31 Client   Call   proxy::Commit => proxy::CommitOutcome;
     32 Client   Call   proxy::ResolveCommits => Result<Vec<proxy::Resolution>, proxy::Refusal>;
 
-    40 Node     Call   sequencer::Order => Result<sequencer::Ordered, sequencer::Unstaged>;
+    40 Node     Call   sequencer::Order => Result<sequencer::Ordered, sequencer::Dropped>;
     42 Node     Call   sequencer::GetWatermark => crate::Mark;
     43 Node     Stream sequencer::FollowWatermark => crate::Mark;
 

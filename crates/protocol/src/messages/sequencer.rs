@@ -21,7 +21,7 @@ pub struct Order {
     pub is_urgent: bool,
     /// Such a payload comes first in its batch, and no other like it follows.
     pub has_freight: bool,
-    /// If its batch has a later version, its first transaction is too old.
+    /// The last version at which it may commit.
     pub deadline: Option<Version>,
     /// For each resolver, an encoded [`Share`](super::resolver::Share), which only that one opens.
     pub shares: Vec<Bytes>,
@@ -36,11 +36,12 @@ pub struct Ordered {
     pub aborts: Vec<(u16, Abort)>,
 }
 
-/// The payload has not reached three logs in time, and will never be in a batch.
+/// Why the payload is in no batch, and never will be.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Unstaged {
-    /// One of the logs that lack it.
-    pub log: Address,
+pub enum Dropped {
+    /// It has not reached three logs in time. This is one that lacks it.
+    Unstaged(Address),
+    PastDeadline,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

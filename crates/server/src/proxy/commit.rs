@@ -12,7 +12,7 @@ use ledgerline_protocol::{
     messages::{
         log::{Payload, PayloadId, Stage, StagedFreight},
         proxy::{CommitOutcome, Refusal},
-        sequencer::{Order, Ordered, Unstaged},
+        sequencer::{Dropped, Order, Ordered},
     },
 };
 use ledgerline_runtime::probe;
@@ -23,7 +23,7 @@ use crate::memory::Share;
 /// The sequencer has better evidence of who holds a commit up, so it gets to complain first.
 const ORDER_TIMEOUTS: f32 = 6.0;
 
-/// Why a payload is not known to have committed. Either way, the proxy has failed.
+/// Why a payload is not known to have committed.
 pub(super) enum Unordered {
     /// It is in no batch, and never will be.
     Never,
@@ -36,35 +36,41 @@ impl Proxy {
     pub(super) fn commit(
         self: &Rc<Self>,
         transactions: Vec<Transaction>,
-        delivery: Option<StagedFreight>,
     ) -> impl Future<Output = ()> + use<> {
-        let (ordered, this) = (self.send(&transactions, delivery), self.clone());
-        async move {
-            let Ordered { mark, first_index, aborts } = match ordered.await {
-                Ok(ordered) => ordered,
-                Err(unordered) => {
-                    let outcome = || match unordered {
-                        Unordered::Never => refused(Refusal::Unavailable),
-                        Unordered::Unknown => CommitOutcome::Unknown,
-                    };
-                    return transactions.into_iter().for_each(|t| t.answer(&this.host, outcome()));
+        let (ordered, this) = (self.send(&transactions, None), self.clone());
+        async move { this.answer(transactions, ordered.await) }
+    }
+
+    pub(super) fn answer(
+        &self,
+        transactions: Vec<Transaction>,
+        ordered: Result<Ordered, Unordered>,
+    ) {
+        let Ordered { mark, first_index, aborts } = match ordered {
+            Ok(ordered) => ordered,
+            Err(unordered) => {
+                let outcome = || match unordered {
+                    Unordered::Never => refused(Refusal::Unavailable),
+                    Unordered::Unknown => CommitOutcome::Unknown,
+                };
+                return transactions.into_iter().for_each(|t| t.answer(&self.host, outcome()));
+            }
+        };
+        let mut aborts = aborts.into_iter().peekable();
+        for (transaction, index) in transactions.into_iter().zip(first_index..=u16::MAX) {
+            let outcome = match aborts.next_if(|(aborted, _)| *aborted == index) {
+                Some((_, abort)) => CommitOutcome::NotCommitted(abort),
+                None => {
+                    self.host.metrics.committed_bytes.add(transaction.mutation_bytes());
+                    CommitOutcome::Committed(Versionstamp { version: mark.version, index })
                 }
             };
-            let mut aborts = aborts.into_iter().peekable();
-            for (transaction, index) in transactions.into_iter().zip(first_index..=u16::MAX) {
-                let outcome = match aborts.next_if(|(aborted, _)| *aborted == index) {
-                    Some((_, abort)) => CommitOutcome::NotCommitted(abort),
-                    None => {
-                        this.host.metrics.committed_bytes.add(transaction.mutation_bytes());
-                        CommitOutcome::Committed(Versionstamp { version: mark.version, index })
-                    }
-                };
-                transaction.answer(&this.host, outcome);
-            }
+            transaction.answer(&self.host, outcome);
         }
     }
 
-    /// Sends a payload now. The future ends once its batch is committed.
+    /// Sends a payload now. The future, which must be run to its end, ends once its batch is
+    /// committed.
     pub(super) fn send(
         self: &Rc<Self>,
         transactions: &[Transaction],
@@ -113,7 +119,8 @@ impl Proxy {
                     this.raise_watermark(ordered.mark);
                     Ok(ordered)
                 }
-                Ok(Err(Unstaged { log })) => {
+                Ok(Err(Dropped::PastDeadline)) => Err(Unordered::Never),
+                Ok(Err(Dropped::Unstaged(log))) => {
                     this.fail(&this.host.rpc.peer(&log), "gets no payloads, as log".into());
                     Err(Unordered::Never)
                 }

@@ -118,7 +118,7 @@ impl Proxy {
             if self.queue.read(|queue| queue.can_send(full_bytes)) {
                 let transactions = self.queue.update(|queue| queue.take(full_bytes));
                 self.observe_ages(&transactions);
-                self.tasks.spawn(self.commit(transactions, None));
+                self.tasks.spawn(self.commit(transactions));
             }
         }
     }

@@ -24,7 +24,7 @@ use ledgerline_protocol::{
     Address, Generation, GenerationId, LogSet, Mark, Process,
     messages::{
         log::{Advance, FollowStaged},
-        sequencer::{FollowWatermark, GetWatermark, Order, Ordered, Unstaged},
+        sequencer::{Dropped, FollowWatermark, GetWatermark, Order, Ordered},
     },
 };
 use ledgerline_rpc::{Feed, Peer, Responder};
@@ -195,7 +195,7 @@ impl Sequencer {
             for (request, member) in self.pending.update(Pending::expire) {
                 probe("sequencer: gave up on a payload that too few logs had");
                 let log = self.teams[request.order.team][member].address().clone();
-                request.reply.send(&Err(Unstaged { log }));
+                request.reply.send(&Err(Dropped::Unstaged(log)));
             }
         }
     }

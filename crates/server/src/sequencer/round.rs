@@ -14,7 +14,7 @@ use ledgerline_protocol::{
         log::{Append, Decision, LogError},
         proxy::Abort,
         resolver::CheckBatch,
-        sequencer::{Order, Ordered},
+        sequencer::{Dropped, Order, Ordered},
     },
 };
 use ledgerline_rpc::Responder;
@@ -41,8 +41,13 @@ impl Sequencer {
     async fn commit_batch(
         self: &Rc<Self>,
         mark: Mark,
-        requests: Vec<Request>,
+        mut requests: Vec<Request>,
     ) -> Vec<(Responder<Order>, Ordered)> {
+        let is_late = |it: &mut Request| it.order.deadline.is_some_and(|last| mark.version > last);
+        for late in requests.extract_if(.., is_late) {
+            probe("sequencer: dropped a payload that was past its deadline");
+            late.reply.send(&Err(Dropped::PastDeadline));
+        }
         let (stages, now) = (&self.host.metrics.stages, self.host.runtime.now());
         let mut next_index = 0;
         let first_indexes = Vec::from_iter(requests.iter().map(|request| {
@@ -52,10 +57,6 @@ impl Sequencer {
         }));
         let check = self.check(mark, &requests, &first_indexes);
         let mut aborts = self.host.timed(&stages.resolve, check).await;
-        if requests.first().and_then(|it| it.order.deadline).is_some_and(|it| mark.version > it) {
-            probe("sequencer: refused freight that came too late");
-            aborts.insert(0, Abort::TooOld);
-        }
         let payloads = requests.iter().map(|request| request.order.payload).collect();
         let decision = Decision { mark, payloads, aborted: aborts.keys().copied().collect() };
         self.host.timed(&stages.append, self.append(decision)).await;
