@@ -76,6 +76,8 @@ impl Scenario {
         let (weather, settings) = (Weather::draw(dice), draw_settings(dice));
         let is_cramped = settings.memory_bytes == MEMORY_BYTES_MIN;
         clients[0].extend((is_cramped && dice.chance(0.6)).then_some(Workload::Bulk));
+        clients[0].extend(dice.chance(0.25).then_some(Workload::Archive));
+        clients[0].extend(dice.chance(0.25).then_some(Workload::Totals));
         // Short runs get to be busy, and long ones still end soon.
         let transactions = dice.magnitude(100.0, 1500.0);
         let workers = clients.iter().map(Vec::len).sum::<usize>() as f64;

@@ -13,6 +13,7 @@
 //!
 //! That the order agrees with real time is checked as answers arrive, by the [`Recorder`].
 
+mod arithmetic;
 mod check;
 mod history;
 mod recorder;
@@ -20,6 +21,7 @@ mod store;
 #[cfg(test)]
 mod tests;
 
+pub use arithmetic::{Arithmetic, OPERAND_BYTES_MAX};
 pub use check::check;
 pub use history::{History, Query, Tally};
 use ledgerline_protocol::{Key, KeyRange, Value, Version};

@@ -8,7 +8,7 @@ use ledgerline_protocol::{
 };
 
 use super::{
-    History, LEDGER, Query, Row, Write,
+    Arithmetic, History, LEDGER, Query, Row, Write,
     history::{Attempt, Outcome, Step},
 };
 use crate::world::Timeline;
@@ -172,6 +172,10 @@ impl Recorder {
             Write::Clear(key) => transaction.clear(key),
             Write::ClearRange(range) => transaction.clear_range(&range.begin, &range.end),
             Write::Add(key, delta) => transaction.add(key, *delta),
+            Write::Arithmetic(operation, key, operand) => {
+                transaction.atomic(kind_of(*operation), key, operand);
+            }
+            Write::ByteMin(key, value) => transaction.atomic(MutationKind::ByteMin, key, value),
             Write::Append(key, more) => transaction.atomic(MutationKind::AppendIfFits, key, more),
             Write::ByteMax(key, value) => transaction.atomic(MutationKind::ByteMax, key, value),
             Write::CompareAndClear(key, value) => {
@@ -220,6 +224,17 @@ fn answered(query: Query, rows: &[Row]) -> Step {
     // Copied, since a slice of a network buffer would keep all of that alive.
     let copy = |(key, value): &Row| (key.to_vec().into(), value.to_vec().into());
     Step::Read { query, rows: Some(rows.iter().map(copy).collect()) }
+}
+
+fn kind_of(operation: Arithmetic) -> MutationKind {
+    match operation {
+        Arithmetic::Add => MutationKind::Add,
+        Arithmetic::And => MutationKind::And,
+        Arithmetic::Or => MutationKind::Or,
+        Arithmetic::Xor => MutationKind::Xor,
+        Arithmetic::Max => MutationKind::Max,
+        Arithmetic::Min => MutationKind::Min,
+    }
 }
 
 fn scan_of(query: &Query) -> Scan {

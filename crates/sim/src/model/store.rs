@@ -3,7 +3,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use ledgerline_protocol::{Key, KeyRange, Value, Versionstamp, limits::VALUE_BYTES_MAX};
 
-use super::{Query, Row};
+use super::{Arithmetic, Query, Row};
 
 #[derive(Clone, Debug)]
 pub enum Write {
@@ -11,7 +11,9 @@ pub enum Write {
     Clear(Key),
     ClearRange(KeyRange),
     Add(Key, i64),
+    Arithmetic(Arithmetic, Key, Value),
     Append(Key, Value),
+    ByteMin(Key, Value),
     ByteMax(Key, Value),
     CompareAndClear(Key, Value),
     /// Sets the key to the transaction's versionstamp.
@@ -30,9 +32,12 @@ impl Write {
             Self::Set(own, _) | Self::Clear(own) | Self::Stamp(own) => own == key,
             Self::ClearRange(range) => range.contains(key),
             // This leaves no doubt about some values, but a client is not expected to notice.
-            Self::Add(..) | Self::Append(..) | Self::ByteMax(..) | Self::CompareAndClear(..) => {
-                false
-            }
+            Self::Add(..)
+            | Self::Arithmetic(..)
+            | Self::Append(..)
+            | Self::ByteMin(..)
+            | Self::ByteMax(..)
+            | Self::CompareAndClear(..) => false,
         }
     }
 }
@@ -69,6 +74,12 @@ impl Store {
             Write::Add(key, delta) => {
                 let sum = Write::number(&old(key)).wrapping_add(*delta);
                 (key, Some(Bytes::copy_from_slice(&sum.to_le_bytes())))
+            }
+            Write::Arithmetic(operation, key, operand) => {
+                (key, Some(operation.apply(self.0.get(key), operand)))
+            }
+            Write::ByteMin(key, value) => {
+                (key, self.0.get(key).into_iter().chain([value]).min().cloned())
             }
             Write::Append(key, more) if old(key).len() + more.len() > VALUE_BYTES_MAX => return,
             Write::Append(key, more) => (key, Some([old(key), more.clone()].concat().into())),

@@ -1,5 +1,6 @@
 //! What clients do while things break around them. A workload knows nothing of faults.
 
+mod archive;
 mod bulk;
 mod flood;
 mod increments;
@@ -7,6 +8,7 @@ mod jobs;
 mod operations;
 mod snoop;
 mod stubborn;
+mod totals;
 mod watches;
 
 use std::rc::Rc;
@@ -47,6 +49,10 @@ pub enum Workload {
     Large,
     /// Small transactions that change many large values.
     Bulk,
+    /// Reads of rows that seldom change.
+    Archive,
+    /// Blind additions that are never overwritten.
+    Totals,
     Watches,
     /// Reads sent straight to every node, whatever the shard map says.
     Snoop(Mix),
@@ -109,6 +115,8 @@ impl Workload {
                 }
                 Self::Large => jobs::run(&worker, Large::new(worker.dice.u64(), 12_000, 200)).await,
                 Self::Bulk => bulk::change_all(&worker).await,
+                Self::Archive => archive::browse(&worker).await,
+                Self::Totals => totals::add_to_all(&worker).await,
                 Self::Snoop(mix) => snoop::snoop(&worker, mix).await,
                 Self::Stubborn => stubborn::commit(&worker).await,
                 Self::Watches => watches::watch_and_change(&worker).await,

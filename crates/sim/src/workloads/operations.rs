@@ -9,7 +9,7 @@ use ledgerline_protocol::{Key, KeyRange, Value, limits::VALUE_BYTES_MAX};
 
 use super::Worker;
 use crate::{
-    model::{LEDGER, Query, Recorder, Write},
+    model::{Arithmetic, LEDGER, OPERAND_BYTES_MAX, Query, Recorder, Write},
     world::Dice,
 };
 
@@ -59,7 +59,7 @@ impl Mix {
             (Set, 8),
             (Clear, 2),
         ];
-        let usual = usual.into_iter().chain([(ClearRange, 1), (Add, 6), (OtherAtomic, 3)]);
+        let usual = usual.into_iter().chain([(ClearRange, 1), (Add, 6), (OtherAtomic, 6)]);
         Self {
             keys: dice.pick(&[10, 50, 200, KEYS]),
             steps_max: dice.pick(&[2, 5, 12]),
@@ -109,12 +109,30 @@ impl Mix {
 
     fn other_atomic(&self, dice: &Dice) -> Write {
         let key = self.key(dice);
-        match dice.below(3) {
-            0 => Write::Append(key, dice.bytes(dice.within(1..=8)).into()),
+        match dice.below(10) {
+            0 => Write::Append(key, self.suffix(dice)),
             1 => Write::ByteMax(key, self.value(dice)),
-            _ => Write::CompareAndClear(key, 1i64.to_le_bytes().to_vec().into()),
+            2 => Write::ByteMin(key, self.value(dice)),
+            3 => {
+                let likely = [vec![], vec![0], 1i64.to_le_bytes().to_vec()];
+                Write::CompareAndClear(key, dice.pick(&likely).into())
+            }
+            _ => Write::Arithmetic(dice.pick(&Arithmetic::ALL), key, number(dice)),
         }
     }
+
+    /// Where values may be large, some only just fit after a short value, or only just do not.
+    fn suffix(&self, dice: &Dice) -> Value {
+        let is_long = self.value_bytes_max == VALUE_BYTES_MAX && dice.chance(0.3);
+        let short = dice.pick(&[0, 1, 8, dice.within(2..=9)]);
+        dice.bytes(if is_long { VALUE_BYTES_MAX - short } else { short }).into()
+    }
+}
+
+/// Of any width, and rich in the digits that carry and that tie.
+fn number(dice: &Dice) -> Value {
+    let width = dice.pick(&[1, 2, 8, dice.within(0..=OPERAND_BYTES_MAX)]);
+    (0..width).map(|_| dice.pick(&[0, 1, 0xff, dice.u64() as u8])).collect()
 }
 
 pub async fn transact(worker: &Worker, mix: &Mix) {

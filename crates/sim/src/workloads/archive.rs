@@ -1,0 +1,43 @@
+//! Many small rows that seldom change, read in overlapping pieces.
+//!
+//! The other workloads rewrite their rows so often that the window answers most reads. These rows
+//! come from the engine and its cache, where one read must not spoil the answer to the next.
+
+use ledgerline_client::Options;
+use ledgerline_protocol::{Key, KeyRange};
+
+use super::Worker;
+use crate::model::{Query, Write};
+
+/// Several times what the cache reads in one go.
+const ROWS: usize = 400;
+
+fn key(index: usize) -> Key {
+    format!("model/a/{index:03}").into()
+}
+
+pub async fn browse(worker: &Worker) {
+    let dice = &worker.dice;
+    let options = Options { retry_limit: Some(10), ..Options::default() };
+    let browse = worker.transact(options, async |attempt| {
+        attempt.take_read_version().await?;
+        // A scan that its limit or its end cuts short, and then a look at what lies beyond.
+        let (first, width) = (dice.below(ROWS), dice.magnitude(2.0, ROWS as f64) as usize);
+        let range = KeyRange::new(key(first), key(ROWS.min(first + width)));
+        let limit = dice.pick(&[1, 3, 20, usize::MAX]);
+        let query = Query { range, reverse: dice.chance(0.5), limit, snapshot: true };
+        if attempt.get_range(query).await?.is_empty() && attempt.get(key(0), false).await?.is_none()
+        {
+            (0..ROWS).for_each(|index| attempt.write(Write::Set(key(index), dice.bytes(2).into())));
+            return Ok(());
+        }
+        for _ in 0..3 {
+            attempt.get(key(first + dice.below(width)), true).await?;
+        }
+        if dice.chance(0.05) {
+            attempt.write(Write::Add(key(dice.below(ROWS)), 1));
+        }
+        Ok(())
+    });
+    browse.await;
+}
