@@ -1,5 +1,8 @@
 # Overload, priorities and lag
 
+**The times after which "p99 is normal" are lower bounds.** Those measured from 6cae75b until dd71598 counted to the first four good windows, not to the end of the last bad one,
+so a relapse would not have shown. Where one met its target, we withdraw that claim.
+
 ## The problem
 
 The first admission refused read versions at random, and only when storage was seconds behind or out of

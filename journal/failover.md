@@ -3,20 +3,24 @@
 The design is in [generations.md](generations.md). The targets: at 70% of the top rate, no gap in commits over
 150 ms after a kill or 1 s after a freeze or a partition, and no save slower than three times that.
 
+**Every "p99 back" figure that this entry once gave is withdrawn.** It is meant to be the end of the *last* quarter second with a bad p99.
+From 6cae75b until dd71598 it was the start of the first four good ones, which hides a relapse, such as the second pause when roles return. The samples were not kept,
+so the figures cannot be corrected. [test-bed.md](test-bed.md#p99-is-back) has new ones for the same code. Gaps and slowest saves are not affected.
+
 `ledgerline-bench failover --rate 18000 --cases ...`: Quillbox on 16 nodes with default
 settings, which shared 16 cores with the clients, data in memory (tmpfs), at cf41c92. That rate is 90% of the 20,000 that we
 call the top rate. Each fault once, for three seconds; the figures include the return of the machine and of its roles.
 No error reached the application, and the audits passed. A role shares its node with others, so a row may hit more than it names.
 
-| fault | cases | longest gap, ms | slowest save, ms | p99 back after, s | roles back after, s |
-|---|---|---|---|---|---|
-| kill: each role, five pairs | 13 | 62 | 149 | 0.25 | 1.1 |
-| freeze: the same | 13 | 555 | 787 | 1.5 | 1.7 |
-| isolate: one machine or two, from everybody | 8 | 555 | 776 | 1.75 | 1.8 |
-| mute: all that it sends is lost | 4 | 516 | 808 | 1.5 | 2.6 |
-| deafen: all that is sent to it is lost | 4 | 615 | 825 | 1.75 | 1.9 |
-| split: from other machines, but not from clients | 4 | 502 | 646 | 1.25 | 2.1 |
-| sever: one link | 4 | 548 | 707 | 1.5 | 1.7 |
+| fault | cases | longest gap, ms | slowest save, ms | roles back after, s |
+|---|---|---|---|---|
+| kill: each role, five pairs | 13 | 62 | 149 | 1.1 |
+| freeze: the same | 13 | 555 | 787 | 1.7 |
+| isolate: one machine or two, from everybody | 8 | 555 | 776 | 1.8 |
+| mute: all that it sends is lost | 4 | 516 | 808 | 2.6 |
+| deafen: all that is sent to it is lost | 4 | 615 | 825 | 1.9 |
+| split: from other machines, but not from clients | 4 | 502 | 646 | 2.1 |
+| sever: one link | 4 | 548 | 707 | 1.7 |
 
 With two nodes on each machine and three pipeline machines, as in [capacity.md](../docs/capacity.md), we tried higher rates. At 26,000
 (81370ad, 11 cases) a kill cost 45 and 192 ms, and a partition 741 and 992 ms. At 32,000 (near 3cdbd19, 5 cases, six seconds each) the cores
@@ -93,7 +97,7 @@ Ten minutes at saturation (1,000 clients in a closed loop, 16,900 saves a second
 ## On an idle machine
 
 At 01adc25, on an otherwise idle 32-core VM with a real disk: 16 nodes with two proxies, at 70% of saturation (22,100 to 25,200
-saves a second). Each case once. The audits and replica checks were clean, and p99 was back within 2.25 s in every case.
+saves a second). Each case once. The audits and replica checks were clean.
 
 | fault | cases | longest gap, ms | slowest save, ms |
 |---|---|---|---|
@@ -120,16 +124,16 @@ before the kill and 496 after it, while 14 to 52% of the machine was idle. [stal
 ## At 99d2e1e
 
 On an idle 32-core VM (AMD EPYC) with a real disk, the `release` build, servers on 16 cores and clients on the other 16. Six of the cases, once each, on 16 nodes at 23,800 saves a second,
-which was 70% of what 600 clients got. Without faults the p99 was 27.5 ms, so it counted as back under 55. The audit and the replica check were clean.
+which was 70% of what 600 clients got. Without faults the p99 was 27.5 ms. The audit and the replica check were clean.
 
-| | longest gap, ms | slowest save, ms | p99 back, s | recoveries, with the return |
-|---|---|---|---|---|
-| kill (targets 150 and 450): a log | 68 | 162 | 1.25 | 3 |
-| the sequencer | 24 | 98 | 0.25 | 2 |
-| a proxy and a log | 18 | 58 | 0 | 2 |
-| freeze (1,000 and 3,000): a log | 408 | 586 | 1.25 | 2 |
-| a proxy | 487 | 706 | 2.0 | 2 |
-| the controller | 543 | 701 | 1.25 | 2 |
+| | longest gap, ms | slowest save, ms | recoveries, with the return |
+|---|---|---|---|
+| kill (targets 150 and 450): a log | 68 | 162 | 3 |
+| the sequencer | 24 | 98 | 2 |
+| a proxy and a log | 18 | 58 | 2 |
+| freeze (1,000 and 3,000): a log | 408 | 586 | 2 |
+| a proxy | 487 | 706 | 2 |
+| the controller | 543 | 701 | 2 |
 
 We did not look into why the killed log took a third recovery.
 
@@ -140,7 +144,7 @@ Six cases on our own machine, idle, with a real disk, at 27,000 saves a second. 
 
 ## At cb17b8f
 
-All 50 cases again, once each, on our own machine, idle, with a real disk and the `dist` build, at 27,400 saves a second. The audit and the replica check were clean, and p99 was back within 3 s.
+All 50 cases again, once each, on our own machine, idle, with a real disk and the `dist` build, at 27,400 saves a second. The audit and the replica check were clean.
 
 | fault | longest gap, ms | slowest save, ms |
 |---|---|---|

@@ -1,5 +1,8 @@
 # Where a third of the goodput went, and serving the newest first
 
+**The times after which "p99 is normal" are lower bounds.** Those measured from 6cae75b until dd71598 counted to the first four good windows, not to the end of the last bad one,
+so a relapse would not have shown. Where one met its target, we withdraw that claim.
+
 Under three times its top rate, Quillbox kept [66% of that rate](admission.md#at-99d2e1e). All runs below are of the `overload` scenario, with five nodes and the clients on 16 cores and the data on tmpfs, unless we say otherwise.
 Builds filled the rest of the machine, and the same run's speed moved by 15% from one minute to the next. So trust the counts more than the rates.
 
