@@ -143,7 +143,7 @@ impl Step {
 
     fn write(&self, f: &mut fmt::Formatter<'_>, counted: &str) -> fmt::Result {
         let verdict = if self.sustained { "sustained" } else { "not sustained" };
-        writeln!(f, "\n{}, for {:.0} s: {verdict}", self.title(counted), self.seconds)?;
+        writeln!(f, "\n{}, for {:.1} s: {verdict}", self.title(counted), self.seconds)?;
         write!(f, "  {:12} {:>9}", "", "a second")?;
         for heading in ["p50 ms", "p99 ms", "p99.9 ms", "max ms", "attempts", "errors"] {
             write!(f, " {heading:>9}")?;

@@ -6,7 +6,7 @@ use std::{sync::Arc, thread, time::Duration};
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use ledgerline_layers::Store;
-use ledgerline_runtime::{Runtime, race, real};
+use ledgerline_runtime::{race, real};
 use ledgerline_workloads::{Ending, Plan, Progress, Sample, Worker, Workload};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -53,9 +53,9 @@ impl Workers {
                 Err(error) => _ = ready.send(Err(error)),
                 Ok(store) => {
                     let runtime = real::runtime(None);
-                    let worker = Worker::new(workload, store, runtime.clone(), index, threads);
+                    let worker = Worker::new(workload, store, runtime, index, threads);
                     _ = ready.send(Ok(worker.progress().clone()));
-                    obey(worker, runtime, inbox, &began).await;
+                    obey(worker, inbox, &began).await;
                 }
             };
             let main = move || run_on_new_event_loop(work());
@@ -105,7 +105,6 @@ fn run_on_new_event_loop(main: impl Future<Output = ()> + 'static) {
 
 async fn obey<W: Workload, S: Store>(
     worker: Worker<W, S>,
-    runtime: Runtime,
     mut inbox: mpsc::Receiver<(Order, Reply)>,
     began: &Mutex<Duration>,
 ) {
@@ -115,19 +114,17 @@ async fn obey<W: Workload, S: Store>(
             reply.closed().await;
             Ok(Ending::default())
         };
-        let outcome = race(carry_out(&worker, &runtime, order), given_up).await;
+        let outcome = race(carry_out(&worker, order), given_up).await;
         _ = reply.send(outcome);
     }
 }
 
 async fn carry_out<W: Workload, S: Store>(
     worker: &Worker<W, S>,
-    runtime: &Runtime,
     order: Order,
 ) -> ledgerline_workloads::Result<Ending> {
     match order {
-        // An ordinary sleep's whole milliseconds would be counted as the store's latency.
-        Order::Drive(plan) => return worker.drive_with(plan, |t| runtime.sleep_exactly(t)).await,
+        Order::Drive(plan) => return worker.drive_exactly(plan).await,
         Order::Load => worker.load().await?,
         Order::Audit => worker.audit().await?,
         Order::Erase => worker.erase().await?,

@@ -71,6 +71,9 @@ impl Cluster {
             executor,
             dice,
         });
+        if let Some(costs) = cluster.scenario.hardware.costs {
+            cluster.network.limit_bandwidth(costs.bytes_per_second);
+        }
         let machines: Vec<_> =
             cluster.scenario.machines.iter().map(|m| cluster.install(m)).collect();
         let seeds = cluster.dice.sample(&machines, cluster.scenario.seeds);
@@ -147,6 +150,9 @@ impl Cluster {
         let (machine, id) = node.machine.clone();
         let temperament = self.scenario.hardware.temperament;
         let process = self.executor.start_process(node.address.as_str(), temperament);
+        if let Some(costs) = self.scenario.hardware.costs {
+            process.charge_for_cpu(costs.cpu);
+        }
         let (disk, engine) = node.drive.borrow().mount(&process);
         let hardware = Hardware {
             runtime: process.runtime(&self.network, id, Trust::Node),

@@ -10,6 +10,7 @@
 //! - `model` and `audit`: what must hold all the same.
 //! - `story`: the order in which it all happens. `run` and `sweep` tell it for one seed or many.
 //! - `staged`: other stories, each about one situation.
+//! - `performance`: the main job with costs for CPU and bandwidth, to compare designs.
 //!
 //! Some words are its own. A seed's *weather* is its mix of faults, the *storm* inflicts them, and
 //! each lasts a *spell*. A *siege* is one more fault, which stays until the cluster has worked around
@@ -22,6 +23,7 @@ mod faults;
 mod ghost;
 mod model;
 mod operator;
+mod performance;
 mod probes;
 mod run;
 mod scenario;
@@ -32,6 +34,7 @@ mod trace;
 mod workloads;
 mod world;
 
+pub use performance::Experiment;
 pub use run::{Report, run_seed, scenario_of};
 pub use staged::{run_at_scale, run_with_bad_blocks, run_with_dead_owner, run_with_famine};
 pub use sweep::{Summary, sweep};

@@ -1,7 +1,9 @@
 use std::{num::NonZero, ops::Range, process::ExitCode};
 
 use clap::{ArgGroup, Parser};
-use ledgerline_sim::{Report, Summary, print_traces, run_at_scale, run_seed, scenario_of, sweep};
+use ledgerline_sim::{
+    Experiment, Report, Summary, print_traces, run_at_scale, run_seed, scenario_of, sweep,
+};
 use tracing_subscriber::filter::Targets;
 
 #[global_allocator]
@@ -30,6 +32,8 @@ struct Arguments {
     /// Starts no more seeds once this many have failed.
     #[arg(long, default_value = "20", value_name = "N")]
     failures: NonZero<usize>,
+    #[command(flatten)]
+    experiment: Experiment,
 }
 
 fn parse_seeds(text: &str) -> Result<Range<u64>, &'static str> {
@@ -39,9 +43,9 @@ fn parse_seeds(text: &str) -> Result<Range<u64>, &'static str> {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, seeds, trace, nodes, jobs, failures } = Arguments::parse();
+    let Arguments { seed, seeds, trace, nodes, jobs, failures, experiment } = Arguments::parse();
     let passed = match (seed, seeds) {
-        (Some(seed), _) => run_one(seed, nodes, trace),
+        (Some(seed), _) => run_one(seed, nodes, experiment, trace),
         (None, seeds) => {
             let jobs = jobs.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
             let summary = sweep(seeds.unwrap_or_default(), jobs, failures.get(), print_violation);
@@ -52,14 +56,18 @@ fn main() -> ExitCode {
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn run_one(seed: u64, nodes: Option<u16>, trace: Option<Targets>) -> bool {
+fn run_one(seed: u64, nodes: Option<u16>, experiment: Experiment, trace: Option<Targets>) -> bool {
     if let Some(filter) = trace {
         if nodes.is_none() {
             println!("{:?}", scenario_of(seed));
         }
         print_traces(filter);
     }
-    let report = nodes.map_or_else(|| run_seed(seed), |nodes| run_at_scale(seed, nodes.into()));
+    let report = match nodes.map(usize::from) {
+        None => run_seed(seed),
+        Some(nodes) if experiment.rate.is_empty() => run_at_scale(seed, nodes),
+        Some(nodes) => experiment.run(seed, nodes),
+    };
     let Report { simulated, polls, tally, hash, .. } = &report;
     println!("seed {seed}: {simulated:.1?} simulated in {polls} polls; {tally}");
     print_violation(&report);

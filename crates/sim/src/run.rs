@@ -76,7 +76,8 @@ fn drive(
     let polls_max = POLLS_PER_MACHINE_MAX * cluster.scenario.machines.len() as u64;
     while verdict.borrow().is_none() {
         assert!(cluster.executor.step(), "the story always has a deadline");
-        if cluster.executor.polls() > polls_max {
+        // Where polls take time, a loop that spins cannot keep the deadline away.
+        if cluster.executor.polls() > polls_max && cluster.scenario.hardware.costs.is_none() {
             let processes = cluster.nodes().into_iter().filter_map(|node| node.process());
             let polls: Vec<_> = processes.map(|p| (p.name().to_owned(), p.polls())).collect();
             return Err(format!("something spins. Polls of each node: {polls:?}"));

@@ -8,7 +8,7 @@ use ledgerline_server::Settings;
 use crate::{
     faults::Weather,
     workloads::{Mix, Workload},
-    world::{Dice, Latency, Temperament},
+    world::{CpuCosts, Dice, Latency, Temperament},
 };
 
 const MEMORY_BYTES_MIN: u64 = 1 << 20;
@@ -40,6 +40,15 @@ pub struct Hardware {
     /// The chance that a read of the storage engine has to wait for the disk.
     pub cold_chance: f64,
     pub temperament: Temperament,
+    /// Without them, work takes no time and bandwidth has no limit.
+    pub costs: Option<Costs>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Costs {
+    /// For a node that has just started.
+    pub cpu: CpuCosts,
+    pub bytes_per_second: u64,
 }
 
 impl Scenario {
@@ -55,6 +64,7 @@ impl Scenario {
                 socket_buffer_bytes: 1 << 20,
                 disk: Latency::steady(Duration::from_micros(500)),
                 cold_chance: 0.05,
+                costs: None,
                 temperament: Temperament {
                     timer_tick: Duration::from_millis(1),
                     ..Temperament::PERFECT
@@ -146,6 +156,7 @@ impl Hardware {
             network: latency(dice.millis(0.03, 2.0)),
             socket_buffer_bytes: dice.pick(&[8 << 10, 128 << 10, 4 << 20]),
             disk: latency(dice.millis(0.1, 5.0)),
+            costs: None,
             cold_chance: dice.pick(&[0.0, 0.05, 0.5]),
             temperament: Temperament {
                 drift: dice.pick(&[0.0, 0.001, 0.1]),

@@ -186,8 +186,13 @@ impl<W: Workload, S: Store> Worker<W, S> {
         self.drive_with(plan, async |duration| self.runtime.sleep(duration).await).await
     }
 
-    /// Like [`Self::drive`], with a finer `sleep` than the runtime's for pacing arrivals.
-    pub async fn drive_with(&self, plan: Plan, sleep: impl AsyncFn(Duration)) -> Result<Ending> {
+    /// Like [`Self::drive`], for measuring. An ordinary sleep's whole milliseconds between
+    /// arrivals would be counted as the store's latency.
+    pub async fn drive_exactly(&self, plan: Plan) -> Result<Ending> {
+        self.drive_with(plan, async |duration| self.runtime.sleep_exactly(duration).await).await
+    }
+
+    async fn drive_with(&self, plan: Plan, sleep: impl AsyncFn(Duration)) -> Result<Ending> {
         let start = self.runtime.now();
         let ending = match plan.pace {
             Pace::Closed { clients } => self.closed_loop(start, plan, clients).await,

@@ -6,7 +6,7 @@ use ledgerline_runtime::{Environment, Instant, Runtime, Socket, Usage};
 
 use super::{MachineId, Network, Process};
 
-/// What a poll is taken to cost, for those who ask how busy they are.
+/// What a poll is taken to cost, for those who ask how busy they are where work is free.
 const POLL_COST: Duration = Duration::from_micros(5);
 
 struct Simulated {
@@ -32,6 +32,10 @@ impl Environment for Simulated {
         self.process.sleep(duration)
     }
 
+    fn sleep_exactly(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.process.sleep_exactly(duration)
+    }
+
     fn spawn(&self, task: BoxFuture<'static, ()>) {
         self.process.spawn(task);
     }
@@ -45,7 +49,8 @@ impl Environment for Simulated {
     }
 
     fn usage(&self) -> Usage {
-        let busy = POLL_COST.mul_f64(self.process.polls() as f64);
+        let guess = || POLL_COST.mul_f64(self.process.polls() as f64);
+        let busy = self.process.effort().map_or_else(guess, |effort| effort.busy);
         Usage { cpu: busy, busy }
     }
 }

@@ -10,13 +10,14 @@ use std::{
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     task::{Context, Wake, Waker},
+    time::Duration,
 };
 
 use futures::future::{BoxFuture, LocalBoxFuture};
 use parking_lot::Mutex;
 use slab::Slab;
 
-use super::{Dice, Process, Temperament, Timeline};
+use super::{Dice, Process, Temperament, Timeline, cost::Transfer};
 
 thread_local! {
     static CURRENT: RefCell<Option<Process>> = const { RefCell::new(None) };
@@ -25,6 +26,11 @@ thread_local! {
 /// The process whose task is running, for probes and traces, which are not handed one.
 pub fn current_process() -> Option<Process> {
     CURRENT.with_borrow(Clone::clone)
+}
+
+/// Charges the running process, and returns when it will be done, unless its work is free.
+pub(super) fn charge(transfer: Transfer) -> Option<Duration> {
+    CURRENT.with_borrow(|process| process.as_ref()?.charge(transfer))
 }
 
 /// Clones are the same executor.

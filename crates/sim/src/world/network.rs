@@ -20,6 +20,7 @@ use slab::Slab;
 
 use super::{
     Dice, Latency, Timeline,
+    cost::Cards,
     socket::{self, Connection},
 };
 
@@ -62,6 +63,7 @@ pub(super) struct State {
     pub links: Links,
     pub connections: Slab<Connection>,
     pub bytes_sent: u64,
+    pub cards: Cards,
     ports: BTreeMap<Address, Port>,
 }
 
@@ -111,7 +113,19 @@ impl Network {
     pub fn new(timeline: Timeline, dice: Dice, latency: Latency, buffer_bytes: usize) -> Self {
         let (powered, troubles, connections, ports) = Default::default();
         let links = Links { dice, buffer_bytes, latency, powered, troubles };
-        Self(Arc::new(Mutex::new(State { timeline, links, connections, bytes_sent: 0, ports })))
+        Self(Arc::new(Mutex::new(State {
+            timeline,
+            links,
+            connections,
+            bytes_sent: 0,
+            cards: Cards::default(),
+            ports,
+        })))
+    }
+
+    /// What each machine can send, and receive, in a second.
+    pub fn limit_bandwidth(&self, bytes_per_second: u64) {
+        self.0.lock().cards.bytes_per_second = Some(bytes_per_second);
     }
 
     pub fn add_machine(&self) -> MachineId {

@@ -8,7 +8,12 @@ use std::{
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
-use super::{Dice, Timeline, executor::Inbox, timeline::Timer};
+use super::{
+    CpuCosts, Dice, Effort, Timeline,
+    cost::{Core, Transfer},
+    executor::Inbox,
+    timeline::Timer,
+};
 
 /// A process that is polled this often in one instant is made to wait, so that even a loop that
 /// never sleeps lets time pass.
@@ -61,6 +66,8 @@ struct State {
     last_poll: Duration,
     polls_in_this_instant: u32,
     polls: u64,
+    /// Without one, its work takes no time.
+    core: Option<Core>,
 }
 
 /// Read `reading` at true time `at`, and has run at `rate` since.
@@ -122,6 +129,21 @@ impl Process {
         self.0.state.lock().polls
     }
 
+    /// From now on its work takes time. A later call changes the prices.
+    pub fn charge_for_cpu(&self, costs: CpuCosts) {
+        self.0.state.lock().core.get_or_insert_with(|| Core::new(costs)).costs = costs;
+    }
+
+    /// `None` if its work is free.
+    pub fn effort(&self) -> Option<Effort> {
+        self.0.state.lock().core.as_ref().map(|core| core.effort)
+    }
+
+    /// Returns when it will have done so, unless its work is free.
+    pub(super) fn charge(&self, transfer: Transfer) -> Option<Duration> {
+        self.0.state.lock().core.as_mut().map(|core| core.charge(transfer))
+    }
+
     /// Pauses nest.
     pub fn pause(&self) {
         self.0.state.lock().pauses += 1;
@@ -162,7 +184,19 @@ impl Process {
     }
 
     pub(super) fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
-        let tick = self.0.temperament.timer_tick.as_nanos() as u64;
+        self.sleep_by_ticks(duration, self.0.temperament.timer_tick)
+    }
+
+    /// Only runs that measure speed keep the promise. The others show that nothing depends on it.
+    pub(super) fn sleep_exactly(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        match self.effort() {
+            Some(_) => self.sleep_by_ticks(duration, Duration::from_nanos(1)),
+            None => self.sleep(duration),
+        }
+    }
+
+    fn sleep_by_ticks(&self, duration: Duration, tick: Duration) -> BoxFuture<'static, ()> {
+        let tick = tick.as_nanos() as u64;
         let deadline = self.read_clock().saturating_add(duration).as_nanos();
         let deadline = deadline.min(u128::from(u64::MAX / 4)) as u64;
         Box::pin(Sleep {
@@ -203,6 +237,9 @@ impl Process {
         }
         if now < state.stalled_until {
             timeline.wake_at(state.stalled_until, waker.clone());
+            return false;
+        }
+        if state.core.as_mut().is_some_and(|core| !core.admit(waker, timeline)) {
             return false;
         }
         state.polls_in_this_instant += 1;

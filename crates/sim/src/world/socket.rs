@@ -13,6 +13,8 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::{
     Link, MachineId, Network, Timeline,
+    cost::Transfer,
+    executor::charge,
     network::{Links, State},
 };
 
@@ -112,8 +114,8 @@ impl Pipe {
         Self { link, segments, bytes, ended, forgotten, severed, held_until, reader, writer }
     }
 
-    fn send(&mut self, content: Content, timeline: &Timeline, links: &Links) {
-        let arrival = timeline.now().max(self.held_until) + links.draw_delay(self.link);
+    fn send(&mut self, content: Content, departure: Duration, timeline: &Timeline, links: &Links) {
+        let arrival = departure.max(self.held_until) + links.draw_delay(self.link);
         self.segments.push_back(Segment { arrival, content });
         if let Some(reader) = self.reader.take() {
             timeline.wake_at(arrival, reader);
@@ -122,7 +124,7 @@ impl Pipe {
 
     fn end(&mut self, how: Content, timeline: &Timeline, links: &Links) {
         if !std::mem::replace(&mut self.ended, true) {
-            self.send(how, timeline, links);
+            self.send(how, timeline.now(), timeline, links);
             self.writer.take().into_iter().for_each(Waker::wake);
         }
     }
@@ -165,6 +167,7 @@ impl Pipe {
             }
         }
         if self.bytes < before {
+            charge(Transfer::Received(before - self.bytes));
             if let Some(writer) = self.writer.take() {
                 timeline.wake_at(now + links.draw_delay(self.link.reversed()), writer);
             }
@@ -190,6 +193,18 @@ pub(super) fn pair(network: &Network, connection: usize) -> [Box<dyn Socket>; 2]
 }
 
 impl End {
+    fn send(&self, bytes: &[u8]) -> usize {
+        let State { timeline, links, connections, cards, bytes_sent, .. } =
+            &mut *self.network.0.lock();
+        let (out, len) = (&mut connections[self.connection].pipes[self.side], bytes.len());
+        let written = charge(Transfer::Sent(len)).unwrap_or_default();
+        let carried = cards.carry([out.link.from.0, out.link.to.0], len, timeline.now());
+        (out.bytes, *bytes_sent) = (out.bytes + len, *bytes_sent + len as u64);
+        let content = Content::Data { bytes: bytes.to_vec(), read: 0 };
+        out.send(content, written.max(carried), timeline, links);
+        len
+    }
+
     /// Calls `act` with the pipe that this end writes, and the one that it reads.
     fn with_pipes<T>(&self, act: impl FnOnce(&mut Pipe, &mut Pipe, &Timeline, &Links) -> T) -> T {
         let State { timeline, links, connections, .. } = &mut *self.network.0.lock();
@@ -217,9 +232,10 @@ impl AsyncWrite for End {
         cx: &mut Context<'_>,
         offered: &[u8],
     ) -> Poll<io::Result<usize>> {
+        // How much there is room for, or `None` if it all goes nowhere.
         let written = self.with_pipes(|out, back, timeline, links| {
             if out.severed {
-                return Poll::Ready(Ok(offered.len()));
+                return Poll::Ready(Ok(None));
             } else if out.ended {
                 return Poll::Ready(Err(io::ErrorKind::BrokenPipe.into()));
             }
@@ -235,14 +251,9 @@ impl AsyncWrite for End {
                 len = links.dice.within(1..=len);
             }
             timeline.witness(ledgerline_protocol::codec::checksum(&offered[..len]));
-            out.bytes += len;
-            out.send(Content::Data { bytes: offered[..len].to_vec(), read: 0 }, timeline, links);
-            Poll::Ready(Ok(len))
+            Poll::Ready(Ok(Some(len)))
         });
-        if let Poll::Ready(Ok(len)) = written {
-            self.network.0.lock().bytes_sent += len as u64;
-        }
-        written
+        written.map_ok(|len| len.map_or(offered.len(), |len| self.send(&offered[..len])))
     }
 
     fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
