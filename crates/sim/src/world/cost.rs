@@ -9,7 +9,7 @@ use std::{collections::VecDeque, ops::Sub, task::Waker, time::Duration};
 
 use super::Timeline;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct CpuCosts {
     /// To leave the kernel's sleep, and go back to it.
     pub wake_up: Duration,

@@ -101,3 +101,27 @@ fn a_crash_may_keep_any_sectors_of_a_write_but_keeps_all_of_a_finished_one() {
     let expected = [[true, false, false], [true, false, true], [true, true, false], [true; 3]];
     assert_eq!(seen, expected.into());
 }
+
+#[test]
+fn tasks_take_turns_on_a_core_and_a_card_has_a_rate() {
+    const POLL: Duration = Duration::from_millis(10);
+    simulate(1, async |world| {
+        let (mut caller, mut callee) = world.connect().await;
+        world.network.limit_bandwidth(1000);
+        let began = world.runtime.now();
+        caller.write_all(&[0; 500]).await.unwrap();
+        callee.read_exact(&mut [0; 500]).await.unwrap();
+        assert_eq!((world.runtime.now() - began).as_millis() / 10, 50);
+
+        let busy = world.executor.start_process("busy", Temperament::PERFECT);
+        busy.charge_for_cpu(CpuCosts { poll: POLL, ..CpuCosts::default() });
+        let starts = (0..3).map(|_| {
+            let clock = busy.clone();
+            let (task, start) = async move { clock.true_time() }.remote_handle();
+            world.executor.spawn(&busy, task);
+            start
+        });
+        let starts = futures::future::join_all(starts).await;
+        assert_eq!([starts[1] - starts[0], starts[2] - starts[1]], [POLL; 2]);
+    });
+}
