@@ -36,6 +36,9 @@ mod world;
 
 pub use performance::Experiment;
 pub use run::{Report, run_seed, scenario_of};
-pub use staged::{run_at_scale, run_with_bad_blocks, run_with_dead_owner, run_with_famine};
+pub use staged::{
+    run_at_scale, run_with_bad_blocks, run_with_dead_owner, run_with_famine,
+    run_with_two_bad_machines,
+};
 pub use sweep::{Summary, sweep};
 pub use trace::print_traces;

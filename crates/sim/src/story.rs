@@ -2,6 +2,7 @@
 
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
+use ledgerline_client::Transaction;
 use ledgerline_protocol::KeyRange;
 use ledgerline_runtime::race;
 
@@ -19,6 +20,9 @@ use crate::{
 const PATIENCE: Duration = Duration::from_secs(60);
 /// Long enough for a request that has just arrived to commit.
 const LANDING: Duration = Duration::from_millis(500);
+/// What the documents promise, with five machines or more of which at most two are in trouble.
+const PAUSE_MAX: Duration = Duration::from_secs(10);
+const COMMIT_EVERY: Duration = Duration::from_millis(200);
 const SETTLED: Duration = Duration::from_secs(2);
 
 pub async fn tell(cluster: Rc<Cluster>, history: History) -> Result<(), String> {
@@ -57,13 +61,37 @@ impl Story {
     }
 
     pub async fn commit(&self) {
-        let commit = async |transaction: ledgerline_client::Transaction| {
+        let commit = async |transaction: Transaction| {
             transaction.set("progress", "");
             Ok(())
         };
         while self.operator.database.run(commit).await.is_err() {
             self.operator.look_again().await;
         }
+    }
+
+    /// Holds the cluster to its promise of progress for as long as `ordeal` takes: a client that
+    /// reads and writes never waits longer than [`PAUSE_MAX`].
+    pub async fn demand_progress<T>(&self, ordeal: impl Future<Output = T>) -> Result<T, String> {
+        let update = async |transaction: Transaction| {
+            transaction.get("progress").await?;
+            transaction.set("progress", "");
+            Ok(())
+        };
+        let work = async {
+            loop {
+                let commit = async {
+                    while self.operator.database.run(update).await.is_err() {
+                        self.cluster.sleep(COMMIT_EVERY).await;
+                    }
+                };
+                let began = self.cluster.timeline().now();
+                self.within(PAUSE_MAX, "resume commits", commit).await?;
+                tracing::debug!(took = ?self.cluster.timeline().now() - began, "committed");
+                self.cluster.sleep(COMMIT_EVERY).await;
+            }
+        };
+        race(async { Ok(ordeal.await) }, work).await
     }
 
     /// Demands reads and commits, and then a stretch without a recovery.

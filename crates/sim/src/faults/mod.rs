@@ -7,6 +7,7 @@
 mod aim;
 mod damage;
 mod diet;
+mod misbehaviour;
 mod outages;
 mod siege;
 mod upkeep;
@@ -16,8 +17,8 @@ use std::{cell::Cell, rc::Rc, time::Duration};
 use futures::{StreamExt, stream::FuturesUnordered};
 use ledgerline_runtime::race;
 
-pub use self::diet::Diet;
 use self::{aim::Victims, damage::Damage};
+pub use self::{diet::Diet, misbehaviour::Misbehaviour};
 use crate::{clients::Client, cluster::Cluster, operator::Operator, probes, world::Dice};
 
 #[derive(Clone, Copy, Debug, PartialEq)]

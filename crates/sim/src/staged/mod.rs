@@ -5,6 +5,8 @@
 //! - `famine`: machines are starved of processor time for minutes.
 //! - `scale`: a cluster of up to a thousand nodes forms, works and loses a log.
 //! - `foundings`, `incidents` and `losses`: many short ones, as tests.
+//! - `two_bad_machines`: the promise of progress, against anything that two machines can do.
+//! - `incidents`, `losses` and `progress`: many short ones, as tests.
 
 mod bad_blocks;
 mod dead_owner;
@@ -15,9 +17,13 @@ mod foundings;
 mod incidents;
 #[cfg(test)]
 mod losses;
+#[cfg(test)]
+mod progress;
 mod scale;
+mod two_bad_machines;
 
 pub use bad_blocks::run_with_bad_blocks;
 pub use dead_owner::run_with_dead_owner;
 pub use famine::run_with_famine;
 pub use scale::run_at_scale;
+pub use two_bad_machines::run_with_two_bad_machines;

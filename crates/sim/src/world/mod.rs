@@ -20,6 +20,6 @@ pub use cost::{CpuCosts, Effort};
 pub use dice::{Dice, Latency};
 pub use disk::{DiskImage, DiskTrouble, Drive};
 pub use executor::{Executor, current_process};
-pub use network::{Link, MachineId, Network};
+pub use network::{Barrier, Link, MachineId, Network};
 pub use process::{Process, Temperament};
 pub use timeline::Timeline;

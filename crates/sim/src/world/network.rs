@@ -27,6 +27,8 @@ use super::{
 const SAME_MACHINE: Latency = Latency::steady(Duration::from_micros(15));
 /// How often a connect that hears nothing tries again.
 const CONNECT_RETRY: Duration = Duration::from_millis(250);
+/// What a lost packet costs: Linux's least retransmission timeout, which doubles with each try.
+const RETRANSMISSION: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct MachineId(pub usize);
@@ -77,10 +79,30 @@ pub(super) struct Links {
 }
 
 /// Faults on one link add up, so that each can be undone by itself.
-#[derive(Default)]
+#[derive(Default, PartialEq)]
 struct Trouble {
     cuts: u32,
     delay: Duration,
+    loss_percent: u32,
+    /// These two meet only attempts to connect, as a firewall or a wrong port does.
+    dials_dropped: u32,
+    dials_refused: u32,
+}
+
+/// What becomes of an attempt to connect over a link that is [barred](Network::bar_dials).
+#[derive(Clone, Copy, Debug)]
+pub enum Barrier {
+    Drop,
+    Refuse,
+}
+
+impl Trouble {
+    fn barriers(&mut self, barrier: Barrier) -> &mut u32 {
+        match barrier {
+            Barrier::Drop => &mut self.dials_dropped,
+            Barrier::Refuse => &mut self.dials_refused,
+        }
+    }
 }
 
 struct Port {
@@ -102,10 +124,16 @@ impl Links {
     pub fn draw_delay(&self, link: Link) -> Duration {
         let latency = if link.from == link.to { SAME_MACHINE } else { self.latency };
         let usual = latency.draw(&self.dice);
-        match self.troubles.get(&link) {
-            Some(trouble) => usual + Latency::steady(trouble.delay).draw(&self.dice),
-            None => usual,
-        }
+        let Some(trouble) = self.troubles.get(&link) else { return usual };
+        let loss = f64::from(trouble.loss_percent) / 100.0;
+        let losses = (0..5).take_while(|_| loss > 0.0 && self.dice.chance(loss)).count();
+        usual
+            + Latency::steady(trouble.delay).draw(&self.dice)
+            + RETRANSMISSION * ((1 << losses) - 1)
+    }
+
+    fn is_barred(&mut self, link: Link, barrier: Barrier) -> bool {
+        self.troubles.get_mut(&link).is_some_and(|trouble| *trouble.barriers(barrier) > 0)
     }
 }
 
@@ -169,12 +197,30 @@ impl Network {
         self.change(links, |trouble| trouble.delay -= by);
     }
 
+    pub fn lose_packets(&self, links: &[Link], percent: u32) {
+        self.change(links, |trouble| trouble.loss_percent += percent);
+    }
+
+    pub fn stop_losing_packets(&self, links: &[Link], percent: u32) {
+        self.change(links, |trouble| trouble.loss_percent -= percent);
+    }
+
+    /// No new connection can be opened along these links. Those that exist, and those that are
+    /// opened from the other end, work.
+    pub fn bar_dials(&self, links: &[Link], barrier: Barrier) {
+        self.change(links, |trouble| *trouble.barriers(barrier) += 1);
+    }
+
+    pub fn allow_dials(&self, links: &[Link], barrier: Barrier) {
+        self.change(links, |trouble| *trouble.barriers(barrier) -= 1);
+    }
+
     fn change(&self, links: &[Link], change: impl Fn(&mut Trouble)) {
         let troubles = &mut self.0.lock().links.troubles;
         for link in links.iter().filter(|link| link.from != link.to) {
             change(troubles.entry(*link).or_default());
         }
-        troubles.retain(|_, trouble| trouble.cuts > 0 || !trouble.delay.is_zero());
+        troubles.retain(|_, trouble| *trouble != Trouble::default());
     }
 
     /// Resets about this share of the connections to and from `machine`.
@@ -227,6 +273,11 @@ impl Network {
         let to = self.0.lock().ports.get(&address).map(|port| port.machine);
         let link = Link { from, to: to.ok_or(io::ErrorKind::HostUnreachable)? };
         self.cross(link).await;
+        while self.0.lock().links.is_barred(link, Barrier::Drop) {
+            let retry = self.0.lock().timeline.sleep(CONNECT_RETRY);
+            retry.await;
+            self.cross(link).await;
+        }
         let socket = self.0.lock().knock(&self, link, &address, trust);
         self.cross(link.reversed()).await;
         socket.ok_or(io::ErrorKind::ConnectionRefused.into())
@@ -256,6 +307,9 @@ impl State {
         address: &Address,
         trust: Trust,
     ) -> Option<Box<dyn Socket>> {
+        if self.links.is_barred(link, Barrier::Refuse) {
+            return None;
+        }
         let port = self.ports.get_mut(address)?;
         let backlog = port.backlog.as_mut()?;
         let [caller, callee] =

@@ -1,0 +1,159 @@
+//! All that one machine can do wrong without losing data, for as long as a story wants. The promise
+//! of progress is to hold whatever two machines do, so these are what it is checked against.
+
+use std::{rc::Rc, time::Duration};
+
+use ledgerline_runtime::race;
+
+use super::Diet;
+use crate::{
+    cluster::{Cluster, Machine},
+    world::{Barrier, Dice, DiskTrouble, Link, MachineId},
+};
+
+const HUNG: DiskTrouble = DiskTrouble::Slow(Duration::from_secs(3600));
+
+#[derive(Clone, Debug)]
+pub enum Misbehaviour {
+    /// Its processes die, and their connections close.
+    Crash,
+    PowerCut,
+    Pause,
+    Starvation(Diet),
+    Cut(Vec<Link>),
+    /// It can dial others, but they cannot dial it.
+    DialOutOnly(Barrier),
+    /// It can be dialled, but cannot dial.
+    DialInOnly(Barrier),
+    PacketLoss(Vec<Link>, u32),
+    SlowLinks(Vec<Link>, Duration),
+    Disks(DiskTrouble),
+}
+
+impl Misbehaviour {
+    /// No link to `spared` is harmed.
+    pub fn draw(cluster: &Cluster, dice: &Dice, machine: &Machine, spared: MachineId) -> Self {
+        let barrier = dice.pick(&[Barrier::Drop, Barrier::Refuse]);
+        let mut others = cluster.network.machines();
+        others.retain(|other| ![machine.id, spared].contains(other));
+        let count = dice.pick(&[1, 2, dice.within(1..=others.len()), usize::MAX]);
+        let out = dice.sample(others, count).into_iter().map(|to| Link { from: machine.id, to });
+        let links: Vec<_> = match dice.below(4) {
+            0 => out.collect(),
+            1 => out.map(Link::reversed).collect(),
+            _ => out.flat_map(Link::both_ways).collect(),
+        };
+        let slow = DiskTrouble::Slow(dice.millis(20.0, 3000.0));
+        let disks = [HUNG, HUNG, slow, DiskTrouble::Full(0), DiskTrouble::Failing(1.0)];
+        dice.pick_weighted(&[
+            (Self::Crash, 1),
+            (Self::PowerCut, 2),
+            (Self::Pause, 2),
+            (Self::Starvation(Diet::draw(dice)), 1),
+            (Self::Cut(links.clone()), 7),
+            (Self::DialOutOnly(barrier), 2),
+            (Self::DialInOnly(barrier), 1),
+            (Self::PacketLoss(links.clone(), dice.pick(&[3, 10, 30])), 1),
+            (Self::SlowLinks(links, dice.millis(20.0, 3000.0)), 1),
+            (Self::Disks(dice.pick(&disks)), 4),
+        ])
+    }
+
+    /// Has `machine` misbehave for as long as `ordeal` takes.
+    pub async fn during<T>(
+        &self,
+        cluster: &Rc<Cluster>,
+        machine: &Machine,
+        ordeal: impl Future<Output = T>,
+    ) -> T {
+        tracing::info!(?machine, misbehaviour = ?self, "MISBEHAVIOUR");
+        let (network, processes) = (&cluster.network, machine.processes());
+        let inward = network.machines().into_iter().map(|from| Link { from, to: machine.id });
+        let outcome = match self {
+            Self::Crash => {
+                machine.nodes.iter().for_each(|node| cluster.take_down(node));
+                let outcome = ordeal.await;
+                machine.nodes.iter().for_each(|node| cluster.bring_up(node));
+                outcome
+            }
+            Self::PowerCut => {
+                cluster.cut_power(machine);
+                let outcome = ordeal.await;
+                cluster.restore_power(machine);
+                outcome
+            }
+            Self::Pause => {
+                processes.iter().for_each(|process| process.pause());
+                let outcome = ordeal.await;
+                processes.iter().for_each(|process| process.resume());
+                outcome
+            }
+            Self::Starvation(diet) => {
+                let dice = cluster.dice.fork();
+                race(ordeal, async { match diet.impose(cluster, &dice, &processes).await {} }).await
+            }
+            Self::Cut(links) => {
+                network.cut(links);
+                let outcome = ordeal.await;
+                network.mend(links);
+                outcome
+            }
+            &Self::DialOutOnly(barrier) => {
+                with_dials_barred(cluster, machine, inward.collect(), barrier, ordeal).await
+            }
+            &Self::DialInOnly(barrier) => {
+                let outward = inward.map(Link::reversed).collect();
+                with_dials_barred(cluster, machine, outward, barrier, ordeal).await
+            }
+            Self::PacketLoss(links, percent) => {
+                network.lose_packets(links, *percent);
+                let outcome = ordeal.await;
+                network.stop_losing_packets(links, *percent);
+                outcome
+            }
+            Self::SlowLinks(links, delay) => {
+                network.slow_down(links, *delay);
+                let outcome = ordeal.await;
+                network.speed_up(links, *delay);
+                outcome
+            }
+            &Self::Disks(trouble) => with_disk_trouble(cluster, machine, trouble, ordeal).await,
+        };
+        tracing::info!(?machine, "MISBEHAVIOUR over");
+        outcome
+    }
+}
+
+/// A firewall may let the connections that exist live on, or some of them.
+async fn with_dials_barred<T>(
+    cluster: &Cluster,
+    machine: &Machine,
+    links: Vec<Link>,
+    barrier: Barrier,
+    ordeal: impl Future<Output = T>,
+) -> T {
+    cluster.network.bar_dials(&links, barrier);
+    cluster.network.reset_connections(machine.id, cluster.dice.pick(&[0.0, 0.5, 1.0, 1.0]));
+    let outcome = ordeal.await;
+    cluster.network.allow_dials(&links, barrier);
+    outcome
+}
+
+async fn with_disk_trouble<T>(
+    cluster: &Rc<Cluster>,
+    machine: &Machine,
+    trouble: DiskTrouble,
+    ordeal: impl Future<Output = T>,
+) -> T {
+    machine.nodes.iter().for_each(|node| node.drive.borrow().set_trouble(Some(trouble)));
+    let outcome = ordeal.await;
+    for node in &machine.nodes {
+        node.drive.borrow().set_trouble(None);
+        // The operations that hang would do so for an hour more.
+        if trouble == HUNG {
+            cluster.take_down(node);
+            cluster.bring_up(node);
+        }
+    }
+    outcome
+}

@@ -1,0 +1,206 @@
+//! Short staged stories in which one or two machines once stopped a cluster, or misled its status.
+
+use std::{rc::Rc, sync::Arc, time::Duration};
+
+use ledgerline_protocol::{
+    Address, View,
+    messages::control::Configure,
+    status::{NodeClass, Status},
+};
+use ledgerline_runtime::race;
+
+use super::incidents::{SECOND, stage};
+use crate::{
+    cluster::{Cluster, Machine},
+    faults::Misbehaviour,
+    scenario::Scenario,
+    story::Story,
+    world::{Barrier, Latency, Link, MachineId},
+};
+
+fn view(story: &Story) -> Arc<View> {
+    story.operator.database.view().get().unwrap()
+}
+
+fn machine_at(cluster: &Cluster, address: &Address) -> Rc<Machine> {
+    cluster.machine_at(address).unwrap()
+}
+
+fn controller(cluster: &Cluster, story: &Story) -> Rc<Machine> {
+    machine_at(cluster, view(story).controller.as_ref().unwrap())
+}
+
+fn has_pipeline_role(story: &Story, machine: &Machine) -> bool {
+    view(story).record.pipeline().any(|process| process.machine == machine.name)
+}
+
+fn links_between(machine: &Machine, others: impl IntoIterator<Item = MachineId>) -> Vec<Link> {
+    others.into_iter().flat_map(|to| Link { from: machine.id, to }.both_ways()).collect()
+}
+
+async fn status(story: &Story) -> Status {
+    story.operator.look_again().await;
+    story.operator.with_status(Status::clone).unwrap()
+}
+
+#[test]
+fn a_machine_that_cannot_be_dialled_gets_no_role_and_no_seat() {
+    for barrier in [Barrier::Drop, Barrier::Refuse] {
+        let mut scenario = Scenario::calm(5);
+        scenario.settings.replace_after = 2 * SECOND;
+        stage(scenario, async move |cluster, story| {
+            let hidden = cluster.add_machine(&[NodeClass::Pipeline]);
+            let restarts = async {
+                for machine in &cluster.machines()[..5] {
+                    Misbehaviour::Crash.during(cluster, machine, cluster.sleep(4 * SECOND)).await;
+                    cluster.sleep(4 * SECOND).await;
+                    assert!(view(story).record.processes().all(|it| it.machine != hidden.name));
+                }
+            };
+            let ordeal = story.demand_progress(restarts);
+            Misbehaviour::DialOutOnly(barrier).during(cluster, &hidden, ordeal).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn a_controller_that_loses_links_leaves_five_coordinators_behind() {
+    for machines in [5, 7] {
+        stage(Scenario::calm(machines), async |cluster, story| {
+            let (bad, before) = (controller(cluster, story), view(story));
+            let others = before.record.coordinators.members.iter().map(|it| &it.machine);
+            let seen: Vec<_> = others.filter(|name| **name != bad.name).take(2).collect();
+            let unseen = cluster.machines().into_iter().filter(|it| !seen.contains(&&it.name));
+            cluster.network.cut(&links_between(&bad, unseen.map(|machine| machine.id)));
+            let ordeal = async {
+                cluster.sleep(25 * SECOND).await;
+                cluster.cut_power(&bad);
+                cluster.sleep(15 * SECOND).await;
+            };
+            story.demand_progress(ordeal).await.unwrap();
+            assert_eq!(view(story).record.coordinators.members.len(), 5);
+        });
+    }
+}
+
+#[test]
+fn a_controller_that_cannot_reach_a_team_of_logs_resigns() {
+    for teams in [1, 2] {
+        let mut scenario = Scenario::calm(5);
+        scenario.machines.fill(vec![NodeClass::Storage]);
+        stage(scenario, async move |cluster, story| {
+            (0..10).for_each(|_| _ = cluster.add_machine(&[NodeClass::Pipeline]));
+            assert!(story.operator.configure(Configure::LogTeams(Some(teams))).await);
+            cluster.sleep(10 * SECOND).await;
+            let (bad, before) = (controller(cluster, story), view(story));
+            let logs = &before.record.generation.as_ref().unwrap().logs.teams[0];
+            let logs = logs.iter().map(|log| machine_at(cluster, &log.address).id);
+            cluster.network.cut(&links_between(&bad, logs));
+            let ordeal = async {
+                cluster.sleep(5 * SECOND).await;
+                let sequencer = view(story).record.generation.as_ref().unwrap().sequencer.clone();
+                cluster.cut_power(&machine_at(cluster, &sequencer.address));
+                cluster.sleep(15 * SECOND).await;
+            };
+            story.demand_progress(ordeal).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn five_machines_survive_two_down_at_a_time_however_long_the_first_was_away() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        let machines = cluster.machines();
+        let ordeal = async {
+            cluster.cut_power(&machines[0]);
+            cluster.sleep(25 * SECOND).await;
+            cluster.cut_power(&machines[1]);
+            cluster.sleep(SECOND).await;
+            cluster.restore_power(&machines[0]);
+            cluster.sleep(15 * SECOND).await;
+            let victim = machines[2..].iter().find(|it| has_pipeline_role(story, it));
+            cluster.cut_power(victim.unwrap());
+            cluster.sleep(12 * SECOND).await;
+        };
+        story.demand_progress(ordeal).await.unwrap();
+    });
+}
+
+#[test]
+fn status_says_available_while_commits_go_on_without_a_controller() {
+    let mut scenario = Scenario::calm(5);
+    scenario.machines.fill(vec![NodeClass::Storage]);
+    stage(scenario, async |cluster, story| {
+        (0..5).for_each(|_| _ = cluster.add_machine(&[NodeClass::Pipeline]));
+        cluster.sleep(10 * SECOND).await;
+        let record = view(story).record.clone();
+        let members = record.coordinators.members.iter();
+        for member in members.filter(|it| it.machine != record.founders[0].machine).take(3) {
+            cluster.cut_power(&machine_at(cluster, &member.address));
+        }
+        cluster.sleep(10 * SECOND).await;
+        story.commit().await;
+        let status = status(story).await;
+        assert!(status.available && status.failures_survivable == 0, "{status:?}");
+        assert!(status.waiting_for.unwrap().contains("coordinators"));
+    });
+}
+
+#[test]
+fn status_remembers_a_dead_coordinator_that_has_been_replaced() {
+    let mut scenario = Scenario::calm(7);
+    scenario.settings.replace_after = 2 * SECOND;
+    stage(scenario, async |cluster, story| {
+        let dead = view(story).record.coordinators.members[4].clone();
+        cluster.cut_power(&machine_at(cluster, &dead.address));
+        cluster.sleep(20 * SECOND).await;
+        assert!(!view(story).record.coordinators.includes(&dead.address));
+        cluster.cut_power(&controller(cluster, story));
+        cluster.sleep(20 * SECOND).await;
+        assert!(status(story).await.unheard.contains(&dead.address));
+
+        assert!(story.operator.configure(Configure::Exclude(vec![dead.machine])).await);
+        cluster.sleep(SECOND).await;
+        assert!(!status(story).await.unheard.contains(&dead.address));
+    });
+}
+
+/// Twelve machines, a millisecond apart, of which the last five are for the pipeline.
+fn twelve_machines() -> Scenario {
+    let mut scenario = Scenario::calm(12);
+    scenario.machines[7..].fill(vec![NodeClass::Pipeline]);
+    scenario.hardware.network = Latency::steady(Duration::from_micros(500));
+    scenario
+}
+
+#[test]
+fn a_lossy_machine_loses_its_roles_once_and_status_names_it() {
+    let sequencer =
+        |view: &View| view.record.generation.as_ref().unwrap().sequencer.address.clone();
+    let log = |view: &View| view.record.pipeline().last().unwrap().address.clone();
+    let controller = |view: &View| view.controller.clone().unwrap();
+    let storage = |view: &View| view.record.founders[2].address.clone();
+    for victim in [sequencer, log, controller, storage] {
+        stage(twelve_machines(), async move |cluster, story| {
+            let (address, before) = (victim(&view(story)), story.operator.generation());
+            let lossy = machine_at(cluster, &address);
+            let links =
+                cluster.network.machines().into_iter().map(|to| Link { from: lossy.id, to });
+            cluster.network.lose_packets(&links.collect::<Vec<_>>(), 3);
+            let work = async {
+                loop {
+                    story.commit().await;
+                }
+            };
+            let watch = async {
+                cluster.sleep(5 * SECOND).await;
+                assert!(!has_pipeline_role(story, &lossy));
+                cluster.sleep(25 * SECOND).await;
+            };
+            race(watch, work).await;
+            assert!(story.operator.generation() <= before + 1);
+            assert!(!has_pipeline_role(story, &lossy));
+            assert_ne!(view(story).controller.as_ref(), Some(&address));
+        });
+    }
+}

@@ -1,0 +1,139 @@
+//! The promise of progress: while all machines but two are well and connected, commits resume
+//! within ten seconds, whatever those two do. No operator helps.
+//!
+//! Each of two tormentors takes a machine, mostly one with a role, and has it misbehave in one or two
+//! ways at a time. It then lets the machine catch up, and takes another. The last one that it takes
+//! may lose its disk too.
+
+use std::{cell::RefCell, rc::Rc, time::Duration};
+
+use futures::future::join_all;
+use ledgerline_protocol::{Address, messages::control::Configure, status::NodeClass};
+
+use crate::{
+    Report,
+    cluster::{Cluster, Machine},
+    faults::Misbehaviour,
+    model::History,
+    run::run,
+    scenario::Scenario,
+    story::Story,
+    world::{Dice, DiskImage},
+};
+
+const CATCH_UP_POLL: Duration = Duration::from_millis(200);
+/// A machine that has not caught up by then stays one of the two.
+const CATCH_UP_POLLS_MAX: u32 = 100;
+
+pub fn run_with_two_bad_machines(seed: u64) -> Report {
+    let dice = Dice::new(seed);
+    let mut scenario = Scenario::calm(dice.pick(&[5, 5, 5, 6, 7, 9]));
+    let (nodes, pipeline_machines) = (dice.pick(&[1, 1, 1, 2]), dice.pick(&[0, 0, 2, 4]));
+    for (index, machine) in scenario.machines.iter_mut().rev().enumerate() {
+        let class = if index < pipeline_machines { NodeClass::Pipeline } else { NodeClass::Any };
+        *machine = vec![class; nodes];
+    }
+    scenario.machines[..3].fill(vec![NodeClass::Any; nodes]);
+    let shipped = scenario.settings.replace_after;
+    scenario.settings.replace_after = dice.pick(&[Duration::from_secs(2), shipped]);
+    run(seed, scenario, move |cluster, history| tell(cluster, history, dice))
+}
+
+async fn tell(cluster: Rc<Cluster>, history: History, dice: Dice) -> Result<(), String> {
+    let story = Story::found(cluster.clone(), history).await?;
+    story.heal().await?;
+    for change in [Configure::Proxies(Some(2)), Configure::LogTeams(Some(2))] {
+        if dice.chance(0.3) {
+            story.operator.configure(change).await;
+        }
+    }
+    story.heal().await?;
+    let torment = Torment { cluster: &cluster, story: &story, dice, bad: RefCell::default() };
+    story.demand_progress(join_all([torment.run(), torment.run()])).await?;
+    story.conclude(&[]).await
+}
+
+struct Torment<'a> {
+    cluster: &'a Rc<Cluster>,
+    story: &'a Story,
+    dice: Dice,
+    bad: RefCell<Vec<Rc<Machine>>>,
+}
+
+impl Torment<'_> {
+    async fn run(&self) {
+        self.cluster.sleep(self.dice.millis(1.0, 5000.0)).await;
+        let mut machine = self.take_machine();
+        for _ in 0..self.dice.below(3) {
+            self.misbehave(&machine).await;
+            if self.catches_up(&machine).await {
+                self.bad.borrow_mut().retain(|bad| bad.id != machine.id);
+                machine = self.take_machine();
+            }
+        }
+        self.misbehave(&machine).await;
+        if self.dice.chance(0.3) {
+            let wipe = async {
+                let drives = machine.nodes.iter().map(|node| &node.drive);
+                drives.for_each(|drive| drive.borrow_mut().restore(&DiskImage::default()));
+            };
+            Misbehaviour::PowerCut.during(self.cluster, &machine, wipe).await;
+            self.misbehave(&machine).await;
+        }
+    }
+
+    fn take_machine(&self) -> Rc<Machine> {
+        let view = self.story.operator.database.view().get().expect("the cluster is founded");
+        let holder = self.dice.pick_any(view.record.pipeline()).map(|it| it.address.clone());
+        let aimed: Option<Address> = self.dice.pick(&[view.controller.clone(), holder, None]);
+        let aimed = aimed.and_then(|address| self.cluster.machine_at(&address));
+        let mut bad = self.bad.borrow_mut();
+        let mut machines = aimed.into_iter().chain(self.dice.sample(self.cluster.machines(), 3));
+        let machine = machines.find(|it| bad.iter().all(|bad| bad.id != it.id));
+        bad.extend(machine);
+        bad.last().expect("at most one other is bad").clone()
+    }
+
+    /// At times in two ways at once, so that a machine with a broken link can crash or hang too.
+    async fn misbehave(&self, machine: &Machine) {
+        let spells = async || {
+            for _ in 0..self.dice.within(1..=2) {
+                self.spell(machine).await;
+            }
+        };
+        join_all((0..self.dice.within(1..=2)).map(|_| spells())).await;
+    }
+
+    /// One misbehaviour, which lasts or flaps.
+    async fn spell(&self, machine: &Machine) {
+        let (cluster, dice) = (self.cluster, &self.dice);
+        cluster.sleep(dice.millis(1.0, 4000.0)).await;
+        let misbehaviour = Misbehaviour::draw(cluster, dice, machine, self.story.operator.machine);
+        let length = dice.pick(&[dice.millis(10.0, 5000.0), dice.millis(11_000.0, 30_000.0)]);
+        let (on, off) = match dice.chance(0.25) {
+            true => (dice.millis(50.0, 3000.0), dice.millis(20.0, 3000.0)),
+            false => (length, Duration::ZERO),
+        };
+        let end = cluster.timeline().now() + length;
+        while cluster.timeline().now() < end {
+            misbehaviour.during(cluster, machine, cluster.sleep(on)).await;
+            cluster.sleep(off).await;
+        }
+    }
+
+    /// As an operator would tell: all its nodes say that they are ready, and then a commit succeeds.
+    async fn catches_up(&self, machine: &Machine) -> bool {
+        for _ in 0..CATCH_UP_POLLS_MAX {
+            self.cluster.sleep(CATCH_UP_POLL).await;
+            let mut ready = 0;
+            for handle in machine.nodes.iter().filter_map(|node| node.handle()) {
+                ready += usize::from(handle.observe().await.is_some_and(|it| it.unready.is_none()));
+            }
+            if ready == machine.nodes.len() {
+                self.story.commit().await;
+                return true;
+            }
+        }
+        false
+    }
+}
