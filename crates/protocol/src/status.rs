@@ -1,6 +1,6 @@
 //! What nodes tell the controller, and what the controller tells people.
 
-use std::time::Duration;
+use std::{fmt, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
@@ -57,7 +57,8 @@ pub struct NodeReport {
     pub cpu: Duration,
     /// For how much of the last fifth of a second its event loop was busy, from 0 to 1.
     pub busy: f32,
-    pub starvation: Starvation,
+    pub stalls: Stalls,
+    pub links: Links,
     pub disk_free_bytes: u64,
     /// Why the disk cannot be written now, if it cannot.
     pub disk_error: Option<String>,
@@ -65,6 +66,8 @@ pub struct NodeReport {
     pub is_loading: bool,
     /// How long its log or its coordinator has been waiting for a write that is under way.
     pub write_wait: Duration,
+    /// Its log's second longest write of the last minute.
+    pub habitual_write: Duration,
     /// If the node is a coordinator that may vote: in which epoch, and what it has promised.
     pub voting: Option<(u64, crate::Ballot)>,
     /// The highest watermark that the node has seen.
@@ -75,22 +78,59 @@ pub struct NodeReport {
     pub resolver: Option<ResolverReport>,
 }
 
-/// How much a node is kept from running.
+/// How much a node's event loop is kept from running.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Starvation {
-    /// Of the last second or two, from 0 to 1.
+pub struct Stalls {
+    /// Of the last second or two, from 0 to 1. Time in which it worked does not count.
     pub share: f32,
-    /// The longest stall of late, if the node has been starved of late.
-    pub stall: Duration,
+    /// The second longest of the last minute.
+    pub habitual: Duration,
 }
 
-impl Starvation {
-    pub fn is_severe(&self) -> bool {
-        self.share > 0.25
-    }
+/// What a node's probes have shown.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Links {
+    /// The peers that it cannot reach, or that cannot reach it.
+    pub broken: Vec<Process>,
+    /// Whether it has found out about all its peers.
+    pub are_tested: bool,
+    /// Something has just taken as long as a retransmission does.
+    pub was_late: bool,
+    /// That keeps happening, with more peers than could be at fault themselves.
+    pub is_lossy: bool,
+    pub round_trip: Duration,
+}
 
-    pub fn is_negligible(&self) -> bool {
-        self.share < 0.05
+/// Why a node that is up is unfit for a role.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Problem {
+    /// Its links to three machines or more are broken, so it counts as down.
+    Unreachable,
+    /// It has one or two broken links, which may also be the fault of their other ends.
+    BrokenLinks,
+    PacketLoss,
+    Stalls,
+    HungDisk,
+}
+
+impl Problem {
+    /// Whether the node does all its work, but late.
+    pub fn is_slowness(self) -> bool {
+        matches!(self, Self::PacketLoss | Self::Stalls)
+    }
+}
+
+impl fmt::Display for Problem {
+    /// Goes after the node's address.
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Unreachable => "cannot be reached by other machines",
+            Self::BrokenLinks => "has a broken link",
+            Self::PacketLoss => "loses packets",
+            Self::Stalls => "is starved of processor time",
+            Self::HungDisk => "has a disk that hangs",
+        })
     }
 }
 
@@ -160,8 +200,9 @@ pub struct Distribution {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub info: NodeInfo,
-    /// `None` while the node is up.
+    /// `None` while the node is up, and not [unreachable](Problem::Unreachable).
     pub down_for: Option<Duration>,
+    pub problem: Option<Problem>,
     pub roles: Vec<Role>,
     /// The last one heard.
     pub report: NodeReport,
@@ -174,7 +215,7 @@ pub struct Status {
     /// How many more machines, the worst chosen, could be lost with no data lost and commits
     /// going on.
     pub failures_survivable: u32,
-    /// In plain words, what an unavailable cluster is waiting for.
+    /// In plain words, what the cluster is waiting for. Commits may go on meanwhile.
     pub waiting_for: Option<String>,
     /// Too many coordinators are silent or have lost their disks for the rest to prove that they
     /// have the newest record. Unless some come back, only a forced recovery can go on.
@@ -192,8 +233,11 @@ pub struct Status {
     /// `None` until the distributor has reported to this controller.
     pub distribution: Option<Distribution>,
     pub nodes: Vec<NodeStatus>,
-    /// Nodes that the record or the map names, but that the one answering has never heard from.
+    /// Nodes that the record or the map names, or that earlier controllers missed, but that the one
+    /// answering has never heard from.
     pub unheard: Vec<Address>,
+    /// One node of each machine that is silent, and has been neither excluded nor declared lost.
+    pub missing: Vec<Process>,
     /// The last few, oldest first.
     pub recoveries: Vec<RecoveryStatus>,
 }

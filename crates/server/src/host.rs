@@ -6,12 +6,17 @@ use ledgerline_protocol::{
         control::Orders,
         coordinator::{Consult, Question},
     },
-    status::{NodeInfo, Starvation},
+    status::{NodeInfo, Stalls},
 };
 use ledgerline_rpc::Rpc;
 use ledgerline_runtime::{Runtime, Signal};
 
-use crate::{Histogram, Metrics, Settings, halt::Halt, lost::Lost};
+use crate::{
+    Histogram, Metrics, Settings,
+    halt::Halt,
+    health::{self, Prober},
+    lost::Lost,
+};
 
 /// What a node gives to each of its roles.
 pub struct Host {
@@ -30,7 +35,8 @@ pub struct Host {
     /// What an operator has declared about the machines in `view`'s record.
     pub lost: Signal<Lost>,
     pub halt: Halt,
-    pub starvation: Cell<Starvation>,
+    pub stalls: Cell<Stalls>,
+    pub prober: Prober,
     /// Zero except in drills.
     pub storage_lag: Signal<Duration>,
 }
@@ -38,6 +44,12 @@ pub struct Host {
 impl Host {
     pub fn address(&self) -> &Address {
         &self.info.process.address
+    }
+
+    /// The length of `count` failure timeouts.
+    pub fn timeouts(&self, count: f32) -> Duration {
+        let current = self.orders.read(|orders| orders.failure_timeout);
+        health::timeouts(count, self.settings.failure_timeout, current)
     }
 
     /// The newest chosen record that the node knows.

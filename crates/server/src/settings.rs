@@ -29,7 +29,7 @@ pub struct Settings {
     pub list_bytes_min: usize,
     /// With less disk than this free, only clears and system transactions commit.
     pub disk_reserve_bytes: u64,
-    /// The least silence that counts as a failure. The controller raises it after false alarms.
+    /// The least silence that counts as a failure. The controller raises it if most machines are slow.
     pub failure_timeout: Duration,
     /// Shards larger than this are split.
     pub shard_bytes_max: u64,
@@ -60,7 +60,7 @@ impl Default for Settings {
             freight_bytes_min: 1 << 20,
             list_bytes_min: ConflictRanges::SORTED_BYTES_MIN,
             disk_reserve_bytes: 512 << 20,
-            failure_timeout: Duration::from_millis(400),
+            failure_timeout: Duration::from_millis(250),
             shard_bytes_max: 250 << 20,
             replace_after: Duration::from_secs(20),
         }

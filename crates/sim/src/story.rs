@@ -3,7 +3,7 @@
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use ledgerline_client::Transaction;
-use ledgerline_protocol::KeyRange;
+use ledgerline_protocol::{KeyRange, Trust};
 use ledgerline_runtime::race;
 
 use crate::{
@@ -71,8 +71,11 @@ impl Story {
     }
 
     /// Holds the cluster to its promise of progress for as long as `ordeal` takes: a client that
-    /// reads and writes never waits longer than [`PAUSE_MAX`].
+    /// reads and writes never waits longer than [`PAUSE_MAX`]. Faults may strike its links too.
     pub async fn demand_progress<T>(&self, ordeal: impl Future<Output = T>) -> Result<T, String> {
+        let cluster = &self.cluster;
+        let database =
+            cluster.connect(&cluster.director, cluster.network.add_machine(), Trust::Client);
         let update = async |transaction: Transaction| {
             transaction.get("progress").await?;
             transaction.set("progress", "");
@@ -81,7 +84,7 @@ impl Story {
         let work = async {
             loop {
                 let commit = async {
-                    while self.operator.database.run(update).await.is_err() {
+                    while database.run(update).await.is_err() {
                         self.cluster.sleep(COMMIT_EVERY).await;
                     }
                 };

@@ -17,8 +17,8 @@ const MAP_PATIENCE: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(200);
 
 impl Cluster {
-    /// A new controller never hears from a machine that is dead, so that one is known only from the
-    /// record or the shard map. The map may be a few seconds in coming.
+    /// A new controller never hears from a machine that is dead, so that one is known only from its
+    /// predecessor, the record or the shard map. The map may be a few seconds in coming.
     pub(super) async fn find_machines(&self, names: &[String]) -> Result<Vec<Machine>> {
         let began = Instant::now();
         loop {
@@ -41,7 +41,7 @@ fn find(status: &Status, record: Option<&Record>, name: &str) -> Result<Machine>
     let logs =
         record.into_iter().flat_map(Record::log_sets).flat_map(|it| it.teams.iter().flatten());
     let heard = status.nodes.iter().map(|node| &node.info.process);
-    let processes = heard.chain(coordinators).chain(logs);
+    let processes = heard.chain(&status.missing).chain(coordinators).chain(logs);
     let processes = processes.map(|process| (&process.machine, process.address.as_str()));
     let in_map = status.distribution.iter().flat_map(|map| &map.servers_in_use);
     let in_map = in_map.map(|server| (&server.machine, server.address.as_str()));

@@ -87,7 +87,7 @@ pub async fn status(rpc: &Rpc, cluster: &ClusterFile) -> Result<Status, AdminErr
     };
     let answers = cluster.seeds.iter().map(|seed| answer_of(rpc, seed, ask(seed)));
     let rank = |status: &Status| (status.available, status.generation, status.nodes.len());
-    best_answer(rpc, answers, |status| status.available, rank).await
+    best_answer(rpc, answers, |status| status.available && status.waiting_for.is_none(), rank).await
 }
 
 /// Returns once the change is chosen. Every change is safe to repeat.

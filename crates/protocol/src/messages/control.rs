@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Ballot, BatchNumber, BootId, FoundingId, GenerationId, Machine, Record, View,
+    Address, Ballot, BatchNumber, BootId, FoundingId, GenerationId, Machine, Process, Record, View,
     status::{Distribution, NodeInfo, NodeReport, NodeStatus},
 };
 
@@ -110,9 +110,11 @@ pub struct Orders {
     pub hold: Duration,
     /// How much silence beyond what is expected counts as a failure.
     pub failure_timeout: Duration,
-    /// How many needless recoveries there have been lately, for the next controller to know.
-    pub false_alarms: u32,
-    /// As in [`Membership::lost`], and likewise for the next controller.
+    /// Nodes that are missing, on probation or in doubt. They and the role holders probe each other.
+    pub suspects: Vec<Process>,
+    /// The pipeline is busy, so its nodes should probe more often.
+    pub is_under_load: bool,
+    /// As in [`Membership::lost`], for the next controller.
     pub lost: BTreeSet<Machine>,
     /// Logs may forget every batch up to here.
     pub trim: BatchNumber,
@@ -161,9 +163,11 @@ pub enum Harm {
     Stopped,
 }
 
-/// To any node: whether all of these nodes answer it, within the patience.
+/// To any node, which pings the asker, and then says whether that worked.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Reach(pub Vec<Address>);
+pub struct Probe {
+    pub from: Address,
+}
 
 /// To the controller, from the distributor, a few times a second.
 #[derive(Clone, Debug, Serialize, Deserialize)]

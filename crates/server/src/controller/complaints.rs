@@ -12,7 +12,8 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::probe;
 
-use super::{Controller, probation::Charge, roster::Roster, upkeep::Cause};
+use super::{Controller, roster::Roster};
+use crate::health::probation::Charge;
 
 impl Controller {
     /// Keeps the first of the gravest: it is the likeliest to name the cause, and the rest its
@@ -28,13 +29,13 @@ impl Controller {
         self.stir();
     }
 
-    /// Puts whoever is at fault on probation, and says whether that calls for a recovery.
+    /// Puts whoever is at fault on probation, and gives the reason to recover, if there is one.
     pub(super) fn judge(
         &self,
         complaint: Complain,
         record: &Record,
         generation: &Generation,
-    ) -> Option<Cause> {
+    ) -> Option<String> {
         let Complain { ref accused, ref offence, harm, .. } = complaint;
         if complaint.generation != generation.id() {
             return None;
@@ -44,18 +45,10 @@ impl Controller {
             return None;
         }
         self.lay_charges(&complaint);
-        let is_merely_slow = harm < Harm::Stopped;
-        // False alarms come of stalls, and cast no doubt on a log that is late batch after batch.
-        let is_futile = self.must_sit_still() && self.roster.read(Roster::is_famine);
-        if is_merely_slow && (is_futile || self.placement(record)?.has_log_at(accused)) {
+        if harm < Harm::Stopped && self.placement(record)?.has_log_at(accused) {
             return None;
         }
-        let process = generation.processes().find(|process| process.address == *accused);
-        Some(Cause {
-            reason: format!("{accused} {offence}"),
-            accused: process.filter(|_| !is_merely_slow).cloned(),
-            accuser: Some(complaint.accuser),
-        })
+        Some(format!("{accused} {offence}"))
     }
 
     /// If only one of the two is late with its heartbeat too, the fault is its own.
@@ -70,10 +63,9 @@ impl Controller {
                 _ if complaint.harm < Harm::Stopped => roster.charge(accused, Charge::Slow, now),
                 (false, true) => roster.charge(accused, Charge::Stuck, now),
                 (true, false) => roster.charge(accuser, Charge::Stuck, now),
-                // A broken link is avoided by doing without either end.
                 _ => {
                     roster.charge(accused, Charge::Stuck, now);
-                    roster.charge(accuser, Charge::Accuser, now);
+                    roster.note_accusation(accuser, now);
                 }
             }
         });
@@ -93,6 +85,6 @@ pub fn can_do_without(roster: &Roster, generation: &Generation, node: &Address) 
             && !pipeline.contains(member.process())
             && roster.is_trusted(member.process())
     });
-    let is_first = !others.any(|it| roster.probations.is_for_slowness(&it.process().address));
+    let is_first = !others.any(|it| roster.probations.is_for_slowness(&it.process().machine));
     is_first || spares.count() >= pipeline.iter().filter(|process| is_its_own(process)).count()
 }

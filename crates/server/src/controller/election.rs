@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use ledgerline_protocol::{
-    Ballot, Record,
+    Ballot, Process, Record,
     messages::coordinator::{Consulted, Question},
 };
 use ledgerline_runtime::{Instant, race};
@@ -15,7 +15,8 @@ use crate::host::Host;
 
 /// Coordinators stand one after another, so that the first usually wins unopposed.
 const STAGGER: Duration = Duration::from_millis(8);
-const HANDICAP_OF_THE_STARVED: Duration = Duration::from_millis(200);
+/// For each reason to think that another coordinator would do better.
+const HANDICAP: Duration = Duration::from_millis(100);
 const RETRY_DELAY: Duration = Duration::from_millis(40);
 const TIMEOUT_MIN: Duration = Duration::from_millis(600);
 pub const TIMEOUT_MAX: Duration = Duration::from_secs(10);
@@ -39,7 +40,7 @@ pub struct Contests {
 
 impl Contests {
     fn note(&mut self, now: Instant) {
-        *self = Self { count: CONTESTS_COUNTED_MAX.min(self.recent(now) + 1), last: now };
+        (self.count, self.last) = (CONTESTS_COUNTED_MAX.min(self.recent(now) + 1), now);
     }
 
     fn recent(&self, now: Instant) -> u32 {
@@ -74,8 +75,7 @@ pub async fn win(
             host.runtime.sleep(RETRY_DELAY).await;
             continue;
         }
-        let handicap = HANDICAP_OF_THE_STARVED * u32::from(host.starvation.get().is_severe());
-        let delay = STAGGER * place + handicap;
+        let delay = STAGGER * place + handicap(host);
         if !delay.is_zero() {
             host.runtime.sleep(delay).await;
         }
@@ -141,6 +141,15 @@ async fn has_support(host: &Host) -> bool {
         false
     };
     host.runtime.timeout(TIMEOUT_MAX, race(needless, count)).await.unwrap_or(false)
+}
+
+fn handicap(host: &Host) -> Duration {
+    let suspects = host.orders.read(|orders| orders.suspects.clone());
+    let is_suspect = |node: &Process| suspects.iter().any(|it| it.machine == node.machine);
+    // Nobody reaches a machine that is missing, and its loss must not delay every election.
+    let broken = host.prober.report(host.runtime.now()).broken;
+    let unexplained = broken.iter().filter(|peer| !is_suspect(peer)).count().min(2);
+    HANDICAP * (unexplained as u32 + u32::from(is_suspect(&host.info.process)))
 }
 
 /// `None` if this node is no coordinator.

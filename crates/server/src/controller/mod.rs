@@ -5,26 +5,26 @@
 //! and nobody acts on a record that is not chosen.
 //!
 //! Once it has won an [`election`], it keeps a [`roster`] from the nodes' heartbeats
-//! ([`attendance`]), and runs two tasks:
+//! ([`heartbeats`]), and runs two tasks:
 //!
 //! - One changes the record. [`upkeep`] and [`complaints`] decide when, [`shape`] and
 //!   [`placement`] what the next generation is to be, and [`recovery`] brings that about.
 //!   [`succession`] replaces coordinators.
-//! - The other keeps [`watch`] over the view's hints and the [`admission`].
+//! - The other keeps [`watch`] over the nodes' health ([`assessment`]), the view's hints and the
+//!   [`admission`], and decides on the controller's own [`resignation`].
 //!
-//! [`patience`] says when silence is a failure, and a node that has failed stays on [`probation`]
-//! until it passes a [`trial`].
+//! [`crate::health`] explains failure detection as a whole.
 
 mod admission;
-mod attendance;
+mod assessment;
 mod complaints;
 mod election;
 pub mod ending;
-mod patience;
+mod heartbeats;
 mod placement;
-mod probation;
 mod quorum;
 mod recovery;
+mod resignation;
 mod roster;
 mod shape;
 mod status;
@@ -32,7 +32,6 @@ mod succession;
 pub mod tally;
 #[cfg(test)]
 mod tests;
-mod trial;
 mod upkeep;
 mod watch;
 
@@ -57,8 +56,8 @@ use ledgerline_runtime::{Instant, Signal, Tasks, probe, race};
 pub use self::shape::pipeline_nodes_wanted;
 use self::{
     admission::Throttle,
-    attendance::Beats,
-    patience::Patience,
+    assessment::Assessment,
+    heartbeats::Beats,
     placement::Placement,
     quorum::{Deposed, Quorum},
     roster::{Health, Roster},
@@ -89,12 +88,14 @@ pub struct Controller {
     changes: RefCell<VecDeque<(Configure, Responder<Configure>)>>,
     /// Declared lost, and silent ever since: a new machine may take the name of a lost one.
     lost: RefCell<BTreeSet<Machine>>,
-    patience: RefCell<Patience>,
+    assessment: RefCell<Assessment>,
     distribution: RefCell<Option<Distribution>>,
     trim: Cell<BatchNumber>,
     throttle: RefCell<Throttle>,
-    /// For status. `None` while nothing keeps the pipeline from committing.
+    /// For status. `None` while no change to the record is needed.
     waiting_for: RefCell<Option<String>>,
+    /// Set while a recovery is under way.
+    recovering_since: Cell<Option<Instant>>,
     last_recovery: Cell<Instant>,
     recoveries: RefCell<VecDeque<RecoveryStatus>>,
 }
@@ -138,11 +139,12 @@ impl Controller {
             complaint: Cell::default(),
             changes: RefCell::default(),
             lost: orders.lost.clone().into(),
-            patience: Patience::inherit(host.settings.failure_timeout, &orders, now).into(),
+            assessment: Assessment::inherit(orders.failure_timeout).into(),
             distribution: RefCell::default(),
             trim: Cell::new(orders.trim),
             throttle: RefCell::default(),
             waiting_for: RefCell::new(Some("a new controller to hear from the nodes".into())),
+            recovering_since: Cell::default(),
             last_recovery: Cell::new(now),
             recoveries: RefCell::default(),
             host,
@@ -153,11 +155,19 @@ impl Controller {
             coordinators.find(|it| Some(&it.address) == inherited.controller.as_ref());
         let suspect = predecessor.map(|it| it.machine.clone());
         let suspect = suspect.filter(|machine| *machine != this.host.info.process.machine);
-        for process in BTreeSet::from_iter(record.processes()) {
+        // The suspects include the machines that were missing, which status must not forget.
+        for process in BTreeSet::from_iter(record.processes().chain(&orders.suspects)) {
             this.tasks.spawn(this.clone().call_roll(process.clone(), suspect.clone()));
         }
-        this.tasks.spawn(this.clone().hold_trials());
         this
+    }
+
+    /// Ends once a new controller has heard from enough nodes to say how the cluster is.
+    pub async fn await_roll_call(&self) {
+        let left = (self.elected + 2 * ROLL_CALL_WAIT) - self.host.runtime.now();
+        if !left.is_zero() {
+            self.host.runtime.sleep(left).await;
+        }
     }
 
     pub fn on_configure(&self, change: Configure, responder: Responder<Configure>) {
@@ -208,9 +218,9 @@ impl Controller {
     }
 
     fn placement(&self, record: &Record) -> Option<Placement> {
-        let (own, patience, now) =
+        let (own, timeout, now) =
             (self.host.address(), self.failure_timeout(), self.host.runtime.now());
-        self.roster.read(|roster| Placement::choose(roster, record, own, patience, now))
+        self.roster.read(|roster| Placement::choose(roster, record, own, timeout, now))
     }
 
     /// Has both tasks take a fresh look.
@@ -251,15 +261,12 @@ impl Controller {
             if depleted && self.with_better_coordinators(&record).is_none() {
                 self.waiting_for.replace(Some("three machines to be coordinators".into()));
                 self.await_news(&mut seen).await;
-            } else if !depleted && let Some(cause) = self.cause_to_recover(&record) {
-                if let Some(accused) = cause.accused {
-                    self.review(accused, cause.accuser);
-                }
-                self.recover(cause.reason).await.map_err(deposed)?;
+            } else if !depleted && let Some(reason) = self.reason_to_recover(&record) {
+                self.recovering_since.set(Some(self.host.runtime.now()));
+                self.recover(reason).await.map_err(deposed)?;
+                self.recovering_since.set(None);
             } else if self.is_leaving() {
                 return Err("this node is leaving".into());
-            } else if self.should_make_way(&record) {
-                return Err("it is starved of processor time".into());
             } else if let Some((change, responder)) = change() {
                 responder.send(&self.configure(&record, change).await.map_err(deposed)?);
             } else if let Some(next) = self.without_trimmed(&record) {

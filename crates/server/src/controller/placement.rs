@@ -15,10 +15,10 @@ use ledgerline_protocol::{
 use ledgerline_runtime::Instant;
 
 use super::{
-    probation::BLAME_OF_A_FAULT,
     roster::{Member, Roster},
     shape::Shape,
 };
+use crate::health::probation::BLAME_OF_A_FAULT;
 
 /// The *front* is the proxies, the resolvers and the sequencer. A node that is busy with them for
 /// more of its time than this would not bear shards as well.
@@ -51,6 +51,7 @@ struct Doubts {
     is_unwelcome: bool,
     is_cramped: bool,
     is_absent: bool,
+    has_problem: bool,
     blame: u32,
 }
 
@@ -76,7 +77,8 @@ impl Placement {
             // With a margin, so that a log that made way for being full is not soon called back.
             is_cramped: member.report.disk_free_bytes < 2 * roster.disk_reserve_bytes,
             is_absent: member.is_overdue(patience, now) || member.report.is_loading,
-            blame: roster.probations.blame_of(&member.process().address),
+            has_problem: member.problem.is_some(),
+            blame: roster.probations.blame_of(&member.process().machine),
         };
         let rank = |member: &Member, roles: usize| {
             let class = member.info.class;
@@ -90,7 +92,7 @@ impl Placement {
         let early = (together && has_heavy_front(roster, record))
             .then(|| casting.cast(1, rank, |_| true))
             .flatten();
-        // No trial sees a hung disk, so its nodes are soon pardoned, and each would cost an attempt.
+        // Each node that shares a hung disk would cost an attempt.
         let stuck = roster.machines_with_stuck_disks(patience);
         let is_stuck = |member: &Member| stuck.contains(&member.process().machine);
         let rank_as_log = |member: &Member, roles| (is_stuck(member), rank(member, roles));
@@ -163,11 +165,15 @@ impl Placement {
         }
     }
 
-    /// Every process with a role.
-    pub fn processes(&self) -> BTreeSet<&Process> {
+    /// Every process with a role, once for each role.
+    pub fn roles(&self) -> impl Iterator<Item = &Process> {
         let resolvers = self.resolvers.iter().map(|seat| &seat.process);
         let logs = self.teams.iter().flatten();
-        logs.chain(&self.proxies).chain(resolvers).chain([&self.sequencer]).collect()
+        logs.chain(&self.proxies).chain(resolvers).chain([&self.sequencer])
+    }
+
+    pub fn processes(&self) -> BTreeSet<&Process> {
+        self.roles().collect()
     }
 
     pub fn has_log_at(&self, address: &Address) -> bool {

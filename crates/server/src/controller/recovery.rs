@@ -25,9 +25,9 @@ use super::{
     Controller,
     ending::{self, Ending, Testimonies},
     placement::{self, Placement},
-    probation::Charge,
     quorum::Deposed,
 };
+use crate::health::probation::Charge;
 
 const RESEAL_DELAY: Duration = Duration::from_millis(50);
 const TAIL_COPIES_FOR_EACH_TEAM: usize = 16;
@@ -82,7 +82,7 @@ impl Controller {
             GenerationId { ordinal: record.ordinal() + 1, attempt: self.host.runtime.random() };
         let mut patiences = 1;
         loop {
-            match self.attempt(record, id, self.failure_timeout() * patiences).await {
+            match self.attempt(record, id, self.timeouts(patiences as f32)).await {
                 Ok(prepared) => return prepared,
                 Err(Setback::Fault(node, fault)) => {
                     probe("controller: an attempt to recover failed");

@@ -9,14 +9,18 @@ use ledgerline_protocol::{
     Address, Configuration, Machine, Mark, Process,
     limits::COPIES,
     messages::control::Heartbeat,
-    status::{NodeInfo, NodeReport},
+    status::{NodeInfo, NodeReport, Problem},
 };
 use ledgerline_runtime::Instant;
 
-use super::probation::{Charge, Probations};
+use crate::health::{
+    probation::{Charge, Probations},
+    verdicts::Report,
+};
 
 /// A cluster that is starting or growing is left to settle before its roles are tidied.
 const SETTLE: Duration = Duration::from_secs(1);
+const NODES_PER_SLOW_MACHINE: usize = 10;
 const LOAD_PERIOD: Duration = Duration::from_secs(30);
 /// A node's recent load is averaged over about this long, so a pause in commits hardly shows in it.
 const LOAD_RECENT: Duration = Duration::from_secs(3);
@@ -26,7 +30,12 @@ pub struct Roster {
     members: BTreeMap<Address, Member>,
     /// Not heard from, and found dead when asked.
     absent: BTreeSet<Address>,
+    /// The machines that are silent and that no operator has given up, each with one of its nodes.
+    missing: BTreeMap<Machine, Process>,
     pub probations: Probations,
+    /// The highest watermark that any node has reported, and when one last raised it.
+    committed: Mark,
+    pub last_commit: Option<Instant>,
     /// When a node last came or went.
     last_change: Instant,
     /// A log with less than this free stops all but clears and system transactions.
@@ -41,6 +50,8 @@ pub struct Member {
     /// The longest that its last heartbeat was held.
     hold: Duration,
     pub down_since: Option<Instant>,
+    pub problem: Option<Problem>,
+    unreachable_since: Option<Instant>,
     /// Since when it has reported a disk error, and no vote as a coordinator.
     pub disabled_since: Option<Instant>,
     pub load: LoadAverage,
@@ -85,12 +96,22 @@ impl Member {
     }
 
     /// It has not been given up yet, but may be soon.
-    pub fn is_overdue(&self, patience: Duration, now: Instant) -> bool {
-        now - self.heard > self.hold + patience / 3
+    pub fn is_overdue(&self, failure_timeout: Duration, now: Instant) -> bool {
+        now - self.heard > self.hold + failure_timeout / 3
     }
 
-    pub fn is_starved(&self) -> bool {
-        self.report.starvation.is_severe()
+    /// Whether it is up, and is blamed for no broken link.
+    pub fn is_connected(&self) -> bool {
+        self.is_up() && !matches!(self.problem, Some(Problem::Unreachable | Problem::BrokenLinks))
+    }
+
+    /// Since when it has been down, or as good as down.
+    pub fn out_of_reach_since(&self) -> Option<Instant> {
+        self.down_since.or(self.unreachable_since)
+    }
+
+    pub fn as_report(&self) -> Report<'_> {
+        (self.process(), &self.report)
     }
 
     pub fn process(&self) -> &Process {
@@ -132,19 +153,26 @@ impl Roster {
             heard: now,
             hold,
             down_since: None,
+            problem: old.and_then(|old| old.problem),
+            unreachable_since: old.and_then(|old| old.unreachable_since),
             disabled_since,
             load,
             recent_load,
         };
-        if new.is_starved() {
-            self.probations.charge(&address, Charge::Starved, now);
+        if new.report.watermark > self.committed {
+            self.committed = new.report.watermark;
+            // A node's first report may be of commits long ago.
+            self.last_commit = old.map(|_| now).or(self.last_commit);
         }
         if old.is_none() {
             self.last_change = now;
         }
-        let essence =
-            |m: &Member| (m.leaving, m.holds_map(), m.report.voting, m.report.disk_error.is_some());
+        let essence = |m: &Member| {
+            let NodeReport { voting, disk_error, links, .. } = &m.report;
+            (m.leaving, m.holds_map(), *voting, disk_error.is_some(), links.broken.len())
+        };
         let news = old.map(essence) != Some(essence(&new));
+        self.missing.remove(&new.process().machine);
         self.members.insert(address, new);
         news
     }
@@ -154,12 +182,47 @@ impl Roster {
         self.members.values_mut().for_each(|member| member.load = LoadAverage::default());
     }
 
-    pub fn mark_down(&mut self, address: &Address, now: Instant) {
-        match self.members.get_mut(address) {
+    pub fn mark_down(&mut self, process: &Process, now: Instant) {
+        match self.members.get_mut(&process.address) {
             Some(member) => _ = member.down_since.get_or_insert(now),
-            None => _ = self.absent.insert(address.clone()),
+            None => _ = self.absent.insert(process.address.clone()),
         }
+        self.missing.insert(process.machine.clone(), process.clone());
         self.last_change = now;
+    }
+
+    pub fn missing(&self) -> impl Iterator<Item = &Process> {
+        self.missing.values()
+    }
+
+    pub fn forget_missing(&mut self, is_given_up: impl Fn(&Machine) -> bool) {
+        self.missing.retain(|machine, _| !is_given_up(machine));
+    }
+
+    /// Also brings probations up to date, and says whether anything has changed.
+    pub fn set_problems(&mut self, problems: BTreeMap<Address, Problem>, now: Instant) -> bool {
+        let mut has_changed = false;
+        for (address, member) in &mut self.members {
+            let problem = problems.get(address).copied();
+            if std::mem::replace(&mut member.problem, problem) != problem {
+                problem.inspect(|problem| tracing::warn!(node = %address, "a node {problem}"));
+                has_changed = true;
+            }
+            let is_unreachable = problem == Some(Problem::Unreachable);
+            member.unreachable_since =
+                is_unreachable.then(|| member.unreachable_since.unwrap_or(now));
+            let charge = match problem {
+                None => continue,
+                Some(Problem::Unreachable | Problem::BrokenLinks) => Charge::Stuck,
+                Some(Problem::PacketLoss | Problem::Stalls | Problem::HungDisk) => Charge::Slow,
+            };
+            self.probations.extend(&member.info.process.machine, charge, now);
+        }
+        // So that a machine that comes back has its links tested before it gets a role.
+        self.missing
+            .keys()
+            .for_each(|machine| self.probations.extend(machine, Charge::Suspect, now));
+        self.probations.release_due(now) || has_changed
     }
 
     pub fn has_settled(&self, now: Instant) -> bool {
@@ -192,42 +255,35 @@ impl Roster {
         }
     }
 
-    /// The machine's other nodes are suspected too. They may be in the same trouble, undiscovered.
+    /// Puts the node's machine on probation: its other nodes may be in the same trouble, undiscovered.
     pub fn charge(&mut self, address: &Address, charge: Charge, now: Instant) {
-        self.probations.charge(address, charge, now);
-        let Some(machine) = self.members.get(address).map(|m| &m.process().machine) else { return };
-        for (other, member) in &self.members {
-            if member.process().machine == *machine && other != address && charge > Charge::Accuser
-            {
-                // No trial can see a slow disk, and they most likely share it.
-                let shared = if charge == Charge::Slow { charge } else { Charge::Suspect };
-                self.probations.charge(other, shared, now);
-            }
+        if let Some(member) = self.members.get(address) {
+            self.probations.charge(&member.process().machine, charge, now);
         }
+    }
+
+    pub fn note_accusation(&mut self, accuser: &Address, now: Instant) {
+        if let Some(member) = self.members.get(accuser) {
+            self.probations.note_accusation(&member.process().machine, now);
+        }
+    }
+
+    /// Whether so many machines have lately been slow that the load or the network is to blame. Roles
+    /// would then only chase whichever look well at the moment.
+    pub fn is_slowness_common(&self) -> bool {
+        let tolerated = (self.members.len() / NODES_PER_SLOW_MACHINE).max(COPIES - 1);
+        self.probations.count_for_slowness() > tolerated
     }
 
     /// Whether it is worth a recovery to give the process a role.
     pub fn is_trusted(&self, process: &Process) -> bool {
-        self.probations.blame_of(&process.address) == 0
-            && self.get(&process.address).is_some_and(|it| it.report.starvation.stall.is_zero())
+        self.probations.blame_of(&process.machine) == 0
+            && self.get(&process.address).is_some_and(|member| member.report.links.are_tested)
     }
 
-    /// Whether the process could relieve a starved one. When all starve, some merely show it later.
-    pub fn is_thriving(&self, process: &Process) -> bool {
-        self.is_trusted(process)
-            && self.get(&process.address).is_some_and(|m| m.report.starvation.is_negligible())
-    }
-
-    /// Whether so many machines have been starved of late that the rest are likely to be next.
-    pub fn is_famine(&self) -> bool {
-        let starved = self.members().filter(|member| !member.report.starvation.stall.is_zero());
-        let machines: BTreeSet<_> = starved.clone().map(|it| &it.process().machine).collect();
-        machines.len() >= COPIES && 4 * starved.count() >= self.members.len()
-    }
-
-    /// Those on which a write has taken longer than `patience`, and is still not done.
-    pub fn machines_with_stuck_disks(&self, patience: Duration) -> BTreeSet<&Machine> {
-        let stuck = self.up().filter(|member| member.report.write_wait > patience);
+    /// Those on which a write has taken longer than `limit`, and is still not done.
+    pub fn machines_with_stuck_disks(&self, limit: Duration) -> BTreeSet<&Machine> {
+        let stuck = self.up().filter(|member| member.report.write_wait > limit);
         stuck.map(|member| &member.process().machine).collect()
     }
 

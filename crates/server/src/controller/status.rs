@@ -1,10 +1,11 @@
 //! The controller's account of the cluster.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use ledgerline_protocol::{
     Address, LogSet, LogTeam, Machine, Record, View,
     limits::COPIES,
+    messages::control::Space,
     shard_map::Replica,
     status::{Distribution, NodeStatus, Role, Status},
 };
@@ -14,17 +15,24 @@ use super::{
     roster::{Health, Member, Roster},
 };
 
+/// An idle generation commits an empty batch at least twice a second.
+const TIMEOUTS_WITHOUT_COMMITS: f32 = 4.0;
+const IDLE_BATCH_INTERVAL_MAX: Duration = Duration::from_millis(500);
+/// A report that arrives this soon after a recovery has begun may be from before it.
+const REPORT_AGE_MAX: Duration = Duration::from_millis(200);
+
 impl Controller {
     pub fn status(&self) -> Status {
         let (view, distribution) = (self.view.get(), self.distribution.borrow().clone());
         let record = &view.record;
         let nodes = self.nodes();
         self.roster.read(|roster| {
-            let waiting_for = self.waiting_for.borrow().clone();
-            let waiting_for =
-                waiting_for.or_else(|| missing_storage(roster, distribution.as_ref()));
+            let outage = self.stoppage(roster, record);
+            let outage = outage.or_else(|| missing_storage(roster, &view, distribution.as_ref()));
+            let available = outage.is_none();
+            let waiting_for = self.waiting_for.borrow().clone().or(outage);
             let survivable = distribution.as_ref().filter(|_| waiting_for.is_none());
-            let named = record.processes().map(|process| &process.address);
+            let named = record.processes().chain(roster.missing()).map(|process| &process.address);
             let servers = distribution.iter().flat_map(|d| &d.servers_in_use);
             let unheard: BTreeSet<_> = named.chain(servers.map(|server| &server.address)).collect();
             let removable = |machine: &&Machine| {
@@ -32,7 +40,7 @@ impl Controller {
             };
             Status {
                 is_quorum_lost: false,
-                available: waiting_for.is_none(),
+                available,
                 failures_survivable: survivable
                     .map_or(0, |d| failures_survivable(roster, record, d)),
                 waiting_for,
@@ -49,6 +57,7 @@ impl Controller {
                     .cloned()
                     .collect(),
                 unheard: unheard.into_iter().filter(|a| roster.get(a).is_none()).cloned().collect(),
+                missing: roster.missing().cloned().collect(),
                 distribution: distribution.clone(),
                 nodes,
                 recoveries: self.recoveries.borrow().iter().cloned().collect(),
@@ -56,11 +65,32 @@ impl Controller {
         })
     }
 
+    /// Why nothing commits, if that is so. It goes by the watermark, and not by what the
+    /// controller is doing: a recovery that cannot start leaves the old generation running.
+    fn stoppage(&self, roster: &Roster, record: &Record) -> Option<String> {
+        let (now, last_commit) = (self.host.runtime.now(), roster.last_commit);
+        let last_sign = match (self.recovering_since.get(), &*self.waiting_for.borrow()) {
+            (Some(began), _) => last_commit.filter(|&at| at - began > REPORT_AGE_MAX),
+            (None, Some(_)) => last_commit,
+            // A generation that has only just begun has had no time to report.
+            (None, None) => last_commit.max(Some(self.last_recovery.get())),
+        };
+        let limit = IDLE_BATCH_INTERVAL_MAX + self.timeouts(TIMEOUTS_WITHOUT_COMMITS);
+        let sequencer = record.generation.as_ref().map(|it| roster.health(&it.sequencer));
+        if sequencer != Some(Health::Up) || last_sign.is_none_or(|at| now - at > limit) {
+            return Some("the commit pipeline, which is not committing".into());
+        }
+        let throttle = self.throttle.borrow();
+        let reason = throttle.reason.as_ref().filter(|_| throttle.admission.space == Space::Spent);
+        reason.map(|reason| format!("room, since {reason}"))
+    }
+
     pub(super) fn nodes(&self) -> Vec<NodeStatus> {
         let (view, now) = (self.view.get(), self.host.runtime.now());
         let describe = |member: &Member| NodeStatus {
             info: member.info.clone(),
-            down_for: member.down_since.map(|since| now - since),
+            down_for: member.out_of_reach_since().map(|since| now - since),
+            problem: member.problem,
             roles: if member.is_up() { roles(&view, member) } else { Vec::new() },
             report: member.report.clone(),
         };
@@ -88,8 +118,15 @@ fn roles(view: &View, member: &Member) -> Vec<Role> {
     held.into_iter().filter_map(|(role, held)| held.then_some(role)).collect()
 }
 
-fn missing_storage(roster: &Roster, distribution: Option<&Distribution>) -> Option<String> {
-    if !roster.up().any(Member::holds_map) {
+fn missing_storage(
+    roster: &Roster,
+    view: &View,
+    distribution: Option<&Distribution>,
+) -> Option<String> {
+    // A new controller may not have heard from the holders yet.
+    let is_unheard =
+        |holder| roster.get(holder).is_none() && roster.absent().all(|it| it != holder);
+    if !roster.up().any(Member::holds_map) && !view.map_holders.iter().any(is_unheard) {
         return Some("one of the storage servers that hold the shard map".into());
     }
     let distribution = distribution.filter(|distribution| distribution.copies_min == 0)?;
@@ -105,19 +142,25 @@ fn missing_storage(roster: &Roster, distribution: Option<&Distribution>) -> Opti
 fn is_serving(roster: &Roster, server: &Replica) -> bool {
     roster
         .get(&server.address)
-        .is_some_and(|member| member.is_up() && member.info.id == server.node)
+        .is_some_and(|member| member.is_connected() && member.info.id == server.node)
 }
 
 /// The least of the margins in votes, in machines for logs, and in copies of shards and of batches.
 fn failures_survivable(roster: &Roster, record: &Record, distribution: &Distribution) -> u32 {
     let coordinators = &record.coordinators;
     let votes = |member: &&Member| {
-        member.is_up() && member.report.voting.is_some_and(|(epoch, _)| epoch == coordinators.epoch)
+        member.is_connected()
+            && member.report.voting.is_some_and(|(epoch, _)| epoch == coordinators.epoch)
     };
     let voters = coordinators.addresses().filter_map(|a| roster.get(a)).filter(votes).count();
 
     let machines = |fit: fn(&Member) -> bool| {
-        roster.up().filter(|m| fit(m)).map(|m| &m.process().machine).collect::<BTreeSet<_>>().len()
+        roster
+            .up()
+            .filter(|m| m.is_connected() && fit(m))
+            .map(|m| &m.process().machine)
+            .collect::<BTreeSet<_>>()
+            .len()
     };
     let log_machines = machines(|member| member.report.disk_error.is_none());
     let stores = machines(|member| member.report.storage.is_some());

@@ -1,12 +1,13 @@
 //! Which nodes should be the coordinators.
 //!
-//! Five, on different machines, if there are that many. One is replaced when it is excluded or
-//! declared lost, or has been down or without a disk for long. Each change costs an election, and
-//! the new set starts out trusting the boots that it names, so all of its members must be up.
+//! Five, on different machines, if there are that many. One that has long been down, unreachable or
+//! without a disk is *replaced* if there is a spare machine, but only an operator makes them fewer,
+//! by an exclusion or by declaring a machine lost. So any two machines can fail and leave a majority,
+//! even if the controller was wrong about which are well.
 
 use std::collections::BTreeSet;
 
-use ledgerline_protocol::{Coordinators, Process, Record, limits::COPIES, status::NodeInfo};
+use ledgerline_protocol::{Coordinators, NodeId, Process, Record, limits::COPIES};
 use ledgerline_runtime::Instant;
 
 use super::{
@@ -14,81 +15,101 @@ use super::{
     roster::{Member, Roster},
 };
 
-/// What is to become of a coordinator.
-enum Standing<'a> {
-    Stays(&'a Member),
-    /// It has long been unable to vote, for its disk, and stays only if nobody can replace it.
-    Disabled(&'a Member),
-    Gone,
+/// Who gets a seat, the first first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Claim {
+    Sitting,
     /// It is down, but may be back in a moment.
     Awaited,
+    Spare,
+    /// It most likely shares the bad disk of the coordinator beside it.
+    SpareBesideUnfit,
+    /// It has been unable to vote for longer than `replace_after`.
+    Unfit,
+    SpareWithProblem,
 }
 
 impl Controller {
     /// `None` if the coordinators should stay as they are for now.
     pub(super) fn with_better_coordinators(&self, record: &Record) -> Option<Record> {
         let old = &record.coordinators;
-        let members = self.roster.read(|roster| self.best_coordinators(roster, record))?;
-        let addresses: BTreeSet<_> = members.iter().map(|it| &it.process.address).collect();
-        let is_due = addresses != old.addresses().collect()
+        let seats = self.roster.read(|roster| self.best_coordinators(roster, record))?;
+        let (members, disks) = seats.into_iter().unzip();
+        let coordinators = Coordinators { epoch: old.epoch + 1, members, disks };
+        let is_due = BTreeSet::from_iter(coordinators.addresses()) != old.addresses().collect()
             || self.host.lost.read(|lost| lost.depletes(record));
-        (is_due && members.len() >= COPIES).then(|| {
-            let coordinators = Coordinators::new(old.epoch + 1, &members);
-            Record { coordinators, ..record.clone() }
-        })
+        is_due.then(|| Record { coordinators, ..record.clone() })
     }
 
     /// `None` if this is no time to choose.
-    fn best_coordinators(&self, roster: &Roster, record: &Record) -> Option<Vec<NodeInfo>> {
+    fn best_coordinators(
+        &self,
+        roster: &Roster,
+        record: &Record,
+    ) -> Option<Vec<(Process, NodeId)>> {
         let (old, now) = (&record.coordinators.members, self.host.runtime.now());
-        let (mut staying, mut disabled) = (Vec::new(), Vec::new());
-        for coordinator in old {
-            match self.standing(roster, coordinator, now) {
-                Standing::Stays(member) => staying.push(member),
-                Standing::Disabled(member) => disabled.push(member),
-                Standing::Gone => {}
-                Standing::Awaited => return None,
-            }
-        }
+        let mut claims: Vec<_> =
+            old.iter().filter_map(|it| self.claim_of(roster, it, now)).collect();
         // A change that cannot be chosen would only depose this controller.
-        if staying.len() < self.host.lost.read(|lost| lost.quorum(record).1) {
+        let sitting = claims.iter().filter(|(claim, _)| *claim == Claim::Sitting).count();
+        if sitting < self.host.lost.read(|lost| lost.quorum(record).1) {
             return None;
         }
-        let spares = roster.up().filter(|it| !it.leaving && it.report.disk_error.is_none());
-        let mut spares: Vec<_> = spares.collect();
-        // A node beside a bad disk most likely shares it.
-        spares.sort_by_key(|it| {
-            disabled.iter().any(|bad| bad.process().machine == it.process().machine)
-        });
+        let unfit = claims.iter().filter(|(claim, _)| *claim == Claim::Unfit);
+        let unfit: Vec<_> = unfit.map(|(_, process)| &process.machine).collect();
+        for spare in roster.up().filter(|member| could_vote(member)) {
+            let claim = match spare.problem {
+                Some(_) => Claim::SpareWithProblem,
+                None if unfit.contains(&&spare.process().machine) => Claim::SpareBesideUnfit,
+                None => Claim::Spare,
+            };
+            claims.push((claim, spare.process()));
+        }
+        claims.sort_by_key(|&(claim, it)| (claim, roster.probations.blame_of(&it.machine)));
         let mut machines = BTreeSet::new();
-        let members: Vec<_> = (staying.into_iter().chain(spares).chain(disabled))
-            .map(|member| &member.info)
-            .filter(|info| !record.configuration.excluded.contains(&info.process.machine))
-            .filter(|info| machines.insert(&info.process.machine))
-            .take(Coordinators::WANTED)
-            .cloned()
-            .collect();
+        claims.retain(|(_, it)| {
+            !record.configuration.excluded.contains(&it.machine) && machines.insert(&it.machine)
+        });
+        claims.truncate(Coordinators::WANTED);
+        let disk_of = |process: &Process| match roster.get(&process.address) {
+            Some(member) => member.info.id,
+            None => {
+                record.coordinators.disks
+                    [old.iter().position(|it| it == process).expect("spares are members")]
+            }
+        };
+
+        let voters = claims.iter().filter(|(it, _)| ![Claim::Awaited, Claim::Unfit].contains(it));
         // Three cannot spare one, so they do not wait to become more.
-        let is_urgent = old.len() == COPIES && members.len() > COPIES;
-        (is_urgent || roster.has_settled(now)).then_some(members)
+        let is_urgent = old.len() == COPIES && claims.len() > COPIES;
+        (voters.count() >= COPIES && (is_urgent || roster.has_settled(now)))
+            .then(|| claims.into_iter().map(|(_, it)| (it.clone(), disk_of(it))).collect())
     }
 
-    fn standing<'a>(
+    /// `None` if the coordinator has been declared lost. One that is down is named by the boot that
+    /// was last known, so a later boot catches up before it votes.
+    fn claim_of<'a>(
         &self,
         roster: &'a Roster,
-        coordinator: &Process,
+        coordinator: &'a Process,
         now: Instant,
-    ) -> Standing<'a> {
+    ) -> Option<(Claim, &'a Process)> {
         let is_long_ago = |since: Instant| now - since >= self.host.settings.replace_after;
-        let down_since = match roster.get(&coordinator.address) {
-            Some(Member { down_since: Some(since), .. }) => *since,
-            Some(up) if up.disabled_since.is_some_and(is_long_ago) => {
-                return Standing::Disabled(up);
-            }
-            Some(up) => return Standing::Stays(up),
-            None => self.elected,
+        let member = roster.get(&coordinator.address);
+        let claim = match member.map_or(Some(self.elected), Member::out_of_reach_since) {
+            Some(_) if self.is_lost(&coordinator.machine) => return None,
+            Some(since) if is_long_ago(since) => Claim::Unfit,
+            Some(_) => Claim::Awaited,
+            None if member?.disabled_since.is_some_and(is_long_ago) => Claim::Unfit,
+            None => Claim::Sitting,
         };
-        let is_gone = is_long_ago(down_since) || self.is_lost(&coordinator.machine);
-        if is_gone { Standing::Gone } else { Standing::Awaited }
+        Some((claim, member.map_or(coordinator, Member::process)))
     }
+}
+
+fn could_vote(spare: &Member) -> bool {
+    !spare.leaving
+        && spare.report.disk_error.is_none()
+        && spare.report.links.are_tested
+        && spare.is_connected()
 }

@@ -9,14 +9,15 @@ use ledgerline_protocol::{
         control::{Configure, Heartbeat},
         log::{Memory, Memory::*, Testimony},
     },
-    status::{NodeClass, NodeInfo},
+    status::{NodeClass, NodeInfo, NodeReport},
 };
 use ledgerline_runtime::Instant;
 
 use super::{
-    complaints::can_do_without, ending, placement::Placement, probation::Charge, roster::Roster,
-    shape::Shape, upkeep::configured,
+    complaints::can_do_without, ending, placement::Placement, roster::Roster, shape::Shape,
+    upkeep::configured,
 };
+use crate::health::probation::Charge;
 
 fn process(node: u64, machine: u64) -> Process {
     let (address, machine) = (format!("n{node:02}:1"), format!("m{machine}"));
@@ -87,7 +88,8 @@ fn the_end_is_the_first_gap_in_any_team() {
 
 fn heartbeat(process: Process, class: NodeClass) -> Heartbeat {
     let info = NodeInfo { id: NodeId(process.boot.0), process, class, zone: None };
-    let (report, edition, hold) = Default::default();
+    let (mut report, edition, hold): (NodeReport, _, _) = Default::default();
+    report.links.are_tested = true;
     Heartbeat { sent: Duration::ZERO, info, report, edition, hold, leaving: false }
 }
 

@@ -3,8 +3,10 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use ledgerline_protocol::{
-    Address, Configuration, Generation, Process, Record, limits::COPIES,
-    messages::control::Configure, status::NodeClass,
+    Address, Configuration, Generation, Process, Record,
+    limits::COPIES,
+    messages::control::Configure,
+    status::{NodeClass, Problem},
 };
 use ledgerline_runtime::probe;
 
@@ -19,41 +21,25 @@ const ROLES_MAX: u32 = 256;
 /// or twice its share.
 const RESOLVER_BUSY_RANGES_PER_SECOND: u64 = 300_000;
 const RECUT_INTERVAL: Duration = Duration::from_secs(10);
-/// In a famine, roles would otherwise chase whichever nodes are well at the moment.
-const FAMINE_MOVE_INTERVAL: Duration = Duration::from_secs(60);
-
-/// A reason to recover.
-pub struct Cause {
-    pub reason: String,
-    /// Set if this rests on a timeout, and so may be a false alarm.
-    pub accused: Option<Process>,
-    /// Set if it rests on a complaint.
-    pub accuser: Option<Address>,
-}
-
-impl Cause {
-    fn certain(reason: impl Into<String>) -> Self {
-        Self { reason: reason.into(), accused: None, accuser: None }
-    }
-}
+/// Where the failure timeout has had to grow, recoveries are slow too, and roles are tidied less often.
+const REST_PER_ALLOWANCE: u32 = 20;
 
 impl Controller {
-    pub(super) fn cause_to_recover(&self, record: &Record) -> Option<Cause> {
-        let Some(generation) = &record.generation else {
-            return Some(Cause::certain("the cluster is new"));
-        };
+    pub(super) fn reason_to_recover(&self, record: &Record) -> Option<String> {
+        let Some(generation) = &record.generation else { return Some("the cluster is new".into()) };
         let failure = self.roster.read(|roster| failure(roster, generation));
         // Beside a failure, a complaint most likely names only an effect, and is dropped.
         let complaint = self.complaint.take();
         failure
             .or_else(|| self.judge(complaint?, record, generation))
-            .or_else(|| self.improvement(record, generation).map(Cause::certain))
+            .or_else(|| self.improvement(record, generation))
     }
 
     /// Why a generation in which nothing has failed is worth replacing, if it is.
-    fn improvement(&self, record: &Record, generation: &Generation) -> Option<&'static str> {
+    fn improvement(&self, record: &Record, generation: &Generation) -> Option<String> {
         let (better, now) = (self.placement(record)?, self.host.runtime.now());
-        let must_sit_still = self.must_sit_still();
+        let allowance = self.failure_timeout().saturating_sub(self.host.settings.failure_timeout);
+        let is_rested = now - self.last_recovery.get() >= allowance * REST_PER_ALLOWANCE;
         self.roster.read(|roster| {
             if generation.processes().any(|process| roster.health(process) != Health::Up) {
                 return None;
@@ -62,46 +48,25 @@ impl Controller {
             let (old, new) = (current.flaws(roster, record), better.flaws(roster, record));
             let (before, after) = (current.processes(), better.processes());
             let is_risky = after.difference(&before).any(|process| !roster.is_trusted(process));
-            let is_starved = |p: &&Process| roster.get(&p.address).is_some_and(Member::is_starved);
             if new.unwelcome < old.unwelcome {
-                Some("a node with a role is leaving or excluded")
-            } else if must_sit_still && new.full_logs >= old.full_logs {
-                None
-            } else if before.iter().any(is_starved) && after.iter().all(|p| roster.is_thriving(p)) {
-                probe("controller: moving roles off a starved node");
-                Some("a node with a role is starved of processor time")
-            } else if !roster.has_settled(now) || is_risky && new.full_logs >= old.full_logs {
+                Some("a node with a role is leaving or excluded".into())
+            } else if let Some((node, problem)) = problem_avoided(roster, &current, &better) {
+                probe("controller: moving roles off a node with a problem");
+                Some(format!("{node} {problem}"))
+            } else if new.full_logs < old.full_logs && new < old {
+                Some("a log's disk is nearly full".into())
+            } else if !roster.has_settled(now) || is_risky || !is_rested {
                 None
             } else if new < old {
-                Some("the roles can be placed better")
+                Some("the roles can be placed better".into())
             } else {
                 let rested = now - self.last_recovery.get() > RECUT_INTERVAL;
                 let mut seats = better.resolvers.iter().zip(&generation.resolvers);
                 let recut = seats.any(|(new, old)| new.begin != old.begin);
                 (rested && recut && new == old && resolvers_are_lopsided(roster, generation))
-                    .then_some("one resolver has most of the work")
+                    .then(|| "one resolver has most of the work".into())
             }
         })
-    }
-
-    /// Whether there is a famine or a run of false alarms, and roles have moved too lately to move again by choice.
-    pub(super) fn must_sit_still(&self) -> bool {
-        self.host.runtime.now() - self.last_recovery.get() < FAMINE_MOVE_INTERVAL
-            && (self.roster.read(Roster::is_famine) || self.patience.borrow().is_tried())
-    }
-
-    /// Whether this controller is starved, and a coordinator that is not would take over. In a
-    /// large cluster the office itself is what makes a node wait for a crowded machine's
-    /// processors, and an election would only add to the crowd.
-    pub(super) fn should_make_way(&self, record: &Record) -> bool {
-        self.host.starvation.get().is_severe()
-            && !self.is_cluster_large()
-            && !self.must_sit_still()
-            && self.roster.read(|roster| {
-                let members = record.coordinators.members.iter();
-                let thriving = members.filter(|member| roster.is_thriving(member));
-                thriving.count() >= record.coordinators.majority()
-            })
     }
 
     /// Forgets the retired logs whose batches are all trimmed.
@@ -112,15 +77,32 @@ impl Controller {
     }
 }
 
-fn failure(roster: &Roster, generation: &Generation) -> Option<Cause> {
+fn failure(roster: &Roster, generation: &Generation) -> Option<String> {
     if let Some(gone) = generation.processes().find(|p| roster.health(p) == Health::Gone) {
-        let reason = format!("{} is down or has restarted", gone.address);
-        return Some(Cause { reason, accused: Some(gone.clone()), accuser: None });
+        return Some(format!("{} is down or has restarted", gone.address));
     }
     generation.logs.teams.iter().flatten().find_map(|log| {
         let error = roster.get(&log.address)?.report.disk_error.as_ref()?;
-        Some(Cause::certain(format!("{} cannot use its disk: {error}", log.address)))
+        Some(format!("{} cannot use its disk: {error}", log.address))
     })
+}
+
+/// A node with a problem that would lose a role, if fewer roles in all would be on such nodes.
+fn problem_avoided<'a>(
+    roster: &Roster,
+    current: &'a Placement,
+    better: &'a Placement,
+) -> Option<(&'a Address, Problem)> {
+    let is_slowness_common = roster.is_slowness_common();
+    let counts = |problem: &Problem| !(problem.is_slowness() && is_slowness_common);
+    let troubled = |placement: &'a Placement| -> Vec<_> {
+        let problem =
+            |it: &'a Process| Some((&it.address, roster.get(&it.address)?.problem.filter(counts)?));
+        placement.roles().filter_map(problem).collect()
+    };
+    let (before, after) = (troubled(current), troubled(better));
+    let relieved = before.iter().min_by_key(|role| after.contains(role));
+    relieved.copied().filter(|_| after.len() < before.len())
 }
 
 fn resolvers_are_lopsided(roster: &Roster, generation: &Generation) -> bool {

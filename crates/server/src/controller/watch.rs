@@ -1,9 +1,10 @@
 //! What the controller does besides changing the record, and so also in the middle of a recovery:
-//! it keeps the view's hints and the admission current, and notices when it should resign.
+//! it assesses the nodes, keeps the view's hints and the admission current, and notices when it should
+//! resign.
 
 use std::{collections::BTreeSet, time::Duration};
 
-use ledgerline_protocol::{Address, Process, Record, View};
+use ledgerline_protocol::{Address, Process, View};
 
 use super::{
     Controller, admission,
@@ -16,15 +17,16 @@ const HINTS_INHERITED_FOR: Duration = Duration::from_secs(3);
 impl Controller {
     /// Ends with the reason to leave office.
     pub(super) async fn keep_watch(&self) -> String {
-        let mut seen = 0;
+        let (mut seen, mut outdone_since) = (0, None);
         loop {
             self.await_news(&mut seen).await;
             let (view, now) = (self.view.get(), self.host.runtime.now());
             let record = &view.record;
-            if let Some(why) = self.roster.read(|roster| self.reason_to_resign(roster, record)) {
+            self.assess(record);
+            let why = self.roster.read(|it| self.reason_to_resign(it, record, &mut outdone_since));
+            if let Some(why) = why {
                 return why.into();
             }
-            self.adapt_patience(record);
             let hinted = self.roster.read(|roster| {
                 let (distribution, settings) = (self.distribution.borrow(), &self.host.settings);
                 let teams = distribution.as_ref().map(|distribution| &distribution.teams[..]);
@@ -45,27 +47,7 @@ impl Controller {
         }
     }
 
-    fn reason_to_resign(&self, roster: &Roster, record: &Record) -> Option<&'static str> {
-        let coordinators = &record.coordinators;
-        let members =
-            || coordinators.addresses().filter_map(|a| roster.get(a)).filter(|m| m.is_up());
-        let outbid =
-            |member: &Member| member.report.voting > Some((coordinators.epoch, self.ballot));
-        let unheard = coordinators.members.iter().filter(|m| roster.health(m) == Health::Unheard);
-        if self.host.record().is_some_and(|known| known.revision > record.revision) {
-            Some("another controller has changed the record")
-        } else if members().any(outbid) {
-            Some("a coordinator has promised a higher ballot")
-        } else if members().count() + unheard.count()
-            < self.host.lost.read(|lost| lost.quorum(record).1)
-        {
-            Some("it has lost touch with most coordinators")
-        } else {
-            None
-        }
-    }
-
-    fn is_new_in_office(&self) -> bool {
+    pub(super) fn is_new_in_office(&self) -> bool {
         self.host.runtime.now() - self.elected < HINTS_INHERITED_FOR
     }
 
@@ -80,16 +62,21 @@ impl Controller {
     /// The present one if it will do, or else a node without another role if there is one.
     fn distributor(&self, roster: &Roster, view: &View) -> Option<Process> {
         let is_welcome = |member: &&Member| !member.is_unwelcome(&view.record.configuration);
+        let candidates = || roster.up().filter(is_welcome);
+        let is_fit =
+            |member: &Member| member.is_connected() || !candidates().any(Member::is_connected);
         let will_do = |process: &&Process| match roster.health(process) {
-            Health::Up => roster.get(&process.address).filter(is_welcome).is_some(),
+            Health::Up => roster.get(&process.address).filter(is_welcome).is_some_and(is_fit),
             Health::Unheard => self.is_new_in_office(),
             Health::Gone => false,
         };
         let successor = || {
             view.record.generation.as_ref()?;
             let busy: BTreeSet<_> = view.record.processes().collect();
-            let candidates = roster.up().filter(is_welcome).map(Member::process);
-            candidates.min_by_key(|process| busy.contains(process))
+            let rank = |it: &&Member| {
+                (!it.is_connected(), it.problem.is_some(), busy.contains(it.process()))
+            };
+            candidates().min_by_key(rank).map(Member::process)
         };
         view.distributor.as_ref().filter(will_do).or_else(successor).cloned()
     }

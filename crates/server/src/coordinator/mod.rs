@@ -14,7 +14,8 @@ use std::{
 use acceptor::{Acceptor, Register};
 use futures::{StreamExt, lock::Mutex, stream::FuturesUnordered};
 use ledgerline_protocol::{
-    Ballot, Record,
+    Ballot, Machine, Record,
+    limits::COPIES,
     messages::coordinator::{Consult, Consulted, Question},
 };
 use ledgerline_rpc::Responder;
@@ -24,6 +25,9 @@ use crate::{health::DiskHealth, host::Host, twin_file::TwinFile};
 
 /// How long a candidate's question waits for this node to notice that the controller is gone.
 const LOYALTY_WAIT: Duration = Duration::from_millis(150);
+/// The machines that stood for controller last are kept waiting this long, so that the office goes
+/// round. Otherwise one that fails in office could be elected again and again.
+const ROTATION_WAIT: Duration = Duration::from_secs(1);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
 const SAVE_RETRY: Duration = Duration::from_secs(2);
 const CATCH_UP_RETRY: Duration = Duration::from_millis(50);
@@ -38,6 +42,8 @@ pub struct Coordinator {
     /// Whether that register is blank, so that a restart would undo the catching up.
     is_saved_blank: Cell<bool>,
     pub disk_health: DiskHealth,
+    /// As many as may be bad at once, the latest first.
+    last_candidates: RefCell<[Option<Machine>; COPIES - 1]>,
 }
 
 impl Coordinator {
@@ -51,6 +57,7 @@ impl Coordinator {
             disk_health: DiskHealth::new(host.runtime.clone(), "coordinator"),
             host,
             tasks: tasks.clone(),
+            last_candidates: RefCell::default(),
             acceptor: RefCell::new(acceptor),
             is_saved_blank: Cell::new(register.as_ref().is_none_or(|it| it.is_blank)),
             saved: Mutex::new((file, register)),
@@ -79,11 +86,19 @@ impl Coordinator {
     /// `None` if this node is no member, cannot save its answer, or must not help the asker.
     async fn consult(&self, Consult { known, question, asker }: Consult) -> Option<Consulted> {
         self.host.learn(known.clone());
+        if question == Question::Canvass
+            && self.last_candidates.borrow().contains(&Some(asker.clone()))
+        {
+            self.host.runtime.sleep(ROTATION_WAIT).await;
+        }
         if let Question::Prepare(_) | Question::Canvass = question {
             let leaderless = self.host.controller.wait_until(Option::is_none);
             if self.host.runtime.timeout(LOYALTY_WAIT, leaderless).await.is_err() {
                 return Some(Consulted::Loyal);
             }
+        }
+        if let Question::Prepare(_) = question {
+            self.note_candidate(&asker);
         }
         let record = self.host.record().filter(|own| own.founding == known.founding)?;
         if record.revision > known.revision {
@@ -96,6 +111,14 @@ impl Coordinator {
         }
         let answer = self.with_acceptor(&record, |acceptor| acceptor.answer(&question))?;
         self.save().await.then_some(Consulted::Answer(answer))
+    }
+
+    fn note_candidate(&self, machine: &Machine) {
+        let mut last = self.last_candidates.borrow_mut();
+        if last[0].as_ref() != Some(machine) {
+            last.rotate_right(1);
+            last[0] = Some(machine.clone());
+        }
     }
 
     /// Uses the acceptor for the epoch of the chosen `record`, if this node is a member of it.

@@ -1,7 +1,7 @@
 //! How a pipeline role tells the controller that its generation is stuck.
 //!
-//! Heartbeats miss a broken link or a hung disk between nodes that all look healthy. The role that
-//! is kept waiting notices those, and knows whom to name.
+//! The other detectors each look for one kind of fault. A role that is kept waiting notices any
+//! kind, and knows whom to name.
 
 use std::{convert::Infallible, rc::Rc, time::Duration};
 
@@ -31,8 +31,7 @@ impl Complainer {
         work: impl Future<Output = T>,
     ) -> T {
         race(work, async {
-            let limit = self.host.orders.read(|orders| orders.failure_timeout).mul_f32(timeouts);
-            self.host.runtime.sleep_patiently(limit).await;
+            self.host.runtime.sleep_patiently(self.host.timeouts(timeouts)).await;
             match self.insist(accused, &offence.to_string()).await {}
         })
         .await

@@ -9,6 +9,8 @@ use std::{
 
 use ledgerline_runtime::{Instant, Runtime, probe};
 
+use super::recent::RecentDelays;
+
 /// A disk that hangs never gives an error, so after this long we give one for it.
 const HUNG_AFTER: Duration = Duration::from_secs(15);
 
@@ -18,11 +20,13 @@ pub struct DiskHealth {
     role: &'static str,
     error: RefCell<Option<String>>,
     writing_since: Cell<Option<Instant>>,
+    writes: RefCell<RecentDelays>,
 }
 
 impl DiskHealth {
     pub fn new(runtime: Runtime, role: &'static str) -> Self {
-        Self { runtime, role, error: RefCell::default(), writing_since: Cell::default() }
+        let (error, writing_since, writes) = Default::default();
+        Self { runtime, role, error, writing_since, writes }
     }
 
     /// Why the last use of the disk failed, if it did.
@@ -33,6 +37,10 @@ impl DiskHealth {
     /// How long the write that is under way has taken.
     pub fn write_wait(&self) -> Duration {
         self.writing_since.get().map(|since| self.runtime.now() - since).unwrap_or_default()
+    }
+
+    pub fn habitual_write(&self) -> Duration {
+        self.writes.borrow().habitual(self.runtime.now())
     }
 
     /// Waits for `write`, however long it takes, and notes how it goes.
@@ -47,6 +55,7 @@ impl DiskHealth {
                 write.await
             }
         };
+        self.writes.borrow_mut().add(self.write_wait(), self.runtime.now());
         self.writing_since.set(None);
         self.note(written.as_ref().err());
         written

@@ -7,7 +7,7 @@ use ledgerline_protocol::{
     Process, Record,
     limits::COPIES,
     messages::{
-        control::GetStatus,
+        control::{GetStatus, Identify, Seek},
         coordinator::{Consulted, Question},
     },
     status::{NodeStatus, Role, Status},
@@ -18,10 +18,13 @@ use super::Node;
 use crate::advice;
 
 const TIMEOUT: Duration = Duration::from_millis(700);
+const READ_VERSION_POLL: Duration = Duration::from_millis(50);
+const SEEK_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Node {
     pub(super) async fn status(&self, GetStatus { forwarded }: GetStatus) -> Status {
         if let Some(controller) = self.controller.get() {
+            controller.await_roll_call().await;
             return controller.status();
         }
         if let Some(controller) = self.host.controller.get().filter(|_| !forwarded) {
@@ -31,7 +34,7 @@ impl Node {
             }
         }
         let (info, report) = (self.host.info.clone(), self.report());
-        let own = NodeStatus { info, down_for: None, roles: Vec::new(), report };
+        let own = NodeStatus { info, down_for: None, problem: None, roles: Vec::new(), report };
         let disk_reserve_bytes = self.host.settings.disk_reserve_bytes;
         let mut status = Status { nodes: vec![own], disk_reserve_bytes, ..Status::default() };
         match self.host.record() {
@@ -51,9 +54,11 @@ impl Node {
         let replies = members.iter().map(|member| {
             self.host.runtime.timeout(TIMEOUT, self.host.rpc.call(&member.address, &inspect))
         });
+        let (replies, is_committing) = futures::join!(join_all(replies), self.is_committing());
+        status.available = is_committing;
         let (mut voters, mut refusal) = (0, None);
         let (mut silent, mut blank) = (Vec::<&Process>::new(), Vec::new());
-        for (member, reply) in members.iter().zip(join_all(replies).await) {
+        for (member, reply) in members.iter().zip(replies) {
             match reply {
                 Ok(Ok(Consulted::Answer(answer))) if answer.is_blank => blank.push(member),
                 Ok(Ok(Consulted::Answer(answer))) => voters += usize::from(answer.caught_up),
@@ -85,5 +90,29 @@ impl Node {
         if record.coordinators.includes(self.host.address()) {
             status.nodes[0].roles.push(Role::Coordinator);
         }
+    }
+
+    /// Even an idle generation commits empty batches, so its read version rises.
+    async fn is_committing(&self) -> bool {
+        let rise = async {
+            let first = self.database.begin().read_version().await?;
+            while self.database.begin().read_version().await? <= first {
+                self.host.runtime.sleep(READ_VERSION_POLL).await;
+            }
+            Ok::<_, ledgerline_client::Error>(())
+        };
+        matches!(self.host.runtime.timeout(TIMEOUT, rise).await, Ok(Ok(())))
+    }
+
+    /// For an operator who is about to declare a machine lost. It looks only at addresses that the
+    /// record names, so that nobody can make a node dial strangers.
+    pub(super) async fn on_seek(&self, Seek(machine): Seek) -> bool {
+        let Some(record) = self.host.record() else { return false };
+        let is_there = async |address| {
+            let identity = self.host.rpc.call(address, &Identify);
+            let identity = self.host.runtime.timeout(SEEK_TIMEOUT, identity).await;
+            matches!(identity, Ok(Ok(it)) if it.info.process.machine == machine)
+        };
+        join_all(record.addresses_on(&machine).into_iter().map(is_there)).await.contains(&true)
     }
 }

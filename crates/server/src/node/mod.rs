@@ -9,11 +9,9 @@ mod founding;
 mod membership;
 mod observation;
 mod pipeline;
-mod reach;
 mod relay;
 mod report;
 mod router;
-mod starvation;
 
 use std::{cell::Cell, io, rc::Rc, sync::Arc, time::Duration};
 
@@ -42,6 +40,7 @@ use crate::{
     controller::{self, Controller},
     coordinator::Coordinator,
     distributor,
+    health::{Prober, stalls},
     host::Host,
     log::Log,
     memory::Share,
@@ -133,6 +132,7 @@ struct Node {
     pipeline: Signal<Rc<Pipeline>>,
     log: Rc<Log>,
     storage: Rc<Storage>,
+    database: Database,
     load: Cell<Load>,
 }
 
@@ -180,6 +180,7 @@ pub async fn run(
             unaffiliated: host.rpc.unaffiliated(),
             refusal_logged: Cell::default(),
             tasks: tasks.clone(),
+            database: database.clone(),
             host,
             cluster,
             disk,
@@ -187,7 +188,8 @@ pub async fn run(
         });
         tasks.spawn(node.clone().accept(listener));
         tasks.spawn(node.clone().stay_member());
-        tasks.spawn(starvation::watch(node.host.clone()));
+        tasks.spawn(stalls::watch(node.host.clone()));
+        tasks.spawn(Prober::run(node.host.clone(), tasks.clone()));
         tasks.spawn(node.clone().keep_seeds_informed());
         tasks.spawn(node.clone().follow_generations());
         tasks.spawn(node.clone().distribute_when_named(database));
@@ -232,7 +234,8 @@ fn new_host(rpc: Rpc, info: NodeInfo, settings: Settings, storage_lag: Signal<Du
     let orders = Orders {
         hold: Duration::ZERO,
         failure_timeout: settings.failure_timeout,
-        false_alarms: 0,
+        suspects: Vec::new(),
+        is_under_load: false,
         lost: Default::default(),
         trim: BatchNumber(0),
         admission: Admission::default(),
@@ -249,7 +252,8 @@ fn new_host(rpc: Rpc, info: NodeInfo, settings: Settings, storage_lag: Signal<Du
         controller: Signal::default(),
         lost: Signal::default(),
         halt: Default::default(),
-        starvation: Cell::default(),
+        stalls: Cell::default(),
+        prober: Prober::default(),
         storage_lag,
     }
 }

@@ -39,11 +39,13 @@ impl Node {
         NodeReport {
             cpu: self.host.runtime.usage().cpu,
             busy: self.busy(),
-            starvation: self.host.starvation.get(),
+            stalls: self.host.stalls.get(),
+            links: self.host.prober.report(self.host.runtime.now()),
             disk_free_bytes: self.disk.free_bytes(),
             disk_error: log.error().or(self.storage.disk_error()).or(coordinator.error()),
             is_loading: self.log.is_loading(),
             write_wait: log.write_wait().max(coordinator.write_wait()),
+            habitual_write: log.habitual_write(),
             voting: self.coordinator.voting(),
             watermark: self.log.watermark().max(sequenced.max(applied).unwrap_or_default()),
             commit_wait: pipeline

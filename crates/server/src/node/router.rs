@@ -9,7 +9,7 @@ use ledgerline_protocol::{
         Request,
         control::{
             Complain, Configure, DeclareLost, FindController, FollowView, GetFounding, GetStatus,
-            Heartbeat, Identify, Identity, Learn, Reach, ReportDistribution, Seek,
+            Heartbeat, Identify, Identity, Learn, Probe, ReportDistribution, Seek,
         },
         coordinator::Consult,
         proxy::{Commit, GetReadVersion, ResolveCommits},
@@ -20,7 +20,7 @@ use ledgerline_protocol::{
 use ledgerline_rpc::{Feed, Incoming, Responder};
 
 use super::{Node, pipeline::Pipeline, relay::Relayable};
-use crate::proxy::Proxy;
+use crate::{health::Prober, proxy::Proxy};
 
 impl Node {
     pub(super) fn route(self: &Rc<Self>, incoming: Incoming) -> Option<()> {
@@ -137,8 +137,8 @@ impl Node {
             FindController::TAG => incoming.call().map(|(ask, reply)| {
                 self.tasks.spawn(async move { reply.send(&this.on_find_controller(ask).await) })
             }),
-            Reach::TAG => incoming.call().map(|(ask, reply)| {
-                self.tasks.spawn(async move { reply.send(&this.on_reach(ask).await) })
+            Probe::TAG => incoming.call().map(|(ask, reply)| {
+                self.tasks.spawn(async move { reply.send(&Prober::answer(&this.host, ask).await) })
             }),
             Seek::TAG => incoming.call().map(|(ask, reply)| {
                 self.tasks.spawn(async move { reply.send(&this.on_seek(ask).await) })

@@ -4,9 +4,8 @@
 //! - `dead_owner`: a storage server dies, and no other can take its place.
 //! - `famine`: machines are starved of processor time for minutes.
 //! - `scale`: a cluster of up to a thousand nodes forms, works and loses a log.
-//! - `foundings`, `incidents` and `losses`: many short ones, as tests.
 //! - `two_bad_machines`: the promise of progress, against anything that two machines can do.
-//! - `incidents`, `losses` and `progress`: many short ones, as tests.
+//! - `foundings`, `incidents`, `losses` and `progress`: many short ones, as tests.
 
 mod bad_blocks;
 mod dead_owner;

@@ -5,7 +5,7 @@ use std::{rc::Rc, sync::Arc, time::Duration};
 use ledgerline_protocol::{
     Address, View,
     messages::control::Configure,
-    status::{NodeClass, Status},
+    status::{NodeClass, Problem, Status},
 };
 use ledgerline_runtime::race;
 
@@ -43,6 +43,11 @@ async fn status(story: &Story) -> Status {
     story.operator.with_status(Status::clone).unwrap()
 }
 
+async fn problems(story: &Story) -> Vec<(Address, Problem)> {
+    let nodes = status(story).await.nodes.into_iter();
+    nodes.filter_map(|node| Some((node.info.process.address, node.problem?))).collect()
+}
+
 #[test]
 fn a_machine_that_cannot_be_dialled_gets_no_role_and_no_seat() {
     for barrier in [Barrier::Drop, Barrier::Refuse] {
@@ -56,6 +61,8 @@ fn a_machine_that_cannot_be_dialled_gets_no_role_and_no_seat() {
                     cluster.sleep(4 * SECOND).await;
                     assert!(view(story).record.processes().all(|it| it.machine != hidden.name));
                 }
+                let address = hidden.nodes[0].address.clone();
+                assert_eq!(problems(story).await, [(address, Problem::Unreachable)]);
             };
             let ordeal = story.demand_progress(restarts);
             Misbehaviour::DialOutOnly(barrier).during(cluster, &hidden, ordeal).await.unwrap();
@@ -201,6 +208,7 @@ fn a_lossy_machine_loses_its_roles_once_and_status_names_it() {
             assert!(story.operator.generation() <= before + 1);
             assert!(!has_pipeline_role(story, &lossy));
             assert_ne!(view(story).controller.as_ref(), Some(&address));
+            assert_eq!(problems(story).await, [(address, Problem::PacketLoss)]);
         });
     }
 }

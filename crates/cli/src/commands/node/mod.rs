@@ -97,7 +97,7 @@ enum Class {
 #[derive(Args)]
 #[command(next_help_heading = "Tuning (rarely needed; give every node the same)")]
 struct Tuning {
-    /// The least silence that counts as a failure, such as 400ms
+    /// The least silence that counts as a failure, such as 250ms
     #[arg(long, value_name = "TIME", value_parser = parse_failure_timeout)]
     failure_timeout: Option<Duration>,
     /// How long a node may be down before its data is copied elsewhere, such as 20s

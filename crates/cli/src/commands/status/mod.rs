@@ -5,11 +5,11 @@ mod text;
 
 use std::{collections::BTreeSet, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Result, anyhow, ensure};
 use clap::Args;
 use ledgerline_protocol::{
     limits::{COPIES, failures_survivable_max},
-    status::{NodeStatus, Status},
+    status::{NodeStatus, Problem, Status},
 };
 pub use text::Report;
 
@@ -21,6 +21,8 @@ const POLL: Duration = Duration::from_millis(250);
 const HEALTHY_POLLS: u32 = 6;
 /// A storage server that is further behind than this serves no reads.
 const LAG_MAX: Duration = Duration::from_secs(1);
+/// A disk is nearly full with less than so many times the reserve free.
+const DISK_LOW_RESERVES: u64 = 4;
 
 #[derive(Args)]
 pub struct ShowStatus {
@@ -32,14 +34,25 @@ pub struct ShowStatus {
     /// First wait until the cluster is healthy, and has been for a moment
     #[arg(long)]
     wait: bool,
+    /// Fail if that takes longer than this
+    #[arg(long, requires = "wait", value_name = "TIME", default_value = "10min")]
+    #[arg(value_parser = humantime::parse_duration)]
+    timeout: Duration,
 }
 
 impl ShowStatus {
-    /// Succeeds if any node answers, however bad its news.
+    /// Fails if the cluster is unavailable, or did not become healthy in the time that it was given.
     pub async fn run(self) -> Result<()> {
         let cluster = self.cluster.connect()?;
+        let mut waited = Ok(());
         if self.wait {
-            wait_until_healthy(&cluster).await?;
+            match tokio::time::timeout(self.timeout, wait_until_healthy(&cluster)).await {
+                Ok(outcome) => outcome?,
+                Err(_) => {
+                    let timeout = humantime::format_duration(self.timeout);
+                    waited = Err(anyhow!("the cluster did not become healthy within {timeout}"));
+                }
+            }
         }
         let answer = cluster.status().await;
         match &answer {
@@ -52,7 +65,8 @@ impl ShowStatus {
             }
             Err(_) => {}
         }
-        answer.map(drop)
+        ensure!(answer?.available, "the cluster is unavailable");
+        waited
     }
 }
 
@@ -75,15 +89,23 @@ fn is_rebuilding(node: &NodeStatus) -> bool {
     node.report.storage.as_ref().is_some_and(|storage| storage.is_rebuilding)
 }
 
+fn is_nearly_full(status: &Status, node: &NodeStatus) -> bool {
+    node.report.disk_free_bytes / DISK_LOW_RESERVES < status.disk_reserve_bytes
+}
+
 /// Whether there is nothing for an operator to do, or to wait for, before stopping a machine.
 fn is_healthy(status: &Status) -> bool {
     let in_trouble = |node: &NodeStatus| {
         node.down_for.is_some()
+            // A crowded machine keeps its data and its vote, so stalls are only pointed out.
+            || node.problem.is_some_and(|problem| problem != Problem::Stalls)
             || node.report.disk_error.is_some()
+            || is_nearly_full(status, node)
             || is_rebuilding(node)
             || is_lagging(status, node)
     };
     status.available
+        && status.waiting_for.is_none()
         && status.failures_survivable >= failures_survivable_max(machines_included(status))
         && status.distribution.as_ref().is_some_and(|map| map.copies_min as usize >= COPIES)
         && status.unheard.is_empty()

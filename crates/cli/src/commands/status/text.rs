@@ -1,7 +1,7 @@
 //! Status for a person: the verdict first, then the evidence, then what to do.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fmt::{self, Formatter},
     time::Duration,
 };
@@ -11,11 +11,12 @@ use ledgerline_protocol::{
     KeyRange, key_after,
     limits::COPIES,
     shard_map::Replica,
-    status::{Distribution, NodeStatus, Status},
+    status::{Distribution, NodeStatus, Problem, Status},
 };
 
 use super::{
-    is_excluded, is_healthy, is_lagging, is_rebuilding, lag, machines_included, role_names,
+    is_excluded, is_healthy, is_lagging, is_nearly_full, is_rebuilding, lag, machines_included,
+    role_names,
 };
 use crate::escape::Escaped;
 
@@ -25,15 +26,13 @@ const HOT_RANGES_MAX: usize = 3;
 /// A range with fewer conflicts a second is not worth anyone's attention.
 const HOT_CONFLICTS_MIN: u64 = 10;
 const SATURATED: f32 = 0.9;
-/// A disk is nearly full with less than so many times the reserve free.
-const DISK_LOW_RESERVES: u64 = 4;
 
 pub struct Report<'a>(pub &'a Status);
 
 impl fmt::Display for Report<'_> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         writeln!(f, "{}\n", self.verdict())?;
-        if self.0.available {
+        if self.0.available && self.0.waiting_for.is_none() {
             for (label, line) in self.facts() {
                 writeln!(f, "  {label:<11} {line}")?;
             }
@@ -54,6 +53,9 @@ impl Report<'_> {
         if !self.0.available {
             let reason = self.0.waiting_for.as_deref().unwrap_or("a recovery");
             return format!("UNAVAILABLE, and waiting for {reason}");
+        }
+        if let Some(reason) = &self.0.waiting_for {
+            return format!("Available, but DEGRADED, and waiting for {reason}");
         }
         let state = if is_healthy(self.0) { "Healthy" } else { "Available, but DEGRADED" };
         match self.0.failures_survivable {
@@ -138,7 +140,11 @@ impl Report<'_> {
         let mut rows = vec![heading.map(String::from).to_vec()];
         rows.extend(nodes.iter().map(|node| self.row(node)));
         let unheard = self.0.unheard.iter().take(ROWS_MAX);
-        rows.extend(unheard.map(|address| vec![address.to_string(), "?".into(), "unheard".into()]));
+        rows.extend(unheard.map(|address| {
+            let known = self.0.missing.iter().find(|it| it.address == *address);
+            let machine = known.map_or("?", |it| it.machine.as_str());
+            [address.as_str(), machine, "unheard"].map(String::from).to_vec()
+        }));
         write_table(f, &rows)?;
         match self.0.nodes.len() + self.0.unheard.len() + 1 - rows.len() {
             0 => Ok(()),
@@ -165,10 +171,16 @@ impl Report<'_> {
     fn state(&self, node: &NodeStatus) -> String {
         match node.down_for {
             _ if self.0.safe_to_remove.contains(&node.info.process.machine) => "drained".into(),
+            Some(_) if node.problem == Some(Problem::Unreachable) => "UNREACHABLE".into(),
             Some(time) => {
                 format!("DOWN {}", humantime::format_duration(Duration::from_secs(time.as_secs())))
             }
             None if node.report.disk_error.is_some() => "DISK ERROR".into(),
+            None if node.problem == Some(Problem::HungDisk) => "DISK HANGS".into(),
+            None if node.problem == Some(Problem::BrokenLinks) => "BROKEN LINK".into(),
+            None if node.problem == Some(Problem::PacketLoss) => "PACKET LOSS".into(),
+            None if node.problem == Some(Problem::Stalls) => "STARVED".into(),
+            None if is_nearly_full(self.0, node) => "NEARLY FULL".into(),
             None if is_rebuilding(node) => "REBUILDING".into(),
             None if is_excluded(self.0, node) => "draining".into(),
             None => "up".into(),
@@ -177,10 +189,12 @@ impl Report<'_> {
 
     fn next_steps(&self) -> Vec<String> {
         let mut steps = self.steps_for_nodes();
-        let unheard = self.0.unheard.iter().filter(|_| self.0.available);
-        steps.extend(unheard.map(|at| format!("Start {at}, or wait until it has been replaced.")));
+        let unheard = self.0.unheard.iter().filter(|_| self.0.waiting_for.is_none());
+        steps.extend(
+            unheard.map(|at| format!("Start {at}, or give it up with `ledgerline exclude {at}`.")),
+        );
         steps.truncate(ROWS_MAX);
-        if !self.0.available {
+        if !self.0.available || self.0.waiting_for.is_some() {
             steps.push(step_when_unavailable(self.0).into());
             return steps;
         }
@@ -208,12 +222,35 @@ impl Report<'_> {
         steps
     }
 
+    fn remedy(&self, node: &NodeStatus, problem: Problem) -> String {
+        let (address, machine) = (&node.info.process.address, &node.info.process.machine);
+        match problem {
+            Problem::Unreachable => "check its firewall, and that --listen fits --address.".into(),
+            Problem::BrokenLinks => {
+                let own = node.report.links.broken.iter().map(|peer| peer.address.as_str());
+                let misses_it = |it: &&NodeStatus| {
+                    it.report.links.broken.iter().any(|peer| peer.machine == *machine)
+                };
+                let others = self.up().filter(misses_it).map(|it| it.info.process.address.as_str());
+                let peers = Vec::from_iter(BTreeSet::from_iter(own.chain(others))).join(", ");
+                format!("check the network between {address} and {peers}.")
+            }
+            Problem::PacketLoss => {
+                format!("check the network card, cable and switch port of {machine}.")
+            }
+            Problem::Stalls => "check its CPU quota, and what else runs there.".into(),
+            Problem::HungDisk => "check or replace the disk.".into(),
+        }
+    }
+
     fn steps_for_nodes(&self) -> Vec<String> {
         let by_id: BTreeMap<_, _> =
             self.up().map(|node| (node.info.id, &node.info.process.address)).collect();
         let step = |node: &NodeStatus| {
             let (address, machine) = (&node.info.process.address, &node.info.process.machine);
-            if node.down_for.is_some() {
+            if let Some(problem) = node.problem {
+                Some(format!("{address} {problem}: {}", self.remedy(node, problem)))
+            } else if node.down_for.is_some() {
                 Some(format!("Start {address}, or give it up with `ledgerline exclude {machine}`."))
             } else if let Some(twin) = by_id.get(&node.info.id).filter(|it| **it != address) {
                 Some(format!(
@@ -230,9 +267,7 @@ impl Report<'_> {
             } else if is_lagging(self.0, node) {
                 Some(format!("{address} is behind. If it stays so, check its disk and processor."))
             } else {
-                let low =
-                    node.report.disk_free_bytes / DISK_LOW_RESERVES < self.0.disk_reserve_bytes;
-                low.then(|| {
+                is_nearly_full(self.0, node).then(|| {
                     format!("The disk of {address} is nearly full: free some, or add nodes.")
                 })
             }

@@ -332,7 +332,7 @@ pub fn status(replica: &Replica, watermark: Mark) -> NodeStatus {
     let process = Process { address, machine, boot: BootId(0) };
     let report = NodeReport { disk_free_bytes: 1 << 50, watermark, ..NodeReport::default() };
     let info = NodeInfo { id, process, class: NodeClass::Any, zone };
-    NodeStatus { info, down_for: None, roles: Vec::new(), report }
+    NodeStatus { info, down_for: None, problem: None, roles: Vec::new(), report }
 }
 
 pub fn mark(tick: u64) -> Mark {

@@ -1,0 +1,132 @@
+//! Applies the [verdicts](crate::health::verdicts) to the roster, a few times a second.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use ledgerline_protocol::{
+    Address, BatchNumber, Machine, Process, Record, limits::COPIES, status::Problem,
+};
+use ledgerline_runtime::Instant;
+
+use super::{
+    Controller,
+    roster::{Member, Roster},
+};
+use crate::health::{
+    self, TIMEOUTS_UNHURRIED,
+    verdicts::{self, Limits},
+};
+
+/// A node that has been silent for longer has no say in the norm.
+const REPORT_LASTS: Duration = Duration::from_secs(10);
+/// Of nodes that are up, and again of machines that are missing. Every role holder probes them all.
+const SUSPECTS_MAX: usize = 16;
+/// The pipeline is under load with so many batches in the period.
+const BATCHES_UNDER_LOAD: u64 = 100;
+const LOAD_PERIOD: Duration = Duration::from_secs(1);
+
+pub struct Assessment {
+    pub failure_timeout: Duration,
+    pub suspects: Vec<Process>,
+    pub is_under_load: bool,
+    /// The watermark when `is_under_load` was decided.
+    watermark: (BatchNumber, Instant),
+}
+
+impl Assessment {
+    /// The predecessor's `failure_timeout` holds until enough nodes have reported.
+    pub fn inherit(failure_timeout: Duration) -> Self {
+        let (suspects, is_under_load, watermark) = Default::default();
+        Self { failure_timeout, suspects, is_under_load, watermark }
+    }
+
+    fn note_watermark(&mut self, watermark: BatchNumber, now: Instant) {
+        let (before, since) = self.watermark;
+        if now - since >= LOAD_PERIOD {
+            self.is_under_load = before.0 > 0 && watermark.0 >= before.0 + BATCHES_UNDER_LOAD;
+            self.watermark = (watermark, now);
+        }
+    }
+}
+
+impl Controller {
+    pub(super) fn failure_timeout(&self) -> Duration {
+        self.assessment.borrow().failure_timeout
+    }
+
+    pub(super) fn timeouts(&self, count: f32) -> Duration {
+        health::timeouts(count, self.host.settings.failure_timeout, self.failure_timeout())
+    }
+
+    pub(super) fn assess(&self, record: &Record) {
+        let now = self.host.runtime.now();
+        let has_news = self.roster.update(|roster| {
+            let recent = roster.members().filter(|member| now - member.heard < REPORT_LASTS);
+            let norm = verdicts::norm(recent.map(Member::as_report));
+            if let Some(norm) = norm {
+                self.adapt_timeout(roster, record, norm);
+            }
+            let (stall, write) = (self.failure_timeout(), self.timeouts(TIMEOUTS_UNHURRIED));
+            let limits = Limits { norm: norm.unwrap_or(stall), stall, write };
+            let problems = problems(roster, record, self.host.address(), &limits);
+            let is_given_up = |machine: &Machine| {
+                record.configuration.excluded.contains(machine) || self.is_lost(machine)
+            };
+            roster.forget_missing(is_given_up);
+            let has_news = roster.set_problems(problems, now);
+
+            let mut assessment = self.assessment.borrow_mut();
+            assessment.suspects = suspects(roster);
+            assessment.note_watermark(roster.highest_watermark().number, now);
+            has_news
+        });
+        if has_news {
+            self.stir();
+        }
+    }
+
+    fn adapt_timeout(&self, roster: &Roster, record: &Record, norm: Duration) {
+        let logs = record.generation.iter().flat_map(|it| it.logs.teams.iter().flatten());
+        let writes = logs.filter_map(|log| Some(roster.get(&log.address)?.report.habitual_write));
+        let least = self.host.settings.failure_timeout;
+        let timeout = verdicts::failure_timeout(least, norm, writes.min().unwrap_or_default());
+        let current = &mut self.assessment.borrow_mut().failure_timeout;
+        // The first to report are the quickest.
+        *current = if self.is_new_in_office() { timeout.max(*current) } else { timeout };
+    }
+}
+
+fn problems(
+    roster: &Roster,
+    record: &Record,
+    controller: &Address,
+    limits: &Limits,
+) -> BTreeMap<Address, Problem> {
+    let is_up = |address: &Address| roster.get(address).is_some_and(Member::is_up);
+    let edges = verdicts::broken_links(roster.up().map(Member::as_report), is_up);
+    // Among equals, it is cheapest to do without a machine that has no role.
+    let blamed = verdicts::to_blame(&edges, |machine| {
+        let is_there = |process: &Process| process.machine == *machine;
+        let leads = roster.get(controller).is_some_and(|member| is_there(member.process()));
+        (roster.probations.blame_of(machine), !record.pipeline().any(is_there), !leads)
+    });
+    let problem = |member: &Member| {
+        let machine = &member.process().machine;
+        if !blamed.contains(&machine) {
+            return verdicts::own_problem(&member.report, limits);
+        }
+        // Two other machines could account for fewer.
+        let is_cut_off = edges.iter().filter(|edge| edge.contains(&machine)).count() >= COPIES;
+        Some(if is_cut_off { Problem::Unreachable } else { Problem::BrokenLinks })
+    };
+    roster.up().filter_map(|it| Some((it.process().address.clone(), problem(it)?))).collect()
+}
+
+/// Those whose links should be tested as closely as a role holder's.
+fn suspects(roster: &Roster) -> Vec<Process> {
+    let blame = |member: &Member| roster.probations.blame_of(&member.process().machine);
+    let mut up: Vec<_> =
+        roster.up().filter(|it| blame(it) > 0 || it.report.links.was_late).collect();
+    up.sort_by_key(|member| (member.problem.is_none(), blame(member) == 0));
+    let up = up.into_iter().map(Member::process).take(SUSPECTS_MAX);
+    up.chain(roster.missing().take(SUSPECTS_MAX)).cloned().collect()
+}

@@ -1,0 +1,79 @@
+//! When a controller should leave office.
+//!
+//! Coordinators elect no other while they hear from one. So a controller with broken links of its
+//! own would take healthy machines for dead, or wait for ever in a recovery that any other could
+//! finish. It cannot see that by itself, but the other coordinators probe the same nodes as it does,
+//! and their heartbeats say which they fail to reach.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use ledgerline_protocol::{Machine, Record, status::Problem};
+use ledgerline_runtime::{Instant, probe};
+
+use super::{
+    Controller,
+    roster::{Health, Member, Roster},
+};
+
+/// A recovery that has taken this long is left to a coordinator that might do better.
+const RECOVERY_TIME_MAX: Duration = Duration::from_secs(1);
+/// Otherwise another must have done better for this long: probes notice changes at different times.
+const OUTDONE_TIME_MAX: Duration = Duration::from_secs(3);
+
+impl Controller {
+    /// `outdone_since` is kept from one call to the next.
+    pub(super) fn reason_to_resign(
+        &self,
+        roster: &Roster,
+        record: &Record,
+        outdone_since: &mut Option<Instant>,
+    ) -> Option<&'static str> {
+        let (coordinators, now) = (&record.coordinators, self.host.runtime.now());
+        let members = coordinators.addresses().filter_map(|address| roster.get(address));
+        let members: Vec<_> = members.filter(|member| member.is_up()).collect();
+        let unheard = coordinators.members.iter().filter(|m| roster.health(m) == Health::Unheard);
+        if self.host.record().is_some_and(|known| known.revision > record.revision) {
+            return Some("another controller has changed the record");
+        } else if members
+            .iter()
+            .any(|it| it.report.voting > Some((coordinators.epoch, self.ballot)))
+        {
+            return Some("a coordinator has promised a higher ballot");
+        } else if members.len() + unheard.count() < self.host.lost.read(|it| it.quorum(record).1) {
+            return Some("it has lost touch with most coordinators");
+        }
+
+        let own = roster.get(self.host.address())?;
+        let can_lead = |it: &&Member| it.report.voting.is_some() && it.report.links.are_tested;
+        let rivals: Vec<_> = members.into_iter().filter(can_lead).collect();
+        let is_stuck = self.recovering_since.get().is_some_and(|it| now - it > RECOVERY_TIME_MAX);
+        if is_stuck && rivals.iter().any(|rival| !unreached(own).is_subset(&unreached(rival))) {
+            probe("controller: left a recovery to another");
+            return Some("its recovery is stuck, and others reach nodes that it cannot");
+        }
+
+        let sound = || rivals.iter().filter(|rival| !is_slow(rival));
+        // If the office itself makes a node slow, it soon runs out of successors.
+        if is_slow(own)
+            && !roster.is_slowness_common()
+            && sound().count() >= coordinators.majority()
+        {
+            probe("controller: made way, being slow");
+            return Some("it stalls, or loses packets");
+        }
+        let is_outdone = sound().any(|rival| unreached(rival).len() < unreached(own).len());
+        *outdone_since = is_outdone.then(|| outdone_since.unwrap_or(now));
+        outdone_since.filter(|&since| now - since > OUTDONE_TIME_MAX).map(|_| {
+            probe("controller: made way for one that reaches more");
+            "another coordinator reaches more machines"
+        })
+    }
+}
+
+fn unreached(member: &Member) -> BTreeSet<&Machine> {
+    member.report.links.broken.iter().map(|peer| &peer.machine).collect()
+}
+
+fn is_slow(member: &Member) -> bool {
+    member.problem.is_some_and(Problem::is_slowness)
+}

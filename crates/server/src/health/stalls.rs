@@ -1,0 +1,87 @@
+//! Noticing that this node's event loop is kept from running: by a quota, other programs, its host,
+//! or its own long turns.
+//!
+//! Stalls that are each shorter than the failure timeout pass every other detector, and can still
+//! take most of a role's time. The node sees them itself, as sleeps that end late.
+
+use std::{collections::VecDeque, rc::Rc, time::Duration};
+
+use ledgerline_protocol::status::Stalls;
+
+use super::recent::RecentDelays;
+use crate::host::Host;
+
+/// Timers are late by less than this on any busy machine.
+const STALL_MIN: Duration = Duration::from_millis(15);
+const SLEEPS_REMEMBERED: usize = 20;
+const SLEEP_MAX: Duration = Duration::from_millis(100);
+/// A node that takes less than this share of a core, and has not just stalled, sleeps longer.
+const IDLE: f32 = 0.02;
+const SLEEP_MAX_IDLE: Duration = Duration::from_secs(1);
+
+pub async fn watch(host: Rc<Host>) {
+    let (runtime, mut sleeps, mut delays) =
+        (&host.runtime, Sleeps::default(), RecentDelays::default());
+    let mut is_idle = false;
+    loop {
+        // Of no fixed length, or they would keep step with a quota's period and never be late.
+        let fraction = 0.1 + 0.9 * runtime.random_fraction();
+        let sleep = if is_idle { SLEEP_MAX_IDLE } else { SLEEP_MAX }.mul_f64(fraction);
+        let (start, cpu) = (runtime.now(), runtime.usage().cpu);
+        runtime.sleep(sleep).await;
+        let now = runtime.now();
+        let (late, worked) = (now - (start + sleep), runtime.usage().cpu - cpu);
+        delays.add(late, now);
+        // A node that is late because it works is saturated, and its role would be as heavy anywhere.
+        sleeps.add(SLEEP_MAX.mul_f64(fraction), late.saturating_sub(worked));
+        is_idle = worked < SLEEP_MAX.max(sleep).mul_f32(IDLE) && sleeps.longest_stall().is_zero();
+        host.stalls.set(Stalls { share: sleeps.share_stalled(), habitual: delays.habitual(now) });
+    }
+}
+
+/// The last few, each with the stall at its end.
+#[derive(Default)]
+struct Sleeps(VecDeque<(Duration, Duration)>);
+
+impl Sleeps {
+    fn add(&mut self, sleep: Duration, stall: Duration) {
+        if self.0.len() == SLEEPS_REMEMBERED {
+            self.0.pop_front();
+        }
+        self.0.push_back((sleep, if stall < STALL_MIN { Duration::ZERO } else { stall }));
+    }
+
+    fn longest_stall(&self) -> Duration {
+        self.0.iter().map(|&(_, stall)| stall).max().unwrap_or_default()
+    }
+
+    /// Without the longest, so that one freeze does not count.
+    fn share_stalled(&self) -> f32 {
+        let stalled =
+            self.0.iter().map(|&(_, stall)| stall).sum::<Duration>() - self.longest_stall();
+        let slept: Duration = self.0.iter().map(|&(sleep, _)| sleep).sum();
+        // A few sleeps prove little.
+        stalled.div_duration_f32(stalled + slept.max(Duration::from_secs(1)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn share_after(stalls: impl IntoIterator<Item = u64>) -> f32 {
+        let mut sleeps = Sleeps::default();
+        for stall in stalls {
+            sleeps.add(Duration::from_millis(50), Duration::from_millis(stall));
+        }
+        sleeps.share_stalled()
+    }
+
+    #[test]
+    fn only_repeated_and_recent_stalls_count() {
+        assert_eq!(share_after([0, 0, 60_000, 0]), 0.0);
+        assert_eq!(share_after([10; 30]), 0.0);
+        assert!(share_after([50; 30]) > 0.45);
+        assert_eq!(share_after([50; 30].into_iter().chain([0; 20])), 0.0);
+    }
+}
