@@ -5,7 +5,8 @@ use std::{
 };
 
 use ledgerline_sim::{
-    run_at_scale, run_seed, run_with_bad_blocks, run_with_dead_owner, run_with_famine, sweep,
+    run_at_scale, run_seed, run_with_bad_blocks, run_with_dead_owner, run_with_famine,
+    run_with_two_bad_machines, sweep,
 };
 
 const SEEDS_PER_CORE: u64 = 100;
@@ -60,9 +61,17 @@ fn a_dead_owner_without_a_successor_does_not_pin_the_logs() {
 
 #[test]
 fn starved_machines_cause_no_loop_of_recoveries() {
-    // The last two once had a loop, in the controller and in the client.
-    for seed in (0..30).chain([212, 92]) {
+    // The last four once had a loop, in the controller or in the client.
+    for seed in (0..30).chain([212, 92, 601, 670]) {
         assert_eq!(run_with_famine(seed).violation, None, "seed {seed}");
+    }
+}
+
+#[test]
+fn commits_resume_whatever_two_machines_do() {
+    // The last two once stopped commits: a controller in a crash loop, and a full log beside a flapping machine.
+    for seed in (0..60).chain([509, 2020]) {
+        assert_eq!(run_with_two_bad_machines(seed).violation, None, "seed {seed}");
     }
 }
 
