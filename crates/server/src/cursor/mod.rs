@@ -19,7 +19,7 @@ use ledgerline_protocol::{
     BatchNumber, LogSet, Mark, RangeList, Record,
     messages::{log::Entry, sequencer::GetWatermark},
 };
-use ledgerline_runtime::race;
+use ledgerline_runtime::{Instant, race};
 
 use self::subscription::Subscription;
 pub use self::{
@@ -41,20 +41,13 @@ pub enum NoEntry {
     Lost,
 }
 
-/// What a cursor's owner knows about entries that it lacks.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Lag {
-    Unknown,
-    Slight,
-    Serious,
-}
-
 /// A cursor's owner. Silence from a log may only mean that the cluster is idle, so the cursor turns
 /// to another log sooner if its owner knows of a newer version.
 pub trait Reader {
-    fn lag(&self) -> Lag;
-    /// Ends once [`Self::lag`] is not unknown.
-    async fn known_to_lag(&self);
+    /// Since when it has wanted a version that it still lacks, if it does.
+    fn wanted_since(&self) -> Option<Instant>;
+    /// Ends once it does.
+    async fn wants_more(&self);
     /// Outlives any one cursor.
     fn hedges(&self) -> &Hedges;
 }

@@ -1,58 +1,78 @@
-//! The commit stream, merged from one subscription to each team of logs.
+//! One generation's commit stream, merged from one subscription to each team of logs.
 //!
-//! Any member of a team will do, and all send the same entries. So when the next entry is late we
-//! ask another member as well, and keep whichever delivers it first. If entries are late again and
-//! again, the logs are short of time, and all their subscribers together must not triple their work.
+//! Any member of a team will do, and all send the same entries, but any one may be frozen, slow or
+//! short of the newest batches. A reader must not notice, so:
+//!
+//! - When the next entry is late, another member is asked as well, and the first to deliver is kept.
+//!   Silence alone proves little, since an idle cluster commits four times a second. An entry is
+//!   known to exist once the reader wants a newer version, or the next team has sent a later one.
+//! - A member that is never silent, but always behind, would win each such race by its head start.
+//!   So one that keeps the reader waiting for one version for too long is left outright.
+//! - Each subscriber has a *home* member, drawn at random, and returns to it after a while. Otherwise
+//!   every hiccup would move subscribers for good, and the steadiest member would get them all.
 
-use std::cell::Cell;
-use std::collections::VecDeque;
-use std::rc::Rc;
-use std::task::{Context, Poll};
-use std::time::Duration;
+use std::{
+    cell::Cell,
+    collections::VecDeque,
+    future::pending,
+    rc::Rc,
+    task::{Context, Poll},
+    time::Duration,
+};
 
 use futures::future::poll_fn;
-use ledgerline_protocol::messages::Request;
-use ledgerline_protocol::messages::log::{Entry, Subscribe, Unserved};
-use ledgerline_protocol::{BatchNumber, GenerationId, LogSet, RangeList};
+use ledgerline_protocol::{
+    BatchNumber, GenerationId, LogSet, RangeList,
+    messages::{
+        Request,
+        log::{Entry, Subscribe, Unserved},
+    },
+};
 use ledgerline_rpc::Replies;
 use ledgerline_runtime::{Instant, probe, race};
 
-use super::{Lag, NoEntry, Reader};
+use super::{NoEntry, Reader};
 use crate::host::Host;
 
-/// How long to wait for an entry that is known to be committed before asking another member.
-const HEDGE_AFTER: Duration = Duration::from_millis(15);
-/// The same for one that may not exist yet. An idle cluster commits every 250 ms.
+/// How long to wait for an entry that is known to exist before asking another member: a few round
+/// trips between zones.
+const HEDGE_AFTER: Duration = Duration::from_millis(4);
+/// How long to wait for one that may not exist yet, before taking it that it does.
 const HEDGE_UNPROMPTED_AFTER: Duration = Duration::from_millis(350);
-/// Each recent hedge beyond these doubles the wait before the next, so many times at most.
-const HEDGES_FREE: u32 = 2;
-const HEDGE_DOUBLINGS_MAX: u32 = 5;
+/// Each recent hedge that was needless doubles the wait before the next, so many times at most.
+const HEDGE_DOUBLINGS_MAX: u32 = 3;
 /// One is forgotten in this time.
-const HEDGE_REMEMBERED: Duration = Duration::from_secs(2);
-/// A member that delivers, but keeps a lagging server waiting this long in all, is replaced.
-const SLOWNESS_MAX: Duration = Duration::from_millis(500);
-/// The pause after every member of a team has failed.
-const RETRY_AFTER: Duration = Duration::from_millis(50);
+const HEDGE_REMEMBERED: Duration = Duration::from_secs(1);
+/// A member is left when one version has been waited for through so many hedging delays.
+const SLOWNESS_HEDGES_MAX: u32 = 3;
+/// A reader that is catching up always waits, whoever serves it. So it stays for this long.
+const STAY_MIN: Duration = Duration::from_millis(500);
+/// A subscriber returns home after this long.
+const RETURN_AFTER: Duration = Duration::from_secs(10);
+/// The pause before a member is asked again that has failed, and that after all of them have.
+const RETRY_ONE_AFTER: Duration = Duration::from_millis(15);
+const RETRY_ALL_AFTER: Duration = Duration::from_millis(50);
 /// A log also lacks an entry while it cannot read its disk, and another may be out of reach for a
-/// while. This many refusals take five seconds or so, at the least.
+/// while. This many refusals take five seconds or so.
 const REFUSALS_MAX: u32 = 300;
-/// Entries are handed over in groups of about this size, between which reads get their turn.
+/// Entries are handed over in groups of about this size, between which other work gets its turn.
 const GROUP_BYTES: usize = 128 << 10;
 const GROUP_ENTRIES_MAX: usize = 1024;
 
-/// A reader's recent hedges, in all its subscriptions, as the time when the last will be forgotten.
+/// A reader's recent needless hedges, as the time when the last will be forgotten. They mean that
+/// the network is slower than we think, or that all logs are short of time and must not get more work.
 #[derive(Default)]
 pub struct Hedges(Cell<Instant>);
 
 impl Hedges {
-    fn note(&self, now: Instant) {
-        let latest = now + HEDGE_REMEMBERED * (HEDGES_FREE + HEDGE_DOUBLINGS_MAX);
+    fn note_needless(&self, now: Instant) {
+        let latest = now + HEDGE_REMEMBERED * HEDGE_DOUBLINGS_MAX;
         self.0.set(latest.min(self.0.get().max(now) + HEDGE_REMEMBERED));
     }
 
     fn delay(&self, now: Instant) -> Duration {
         let recent = (self.0.get() - now).div_duration_f32(HEDGE_REMEMBERED).ceil() as u32;
-        HEDGE_AFTER * (1 << recent.saturating_sub(HEDGES_FREE))
+        HEDGE_AFTER * (1 << recent)
     }
 }
 
@@ -62,21 +82,33 @@ pub struct Subscription {
     logs: LogSet,
     /// `from` is the next number to hand over.
     request: Subscribe,
+    /// One for each team.
     lanes: Vec<Lane>,
 }
 
+/// Members are known by their index in the team.
 #[derive(Default)]
 struct Lane {
     entries: VecDeque<Entry>,
-    /// By index in the team. More than one only while an entry is late.
+    /// Oldest first. More than one only while an entry is late.
     streams: Vec<(usize, Replies<<Subscribe as Request>::Reply>)>,
-    last_member: usize,
-    /// The members that have failed since the last entry, and whether any said it was trimmed.
-    failed: Vec<usize>,
-    trimmed: bool,
-    /// How often since then a member has answered that it does not have the entry.
+    failures: Failures,
+    home: usize,
+    /// The member that delivered last, and since when it has.
+    current: usize,
+    since: Instant,
+    /// When the reader began to want some version, and how long it has waited here since.
+    slowness: Option<(Instant, Duration)>,
+}
+
+/// Those since the last entry.
+#[derive(Default)]
+struct Failures {
+    members: Vec<usize>,
+    /// How often a member has answered that it does not have the entry.
     refusals: u32,
-    slowness: Duration,
+    /// Whether any said that it was trimmed.
+    is_trimmed: bool,
 }
 
 impl Subscription {
@@ -88,15 +120,19 @@ impl Subscription {
         ranges: RangeList,
     ) -> Self {
         let request = Subscribe { generation: logs.generation, team: 0, from, last, ranges };
-        let mut subscription = Self { host, logs, request, lanes: Vec::new() };
-        for team in 0..subscription.logs.teams.len() {
-            let (host, members) = (&subscription.host, &subscription.logs.teams[team]);
+        let lanes = Vec::from_iter(logs.teams.iter().map(|members| {
             let local = members.iter().position(|member| member.address == *host.address());
-            let member = local.unwrap_or_else(|| host.runtime.random_below(members.len()));
-            subscription.lanes.push(Lane::default());
-            subscription.ask(team, member);
+            let home = local.unwrap_or_else(|| host.runtime.random_below(members.len()));
+            Lane { home, current: home, since: host.runtime.now(), ..Lane::default() }
+        }));
+        let mut this = Self { host, logs, request, lanes };
+        // A short read does not reach every team.
+        let numbers = (0..this.lanes.len()).map(|offset| from.plus(offset as u64));
+        for number in numbers.filter(|number| last.is_none_or(|last| *number <= last)) {
+            let team = this.logs.team_of(number);
+            this.ask(team, this.lanes[team].home);
         }
-        subscription
+        this
     }
 
     /// The generation that it reads, and the last batch that it will.
@@ -104,7 +140,7 @@ impl Subscription {
         (self.request.generation, self.request.last)
     }
 
-    /// The next entries, in order. There are none only when a retired generation has no more.
+    /// The next entries, in order. There are none only after the last. Safe to cancel.
     pub async fn next(&mut self, reader: &impl Reader) -> Result<Vec<Entry>, NoEntry> {
         let mut entries = Vec::new();
         let mut bytes = 0;
@@ -128,69 +164,111 @@ impl Subscription {
     }
 
     async fn refill(&mut self, team: usize, reader: &impl Reader) -> Result<(), NoEntry> {
-        let host = self.host.clone();
-        let (runtime, number) = (&host.runtime, self.request.from);
-        let members = self.logs.teams[team].len();
-        if self.lanes[team].slowness > SLOWNESS_MAX {
-            probe("cursor: left a slow log");
-            self.lanes[team] =
-                Lane { last_member: self.lanes[team].last_member, ..Lane::default() };
-        }
-        if self.lanes[team].streams.is_empty() {
-            self.ask_another(team);
-        }
-        let began = runtime.now();
-        loop {
-            let lane = &mut self.lanes[team];
-            let all_are_well = lane.failed.is_empty();
-            let overdue = async {
-                if self.request.last.is_none() {
-                    let left = (began + HEDGE_UNPROMPTED_AFTER) - runtime.now();
-                    _ = runtime.timeout(left, reader.known_to_lag()).await;
-                }
-                if all_are_well {
-                    runtime.sleep(reader.hedges().delay(runtime.now())).await;
-                    reader.hedges().note(runtime.now());
-                } else {
-                    runtime.sleep(HEDGE_AFTER).await;
-                }
-                None
-            };
-            match race(poll_fn(|cx| lane.poll_entries(cx, number).map(Some)), overdue).await {
-                Some(true) => break,
+        let began = self.host.runtime.now();
+        self.choose_member(team, reader, began);
+        let member = loop {
+            let outcome = self.wait(team, reader, began).await;
+            let Failures { members, refusals, is_trimmed } = &mut self.lanes[team].failures;
+            match outcome {
+                Some(Ok(member)) => break member,
                 // A member that is gone for good may never fail: it is only silent.
-                _ if lane.refusals >= REFUSALS_MAX => {
-                    return Err(if lane.trimmed { NoEntry::Trimmed } else { NoEntry::Lost });
+                _ if *refusals >= REFUSALS_MAX => {
+                    return Err(if *is_trimmed { NoEntry::Trimmed } else { NoEntry::Lost });
                 }
-                None => self.ask_another(team),
-                Some(false) if lane.failed.len() < members => self.ask_another(team),
-                // Only when no member can serve us, because the answer costs us all our data.
-                Some(false) if lane.trimmed => return Err(NoEntry::Trimmed),
-                Some(false) => {
-                    lane.failed = Default::default();
-                    runtime.sleep(RETRY_AFTER).await;
-                    self.ask_another(team);
+                None => {}
+                Some(Err(())) if members.len() < self.logs.teams[team].len() => {}
+                // Only when no member can serve us, because the answer may cost the reader its data.
+                Some(Err(())) if *is_trimmed => return Err(NoEntry::Trimmed),
+                Some(Err(())) => {
+                    members.clear();
+                    self.host.runtime.sleep(RETRY_ALL_AFTER).await;
                 }
             }
-        }
-        let lane = &mut self.lanes[team];
-        lane.slowness = if reader.lag() == Lag::Serious {
-            lane.slowness + (runtime.now() - began)
-        } else {
-            Duration::ZERO
+            self.ask_another(team, None);
         };
+
+        let (lane, now) = (&mut self.lanes[team], self.host.runtime.now());
+        if lane.streams.len() > 1 && lane.streams[0].0 == member {
+            reader.hedges().note_needless(now);
+        }
+        lane.keep_only(member, now);
+        lane.slowness = reader.wanted_since().filter(|_| lane.since < now).map(|wanted| {
+            let before = lane.slowness.filter(|(since, _)| *since == wanted);
+            (wanted, before.unwrap_or_default().1 + (now - began.max(wanted)))
+        });
         Ok(())
     }
 
-    /// Asks the next member that is not being asked already, if there is one.
-    fn ask_another(&mut self, team: usize) {
+    /// Leaves a slow member, returns home, or replaces a stream that has failed, if it is time.
+    fn choose_member(&mut self, team: usize, reader: &impl Reader, now: Instant) {
+        let lane = &mut self.lanes[team];
+        let (stay, waited) = (now - lane.since, lane.slowness.unwrap_or_default().1);
+        if stay >= STAY_MIN && waited >= reader.hedges().delay(now) * SLOWNESS_HEDGES_MAX {
+            probe("cursor: left a slow log");
+            let slow = lane.current;
+            lane.leave(now);
+            self.ask_another(team, Some(slow));
+        } else if lane.current != lane.home && stay >= RETURN_AFTER {
+            probe("cursor: returned to its home log");
+            let home = lane.home;
+            lane.leave(now);
+            self.ask(team, home);
+        } else if lane.streams.is_empty() {
+            self.ask_another(team, None);
+        }
+    }
+
+    /// The member that has delivered, an error if the last stream has failed, or `None` if it is
+    /// time to ask another member.
+    async fn wait(
+        &mut self,
+        team: usize,
+        reader: &impl Reader,
+        began: Instant,
+    ) -> Option<Result<usize, ()>> {
+        let (runtime, number) = (&self.host.runtime, self.request.from);
+        let (lane, mut next_lane) = {
+            let next_team = self.logs.team_of(number.next());
+            match self.lanes.get_disjoint_mut([team, next_team]) {
+                Ok([lane, next_lane]) => (lane, Some(next_lane)),
+                Err(_) => (&mut self.lanes[team], None),
+            }
+        };
+        let are_all_well = lane.failures.members.is_empty();
+        let overdue = async {
+            if self.request.last.is_none() {
+                let overtaken = async {
+                    let Some(lane) = &mut next_lane else { return pending().await };
+                    if lane.entries.is_empty() {
+                        match poll_fn(|cx| lane.poll_entries(cx, number.next())).await {
+                            Ok(member) => lane.keep_only(member, runtime.now()),
+                            Err(()) => pending().await,
+                        }
+                    }
+                };
+                let left = (began + HEDGE_UNPROMPTED_AFTER) - runtime.now();
+                _ = runtime.timeout(left, race(reader.wants_more(), overtaken)).await;
+            }
+            let delay = reader.hedges().delay(runtime.now());
+            runtime.sleep(if are_all_well { delay } else { RETRY_ONE_AFTER }).await;
+            None
+        };
+        race(poll_fn(|cx| lane.poll_entries(cx, number).map(Some)), overdue).await
+    }
+
+    /// Asks a member that is not being asked already, if there is one: at random, so that the
+    /// subscribers of a failed member spread out.
+    fn ask_another(&mut self, team: usize, slow: Option<usize>) {
         let (lane, count) = (&self.lanes[team], self.logs.teams[team].len());
         let is_idle = |member: &usize| lane.streams.iter().all(|(asked, _)| asked != member);
-        let members = (1..=count).map(|step| (lane.last_member + step) % count);
-        if let Some(member) =
-            members.filter(is_idle).min_by_key(|member| lane.failed.contains(member))
-        {
-            self.ask(team, member);
+        let is_suspect =
+            |member: &usize| lane.failures.members.contains(member) || slow == Some(*member);
+        let mut idle = Vec::from_iter((0..count).filter(is_idle));
+        if !idle.iter().all(is_suspect) {
+            idle.retain(|member| !is_suspect(member));
+        }
+        if !idle.is_empty() {
+            self.ask(team, idle[self.host.runtime.random_below(idle.len())]);
         }
     }
 
@@ -198,14 +276,13 @@ impl Subscription {
         self.request.team = team;
         let stream = self.host.rpc.stream(&self.logs.teams[team][member].address, &self.request);
         self.lanes[team].streams.push((member, stream));
-        self.lanes[team].last_member = member;
     }
 }
 
 impl Lane {
-    /// Ready with `true` once the lane has entries from `number` on, or `false` when a stream
-    /// fails.
-    fn poll_entries(&mut self, cx: &mut Context, number: BatchNumber) -> Poll<bool> {
+    /// Ready with a member once it has delivered entries from `number` on, or with an error when
+    /// the last stream fails. With a stream still open, the hedging timer paces the retries.
+    fn poll_entries(&mut self, cx: &mut Context, number: BatchNumber) -> Poll<Result<usize, ()>> {
         let mut index = 0;
         while let Some((member, stream)) = self.streams.get_mut(index) {
             match stream.poll_next(cx) {
@@ -213,33 +290,35 @@ impl Lane {
                 Poll::Ready(Ok(Ok(entries))) => {
                     let Some(first) = entries.first() else { continue };
                     assert_eq!(first.mark.number, number, "a log skipped or repeated an entry");
-                    let (last_member, slowness) = (*member, self.slowness);
-                    let mut streams = std::mem::take(&mut self.streams);
-                    streams.retain(|(member, _)| *member == last_member);
-                    *self = Self {
-                        entries: entries.into(),
-                        streams,
-                        last_member,
-                        slowness,
-                        ..Self::default()
-                    };
-                    return Poll::Ready(true);
+                    self.entries = entries.into();
+                    return Poll::Ready(Ok(*member));
                 }
                 Poll::Ready(failure) => {
                     probe("cursor: a log failed its subscriber");
-                    if !self.failed.contains(member) {
-                        self.failed.push(*member);
+                    let Failures { members, refusals, is_trimmed } = &mut self.failures;
+                    if !members.contains(member) {
+                        members.push(*member);
                     }
-                    self.trimmed |= matches!(failure, Ok(Err(Unserved::Trimmed)));
-                    self.refusals += u32::from(matches!(failure, Ok(Err(_))));
+                    *is_trimmed |= matches!(failure, Ok(Err(Unserved::Trimmed)));
+                    *refusals += u32::from(matches!(failure, Ok(Err(_))));
                     self.streams.remove(index);
-                    // With a stream still open, the hedging timer paces the retries.
-                    if self.streams.is_empty() {
-                        return Poll::Ready(false);
-                    }
                 }
             }
         }
-        Poll::Pending
+        if self.streams.is_empty() { Poll::Ready(Err(())) } else { Poll::Pending }
+    }
+
+    /// The other streams would repeat what `member` has just delivered.
+    fn keep_only(&mut self, member: usize, now: Instant) {
+        self.streams.retain(|(asked, _)| *asked == member);
+        self.failures = Failures::default();
+        if member != self.current {
+            (self.current, self.since, self.slowness) = (member, now, None);
+        }
+    }
+
+    fn leave(&mut self, now: Instant) {
+        self.streams.clear();
+        (self.since, self.slowness) = (now, None);
     }
 }

@@ -53,7 +53,7 @@ use self::request::Read;
 use self::server::{Ending, Server};
 use self::size_sample::SizeSample;
 use self::store::Manifest;
-use crate::cursor::{self, Lag, Reader};
+use crate::cursor;
 use crate::host::Host;
 use crate::memory::Share;
 
@@ -134,7 +134,7 @@ impl Storage {
     /// Whether it is still opening, or refuses readers for lack of their versions.
     pub fn is_behind(&self) -> bool {
         match self.server() {
-            Ok(server) => server.lag() == Lag::Serious,
+            Ok(server) => server.is_behind(),
             Err(error) => error != ReadError::NotHere,
         }
     }

@@ -18,7 +18,7 @@ use ledgerline_runtime::{Instant, Signal, probe};
 use super::request::{Raw, Read};
 use super::server::Server;
 use super::window::{Progress, Scan};
-use crate::cursor::{Hedges, Lag, Reader};
+use crate::cursor::{Hedges, Reader};
 use crate::memory::Share;
 
 /// A read is parked only if its version is this close. It is generous because an idle cluster's
@@ -74,19 +74,12 @@ impl Waiting {
 }
 
 impl Reader for Server {
-    fn lag(&self) -> Lag {
+    fn wanted_since(&self) -> Option<Instant> {
         let wanted @ (_, since) = self.waiting.wanted.get();
-        if !self.still_lacks(wanted) {
-            Lag::Unknown
-        } else if self.host.runtime.now() - since < LAG_SERIOUS {
-            Lag::Slight
-        } else {
-            Lag::Serious
-        }
+        self.still_lacks(wanted).then_some(since)
     }
 
-    /// Ends once a reader has asked for a version that has not been applied.
-    async fn known_to_lag(&self) {
+    async fn wants_more(&self) {
         self.waiting.wanted.wait_until(|wanted| self.still_lacks(*wanted)).await;
     }
 
@@ -138,6 +131,11 @@ impl Server {
             self.waiting.strain.set(Strain { since: now, before, ..Strain::default() });
         }
         self.waiting.strain.get().before
+    }
+
+    /// Whether it refuses readers at once for lack of their versions.
+    pub fn is_behind(&self) -> bool {
+        self.wanted_since().is_some_and(|since| self.host.runtime.now() - since >= LAG_SERIOUS)
     }
 
     fn still_lacks(&self, (wanted, since): (Version, Instant)) -> bool {
@@ -195,7 +193,7 @@ impl Server {
         let mut parked = waiting.parked.borrow_mut();
         if read.version().since(applied) > PARK_VERSIONS_MAX
             || parked.len() >= PARKED_MAX
-            || self.lag() == Lag::Serious
+            || self.is_behind()
         {
             probe("storage: refused a read for being behind");
             return read.refuse(ReadError::Behind(applied));
