@@ -31,6 +31,19 @@ groups:
         annotations:
           summary: No machine has room to replace a dead one. The logs will grow until commits stop. See `ledgerline status`.
 
+      - alert: LedgerlineBackupBehind
+        expr: max by (job) (ledgerline_cluster_backup_behind) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: The backup is failing, or is more than ten seconds old. `ledgerline backup status` says why.
+
+      - alert: LedgerlineBackupGap
+        expr: max by (job) (ledgerline_cluster_backup_gaps) > max by (job) (min_over_time(ledgerline_cluster_backup_gaps[1h]))
+        labels: {severity: ticket}
+        annotations:
+          summary: The backup has mended itself, but a stretch of the past cannot be restored. `ledgerline backup verify` says which.
+
       - alert: LedgerlineStandIns
         expr: max by (job) (ledgerline_cluster_stand_ins) > 0
         for: 30m

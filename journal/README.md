@@ -12,5 +12,6 @@ Figures belong to the commit and the machine named beside them.
 | under strain | [hot-ranges](hot-ranges.md), [admission](admission.md), [overload](overload.md), [freight](freight.md), [scale](scale.md) |
 | clients | [client-transactions](client-transactions.md), [client-routing](client-routing.md), [read-versions](read-versions.md), [round-trips](round-trips.md), [c-api-threads](c-api-threads.md), [c-api-conformance](c-api-conformance.md) |
 | operating | [security](security.md), [operating](operating.md), [footprint](footprint.md) |
+| reading the logs | [log-cursor](log-cursor.md), [backup](backup.md) |
 | knowing that it works | [simulator](simulator.md), [model-check](model-check.md), [independent-check](independent-check.md), [bugs](bugs.md) |
 | measuring | [quillbox-benchmark](quillbox-benchmark.md), [test-bed](test-bed.md), [cost-model](cost-model.md), [baseline](baseline.md) |

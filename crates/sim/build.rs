@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, env, fs, io, path::Path};
 
-const CRATES: [&str; 4] = ["client", "rpc", "server", "sim"];
+const CRATES: [&str; 5] = ["backup", "client", "rpc", "server", "sim"];
 
 fn main() -> io::Result<()> {
     let mut probes = BTreeSet::new();

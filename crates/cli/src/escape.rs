@@ -21,6 +21,34 @@ impl fmt::Display for Escaped<'_> {
     }
 }
 
+impl Escaped<'_> {
+    /// For where something else marks the ends, such as in JSON. [`unescaped`] reads it back.
+    pub fn unquoted(&self) -> String {
+        let mut text = String::with_capacity(self.0.len());
+        for &byte in self.0 {
+            match byte {
+                b'\\' => text.push_str(r"\\"),
+                b' '..=b'~' => text.push(byte as char),
+                _ => _ = write!(text, "\\x{byte:02x}"),
+            }
+        }
+        text
+    }
+}
+
+/// The bytes of one argument, in which only a backslash is special.
+pub fn unescaped(text: &str) -> Result<Word, SyntaxError> {
+    let (mut bytes, mut word) = (text.bytes(), Word::new());
+    while let Some(byte) = bytes.next() {
+        word.push(if byte == b'\\' {
+            unescape(&mut bytes).ok_or(SyntaxError::Escape)?
+        } else {
+            byte
+        });
+    }
+    Ok(word)
+}
+
 pub type Word = Vec<u8>;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -89,6 +117,7 @@ mod tests {
     proptest! {
         #[test]
         fn reads_back_what_it_shows(bytes: Vec<u8>) {
+            prop_assert_eq!(unescaped(&Escaped(&bytes).unquoted()), Ok(bytes.clone()));
             prop_assert_eq!(split(&Escaped(&bytes).to_string()), Ok(vec![vec![bytes]]));
         }
     }

@@ -9,4 +9,5 @@ mod escape;
 mod files;
 pub mod heap;
 pub mod local;
+mod object_stores;
 pub mod resources;

@@ -1,14 +1,18 @@
 use std::{
     panic::{AssertUnwindSafe, resume_unwind},
     sync::Arc,
+    time::Duration,
 };
 
 use futures::{FutureExt, channel::oneshot};
-use ledgerline_protocol::{ClusterFile, View, Zone};
-use ledgerline_rpc::Rpc;
+use ledgerline_protocol::{ClusterFile, Version, View, Zone, messages::sequencer::AdvanceVersion};
+use ledgerline_rpc::{Rpc, RpcError};
 use ledgerline_runtime::{Runtime, Signal, race};
 
-use crate::{BodyError, ErrorKind, Options, Result, Transaction, cluster::Cluster};
+use crate::{BodyError, Error, ErrorKind, Options, Result, Transaction, cluster::Cluster};
+
+const ADVANCE_RETRY_AFTER: Duration = Duration::from_millis(50);
+const ADVANCE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A connection to a cluster. Make one for each process and clone it freely: the more transactions
 /// share one, the better their requests are batched.
@@ -81,6 +85,29 @@ impl Database {
 
     pub(crate) fn cluster(&self) -> &Arc<Cluster> {
         &self.connection.cluster
+    }
+
+    /// Returns once the cluster's versions are above `version` for good, so that new versionstamps
+    /// sort after those of data from elsewhere. If they have to leap, the transactions under way
+    /// become too old. Takes an operator's certificate.
+    pub async fn advance_version_past(&self, version: Version) -> Result<()> {
+        if version >= AdvanceVersion::MAX {
+            return Err(Error::Rejected(format!("version {version} is too high")));
+        }
+        while self.run(|tx| tx.read_version()).await? <= version {
+            let generation = self.view().wait_for(|view| view.as_ref()?.record.generation.clone());
+            let generation = generation.await;
+            let request = AdvanceVersion { generation: generation.id(), to: version.plus(1) };
+            let pause = self.runtime().sleep(ADVANCE_RETRY_AFTER);
+            let reply = self.rpc().call(&generation.sequencer.address, &request);
+            if let Ok(Err(RpcError::Refused(why))) =
+                self.runtime().timeout(ADVANCE_TIMEOUT, reply).await
+            {
+                return Err(Error::Refused(why));
+            }
+            pause.await;
+        }
+        Ok(())
     }
 
     /// A transaction to commit and retry by hand. Most callers want [`Self::run`].

@@ -28,6 +28,7 @@ struct TheReadmesExampleCompiles;
 
 pub mod admin;
 mod backoff;
+mod change_feed;
 pub mod check;
 mod cluster;
 mod database;
@@ -37,14 +38,19 @@ mod options;
 mod scan;
 mod transaction;
 
+pub use change_feed::{ChangeFeed, ChangeFeedError};
 pub use cluster::Location;
 pub use database::Database;
 #[cfg(feature = "real")]
 pub use database::OpenError;
 pub use error::{BodyError, Error, ErrorKind, Result};
 pub use ledgerline_protocol::{
-    Address, ClusterFile, Key, KeyRange, MutationKind, Value, Version, Versionstamp, Zone,
-    key_after, messages::proxy::Priority,
+    Address, ClusterFile, Key, KeyRange, Mutation, MutationKind, Value, Version, Versionstamp,
+    Zone, key_after,
+    messages::{
+        changes::{Changes, Committed, HoldError},
+        proxy::Priority,
+    },
 };
 pub use options::{Options, SystemKeys};
 pub use scan::{KeySelector, Page, Scan};

@@ -11,7 +11,7 @@ mod workers;
 
 use std::time::{Duration, SystemTime};
 
-pub use library::Library;
+pub use library::{ForeignStore, ForeignTransaction, Library};
 pub use tally::Tally;
 pub use workers::{Order, Workers};
 

@@ -6,6 +6,7 @@ mod cluster_file;
 pub mod codec;
 mod conflict;
 mod failure_domain;
+pub mod holds;
 mod ids;
 mod keys;
 pub mod limits;

@@ -76,6 +76,25 @@ pub struct NodeReport {
     pub commit_wait: Duration,
     pub storage: Option<StorageReport>,
     pub resolver: Option<ResolverReport>,
+    /// From the node that runs the backup, if one is running.
+    pub backup: Option<BackupReport>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct BackupReport {
+    /// The age of the newest moment that can be restored. `None` if none can yet.
+    pub lag: Option<Duration>,
+    /// Stretches that cannot be restored, between those that can.
+    pub gaps: u32,
+    /// Why it is not advancing, if that is known.
+    pub trouble: Option<String>,
+}
+
+impl BackupReport {
+    /// Whether it falls short of what a backup promises.
+    pub fn is_behind(&self) -> bool {
+        self.trouble.is_some() || self.lag > Some(Duration::from_secs(10))
+    }
 }
 
 /// How much a node's event loop is kept from running.
@@ -240,6 +259,14 @@ pub struct Status {
     pub missing: Vec<Process>,
     /// The last few, oldest first.
     pub recoveries: Vec<RecoveryStatus>,
+}
+
+impl Status {
+    /// How the backup is doing, if one is running.
+    pub fn backup(&self) -> Option<&BackupReport> {
+        let mut up = self.nodes.iter().filter(|node| node.down_for.is_none());
+        up.find_map(|node| node.report.backup.as_ref())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

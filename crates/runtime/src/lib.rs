@@ -7,6 +7,7 @@
 
 mod disk;
 mod network;
+mod object_store;
 mod pacer;
 mod probe;
 #[cfg(feature = "real")]
@@ -21,6 +22,7 @@ pub use disk::{BLOCK_BYTES, Disk, File};
 use futures::future::BoxFuture;
 use ledgerline_protocol::Address;
 pub use network::{Accepted, Listener, Socket};
+pub use object_store::{ObjectStore, ObjectStores};
 pub use pacer::Pacer;
 pub use probe::{probe, set_probe_sink};
 pub use signal::Signal;
@@ -30,6 +32,10 @@ pub use time::{Instant, Race, TimedOut, race, yield_now};
 /// The world as one process sees it. Use it through [`Runtime`].
 pub trait Environment: Send + Sync + 'static {
     fn now(&self) -> Instant;
+    /// The time of day, since 1970. It may leap either way, so it is only for telling people.
+    fn unix_time(&self) -> Duration {
+        self.now().0
+    }
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
     /// A sleep that ends on time however short it is, and may cost more than an ordinary one.
     fn sleep_exactly(&self, duration: Duration) -> BoxFuture<'static, ()> {
@@ -62,6 +68,10 @@ impl Runtime {
 
     pub fn now(&self) -> Instant {
         self.0.now()
+    }
+
+    pub fn unix_time(&self) -> Duration {
+        self.0.unix_time()
     }
 
     /// The wait starts at once, not at the first poll.

@@ -4,6 +4,8 @@
 //! roles share one thread and one [`host::Host`].
 
 mod advice;
+mod backup;
+mod change_feed;
 mod controller;
 mod coordinator;
 mod cursor;

@@ -30,6 +30,8 @@ pub enum Share {
     CommitQueue,
     /// Requests that are still arriving. Further ones wait in their sockets.
     Intake,
+    /// The backup's files on their way to its store. When full, it reads the logs more slowly.
+    Backup,
 }
 
 impl Share {
@@ -45,9 +47,10 @@ impl Share {
             Self::ColdReads => 2,
             Self::Watches => 2,
             Self::LogCache => 6,
-            Self::Resolver => 10,
+            Self::Resolver => 9,
             Self::CommitQueue => 6,
-            Self::Intake => 6,
+            Self::Intake => 5,
+            Self::Backup => 2,
         }
     }
 }
@@ -66,7 +69,7 @@ mod tests {
     #[test]
     fn the_shares_add_up() {
         let storage = [Cache, Window, Engine, ColdReads, Watches];
-        let all = storage.into_iter().chain([LogCache, Resolver, CommitQueue, Intake]);
+        let all = storage.into_iter().chain([LogCache, Resolver, CommitQueue, Intake, Backup]);
         assert_eq!(all.map(|share| share.percent()).sum::<u64>(), 100);
     }
 }

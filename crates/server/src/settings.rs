@@ -20,6 +20,8 @@ pub struct Settings {
     /// How much history logs keep even when storage has no more need of it, so that clients can
     /// learn what became of their commits.
     pub log_retention_versions: u64,
+    /// How much longer a backup or a change feed may have them keep it, if there is room.
+    pub hold_limit: Duration,
     pub log_segment_bytes: u64,
     /// A proxy stops filling a batch here.
     pub batch_bytes: usize,
@@ -55,6 +57,7 @@ impl Default for Settings {
             cache_bytes_max: u64::MAX,
             window_versions: WINDOW_VERSIONS,
             log_retention_versions: 30 * VERSIONS_PER_SECOND,
+            hold_limit: Duration::from_hours(1),
             log_segment_bytes: 32 << 20,
             batch_bytes: 1 << 20,
             freight_bytes_min: 1 << 20,

@@ -4,6 +4,7 @@ use std::{
     cell::{Cell, RefCell},
     fmt,
     rc::Rc,
+    sync::Arc,
     time::Duration,
 };
 
@@ -16,7 +17,7 @@ use ledgerline_server::{Hardware, NodeHandle, NodeOptions};
 
 use crate::{
     scenario::Scenario,
-    world::{Dice, Drive, Executor, MachineId, Network, Process, Temperament, Timeline},
+    world::{Bucket, Dice, Drive, Executor, MachineId, Network, Process, Temperament, Timeline},
 };
 
 const FIRST_PORT: usize = 4500;
@@ -30,6 +31,8 @@ pub struct Cluster {
     pub dice: Dice,
     /// Runs what nothing can stop: disks, faults and the operator.
     pub director: Process,
+    /// Where backups go.
+    pub bucket: Bucket,
     /// What a process is given when it starts.
     file: RefCell<ClusterFile>,
     machines: RefCell<Vec<Rc<Machine>>>,
@@ -57,15 +60,18 @@ pub struct Node {
 impl Cluster {
     pub fn new(scenario: Scenario, executor: Executor, dice: Dice) -> Rc<Self> {
         let (timeline, hardware) = (executor.timeline().clone(), &scenario.hardware);
+        let director = executor.start_process("director", Temperament::PERFECT);
+        let (network_dice, id) = (dice.fork(), dice.u64());
         let cluster = Rc::new(Self {
             network: Network::new(
                 timeline,
-                dice.fork(),
+                network_dice,
                 hardware.network,
                 hardware.socket_buffer_bytes,
             ),
-            director: executor.start_process("director", Temperament::PERFECT),
-            file: RefCell::new(ClusterFile { id: ClusterId(dice.u64()), seeds: Vec::new() }),
+            bucket: Bucket::new(director.clone(), Dice::new(id)),
+            director,
+            file: RefCell::new(ClusterFile { id: ClusterId(id), seeds: Vec::new() }),
             machines: RefCell::default(),
             scenario,
             executor,
@@ -159,6 +165,7 @@ impl Cluster {
             listener: self.network.listen(id, node.address.clone()),
             disk,
             engine,
+            object_stores: Arc::new(self.bucket.clone()),
         };
         let options = NodeOptions {
             cluster: self.file(),

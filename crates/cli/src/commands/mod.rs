@@ -1,15 +1,20 @@
 //! One module for each command, or family of them.
 
 mod admin;
+mod backup;
 mod bench;
+mod changes;
 mod check;
 mod declare_lost;
 mod dev;
 mod drill;
 mod force_recover;
+mod import;
 mod machines;
 mod node;
 mod prepare;
+mod range;
+mod restore;
 mod shell;
 mod status;
 
@@ -44,6 +49,15 @@ pub enum Command {
     Shell(shell::Shell),
     /// Run a workload, check every answer, and report how fast it went
     Bench(bench::Bench),
+    /// Print what is committed to a key range, as JSON lines
+    Changes(changes::FollowChanges),
+    /// Keep a continuous backup in a folder or in S3
+    #[command(subcommand)]
+    Backup(backup::Backup),
+    /// Load a backup, or some keys of it, as of any moment
+    Restore(restore::Restore),
+    /// Copy a FoundationDB cluster into this one
+    Import(import::Import),
     /// Write the file by which nodes and clients will find a new cluster
     ClusterFile(prepare::NewClusterFile),
     /// Make a cluster's authority, and its node, operator and client certificates
@@ -78,6 +92,10 @@ impl Command {
             Self::Status(command) => block_on(command.run()),
             Self::Shell(command) => block_on(command.run()),
             Self::Bench(command) => block_on(command.run()),
+            Self::Changes(command) => block_on(command.run()),
+            Self::Backup(command) => block_on_threads(command.run()),
+            Self::Restore(command) => block_on_threads(command.run()),
+            Self::Import(command) => block_on_threads(command.run()),
             Self::ClusterFile(command) => command.run(),
             Self::Certificates(command) => command.run(),
             Self::Node(command) => block_on(command.run()),
@@ -94,7 +112,18 @@ impl Command {
 
 /// Runs a command, and every task that it spawns, on this thread.
 fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
-    let tokio = Builder::new_current_thread().enable_all().build()?;
+    block_with(Builder::new_current_thread(), command)
+}
+
+/// For commands that move much data: the tasks that it spawns get a few threads.
+fn block_on_threads(command: impl Future<Output = Result<()>>) -> Result<()> {
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(4);
+    block_with(builder, command)
+}
+
+fn block_with(mut builder: Builder, command: impl Future<Output = Result<()>>) -> Result<()> {
+    let tokio = builder.enable_all().build()?;
     let outcome = tokio.block_on(command);
     tokio.shutdown_background();
     outcome
@@ -102,7 +131,7 @@ fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
 
 /// How every command finds its cluster.
 #[derive(Args, Clone)]
-struct ClusterArgs {
+pub struct ClusterArgs {
     /// The cluster file
     #[arg(
         long,
@@ -131,6 +160,17 @@ impl ClusterArgs {
     fn connect(&self) -> Result<Cluster> {
         let (file, tls) = self.load()?;
         Ok(Cluster { database: Database::connect_with(tls, &file), file })
+    }
+
+    /// For commands that run transactions, which would wait for a missing cluster without a word.
+    /// One that answers, but is in a recovery, is waited for.
+    async fn connect_available(&self) -> Result<Database> {
+        let cluster = self.connect()?;
+        if let Status { available: false, waiting_for, .. } = cluster.status().await? {
+            let reason = waiting_for.unwrap_or_else(|| "a recovery".into());
+            crate::console::note(format_args!("The cluster is waiting for {reason}"));
+        }
+        Ok(cluster.database)
     }
 }
 

@@ -22,6 +22,8 @@ pub const MUTATION_VERSIONSTAMPED_KEY: c_int = 14;
 pub const MUTATION_VERSIONSTAMPED_VALUE: c_int = 15;
 pub const CONFLICT_READ: c_int = 0;
 pub const STREAMING_WANT_ALL: c_int = -2;
+pub const OPTION_TIMEOUT: c_int = 500;
+pub const OPTION_READ_LOCK_AWARE: c_int = 702;
 const PREDICATE_NOT_COMMITTED: c_int = 50_002;
 
 #[derive(Clone, Copy)]
@@ -31,6 +33,13 @@ pub struct KeyValue {
     pub key_length: c_int,
     pub value: Data,
     pub value_length: c_int,
+}
+
+#[derive(Clone, Copy)]
+#[repr(C, packed(4))]
+pub struct Key {
+    pub key: Data,
+    pub key_length: c_int,
 }
 
 macro_rules! api {
@@ -65,6 +74,9 @@ api! {
     database_create_transaction(Handle, *mut Handle) -> Code;
 
     transaction_destroy(Handle);
+    transaction_set_option(Handle, c_int, Data, c_int) -> Code;
+    transaction_get_estimated_range_size_bytes(Handle, Data, c_int, Data, c_int) -> Handle;
+    transaction_get_range_split_points(Handle, Data, c_int, Data, c_int, i64) -> Handle;
     transaction_get_read_version(Handle) -> Handle;
     transaction_get(Handle, Data, c_int, Flag) -> Handle;
     transaction_get_range(
@@ -85,6 +97,7 @@ api! {
     future_get_error(Handle) -> Code;
     future_get_int64(Handle, *mut i64) -> Code;
     future_get_value(Handle, *mut Flag, *mut Data, *mut c_int) -> Code;
+    future_get_key_array(Handle, *mut *const Key, *mut c_int) -> Code;
     future_get_keyvalue_array(Handle, *mut *const KeyValue, *mut c_int, *mut Flag) -> Code;
 }
 

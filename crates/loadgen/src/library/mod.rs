@@ -146,6 +146,45 @@ impl ForeignTransaction {
     }
 }
 
+/// What it takes to copy a whole cluster.
+impl ForeignTransaction {
+    /// Lets it read a locked cluster, and give up on one that does not answer. Call it anew for
+    /// each attempt.
+    pub fn prepare_for_export(&self) -> Result<()> {
+        const TIMEOUT_MILLIS: i64 = 60_000;
+        let set = |option, value: &[u8]| {
+            let length = value.len() as c_int;
+            self.api.check(call!(self.transaction_set_option(; option, value.as_ptr(), length)))
+        };
+        set(api::OPTION_TIMEOUT, &TIMEOUT_MILLIS.to_le_bytes())?;
+        set(api::OPTION_READ_LOCK_AWARE, &[])
+    }
+
+    pub async fn estimated_size(&self, KeyRange { begin, end }: &KeyRange) -> Result<u64> {
+        let future = call!(self.transaction_get_estimated_range_size_bytes(bytes begin, bytes end));
+        let (pending, mut bytes) = (self.pending(future), 0);
+        pending.ready().await?;
+        self.api.check(unsafe { (self.api.future_get_int64)(pending.handle, &mut bytes) })?;
+        Ok(bytes.max(0) as u64)
+    }
+
+    /// Keys that cut the range into parts of about `part_bytes`.
+    pub async fn split_points(&self, range: &KeyRange, part_bytes: u64) -> Result<Vec<Bytes>> {
+        let (KeyRange { begin, end }, size) = (range, part_bytes as i64);
+        let future = call!(self.transaction_get_range_split_points(bytes begin, bytes end; size));
+        let (pending, mut array, mut count) = (self.pending(future), ptr::null(), 0);
+        pending.ready().await?;
+        self.api.check(unsafe {
+            (self.api.future_get_key_array)(pending.handle, &mut array, &mut count)
+        })?;
+        let key = |index| unsafe {
+            let api::Key { key, key_length } = array.add(index).read();
+            copy(key, key_length)
+        };
+        Ok((0..count as usize).map(key).collect())
+    }
+}
+
 /// # Safety
 ///
 /// There must be `length` bytes at `data`.

@@ -1,5 +1,6 @@
 //! Every request that a node answers, grouped by the role that answers it.
 
+pub mod changes;
 pub mod control;
 pub mod coordinator;
 pub mod log;
@@ -71,6 +72,9 @@ requests! {
 
     20 Node     Call   coordinator::Consult => coordinator::Consulted;
 
+    25 Client   Stream changes::FollowChanges => Result<changes::Changes, changes::TooFarBehind>;
+    26 Client   Call   changes::HoldChanges => Result<(), changes::HoldError>;
+
     30 Client   Call   proxy::GetReadVersion => Result<crate::Version, proxy::Refusal>;
     31 Client   Call   proxy::Commit => proxy::CommitOutcome;
     32 Client   Call   proxy::ResolveCommits => Result<Vec<proxy::Resolution>, proxy::Refusal>;
@@ -78,6 +82,7 @@ requests! {
     40 Node     Call   sequencer::Order => Result<sequencer::Ordered, sequencer::Dropped>;
     42 Node     Call   sequencer::GetWatermark => crate::Mark;
     43 Node     Stream sequencer::FollowWatermark => crate::Mark;
+    49 Operator Call   sequencer::AdvanceVersion => ();
 
     50 Node     Call   resolver::CheckBatch => Vec<(u16, proxy::Abort)>;
     51 Client   Stream resolver::AwaitTurn => crate::Version;

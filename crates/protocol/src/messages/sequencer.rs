@@ -54,3 +54,15 @@ pub struct GetWatermark {
 pub struct FollowWatermark {
     pub generation: GenerationId,
 }
+
+/// Gives the next batch at least this version. That lasts only once such a batch has committed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AdvanceVersion {
+    pub generation: GenerationId,
+    pub to: Version,
+}
+
+impl AdvanceVersion {
+    /// The C API's versions are signed, and this leaves room for a hundred thousand years.
+    pub const MAX: Version = Version(1 << 62);
+}

@@ -46,6 +46,10 @@ impl Environment for Real {
         Instant(self.start.elapsed())
     }
 
+    fn unix_time(&self) -> Duration {
+        std::time::UNIX_EPOCH.elapsed().unwrap_or_default()
+    }
+
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
         let _inside = self.tokio.enter();
         Box::pin(tokio::time::sleep(duration))

@@ -8,9 +8,13 @@
 //! - Its ranges never change, so an entry cannot be taken for one that was filtered by others.
 //!
 //! [`subscription`] merges the teams of one generation, and [`chunks`] puts large commits together
-//! again. A cursor does not keep the logs from being trimmed: for that, its owner places a hold.
+//! again. [`commits`] adds both that and a [`seek`] by version, for readers other than storage.
+//! A cursor does not keep the logs from being trimmed: for that, its owner places a [`hold`].
 
 mod chunks;
+mod commits;
+mod hold;
+mod seek;
 mod subscription;
 
 use std::{rc::Rc, time::Duration};
@@ -24,6 +28,8 @@ use ledgerline_runtime::{Instant, race};
 use self::subscription::Subscription;
 pub use self::{
     chunks::{Assembler, Chunks},
+    commits::CommitReader,
+    hold::place_hold,
     subscription::Hedges,
 };
 use crate::host::Host;

@@ -12,6 +12,7 @@
 //! carries on. [`plan`] makes every decision, [`store`] commits them, and this file runs the loops
 //! that feed them.
 
+mod holds;
 mod plan;
 mod store;
 
@@ -26,7 +27,7 @@ use std::{
 use futures::{StreamExt, future::join_all};
 use ledgerline_client::Database;
 use ledgerline_protocol::{
-    Address, BatchNumber, KeyRange, NodeId,
+    Address, BatchNumber, KeyRange, NodeId, Version,
     messages::{
         control::ReportDistribution,
         storage::{Cut, Inventory, Measure, Measurement},
@@ -36,6 +37,7 @@ use ledgerline_protocol::{
 use ledgerline_runtime::{Tasks, probe, race};
 
 use self::{
+    holds::Holds,
     plan::{Cutting, Planner},
     store::{Store, StoreError},
 };
@@ -85,6 +87,7 @@ async fn report(host: &Host, in_office: &RefCell<Option<Rc<Distributor>>>) {
         if let (Ok(Ok(membership)), Some(record)) = (answer, host.record())
             && let Some(distributor) = &*in_office.borrow()
         {
+            distributor.holds.on_membership(host, &membership);
             let excluded = &record.configuration.excluded;
             distributor.planner.borrow_mut().on_membership(&membership, excluded, runtime.now());
         }
@@ -98,12 +101,16 @@ async fn serve(
     tasks: &Tasks,
     in_office: &RefCell<Option<Rc<Distributor>>>,
 ) -> Result<Infallible, StoreError> {
-    let (mut store, planner) = take_over(host, database).await?;
+    let (mut store, mut planner) = take_over(host, database).await?;
+    // Nothing is trimmed until the holds are known.
+    planner.on_holds(Version(0));
     let (planner, asked) = (RefCell::new(planner), RefCell::default());
-    let distributor = Rc::new(Distributor { host: host.clone(), planner, asked });
+    let holds = Holds::new(database);
+    let distributor = Rc::new(Distributor { host: host.clone(), planner, holds, asked });
     in_office.replace(Some(distributor.clone()));
     tasks.spawn(distributor.clone().take_inventories(tasks.clone()));
     tasks.spawn(distributor.clone().survey());
+    tasks.spawn(distributor.clone().enforce_holds());
     loop {
         let turn = host.runtime.sleep(TURN);
         let edit = distributor.planner.borrow_mut().plan(host.runtime.now());
@@ -134,11 +141,16 @@ async fn take_over(host: &Host, database: &Database) -> Result<(Store, Planner),
 struct Distributor {
     host: Rc<Host>,
     planner: RefCell<Planner>,
+    holds: Holds,
     /// The servers with an inventory under way. One at a time keeps their answers in order.
     asked: RefCell<BTreeSet<NodeId>>,
 }
 
 impl Distributor {
+    async fn enforce_holds(self: Rc<Self>) {
+        self.holds.enforce(&self.host, |floor| self.planner.borrow_mut().on_holds(floor)).await
+    }
+
     async fn take_inventories(self: Rc<Self>, tasks: Tasks) {
         for turn in 0.. {
             let due: Vec<Replica> = {

@@ -2,10 +2,17 @@
 
 use std::{fmt::Write as _, fs, path::Path, rc::Rc, sync::Arc};
 
+use ledgerline_backup::{
+    self as backup,
+    job::{Job, Progress, Schedule},
+    manifest::{BackupId, ClockReading, Object, Page},
+    restore::{Checkpoint, Goal, Sizes},
+};
 use ledgerline_protocol::{
     Address, Ballot, BatchNumber, BootId, ClusterId, CommitId, Configuration, Coordinators,
     Founding, FoundingId, Generation, GenerationId, KeyRange, LogSet, Machine, Mark, Mutation,
     MutationKind, Mutations, NodeId, Process, Record, ResolverSeat, Version, Zone,
+    holds::{self, Hold},
     messages::{
         coordinator::Proposal,
         log::{Batch, Freight, Stripe},
@@ -241,4 +248,44 @@ fn shard_map() {
         ("number", shard_map::encode_number(258).to_vec()),
     ];
     check(&[Tenure { holder: 1, revision: 2 }], &context);
+}
+
+#[test]
+fn hold() {
+    let hold = Hold { version: Version(7), broken: Some("why".into()) };
+    check(&[hold], &[("key", holds::key(holds::BACKUP).to_vec())]);
+}
+
+#[test]
+fn backup_objects() {
+    let file = |n| Object { name: format!("f{n}"), version: Version(n), bytes: 9, checksum: 8 };
+    let logged_through = Some(Version(5));
+    let mut manifest = backup::manifest::Manifest { logged_through, ..Default::default() };
+    manifest.add_range("".into(), KeyRange::USER.end, file(10));
+    manifest.add_log(Version(5), Version(20), Some(file(20)));
+    manifest.add_gap();
+    manifest.logged_through = Some(Version(25));
+    manifest.add_range("".into(), "m".into(), file(30));
+    for (version, unix_micros) in [(Version(31), 99), (Version(32), 101)] {
+        manifest.add_clock(ClockReading { version, unix_micros });
+    }
+    (manifest.pages, manifest.expired_below) = (vec![file(4)], Version(3));
+    check(&[BackupId(6)], &[]);
+    check(&[Page(manifest.entries.clone())], &[]);
+    check(&[manifest], &[]);
+}
+
+#[test]
+fn backup_keys() {
+    let schedule = Schedule {
+        snapshot_interval: std::time::Duration::from_secs(2),
+        snapshot_bytes_per_second: 3.try_into().unwrap(),
+    };
+    check(&[Job { id: BackupId(6), is_running: true, url: "s3://b".into(), schedule }], &[]);
+    let (windows, trouble) = (vec![Version(2)..=Version(3)], Some("why".into()));
+    check(&[Progress { epoch: 1, windows, snapshot_bytes: Some(4), trouble }], &[]);
+    let (range, sizes) =
+        (KeyRange::new("a", "b"), Sizes { transaction_bytes: 5, log_stage_bytes: 6 });
+    let goal = Goal { backup: BackupId(2), range, version: Version(3), snapshot: 4, sizes };
+    check(&[Checkpoint { id: 1, goal, plan_checksum: 7, stage: 8 }], &[]);
 }

@@ -31,12 +31,16 @@ use ledgerline_protocol::{
     status::{NodeClass, NodeInfo},
 };
 use ledgerline_rpc::{Intake, Rpc};
-use ledgerline_runtime::{Accepted, Disk, Instant, Listener, Runtime, Signal, Tasks, race};
+use ledgerline_runtime::{
+    Accepted, Disk, Instant, Listener, ObjectStores, Runtime, Signal, Tasks, race,
+};
 
 pub use self::observation::Observation;
 use self::{observation::Observers, pipeline::Pipeline, report::Load};
 use crate::{
     Settings,
+    backup::Backup,
+    change_feed::ChangeFeeds,
     controller::{self, Controller},
     coordinator::Coordinator,
     distributor,
@@ -72,6 +76,7 @@ pub struct Hardware {
     pub listener: Box<dyn Listener>,
     pub disk: Arc<dyn Disk>,
     pub engine: Rc<dyn Engine>,
+    pub object_stores: Arc<dyn ObjectStores>,
 }
 
 /// Reaches a running node from outside, from any thread.
@@ -133,6 +138,8 @@ struct Node {
     log: Rc<Log>,
     storage: Rc<Storage>,
     database: Database,
+    backup: Backup,
+    change_feeds: Rc<ChangeFeeds>,
     load: Cell<Load>,
 }
 
@@ -152,7 +159,7 @@ pub async fn run(
     handle: NodeHandle,
 ) -> Result<Exit, NodeError> {
     let NodeOptions { cluster, address, machine, zone, class, settings } = options;
-    let Hardware { runtime, listener, disk, engine } = hardware;
+    let Hardware { runtime, listener, disk, engine, object_stores } = hardware;
     let (file, identity) = load_identity(&runtime, &*disk, cluster.id).await?;
     let (rpc, mut loopback) = Rpc::with_loopback(runtime.clone(), cluster.id, address.clone());
     identity.founding.inspect(|&founding| rpc.affiliation().join(founding));
@@ -172,6 +179,8 @@ pub async fn run(
             controller: Signal::default(),
             pipeline: Signal::default(),
             log: Log::start(host.clone(), tasks.clone(), disk.clone()),
+            backup: Backup::new(host.clone(), &database, object_stores),
+            change_feeds: ChangeFeeds::new(host.clone(), tasks.clone(), &database),
             load: Cell::new(Load::new(&runtime)),
             intake: Intake::new(host.settings.memory(Share::Intake).max(INTAKE_BYTES_MIN))
                 .favouring(&[Stage::TAG, Order::TAG, CheckBatch::TAG]),
@@ -302,6 +311,7 @@ impl Node {
         });
     }
 
+    /// The backup worker runs wherever the distributor does.
     async fn distribute_when_named(self: Rc<Self>, database: Database) {
         let Host { view, info, .. } = &*self.host;
         let named = |view: &Option<Arc<View>>| {
@@ -310,7 +320,7 @@ impl Node {
         loop {
             view.wait_until(named).await;
             let distribute = distributor::run(self.host.clone(), database.clone());
-            race(view.wait_until(|view| !named(view)), distribute).await;
+            race(view.wait_until(|view| !named(view)), race(distribute, self.backup.run())).await;
         }
     }
 }

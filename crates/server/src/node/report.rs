@@ -54,6 +54,7 @@ impl Node {
                 .map(|proxy| proxy.commit_wait())
                 .unwrap_or_default(),
             storage,
+            backup: self.backup.report(),
             resolver: pipeline.resolver.as_ref().map(|resolver| resolver.report()),
         }
     }

@@ -7,6 +7,7 @@ use ledgerline_protocol::{
     View,
     messages::{
         Request,
+        changes::{FollowChanges, HoldChanges},
         control::{
             Complain, Configure, DeclareLost, FindController, FollowView, GetFounding, GetStatus,
             Heartbeat, Identify, Identity, Learn, Probe, ReportDistribution, Seek,
@@ -14,7 +15,7 @@ use ledgerline_protocol::{
         coordinator::Consult,
         proxy::{Commit, GetReadVersion, ResolveCommits},
         resolver::{AwaitTurn, CheckBatch},
-        sequencer::{FollowWatermark, GetWatermark, Order},
+        sequencer::{AdvanceVersion, FollowWatermark, GetWatermark, Order},
     },
 };
 use ledgerline_rpc::{Feed, Incoming, Responder};
@@ -45,6 +46,10 @@ impl Node {
             }),
             40..50 => self.route_to_sequencer(incoming),
             30..40 => self.route_to_proxy(incoming),
+            FollowChanges::TAG | HoldChanges::TAG => {
+                self.change_feeds.handle(incoming);
+                Some(())
+            }
             Consult::TAG => {
                 incoming.call().map(|(ask, reply)| self.coordinator.on_consult(ask, reply))
             }
@@ -64,6 +69,11 @@ impl Node {
             GetWatermark::TAG => incoming.call().map(|(GetWatermark { generation }, reply)| {
                 self.with_role(generation, role, |s| s.on_get_watermark(reply))
             }),
+            AdvanceVersion::TAG => {
+                incoming.call().map(|(AdvanceVersion { generation, to }, reply)| {
+                    self.with_role(generation, role, move |s| s.on_advance_version(to, reply))
+                })
+            }
             FollowWatermark::TAG => {
                 incoming.stream().map(|(FollowWatermark { generation }, feed)| {
                     self.with_role(generation, role, |s| s.on_follow(feed))

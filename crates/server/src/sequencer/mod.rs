@@ -18,13 +18,18 @@ mod laggard;
 mod pending;
 mod round;
 
-use std::{cell::RefCell, collections::VecDeque, rc::Rc, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    collections::VecDeque,
+    rc::Rc,
+    time::Duration,
+};
 
 use ledgerline_protocol::{
-    Address, Generation, GenerationId, LogSet, Mark, Process,
+    Address, Generation, GenerationId, LogSet, Mark, Process, Version,
     messages::{
         log::{Advance, FollowStaged},
-        sequencer::{Dropped, FollowWatermark, GetWatermark, Order, Ordered},
+        sequencer::{AdvanceVersion, Dropped, FollowWatermark, GetWatermark, Order, Ordered},
     },
 };
 use ledgerline_rpc::{Feed, Peer, Responder};
@@ -58,6 +63,8 @@ pub struct Sequencer {
     /// The rounds above the watermark, oldest first.
     in_flight: Signal<VecDeque<InFlight>>,
     watermark: Signal<Mark>,
+    /// The least version to give out, if an operator has asked for a leap.
+    version_min: Cell<Version>,
     laggards: RefCell<Laggards>,
     /// The first node to have made this generation unfit to go on, and how.
     fault: Signal<Option<(Address, String)>>,
@@ -87,6 +94,7 @@ impl Sequencer {
             )),
             in_flight: Signal::default(),
             watermark: Signal::new(logs.opening),
+            version_min: Cell::default(),
             laggards: RefCell::default(),
             fault: Signal::default(),
             logs,
@@ -110,6 +118,11 @@ impl Sequencer {
             let request = Request { order, reply, arrival: self.host.runtime.now() };
             self.pending.update(|pending| pending.on_order(request));
         }
+    }
+
+    pub fn on_advance_version(&self, to: Version, responder: Responder<AdvanceVersion>) {
+        self.version_min.update(|old| old.max(to.min(AdvanceVersion::MAX)));
+        responder.send(&());
     }
 
     pub fn on_get_watermark(&self, responder: Responder<GetWatermark>) {
@@ -159,7 +172,7 @@ impl Sequencer {
             pacer.wait_unless(self.pending.wait_until(Pending::is_urgent)).await;
             self.in_flight.wait_until(|rounds| rounds.len() < ROUNDS_IN_FLIGHT_MAX).await;
             let now = runtime.now();
-            let marks = self.teams.iter().map(|_| clock.next(now));
+            let marks = self.teams.iter().map(|_| clock.next(now, self.version_min.get()));
             let batches = self.pending.update(|pending| {
                 marks.map(|mark| (mark, pending.take(self.logs.team_of(mark.number)))).collect()
             });
@@ -219,10 +232,11 @@ struct VersionClock {
 }
 
 impl VersionClock {
-    fn next(&mut self, now: Instant) -> Mark {
+    fn next(&mut self, now: Instant, version_min: Version) -> Mark {
         let elapsed = now - std::mem::replace(&mut self.read, now);
         let step = (elapsed.as_micros() as u64).min(self.step_max).max(1);
-        self.last = Mark { number: self.last.number.next(), version: self.last.version.plus(step) };
+        let version = self.last.version.plus(step).max(version_min);
+        self.last = Mark { number: self.last.number.next(), version };
         self.last
     }
 }

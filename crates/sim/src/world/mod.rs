@@ -4,6 +4,7 @@
 //! A run has one thread. The runtime's traits are `Send + Sync` all the same, so shared state sits
 //! behind locks that are never contended.
 
+mod bucket;
 mod cost;
 mod dice;
 mod disk;
@@ -16,6 +17,7 @@ mod socket;
 mod tests;
 mod timeline;
 
+pub use bucket::{Bucket, BucketTrouble};
 pub use cost::{CpuCosts, Effort};
 pub use dice::{Dice, Latency};
 pub use disk::{DiskImage, DiskTrouble, Drive};

@@ -27,7 +27,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use self::{logging::LogFormat, monitor::Monitored};
 use super::{ClusterArgs, parse_address};
-use crate::{authority, heap, resources};
+use crate::{authority, heap, object_stores::RealStores, resources};
 
 /// A node that runs gives up on its hand-over sooner. This is for one that is stuck starting.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -103,6 +103,9 @@ struct Tuning {
     /// How long a node may be down before its data is copied elsewhere, such as 20s
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     replace_after: Option<Duration>,
+    /// How long the logs are kept for a backup or a change feed that is behind, such as 1h
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    hold_limit: Option<Duration>,
     /// Shards larger than this are split
     #[arg(long, value_name = "SIZE", value_parser = parse_shard_size)]
     shard_size: Option<ByteSize>,
@@ -146,8 +149,13 @@ impl Node {
         if self.drills {
             disk = drill::start(self.data_dir.clone(), disk, handle.clone());
         }
-        let hardware =
-            Hardware { runtime, listener: Box::new(listener), disk, engine: Rc::new(engine) };
+        let hardware = Hardware {
+            runtime,
+            listener: Box::new(listener),
+            disk,
+            engine: Rc::new(engine),
+            object_stores: Arc::new(RealStores),
+        };
         let options = NodeOptions {
             cluster,
             address: self.address.clone(),
@@ -186,6 +194,7 @@ impl Node {
             memory_bytes: roles_bytes(memory.as_u64()),
             failure_timeout: tuning.failure_timeout.unwrap_or(usual.failure_timeout),
             replace_after: tuning.replace_after.unwrap_or(usual.replace_after),
+            hold_limit: tuning.hold_limit.unwrap_or(usual.hold_limit),
             shard_bytes_max: tuning.shard_size.map_or(usual.shard_bytes_max, |size| size.as_u64()),
             disk_reserve_bytes: tuning
                 .disk_reserve

@@ -26,6 +26,12 @@ pub fn status(status: &Status) -> Value {
         "copies_min": map.map(|map| map.copies_min),
         "stand_ins": map.map_or(Vec::new(), |map| addresses(&map.stand_ins)),
         "irreplaceable": map.map_or(Vec::new(), |map| addresses(&map.irreplaceable)),
+        "backup": status.backup().map(|backup| json!({
+            "behind": backup.is_behind(),
+            "lag_seconds": backup.lag.map(|lag| lag.as_secs_f64()),
+            "gaps": backup.gaps,
+            "trouble": backup.trouble,
+        })),
         "configuration": status.configuration,
         "safe_to_remove": status.safe_to_remove,
         "nodes": heard.chain(unheard).collect::<Value>(),

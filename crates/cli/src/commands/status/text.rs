@@ -11,7 +11,7 @@ use ledgerline_protocol::{
     KeyRange, key_after,
     limits::COPIES,
     shard_map::Replica,
-    status::{Distribution, NodeStatus, Problem, Status},
+    status::{BackupReport, Distribution, NodeStatus, Problem, Status},
 };
 
 use super::{
@@ -81,6 +81,7 @@ impl Report<'_> {
             };
             facts.extend([("Data", data), ("Moving", moving)]);
         }
+        facts.extend(self.0.backup().map(|backup| ("Backup", describe_backup(backup))));
         let began = self.0.recoveries.last().filter(|last| last.generation == self.0.generation);
         let began = began.map_or(String::new(), |last| {
             let took = last.seal + last.copy_tail + last.swap;
@@ -210,6 +211,8 @@ impl Report<'_> {
                 "Stop no machine yet: `ledgerline status --wait` returns when it is safe.".into(),
             );
         }
+        let backup_trouble = self.0.backup().and_then(|backup| backup.trouble.as_ref());
+        steps.extend(backup_trouble.map(|trouble| format!("See to the backup: {trouble}")));
         if !self.hot_ranges().is_empty() {
             steps.push("Use atomic operations on the hot keys, or spread them over more.".into());
         }
@@ -304,6 +307,15 @@ fn steps_for_want_of_room(map: &Distribution) -> impl Iterator<Item = String> {
 
 fn roles(node: &NodeStatus) -> String {
     role_names(node).join(" ")
+}
+
+fn describe_backup(backup: &BackupReport) -> String {
+    let state = if backup.is_behind() { "BEHIND: " } else { "" };
+    let age = backup.lag.map_or("nothing can be restored yet".into(), |lag| {
+        format!("restorable to {:.1} s ago", lag.as_secs_f64())
+    });
+    let gaps = if backup.gaps > 0 { format!("; gaps: {}", backup.gaps) } else { String::new() };
+    format!("{state}{age}{gaps}")
 }
 
 fn describe_range(range: &KeyRange) -> String {

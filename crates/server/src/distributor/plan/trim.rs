@@ -6,7 +6,7 @@
 //! operator has declared it lost.
 //!
 //! A batch above the trim point may deliver parcels from below it. So logs are told of an earlier
-//! batch, from before any such freight can have begun.
+//! batch, from before any such freight can have begun. It is earlier still if a hold asks for that.
 
 use std::collections::VecDeque;
 
@@ -33,12 +33,15 @@ pub struct Retention {
     marks: VecDeque<Mark>,
     /// The cluster's version when the trim point last moved.
     trimmed_at: Version,
+    /// Holds keep every batch above this in the logs.
+    held_above: Version,
 }
 
 impl Retention {
     pub fn new(versions: u64) -> Self {
         let (watermark, expired, marks, trimmed_at) = Default::default();
-        Self { versions, watermark, samples: VecDeque::new(), expired, marks, trimmed_at }
+        let (samples, held_above) = (VecDeque::new(), Version(u64::MAX));
+        Self { versions, watermark, samples, expired, marks, trimmed_at, held_above }
     }
 
     pub fn version(&self) -> Version {
@@ -60,9 +63,10 @@ impl Retention {
         }
     }
 
-    /// A batch that is more than `margin` versions before all above `trim`.
+    /// A batch that is more than `margin` versions before all that are above `trim`, or held.
     fn well_before(&self, trim: BatchNumber, margin: u64) -> BatchNumber {
-        let mut marks = self.marks.iter().rev().skip_while(|mark| mark.number > trim).peekable();
+        let is_needed = |mark: &&Mark| mark.number > trim || mark.version > self.held_above;
+        let mut marks = self.marks.iter().rev().skip_while(is_needed).peekable();
         let Some(&&last) = marks.peek() else { return BatchNumber(0) };
         let before = marks.find(|mark| last.version.since(mark.version) >= margin);
         before.map_or(BatchNumber(0), |mark| mark.number)
@@ -74,6 +78,10 @@ impl Retention {
 }
 
 impl Planner {
+    pub fn on_holds(&mut self, floor: Version) {
+        self.retention.held_above = floor;
+    }
+
     pub(super) fn advance_trim(&mut self) {
         let trim = self.durable_everywhere().min(self.retention.expired);
         let steps = if trim < self.map.trim().plus(STEP_BATCHES_MIN) { IDLE_STEPS } else { 1 };

@@ -110,7 +110,18 @@ impl Page {
                 ),
             ]
         });
-        for (name, help, value) in gauges.into_iter().chain(of_map) {
+        let backup = status.backup().cloned().unwrap_or_default();
+        let of_backup = [
+            ("backup_running", "Whether a backup is running.", status.backup().is_some().into()),
+            ("backup_behind", "Whether the backup fails or lags.", backup.is_behind().into()),
+            (
+                "backup_lag_seconds",
+                "The age of the backup.",
+                backup.lag.unwrap_or_default().as_secs(),
+            ),
+            ("backup_gaps", "Stretches that the backup cannot restore.", backup.gaps.into()),
+        ];
+        for (name, help, value) in gauges.into_iter().chain(of_map).chain(of_backup) {
             self.gauge(&format!("cluster_{name}"), help, value);
         }
         self.family(

@@ -1,0 +1,91 @@
+use std::{fmt, io, ops::RangeInclusive};
+
+use ledgerline_protocol::{KeyRange, Version, stored::FormatError};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// So many damaged objects are named in one message.
+const NAMED_MAX: usize = 20;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("the backup's store failed: {0}")]
+    Store(String),
+    #[error(
+        "there is no backup there: the object `backup` is missing. A folder must be one that all \
+         nodes and this command share"
+    )]
+    NoBackup,
+    #[error("that place holds another backup: choose an empty one")]
+    OtherBackup,
+    #[error("the backup is damaged: {}", list_damage(.0))]
+    Damaged(Vec<Damage>),
+    #[error("the backup cannot restore {wanted}: {}", list_windows(.windows))]
+    NotRestorable { wanted: String, windows: Vec<RangeInclusive<Version>> },
+    #[error("a backup to {0} is running: stop it first")]
+    AlreadyRunning(String),
+    #[error("another worker has taken over the backup, or it was stopped")]
+    Deposed,
+    #[error("the cluster has data in {0}, and nothing was written: pass --overwrite to replace it")]
+    NotEmpty(KeyRange),
+    #[error(
+        "another restore, of {range} as of version {version}, is unfinished: run its command again \
+         to resume it, or pass --overwrite to give it up"
+    )]
+    OtherRestore { range: KeyRange, version: Version },
+    #[error("another command has taken over this restore")]
+    RestoreTakenOver,
+    #[error("a system key cannot be read: {0}")]
+    Format(#[from] FormatError),
+    #[error(transparent)]
+    Transaction(#[from] ledgerline_client::Error),
+}
+
+/// What is wrong with one object.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Damage {
+    pub name: String,
+    /// Follows the name, as in "is missing".
+    pub fault: String,
+}
+
+impl Error {
+    pub(crate) fn damaged(name: &str, fault: impl fmt::Display) -> Self {
+        Self::Damaged(vec![Damage { name: name.into(), fault: fault.to_string() }])
+    }
+}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Self {
+        Self::Store(error.to_string())
+    }
+}
+
+impl ledgerline_client::BodyError for Error {
+    fn store_error(&self) -> Option<&ledgerline_client::Error> {
+        match self {
+            Self::Transaction(error) => Some(error),
+            _ => None,
+        }
+    }
+}
+
+impl fmt::Display for Damage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} {}", self.name, self.fault)
+    }
+}
+
+fn list_damage(all: &[Damage]) -> String {
+    let named = all.iter().take(NAMED_MAX).map(Damage::to_string);
+    let rest = (all.len() > NAMED_MAX).then(|| format!("and {} more", all.len() - NAMED_MAX));
+    Vec::from_iter(named.chain(rest)).join("; ")
+}
+
+fn list_windows(windows: &[RangeInclusive<Version>]) -> String {
+    if windows.is_empty() {
+        return "its first snapshot is not complete yet".into();
+    }
+    let each = windows.iter().map(|window| format!("{} to {}", window.start(), window.end()));
+    format!("it has versions {}", Vec::from_iter(each).join(", "))
+}

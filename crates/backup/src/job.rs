@@ -1,0 +1,145 @@
+//! How an operator and the cluster's backup worker talk: through two system keys.
+//!
+//! The operator writes the [`Job`], and the worker its [`Progress`]. Each of the worker's
+//! transactions reads both, and goes on only if the job and the epoch are still its own.
+
+use std::{num::NonZeroU64, ops::RangeInclusive, time::Duration};
+
+use ledgerline_client::{Database, Options, Transaction};
+use ledgerline_protocol::{
+    Version, holds,
+    stored::{self, Stored},
+};
+
+use crate::{Error, Repository, Result, manifest::BackupId};
+
+pub const JOB_KEY: &[u8] = b"\xff/backup/job";
+const PROGRESS_KEY: &[u8] = b"\xff/backup/progress";
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Job {
+    /// Also in the store, where it shows that a node has found the right place.
+    pub id: BackupId,
+    pub is_running: bool,
+    /// Any client can read this, so it holds no secret.
+    pub url: String,
+    pub schedule: Schedule,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Schedule {
+    /// A snapshot begins at least this often, and sooner if the log has far outgrown the last.
+    pub snapshot_interval: Duration,
+    pub snapshot_bytes_per_second: NonZeroU64,
+}
+
+/// All of it but `trouble` is true of a manifest that is in the store.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    /// Raised by each worker that takes over.
+    pub epoch: u64,
+    /// The last few stretches that can be restored, oldest first.
+    pub windows: Vec<RangeInclusive<Version>>,
+    /// The size so far of the snapshot under way, if one is.
+    pub snapshot_bytes: Option<u64>,
+    /// Why the backup is not advancing, if the worker knows.
+    pub trouble: Option<String>,
+}
+
+impl Progress {
+    pub fn restorable_to(&self) -> Option<Version> {
+        self.windows.last().map(|window| *window.end())
+    }
+
+    pub fn write(&self, tx: &Transaction) {
+        write_key(tx, PROGRESS_KEY, self);
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Status {
+    pub job: Job,
+    pub progress: Progress,
+    /// When these were read.
+    pub version: Version,
+}
+
+impl Status {
+    /// `None` if no backup was ever started.
+    pub async fn read(tx: &Transaction) -> Result<Option<Self>> {
+        let (job, progress) =
+            futures::try_join!(read_key(tx, JOB_KEY), read_key(tx, PROGRESS_KEY))?;
+        let (progress, version) = (progress.unwrap_or_default(), tx.read_version().await?);
+        Ok(job.map(|job| Self { job, progress, version }))
+    }
+
+    /// How much would be lost if the cluster were. `None` while nothing can be restored.
+    pub fn lag(&self) -> Option<Duration> {
+        Some(self.version.time_since(self.progress.restorable_to()?))
+    }
+}
+
+pub async fn status(database: &Database) -> Result<Option<Status>> {
+    as_system(database).try_run(async |tx| Status::read(&tx).await).await
+}
+
+/// Starts a backup in an empty place, or goes on with the cluster's last one. If that is running,
+/// this only changes its schedule, or the URL by which it is reached.
+pub async fn start(
+    database: &Database,
+    repository: &Repository,
+    url: &str,
+    schedule: Schedule,
+) -> Result<()> {
+    let last = status(database).await?.map(|status| status.job);
+    let found = match repository.id().await {
+        Err(Error::NoBackup) => None,
+        id => Some(id?),
+    };
+    let id = match &last {
+        Some(last) if Some(last.id) == found => last.id,
+        Some(last) if last.is_running => return Err(Error::AlreadyRunning(last.url.clone())),
+        _ => {
+            let id = BackupId(database.runtime().random());
+            repository.claim(id).await?;
+            id
+        }
+    };
+    let job = Job { id, is_running: true, url: url.into(), schedule };
+    let begin = async |tx: Transaction| {
+        match Status::read(&tx).await? {
+            Some(old) if old.job.id == id => Progress { trouble: None, ..old.progress }.write(&tx),
+            Some(old) if old.job.is_running => return Err(Error::AlreadyRunning(old.job.url)),
+            // The epoch goes on counting, so that no earlier worker can take the job for its own.
+            Some(old) => Progress { epoch: old.progress.epoch, ..Progress::default() }.write(&tx),
+            None => {}
+        }
+        write_key(&tx, JOB_KEY, &job);
+        Ok(())
+    };
+    as_system(database).try_run(begin).await
+}
+
+/// Stops the backup where it is, and lets the logs go. Returns its last status.
+pub async fn stop(database: &Database) -> Result<Option<Status>> {
+    let stop = async |tx: Transaction| {
+        let Some(mut status) = Status::read(&tx).await? else { return Ok(None) };
+        status.job.is_running = false;
+        write_key(&tx, JOB_KEY, &status.job);
+        tx.clear(holds::key(holds::BACKUP));
+        Ok(Some(status))
+    };
+    as_system(database).try_run(stop).await
+}
+
+fn as_system(database: &Database) -> Database {
+    database.with_options(Options { timeout: database.options().timeout, ..Options::system() })
+}
+
+pub(crate) async fn read_key<T: Stored>(tx: &Transaction, key: &[u8]) -> Result<Option<T>> {
+    Ok(tx.get(key).await?.map(|value| stored::decode(&value)).transpose()?)
+}
+
+pub(crate) fn write_key(tx: &Transaction, key: &[u8], value: &impl Stored) {
+    tx.set(key, stored::encode(value));
+}

@@ -1,0 +1,216 @@
+//! The manifest: the one object that says what a backup has. A file counts only once a manifest
+//! lists it, with its length and checksum, so one that is missing, cut or changed is always noticed.
+//!
+//! It is rewritten every second, so all but its newest [`Entry`]s move to *pages*, which are written
+//! once. Both are [stored](ledgerline_protocol::stored) with a checksum.
+
+use std::ops::RangeInclusive;
+
+use ledgerline_protocol::{Key, Version};
+
+/// Drawn when a backup is started.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BackupId(pub u64);
+
+pub struct Page(pub Vec<Entry>);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Manifest {
+    /// Every commit up to here has been copied, back to the last gap. `None` before the start, and
+    /// after a gap until the log has begun again.
+    pub logged_through: Option<Version>,
+    /// Counts all log files ever listed.
+    pub logged_bytes: u64,
+    /// Those that are complete, oldest first.
+    pub snapshots: Vec<Snapshot>,
+    /// The one under way, and the first key that it lacks.
+    pub unfinished: Option<(Snapshot, Key)>,
+    pub snapshots_begun: u64,
+    /// Whatever matters only below this version has been deleted.
+    pub expired_below: Version,
+    /// The newest reading of the clock, and the newest that is among the entries.
+    pub clock: Option<(ClockReading, ClockReading)>,
+    /// Each holds a [`Page`]. Oldest first.
+    pub pages: Vec<Object>,
+    /// Newer than those in pages.
+    pub entries: Vec<Entry>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Snapshot {
+    pub number: u64,
+    /// The versions of its first and its last range file.
+    pub first: Version,
+    pub last: Version,
+    pub bytes: u64,
+    /// [`Manifest::logged_bytes`] when it began.
+    pub logged_bytes: u64,
+    /// If the log has had a gap since `first`, the version through which it was whole.
+    pub log_end: Option<Version>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Entry {
+    /// The rows from `begin` up to `end`, as of the file's version.
+    Range {
+        snapshot: u64,
+        begin: Key,
+        end: Key,
+        file: Object,
+    },
+    /// The commits above `after`, through the file's version. Stretches without any have no file.
+    Log {
+        after: Version,
+        file: Object,
+    },
+    Clock(ClockReading),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Object {
+    pub name: String,
+    /// The highest that it has to do with. Its name has this too, for expiry.
+    pub version: Version,
+    pub bytes: u64,
+    pub checksum: u64,
+}
+
+/// The time of day at which a version was committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ClockReading {
+    pub version: Version,
+    pub unix_micros: u64,
+}
+
+impl Entry {
+    pub fn file(&self) -> Option<&Object> {
+        match self {
+            Self::Range { file, .. } | Self::Log { file, .. } => Some(file),
+            Self::Clock(_) => None,
+        }
+    }
+
+    pub(crate) fn version(&self) -> Version {
+        match self {
+            Self::Range { file, .. } | Self::Log { file, .. } => file.version,
+            Self::Clock(reading) => reading.version,
+        }
+    }
+}
+
+impl Manifest {
+    /// The versions that can be restored, oldest first. Between two of these lies a gap.
+    pub fn windows(&self) -> Vec<RangeInclusive<Version>> {
+        let mut windows: Vec<_> = self.snapshots.iter().map(|it| self.window_of(it)).collect();
+        windows.retain(|window| !window.is_empty());
+        windows.dedup_by(|later, earlier| later.end() == earlier.end());
+        windows
+    }
+
+    /// The newest snapshot from which `version` can be restored.
+    pub fn snapshot_for(&self, version: Version) -> Option<&Snapshot> {
+        self.snapshots.iter().rfind(|snapshot| self.window_of(snapshot).contains(&version))
+    }
+
+    fn window_of(&self, snapshot: &Snapshot) -> RangeInclusive<Version> {
+        let end =
+            snapshot.log_end.or(self.logged_through).expect("a gap ends every snapshot's log");
+        snapshot.last..=end
+    }
+
+    /// The newest complete snapshot, unless the log has had a gap since.
+    pub fn current_snapshot(&self) -> Option<&Snapshot> {
+        self.snapshots.last().filter(|snapshot| snapshot.log_end.is_none())
+    }
+
+    /// Takes note of the commits up to `through`, which are in `file` if there were any.
+    pub fn add_log(&mut self, after: Version, through: Version, file: Option<Object>) {
+        assert_eq!(self.logged_through, Some(after), "the log must have no hole");
+        self.logged_through = Some(through);
+        if let Some(file) = file {
+            self.logged_bytes += file.bytes;
+            self.entries.push(Entry::Log { after, file });
+        }
+    }
+
+    /// The first key that the next range file must have.
+    pub fn next_key(&self) -> Key {
+        self.unfinished.as_ref().map(|(_, key)| key.clone()).unwrap_or_default()
+    }
+
+    /// Takes note of the next range file. If there is no snapshot under way, it begins one.
+    pub fn add_range(&mut self, begin: Key, end: Key, file: Object) {
+        assert_eq!(begin, self.next_key(), "a snapshot must have no hole");
+        let (first, last, logged_bytes) = (file.version, file.version, self.logged_bytes);
+        let (mut snapshot, _) = self.unfinished.take().unwrap_or_else(|| {
+            self.snapshots_begun += 1;
+            let number = self.snapshots_begun;
+            (Snapshot { number, first, last, bytes: 0, logged_bytes, log_end: None }, Key::new())
+        });
+        assert!(snapshot.last <= last, "a snapshot's versions must not fall");
+        (snapshot.last, snapshot.bytes) = (last, snapshot.bytes + file.bytes);
+        self.entries.push(Entry::Range {
+            snapshot: snapshot.number,
+            begin,
+            end: end.clone(),
+            file,
+        });
+        if end == ledgerline_protocol::SYSTEM_BEGIN {
+            self.snapshots.push(snapshot);
+        } else {
+            self.unfinished = Some((snapshot, end));
+        }
+    }
+
+    /// Takes note that the next commits are lost. Nothing after them can be restored without a new
+    /// snapshot.
+    pub fn add_gap(&mut self) {
+        let end = self.logged_through.take();
+        self.snapshots.iter_mut().for_each(|it| it.log_end = it.log_end.or(end));
+        self.unfinished = None;
+    }
+
+    /// Takes note that what matters only below `version` has been deleted.
+    pub fn expire_below(&mut self, version: Version) {
+        let floor = self.expired_below.max(version);
+        self.expired_below = floor;
+        self.snapshots.retain(|snapshot| snapshot.first >= floor);
+        self.pages.retain(|page| page.version >= floor);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn file(version: u64) -> Object {
+        Object { name: "f".into(), version: Version(version), bytes: 9, checksum: 8 }
+    }
+
+    /// Two snapshots, a gap in the middle of a third, and a fourth.
+    fn story() -> Manifest {
+        let [start, middle, end] = [&b""[..], b"m", b"\xff"].map(Key::from_static);
+        let mut manifest = Manifest { logged_through: Some(Version(5)), ..Manifest::default() };
+        manifest.add_range(start.clone(), middle.clone(), file(10));
+        manifest.add_range(middle.clone(), end.clone(), file(20));
+        assert_eq!(manifest.windows(), [], "the log has not reached the snapshot's end");
+        manifest.add_range(start.clone(), end.clone(), file(30));
+        manifest.add_log(Version(5), Version(40), Some(file(40)));
+        manifest.add_range(start.clone(), middle, file(41));
+        manifest.add_gap();
+        manifest.logged_through = Some(Version(60));
+        manifest.add_range(start, end, file(61));
+        manifest.add_log(Version(60), Version(70), None);
+        manifest
+    }
+
+    #[test]
+    fn a_gap_and_an_expiry_limit_what_can_be_restored() {
+        let mut manifest = story();
+        assert_eq!(manifest.windows(), [Version(20)..=Version(40), Version(61)..=Version(70)]);
+        let used = [19, 29, 30, 41, 70].map(|at| Some(manifest.snapshot_for(Version(at))?.number));
+        assert_eq!(used, [None, Some(1), Some(2), None, Some(4)]);
+        manifest.expire_below(Version(30));
+        assert_eq!(manifest.windows(), [Version(30)..=Version(40), Version(61)..=Version(70)]);
+    }
+}

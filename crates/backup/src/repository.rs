@@ -1,0 +1,191 @@
+//! A backup's objects in their store.
+//!
+//! | name | what |
+//! |---|---|
+//! | `backup` | The backup's id, so that two are never mixed |
+//! | `manifests/EPOCH` | The [`Manifest`] of the worker with that epoch. The highest one counts |
+//! | `ranges/`, `logs/`, `pages/` `VERSION-EPOCH-SERIAL` | Written once, and listed in the manifest |
+//! | `expired/VERSION` | Empty. What matters only below the highest of these may be deleted |
+//!
+//! A store has no locks, and a write that timed out may land at any time. So every name has just one
+//! writer, which uses it for nothing else: each worker has a new *epoch* from the cluster, and takes
+//! another after any failure. A worker that has been replaced can only leave files that nobody lists.
+
+use std::{cell::Cell, sync::Arc};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use ledgerline_protocol::{
+    Version, codec,
+    messages::changes::Committed,
+    stored::{self, Stored},
+};
+use ledgerline_runtime::ObjectStore;
+
+use crate::{
+    Error, Result,
+    data_file::{self, DataFile},
+    manifest::{BackupId, Entry, Manifest, Object, Page},
+};
+
+const ID: &str = "backup";
+const MANIFESTS: &str = "manifests";
+const EXPIRED: &str = "expired";
+const RANGES: &str = "ranges";
+const LOGS: &str = "logs";
+const PAGES: &str = "pages";
+
+/// A listing may name a manifest that a new worker has deleted by the time that it is read.
+const MANIFEST_ATTEMPTS: usize = 3;
+const DELETES_AT_ONCE: usize = 32;
+
+#[derive(Clone)]
+pub struct Repository {
+    store: Arc<dyn ObjectStore>,
+}
+
+impl Repository {
+    pub fn new(store: Arc<dyn ObjectStore>) -> Self {
+        Self { store }
+    }
+
+    pub async fn id(&self) -> Result<BackupId> {
+        decode(ID, &self.store.get(ID).await?.ok_or(Error::NoBackup)?)
+    }
+
+    /// Makes the place a new backup's, unless some worker has written there.
+    pub(crate) async fn claim(&self, id: BackupId) -> Result<()> {
+        if !self.numbered(MANIFESTS).await?.is_empty() || !self.numbered(RANGES).await?.is_empty() {
+            return Err(Error::OtherBackup);
+        }
+        Ok(self.store.put(ID, encode(&id)).await?)
+    }
+
+    /// The newest manifest and its epoch, with any expiry applied. `None` if there is none.
+    pub async fn manifest(&self) -> Result<Option<(u64, Manifest)>> {
+        let mut attempts = 1..;
+        loop {
+            let Some((epoch, name)) = self.numbered(MANIFESTS).await?.pop() else {
+                return Ok(None);
+            };
+            if let Some(bytes) = self.store.get(&name).await? {
+                let mut manifest: Manifest = decode(&name, &bytes)?;
+                manifest.expire_below(self.expired_below().await?);
+                return Ok(Some((epoch, manifest)));
+            } else if attempts.next() == Some(MANIFEST_ATTEMPTS) {
+                return Err(Error::damaged(&name, "is missing"));
+            }
+        }
+    }
+
+    pub async fn expired_below(&self) -> Result<Version> {
+        Ok(Version(self.numbered(EXPIRED).await?.pop().map_or(0, |(version, _)| version)))
+    }
+
+    pub(crate) async fn read_page(&self, page: &Object) -> Result<Vec<Entry>> {
+        decode(&page.name, &self.read(page).await?).map(|Page(entries)| entries)
+    }
+
+    pub(crate) async fn read_data(&self, file: &Object) -> Result<Vec<Committed>> {
+        let blocks = data_file::decode(&self.read(file).await?);
+        blocks.ok_or_else(|| Error::damaged(&file.name, "is in a format that this release lacks"))
+    }
+
+    async fn read(&self, Object { name, bytes, checksum, .. }: &Object) -> Result<Bytes> {
+        let fault = match self.store.get(name).await? {
+            None => "is missing".into(),
+            Some(found) if found.len() as u64 != *bytes => {
+                format!("has {} bytes, and should have {bytes}", found.len())
+            }
+            Some(found) if codec::checksum(&found) != *checksum => "fails its checksum".into(),
+            Some(found) => return Ok(found),
+        };
+        Err(Error::damaged(name, fault))
+    }
+
+    /// Deletes all that matters only below `floor`, listed or not, and says how many objects. The
+    /// mark goes first, so that an expiry that is cut short leaves nothing that seems restorable.
+    pub(crate) async fn expire_below(&self, floor: Version) -> Result<usize> {
+        self.store.put(&format!("{EXPIRED}/{:020}", floor.0), Bytes::new()).await?;
+        self.delete_below(EXPIRED, floor.0).await?;
+        let mut deleted = 0;
+        for folder in [RANGES, LOGS, PAGES] {
+            deleted += self.delete_below(folder, floor.0).await?;
+        }
+        Ok(deleted)
+    }
+
+    async fn delete_below(&self, folder: &str, bound: u64) -> Result<usize> {
+        let mut objects = self.numbered(folder).await?;
+        objects.retain(|(number, _)| *number < bound);
+        let count = objects.len();
+        let deletes = stream::iter(objects).map(|(_, name)| self.store.delete(&name));
+        deletes.buffer_unordered(DELETES_AT_ONCE).try_collect::<()>().await?;
+        Ok(count)
+    }
+
+    /// The objects in `folder`, in the order of the numbers with which their names begin.
+    async fn numbered(&self, folder: &str) -> Result<Vec<(u64, String)>> {
+        let number = |name: &str| name.rsplit('/').next()?.split('-').next()?.parse().ok();
+        let names = self.store.list(folder).await?.into_iter();
+        let mut objects = Vec::from_iter(names.filter_map(|name| Some((number(&name)?, name))));
+        objects.sort_unstable();
+        Ok(objects)
+    }
+}
+
+fn encode(value: &impl Stored) -> Bytes {
+    stored::with_checksum(stored::encode(value)).into()
+}
+
+fn decode<T: Stored>(name: &str, bytes: &[u8]) -> Result<T> {
+    let content =
+        stored::intact(bytes).ok_or_else(|| Error::damaged(name, "fails its checksum"))?;
+    stored::decode(content).map_err(|error| Error::damaged(name, format!("is intact, but {error}")))
+}
+
+/// Adds to a backup, under one epoch. After an error it must not be used again.
+pub struct Writer {
+    repository: Repository,
+    epoch: u64,
+    serial: Cell<u64>,
+}
+
+impl Writer {
+    pub fn new(repository: Repository, epoch: u64) -> Self {
+        Self { repository, epoch, serial: Cell::new(0) }
+    }
+
+    pub async fn put_range(&self, version: Version, file: DataFile) -> Result<Object> {
+        self.put(RANGES, version, file.finish()).await
+    }
+
+    pub async fn put_log(&self, through: Version, file: DataFile) -> Result<Object> {
+        self.put(LOGS, through, file.finish()).await
+    }
+
+    pub async fn put_page(&self, entries: Vec<Entry>) -> Result<Object> {
+        let version = entries.iter().map(Entry::version).max().unwrap_or_default();
+        self.put(PAGES, version, encode(&Page(entries))).await
+    }
+
+    async fn put(&self, folder: &str, version: Version, bytes: Bytes) -> Result<Object> {
+        let serial = self.serial.replace(self.serial.get() + 1);
+        let name = format!("{folder}/{:020}-{}-{serial}", version.0, self.epoch);
+        let checksum = codec::checksum(&bytes);
+        let object = Object { name, version, bytes: bytes.len() as u64, checksum };
+        self.repository.store.put(&object.name, bytes).await?;
+        Ok(object)
+    }
+
+    /// One call must end before the next begins.
+    pub async fn put_manifest(&self, manifest: &Manifest) -> Result<()> {
+        let name = format!("{MANIFESTS}/{:020}", self.epoch);
+        Ok(self.repository.store.put(&name, encode(manifest)).await?)
+    }
+
+    /// For when this epoch has a manifest of its own.
+    pub async fn delete_older_manifests(&self) -> Result<()> {
+        self.repository.delete_below(MANIFESTS, self.epoch).await.map(drop)
+    }
+}

@@ -1,0 +1,152 @@
+//! A restore's progress, which is kept in the cluster that it fills.
+//!
+//! | key | value |
+//! |---|---|
+//! | `\xff/restore/job` | the [`Checkpoint`] |
+//! | `\xff/restore/lanes/` and a lane's index | how many of its transactions have committed |
+//!
+//! Every transaction of a restore reads the checkpoint and its lane's count, and raises that count
+//! beside its writes. So each takes effect exactly once, however often the command is killed, and
+//! even if two run at once.
+
+use std::collections::BTreeSet;
+
+use ledgerline_client::{Database, ErrorKind, Transaction};
+use ledgerline_protocol::{Key, KeyRange, METADATA_VERSION_KEY, Versionstamp};
+
+use super::{lanes::Lane, plan::Goal};
+use crate::{
+    Error, Result,
+    job::{read_key, write_key},
+};
+
+const CHECKPOINT_KEY: &[u8] = b"\xff/restore/job";
+const LANES: KeyRange = KeyRange::of_static(b"\xff/restore/lanes/", b"\xff/restore/lanes0");
+/// The count of a lane that has no more to do.
+const FINISHED: u64 = u64::MAX;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Checkpoint {
+    /// Drawn when the range is cleared. Tells this restore from an earlier one of the same data.
+    pub id: u64,
+    pub goal: Goal,
+    pub plan_checksum: u64,
+    /// The stages before this one are complete.
+    pub stage: usize,
+}
+
+impl Checkpoint {
+    pub(super) async fn read(tx: &Transaction) -> Result<Option<Self>> {
+        read_key(tx, CHECKPOINT_KEY).await
+    }
+
+    /// Fails if the restore would destroy something.
+    pub(super) async fn check_vacancy(tx: &Transaction, range: &KeyRange) -> Result<()> {
+        if let Some(Self { goal: Goal { range, version, .. }, .. }) = Self::read(tx).await? {
+            return Err(Error::OtherRestore { range, version });
+        }
+        let first = tx.get_range(ledgerline_client::Scan::from(range).limit(1)).await?;
+        if first.rows.is_empty() { Ok(()) } else { Err(Error::NotEmpty(range.clone())) }
+    }
+
+    pub(super) async fn begin(&self, database: &Database, may_overwrite: bool) -> Result<()> {
+        let range = &self.goal.range;
+        let begin = async |tx: Transaction| {
+            if Self::read(&tx).await?.is_some_and(|found| found.id == self.id) {
+                return Ok(());
+            } else if may_overwrite {
+                tx.clear_range(&range.begin, &range.end);
+            } else {
+                Self::check_vacancy(&tx, range).await?;
+            }
+            tx.clear_range(LANES.begin, LANES.end);
+            write_key(&tx, CHECKPOINT_KEY, self);
+            Ok(())
+        };
+        settle(database, begin).await
+    }
+
+    pub(super) async fn finished_lanes(&self, database: &Database) -> Result<BTreeSet<usize>> {
+        let read = async |tx: Transaction| {
+            self.check(&tx).await?;
+            let rows = tx.get_range(LANES).await?.rows.into_iter();
+            let finished = rows.filter(|(_, count)| *count == FINISHED.to_be_bytes()[..]);
+            let index = |key: Key| Some(u64::from_be_bytes(*key.last_chunk()?) as usize);
+            Ok(finished.filter_map(|(key, _)| index(key)).collect())
+        };
+        settle(database, read).await
+    }
+
+    /// Commits what is left of one of this stage's lanes.
+    pub(super) async fn commit_lane(
+        &self,
+        database: &Database,
+        index: usize,
+        lane: &Lane,
+    ) -> Result<()> {
+        let key = &[&LANES.begin[..], &(index as u64).to_be_bytes()].concat();
+        let commit_next = |tx: Transaction| async move {
+            let count = async { Ok(tx.get(key).await?) };
+            let ((), count) = futures::try_join!(self.check(&tx), count)?;
+            let count = count.and_then(|count| Some(u64::from_be_bytes(*count.first_chunk()?)));
+            let count = count.unwrap_or(0) as usize;
+            let Some(mutations) = lane.transactions.get(count) else { return Ok(FINISHED) };
+            let blind = tx.without_write_conflicts();
+            mutations.iter().for_each(|it| blind.atomic(it.kind, it.key, it.operand));
+            tx.add_write_conflict_range(&lane.range.begin, &lane.range.end);
+            let is_last = count + 1 == lane.transactions.len();
+            let count = if is_last { FINISHED } else { count as u64 + 1 };
+            tx.set(key, count.to_be_bytes());
+            Ok(count)
+        };
+        while settle(database, commit_next).await? != FINISHED {}
+        Ok(())
+    }
+
+    /// For when all of this stage's lanes have finished.
+    pub(super) async fn advance(&mut self, database: &Database) -> Result<()> {
+        let next = Self { stage: self.stage + 1, ..self.clone() };
+        let advance = async |tx: Transaction| {
+            if Self::read(&tx).await?.as_ref() != Some(&next) {
+                self.check(&tx).await?;
+                tx.clear_range(LANES.begin, LANES.end);
+                write_key(&tx, CHECKPOINT_KEY, &next);
+            }
+            Ok(())
+        };
+        settle(database, advance).await?;
+        *self = next;
+        Ok(())
+    }
+
+    /// Also changes the metadata version, so that layers drop what they have cached.
+    pub(super) async fn finish(self, database: &Database) -> Result<()> {
+        let finish = async |tx: Transaction| {
+            if Self::read(&tx).await?.is_some() {
+                self.check(&tx).await?;
+                tx.clear(CHECKPOINT_KEY);
+                tx.set_versionstamped_value(METADATA_VERSION_KEY, [0; Versionstamp::BYTES + 4]);
+            }
+            Ok(())
+        };
+        settle(database, finish).await
+    }
+
+    async fn check(&self, tx: &Transaction) -> Result<()> {
+        let is_current = Self::read(tx).await?.as_ref() == Some(self);
+        if is_current { Ok(()) } else { Err(Error::RestoreTakenOver) }
+    }
+}
+
+/// Runs a transaction that is safe to repeat, until its outcome is known.
+async fn settle<T, F>(database: &Database, body: impl Fn(Transaction) -> F) -> Result<T>
+where
+    F: Future<Output = Result<T>>,
+{
+    loop {
+        match database.try_run(&body).await {
+            Err(Error::Transaction(error)) if error.kind() == ErrorKind::Unknown => {}
+            outcome => return outcome,
+        }
+    }
+}

@@ -1,0 +1,218 @@
+//! Turning files into *lanes*: lists of transactions for disjoint key ranges. A lane's transactions
+//! must commit in order, and different lanes may go side by side.
+//!
+//! The log is one sequence, but only the order of each key's own mutations matters. So a stretch of
+//! it is sorted by key and cut into lanes, which also shows what later mutations have overwritten.
+
+use std::collections::BinaryHeap;
+
+use ledgerline_protocol::{
+    Key, KeyRange, Mutation, MutationKind, Mutations, MutationsBuilder, Version,
+    messages::changes::Committed,
+};
+
+use super::plan::{Base, Goal};
+
+pub struct Lane {
+    pub range: KeyRange,
+    pub transactions: Vec<Mutations>,
+}
+
+impl Lane {
+    fn new<'a>(
+        range: KeyRange,
+        mutations: impl Iterator<Item = Mutation<'a>>,
+        goal: &Goal,
+    ) -> Self {
+        let (mut transactions, mut next) = (Vec::new(), MutationsBuilder::default());
+        for mutation in mutations {
+            next.push(mutation);
+            if next.len() >= goal.sizes.transaction_bytes {
+                transactions.push(std::mem::take(&mut next).finish());
+            }
+        }
+        transactions.extend((!next.is_empty()).then(|| next.finish()));
+        Self { range, transactions }
+    }
+
+    pub fn of_range_file(base: &Base, blocks: &[Committed], goal: &Goal) -> Self {
+        let rows = blocks.iter().flat_map(|block| block.mutations.iter());
+        Self::new(base.range.clone(), rows.filter(|row| base.range.contains(row.key)), goal)
+    }
+
+    /// Lanes that have the effect of those of `commits` that `bases` lack, up to the goal's version.
+    pub fn of_log(commits: &[Committed], bases: &[Base], goal: &Goal) -> Vec<Self> {
+        let (mut points, mut clears) = wanted(commits, bases, goal);
+        points.sort_unstable_by(|a, b| (a.1.key, a.0).cmp(&(b.1.key, b.0)));
+        clears.sort_unstable_by_key(|(_, clear)| clear.key);
+        let (points, clears) = (surviving(&points, &clears), merged(&clears));
+
+        let (mut lanes, mut points, mut clears) = (Vec::new(), &points[..], &clears[..]);
+        let mut begin = &goal.range.begin[..];
+        while *begin < *goal.range.end {
+            // Somewhat under a transaction, to leave room for the range clears.
+            let (own, rest) = split_between_keys(points, goal.sizes.transaction_bytes / 4 * 3);
+            let end = rest.first().map_or(&goal.range.end[..], |next| next.key);
+            clears = &clears[clears.partition_point(|clear| clear.operand <= begin)..];
+            let own_clears = clears.iter().take_while(|clear| clear.key < end);
+            let own_clears = own_clears.filter_map(|clear| cut(*clear, begin, end));
+            let range = KeyRange::new(Key::copy_from_slice(begin), Key::copy_from_slice(end));
+            lanes.push(Self::new(range, own_clears.chain(own.iter().copied()), goal));
+            (begin, points) = (end, rest);
+        }
+        lanes
+    }
+}
+
+/// A mutation, and its place in the log.
+type Placed<'a> = (usize, Mutation<'a>);
+
+/// The mutations of single keys, and the range clears. A range file has all up to its own version
+/// already, and applying one of those again would repeat an atomic operation.
+fn wanted<'a>(
+    commits: &'a [Committed],
+    bases: &'a [Base],
+    goal: &'a Goal,
+) -> (Vec<Placed<'a>>, Vec<Placed<'a>>) {
+    let newest_base = bases.last().map_or(Version(0), |base| base.file.version);
+    let commits = commits.iter().filter(|commit| commit.version <= goal.version);
+    let mutations = commits.flat_map(|it| it.mutations.iter().map(|one| (it.version, one)));
+    let (mut points, mut clears) = (Vec::new(), Vec::new());
+    for (place, (version, mutation)) in mutations.enumerate() {
+        // Bases were read in key order, so those that lack a version come first.
+        let lacking = match version > newest_base {
+            true => bases.last(),
+            false => bases[..bases.partition_point(|base| base.file.version < version)].last(),
+        };
+        let Some(Base { range: KeyRange { end, .. }, .. }) = lacking else { continue };
+        let begin = &goal.range.begin[..];
+        if mutation.kind == MutationKind::ClearRange {
+            clears.extend(cut(mutation, begin, end).map(|clear| (place, clear)));
+        } else if (begin..&end[..]).contains(&mutation.key) {
+            points.push((place, mutation));
+        }
+    }
+    (points, clears)
+}
+
+fn cut<'a>(clear: Mutation<'a>, begin: &'a [u8], end: &'a [u8]) -> Option<Mutation<'a>> {
+    let (key, operand) = (clear.key.max(begin), clear.operand.min(end));
+    (key < operand).then_some(Mutation { key, operand, ..clear })
+}
+
+/// Leaves out each mutation that a later set, clear or range clear makes pointless. What is left
+/// has the same effect after all the range clears as it had among them.
+fn surviving<'a>(points: &[Placed<'a>], clears: &[Placed<'a>]) -> Vec<Mutation<'a>> {
+    let (mut survivors, mut clears) = (Vec::new(), clears.iter().peekable());
+    // The clears that begin at or before the current key, as places and ends, the last on top.
+    let mut open = BinaryHeap::new();
+    for history in points.chunk_by(|a, b| a.1.key == b.1.key) {
+        let key = history[0].1.key;
+        while let Some((place, clear)) = clears.next_if(|(_, clear)| clear.key <= key) {
+            open.push((*place, clear.operand));
+        }
+        while open.peek().is_some_and(|(_, end)| *end <= key) {
+            open.pop();
+        }
+        let overwrites =
+            |it: &&Placed| matches!(it.1.kind, MutationKind::Set | MutationKind::Clear);
+        let overwritten = history.iter().rfind(overwrites).map(|(place, _)| *place);
+        let first = overwritten.max(open.peek().map(|(place, _)| *place)).unwrap_or(0);
+        survivors.extend(history.iter().filter(|(place, _)| *place >= first).map(|it| it.1));
+    }
+    survivors
+}
+
+/// Disjoint clears of the same keys, in order.
+fn merged<'a>(clears: &[Placed<'a>]) -> Vec<Mutation<'a>> {
+    let mut merged = Vec::<Mutation>::new();
+    for &(_, clear) in clears {
+        match merged.last_mut() {
+            Some(last) if clear.key <= last.operand => {
+                last.operand = last.operand.max(clear.operand)
+            }
+            _ => merged.push(clear),
+        }
+    }
+    merged
+}
+
+/// The mutations of the first keys, with about so many bytes, and the rest.
+fn split_between_keys<'s, 'a>(
+    points: &'s [Mutation<'a>],
+    bytes: usize,
+) -> (&'s [Mutation<'a>], &'s [Mutation<'a>]) {
+    let mut taken = 0;
+    let is_enough = |pair: &[Mutation]| {
+        taken += pair[0].key.len() + pair[0].operand.len();
+        taken >= bytes && pair[0].key != pair[1].key
+    };
+    points.split_at(points.windows(2).position(is_enough).map_or(points.len(), |last| last + 1))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use ledgerline_protocol::{MutationKind::*, atomic};
+    use proptest::{collection::vec, prelude::*, sample::select};
+
+    use super::*;
+    use crate::{
+        manifest::{BackupId, Object},
+        restore::Sizes,
+    };
+
+    type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
+
+    fn apply(rows: &mut Rows, mutations: &Mutations) {
+        for Mutation { kind, key, operand } in mutations.iter() {
+            if kind == ClearRange {
+                rows.retain(|row, _| !(key..operand).contains(&&row[..]));
+            } else if let Some(value) = atomic::apply(kind, rows.remove(key).as_deref(), operand) {
+                rows.insert(key.to_vec(), value);
+            }
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn range_files_and_lanes_give_the_snapshot(
+            log in vec(vec((select(&[Set, Clear, ClearRange, Add, AppendIfFits]), 0..8u8, 0..9u8), 0..4), 30),
+            mut versions in vec(0..=30u64, 4),
+            (begin, end) in (0..4u8, 4..9u8),
+            transaction_bytes in 1..60usize,
+        ) {
+            let commits = Vec::from_iter(log.iter().zip(1..).map(|(batch, version)| {
+                let one = std::slice::from_ref;
+                let mutations = batch.iter().map(|it| Mutation::new(it.0, one(&it.1), one(&it.2)));
+                Committed { version: Version(version), mutations: mutations.collect() }
+            }));
+            let snapshot = |version: u64, range: &KeyRange| {
+                let mut rows = Rows::new();
+                commits[..version as usize].iter().for_each(|it| apply(&mut rows, &it.mutations));
+                rows.retain(|key, _| range.contains(key));
+                rows
+            };
+            versions.sort();
+            let (range, version) = (KeyRange::new(vec![begin], vec![end]), Version(versions[3]));
+            let sizes = Sizes { transaction_bytes, ..Sizes::default() };
+            let goal = Goal { backup: BackupId(0), range, version, snapshot: 0, sizes };
+            let bases = Vec::from_iter((0..3).zip(&versions).filter_map(|(third, &version)| {
+                let range = KeyRange::new(vec![3 * third], vec![3 * third + 3]);
+                let (name, version) = (String::new(), Version(version));
+                let file = Object { name, version, bytes: 0, checksum: 0 };
+                Some(Base { range: range.intersection(&goal.range)?, file })
+            }));
+
+            let mut rows: Rows =
+                bases.iter().flat_map(|base| snapshot(base.file.version.0, &base.range)).collect();
+            for stage in commits.chunks(17) {
+                for lane in Lane::of_log(stage, &bases, &goal).iter().rev() {
+                    lane.transactions.iter().for_each(|mutations| apply(&mut rows, mutations));
+                }
+            }
+            prop_assert_eq!(rows, snapshot(version.0, &goal.range));
+        }
+    }
+}

@@ -1,0 +1,206 @@
+//! Loading a backup into a cluster of any size, through ordinary transactions.
+//!
+//! 1. A [`plan`] picks the files, and all are verified. A damaged backup writes nothing.
+//! 2. The cluster's versions are raised above the backup's, so that versionstamps keep their order.
+//! 3. The range files are loaded, and then the log, stage by stage. Each stage is many [`lanes`]
+//!    that go side by side, and a [`checkpoint`] in the cluster counts what has been done.
+//!
+//! Until it returns, the range holds a mixture of versions that nobody should use.
+
+mod checkpoint;
+mod lanes;
+mod plan;
+
+use std::sync::Arc;
+
+use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join_all, stream};
+use ledgerline_client::{Database, Options, Priority};
+use ledgerline_protocol::{KeyRange, Version};
+
+pub use self::{
+    checkpoint::Checkpoint,
+    plan::{Goal, Sizes},
+};
+use self::{
+    lanes::Lane,
+    plan::{Base, Plan, Stage},
+};
+use crate::{Catalog, Error, Repository, Result, manifest::Object, spawned};
+
+const LANES_AT_ONCE: usize = 64;
+/// While one stage of the log is written, the next are read and sorted.
+const STAGES_AT_ONCE: usize = 3;
+
+pub struct Request {
+    /// Not empty, and within the user keys.
+    pub range: KeyRange,
+    /// `None` is the newest, or that of the restore which is to be resumed.
+    pub version: Option<Version>,
+    /// Whether to clear the range if it has data, and to give up another unfinished restore.
+    pub may_overwrite: bool,
+    pub sizes: Sizes,
+}
+
+/// In bytes of the backup's files.
+#[derive(Clone, Copy, Debug)]
+pub enum Progress {
+    Verifying { done: u64, total: u64 },
+    Writing { done: u64, total: u64 },
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Restored {
+    pub version: Version,
+    /// Of the files that it took, whether in this call or an earlier one.
+    pub bytes: u64,
+    pub was_resumed: bool,
+}
+
+/// Restores what is requested. If that has been begun before, it goes on from there.
+pub async fn restore(
+    database: &Database,
+    catalog: &Catalog,
+    request: &Request,
+    mut on_progress: impl FnMut(Progress),
+) -> Result<Restored> {
+    assert!(!request.range.is_empty() && KeyRange::USER.covers(&request.range), "a bad range");
+    // Applications may be at work in the rest of the keys, and come first.
+    let priority = if request.range == KeyRange::USER { Priority::Normal } else { Priority::Batch };
+    let database = &database.with_options(Options { priority, ..Options::system() });
+    let unfinished = database.try_run(async |tx| Checkpoint::read(&tx).await).await?;
+    let resumed = unfinished.and_then(|checkpoint| resumable(checkpoint, catalog, request));
+    let was_resumed = resumed.is_some();
+    let (plan, checkpoint) = match resumed {
+        Some(resumed) => resumed,
+        None => begin(database, catalog, request, &mut on_progress).await?,
+    };
+
+    let (version, total) = (plan.goal.version, plan.stages.iter().map(Stage::bytes).sum());
+    let mut done = plan.stages[..checkpoint.stage].iter().map(Stage::bytes).sum();
+    let (database, repository) = (database.clone(), catalog.repository.clone());
+    let loader = Arc::new(Loader { database, repository, plan });
+    let on_bytes = |bytes| {
+        done += bytes;
+        on_progress(Progress::Writing { done, total });
+    };
+    loader.load(checkpoint, on_bytes).await?;
+    Ok(Restored { version, bytes: total, was_resumed })
+}
+
+fn resumable(
+    checkpoint: Checkpoint,
+    catalog: &Catalog,
+    request: &Request,
+) -> Option<(Plan, Checkpoint)> {
+    let goal = checkpoint.goal.clone();
+    let is_same = goal.backup == catalog.id
+        && goal.range == request.range
+        && request.version.is_none_or(|version| version == goal.version);
+    let plan = is_same.then(|| Plan::new(catalog, goal))?.ok()?;
+    (plan.checksum() == checkpoint.plan_checksum).then_some((plan, checkpoint))
+}
+
+async fn begin(
+    database: &Database,
+    catalog: &Catalog,
+    request: &Request,
+    mut on_progress: impl FnMut(Progress),
+) -> Result<(Plan, Checkpoint)> {
+    let version = request.version.map_or_else(|| catalog.newest(), Ok)?;
+    let snapshot = catalog.manifest.snapshot_for(version);
+    let snapshot = snapshot.ok_or_else(|| catalog.not_restorable(format!("version {version}")))?;
+    let (range, sizes) = (request.range.clone(), request.sizes);
+    let goal = Goal { backup: catalog.id, range, version, snapshot: snapshot.number, sizes };
+    let plan = Plan::new(catalog, goal.clone())?;
+    if !request.may_overwrite {
+        // Checked again when the restore begins, but verifying may take hours.
+        database.try_run(async |tx| Checkpoint::check_vacancy(&tx, &goal.range).await).await?;
+    }
+
+    let (runtime, total) = (database.runtime(), plan.stages.iter().map(Stage::bytes).sum());
+    let files = plan.stages.iter().flat_map(Stage::files);
+    let on_verified = |done| on_progress(Progress::Verifying { done, total });
+    catalog.verify_files(runtime, files, on_verified).await?;
+
+    let highest = catalog.files().map(|file| file.version).chain(catalog.manifest.logged_through);
+    database.advance_version_past(highest.fold(catalog.newest()?, Version::max)).await?;
+    let checkpoint =
+        Checkpoint { id: runtime.random(), goal, plan_checksum: plan.checksum(), stage: 0 };
+    checkpoint.begin(database, request.may_overwrite).await?;
+    Ok((plan, checkpoint))
+}
+
+struct Loader {
+    database: Database,
+    repository: Repository,
+    plan: Plan,
+}
+
+/// A lane, or the range file that will make one.
+enum Work {
+    RangeFile(Base),
+    Lane(Lane),
+}
+
+impl Loader {
+    async fn load(
+        self: Arc<Self>,
+        mut checkpoint: Checkpoint,
+        mut on_bytes: impl FnMut(u64),
+    ) -> Result<()> {
+        let (database, runtime) = (&self.database, self.database.runtime());
+        let stages = stream::iter(&self.plan.stages[checkpoint.stage..]);
+        let stages = stages.map(|stage| spawned(runtime, self.clone().prepare(stage.clone())));
+        let mut stages = stages.buffered(STAGES_AT_ONCE);
+        while let Some(work) = stages.try_next().await? {
+            let finished = checkpoint.finished_lanes(database).await?;
+            let lanes = stream::iter(work.into_iter().enumerate()).map(|(index, (work, bytes))| {
+                let (this, checkpoint) = (self.clone(), checkpoint.clone());
+                let is_finished = finished.contains(&index);
+                let commit = async move {
+                    if is_finished { Ok(()) } else { this.commit(checkpoint, index, work).await }
+                };
+                spawned(runtime, commit).map(move |outcome| outcome.map(|()| bytes))
+            });
+            let mut lanes = lanes.buffer_unordered(LANES_AT_ONCE);
+            while let Some(bytes) = lanes.try_next().await? {
+                on_bytes(bytes);
+            }
+            drop(lanes);
+            checkpoint.advance(database).await?;
+        }
+        checkpoint.finish(database).await
+    }
+
+    /// A stage's lanes, each with the bytes of files that it stands for.
+    async fn prepare(self: Arc<Self>, stage: Stage) -> Result<Vec<(Work, u64)>> {
+        let bytes = stage.bytes();
+        let files: Vec<Object> = match stage {
+            Stage::Log(files) => files,
+            Stage::Ranges(bases) => {
+                let work = |base: Base| (Work::RangeFile(base.clone()), base.file.bytes);
+                return Ok(bases.into_iter().map(work).collect());
+            }
+        };
+        let mut commits = Vec::new();
+        for some in files.chunks(LANES_AT_ONCE) {
+            let reads = Vec::from_iter(some.iter().map(|file| self.repository.read_data(file)));
+            commits.extend(try_join_all(reads).await?.into_iter().flatten());
+        }
+        let lanes = Lane::of_log(&commits, &self.plan.bases, &self.plan.goal);
+        let count = lanes.len() as u64;
+        let share = |index: u64| bytes * (index + 1) / count - bytes * index / count;
+        Ok(lanes.into_iter().map(Work::Lane).zip((0..count).map(share)).collect())
+    }
+
+    async fn commit(&self, checkpoint: Checkpoint, index: usize, work: Work) -> Result<(), Error> {
+        let lane = match work {
+            Work::Lane(lane) => lane,
+            Work::RangeFile(base) => {
+                let blocks = self.repository.read_data(&base.file).await?;
+                Lane::of_range_file(&base, &blocks, &self.plan.goal)
+            }
+        };
+        checkpoint.commit_lane(&self.database, index, &lane).await
+    }
+}

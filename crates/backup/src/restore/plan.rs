@@ -1,0 +1,123 @@
+//! Which files a restore needs, and in which order. The same backup, range and version always give
+//! the same plan, so that a restore can be resumed by counting.
+
+use ledgerline_protocol::{KeyRange, Version, codec};
+
+use crate::{
+    Catalog, Result,
+    manifest::{BackupId, Entry, Object},
+};
+
+/// Bounds the keys in which a stage keeps its progress.
+const RANGE_FILES_PER_STAGE: usize = 4096;
+
+/// All that decides a plan, besides the backup.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Goal {
+    pub backup: BackupId,
+    pub range: KeyRange,
+    pub version: Version,
+    pub snapshot: u64,
+    pub sizes: Sizes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sizes {
+    pub transaction_bytes: usize,
+    /// So much of the log is sorted in memory at once.
+    pub log_stage_bytes: u64,
+}
+
+impl Default for Sizes {
+    fn default() -> Self {
+        Self { transaction_bytes: 200_000, log_stage_bytes: 64 << 20 }
+    }
+}
+
+/// A range file, and the part of its range that is wanted.
+#[derive(Clone)]
+pub struct Base {
+    pub range: KeyRange,
+    pub file: Object,
+}
+
+/// One stage must be complete before the next begins.
+#[derive(Clone)]
+pub enum Stage {
+    Ranges(Vec<Base>),
+    Log(Vec<Object>),
+}
+
+pub struct Plan {
+    pub goal: Goal,
+    /// In key order. They cover the goal's range.
+    pub bases: Vec<Base>,
+    pub stages: Vec<Stage>,
+}
+
+impl Plan {
+    pub fn new(catalog: &Catalog, goal: Goal) -> Result<Self> {
+        let entries = &catalog.manifest.entries;
+        let bases = Vec::from_iter(entries.iter().filter_map(|entry| match entry {
+            Entry::Range { snapshot, begin, end, file } if *snapshot == goal.snapshot => {
+                let range = KeyRange::new(begin.clone(), end.clone()).intersection(&goal.range)?;
+                Some(Base { range, file: file.clone() })
+            }
+            _ => None,
+        }));
+        let ends = [&goal.range.begin].into_iter().chain(bases.iter().map(|it| &it.range.end));
+        if !ends.eq(bases.iter().map(|it| &it.range.begin).chain([&goal.range.end])) {
+            return Err(catalog.not_restorable(format!("version {}", goal.version)));
+        }
+
+        let spread = spread(&bases);
+        let ranges = spread.chunks(RANGE_FILES_PER_STAGE).map(|some| Stage::Ranges(some.to_vec()));
+        let mut stages = Vec::from_iter(ranges);
+        let oldest = bases[0].file.version;
+        let mut stage_bytes = 0;
+        for entry in entries {
+            let Entry::Log { after, file } = entry else { continue };
+            if file.version <= oldest || *after >= goal.version {
+                continue;
+            }
+            match stages.last_mut() {
+                Some(Stage::Log(files)) if stage_bytes < goal.sizes.log_stage_bytes => {
+                    files.push(file.clone());
+                    stage_bytes += file.bytes;
+                }
+                _ => {
+                    stages.push(Stage::Log(vec![file.clone()]));
+                    stage_bytes = file.bytes;
+                }
+            }
+        }
+        Ok(Self { goal, bases, stages })
+    }
+
+    /// Tells a resumed restore that its counts still mean the same.
+    pub fn checksum(&self) -> u64 {
+        let files = self.stages.iter().flat_map(Stage::files);
+        codec::checksum(String::from_iter(files.map(|file| &*file.name)).as_bytes())
+    }
+}
+
+impl Stage {
+    pub fn files(&self) -> Vec<&Object> {
+        match self {
+            Self::Ranges(bases) => bases.iter().map(|base| &base.file).collect(),
+            Self::Log(files) => files.iter().collect(),
+        }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.files().iter().map(|file| file.bytes).sum()
+    }
+}
+
+/// Orders files so that any run of them is scattered over all keys. Then every shard takes writes
+/// from the start, and the distributor spreads the shards while they are small.
+fn spread(bases: &[Base]) -> Vec<Base> {
+    let mut indices = Vec::from_iter(0..bases.len());
+    indices.sort_by_key(|index| index.reverse_bits());
+    indices.into_iter().map(|index| bases[index].clone()).collect()
+}

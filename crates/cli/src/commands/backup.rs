@@ -1,0 +1,267 @@
+//! `ledgerline backup`: starts, watches, stops, verifies and thins out a continuous backup.
+
+use std::{
+    ops::RangeInclusive,
+    time::{Duration, UNIX_EPOCH},
+};
+
+use anyhow::{Context, Result, bail};
+use bytesize::ByteSize;
+use clap::{Args, Subcommand};
+use ledgerline_backup::{
+    Catalog, Repository,
+    job::{self, Schedule, Status},
+};
+use ledgerline_client::Database;
+use ledgerline_protocol::Version;
+use ledgerline_runtime::{ObjectStores, real};
+use serde_json::{Value, json};
+use tokio::time::{Instant, sleep};
+
+use super::ClusterArgs;
+use crate::{
+    console::{Progress, note, say},
+    object_stores::{Location, RealStores},
+};
+
+const POLL_EVERY: Duration = Duration::from_millis(100);
+/// How long `start` waits for the worker's first word, and `stop` for it to reach the present.
+const WORKER_TIMEOUT: Duration = Duration::from_secs(20);
+
+#[derive(Subcommand)]
+pub enum Backup {
+    /// Have the cluster back itself up from now on, or go on with its last backup
+    Start(Start),
+    /// Say what can be restored, and whether the backup keeps up
+    Status {
+        #[command(flatten)]
+        cluster: ClusterArgs,
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Bring the backup up to the present, and stop it
+    Stop(ClusterArgs),
+    /// Read every object of a backup, name any that is damaged, and say what can be restored
+    Verify(Source),
+    /// Delete what is needed only to restore to old moments
+    Expire(Expire),
+}
+
+#[derive(Args)]
+pub struct Start {
+    #[command(flatten)]
+    cluster: ClusterArgs,
+    /// file:///folder, which all nodes must share, or s3://bucket/prefix[?endpoint=URL&region=NAME]
+    #[arg(long, value_name = "URL", value_parser = parse_url)]
+    to: String,
+    /// Begin a new snapshot at least this often
+    #[arg(long, value_name = "TIME", default_value = "24h", value_parser = humantime::parse_duration)]
+    snapshot_every: Duration,
+    /// How much a snapshot reads in a second
+    #[arg(long, value_name = "SIZE", default_value = "32MB")]
+    snapshot_rate: ByteSize,
+}
+
+/// A backup that is only read, or is changed without its cluster.
+#[derive(Args)]
+pub struct Source {
+    #[command(flatten)]
+    cluster: ClusterArgs,
+    /// The backup. With this, no cluster is needed [default: the cluster's own]
+    #[arg(long, value_name = "URL", value_parser = parse_url)]
+    from: Option<String>,
+}
+
+#[derive(Args)]
+pub struct Expire {
+    #[command(flatten)]
+    source: Source,
+    #[command(flatten)]
+    before: Cutoff,
+}
+
+#[derive(Args)]
+#[group(required = true, multiple = false)]
+struct Cutoff {
+    /// Keep every moment of this much time before the backup's end, such as 7d
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    keep: Option<Duration>,
+    /// Keep this version and all after it
+    #[arg(long, value_name = "VERSION")]
+    before: Option<u64>,
+}
+
+pub fn parse_url(text: &str) -> Result<String> {
+    Location::parse(text).map(|_| text.into())
+}
+
+pub async fn load_catalog(url: &str) -> Result<Catalog> {
+    Ok(Catalog::load(open(url).await?).await?)
+}
+
+async fn open(url: &str) -> Result<Repository> {
+    Ok(Repository::new(RealStores.open(url).await.with_context(|| format!("cannot open {url}"))?))
+}
+
+impl Backup {
+    pub async fn run(self) -> Result<()> {
+        match self {
+            Self::Start(start) => start.run().await,
+            Self::Status { cluster, json } => {
+                let status = job::status(&cluster.connect_available().await?).await?;
+                Ok(match (status, json) {
+                    (status, true) => say!("{:#}", status_json(status.as_ref())),
+                    (Some(status), false) => say!("{}", describe(&status)),
+                    (None, false) => say!("There is no backup: see `ledgerline backup start`."),
+                }?)
+            }
+            Self::Stop(cluster) => stop(&cluster.connect_available().await?).await,
+            Self::Verify(source) => verify(&source.load().await?).await,
+            Self::Expire(expire) => expire.run().await,
+        }
+    }
+}
+
+impl Start {
+    async fn run(self) -> Result<()> {
+        let rate = self.snapshot_rate.as_u64().try_into().context("--snapshot-rate cannot be 0")?;
+        let schedule =
+            Schedule { snapshot_interval: self.snapshot_every, snapshot_bytes_per_second: rate };
+        let database = self.cluster.connect_available().await?;
+        if let Location::Folder(folder) = Location::parse(&self.to)? {
+            std::fs::create_dir_all(&folder).with_context(|| folder.display().to_string())?;
+        }
+        let before = job::status(&database).await?.map(|status| status.progress.windows);
+        job::start(&database, &open(&self.to).await?, &self.to, schedule).await?;
+
+        // The nodes may lack the folder or the credentials that this command has.
+        let has_news = |Status { progress, .. }: &Status| {
+            let has_advanced =
+                !progress.windows.is_empty() && Some(&progress.windows) != before.as_ref();
+            has_advanced || progress.snapshot_bytes.is_some() || progress.trouble.is_some()
+        };
+        if let Some(trouble) = wait_for(&database, has_news).await?.progress.trouble {
+            bail!("the backup is started, and keeps trying, but is in trouble: {trouble}");
+        }
+        Ok(say!(
+            "Backing up to {}. `ledgerline backup status` says what can be restored.",
+            self.to
+        )?)
+    }
+}
+
+async fn stop(database: &Database) -> Result<()> {
+    let status = job::status(database).await?.filter(|status| status.job.is_running);
+    let present = status.context("no backup is running")?.version;
+    let is_current = |status: &Status| status.progress.restorable_to() >= Some(present);
+    wait_for(database, |status| is_current(status) || status.progress.trouble.is_some()).await?;
+    let status = job::stop(database).await?.context("the backup's job has gone")?;
+    if !is_current(&status) {
+        note("warning: the backup had not reached the present");
+    }
+    Ok(say!("{}", describe(&status))?)
+}
+
+/// The first status that is `wanted`, or the last if none is in time.
+async fn wait_for(database: &Database, wanted: impl Fn(&Status) -> bool) -> Result<Status> {
+    let deadline = Instant::now() + WORKER_TIMEOUT;
+    loop {
+        let status = job::status(database).await?.context("the backup's job has gone")?;
+        if wanted(&status) || Instant::now() >= deadline {
+            return Ok(status);
+        }
+        sleep(POLL_EVERY).await;
+    }
+}
+
+async fn verify(catalog: &Catalog) -> Result<()> {
+    let total = ByteSize(catalog.files().map(|file| file.bytes).sum());
+    let mut progress = Progress::default();
+    let on_progress = |done| progress.show(format!("Verified {} of {total}", ByteSize(done)));
+    catalog.verify(&real::runtime(None), on_progress).await?;
+    drop(progress);
+    catalog.newest()?;
+    say!("All {} files are sound: {total}.", catalog.files().count())?;
+    print_windows(catalog)
+}
+
+impl Expire {
+    async fn run(self) -> Result<()> {
+        let mut catalog = self.source.load().await?;
+        let by_time = |keep: Duration| {
+            let end = catalog.time_at(catalog.newest().ok()?)?;
+            catalog.version_at(end.checked_sub(keep)?)
+        };
+        let before = self.before.before.map(Version).or_else(|| by_time(self.before.keep?));
+        let deleted = catalog.expire_before(before.unwrap_or_default()).await?;
+        say!("Deleted {deleted} objects.")?;
+        print_windows(&catalog)
+    }
+}
+
+impl Source {
+    async fn load(&self) -> Result<Catalog> {
+        if let Some(url) = &self.from {
+            return load_catalog(url).await;
+        }
+        let database = self.cluster.connect_available().await.context("without --from")?;
+        let status = job::status(&database).await?;
+        let status = status.context("this cluster has no backup: name one with --from")?;
+        load_catalog(&status.job.url).await
+    }
+}
+
+/// A version of the backup, and its time.
+pub fn moment(catalog: &Catalog, version: Version) -> String {
+    match catalog.time_at(version) {
+        Some(time) => {
+            format!("version {version} ({})", humantime::format_rfc3339_millis(UNIX_EPOCH + time))
+        }
+        None => format!("version {version}"),
+    }
+}
+
+fn print_windows(catalog: &Catalog) -> Result<()> {
+    for window in catalog.windows() {
+        let [from, to] = [window.start(), window.end()].map(|version| moment(catalog, *version));
+        say!("Restorable from {from} to {to}.")?;
+    }
+    Ok(())
+}
+
+fn describe(status @ Status { job, progress, .. }: &Status) -> String {
+    let state = match (job.is_running, &progress.trouble) {
+        (false, _) => "is stopped".into(),
+        (true, None) => "is running".into(),
+        (true, Some(trouble)) => format!("is IN TROUBLE: {trouble}"),
+    };
+    let mut lines = vec![format!("The backup to {} {state}.", job.url)];
+    let window = |it: &RangeInclusive<Version>| format!("versions {} to {}", it.start(), it.end());
+    let windows = Vec::from_iter(progress.windows.iter().map(window)).join(", then a GAP, then ");
+    lines.push(match status.lag() {
+        Some(lag) => format!("It can restore {windows}, which was {:.1} s ago.", lag.as_secs_f64()),
+        None => "It can restore nothing until its first snapshot is complete.".into(),
+    });
+    let snapshot = progress.snapshot_bytes.filter(|_| job.is_running);
+    lines.extend(snapshot.map(|bytes| format!("A snapshot has got to {}.", ByteSize(bytes))));
+    lines.join("\n")
+}
+
+/// Scripts depend on these names: add to them, but change none.
+fn status_json(status: Option<&Status>) -> Value {
+    let progress = status.map(|status| status.progress.clone()).unwrap_or_default();
+    let windows = progress.windows.iter();
+    json!({
+        "running": status.is_some_and(|status| status.job.is_running),
+        "url": status.map(|status| &status.job.url),
+        "restorable_from": progress.windows.last().map_or(0, |window| window.start().0),
+        "restorable_to": progress.restorable_to().unwrap_or_default(),
+        "restorable": windows.map(|it| json!({"from": it.start(), "to": it.end()})).collect::<Value>(),
+        "gaps": progress.windows.len().saturating_sub(1),
+        "lag_seconds": status.and_then(Status::lag).map(|lag| lag.as_secs_f64()),
+        "snapshot_bytes": progress.snapshot_bytes,
+        "trouble": progress.trouble,
+        "version": status.map(|status| status.version),
+    })
+}

@@ -1,0 +1,117 @@
+//! `ledgerline changes`: prints a change feed as JSON lines.
+
+use std::{
+    io::{self, BufWriter, Write},
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use clap::Args;
+use ledgerline_client::{Changes, Mutation, MutationKind, Version};
+use serde_json::{Value, json};
+
+use super::{ClusterArgs, range::RangeArgs};
+use crate::escape::Escaped;
+
+/// How often the hold is moved, and how often a quiet feed says how far it is.
+const CHECKPOINT_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(Args)]
+#[command(after_help = "\
+Each line is a mutation, or {\"through\": VERSION} once all up to that version are printed.
+Save such a version, and pass it to --after to go on. In keys and values, \\xNN stands for any byte.")]
+pub struct FollowChanges {
+    #[command(flatten)]
+    cluster: ClusterArgs,
+    #[command(flatten)]
+    range: RangeArgs,
+    /// Begin with the first commit above this version [default: the present]
+    #[arg(long, value_name = "VERSION")]
+    after: Option<u64>,
+    /// End once all commits up to this version are printed
+    #[arg(long, value_name = "VERSION")]
+    until: Option<u64>,
+    /// Have the cluster keep what has not been printed, for up to an hour, under this name
+    #[arg(long, value_name = "NAME")]
+    hold: Option<String>,
+    /// Only remove the hold
+    #[arg(long, requires = "hold")]
+    release: bool,
+}
+
+impl FollowChanges {
+    pub async fn run(self) -> Result<()> {
+        match self.follow().await {
+            Err(error) if error.downcast_ref().is_some_and(is_broken_pipe) => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    async fn follow(self) -> Result<()> {
+        let range = self.range.range()?;
+        let database = self.cluster.connect_available().await?;
+        if let Some(name) = self.hold.as_ref().filter(|_| self.release) {
+            return Ok(database.release_changes(name).await?);
+        }
+        let mut through = match self.after {
+            Some(version) => Version(version),
+            None => database.run(|tx| tx.read_version()).await?,
+        };
+        let until = Version(self.until.unwrap_or(u64::MAX));
+        let (mut feed, mut out) = (database.changes(range, through), BufWriter::new(io::stdout()));
+        let (mut last_checkpoint, mut has_news) = (None::<Instant>, false);
+        loop {
+            let is_due = last_checkpoint.is_none_or(|last| last.elapsed() >= CHECKPOINT_EVERY);
+            if is_due || has_news || through >= until {
+                writeln!(out, "{}", json!({"through": through}))?;
+                out.flush()?;
+            }
+            if is_due {
+                last_checkpoint = Some(Instant::now());
+                if let Some(name) = &self.hold {
+                    database.hold_changes(name, through).await?;
+                }
+            }
+            if through >= until {
+                return Ok(());
+            }
+            let Changes { commits, through: reached } = feed.next().await?;
+            for commit in commits.iter().filter(|commit| commit.version <= until) {
+                for mutation in commit.mutations.iter() {
+                    writeln!(out, "{}", line(commit.version, mutation))?;
+                }
+            }
+            (through, has_news) = (reached.min(until), !commits.is_empty());
+        }
+    }
+}
+
+fn is_broken_pipe(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::BrokenPipe
+}
+
+/// Scripts depend on these names: add to them, but change none.
+fn line(version: Version, Mutation { kind, key, operand }: Mutation) -> Value {
+    use MutationKind::*;
+    let [key, operand] = [key, operand].map(|bytes| Escaped(bytes).unquoted());
+    let name = match kind {
+        Set | SetVersionstampedKey | SetVersionstampedValue => {
+            return json!({"version": version, "op": "set", "key": key, "value": operand});
+        }
+        Clear => return json!({"version": version, "op": "clear", "key": key}),
+        ClearRange => {
+            return json!({"version": version, "op": "clear_range", "key": key, "end": operand});
+        }
+        Add => "add",
+        And => "and",
+        Or => "or",
+        Xor => "xor",
+        AppendIfFits => "append_if_fits",
+        Max => "max",
+        Min => "min",
+        ByteMin => "byte_min",
+        ByteMax => "byte_max",
+        CompareAndClear => "compare_and_clear",
+    };
+    json!({"version": version, "op": name, "key": key, "operand": operand})
+}

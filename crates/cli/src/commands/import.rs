@@ -1,0 +1,192 @@
+//! `ledgerline import`: copies a FoundationDB cluster, through that cluster's own client library.
+//!
+//! No transaction lasts long enough to read it all, so nobody may write to it meanwhile. The copy is
+//! then compared with the source row by row, which also notices most writers that did not stop.
+
+use std::{cell::RefCell, path::PathBuf, time::Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use bytesize::ByteSize;
+use clap::Args;
+use futures::{StreamExt, TryStreamExt, stream};
+use ledgerline_client::{Database, ErrorKind, Scan as OwnScan};
+use ledgerline_layers::{Row, Scan, Store, Transaction};
+use ledgerline_loadgen::{ForeignStore, ForeignTransaction, Library};
+use ledgerline_protocol::{ClusterFile, KeyRange, key_after};
+
+use super::{ClusterArgs, range::RangeArgs};
+use crate::{
+    console::{Progress, say},
+    escape::Escaped,
+};
+
+/// The keys are cut into about this many parts, but none smaller than the least.
+const PARTS: u64 = 2048;
+const PART_BYTES_MIN: u64 = 4 << 20;
+const PARTS_AT_ONCE: usize = 32;
+/// What one transaction should read or write. Pages begin with a few rows, and adapt.
+const PAGE_BYTES: usize = 200_000;
+const PAGE_ROWS_FIRST: usize = 16;
+const PAGE_ROWS_MAX: usize = 4096;
+
+#[derive(Args)]
+pub struct Import {
+    #[command(flatten)]
+    cluster: ClusterArgs,
+    /// The source's cluster file. Stop its writers first, and if you can, lock it
+    #[arg(long, value_name = "FILE")]
+    from: PathBuf,
+    /// The source's libfdb_c.so, of release 7.3 or later
+    #[arg(long, value_name = "FILE")]
+    client_lib: PathBuf,
+    #[command(flatten)]
+    range: RangeArgs,
+    /// Delete whatever this cluster has in those keys now
+    #[arg(long)]
+    overwrite: bool,
+}
+
+impl Import {
+    pub async fn run(self) -> Result<()> {
+        let (range, began) = (self.range.range()?, Instant::now());
+        // Our own library would open the target as the source too, and --overwrite would clear it.
+        let own = std::fs::read_to_string(&self.from).ok().and_then(|text| text.parse().ok());
+        let (target_file, _) = self.cluster.load()?;
+        ensure!(
+            own.is_none_or(|it: ClusterFile| it.id != target_file.id),
+            "that is the same cluster"
+        );
+        let library = Library::load_copies(&self.client_lib, 1)?.remove(0);
+        let source = library.open(&self.from)?;
+        let target = self.cluster.connect_available().await?;
+        let parts = parts(&source, &range).await.context("cannot read the source")?;
+        self.make_room(&target, &range).await?;
+
+        let copy = async |_: &KeyRange, rows: &[Row]| write(&target, rows).await;
+        let (rows, bytes) = for_each_page(&source, &parts, "Copied", copy).await?;
+        let compare = async |range: &KeyRange, rows: &[Row]| compare(&target, range, rows).await;
+        for_each_page(&source, &parts, "Verified", compare).await?;
+
+        let version = read(&source, async |tx| tx.read_version().await).await?;
+        target.advance_version_past(version).await?;
+        Ok(say!(
+            "Imported and verified {rows} rows, {}, in {:.1} s. Versions are now above {version}.",
+            ByteSize(bytes),
+            began.elapsed().as_secs_f64()
+        )?)
+    }
+
+    async fn make_room(&self, target: &Database, range: &KeyRange) -> Result<()> {
+        let first = target.run(|tx| tx.get_range(OwnScan::from(range).limit(1))).await?;
+        if first.rows.is_empty() {
+            return Ok(());
+        }
+        ensure!(
+            self.overwrite,
+            "the cluster has data in {range}, and nothing was written: pass --overwrite to replace it"
+        );
+        let clear = target.run(async |tx| {
+            tx.clear_range(&range.begin, &range.end);
+            Ok(())
+        });
+        Ok(clear.await?)
+    }
+}
+
+async fn read<T>(
+    source: &ForeignStore,
+    mut body: impl AsyncFnMut(&ForeignTransaction) -> ledgerline_layers::Result<T>,
+) -> Result<T> {
+    let attempt = async |tx: &ForeignTransaction| {
+        tx.prepare_for_export()?;
+        body(tx).await
+    };
+    Ok(source.retry(attempt).await?)
+}
+
+/// Ordered so that those under way at any time are scattered over all keys.
+async fn parts(source: &ForeignStore, range: &KeyRange) -> Result<Vec<KeyRange>> {
+    let bytes = read(source, async |tx| tx.estimated_size(range).await).await?;
+    let part_bytes = PART_BYTES_MIN.max(bytes / PARTS);
+    let mut bounds = read(source, async |tx| tx.split_points(range, part_bytes).await).await?;
+    bounds.retain(|key| range.contains(key));
+    bounds.extend([range.begin.clone(), range.end.clone()]);
+    bounds.sort();
+    bounds.dedup();
+    let mut parts = Vec::from_iter(bounds.windows(2).enumerate());
+    parts.sort_by_key(|(index, _)| index.reverse_bits());
+    Ok(parts.iter().map(|(_, pair)| KeyRange::new(pair[0].clone(), pair[1].clone())).collect())
+}
+
+/// Hands `visit` ranges that cover `parts`, each with all the source's rows in it. Returns the
+/// count of rows and of their bytes.
+async fn for_each_page(
+    source: &ForeignStore,
+    parts: &[KeyRange],
+    verb: &str,
+    visit: impl AsyncFn(&KeyRange, &[Row]) -> Result<()>,
+) -> Result<(usize, u64)> {
+    let totals = RefCell::new((Progress::default(), 0, 0));
+    let walk = async |part: &KeyRange| {
+        let (mut rest, mut limit) = (part.clone(), PAGE_ROWS_FIRST);
+        while !rest.is_empty() {
+            let mut attempts = 0;
+            let page = read(source, async |tx| {
+                // Rows may have become far larger than the last, and too many to read in time.
+                limit = (limit >> attempts.min(1)).max(1);
+                attempts += 1;
+                tx.scan(Scan::of(rest.clone()).limit(limit).snapshot()).await
+            });
+            let rows = page.await.context("cannot read the source")?;
+            let end = rows.get(limit - 1).map_or(rest.end.clone(), |(last, _)| key_after(last));
+            visit(&KeyRange::new(rest.begin, end.clone()), &rows).await?;
+            let bytes: usize = rows.iter().map(size).sum();
+            rest.begin = end;
+            limit = (limit * PAGE_BYTES / bytes.max(1)).clamp(1, PAGE_ROWS_MAX.min(4 * limit));
+
+            let (line, all_rows, all_bytes) = &mut *totals.borrow_mut();
+            (*all_rows, *all_bytes) = (*all_rows + rows.len(), *all_bytes + bytes as u64);
+            line.show(format!("{verb} {all_rows} rows, {}", ByteSize(*all_bytes)));
+        }
+        anyhow::Ok(())
+    };
+    stream::iter(parts).map(walk).buffer_unordered(PARTS_AT_ONCE).try_collect::<()>().await?;
+    let (_, rows, bytes) = totals.into_inner();
+    Ok((rows, bytes))
+}
+
+fn size((key, value): &Row) -> usize {
+    key.len() + value.len()
+}
+
+async fn write(target: &Database, mut rows: &[Row]) -> Result<()> {
+    while !rows.is_empty() {
+        let sums = rows.iter().scan(0, |sum, row| Some(std::mem::replace(sum, *sum + size(row))));
+        let (some, rest) = rows.split_at(sums.take_while(|sum| *sum < 2 * PAGE_BYTES).count());
+        let commit = target.run(async |tx| {
+            let blind = tx.without_write_conflicts();
+            some.iter().for_each(|(key, value)| blind.set(key, value));
+            tx.add_write_conflict_range(&some[0].0, key_after(&some[some.len() - 1].0));
+            Ok(())
+        });
+        match commit.await {
+            Err(error) if error.kind() == ErrorKind::Unknown => continue,
+            outcome => outcome?,
+        }
+        rows = rest;
+    }
+    Ok(())
+}
+
+async fn compare(target: &Database, range: &KeyRange, expected: &[Row]) -> Result<()> {
+    let scan = || OwnScan::from(range).limit(expected.len() + 1);
+    let found = target.run(|tx| tx.snapshot().get_range(scan())).await?.rows;
+    let mut places = 0..=expected.len();
+    let Some(at) = places.find(|at| found.get(*at) != expected.get(*at)) else { return Ok(()) };
+    let keys = [found.get(at), expected.get(at)].into_iter().flatten().map(|(key, _)| key);
+    bail!(
+        "the copy differs from the source at the key {}: stop all writers of both clusters, and \
+         import again with --overwrite",
+        Escaped(keys.min().expect("they differ"))
+    )
+}

@@ -1,0 +1,75 @@
+//! `ledgerline restore`: loads a backup into a cluster.
+
+use std::time::{Instant, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result};
+use bytesize::ByteSize;
+use clap::Args;
+use ledgerline_backup::restore::{self, Request, Sizes};
+use ledgerline_protocol::Version;
+
+use super::{ClusterArgs, backup, range::RangeArgs};
+use crate::console::{Progress, say};
+
+#[derive(Args)]
+#[command(after_help = "If it is interrupted, run the same command again, and it goes on.")]
+pub struct Restore {
+    #[command(flatten)]
+    cluster: ClusterArgs,
+    /// The backup: file:///folder or s3://bucket/prefix[?endpoint=URL&region=NAME]
+    #[arg(long, value_name = "URL", value_parser = backup::parse_url)]
+    from: String,
+    /// Restore the data as of this version [default: the newest]
+    #[arg(long, value_name = "VERSION")]
+    version: Option<u64>,
+    /// Restore the data as of this time in UTC, such as 2027-01-31T09:30:00Z
+    #[arg(long, value_name = "TIME", conflicts_with = "version")]
+    #[arg(value_parser = humantime::parse_rfc3339_weak)]
+    time: Option<SystemTime>,
+    #[command(flatten)]
+    range: RangeArgs,
+    /// Delete whatever the cluster has in those keys now
+    #[arg(long)]
+    overwrite: bool,
+}
+
+impl Restore {
+    pub async fn run(self) -> Result<()> {
+        let range = self.range.range()?;
+        let catalog = backup::load_catalog(&self.from).await?;
+        let mut version = self.version.map(Version);
+        if let Some(time) = self.time {
+            let newest = catalog.newest()?;
+            let end = backup::moment(&catalog, newest);
+            let found = catalog.version_at(time.duration_since(UNIX_EPOCH)?);
+            let found = found.filter(|version| *version <= newest);
+            version = Some(found.with_context(|| format!("the backup ends earlier, at {end}"))?);
+        }
+        let request =
+            Request { range, version, may_overwrite: self.overwrite, sizes: Sizes::default() };
+        let database = self.cluster.connect_available().await?;
+
+        let (mut line, began, mut first_write) = (Progress::default(), Instant::now(), None);
+        let on_progress = |progress| match progress {
+            restore::Progress::Verifying { done, total } => {
+                line.show(format!("Verified {} of {}", ByteSize(done), ByteSize(total)))
+            }
+            restore::Progress::Writing { done, total } => {
+                let (since, before) = *first_write.get_or_insert((Instant::now(), done));
+                let rate = (done - before) as f64 / since.elapsed().as_secs_f64().max(0.1);
+                let [done, total, rate] = [done, total, rate as u64].map(ByteSize);
+                line.show(format!("Restored {done} of {total}, at {rate}/s"))
+            }
+        };
+        let restored = restore::restore(&database, &catalog, &request, on_progress).await?;
+        drop(line);
+        Ok(say!(
+            "{} {} as of {}, from {} of files, in {:.1} s.",
+            if restored.was_resumed { "Resumed, and restored" } else { "Restored" },
+            self.range,
+            backup::moment(&catalog, restored.version),
+            ByteSize(restored.bytes),
+            began.elapsed().as_secs_f64(),
+        )?)
+    }
+}

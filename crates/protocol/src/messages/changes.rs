@@ -1,0 +1,52 @@
+//! To any node: change feeds.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{KeyRange, Mutations, Version};
+
+/// Every commit above `after` that touches `range`, in order. A node that cannot go on just ends
+/// the stream, and the client asks another.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FollowChanges {
+    /// Within the user keys.
+    pub range: KeyRange,
+    pub after: Version,
+}
+
+/// A stretch of a change feed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Changes {
+    /// Oldest first. There may be none, when only other keys have changed.
+    pub commits: Vec<Committed>,
+    /// The feed is complete through this version. It is the one to save, and to go on after.
+    pub through: Version,
+}
+
+/// What took effect at one version: one transaction, or several, one after another.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Committed {
+    pub version: Version,
+    /// Versionstamps are filled in, and range clears are cut to the feed's range.
+    pub mutations: Mutations,
+}
+
+/// The logs no longer reach back to the version that was asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TooFarBehind;
+
+/// Places or moves a feed's [hold](crate::holds), or without a version, removes it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HoldChanges {
+    pub name: String,
+    pub version: Option<Version>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum HoldError {
+    #[error("the hold was broken, because {0}")]
+    Broken(String),
+    #[error("a hold's name must have from 1 to {0} bytes")]
+    BadName(usize),
+    #[error("the cluster has {0} holds already, which is the limit: release one")]
+    TooMany(usize),
+}

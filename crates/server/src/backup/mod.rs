@@ -1,0 +1,117 @@
+//! The backup worker: copies the log and snapshots to an object store. `ledgerline-backup` has the
+//! formats, and says how the two add up to a restore.
+//!
+//! It runs beside the distributor, and so moves on when that node fails. All that lasts is in the
+//! store's manifest. A worker takes a new epoch from the cluster, reads that manifest, and goes on
+//! from it in a [`session`]. Whatever goes wrong, the cure is another session.
+//!
+//! Commits never wait for it. While the store is down, a hold keeps the logs from being trimmed. If
+//! that is broken and commits are lost, the manifest notes a *gap*, and a new snapshot mends it.
+
+mod log;
+mod session;
+mod snapshot;
+
+use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
+
+use ledgerline_backup::{
+    Error,
+    job::{JOB_KEY, Job, Status},
+};
+use ledgerline_client::{Database, Options};
+use ledgerline_protocol::status::BackupReport;
+use ledgerline_runtime::{Instant, ObjectStores, probe, race};
+
+use crate::host::Host;
+
+/// The job is read this often even if its watch stays silent.
+const POLL_EVERY: Duration = Duration::from_secs(8);
+/// The pause between sessions.
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+pub struct Backup {
+    host: Rc<Host>,
+    database: Database,
+    stores: Arc<dyn ObjectStores>,
+    /// While this node works on a job: its status, and when that was true.
+    status: RefCell<Option<(Status, Instant)>>,
+}
+
+impl Backup {
+    pub fn new(host: Rc<Host>, database: &Database, stores: Arc<dyn ObjectStores>) -> Self {
+        let database = database.with_options(Options::system());
+        Self { host, database, stores, status: RefCell::default() }
+    }
+
+    /// Does whatever job there is, until it is dropped.
+    pub async fn run(&self) {
+        let _forget = ForgetStatus(self);
+        let mut job = None;
+        loop {
+            let work = async {
+                match &job {
+                    Some(job) => self.work(job).await,
+                    None => std::future::pending().await,
+                }
+            };
+            job = race(self.job_other_than(job.as_ref()), work).await;
+            self.status.take();
+        }
+    }
+
+    pub fn report(&self) -> Option<BackupReport> {
+        let status = self.status.borrow();
+        let (status, then) = status.as_ref()?;
+        Some(BackupReport {
+            lag: status.lag().map(|lag| lag + (self.host.runtime.now() - *then)),
+            gaps: status.progress.windows.len().saturating_sub(1) as u32,
+            trouble: status.progress.trouble.clone(),
+        })
+    }
+
+    /// Waits until the running job, if any, is not `known`.
+    async fn job_other_than(&self, known: Option<&Job>) -> Option<Job> {
+        loop {
+            let read = self.database.try_run(async |tx| {
+                let status = Status::read(&tx.snapshot()).await?;
+                Ok::<_, Error>((
+                    status.map(|it| it.job).filter(|job| job.is_running),
+                    tx.watch(JOB_KEY),
+                ))
+            });
+            match read.await {
+                Ok((job, _)) if job.as_ref() != known => return job,
+                Ok((_, changed)) => {
+                    if !matches!(self.host.runtime.timeout(POLL_EVERY, changed).await, Ok(Err(_))) {
+                        continue;
+                    }
+                }
+                Err(error) => tracing::warn!(%error, "cannot read the backup's job"),
+            }
+            self.host.runtime.sleep(RETRY_AFTER).await;
+        }
+    }
+
+    async fn work(&self, job: &Job) -> Option<Job> {
+        let mut last_error = String::new();
+        loop {
+            // A node that is cut off from the controller may have been replaced without knowing.
+            self.host.controller.wait_until(Option::is_some).await;
+            let error = session::run(self, job).await.to_string();
+            probe("backup: had to begin another session");
+            if error != last_error {
+                tracing::warn!(error, "the backup is interrupted");
+            }
+            last_error = error;
+            self.host.runtime.sleep(RETRY_AFTER).await;
+        }
+    }
+}
+
+struct ForgetStatus<'a>(&'a Backup);
+
+impl Drop for ForgetStatus<'_> {
+    fn drop(&mut self) {
+        self.0.status.take();
+    }
+}

@@ -1,0 +1,213 @@
+//! One worker's time in office, under one epoch.
+//!
+//! The [log](super::log) and the [snapshots](super::snapshot) each add files to the manifest in
+//! memory. A *checkpoint* writes that to the store, and only then tells the cluster, which moves
+//! the hold. So the logs keep whatever the store's manifest lacks, and status never promises more
+//! than is there.
+
+use std::{cell::RefCell, convert::Infallible, time::Duration};
+
+use ledgerline_backup::{
+    Error, Repository, Result, Writer,
+    job::{Job, Progress, Status},
+    manifest::{ClockReading, Manifest},
+};
+use ledgerline_client::Transaction;
+use ledgerline_protocol::{Version, holds};
+use ledgerline_runtime::{Signal, probe, race};
+
+use super::Backup;
+use crate::{Settings, cursor::place_hold, memory::Share};
+
+/// The checkpoints in a window of versions. That makes one a second.
+const CHECKPOINTS_PER_WINDOW: u64 = 5;
+/// The store is asked about expiry once in so many checkpoints.
+const CHECKPOINTS_PER_EXPIRY_CHECK: u64 = 10;
+/// A page is written for this many entries, or for fewer where files are small too.
+const PAGE_ENTRIES_MAX: usize = 256;
+const WINDOWS_REPORTED: usize = 16;
+/// Four log files and two range files may be in memory at once.
+const FILES_IN_MEMORY: usize = 6;
+const FILE_BYTES_MAX: usize = 16 << 20;
+
+pub struct Session<'a> {
+    pub backup: &'a Backup,
+    pub job: &'a Job,
+    pub writer: Writer,
+    pub manifest: RefCell<Manifest>,
+    /// Counts them. Each shows that the cluster commits, and the store takes writes.
+    pub checkpoints: Signal<u64>,
+    repository: Repository,
+    epoch: u64,
+}
+
+/// Works until something goes wrong, and tells the cluster what did.
+pub async fn run(backup: &Backup, job: &Job) -> Error {
+    let take_over = transact(backup, job, None, async |_, progress| {
+        progress.epoch += 1;
+        Ok(())
+    });
+    let (status, _) = match take_over.await {
+        Ok(taken) => taken,
+        Err(error) => return error,
+    };
+    let Err(error) = work(backup, job, &status.progress).await;
+    let complain = transact(backup, job, Some(status.progress.epoch), async |_, progress| {
+        progress.trouble = Some(format!("{}: {error}", backup.host.address()));
+        Ok(())
+    });
+    _ = complain.await;
+    error
+}
+
+async fn work(backup: &Backup, job: &Job, progress: &Progress) -> Result<Infallible> {
+    let (repository, epoch) =
+        (Repository::new(backup.stores.open(&job.url).await?), progress.epoch);
+    check_place(&repository, job).await?;
+    let manifest = match repository.manifest().await? {
+        Some((written_by, _)) if written_by >= epoch => return Err(Error::Deposed),
+        Some((_, manifest)) => manifest,
+        None => Manifest::default(),
+    };
+    let session = Session {
+        backup,
+        job,
+        writer: Writer::new(repository.clone(), epoch),
+        manifest: RefCell::new(manifest),
+        checkpoints: Signal::default(),
+        repository,
+        epoch,
+    };
+    race(session.keep_checkpointing(), session.keep_copying()).await
+}
+
+/// A shared folder that is not mounted takes writes too, and keeps them on this machine.
+async fn check_place(repository: &Repository, job: &Job) -> Result<()> {
+    if repository.id().await? == job.id { Ok(()) } else { Err(Error::OtherBackup) }
+}
+
+/// Changes the job's progress, unless the job or the epoch is no longer this worker's. Returns the
+/// new status, and the version at which it committed.
+async fn transact(
+    backup: &Backup,
+    job: &Job,
+    epoch: Option<u64>,
+    change: impl AsyncFn(&Transaction, &mut Progress) -> Result<()>,
+) -> Result<(Status, Version)> {
+    let committed = backup.database.try_run(async |tx| {
+        let is_own =
+            |it: &Status| it.job == *job && epoch.is_none_or(|own| own == it.progress.epoch);
+        let mut status = Status::read(&tx).await?.filter(is_own).ok_or(Error::Deposed)?;
+        change(&tx, &mut status.progress).await?;
+        status.progress.write(&tx);
+        Ok::<_, Error>((status, tx))
+    });
+    let (status, tx) = committed.await?;
+    backup.status.replace(Some((status.clone(), backup.host.runtime.now())));
+    Ok((status, tx.committed().expect("it wrote something").version))
+}
+
+impl Session<'_> {
+    pub fn settings(&self) -> &Settings {
+        &self.backup.host.settings
+    }
+
+    pub fn checkpoint_interval(&self) -> Duration {
+        Duration::from_micros(self.settings().window_versions / CHECKPOINTS_PER_WINDOW)
+    }
+
+    /// The size at which a file is cut.
+    pub fn file_bytes(&self) -> usize {
+        (self.settings().memory(Share::Backup) / FILES_IN_MEMORY).min(FILE_BYTES_MAX)
+    }
+
+    async fn keep_copying(&self) -> Result<Infallible> {
+        loop {
+            // Every range file is read after this, so the log has all that it lacks.
+            let after = self.begin_log().await?;
+            let snapshots = async { match self.take_snapshots().await? {} };
+            race(self.copy_log(after), snapshots).await?;
+            probe("backup: its log has a gap");
+            tracing::warn!(
+                "the logs no longer have what the backup lacks: it takes a new snapshot"
+            );
+            self.manifest.borrow_mut().add_gap();
+        }
+    }
+
+    /// The version after which to copy: where the manifest ends, or else the present.
+    async fn begin_log(&self) -> Result<Version> {
+        if let Some(through) = self.manifest.borrow().logged_through {
+            return Ok(through);
+        }
+        let hold = transact(self.backup, self.job, Some(self.epoch), async |tx, _| {
+            self.hold(tx, tx.read_version().await?).await
+        });
+        let (Status { version, .. }, _) = hold.await?;
+        self.manifest.borrow_mut().logged_through = Some(version);
+        Ok(version)
+    }
+
+    /// A hold that stays broken is no reason to stop: the logs may still have what is needed.
+    async fn hold(&self, tx: &Transaction, version: Version) -> Result<()> {
+        _ = place_hold(tx, holds::BACKUP, version, self.settings()).await?;
+        Ok(())
+    }
+
+    async fn keep_checkpointing(&self) -> Result<Infallible> {
+        loop {
+            let pause = self.backup.host.runtime.sleep(self.checkpoint_interval());
+            let count = self.checkpoints.get();
+            if count.is_multiple_of(CHECKPOINTS_PER_EXPIRY_CHECK) {
+                let floor = self.repository.expired_below().await?;
+                self.manifest.borrow_mut().expire_below(floor);
+            }
+            self.write_page_if_due().await?;
+            self.checkpoint().await?;
+            if count == 0 {
+                self.writer.delete_older_manifests().await?;
+            }
+            self.checkpoints.set(count + 1);
+            pause.await;
+        }
+    }
+
+    async fn write_page_if_due(&self) -> Result<()> {
+        let count = self.manifest.borrow().entries.len();
+        if count >= PAGE_ENTRIES_MAX.min(self.file_bytes() >> 10) {
+            probe("backup: wrote a page of its manifest");
+            let entries = self.manifest.borrow().entries.clone();
+            let page = self.writer.put_page(entries).await?;
+            let manifest = &mut *self.manifest.borrow_mut();
+            manifest.entries.drain(..count);
+            manifest.pages.push(page);
+        }
+        Ok(())
+    }
+
+    async fn checkpoint(&self) -> Result<()> {
+        let manifest = self.manifest.borrow().clone();
+        check_place(&self.repository, self.job).await?;
+        self.writer.put_manifest(&manifest).await?;
+        let windows = manifest.windows();
+        let report = transact(self.backup, self.job, Some(self.epoch), async |tx, progress| {
+            *progress = Progress {
+                epoch: self.epoch,
+                windows: windows[windows.len().saturating_sub(WINDOWS_REPORTED)..].to_vec(),
+                snapshot_bytes: manifest.unfinished.as_ref().map(|(snapshot, _)| snapshot.bytes),
+                trouble: (manifest.current_snapshot().is_none() && !windows.is_empty()).then(|| {
+                    "the logs were trimmed before it had copied them, and a new snapshot is under way"
+                        .into()
+                }),
+            };
+            match manifest.logged_through {
+                Some(through) => self.hold(tx, through).await,
+                None => Ok(()),
+            }
+        });
+        let (_, version) = report.await?;
+        let unix_micros = self.backup.host.runtime.unix_time().as_micros() as u64;
+        self.manifest.borrow_mut().add_clock(ClockReading { version, unix_micros });
+        Ok(())
+    }
+}

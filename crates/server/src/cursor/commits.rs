@@ -1,0 +1,92 @@
+//! A cursor for those who think in versions, and want each commit whole.
+
+use std::{collections::VecDeque, rc::Rc};
+
+use ledgerline_protocol::{
+    KeyRange, Mutations, MutationsBuilder, RangeList, Version,
+    messages::{changes::Committed, log::Entry},
+};
+use ledgerline_runtime::{Instant, yield_now};
+
+use super::{Assembler, Chunks, Cursor, Hedges, NoEntry, Reader, seek};
+use crate::host::Host;
+
+/// The assembler takes a part of this, for the chunks of commits that overlap.
+const BUDGET_BYTES: usize = 64 << 20;
+
+/// What was committed to one key range, version by version.
+pub struct CommitReader {
+    cursor: Cursor,
+    assembler: Assembler<MutationsBuilder>,
+    /// Read, but not yet handed over.
+    entries: VecDeque<Entry>,
+    reader: Unhurried,
+}
+
+/// Nobody waits for a particular version.
+#[derive(Default)]
+struct Unhurried(Hedges);
+
+impl CommitReader {
+    pub async fn after(
+        host: &Rc<Host>,
+        version: Version,
+        range: &KeyRange,
+    ) -> Result<Self, NoEntry> {
+        let reader = Unhurried::default();
+        let position = seek::position_at(host, version, &reader).await?;
+        let cursor = Cursor::after(host.clone(), position, RangeList::from_iter([range]));
+        let (assembler, entries) = (Assembler::new(BUDGET_BYTES), VecDeque::new());
+        Ok(Self { cursor, assembler, entries, reader })
+    }
+
+    /// The next batch, whether it touches the range or not. Range clears are not cut to fit. An
+    /// error loses nothing, and nor does cancelling.
+    pub async fn next(&mut self) -> Result<Committed, NoEntry> {
+        if self.entries.is_empty() {
+            // A reader that is catching up would otherwise keep the node's other work out.
+            yield_now().await;
+            self.entries = self.cursor.next(&self.reader).await?.into();
+        }
+        let chunks = self.assembler.on_entry(&self.entries[0], &self.cursor, &self.reader).await?;
+        let Entry { mark, mut mutations, .. } = self.entries.pop_front().expect("just seen");
+        if let Some(mut all) = chunks {
+            all.extend(&mutations);
+            mutations = all.finish();
+        }
+        Ok(Committed { version: mark.version, mutations })
+    }
+
+    /// Whether the next batch has arrived already.
+    pub fn has_more(&self) -> bool {
+        !self.entries.is_empty()
+    }
+}
+
+impl Chunks for MutationsBuilder {
+    fn new(_budget_bytes: usize) -> Self {
+        Self::default()
+    }
+
+    fn push(&mut self, chunk: Mutations) {
+        self.extend(&chunk);
+    }
+
+    fn bytes(&self) -> usize {
+        self.len()
+    }
+}
+
+impl Reader for Unhurried {
+    fn wanted_since(&self) -> Option<Instant> {
+        None
+    }
+
+    async fn wants_more(&self) {
+        std::future::pending().await
+    }
+
+    fn hedges(&self) -> &Hedges {
+        &self.0
+    }
+}

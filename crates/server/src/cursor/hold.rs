@@ -1,0 +1,53 @@
+//! The owner's side of a [hold](ledgerline_protocol::holds). The distributor has the other.
+
+use ledgerline_client::{Result, Transaction};
+use ledgerline_protocol::{
+    Version,
+    holds::{self, HOLDS, Hold},
+    messages::changes::HoldError,
+    stored,
+};
+
+use crate::Settings;
+
+/// The distributor reads them all, again and again. The backup's hold does not count.
+const HOLDS_MAX: usize = 256;
+
+/// Places or moves a hold, as part of `tx`.
+///
+/// A broken hold stays so until its owner is back within what the logs keep anyway. Otherwise it
+/// would pin the logs again for commits that may be gone.
+pub async fn place_hold(
+    tx: &Transaction,
+    name: &str,
+    version: Version,
+    settings: &Settings,
+) -> Result<Result<(), HoldError>> {
+    let key = holds::key(name);
+    let kept_anyway = tx.read_version().await?.minus(settings.log_retention_versions);
+    match tx.get(&key).await?.map(|old| stored::decode(&old)) {
+        Some(Ok(Hold { broken: Some(why), .. })) if version < kept_anyway => {
+            return Ok(Err(HoldError::Broken(why)));
+        }
+        None if name != holds::BACKUP && !make_room(tx).await? => {
+            return Ok(Err(HoldError::TooMany(HOLDS_MAX)));
+        }
+        _ => {}
+    }
+    tx.set(key, stored::encode(&Hold { version, broken: None }));
+    Ok(Ok(()))
+}
+
+/// Forgets a broken hold if need be, since its owner may never come back.
+async fn make_room(tx: &Transaction) -> Result<bool> {
+    let rows = tx.snapshot().get_range(HOLDS).await?.rows;
+    if rows.len() < HOLDS_MAX {
+        return Ok(true);
+    }
+    let is_broken =
+        |value: &[u8]| stored::decode(value).is_ok_and(|hold: Hold| hold.broken.is_some());
+    let Some((key, _)) = rows.iter().find(|(_, value)| is_broken(value)) else { return Ok(false) };
+    tx.add_read_conflict_key(key);
+    tx.clear(key);
+    Ok(true)
+}

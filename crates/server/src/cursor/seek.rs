@@ -1,0 +1,50 @@
+//! Finding the batch at a version. Logs are addressed by batch number, and people know versions.
+
+use std::rc::Rc;
+
+use ledgerline_protocol::{BatchNumber, Mark, RangeList, Version};
+
+use super::{Cursor, NoEntry, Reader, WATERMARK_RETRY_AFTER, watermark};
+use crate::host::Host;
+
+/// The last batch at or below `version`. If that version is still to come, this waits for it.
+///
+/// The search gallops back from the present, so it stays clear of old logs that it does not need.
+pub async fn position_at(
+    host: &Rc<Host>,
+    version: Version,
+    reader: &impl Reader,
+) -> Result<BatchNumber, NoEntry> {
+    let mut present = watermark(host).await;
+    while present.version < version {
+        host.runtime.sleep(WATERMARK_RETRY_AFTER).await;
+        present = watermark(host).await;
+    }
+    if present.version == version {
+        return Ok(present.number);
+    }
+    // `high` is above the version. `low` is not, unless it could not be read, for this reason.
+    let (mut low, mut high) = (host.orders.read(|orders| orders.trim), present.number);
+    let mut unreadable = (low > Mark::ORIGIN.number).then_some(NoEntry::Trimmed);
+    let mut step = 1u64;
+    while low.next() < high {
+        let number = BatchNumber(high.0 - step.min(high.since(low) / 2));
+        step = step.saturating_mul(2);
+        match version_of(host, number, reader).await {
+            Ok(found) if found > version => high = number,
+            outcome => (low, unreadable) = (number, outcome.err()),
+        }
+    }
+    unreadable.map_or(Ok(low), Err)
+}
+
+/// `number` must be committed in a generation that the node knows.
+async fn version_of(
+    host: &Rc<Host>,
+    number: BatchNumber,
+    reader: &impl Reader,
+) -> Result<Version, NoEntry> {
+    let cursor = Cursor::after(host.clone(), number.previous(), RangeList::default());
+    let entries = Cursor { last: Some(number), ..cursor }.next(reader).await?;
+    Ok(entries[0].mark.version)
+}

@@ -1,0 +1,98 @@
+//! An object store, which can be down in the ways that real ones are.
+
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::{FutureExt, channel::oneshot, future::BoxFuture};
+use ledgerline_runtime::{ObjectStore, ObjectStores, Signal};
+
+use super::{Dice, Process};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum BucketTrouble {
+    /// Requests fail, and have no effect.
+    Refusing,
+    /// Requests wait until the trouble is over.
+    Hanging,
+    /// Some requests fail, and take effect all the same, perhaps much later.
+    Flaky,
+}
+
+/// Every URL names the same one. Clones are the same bucket.
+#[derive(Clone)]
+pub struct Bucket {
+    /// Carries requests out, so that they outlive whoever made them.
+    director: Process,
+    dice: Dice,
+    objects: Signal<BTreeMap<String, Bytes>>,
+    trouble: Signal<Option<BucketTrouble>>,
+}
+
+impl Bucket {
+    pub fn new(director: Process, dice: Dice) -> Self {
+        Self { director, dice, objects: Signal::default(), trouble: Signal::default() }
+    }
+
+    pub fn set_trouble(&self, trouble: Option<BucketTrouble>) {
+        self.trouble.set(trouble);
+    }
+
+    /// Reaches the objects directly.
+    pub fn tamper<T>(&self, change: impl FnOnce(&mut BTreeMap<String, Bytes>) -> T) -> T {
+        self.objects.update(change)
+    }
+
+    fn request<T: Send + 'static>(
+        &self,
+        effect: impl FnOnce(&mut BTreeMap<String, Bytes>) -> T + Send + 'static,
+    ) -> BoxFuture<'static, io::Result<T>> {
+        let (this, (reply, answer)) = (self.clone(), oneshot::channel());
+        self.director.spawn(Box::pin(async move {
+            let latency = || this.director.sleep(this.dice.millis(0.5, 20.0));
+            latency().await;
+            this.trouble.wait_until(|trouble| *trouble != Some(BucketTrouble::Hanging)).await;
+            match this.trouble.get() {
+                Some(BucketTrouble::Refusing) => {}
+                Some(BucketTrouble::Flaky) if this.dice.chance(0.2) => {
+                    drop(reply);
+                    this.director.sleep(Duration::from_secs(5).mul_f64(this.dice.fraction())).await;
+                    this.objects.update(effect);
+                }
+                _ => {
+                    let result = this.objects.update(effect);
+                    latency().await;
+                    _ = reply.send(result);
+                }
+            }
+        }));
+        answer.map(|answer| answer.map_err(|_| io::Error::other("the bucket is down"))).boxed()
+    }
+}
+
+impl ObjectStores for Bucket {
+    fn open(&self, _url: &str) -> BoxFuture<'static, io::Result<Arc<dyn ObjectStore>>> {
+        std::future::ready(Ok(Arc::new(self.clone()) as Arc<dyn ObjectStore>)).boxed()
+    }
+}
+
+impl ObjectStore for Bucket {
+    fn put(&self, name: &str, bytes: Bytes) -> BoxFuture<'static, io::Result<()>> {
+        let name = name.to_owned();
+        self.request(move |objects| _ = objects.insert(name, bytes))
+    }
+
+    fn get(&self, name: &str) -> BoxFuture<'static, io::Result<Option<Bytes>>> {
+        let name = name.to_owned();
+        self.request(move |objects| objects.get(&name).cloned())
+    }
+
+    fn list(&self, folder: &str) -> BoxFuture<'static, io::Result<Vec<String>>> {
+        let prefix = format!("{folder}/");
+        self.request(move |all| all.keys().filter(|it| it.starts_with(&prefix)).cloned().collect())
+    }
+
+    fn delete(&self, name: &str) -> BoxFuture<'static, io::Result<()>> {
+        let name = name.to_owned();
+        self.request(move |objects| _ = objects.remove(&name))
+    }
+}
