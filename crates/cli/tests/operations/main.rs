@@ -1,7 +1,9 @@
 //! The real binary, as an operator meets it.
 #![allow(clippy::disallowed_methods, reason = "these tests run on the real clock")]
 
+mod backup;
 mod certificates;
+mod changes;
 mod client;
 mod commands;
 mod damage;
@@ -9,15 +11,16 @@ mod dead_owner;
 mod formats;
 mod foundings;
 mod hostile_port;
+mod import;
 mod mistakes;
 mod monitoring;
 mod odd_requests;
 mod startup;
 
-use std::{process::Stdio, time::Duration};
+use std::{path::PathBuf, process::Stdio, time::Duration};
 
 use ledgerline_cli::local::{LocalCluster, Plan};
-use ledgerline_client::Database;
+use ledgerline_client::{Database, Key, KeyRange, Value, Version};
 use tempfile::TempDir;
 use tokio::process::Command;
 
@@ -103,4 +106,32 @@ async fn increment(database: &Database) -> u64 {
         Ok(new)
     });
     eventually(increment).await.unwrap()
+}
+
+/// Writes about so many megabytes under `prefix`.
+async fn fill(database: &Database, prefix: &str, megabytes: u32) {
+    for part in 0..5 * megabytes {
+        let write = database.run(async |transaction| {
+            let value = |row| format!("{part}.{row} ").repeat(1000);
+            (0..30).for_each(|row| transaction.set(format!("{prefix}{row}/{part}"), value(row)));
+            Ok(())
+        });
+        eventually(write).await.unwrap();
+    }
+}
+
+/// All user keys, at one version.
+async fn snapshot(database: &Database) -> (Version, Vec<(Key, Value)>) {
+    let read = database.run(async |transaction| {
+        let rows = transaction.snapshot().get_range(KeyRange::USER).await?.rows;
+        Ok((transaction.read_version().await?, rows))
+    });
+    eventually(read).await.unwrap()
+}
+
+/// A file that `scripts/test` builds beside the binary.
+fn built(name: &str) -> PathBuf {
+    let path = PathBuf::from(LEDGERLINE).with_file_name(name);
+    assert!(path.exists(), "{} has not been built: run `scripts/test`", path.display());
+    path
 }

@@ -1,0 +1,276 @@
+//! Backups of real clusters, and restores into others. `scripts/test` provides `moto_server`, which
+//! stands in for S3.
+
+use std::{
+    fs,
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+    process::Stdio,
+    time::{Duration, SystemTime},
+};
+
+use ledgerline_cli::local::{LocalCluster, Plan};
+use ledgerline_client::{Database, KeyRange, Version};
+use ledgerline_protocol::status::Role;
+use serde_json::Value;
+use tempfile::TempDir;
+use tokio::{
+    io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
+    net::TcpStream,
+    process::Command,
+    time::sleep,
+};
+
+use crate::{Fixture, LEDGERLINE, command, eventually, fill, finish, run, snapshot};
+
+const OPERATIONS_GUIDE: &str = include_str!("../../../../docs/operations.md");
+
+/// A folder for a backup.
+struct Vault(TempDir);
+
+impl Vault {
+    fn new() -> Self {
+        Self(TempDir::new().unwrap())
+    }
+
+    fn path(&self) -> PathBuf {
+        self.0.path().join("backup")
+    }
+
+    fn url(&self) -> String {
+        format!("file://{}", self.path().display())
+    }
+
+    fn first_file_in(&self, folder: &str) -> PathBuf {
+        let files = fs::read_dir(self.path().join(folder)).unwrap();
+        files.map(|file| file.unwrap().path()).min().unwrap()
+    }
+}
+
+impl Fixture {
+    async fn backup_status_until(&self, holds: impl Fn(&Value) -> bool) -> Value {
+        eventually(async {
+            loop {
+                let status = self.run(&["backup", "status", "--json"]).await.output();
+                match serde_json::from_str(&status).unwrap() {
+                    status if holds(&status) => return status,
+                    _ => sleep(Duration::from_millis(200)).await,
+                }
+            }
+        })
+        .await
+    }
+
+    /// Waits until the present can be restored, and returns its version.
+    async fn backed_up(&self) -> Version {
+        let present = present(self.cluster.database()).await;
+        self.backup_status_until(|it| it["restorable_to"].as_u64() >= Some(present.0)).await;
+        present
+    }
+}
+
+async fn present(database: &Database) -> Version {
+    eventually(database.run(|tx| tx.read_version())).await.unwrap()
+}
+
+#[tokio::test]
+async fn a_backup_under_load_survives_two_deaths_and_restores_exact_snapshots() {
+    let (mut source, vault) = (Fixture::start(|plan| plan.nodes = 5).await, Vault::new());
+    source.cluster.wait_for_full_strength().await;
+    let database = source.cluster.database().clone();
+    let mut bench = command(&["bench", "quillbox", "--size", "2MB", "--rate", "200", "--keep"]);
+    bench.args(["--seconds", "8", "--threads", "2", "--json", "--cluster"]);
+    bench.arg(source.cluster.cluster_file()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut bench = bench.spawn().unwrap();
+    let mut progress = BufReader::new(bench.stderr.as_mut().unwrap()).lines();
+    while progress.next_line().await.unwrap().is_some_and(|line| !line.starts_with("loaded")) {}
+
+    // So slow that the snapshot's files have different versions, with atomic adds between them.
+    source.run(&["backup", "start", "--to", &vault.url(), "--snapshot-rate", "1MB"]).await.output();
+    let status = source.cluster.wait_for(|status| status.backup().is_some()).await;
+    let role = |role| status.nodes.iter().filter(move |node| node.roles.contains(&role));
+    let mut victims = Vec::from_iter(role(Role::Distributor).chain(role(Role::Log)));
+    victims.dedup_by_key(|node| node.info.id);
+    for victim in &victims[..2] {
+        let is_victim = |address| address == &victim.info.process.address;
+        let index = source.cluster.nodes().iter().position(|node| is_victim(&node.address));
+        source.cluster.node(index.unwrap()).kill();
+    }
+    source.backed_up().await;
+    let (middle, middle_rows) = snapshot(&database).await;
+    let report = eventually(bench.wait_with_output()).await.unwrap();
+    let report: Value = serde_json::from_slice(&report.stdout).unwrap();
+    assert_eq!(report["audited"], true, "{report}");
+    let (end, end_rows) = snapshot(&database).await;
+    source.run(&["backup", "stop"]).await.output();
+    drop(source);
+
+    let (target, from) = (Fixture::start(|_| {}).await, &vault.url());
+    target.run(&["restore", "--from", from, "--version", &middle.to_string()]).await.output();
+    let (restored_at, restored) = snapshot(target.cluster.database()).await;
+    assert!(restored == middle_rows && restored_at > end);
+    let seed = report["seed"].as_str().unwrap();
+    let audit = ["bench", "quillbox", "--size", "2MB", "--resume", seed, "--keep", "--rate", "50"];
+    target.run(&[&audit[..], &["--seconds", "0.5", "--warm-up", "0"]].concat()).await.output();
+
+    target.run(&["restore", "--from", from]).await.fails_with(&["has data", "--overwrite"]);
+    target.run(&["restore", "--from", from, "--overwrite"]).await.output();
+    assert!(snapshot(target.cluster.database()).await.1 == end_rows);
+}
+
+#[tokio::test]
+async fn a_mistaken_clear_is_undone_in_the_live_cluster_by_its_time() {
+    let (fixture, vault) = (Fixture::start(|_| {}).await, Vault::new());
+    let (database, from) = (fixture.cluster.database(), &vault.url());
+    fixture.run(&["backup", "start", "--to", from]).await.output();
+    fixture.shell("set a/1 one; set a/2 two; set b/1 old").await.output();
+    // The estimate of a time's version errs early, by as long as a commit takes.
+    fixture.backed_up().await;
+    fixture.backed_up().await;
+    let before = humantime::format_rfc3339_millis(SystemTime::now()).to_string();
+    sleep(Duration::from_millis(200)).await;
+    fixture.shell("clear a/1; clear a/2; set a/3 junk; set b/1 new").await.output();
+    fixture.backed_up().await;
+
+    let restore = ["restore", "--from", from, "--prefix", "a/", "--time", &before];
+    fixture.run(&restore).await.fails_with(&["has data", "--overwrite"]);
+    fixture.run(&[&restore[..], &["--overwrite"]].concat()).await.output();
+    let expected = [("a/1", "one"), ("a/2", "two"), ("b/1", "new")];
+    assert_eq!(snapshot(database).await.1, expected.map(|(key, value)| (key.into(), value.into())));
+
+    let late = ["restore", "--from", from, "--time", "2200-01-01T00:00:00Z"];
+    fixture.run(&late).await.fails_with(&["ends earlier"]);
+    let early = ["restore", "--from", from, "--version", "1"];
+    fixture.run(&early).await.fails_with(&["cannot restore version 1", "it has versions"]);
+    let elsewhere = Vault::new().url();
+    fixture.run(&["backup", "start", "--to", &elsewhere]).await.fails_with(&["stop it first"]);
+}
+
+#[tokio::test]
+async fn damage_is_named_before_anything_is_written_and_a_killed_restore_goes_on() {
+    let (source, vault) = (Fixture::start(|_| {}).await, Vault::new());
+    let from = &vault.url();
+    fill(source.cluster.database(), "old/", 30).await;
+    source.run(&["backup", "start", "--to", from]).await.output();
+    source.backed_up().await;
+    // Too little for a second snapshot, so the restore needs every file.
+    fill(source.cluster.database(), "new/", 20).await;
+    let (_, rows) = snapshot(source.cluster.database()).await;
+    source.run(&["backup", "stop"]).await.output();
+    drop(source);
+
+    let target = Fixture::start(|_| {}).await;
+    target.run(&["backup", "start", "--to", from]).await.fails_with(&["another backup"]);
+    type Damage = fn(&Path, &[u8]);
+    let damages: [(_, _, Damage); 4] = [
+        ("ranges", "is missing", |file, _| fs::remove_file(file).unwrap()),
+        ("logs", "should have", |file, bytes| fs::write(file, &bytes[1..]).unwrap()),
+        ("logs", "checksum", |file, bytes| fs::write(file, vec![0; bytes.len()]).unwrap()),
+        ("manifests", "checksum", |file, bytes| fs::write(file, &bytes[1..]).unwrap()),
+    ];
+    for (folder, fault, damage) in damages {
+        let file = vault.first_file_in(folder);
+        let (name, bytes) = (file.file_name().unwrap().to_str().unwrap(), fs::read(&file).unwrap());
+        damage(&file, &bytes);
+        let restore = target.run(&["restore", "--from", from]).await;
+        for outcome in [restore, run(&["backup", "verify", "--from", from]).await] {
+            let error = outcome.stderr.lines().last().unwrap_or_default();
+            assert!(!outcome.success && error.contains(name) && error.contains(fault), "{error}");
+        }
+        fs::write(file, bytes).unwrap();
+    }
+    assert_eq!(snapshot(target.cluster.database()).await.1, []);
+
+    let mut restore = command(&["restore", "--from", from, "--cluster"]);
+    let mut restore = restore.arg(target.cluster.cluster_file()).spawn().unwrap();
+    let first_row = || ledgerline_client::Scan::from(KeyRange::USER).limit(1);
+    let database = target.cluster.database();
+    while database.run(|tx| tx.get_range(first_row())).await.unwrap().rows.is_empty() {}
+    _ = restore.start_kill();
+    if !restore.wait().await.unwrap().success() {
+        let again = target.run(&["restore", "--from", from]).await;
+        assert!(again.stdout.contains("Resumed") || again.stderr.contains("has data"), "{again:?}");
+    }
+    assert!(snapshot(database).await.1 == rows);
+}
+
+#[tokio::test]
+async fn a_store_that_is_down_shows_in_status_and_leaves_no_gap() {
+    let (fixture, vault) = (Fixture::start(|_| {}).await, Vault::new());
+    let start = ["backup", "start", "--to", &vault.url(), "--snapshot-every", "1s"];
+    fixture.run(&start).await.output();
+    let first = fixture.backed_up().await;
+    let away = vault.0.path().join("away");
+    fs::rename(vault.path(), &away).unwrap();
+    fixture.shell("set during outage").await.output();
+    fixture.backup_status_until(|status| status["trouble"].is_string()).await;
+    fixture.cluster.wait_for(|status| status.backup().is_some_and(|it| it.is_behind())).await;
+    let status = fixture.run(&["status"]).await.stdout;
+    assert!(status.contains("BEHIND") && status.contains("See to the backup"), "{status}");
+
+    fs::rename(away, vault.path()).unwrap();
+    fixture.backed_up().await;
+    let status = fixture.backup_status_until(|status| status["trouble"].is_null()).await;
+    assert!(status["gaps"] == 0 && status["restorable_from"].as_u64() <= Some(first.0), "{status}");
+
+    fixture.backed_up().await;
+    let oldest = vault.first_file_in("ranges");
+    fixture.run(&["backup", "expire", "--keep", "0s"]).await.output();
+    assert!(!oldest.exists());
+    fixture.run(&["backup", "verify"]).await.output();
+}
+
+#[tokio::test]
+async fn the_guides_restore_drill_works_as_written_on_a_backup_in_s3() {
+    let dir = TempDir::new().unwrap();
+    let plan = Plan::for_test(LEDGERLINE, dir.path().join("source"));
+    let address = format!("{}:24800", plan.host);
+    let mut s3 = Command::new("moto_server");
+    s3.args(["--host", &plan.host.to_string(), "--port", "24800"]);
+    let _s3 = s3.stdout(Stdio::null()).stderr(Stdio::null()).kill_on_drop(true).spawn().unwrap();
+    eventually(make_bucket(&address)).await;
+
+    // Nodes and commands alike find their credentials in the environment.
+    let program = dir.path().join("ledgerline");
+    let script = "AWS_ACCESS_KEY_ID=id AWS_SECRET_ACCESS_KEY=secret exec";
+    let staged = dir.path().join("staged");
+    fs::write(&staged, format!("#!/bin/sh\n{script} {LEDGERLINE} \"$@\"\n")).unwrap();
+    fs::set_permissions(&staged, fs::Permissions::from_mode(0o755)).unwrap();
+    // Copied by another process: one that this one forks meanwhile would keep the file busy.
+    let mut copy = Command::new("cp");
+    copy.args([&staged, &program]);
+    finish(copy).await.output();
+    let source = eventually(LocalCluster::start(Plan { nodes: 3, program, ..plan })).await.unwrap();
+    fill(source.database(), "notes/", 3).await;
+
+    let drill = OPERATIONS_GUIDE.split_once("### A restore drill").unwrap().1;
+    let drill = drill.split_once("```sh\n").unwrap().1.split_once("```").unwrap().0;
+    let shell = async |script: &str| {
+        let mut shell = Command::new("bash");
+        shell.args(["-e", "-c", script]).current_dir(dir.path()).kill_on_drop(true);
+        shell.env("PATH", format!("{}:{}", dir.path().display(), std::env::var("PATH").unwrap()));
+        shell.env("BACKUP", format!("s3://vault/a/b?endpoint=http://{address}&region=eu-west-1"));
+        shell.env("PORT", rand::random_range(20_000..24_000).to_string());
+        shell.env("SOURCE", source.cluster_file());
+        finish(shell).await.output()
+    };
+    shell(r#"ledgerline backup start -C "$SOURCE" --to "$BACKUP""#).await;
+    shell(r#"ledgerline shell -C "$SOURCE" --exec "set canary chirp""#).await;
+    shell(r#"ledgerline backup stop -C "$SOURCE""#).await;
+    let output = shell(drill).await;
+    assert!(output.contains("Restored all keys") && output.contains("chirp"), "{output}");
+}
+
+async fn make_bucket(address: &str) {
+    let mut socket = loop {
+        match TcpStream::connect(address).await {
+            Ok(socket) => break socket,
+            Err(_) => sleep(Duration::from_millis(100)).await,
+        }
+    };
+    let request = format!("PUT /vault HTTP/1.0\r\nHost: {address}\r\nContent-Length: 0\r\n\r\n");
+    socket.write_all(request.as_bytes()).await.unwrap();
+    let mut response = String::new();
+    socket.read_to_string(&mut response).await.unwrap();
+    assert!(response.contains(" 200 "), "{response}");
+}

@@ -1,0 +1,95 @@
+//! Change feeds on real processes: the command, and the example.
+
+use std::{process::Stdio, time::Duration};
+
+use ledgerline_client::{Database, Scan};
+use serde_json::{Value, json};
+use tokio::{
+    io::{AsyncBufReadExt, BufReader},
+    process::Command,
+    time::sleep,
+};
+
+use crate::{Fixture, built, command, eventually, increment};
+
+#[tokio::test]
+async fn a_feed_has_every_commit_once_although_nodes_die_and_can_be_resumed() {
+    let mut fixture = Fixture::start(|plan| plan.nodes = 5).await;
+    fixture.cluster.wait_for_full_strength().await;
+    let database = fixture.cluster.database().clone();
+    let mut feed = command(&["changes", "--prefix", "count", "--hold", "test", "--cluster"]);
+    let mut feed = feed.arg(fixture.cluster.cluster_file()).stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(feed.stdout.take().unwrap()).lines();
+    let mut next = async || -> Value {
+        serde_json::from_str(&eventually(lines.next_line()).await.unwrap().unwrap()).unwrap()
+    };
+    let start = next().await["through"].to_string();
+
+    let mut seen = Vec::new();
+    for round in 0..5 {
+        fixture.cluster.node(round).kill();
+        for _ in 0..20 {
+            increment(&database).await;
+        }
+        while seen.len() < 20 * (round + 1) {
+            seen.extend(Some(next().await).filter(|line| line["through"].is_null()));
+        }
+        fixture.cluster.restart(round).await.unwrap();
+    }
+    for (line, count) in seen.iter().zip(1u8..) {
+        let first_byte = match count {
+            b'\\' => r"\\".into(),
+            b' '..=b'~' => char::from(count).to_string(),
+            _ => format!(r"\x{count:02x}"),
+        };
+        assert_eq!(line["value"], first_byte + &r"\x00".repeat(7), "{line}");
+    }
+
+    let commit = database.run(async |tx| {
+        tx.add("counted", 1);
+        tx.clear_range("a", "z");
+        Ok(tx)
+    });
+    let version = eventually(commit).await.unwrap().committed().unwrap().version;
+    let replay =
+        ["changes", "--prefix", "count", "--after", &start, "--until", &version.to_string()];
+    let replayed = fixture.run(&replay).await.output();
+    let replayed = replayed.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    let operand = format!(r"\x01{}", r"\x00".repeat(7));
+    seen.push(json!({"version": version, "op": "add", "key": "counted", "operand": operand}));
+    seen.push(json!({"version": version, "op": "clear_range", "key": "count", "end": "counu"}));
+    assert_eq!(Vec::from_iter(replayed.filter(|line| line["through"].is_null())), seen);
+}
+
+#[tokio::test]
+async fn the_example_keeps_its_search_index_current_across_a_restart() {
+    let fixture = Fixture::start(|_| {}).await;
+    let (database, example) = (fixture.cluster.database(), built("examples/search_index"));
+    let start = || {
+        let mut example = Command::new(&example);
+        example.arg(fixture.cluster.cluster_file()).kill_on_drop(true).spawn().unwrap()
+    };
+    fixture.shell(r#"set notes/a "Buy milk""#).await.output();
+    let mut running = start();
+    fixture.shell(r#"set notes/b "milk, eggs""#).await.output();
+    index_becomes(database, &["buy/notes/a", "eggs/notes/b", "milk/notes/a", "milk/notes/b"]).await;
+    running.kill().await.unwrap();
+    fixture.shell("clear notes/a; set notes/b eggs").await.output();
+    let _running = start();
+    index_becomes(database, &["eggs/notes/b"]).await;
+}
+
+async fn index_becomes(database: &Database, expected: &[&str]) {
+    const PREFIX: &str = "search/word/";
+    eventually(async {
+        loop {
+            let rows = database.run(|tx| tx.get_range(Scan::prefix(PREFIX))).await.unwrap().rows;
+            let entries = rows.iter().map(|(key, _)| &key[PREFIX.len()..]);
+            if entries.eq(expected.iter().map(|entry| entry.as_bytes())) {
+                return;
+            }
+            sleep(Duration::from_millis(50)).await;
+        }
+    })
+    .await
+}
