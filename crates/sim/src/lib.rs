@@ -7,6 +7,7 @@
 //! - `scenario`: the topology, settings, workloads and mix of faults that a seed picks.
 //! - `cluster`, `clients`, `operator`, `ghost`: who lives in that world.
 //! - `workloads` and `faults`: what is done to the cluster. Neither knows of the other.
+//! - `backup` and `change_feed`: two more readers of the logs, which some seeds have.
 //! - `model` and `audit`: what must hold all the same.
 //! - `story`: the order in which it all happens. `run` and `sweep` tell it for one seed or many.
 //! - `staged`: other stories, each about one situation.
@@ -17,6 +18,8 @@
 //! it. A *probe* marks a rare path in the code, and an *ambush* is a fault that waits for one.
 
 mod audit;
+mod backup;
+mod change_feed;
 mod clients;
 mod cluster;
 mod faults;

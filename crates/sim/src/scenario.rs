@@ -30,6 +30,10 @@ pub struct Scenario {
     pub weather: Weather,
     /// Whether a lasting fault follows the storm, if the cluster is large enough to bear one.
     pub siege: bool,
+    /// Whether a backup runs, and is restored at the end.
+    pub backup: bool,
+    /// Whether a client follows a change feed.
+    pub change_feed: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -74,6 +78,8 @@ impl Scenario {
             pace: Duration::from_millis(10),
             weather: Weather::default(),
             siege: false,
+            backup: false,
+            change_feed: false,
         }
     }
 
@@ -101,6 +107,8 @@ impl Scenario {
             pace: weather.duration.mul_f64(workers / transactions),
             weather,
             siege: dice.chance(0.2),
+            backup: false,
+            change_feed: false,
         };
         // A run's data is small, and a cache that holds it all hides the engine.
         scenario.settings.cache_bytes_max =
@@ -110,6 +118,8 @@ impl Scenario {
         let shipped = scenario.settings.list_bytes_min;
         scenario.settings.list_bytes_min = dice.pick(&[1, 40, 100, shipped]);
         scenario.zones = dice.pick(&[0, 0, 0, 1, 2, 3, 3, 4]);
+        (scenario.backup, scenario.change_feed) = (dice.chance(0.12), dice.chance(0.2));
+        scenario.settings.hold_limit = dice.millis(300.0, 20_000.0);
         scenario
     }
 }

@@ -2,22 +2,25 @@
 
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
+use futures::future::OptionFuture;
 use ledgerline_client::Transaction;
-use ledgerline_protocol::{KeyRange, Trust};
+use ledgerline_protocol::{KeyRange, Trust, Version};
 use ledgerline_runtime::race;
 
 use crate::{
     audit,
+    backup::BackupDrill,
+    change_feed::Follower,
     clients::Client,
     cluster::Cluster,
     faults::Storm,
     ghost,
-    model::{self, History},
+    model::{self, History, Row, Snapshots},
     operator::Operator,
 };
 
 /// How long the cluster gets for each thing that it owes us once nothing is wrong.
-const PATIENCE: Duration = Duration::from_secs(60);
+pub const PATIENCE: Duration = Duration::from_secs(60);
 /// Long enough for a request that has just arrived to commit.
 const LANDING: Duration = Duration::from_millis(500);
 /// What the documents promise, with five machines or more of which at most two are in trouble.
@@ -30,7 +33,17 @@ pub async fn tell(cluster: Rc<Cluster>, history: History) -> Result<(), String> 
     let clients = story.start_clients();
     let storm = Storm::new(&cluster, &story.operator, &clients);
     let allowed = cluster.scenario.weather.duration + PATIENCE;
-    story.within(allowed, "let the operator finish", storm.rage()).await?;
+    let backup =
+        cluster.scenario.backup.then(|| BackupDrill::new(&cluster, &story.operator.database));
+    let follower = cluster.scenario.change_feed.then(|| Follower::new(&cluster));
+    let readers = async {
+        let backup = OptionFuture::from(backup.as_ref().map(BackupDrill::meddle));
+        let follower = follower.as_ref().map(|follower| follower.follow(Version(u64::MAX)));
+        futures::join!(backup, OptionFuture::from(follower));
+        std::future::pending().await
+    };
+    story.within(allowed, "let the operator finish", race(storm.rage(), readers)).await?;
+    cluster.bucket.set_trouble(None);
     tracing::info!("the faults are over");
     if cluster.scenario.siege {
         story.eventually("heal", async || Ok(story.fresh_complaint().await)).await?;
@@ -38,7 +51,15 @@ pub async fn tell(cluster: Rc<Cluster>, history: History) -> Result<(), String> 
             storm.besiege(story.hold_out()).await?;
         }
     }
-    story.conclude(&clients).await
+    let (contents, snapshots) = story.audit(&clients).await?;
+    if let Some(follower) = follower {
+        story.within(PATIENCE, "bring a change feed up to date", follower.catch_up()).await?;
+        follower.check(&snapshots)?;
+    }
+    match backup {
+        Some(backup) => backup.conclude(&story, &snapshots, &contents).await,
+        None => Ok(()),
+    }
 }
 
 pub struct Story {
@@ -128,6 +149,11 @@ impl Story {
 
     /// Demands progress and healing, and then checks all that has happened.
     pub async fn conclude(&self, clients: &[Rc<Client>]) -> Result<(), String> {
+        self.audit(clients).await.map(drop)
+    }
+
+    /// Likewise, and returns the cluster's last contents and the model's earlier ones.
+    async fn audit(&self, clients: &[Rc<Client>]) -> Result<(Vec<Row>, Snapshots), String> {
         self.within(PATIENCE, "commit", self.commit()).await?;
         clients.iter().for_each(|client| client.close());
         let working = || clients.iter().find_map(|client| client.still_working());
@@ -143,9 +169,10 @@ impl Story {
         let database = &self.operator.database;
         let contents = audit::read_all(database, KeyRange::USER);
         let contents = self.within(PATIENCE, "serve the audit", contents).await??;
-        model::check(&self.history, &contents)?;
+        let snapshots = model::check(&self.history, &contents)?;
         let replicas = async || audit::check_replicas(&self.cluster, database, &contents).await;
-        self.eventually("keep three copies", replicas).await
+        self.eventually("keep three copies", replicas).await?;
+        Ok((contents, snapshots))
     }
 
     pub async fn within<T>(

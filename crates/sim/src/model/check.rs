@@ -4,7 +4,7 @@ use ledgerline_protocol::{Key, KeyRange, Version, Versionstamp, key_after};
 use ledgerline_runtime::probe;
 
 use super::{
-    History, LEDGER, MODELLED, Query, Row, Write, difference,
+    History, LEDGER, MODELLED, Query, Row, Snapshots, Write, difference,
     history::{Attempt, Outcome, Step},
     show,
     store::{Store, Undo},
@@ -18,7 +18,7 @@ struct Commit<'a> {
 }
 
 /// Holds `history` against `contents`, which are all the store's rows once nothing more can commit.
-pub fn check(history: &History, contents: &[Row]) -> Result<(), String> {
+pub fn check(history: &History, contents: &[Row]) -> Result<Snapshots, String> {
     let attempts = &history.0.borrow().attempts;
     let within = |range: KeyRange| -> Vec<Row> {
         contents.iter().filter(|(key, _)| range.contains(key)).cloned().collect()
@@ -28,8 +28,18 @@ pub fn check(history: &History, contents: &[Row]) -> Result<(), String> {
     let model = replay(attempts, &commits)?;
     match difference(&within(MODELLED), &model.read(&Query::all_of(MODELLED))) {
         Some(difference) => Err(format!("P1: at the end, {difference}")),
-        None => Ok(()),
+        None => Ok(Snapshots(commits.iter().flat_map(writes).collect())),
     }
+}
+
+fn writes(
+    Commit { stamp, attempt, signature: (key, value) }: &Commit,
+) -> Vec<(Versionstamp, Write)> {
+    let own = attempt.steps.iter().filter_map(|step| match step {
+        Step::Write(write) => Some(write.clone()),
+        _ => None,
+    });
+    own.chain([Write::Set(key.clone(), value.clone())]).map(|write| (*stamp, write)).collect()
 }
 
 fn read_ledger<'a>(attempts: &'a [Attempt], rows: &[Row]) -> Result<Vec<Commit<'a>>, String> {
@@ -86,13 +96,7 @@ fn replay(attempts: &[Attempt], commits: &[Commit]) -> Result<Store, String> {
         }
         check_isolation(commit, &last_changes)?;
         let mut changed = Undo::new();
-        for step in &commit.attempt.steps {
-            if let Step::Write(write) = step {
-                store.apply(write, commit.stamp, &mut changed);
-            }
-        }
-        let (key, value) = commit.signature.clone();
-        store.apply(&Write::Set(key, value), commit.stamp, &mut changed);
+        writes(commit).iter().for_each(|(stamp, write)| store.apply(write, *stamp, &mut changed));
         last_changes.extend(changed.into_iter().map(|(key, _)| (key, commit)));
     }
     readers.try_for_each(|(_, reader)| check_reads(reader, &mut store))?;

@@ -17,6 +17,7 @@ mod arithmetic;
 mod check;
 mod history;
 mod recorder;
+mod snapshots;
 mod store;
 #[cfg(test)]
 mod tests;
@@ -26,6 +27,7 @@ pub use check::check;
 pub use history::{History, Query, Tally};
 use ledgerline_protocol::{Key, KeyRange, Value, Version};
 pub use recorder::Recorder;
+pub use snapshots::Snapshots;
 pub use store::Write;
 
 pub type Row = (Key, Value);

@@ -40,7 +40,7 @@ fn verdict(
     let mut contents = vec![entry(10, "0")];
     contents.extend(took_effect_at.iter().map(|&version| entry(version, "1")));
     contents.push((KEY.into(), final_value.into()));
-    check(&history, &contents).map_or_else(|violation| violation[..2].into(), |()| "ok".into())
+    check(&history, &contents).map_or_else(|violation| violation[..2].into(), |_| "ok".into())
 }
 
 fn committed(version: u64) -> Outcome {

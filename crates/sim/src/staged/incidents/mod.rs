@@ -1,5 +1,6 @@
 //! Short staged stories, each a test, by subject.
 
+mod backups;
 mod founding;
 mod full_disks;
 mod large_commits;

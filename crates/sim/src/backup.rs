@@ -1,0 +1,261 @@
+//! A backup that runs through the storm, with troubles of its own, and is then restored into a new
+//! cluster in another storm. What comes out must be exactly the model's snapshot at that version.
+
+use std::{cell::RefCell, future::pending, ops::RangeInclusive, rc::Rc, sync::Arc, time::Duration};
+
+use futures::future::join;
+use ledgerline_backup::{
+    Catalog, Error, Repository,
+    job::{self, Schedule},
+    restore::{Progress, Request, Sizes, restore},
+};
+use ledgerline_client::Database;
+use ledgerline_protocol::{KeyRange, Version};
+use ledgerline_runtime::{Signal, probe, race};
+
+use crate::{
+    audit,
+    cluster::Cluster,
+    faults::Storm,
+    model::{self, History, Row, Snapshots},
+    scenario::Scenario,
+    story::{PATIENCE, Story},
+    world::{BucketTrouble, Dice},
+};
+
+pub const URL: &str = "sim://bucket";
+
+pub struct BackupDrill {
+    cluster: Rc<Cluster>,
+    database: Database,
+    dice: Dice,
+    /// What status has called restorable, and the version before which that has been given up.
+    promised: RefCell<(Vec<RangeInclusive<Version>>, Version)>,
+}
+
+impl BackupDrill {
+    pub fn new(cluster: &Rc<Cluster>, database: &Database) -> Self {
+        let (cluster, database, dice) = (cluster.clone(), database.clone(), cluster.dice.fork());
+        Self { cluster, database, dice, promised: RefCell::default() }
+    }
+
+    fn repository(&self) -> Repository {
+        Repository::new(Arc::new(self.cluster.bucket.clone()))
+    }
+
+    pub async fn start(&self) {
+        let schedule = Schedule {
+            snapshot_interval: self.dice.millis(300.0, 30_000.0),
+            snapshot_bytes_per_second: self.dice.pick(&[200_000, 50_000_000]).try_into().unwrap(),
+        };
+        while job::start(&self.database, &self.repository(), URL, schedule).await.is_err() {
+            self.cluster.sleep(Duration::from_millis(100)).await;
+        }
+    }
+
+    /// Starts the backup, and meddles with it until it is dropped.
+    pub async fn meddle(&self) {
+        let Self { cluster, database, dice, .. } = self;
+        let duration = cluster.scenario.weather.duration;
+        cluster.sleep(duration.mul_f64(dice.fraction().powi(3))).await;
+        self.start().await;
+        loop {
+            cluster.sleep(duration.mul_f64(dice.fraction() / 3.0)).await;
+            if let Ok(Some(status)) = job::status(database).await {
+                self.promised.borrow_mut().0.extend(status.progress.windows);
+            }
+            match dice.below(6) {
+                0..3 => {
+                    use BucketTrouble::*;
+                    cluster.bucket.set_trouble(Some(dice.pick(&[Refusing, Hanging, Flaky])));
+                    cluster.sleep(dice.millis(500.0, 10_000.0)).await;
+                    cluster.bucket.set_trouble(None);
+                }
+                3 => {
+                    _ = job::stop(database).await;
+                    cluster.sleep(dice.millis(1.0, 3000.0)).await;
+                    self.start().await;
+                }
+                4 => self.expire().await,
+                _ => {}
+            }
+        }
+    }
+
+    async fn expire(&self) {
+        let Ok(mut catalog) = Catalog::load(self.repository()).await else { return };
+        let Some(version) = self.pick_version(&catalog) else { return };
+        let given_up = self.promised.borrow().1.max(version);
+        self.promised.borrow_mut().1 = given_up;
+        if catalog.expire_before(version).await.is_ok_and(|deleted| deleted > 0) {
+            probe("drill: expired part of a backup");
+        }
+    }
+
+    /// The ends of a window are the likeliest places for a mistake.
+    fn pick_version(&self, catalog: &Catalog) -> Option<Version> {
+        let (from, to) = self.dice.pick_any(catalog.windows())?.into_inner();
+        let within = from.plus(self.dice.below(to.since(from) as usize + 1) as u64);
+        Some(self.dice.pick(&[from, to, within, within]))
+    }
+
+    /// For when nothing more can commit, and the cluster has these `contents`. Switches it off.
+    pub async fn conclude(
+        &self,
+        story: &Story,
+        snapshots: &Snapshots,
+        contents: &[Row],
+    ) -> Result<(), String> {
+        let catch_up = async {
+            self.start().await;
+            let status = async || job::status(&self.database).await.ok().flatten();
+            let present = status().await.expect("it has been started").version;
+            while status().await.and_then(|it| it.progress.restorable_to()) < Some(present) {
+                self.cluster.sleep(Duration::from_millis(200)).await;
+            }
+        };
+        story.within(PATIENCE, "bring its backup up to date", catch_up).await?;
+        self.cluster.machines().iter().for_each(|machine| self.cluster.cut_power(machine));
+        self.cluster.sleep(Duration::from_secs(1)).await;
+
+        let catalog = Catalog::load(self.repository()).await.map_err(failed)?;
+        self.check_promises(&catalog)?;
+        catalog.verify(self.database.runtime(), drop).await.map_err(failed)?;
+        self.restore_elsewhere(&catalog, snapshots, contents).await?;
+        self.check_damage_is_named(&catalog).await
+    }
+
+    fn check_promises(&self, catalog: &Catalog) -> Result<(), String> {
+        let ((promised, given_up), windows) = (self.promised.take(), catalog.windows());
+        let owed = promised.iter().filter(|window| *window.end() >= given_up);
+        let mut ends = owed.flat_map(|window| [given_up.max(*window.start()), *window.end()]);
+        match ends.find(|end| !windows.iter().any(|window| window.contains(end))) {
+            Some(lost) => Err(format!("backup: {lost} was restorable, and now {windows:?} are")),
+            None => Ok(()),
+        }
+    }
+
+    async fn restore_elsewhere(
+        &self,
+        catalog: &Catalog,
+        snapshots: &Snapshots,
+        contents: &[Row],
+    ) -> Result<(), String> {
+        let Self { cluster: old, dice, .. } = self;
+        // Its one client is idle, and only there for faults to strike.
+        let scenario = Scenario { clients: vec![Vec::new()], ..Scenario::draw(dice) };
+        let cluster = Cluster::new(scenario, old.executor.clone(), dice.fork());
+        let story = Story::found(cluster.clone(), History::default()).await?;
+        let database = &story.operator.database;
+        let bytes = catalog.files().map(|file| file.bytes).sum::<u64>() as usize;
+        let sizes = Sizes {
+            transaction_bytes: (bytes / dice.pick(&[3, 30, 200])).clamp(1, 100_000),
+            log_stage_bytes: (bytes / dice.pick(&[1, 4, 20])) as u64,
+        };
+
+        let version = self.pick_version(catalog).expect("it is up to date");
+        let all =
+            Request { range: KeyRange::USER, version: Some(version), may_overwrite: false, sizes };
+        let storm = Storm::new(&cluster, &story.operator, &story.start_clients());
+        let stormy = join(storm.rage(), self.restore_by_fits(database, catalog, &all));
+        let allowed = cluster.scenario.weather.duration + 2 * PATIENCE;
+        story.within(allowed, "restore a backup", stormy).await?.1.map_err(failed)?;
+        let read_all = async || {
+            story
+                .within(PATIENCE, "serve a restore", audit::read_all(database, KeyRange::USER))
+                .await?
+        };
+        let restored = read_all().await?;
+        snapshots
+            .check(version, &KeyRange::USER, &restored)
+            .map_err(|why| format!("restore: {why}"))?;
+        let (present, newest) = (database.run(|tx| tx.read_version()).await, catalog.newest());
+        if present.map_err(|error| error.to_string())? <= newest.map_err(failed)? {
+            return Err("restore: versions are no higher than the backup's".into());
+        }
+
+        // Then some keys at the newest version, where even those outside the model are known.
+        let keys = contents.iter().map(|(key, _)| key.clone());
+        let mut bounds = dice.sample(keys.chain([KeyRange::USER.begin, KeyRange::USER.end]), 2);
+        bounds.sort();
+        let range = KeyRange::new(bounds[0].clone(), bounds[1].clone());
+        let some = Request { range: range.clone(), version: None, may_overwrite: false, sizes };
+        let is_occupied = restored.iter().any(|(key, _)| range.contains(key));
+        let attempts = async {
+            if is_occupied {
+                let outcome = restore(database, catalog, &some, drop).await;
+                assert!(matches!(outcome, Err(Error::NotEmpty(_))), "overwrote: {outcome:?}");
+            }
+            restore(database, catalog, &Request { may_overwrite: true, ..some }, drop).await
+        };
+        story.within(PATIENCE, "restore a range", attempts).await?.map_err(failed)?;
+        let kept = restored.into_iter().filter(|(key, _)| !range.contains(key));
+        let replaced = contents.iter().filter(|(key, _)| range.contains(key)).cloned();
+        let mut expected = Vec::from_iter(kept.chain(replaced));
+        expected.sort();
+        let difference = model::difference(&read_all().await?, &expected);
+        cluster.machines().iter().for_each(|machine| cluster.cut_power(machine));
+        difference.map_or(Ok(()), |it| Err(format!("restore: after one of {range}, {it}")))
+    }
+
+    /// Kills the restore again and again, and sometimes runs two at once.
+    async fn restore_by_fits(
+        &self,
+        database: &Database,
+        catalog: &Catalog,
+        request: &Request,
+    ) -> Result<(), Error> {
+        let has_written = Signal::new(false);
+        let attempt = async || {
+            let on_progress = |progress| {
+                has_written.update(|has| *has |= matches!(progress, Progress::Writing { .. }))
+            };
+            if restore(database, catalog, request, on_progress).await?.was_resumed {
+                probe("drill: resumed a restore");
+            }
+            Ok(())
+        };
+        let mut kills = self.dice.below(6);
+        loop {
+            let rival = async {
+                if self.dice.chance(0.5) {
+                    _ = attempt().await;
+                }
+                pending().await
+            };
+            let kill = async {
+                has_written.wait_until(|has| *has && kills > 0).await;
+                race(self.cluster.sleep(self.dice.millis(0.1, 300.0)), rival).await;
+                Err(Error::RestoreTakenOver)
+            };
+            match race(attempt(), kill).await {
+                Err(Error::RestoreTakenOver) => kills = kills.saturating_sub(1),
+                // An attempt that was killed has finished the work.
+                Err(Error::NotEmpty(_)) if has_written.get() => return Ok(()),
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn check_damage_is_named(&self, catalog: &Catalog) -> Result<(), String> {
+        let name = &self.dice.pick_any(catalog.files()).expect("a snapshot has a file").name;
+        self.cluster.bucket.tamper(|objects| {
+            let mut bytes = objects.remove(name).expect("it was verified").to_vec();
+            let at = self.dice.below(bytes.len());
+            match self.dice.below(3) {
+                0 => return,
+                1 => bytes.truncate(at),
+                _ => bytes[at] ^= 1 << self.dice.below(8),
+            }
+            objects.insert(name.clone(), bytes.into());
+        });
+        match catalog.verify(self.database.runtime(), drop).await {
+            Err(Error::Damaged(all)) if all.iter().map(|it| &it.name).eq([name]) => Ok(()),
+            outcome => Err(format!("backup: {name} is damaged, but verifying gave {outcome:?}")),
+        }
+    }
+}
+
+fn failed(error: Error) -> String {
+    format!("backup: {error}")
+}
