@@ -4,6 +4,8 @@
 #![cfg(target_os = "linux")]
 #![allow(clippy::disallowed_methods, reason = "these run on the real clock")]
 
+mod churn;
+
 use std::fs::File;
 use std::io::Write;
 use std::os::fd::AsRawFd;
@@ -13,6 +15,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
+use churn::Churn;
 use futures::executor::block_on;
 use ledgerline_engine::{Direction, Engine, EngineError, KEY_END, Limit, RocksEngine, SimpleBatch};
 
@@ -186,4 +189,80 @@ fn a_full_disk_can_be_read_and_is_written_again_once_there_is_room() {
         engine.make_durable().await.unwrap();
         assert_eq!(open_and_check(&engine).await, 2);
     });
+}
+
+/// Churns until a write fails, and returns the last one that was made durable while the power was on.
+async fn churn_until_failure(
+    engine: &dyn Engine,
+    churn: &mut Churn,
+    is_off: &AtomicBool,
+) -> (u32, EngineError) {
+    let mut durable = churn.writes;
+    loop {
+        let round = async {
+            for _ in 0..7 {
+                churn.write(engine).await?;
+            }
+            engine.make_durable().await
+        };
+        match round.await {
+            Ok(()) if !is_off.load(SeqCst) => durable = churn.writes,
+            Ok(()) => {}
+            Err(error) => return (durable, error),
+        }
+    }
+}
+
+/// In all, several times the volume's size is written.
+#[test]
+fn a_power_cut_while_garbage_is_collected_loses_nothing_durable() {
+    let Some(volume) = Volume::new() else { return };
+    let mut durable = 0;
+    for round in 0..12 {
+        let engine = volume.engine();
+        let mut churn = block_on(Churn::open_and_check(&engine));
+        assert!(churn.writes >= durable, "{durable} was durable, but {} came back", churn.writes);
+        (0..100).for_each(|_| block_on(churn.write(&engine)).unwrap());
+        block_on(engine.make_durable()).unwrap();
+        let error;
+        let is_off = AtomicBool::new(false);
+        (durable, error) = std::thread::scope(|scope| {
+            scope.spawn(|| {
+                std::thread::sleep(Duration::from_millis(7 * round));
+                is_off.store(true, SeqCst);
+                volume.cut_power();
+            });
+            block_on(churn_until_failure(&engine, &mut churn, &is_off))
+        });
+        assert!(matches!(error, EngineError::Io(_)), "{error} would have the store set aside");
+        drop(engine);
+        assert!(volume.shell("umount root") && volume.mount());
+    }
+    assert!(block_on(Churn::open_and_check(&volume.engine())).writes >= durable);
+}
+
+#[test]
+fn a_disk_that_fills_while_garbage_is_collected_loses_nothing_durable() {
+    let Some(volume) = Volume::new() else { return };
+    let (engine, path) = (volume.engine(), volume.root().join("ballast"));
+    for _ in 0..5 {
+        let mut churn = block_on(Churn::open_and_check(&engine));
+        (0..100).for_each(|_| block_on(churn.write(&engine)).unwrap());
+        block_on(engine.make_durable()).unwrap();
+        let (mut ballast, is_over) = (File::create(&path).unwrap(), AtomicBool::new(false));
+        let (durable, error) = std::thread::scope(|scope| {
+            scope.spawn(|| {
+                while !is_over.load(SeqCst) {
+                    _ = ballast.write_all(&[0; 1 << 16]);
+                }
+            });
+            let failure = block_on(churn_until_failure(&engine, &mut churn, &is_over));
+            is_over.store(true, SeqCst);
+            failure
+        });
+        assert_eq!(error, EngineError::DiskFull);
+        assert!(block_on(Churn::open_and_check(&engine)).writes >= durable);
+        drop(ballast);
+        std::fs::remove_file(&path).unwrap();
+    }
 }
