@@ -42,6 +42,16 @@ pub(super) fn options(memory_bytes: usize) -> Options {
     // The last level's filters would crowd the indexes out of the cache, only to help reads of
     // absent keys.
     options.set_optimize_filters_for_hits(true);
+    // Large values go to blob files. Compactions move those of the oldest tenth of the files.
+    options.set_enable_blob_files(true);
+    options.set_min_blob_size(256);
+    options.set_blob_file_size(16 << 20);
+    options.set_enable_blob_gc(true);
+    options.set_blob_gc_age_cutoff(0.1);
+    options.set_blob_gc_force_threshold(0.4);
+    options.set_blob_compaction_readahead_size(64 << 10);
+    options.set_max_bytes_for_level_base(8 << 20);
+    options.set_target_file_size_base(4 << 20);
     // A log's sync waits for whatever else is on its way to the same disk, so keep that small.
     options.set_writable_file_max_buffer_size(WRITEBACK_BYTES);
     options.set_compaction_readahead_size(READAHEAD_BYTES);
