@@ -67,12 +67,30 @@ impl Rows {
         self.data.extend_from_slice(key);
         let key_end = self.data.len();
         self.data.extend_from_slice(value);
+        self.end_row(key_end, limit)
+    }
+
+    /// Like [`Self::push`], with a value of zeros that [`Self::value_mut`] can fill in later.
+    pub fn push_blank(&mut self, key: &[u8], value_bytes: usize, limit: Limit) -> ControlFlow<()> {
+        self.data.extend_from_slice(key);
+        let key_end = self.data.len();
+        self.data.resize(key_end + value_bytes, 0);
+        self.end_row(key_end, limit)
+    }
+
+    pub fn value_mut(&mut self, index: usize) -> &mut [u8] {
+        let (key_end, value_end) = self.ends[index];
+        &mut self.data[key_end..value_end]
+    }
+
+    #[inline]
+    fn end_row(&mut self, key_end: usize, limit: Limit) -> ControlFlow<()> {
         self.ends.push((key_end, self.data.len()));
         self.limited = self.ends.len() >= limit.rows || self.data.len() >= limit.bytes;
         if self.limited { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     }
 
-    /// Likewise for each of several rows, whose keys and values have these `lengths` and follow
+    /// Like [`Self::push`] for each of several rows, whose keys and values have these `lengths` and follow
     /// each other from the start of `packed`.
     pub fn push_packed(
         &mut self,

@@ -1,57 +1,51 @@
 //! How RocksDB is tuned, and why.
 
 use rust_rocksdb::{
-    BlockBasedOptions, BlockBasedPinningTier, Cache, DBCompressionType, LogLevel, Options,
+    BlockBasedIndexType, BlockBasedOptions, BlockBasedPinningTier, Cache, DBCompressionType,
+    LogLevel, Options,
 };
 
-const MIB: usize = 1 << 20;
+use crate::rocks::budget::Budget;
+
+const MIB: u64 = 1 << 20;
 
 /// High enough that all the cached blocks of a deleted file make room for live ones at once.
 const UNCACHE_AGGRESSIVENESS: u32 = 300;
 const WRITEBACK_BYTES: u64 = 256 << 10;
 const READAHEAD_BYTES: usize = 512 << 10;
-/// A cold read fetches, copies and checks a whole block, but the indexes must stay in memory.
-const BLOCK_BYTES: usize = 8 << 10;
-/// Only one key in so many of an index is stored whole.
+/// A cold read fetches, checks and decompresses a whole block, which has a few hundred rows.
+const BLOCK_BYTES: usize = 4 << 10;
+/// Only one key in so many of a table's index is stored whole.
 const INDEX_RESTART_KEYS: i32 = 8;
 /// Against the usual ten, rows are rewritten less often, for a tenth more disk.
 const LEVEL_GROWTH: f64 = 6.0;
-/// Against the usual four, the first level is rewritten half as often, and a cold scan has two more
-/// files to look in.
-const FLUSHES_IN_A_MERGE: i32 = 8;
+/// Against the usual four, the first level is rewritten less often, and a cold scan has more files
+/// to look in.
+const FLUSHES_IN_A_MERGE: i32 = 6;
+/// Of a memtable, for a filter that spares most reads a search of it.
+const MEMTABLE_FILTER_SHARE: f64 = 0.02;
 
-/// Options that keep the block cache and the memtables within about `memory_bytes`.
-pub(super) fn options(memory_bytes: usize) -> Options {
-    let memtable_bytes = (memory_bytes / 8).clamp(MIB, 256 * MIB);
+pub fn options(budget: Budget) -> Options {
+    let memtable_bytes = budget.memtable_bytes();
     let mut options = compressing();
     options.create_if_missing(true);
-    // The rest is for two memtables, the batch being written, and the allocator's rounding up of
-    // cached blocks, which RocksDB does not count.
-    options.set_block_based_table_factory(&table_options(memory_bytes / 2));
+    options.set_block_based_table_factory(&table_options(budget.block_cache_bytes()));
     options.set_write_buffer_size(memtable_bytes);
     options.set_max_write_buffer_number(2);
     options.set_allow_concurrent_memtable_write(false);
+    options.set_memtable_prefix_bloom_ratio(MEMTABLE_FILTER_SHARE);
+    options.set_memtable_whole_key_filtering(true);
     options.set_max_background_jobs(3);
     options.set_uncache_aggressiveness(UNCACHE_AGGRESSIVENESS);
     // Every few flushes rewrite the whole first level, so it must not dwarf them.
-    let first_level_bytes = (16 * memtable_bytes).min(256 * MIB) as u64;
+    let first_level_bytes = (4 * memtable_bytes as u64).min(256 * MIB);
     options.set_level_zero_file_num_compaction_trigger(FLUSHES_IN_A_MERGE);
     options.set_max_bytes_for_level_base(first_level_bytes);
     options.set_max_bytes_for_level_multiplier(LEVEL_GROWTH);
     options.set_target_file_size_base(first_level_bytes / 4);
-    // The last level's filters would crowd the indexes out of the cache, only to help reads of
+    // The last level's filters would crowd the others out of the cache, only to help reads of
     // absent keys.
     options.set_optimize_filters_for_hits(true);
-    // Large values go to blob files. Compactions move those of the oldest tenth of the files.
-    options.set_enable_blob_files(true);
-    options.set_min_blob_size(256);
-    options.set_blob_file_size(16 << 20);
-    options.set_enable_blob_gc(true);
-    options.set_blob_gc_age_cutoff(0.1);
-    options.set_blob_gc_force_threshold(0.4);
-    options.set_blob_compaction_readahead_size(64 << 10);
-    options.set_max_bytes_for_level_base(8 << 20);
-    options.set_target_file_size_base(4 << 20);
     // A log's sync waits for whatever else is on its way to the same disk, so keep that small.
     options.set_writable_file_max_buffer_size(WRITEBACK_BYTES);
     options.set_compaction_readahead_size(READAHEAD_BYTES);
@@ -80,12 +74,16 @@ fn compressing() -> Options {
 
 fn table_options(cache_bytes: usize) -> BlockBasedOptions {
     let mut table = BlockBasedOptions::default();
-    table.set_block_cache(&Cache::new_hyper_clock_cache(cache_bytes.max(MIB), 0));
+    table.set_block_cache(&Cache::new_hyper_clock_cache(cache_bytes, 0));
     table.set_block_size(BLOCK_BYTES);
     table.set_bloom_filter(10.0, false);
     table.set_index_block_restart_interval(INDEX_RESTART_KEYS);
-    // Indexes and filters grow with the data, so they must count against the budget.
+    // Tables' indexes and filters grow with the data, so they count against the budget. They are cut
+    // into blocks, so that a store too large for the cache reads a block, and not megabytes.
     table.set_cache_index_and_filter_blocks(true);
-    table.set_unpartitioned_pinning_tier(BlockBasedPinningTier::FlushAndSimilar);
+    table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+    table.set_partition_filters(true);
+    table.set_top_level_index_pinning_tier(BlockBasedPinningTier::All);
+    table.set_partition_pinning_tier(BlockBasedPinningTier::FlushAndSimilar);
     table
 }

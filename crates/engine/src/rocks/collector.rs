@@ -1,0 +1,112 @@
+//! When garbage is collected: a thread that takes the [`Writer`]'s steps between the owner's writes.
+//!
+//! The sweep advances in proportion to what is written, which spreads its work evenly and bounds the
+//! garbage. It rests after each step for at least as long as that took, so a busy disk slows it
+//! down. If it falls a whole lap behind, writes take steps themselves.
+#![allow(clippy::disallowed_methods, reason = "it paces the real disk")]
+
+use std::time::{Duration, Instant};
+
+use parking_lot::{Condvar, Mutex, MutexGuard};
+
+use super::store::Disk;
+use super::writer::Writer;
+use crate::{Batch, EngineError, Result};
+
+/// The live bytes that the sweep passes over for each byte written. So a lap ends before the files
+/// have grown by a sixth of the data.
+const SWEPT_FOR_EACH_WRITTEN: u64 = 6;
+/// Beyond this ratio of files to live data, as after a large clear, the sweep hurries unasked.
+const SPACE_RATIO_MAX: f64 = 1.45;
+/// When it has no need to hurry, it rests this many times as long as a step took.
+const IDLE_REST_FACTOR: u32 = 30;
+const REST_MAX: Duration = Duration::from_secs(1);
+
+pub(super) struct Collector {
+    state: Mutex<State>,
+    changed: Condvar,
+}
+
+struct State {
+    /// After a failure, what the writer knows may differ from the disk, so it is dropped.
+    writer: Result<Writer>,
+    /// How far the sweep is behind the writes.
+    debt_bytes: u64,
+    is_collecting: bool,
+}
+
+impl State {
+    fn change<T>(&mut self, change: impl FnOnce(&mut Writer) -> Result<T>) -> Result<T> {
+        let writer = self.writer.as_mut().map_err(|error| error.clone())?;
+        change(writer).inspect_err(|error| self.writer = Err(error.clone()))
+    }
+
+    /// Says whether there was anything to do.
+    fn step(&mut self, disk: &Disk) -> Result<bool> {
+        let swept =
+            self.change(|it| it.has_garbage(disk)?.then(|| it.collect(disk)).transpose())?;
+        self.debt_bytes = swept.map_or(0, |swept| self.debt_bytes.saturating_sub(swept));
+        Ok(swept.is_some())
+    }
+
+    fn is_urgent(&mut self, disk: &Disk) -> bool {
+        let space = self.change(|writer| writer.space(disk));
+        self.debt_bytes > 0
+            || space.is_ok_and(|it| it.used as f64 > SPACE_RATIO_MAX * it.live as f64)
+    }
+}
+
+impl Collector {
+    /// A store that cannot be written has the reason in place of a writer.
+    pub fn new(writer: Result<Writer>, is_collecting: bool) -> Self {
+        let state = State { writer, debt_bytes: 0, is_collecting };
+        Self { state: Mutex::new(state), changed: Condvar::new() }
+    }
+
+    pub fn write(&self, disk: &Disk, batch: &dyn Batch, metadata: &[u8]) -> Result<()> {
+        let mut state = self.state.lock();
+        let written_bytes = state.change(|writer| writer.write(disk, batch, metadata))?;
+        if state.is_collecting {
+            let lap_bytes = state.change(|writer| writer.space(disk))?.live;
+            while state.debt_bytes > lap_bytes && state.step(disk)? {}
+            state.debt_bytes += SWEPT_FOR_EACH_WRITTEN * written_bytes;
+            self.changed.notify_one();
+        }
+        Ok(())
+    }
+
+    pub fn make_durable(&self, disk: &Disk) -> Result<()> {
+        self.state.lock().change(|writer| writer.make_durable(disk))
+    }
+
+    /// The collector's thread. A failure ends it, and the owner's next write reports that.
+    pub fn run(&self, disk: &Disk) {
+        let mut state = self.state.lock();
+        while state.is_collecting {
+            let began = Instant::now();
+            match state.step(disk) {
+                Ok(true) => self.rest(&mut state, disk, began.elapsed()),
+                Ok(false) => self.changed.wait(&mut state),
+                Err(_) => return,
+            }
+        }
+    }
+
+    /// Ends [`Self::run`] after its present step.
+    pub fn stop(&self) {
+        let mut state = self.state.lock();
+        (state.writer, state.is_collecting) = (Err(EngineError::Closed), false);
+        self.changed.notify_one();
+    }
+
+    fn rest(&self, state: &mut MutexGuard<State>, disk: &Disk, step_took: Duration) {
+        let began = Instant::now();
+        while state.is_collecting {
+            let factor = if state.is_urgent(disk) { 1 } else { IDLE_REST_FACTOR };
+            if self.changed.wait_until(state, began + REST_MAX.min(step_took * factor)).timed_out()
+            {
+                return;
+            }
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! Gives the space of deleted files back to the disk a little at a time.
+//!
+//! A file system that discards what it frees can keep the device from all other work meanwhile, and
+//! so stall the commits of a log that shares it. So a file is kept open while it is deleted, which
+//! frees nothing, and is then shrunk in steps. It has no name by then, and so cannot be missed.
+//! RocksDB's own pacing of deletions cannot cut a file below 64 MB through its C interface.
+#![allow(clippy::disallowed_methods, reason = "it paces the real disk")]
+
+use std::ffi::OsStr;
+use std::fs::File;
+use std::io;
+use std::os::unix::{ffi::OsStrExt, fs::MetadataExt};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::mpsc::{SyncSender, sync_channel};
+use std::sync::{Arc, Weak};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use rust_rocksdb::event_listener::{CompactionJobInfo, EventListener};
+
+use super::values::{Removed, ValueFile};
+
+const STEP_BYTES: u64 = 1 << 20;
+/// It rests this many times as long as each step took, so a busy disk slows it down.
+const REST_FACTOR: u32 = 3;
+/// Files beyond this many are freed at once.
+const FILES_WAITING_MAX: usize = 256;
+/// A file that a reader still uses, or that has another link, is not waited for any longer.
+const DELETION_TIMEOUT: Duration = Duration::from_secs(2);
+const DELETION_POLL: Duration = Duration::from_millis(10);
+
+pub(super) struct Deleter {
+    jobs: SyncSender<Option<Job>>,
+    is_closing: Arc<AtomicBool>,
+    thread: Option<JoinHandle<()>>,
+}
+
+struct Job {
+    file: File,
+    /// Of a value file. RocksDB deletes a table only when nothing can read it any more.
+    readers: Weak<ValueFile>,
+    deadline: Instant,
+}
+
+/// Hands over each table that a compaction has used up.
+pub(super) struct UsedTables(SyncSender<Option<Job>>);
+
+impl Deleter {
+    pub fn start() -> io::Result<Self> {
+        let (jobs, waiting) = sync_channel::<Option<Job>>(FILES_WAITING_MAX);
+        let is_closing = Arc::new(AtomicBool::new(false));
+        let must_stop = is_closing.clone();
+        let thread = std::thread::Builder::new().name("engine-delete".into()).spawn(move || {
+            while let Ok(Some(job)) = waiting.recv() {
+                // Whatever goes wrong, closing the file frees the rest.
+                _ = job.shrink(&must_stop);
+            }
+        })?;
+        Ok(Self { jobs, is_closing, thread: Some(thread) })
+    }
+
+    pub fn for_tables(&self) -> UsedTables {
+        UsedTables(self.jobs.clone())
+    }
+
+    pub fn free_value_file(&self, Removed { writable, readers }: Removed) {
+        _ = self.jobs.try_send(Some(Job::new(writable, Arc::downgrade(&readers))));
+    }
+}
+
+impl Drop for Deleter {
+    fn drop(&mut self) {
+        self.is_closing.store(true, Relaxed);
+        _ = self.jobs.send(None);
+        _ = self.thread.take().map(JoinHandle::join);
+    }
+}
+
+impl EventListener for UsedTables {
+    fn on_compaction_completed(&self, job: &CompactionJobInfo) {
+        let was_only_moved = |input: &&[u8]| job.output_files().any(|output| output == *input);
+        for path in job.input_files().filter(|input| !was_only_moved(input)) {
+            if let Ok(file) = File::options().write(true).open(OsStr::from_bytes(path)) {
+                _ = self.0.try_send(Some(Job::new(file, Weak::new())));
+            }
+        }
+    }
+}
+
+impl Job {
+    fn new(file: File, readers: Weak<ValueFile>) -> Self {
+        Self { file, readers, deadline: Instant::now() + DELETION_TIMEOUT }
+    }
+
+    fn shrink(&self, must_stop: &AtomicBool) -> io::Result<()> {
+        while self.file.metadata()?.nlink() > 0 || self.readers.strong_count() > 0 {
+            if Instant::now() >= self.deadline || must_stop.load(Relaxed) {
+                return Ok(());
+            }
+            std::thread::sleep(DELETION_POLL);
+        }
+        let steps = (0..self.file.metadata()?.len().div_ceil(STEP_BYTES)).rev();
+        for step in steps.take_while(|_| !must_stop.load(Relaxed)) {
+            let began = Instant::now();
+            self.file.set_len(step * STEP_BYTES)?;
+            std::thread::sleep(began.elapsed() * REST_FACTOR);
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_file_without_a_name_is_shrunk() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("table");
+        let file = File::create(&path).unwrap();
+        file.set_len(3 * STEP_BYTES + 1).unwrap();
+        let job = Job { file, readers: Weak::new(), deadline: Instant::now() };
+        job.shrink(&false.into()).unwrap();
+        assert_eq!(job.file.metadata().unwrap().len(), 3 * STEP_BYTES + 1);
+        std::fs::remove_file(path).unwrap();
+        job.shrink(&false.into()).unwrap();
+        assert_eq!(job.file.metadata().unwrap().len(), 0);
+    }
+}

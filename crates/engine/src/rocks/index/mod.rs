@@ -1,0 +1,158 @@
+//! The index: RocksDB, with each key and either its value or a pointer to that.
+//!
+//! ```text
+//! key               nothing, for an empty value; 0 and the value; or 1 and a pointer
+//! KEY_END           the owner's metadata
+//! KEY_END f FILE    what a value file holds: see `usage`
+//! KEY_END l         the version of this layout
+//! KEY_END s key     a sample of the live values: see `usage`
+//! ```
+//!
+//! Its write-ahead log is off. A write lands whole in one memtable, and memtables are flushed in
+//! order, so a crash takes the index back to the end of some write.
+
+mod options;
+
+use std::ops::{ControlFlow, Range};
+
+pub(super) use options::options;
+use rust_rocksdb::{DB, ErrorKind, ReadOptions, ReadTier, WriteBatch, WriteOptions};
+
+use super::values::Pointer;
+use crate::{Direction, EngineError, KEY_END, Limit, Result, Rows};
+
+pub(super) const METADATA_KEY: &[u8] = KEY_END;
+pub(super) const FILE_PREFIX: &[u8] = b"\xff\xff\xfff";
+pub(super) const LAYOUT_KEY: &[u8] = b"\xff\xff\xffl";
+pub(super) const SAMPLE_PREFIX: &[u8] = b"\xff\xff\xffs";
+/// The first layout had no such row, and no value files.
+pub(super) const LAYOUT: &[u8] = &[2];
+
+const INLINE: u8 = 0;
+const POINTER: u8 = 1;
+const FEW_KEYS: Limit = Limit { rows: 16, bytes: usize::MAX };
+
+/// What the index has for a key.
+#[derive(Clone, Copy)]
+pub(super) enum Entry<'a> {
+    Inline(&'a [u8]),
+    Pointer(Pointer),
+}
+
+impl<'a> Entry<'a> {
+    pub fn decode(bytes: &'a [u8]) -> Result<Self> {
+        match bytes {
+            [] => Ok(Self::Inline(bytes)),
+            [INLINE, value @ ..] => Ok(Self::Inline(value)),
+            [POINTER, pointer @ ..] => {
+                let (file, offset, bytes) = postcard::from_bytes(pointer)?;
+                Ok(Self::Pointer(Pointer { file, offset, bytes }))
+            }
+            _ => Err(EngineError::Corrupt("a row of the index has an unknown tag".into())),
+        }
+    }
+
+    fn encode(self, out: &mut Vec<u8>) {
+        match self {
+            Self::Inline([]) => {}
+            Self::Inline(value) => {
+                out.push(INLINE);
+                out.extend_from_slice(value);
+            }
+            Self::Pointer(Pointer { file, offset, bytes }) => {
+                out.push(POINTER);
+                postcard::to_io(&(file, offset, bytes), out).expect("a Vec takes any write");
+            }
+        }
+    }
+}
+
+/// Changes that the index is to take atomically.
+#[derive(Default)]
+pub(super) struct Changes {
+    pub batch: WriteBatch,
+    encoded: Vec<u8>,
+}
+
+impl Changes {
+    pub fn put(&mut self, key: &[u8], entry: Entry) {
+        self.encoded.clear();
+        entry.encode(&mut self.encoded);
+        self.batch.put(key, &self.encoded);
+    }
+
+    pub fn clear(&mut self, db: &DB, range: Range<&[u8]>) {
+        if range.end.strip_suffix(&[0]) == Some(range.start) {
+            return self.batch.delete(range.start);
+        }
+        match few_keys(db, range.clone()) {
+            Some(keys) => keys.iter().for_each(|(key, _)| self.batch.delete(key)),
+            None => self.batch.delete_range(range.start, range.end),
+        }
+    }
+
+    pub fn apply(self, db: &DB) -> Result<()> {
+        let mut options = WriteOptions::default();
+        options.disable_wal(true);
+        Ok(db.write_opt(&self.batch, &options)?)
+    }
+}
+
+pub(super) fn read_options(tier: ReadTier) -> ReadOptions {
+    let mut options = ReadOptions::default();
+    options.set_read_tier(tier);
+    options
+}
+
+/// Visits the rows of `range` as they are stored. Says whether it got to the end or was stopped,
+/// rather than meeting a block that `options` do not let it read.
+pub(super) fn scan(
+    db: &DB,
+    mut options: ReadOptions,
+    range: Range<&[u8]>,
+    direction: Direction,
+    mut visit: impl FnMut(&[u8], &[u8]) -> Result<ControlFlow<()>>,
+) -> Result<bool> {
+    options.set_iterate_range(range.clone());
+    let mut cursor = db.raw_iterator_opt(options);
+    match direction {
+        Direction::Forward => cursor.seek(range.start),
+        Direction::Reverse => cursor.seek_to_last(),
+    }
+    while let Some((key, stored)) = cursor.item()
+        && visit(key, stored)?.is_continue()
+    {
+        match direction {
+            Direction::Forward => cursor.next(),
+            Direction::Reverse => cursor.prev(),
+        }
+    }
+    match cursor.status() {
+        Err(error) if error.kind() == ErrorKind::Incomplete => Ok(false),
+        status => Ok(status.map(|()| true)?),
+    }
+}
+
+/// Visits the engine's own rows under `prefix`, with what follows that in their keys.
+pub(super) fn scan_prefix(
+    db: &DB,
+    prefix: &[u8],
+    mut visit: impl FnMut(&[u8], &[u8]) -> Result<()>,
+) -> Result<()> {
+    let mut end = prefix.to_vec();
+    *end.last_mut().expect("the prefix ends in a letter") += 1;
+    let visit =
+        |key: &[u8], stored: &[u8]| visit(&key[prefix.len()..], stored).map(ControlFlow::Continue);
+    scan(db, read_options(ReadTier::All), prefix..&end, Direction::Forward, visit).map(drop)
+}
+
+/// The keys of `range`, if they are few and cheap to find. A read that meets new range tombstones
+/// has to sort them all, on the event loop, so small ranges are better cleared key by key.
+fn few_keys(db: &DB, range: Range<&[u8]>) -> Option<Rows> {
+    let mut options = read_options(ReadTier::BlockCache);
+    options.set_max_skippable_internal_keys(4 * FEW_KEYS.rows as u64);
+    let mut keys = Rows::default();
+    let visit = |key: &[u8], _: &[u8]| Ok(keys.push(key, &[], FEW_KEYS));
+    let is_complete = scan(db, options, range, Direction::Forward, visit).ok()?;
+    (is_complete && !keys.is_limited()).then_some(keys)
+}

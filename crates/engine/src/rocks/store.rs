@@ -1,0 +1,214 @@
+//! One open store, with calls that block: the index, the value files, and reads that join the two.
+
+use std::ops::{ControlFlow, Range};
+use std::path::Path;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+
+use rust_rocksdb::event_listener::{CompactionJobInfo, EventListener, FlushJobInfo};
+use rust_rocksdb::{DB, ErrorKind, ReadOptions, ReadTier};
+
+use super::budget::Budget;
+use super::collector::Collector;
+use super::deleter::Deleter;
+use super::index::{self, Entry, LAYOUT, LAYOUT_KEY, METADATA_KEY};
+use super::values::{Pointer, Reads, ValueFiles};
+use super::writer::Writer;
+use crate::{Batch, Cached, Direction, EngineError, Limit, Result, Rows, Visitor};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Condition {
+    Sound,
+    /// It was set aside. Nothing reads it unasked, since a bad block would then stop all writes.
+    Damaged,
+}
+
+pub(super) struct Store {
+    shared: Arc<(Disk, Collector)>,
+    collecting: Option<JoinHandle<()>>,
+    /// Another release wrote it. Only its metadata can be read, which tells the owner so.
+    is_foreign: bool,
+}
+
+/// What readers and the writer share.
+pub(super) struct Disk {
+    pub db: DB,
+    pub values: ValueFiles,
+    pub deleter: Deleter,
+    pub budget: Budget,
+}
+
+impl Store {
+    /// Returns its metadata too. RocksDB's threads call `tidy` after each job.
+    pub fn open(
+        path: &Path,
+        budget: Budget,
+        condition: Condition,
+        tidy: fn(),
+    ) -> Result<(Self, Option<Vec<u8>>)> {
+        let deleter = Deleter::start()?;
+        let mut options = index::options(budget);
+        options.add_event_listener(deleter.for_tables());
+        options.add_event_listener(Tidier(tidy));
+        options.set_disable_auto_compactions(condition == Condition::Damaged);
+        options.create_if_missing(condition == Condition::Sound);
+        let (db, is_full) = match DB::open(&options, path).map_err(EngineError::from) {
+            // Opening for writing takes a little space, and what is there should be readable without.
+            Err(EngineError::DiskFull) => {
+                // With no limit, RocksDB may pick a special read path that we never exercise.
+                options.set_max_open_files(i32::MAX);
+                let db = DB::open_for_read_only(&options, path, false);
+                (db.map_err(|_| EngineError::DiskFull)?, true)
+            }
+            opened => (opened?, false),
+        };
+        let metadata = db.get(METADATA_KEY)?;
+        let is_foreign = metadata.is_some() && db.get(LAYOUT_KEY)?.as_deref() != Some(LAYOUT);
+        let disk = Disk { db, values: ValueFiles::open(path)?, deleter, budget };
+        let writer = match condition {
+            _ if is_foreign => Err(foreign()),
+            _ if is_full => Err(EngineError::DiskFull),
+            Condition::Sound => Ok(Writer::recover(&disk)?),
+            Condition::Damaged => Ok(Writer::without_checks(&disk)?),
+        };
+        let shared = Arc::new((disk, Collector::new(writer, condition == Condition::Sound)));
+        let (thread, own) = (std::thread::Builder::new(), shared.clone());
+        let collecting = thread.name("engine-collect".into()).spawn(move || own.1.run(&own.0))?;
+        Ok((Self { shared, collecting: Some(collecting), is_foreign }, metadata))
+    }
+
+    pub fn write(&self, batch: &dyn Batch, metadata: &[u8]) -> Result<()> {
+        let (disk, collector) = &*self.shared;
+        collector.write(disk, batch, metadata)
+    }
+
+    pub fn make_durable(&self) -> Result<()> {
+        let (disk, collector) = &*self.shared;
+        collector.make_durable(disk)
+    }
+
+    /// `options` keep it to the block cache.
+    pub fn get_cached(
+        &self,
+        options: &ReadOptions,
+        key: &[u8],
+        value: &mut Vec<u8>,
+    ) -> Result<Cached<bool>> {
+        let stored = match self.disk()?.db.get_pinned_opt(key, options) {
+            Err(error) if error.kind() == ErrorKind::Incomplete => return Ok(Cached::Cold),
+            stored => stored?,
+        };
+        match stored.as_deref().map(Entry::decode).transpose()? {
+            Some(Entry::Pointer(_)) => return Ok(Cached::Cold),
+            Some(Entry::Inline(found)) => value.extend_from_slice(found),
+            None => {}
+        }
+        Ok(Cached::Hit(stored.is_some()))
+    }
+
+    pub fn scan_cached(
+        &self,
+        range: Range<&[u8]>,
+        direction: Direction,
+        visit: Visitor,
+    ) -> Result<Cached<()>> {
+        let (options, mut met_pointer) = (index::read_options(ReadTier::BlockCache), false);
+        let is_complete =
+            index::scan(&self.disk()?.db, options, range, direction, |key, stored| {
+                let Entry::Inline(value) = Entry::decode(stored)? else {
+                    met_pointer = true;
+                    return Ok(ControlFlow::Break(()));
+                };
+                Ok(visit(key, value))
+            })?;
+        Ok(if is_complete && !met_pointer { Cached::Hit(()) } else { Cached::Cold })
+    }
+
+    pub fn get(&self, keys: &[Vec<u8>]) -> Result<Vec<Option<Vec<u8>>>> {
+        let disk = self.disk()?;
+        let (mut values, reads) = disk.look_up(|wanted| {
+            let get = |(slot, key): (usize, &Vec<u8>)| {
+                let stored = disk.db.get_pinned(key)?;
+                Ok(stored.as_deref().map(Entry::decode).transpose()?.map(|entry| match entry {
+                    Entry::Inline(value) => value.to_vec(),
+                    Entry::Pointer(pointer) => {
+                        wanted(slot, key, pointer);
+                        Vec::new()
+                    }
+                }))
+            };
+            keys.iter().enumerate().map(get).collect::<Result<Vec<_>>>()
+        })?;
+        reads.run(|slot, value| values[slot] = Some(value.to_vec()))?;
+        Ok(values)
+    }
+
+    pub fn scan(&self, range: Range<&[u8]>, direction: Direction, limit: Limit) -> Result<Rows> {
+        let disk = self.disk()?;
+        let (mut rows, reads) = disk.look_up(|wanted| {
+            let (options, mut rows) = (index::read_options(ReadTier::All), Rows::default());
+            index::scan(&disk.db, options, range.clone(), direction, |key, stored| {
+                Ok(match Entry::decode(stored)? {
+                    Entry::Inline(value) => rows.push(key, value, limit),
+                    Entry::Pointer(pointer) => {
+                        wanted(rows.len(), key, pointer);
+                        rows.push_blank(key, pointer.bytes, limit)
+                    }
+                })
+            })?;
+            Ok(rows)
+        })?;
+        reads.run(|slot, value| rows.value_mut(slot).copy_from_slice(value))?;
+        Ok(rows)
+    }
+
+    fn disk(&self) -> Result<&Disk> {
+        if self.is_foreign { Err(foreign()) } else { Ok(&self.shared.0) }
+    }
+}
+
+/// A closed store has no thread, and holds no file open.
+impl Drop for Store {
+    fn drop(&mut self) {
+        self.shared.1.stop();
+        _ = self.collecting.take().map(JoinHandle::join);
+    }
+}
+
+/// Is told each pointer that a search of the index meets, with a slot for its value and its key.
+type Wanted<'a> = &'a mut dyn FnMut(usize, &[u8], Pointer);
+
+impl Disk {
+    /// Runs `search`, and keeps hold of the files that it wants. The collector may have removed one
+    /// since the search began, and then a new search finds where the value has gone.
+    fn look_up<T>(&self, mut search: impl FnMut(Wanted) -> Result<T>) -> Result<(T, Reads)> {
+        let mut missed_before = None;
+        loop {
+            let (mut reads, mut missed) = (Reads::default(), None);
+            let found = search(&mut |slot, key, pointer| match self.values.get(pointer.file) {
+                Some(file) => reads.add(slot, key, pointer, file),
+                None => missed = Some(pointer.file),
+            })?;
+            let Some(file) = missed else { return Ok((found, reads)) };
+            if missed_before.replace(file) == Some(file) {
+                return Err(EngineError::Corrupt(format!("value file {file} is missing")));
+            }
+        }
+    }
+}
+
+fn foreign() -> EngineError {
+    EngineError::Io("the store has the layout of another release".into())
+}
+
+struct Tidier(fn());
+
+impl EventListener for Tidier {
+    fn on_flush_completed(&self, _: &FlushJobInfo) {
+        self.0();
+    }
+
+    fn on_compaction_completed(&self, _: &CompactionJobInfo) {
+        self.0();
+    }
+}

@@ -1,0 +1,172 @@
+//! How much of each value file is still live, estimated from a sample.
+//!
+//! A write does not read what it replaces, so nobody knows when a value dies. But about
+//! [`SAMPLES_IN_A_FILE`] evenly spaced values of each file are kept here by key, each with a weight
+//! for the bytes that it stands for. A write or clear of such a key removes it. The estimates are
+//! always current, cost no reads, and decide only *when* a file is collected.
+//!
+//! Both the files and the samples are rows of the index, so they change atomically with it.
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Included, Unbounded};
+use std::ops::Range;
+
+use rust_rocksdb::DB;
+use twox_hash::XxHash3_64;
+
+use super::index::{self, Changes, FILE_PREFIX, SAMPLE_PREFIX};
+use super::values::{FileNumber, Pointer};
+use crate::{EngineError, Result};
+
+/// A file's live share is then known to about 6%.
+const SAMPLES_IN_A_FILE: u64 = 64;
+/// What a file costs merely by existing, so that tiny ones are merged.
+const FILE_OVERHEAD_BYTES: u64 = 64 << 10;
+
+#[derive(Default)]
+pub(super) struct Usage {
+    pub files: BTreeMap<FileNumber, FileUsage>,
+    samples: BTreeMap<Vec<u8>, Sample>,
+    /// No key from the start of this range up to its end is sampled. Writes come in key order, so
+    /// this spares nearly all a search.
+    unsampled: Range<Vec<u8>>,
+}
+
+#[derive(Default)]
+pub(super) struct FileUsage {
+    /// Its durable length.
+    pub bytes: u64,
+    /// The same without padding.
+    record_bytes: u64,
+    /// Has all its keys.
+    pub keys: Range<Vec<u8>>,
+    /// Of all its samples, live or not. The next is taken when the records get that far.
+    weight: u64,
+    live_weight: u64,
+}
+
+struct Sample {
+    file: FileNumber,
+    weight: u64,
+}
+
+impl FileUsage {
+    pub fn live_bytes(&self) -> u64 {
+        (self.record_bytes as f64 * self.live_weight as f64 / self.weight.max(1) as f64) as u64
+    }
+
+    pub fn garbage_bytes(&self) -> u64 {
+        (self.bytes + FILE_OVERHEAD_BYTES).saturating_sub(self.live_bytes())
+    }
+
+    pub fn live_share(&self) -> f64 {
+        self.live_bytes() as f64 / (self.bytes + FILE_OVERHEAD_BYTES) as f64
+    }
+}
+
+impl Usage {
+    pub fn load(db: &DB) -> Result<Self> {
+        let mut usage = Self::default();
+        index::scan_prefix(db, FILE_PREFIX, |number, stored| {
+            let (bytes, record_bytes, weight, begin, end) = postcard::from_bytes(stored)?;
+            let file = FileUsage { bytes, record_bytes, keys: begin..end, weight, live_weight: 0 };
+            usage.files.insert(postcard::from_bytes(number)?, file);
+            Ok(())
+        })?;
+        index::scan_prefix(db, SAMPLE_PREFIX, |key, stored| {
+            let (file, weight) = postcard::from_bytes(stored)?;
+            let stray = || EngineError::Corrupt(format!("value file {file} is sampled, but gone"));
+            usage.files.get_mut(&file).ok_or_else(stray)?.live_weight += weight;
+            usage.samples.insert(key.to_vec(), Sample { file, weight });
+            Ok(())
+        })?;
+        Ok(usage)
+    }
+
+    pub fn file_bytes(&self) -> u64 {
+        self.files.values().map(|file| file.bytes).sum()
+    }
+
+    pub fn live_bytes(&self) -> u64 {
+        self.files.values().map(FileUsage::live_bytes).sum()
+    }
+
+    /// Notes that whatever value `key` had is dead.
+    pub fn on_change(&mut self, key: &[u8], changes: &mut Changes) {
+        if &self.unsampled.start[..] <= key && key < &self.unsampled.end[..] {
+            return;
+        }
+        self.remove_sample(key, changes);
+        let next = self.samples.range::<[u8], _>((Excluded(key), Unbounded)).next();
+        self.unsampled = key.to_vec()..next.map_or(crate::KEY_END, |(next, _)| next).to_vec();
+    }
+
+    pub fn on_clear(&mut self, range: Range<&[u8]>, changes: &mut Changes) {
+        let cleared = self.samples.range::<[u8], _>((Included(range.start), Excluded(range.end)));
+        let keys: Vec<_> = cleared.map(|(key, _)| key.clone()).collect();
+        keys.iter().for_each(|key| self.remove_sample(key, changes));
+    }
+
+    /// Notes a new value, in a file that is to grow to `file_bytes_max`. It follows
+    /// [`Self::on_change`] of its key.
+    pub fn on_append(
+        &mut self,
+        key: &[u8],
+        pointer: Pointer,
+        file_bytes_max: u64,
+        changes: &mut Changes,
+    ) {
+        let file = self.files.entry(pointer.file).or_default();
+        if file.record_bytes == 0 || key < &file.keys.start[..] {
+            file.keys.start = key.to_vec();
+        }
+        if key >= &file.keys.end[..] {
+            file.keys.end.clear();
+            file.keys.end.extend(key.iter().chain(&[0]));
+        }
+        file.record_bytes += pointer.record_bytes();
+        let Some(overdue) = file.record_bytes.checked_sub(file.weight + 1) else { return };
+        // Uneven steps, or values that take turns to die might always or never be sampled.
+        let step = file_bytes_max / SAMPLES_IN_A_FILE;
+        let weight =
+            overdue + 1 + XxHash3_64::oneshot_with_seed(pointer.offset, key) % step + step / 2;
+        file.weight += weight;
+        file.live_weight += weight;
+        changes.batch.put([SAMPLE_PREFIX, key].concat(), encode(&(pointer.file, weight)));
+        let old = self.samples.insert(key.to_vec(), Sample { file: pointer.file, weight });
+        assert!(old.is_none(), "the key's last value was not noted as dead");
+        self.unsampled = Range::default();
+    }
+
+    /// Notes that a file is durable up to `bytes`.
+    pub fn on_sync(&mut self, number: FileNumber, bytes: u64, changes: &mut Changes) {
+        let file = self.files.get_mut(&number).expect("something was appended");
+        file.bytes = bytes;
+        let FileUsage { record_bytes, keys, weight, .. } = &*file;
+        let stored = encode(&(bytes, record_bytes, weight, &keys.start, &keys.end));
+        changes.batch.put(file_key(number), stored);
+    }
+
+    /// Forgets a file that nothing points to any more, and returns its length.
+    pub fn remove_file(&mut self, number: FileNumber, changes: &mut Changes) -> u64 {
+        let file = self.files.remove(&number).expect("the file is known");
+        assert_eq!(file.live_weight, 0, "the collector has missed a live value");
+        changes.batch.delete(file_key(number));
+        file.bytes
+    }
+
+    fn remove_sample(&mut self, key: &[u8], changes: &mut Changes) {
+        if let Some(Sample { file, weight }) = self.samples.remove(key) {
+            self.files.get_mut(&file).expect("a sample's file is known").live_weight -= weight;
+            changes.batch.delete([SAMPLE_PREFIX, key].concat());
+        }
+    }
+}
+
+fn file_key(number: FileNumber) -> Vec<u8> {
+    [FILE_PREFIX, &encode(&number)].concat()
+}
+
+fn encode(value: &impl serde::Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("numbers and bytes always encode")
+}

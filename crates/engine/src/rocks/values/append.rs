@@ -1,0 +1,72 @@
+//! Writing a value file.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+
+use super::{BLOCK_BYTES, Buffer, FileNumber, Pointer, hash_key};
+
+/// Writes go straight to the disk, one at a time. So this is the most that a log's sync or a cold
+/// read can find ahead of it.
+const WRITE_BYTES: usize = 256 << 10;
+
+pub struct Appender {
+    pub number: FileNumber,
+    file: File,
+    written_bytes: u64,
+    synced_bytes: u64,
+    buffer: Buffer,
+    buffered_bytes: usize,
+}
+
+impl Appender {
+    pub(super) fn new(number: FileNumber, file: File) -> Self {
+        let buffer = Buffer::new(WRITE_BYTES);
+        Self { number, file, written_bytes: 0, synced_bytes: 0, buffer, buffered_bytes: 0 }
+    }
+
+    pub fn len(&self) -> u64 {
+        self.written_bytes + self.buffered_bytes as u64
+    }
+
+    /// The pointer may be used once [`Self::sync`] has succeeded.
+    pub fn append(&mut self, key: &[u8], value: &[u8]) -> io::Result<Pointer> {
+        let pointer = Pointer { file: self.number, offset: self.len(), bytes: value.len() };
+        self.push(value)?;
+        self.push(&pointer.checksum(hash_key(key), value))?;
+        Ok(pointer)
+    }
+
+    /// Makes all that was appended durable, and says whether there was anything.
+    pub fn sync(&mut self) -> io::Result<bool> {
+        if self.len() == self.synced_bytes {
+            return Ok(false);
+        }
+        let padded = self.buffered_bytes.next_multiple_of(BLOCK_BYTES);
+        self.buffer.bytes()[self.buffered_bytes..padded].fill(0);
+        self.buffered_bytes = padded;
+        self.write_buffer()?;
+        self.file.sync_data()?;
+        self.synced_bytes = self.written_bytes;
+        Ok(true)
+    }
+
+    fn push(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+        while !bytes.is_empty() {
+            let room = &mut self.buffer.bytes()[self.buffered_bytes..];
+            let fitting = bytes.split_off(..room.len().min(bytes.len())).expect("it has as many");
+            room[..fitting.len()].copy_from_slice(fitting);
+            self.buffered_bytes += fitting.len();
+            if self.buffered_bytes == WRITE_BYTES {
+                self.write_buffer()?;
+            }
+        }
+        Ok(())
+    }
+
+    fn write_buffer(&mut self) -> io::Result<()> {
+        self.file.write_all_at(&self.buffer.bytes()[..self.buffered_bytes], self.written_bytes)?;
+        self.written_bytes += std::mem::take(&mut self.buffered_bytes) as u64;
+        Ok(())
+    }
+}

@@ -1,0 +1,183 @@
+//! Value files: large values, written once and kept out of the index's compactions.
+//!
+//! A file is named `NUMBER.values` and has only records, which the index points to:
+//!
+//! ```text
+//! the value, then 4 bytes: the low half of its XXH3, little-endian, with a seed of
+//!                          XXH3(key) ^ file number << 32 ^ offset
+//! ```
+//!
+//! So a record that is damaged, misplaced or another key's fails its check. Each run of appends is
+//! padded with zeros to a whole block, so no block is ever written twice.
+
+mod append;
+mod read;
+mod ring;
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+pub(super) use append::Appender;
+use parking_lot::RwLock;
+pub(super) use read::Reads;
+use rustix::fs::{Advice, AtFlags, OFlags, StatxFlags};
+use twox_hash::XxHash3_64;
+
+const EXTENSION: &str = "values";
+const CHECKSUM_BYTES: usize = 4;
+/// Direct I/O is aligned to this, unless the file system allows less.
+const BLOCK_BYTES: usize = 4096;
+
+pub(super) type FileNumber = u64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Pointer {
+    pub file: FileNumber,
+    pub offset: u64,
+    /// Of the value alone.
+    pub bytes: usize,
+}
+
+impl Pointer {
+    pub fn record_bytes(self) -> u64 {
+        (self.bytes + CHECKSUM_BYTES) as u64
+    }
+
+    fn checksum(self, key_hash: u64, value: &[u8]) -> [u8; CHECKSUM_BYTES] {
+        let seed = key_hash ^ self.file << 32 ^ self.offset;
+        (XxHash3_64::oneshot_with_seed(seed, value) as u32).to_le_bytes()
+    }
+}
+
+/// A value file, open for reading. Whoever holds one can read it, even once it has been removed.
+pub(super) struct ValueFile {
+    pub file: File,
+    read_alignment: u64,
+}
+
+/// The value files of one store.
+pub(super) struct ValueFiles {
+    folder: PathBuf,
+    open: RwLock<BTreeMap<FileNumber, Arc<ValueFile>>>,
+    /// Whether reads bypass the kernel's cache. They are aligned either way.
+    is_direct: AtomicBool,
+}
+
+impl ValueFiles {
+    /// Opens all that are in `folder`.
+    pub fn open(folder: &Path) -> io::Result<Self> {
+        let (open, is_direct) = Default::default();
+        let files = Self { folder: folder.into(), open, is_direct };
+        for entry in fs::read_dir(folder)? {
+            let path = entry?.path();
+            let stem = path.file_stem().filter(|_| path.extension() == Some(EXTENSION.as_ref()));
+            if let Some(number) = stem.and_then(|stem| stem.to_str()?.parse().ok()) {
+                files.add(number)?;
+            }
+        }
+        Ok(files)
+    }
+
+    pub fn folder(&self) -> &Path {
+        &self.folder
+    }
+
+    pub fn get(&self, number: FileNumber) -> Option<Arc<ValueFile>> {
+        self.open.read().get(&number).cloned()
+    }
+
+    /// With the length of each.
+    pub fn list(&self) -> io::Result<BTreeMap<FileNumber, u64>> {
+        let open = self.open.read();
+        open.iter().map(|(number, it)| Ok((*number, it.file.metadata()?.size()))).collect()
+    }
+
+    /// Makes a new file, whose name is durable.
+    pub fn create(&self, number: FileNumber) -> io::Result<Appender> {
+        let file = File::create_new(self.path(number))?;
+        set_direct(&file, true);
+        File::open(&self.folder)?.sync_all()?;
+        self.add(number)?;
+        Ok(Appender::new(number, file))
+    }
+
+    pub fn truncate(&self, number: FileNumber, bytes: u64) -> io::Result<()> {
+        File::options().write(true).open(self.path(number))?.set_len(bytes)
+    }
+
+    /// Its space is freed once the result has been dropped, and its last reader has finished.
+    pub fn remove(&self, number: FileNumber) -> io::Result<Removed> {
+        let writable = File::options().write(true).open(self.path(number))?;
+        fs::remove_file(self.path(number))?;
+        let readers = self.open.write().remove(&number).expect("the file is open");
+        Ok(Removed { writable, readers })
+    }
+
+    pub fn set_direct(&self, is_direct: bool) {
+        if self.is_direct.swap(is_direct, Relaxed) != is_direct {
+            for open in self.open.read().values() {
+                set_direct(&open.file, is_direct);
+                // What it has cached so far would never be read again.
+                _ = rustix::fs::fadvise(&open.file, 0, None, Advice::DontNeed);
+            }
+        }
+    }
+
+    pub fn is_direct(&self) -> bool {
+        self.is_direct.load(Relaxed)
+    }
+
+    fn add(&self, number: FileNumber) -> io::Result<()> {
+        let file = File::open(self.path(number))?;
+        _ = rustix::fs::fadvise(&file, 0, None, Advice::Random);
+        set_direct(&file, self.is_direct());
+        let status = rustix::fs::statx(&file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN);
+        let least = status.map_or(0, |it| it.stx_dio_offset_align.max(it.stx_dio_mem_align));
+        let read_alignment = if least == 0 { BLOCK_BYTES as u64 } else { least.into() };
+        self.open.write().insert(number, Arc::new(ValueFile { file, read_alignment }));
+        Ok(())
+    }
+
+    fn path(&self, number: FileNumber) -> PathBuf {
+        self.folder.join(format!("{number:06}.{EXTENSION}"))
+    }
+}
+
+/// A file without a name.
+pub(super) struct Removed {
+    pub writable: File,
+    /// Shared with the reads that are still under way.
+    pub readers: Arc<ValueFile>,
+}
+
+/// A file system that has no direct I/O refuses, and then the kernel's cache is used.
+fn set_direct(file: &File, is_direct: bool) {
+    _ = rustix::fs::fcntl_setfl(file, if is_direct { OFlags::DIRECT } else { OFlags::empty() });
+}
+
+/// Memory that direct I/O can use.
+struct Buffer {
+    memory: Vec<u8>,
+    start: usize,
+}
+
+impl Buffer {
+    fn new(bytes: usize) -> Self {
+        let memory = vec![0; bytes + BLOCK_BYTES];
+        Self { start: memory.as_ptr().align_offset(BLOCK_BYTES), memory }
+    }
+
+    fn bytes(&mut self) -> &mut [u8] {
+        let end = self.start + self.memory.len() - BLOCK_BYTES;
+        &mut self.memory[self.start..end]
+    }
+}
+
+fn hash_key(key: &[u8]) -> u64 {
+    XxHash3_64::oneshot(key)
+}

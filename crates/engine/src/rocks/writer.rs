@@ -1,0 +1,243 @@
+//! All that changes an open store: the owner's writes, and the collector's steps.
+//!
+//! They take turns, so a step never moves a value that a write has just replaced. Two rules make
+//! any crash safe, whenever RocksDB chooses to flush:
+//!
+//! - A value is durable before the index hears of it.
+//! - A value file is removed only once the index is durable without any pointer to it.
+//!
+//! What a crash leaves beyond the index's knowledge is cut off at the next start.
+
+use std::ops::ControlFlow;
+
+use rust_rocksdb::{ReadTier, properties};
+
+use super::index::{self, Changes, Entry, LAYOUT, LAYOUT_KEY, METADATA_KEY};
+use super::store::Disk;
+use super::sweep::{Room, Sweep};
+use super::usage::Usage;
+use super::values::{Appender, FileNumber, Reads};
+use crate::{Batch, Direction, EngineError, Limit, Result, Rows};
+
+/// Smaller values stay in the index, where a scan finds them without a read each.
+const SEPARATE_BYTES_MIN: usize = 256;
+/// A store has about this many value files, until they reach the largest size.
+const VALUE_FILES: u64 = 128;
+const VALUE_FILE_BYTES_MAX: u64 = 1 << 30;
+/// A step that finds little to move still ends after this many rows.
+const STEP_ROWS_MAX: usize = 32_000;
+/// Empty files usually wait for the owner's next flush, but not with this share of all value bytes.
+const EMPTIED_SHARE_MAX: f64 = 0.04;
+
+pub(super) struct Writer {
+    usage: Usage,
+    sweep: Sweep,
+    /// By [`Origin`].
+    heads: [Option<Head>; 2],
+    next_file: FileNumber,
+    /// Empty files and their lengths, until the index is durable without them.
+    emptied: Vec<(FileNumber, u64)>,
+}
+
+/// Values that have outlived a file are likely to live on, so they are kept apart from new ones.
+#[derive(Clone, Copy)]
+enum Origin {
+    Written,
+    Moved,
+}
+
+/// A value file that is growing.
+struct Head {
+    appender: Appender,
+    bytes_max: u64,
+}
+
+/// In bytes, with the index counted as live.
+#[derive(Clone, Copy)]
+pub(super) struct Space {
+    pub live: u64,
+    pub used: u64,
+}
+
+impl Writer {
+    /// Checks the value files against the index, and cuts off what that does not know of.
+    pub fn recover(disk: &Disk) -> Result<Self> {
+        let (usage, lengths) = (Usage::load(&disk.db)?, disk.values.list()?);
+        for (number, file) in &usage.files {
+            if lengths.get(number).is_none_or(|bytes| *bytes < file.bytes) {
+                return Err(EngineError::Corrupt(format!(
+                    "value file {number} is missing or short"
+                )));
+            }
+        }
+        for (&number, &bytes) in &lengths {
+            match usage.files.get(&number) {
+                None => drop(disk.values.remove(number)?),
+                Some(file) if file.bytes < bytes => disk.values.truncate(number, file.bytes)?,
+                Some(_) => {}
+            }
+        }
+        let writer = Self::new(disk, usage)?;
+        writer.choose_caching(disk);
+        Ok(writer)
+    }
+
+    /// For a store that may have bad blocks, and so never collects garbage.
+    pub fn without_checks(disk: &Disk) -> Result<Self> {
+        Self::new(disk, Usage::load(&disk.db).unwrap_or_default())
+    }
+
+    fn new(disk: &Disk, usage: Usage) -> Result<Self> {
+        let numbers = disk.values.list()?.into_keys().chain(usage.files.keys().copied());
+        let next_file = numbers.max().unwrap_or(0) + 1;
+        let (sweep, heads, emptied) = Default::default();
+        Ok(Self { usage, sweep, heads, next_file, emptied })
+    }
+
+    /// Returns the size of the keys and values.
+    pub fn write(&mut self, disk: &Disk, batch: &dyn Batch, metadata: &[u8]) -> Result<u64> {
+        let (mut changes, mut bytes) = (Changes::default(), 0);
+        for range in batch.clears() {
+            self.usage.on_clear(range.clone(), &mut changes);
+            changes.clear(&disk.db, range);
+        }
+        for (key, value) in batch.rows() {
+            self.usage.on_change(key, &mut changes);
+            bytes += key.len() + value.map_or(0, <[u8]>::len);
+            match value {
+                None => changes.batch.delete(key),
+                Some(value) if value.len() < SEPARATE_BYTES_MIN => {
+                    changes.put(key, Entry::Inline(value))
+                }
+                Some(value) => self.append(disk, Origin::Written, key, value, &mut changes)?,
+            }
+        }
+        changes.batch.put(METADATA_KEY, metadata);
+        changes.batch.put(LAYOUT_KEY, LAYOUT);
+        self.sync(Origin::Written, &mut changes)?;
+        changes.apply(&disk.db).map(|()| bytes as u64)
+    }
+
+    pub fn make_durable(&mut self, disk: &Disk) -> Result<()> {
+        disk.db.flush()?;
+        for (number, _) in self.emptied.drain(..) {
+            disk.deleter.free_value_file(disk.values.remove(number)?);
+        }
+        self.choose_caching(disk);
+        Ok(())
+    }
+
+    pub fn space(&self, disk: &Disk) -> Result<Space> {
+        let index = disk.db.property_int_value(properties::LIVE_SST_FILES_SIZE)?.unwrap_or(0);
+        Ok(Space { live: index + self.usage.live_bytes(), used: index + self.usage.file_bytes() })
+    }
+
+    /// Says whether [`Self::collect`] has anything to do.
+    pub fn has_garbage(&mut self, disk: &Disk) -> Result<bool> {
+        let volume = rustix::fs::statvfs(disk.values.folder()).map_err(std::io::Error::from)?;
+        let room = Room {
+            live: self.space(disk)?.live,
+            garbage_min: disk.budget.value_file_bytes_min(),
+            free_on_disk: volume.f_bavail * volume.f_frsize,
+        };
+        self.sweep.choose_victims(&self.usage, room);
+        for head in &mut self.heads {
+            head.take_if(|head| self.sweep.is_victim(head.appender.number));
+        }
+        Ok(!self.sweep.is_idle())
+    }
+
+    /// Takes one step of the sweep. Returns the size of the live data that it has passed over.
+    pub fn collect(&mut self, disk: &Disk) -> Result<u64> {
+        let (rows, next, passed_bytes) = self.read_ahead(disk)?;
+        let mut changes = Changes::default();
+        for (key, value) in rows.iter() {
+            self.usage.on_change(key, &mut changes);
+            self.append(disk, Origin::Moved, key, value, &mut changes)?;
+        }
+        self.sync(Origin::Moved, &mut changes)?;
+        // A file with a narrow range of keys is emptied in a few steps, rather than in a lap.
+        self.heads[Origin::Moved as usize].take_if(|_| next.is_none());
+        for number in self.sweep.advance(next) {
+            self.emptied.push((number, self.usage.remove_file(number, &mut changes)));
+        }
+        changes.apply(&disk.db)?;
+
+        let emptied_bytes: u64 = self.emptied.iter().map(|(_, bytes)| bytes).sum();
+        let waiting_max = (self.usage.file_bytes() as f64 * EMPTIED_SHARE_MAX) as u64;
+        if emptied_bytes > waiting_max {
+            self.make_durable(disk)?;
+        }
+        Ok(passed_bytes)
+    }
+
+    /// The next rows whose values are in victims, the key to go on from in this lap, and the size of
+    /// all the rows before that.
+    fn read_ahead(&self, disk: &Disk) -> Result<(Rows, Option<Vec<u8>>, u64)> {
+        let (mut rows, mut reads) = (Rows::default(), Reads::default());
+        let Some(range) = self.sweep.ahead() else { return Ok((rows, None, 0)) };
+        let limit = Limit { rows: usize::MAX, bytes: disk.budget.collector_step_bytes() };
+        let (mut passed_rows, mut passed_bytes, mut next) = (0, 0, None);
+        let mut options = index::read_options(ReadTier::All);
+        options.fill_cache(false);
+        let range = &range.start[..]..&range.end[..];
+        index::scan(&disk.db, options, range, Direction::Forward, |key, stored| {
+            if rows.is_limited() || passed_rows == STEP_ROWS_MAX {
+                next = Some(key.to_vec());
+                return Ok(ControlFlow::Break(()));
+            }
+            passed_rows += 1;
+            passed_bytes += (key.len() + stored.len()) as u64;
+            if let Entry::Pointer(pointer) = Entry::decode(stored)? {
+                passed_bytes += pointer.record_bytes();
+                if self.sweep.is_victim(pointer.file) {
+                    let file = disk.values.get(pointer.file).expect("a victim is open");
+                    reads.add(rows.len(), key, pointer, file);
+                    _ = rows.push_blank(key, pointer.bytes, limit);
+                }
+            }
+            Ok(ControlFlow::Continue(()))
+        })?;
+        reads.run(|slot, value| rows.value_mut(slot).copy_from_slice(value))?;
+        Ok((rows, next, passed_bytes))
+    }
+
+    fn append(
+        &mut self,
+        disk: &Disk,
+        origin: Origin,
+        key: &[u8],
+        value: &[u8],
+        changes: &mut Changes,
+    ) -> Result<()> {
+        let has_room = |head: &Head| head.appender.len() < head.bytes_max;
+        if !self.heads[origin as usize].as_ref().is_some_and(has_room) {
+            self.sync(origin, changes)?;
+            let bytes_max = (self.usage.file_bytes() / VALUE_FILES)
+                .clamp(disk.budget.value_file_bytes_min(), VALUE_FILE_BYTES_MAX);
+            let appender = disk.values.create(self.next_file)?;
+            self.heads[origin as usize] = Some(Head { appender, bytes_max });
+            self.next_file += 1;
+        }
+        let head = self.heads[origin as usize].as_mut().expect("there is one by now");
+        let pointer = head.appender.append(key, value)?;
+        self.usage.on_append(key, pointer, head.bytes_max, changes);
+        changes.put(key, Entry::Pointer(pointer));
+        Ok(())
+    }
+
+    fn sync(&mut self, origin: Origin, changes: &mut Changes) -> Result<()> {
+        if let Some(Head { appender, .. }) = &mut self.heads[origin as usize]
+            && appender.sync()?
+        {
+            self.usage.on_sync(appender.number, appender.len(), changes);
+        }
+        Ok(())
+    }
+
+    fn choose_caching(&self, disk: &Disk) {
+        // Halved on the way back, since each change empties the cache.
+        let bytes_max = disk.budget.cached_value_bytes_max() >> u8::from(disk.values.is_direct());
+        disk.values.set_direct(self.usage.live_bytes() > bytes_max);
+    }
+}
