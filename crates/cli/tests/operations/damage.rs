@@ -17,7 +17,9 @@ fn values() -> Vec<Vec<u8>> {
 fn flip_a_bit_of(value: &[u8], store: &Path) {
     let files = fs::read_dir(store).unwrap().map(|entry| entry.unwrap().path());
     let mut flips = 0;
-    for path in files.filter(|path| path.extension().is_some_and(|extension| extension == "sst")) {
+    for path in
+        files.filter(|path| path.extension().is_some_and(|it| it == "sst" || it == "values"))
+    {
         let mut bytes = fs::read(&path).unwrap();
         if let Some(at) = bytes.windows(16).position(|window| window == &value[500..516]) {
             bytes[at] ^= 1;
