@@ -24,6 +24,7 @@ mod moves;
 mod network;
 mod overload;
 mod quillbox;
+mod real_conditions;
 mod rig;
 mod rolling;
 mod spread;
@@ -46,6 +47,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Scenario {
     /// The main job at a list of rates: latency, where it goes, and CPU
     Quillbox(quillbox::Arguments),
+    /// The main job with several times more data than memory, under a limit that counts the kernel's cache
+    RealConditions(real_conditions::Arguments),
     /// The pause when each role, and each two machines, are killed, frozen, stalled or cut off
     Failover(failover::Arguments),
     /// A hot counter or index page, in closed and open loop
@@ -159,6 +162,7 @@ async fn run(scenario: Scenario) -> Result<()> {
     use Scenario::*;
     match scenario {
         Quillbox(arguments) => quillbox::run(arguments).await,
+        RealConditions(arguments) => real_conditions::run(arguments).await,
         Failover(arguments) => failover::run(arguments).await,
         Hot(arguments) => hot::run(arguments).await,
         Add(it) => hot::atomic_add(it.nodes(5), it.length(10)).await,

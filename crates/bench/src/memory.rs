@@ -62,13 +62,13 @@ pub fn print_memory(when: &str, rig: &Rig) -> Result<()> {
 }
 
 /// The kernel's high-water mark, so no peak falls between two looks.
-fn peak_memory(pid: u32) -> Option<u64> {
+pub fn peak_memory(pid: u32) -> Option<u64> {
     let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
     let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
     Some(line.trim().strip_suffix(" kB")?.parse::<u64>().ok()? << 10)
 }
 
-fn size_on_disk(path: &Path) -> u64 {
+pub fn size_on_disk(path: &Path) -> u64 {
     match fs::read_dir(path) {
         Ok(entries) => entries.flatten().map(|entry| size_on_disk(&entry.path())).sum(),
         Err(_) => fs::metadata(path).map_or(0, |file| file.len()),

@@ -50,7 +50,7 @@ pub struct Steps {
     length: humantime::Duration,
     /// How long to run each step before measuring
     #[arg(long, default_value = "5s", value_name = "TIME")]
-    warm_up: humantime::Duration,
+    pub warm_up: humantime::Duration,
     /// Print each second's figures on standard error
     #[arg(long)]
     timeline: bool,

@@ -23,10 +23,10 @@ pub struct Testbed {
     pub nodes: usize,
     /// How many of them hold no shards [default: as many as this build's roles need]
     #[arg(long, value_name = "COUNT")]
-    pipeline_nodes: Option<usize>,
-    /// Each node's memory budget
-    #[arg(long, default_value = "2GiB", value_name = "SIZE")]
-    memory: ByteSize,
+    pub pipeline_nodes: Option<usize>,
+    /// Each node's memory budget [default: 2GiB, or its share of a limit]
+    #[arg(long, value_name = "SIZE")]
+    pub memory: Option<ByteSize>,
     /// Between any two processes. With 0, there are no forwarders
     #[arg(long, default_value = "1", value_name = "MS", value_parser = parse_round_trip)]
     round_trip: Duration,
@@ -80,7 +80,7 @@ impl Testbed {
                 program,
                 nodes: self.nodes,
                 pipeline_nodes: self.pipeline_nodes.unwrap_or(wanted),
-                memory_bytes: Some(self.memory.as_u64()),
+                memory_bytes: Some(self.memory.unwrap_or(ByteSize::gib(2)).as_u64()),
                 metrics_base_port: self.metrics_base_port,
                 node_arguments: self.node_arguments.clone(),
                 node_cores: self.pin(cores.nodes),

@@ -47,6 +47,12 @@ pub enum Work {
     Quillbox {
         bytes: u64,
     },
+    /// The same, on keys that a later run can find again. If `is_loaded`, they are there already.
+    KeptQuillbox {
+        bytes: u64,
+        seed: u64,
+        is_loaded: bool,
+    },
     Hot {
         style: hot::Style,
         share: f64,
@@ -55,6 +61,8 @@ pub enum Work {
 
 #[derive(Serialize, Deserialize)]
 struct Setup {
+    /// Of this process.
+    index: usize,
     layout: Layout,
     work: Work,
     cluster_file: PathBuf,
@@ -94,9 +102,10 @@ impl Clients {
     pub async fn start(rig: &Rig, layout: Layout, work: Work) -> Result<Self> {
         let mut argv = pinned(&layout.cores);
         argv.extend([std::env::current_exe()?.to_string_lossy().into_owned(), "client".into()]);
-        let setup = Setup { layout, work, cluster_file: rig.cluster_file() };
+        let mut setup = Setup { index: 0, layout, work, cluster_file: rig.cluster_file() };
         let mut processes = Vec::new();
-        for _ in 0..setup.layout.processes {
+        for index in 0..setup.layout.processes {
+            setup.index = index;
             let mut command = Command::new(&argv[0]);
             command.args(&argv[1..]).stdin(Stdio::piped()).stdout(Stdio::piped());
             let mut child = command.kill_on_drop(true).spawn()?;
@@ -106,7 +115,7 @@ impl Clients {
             processes.push(Process { child, requests: requests.into(), replies: replies.into() });
         }
         let (kinds, counted) = match work {
-            Work::Quillbox { .. } => describe(&process::quillbox(0)),
+            Work::Quillbox { .. } | Work::KeptQuillbox { .. } => describe(&process::quillbox(0)),
             Work::Hot { style, share } => describe(&hot::Hot::new(0, style, share, 1)),
         };
         let clients = Self { kinds, counted, processes, samples: RefCell::default() };

@@ -30,6 +30,11 @@ pub async fn serve() -> Result<()> {
         Work::Quillbox { bytes } => {
             obey(quillbox(bytes / setup.layout.processes as u64), setup, requests).await
         }
+        Work::KeptQuillbox { bytes, seed, is_loaded } => {
+            let shape = Shape::with_bytes(bytes / setup.layout.processes as u64);
+            let open = if is_loaded { Quillbox::resume } else { Quillbox::new };
+            obey(open(seed ^ setup.index as u64, shape), setup, requests).await
+        }
         Work::Hot { style, share } => {
             obey(Hot::new(rand::random(), style, share, HOT_COUNTERS), setup, requests).await
         }

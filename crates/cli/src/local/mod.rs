@@ -26,7 +26,7 @@ use ledgerline_runtime::{
 };
 pub use node::LocalNode;
 pub use plan::{Cores, Delay, Namespace, Plan, parse_round_trip, pinned};
-pub use program::{NodeSummary, Summary};
+pub use program::{NodeSummary, StorageSummary, Summary};
 pub use rustix::process::Signal;
 use tokio::{
     io::AsyncReadExt,

@@ -46,6 +46,8 @@ pub struct Plan {
     #[serde(default)]
     pub node_cores: Vec<usize>,
     pub delay: Option<Delay>,
+    /// The `cgroup.procs` of a control group for the nodes to run in.
+    pub cgroup: Option<PathBuf>,
 }
 
 /// A round trip between any two processes, made by a forwarder in front of each node.
@@ -83,6 +85,7 @@ impl Plan {
             node_arguments: Vec::new(),
             node_cores: Vec::new(),
             delay: None,
+            cgroup: None,
         }
     }
 
@@ -221,7 +224,15 @@ impl Plan {
             ("--certificate", self.tls.then(|| text(self.certificate(Trust::Node)))),
         ];
         let flags = flags.into_iter().filter_map(|(flag, value)| Some([flag.into(), value?]));
-        let enter = self.enter_namespace(index).into_iter().chain(pinned(&self.node_cores));
+        let join = self.cgroup.iter().flat_map(|members| {
+            [
+                "sh".into(),
+                "-c".into(),
+                r#"echo $$ > "$0" && exec "$@""#.into(),
+                text(members.clone()),
+            ]
+        });
+        let enter = join.chain(self.enter_namespace(index)).chain(pinned(&self.node_cores));
         let command = enter.chain([text(self.program.clone()), "node".into()]);
         command.chain(flags.flatten()).chain(self.node_arguments.clone()).collect()
     }

@@ -27,6 +27,13 @@ pub struct NodeSummary {
     pub class: Option<String>,
     pub up: bool,
     pub roles: Vec<String>,
+    pub storage: Option<StorageSummary>,
+}
+
+#[derive(Deserialize)]
+pub struct StorageSummary {
+    pub bytes: u64,
+    pub written_bytes_per_second: u64,
 }
 
 impl Plan {
