@@ -26,6 +26,7 @@ pub struct Server {
     filling: LocalBoxFuture<'static, ()>,
     writing: Option<(Unwritten, Pending<()>)>,
     freeing: Option<Box<dyn Iterator<Item = ()>>>,
+    synced: Version,
     pub cold_reads: u64,
     pub sent_bytes: u64,
 }
@@ -42,8 +43,8 @@ impl Server {
         let held = [KeyRange::ALL].into_iter().collect();
         let manifest = Manifest { position: Mark::ORIGIN, held };
         let store = Store::new(manifest, SizeSample::new(), WINDOW_VERSIONS, window_bytes);
-        let (writing, freeing) = (None, None);
-        Self { store, engine, filling, writing, freeing, cold_reads: 0, sent_bytes: 0 }
+        let (writing, freeing, synced) = Default::default();
+        Self { store, engine, filling, writing, freeing, synced, cold_reads: 0, sent_bytes: 0 }
     }
 
     /// The keys and values that it holds.
@@ -95,10 +96,14 @@ impl Server {
         if let Some(unwritten) = self.store.begin_write() {
             let (engine, write) =
                 (self.engine.clone(), self.engine.write(unwritten.segment.clone(), Vec::new()));
-            self.writing = Some((
-                unwritten,
-                Box::pin(async move { write.await.and(engine.make_durable().await) }),
-            ));
+            let version = self.store.applied().version;
+            let must_sync = version.since(self.synced) >= WINDOW_VERSIONS / 2;
+            self.synced = if must_sync { version } else { self.synced };
+            let write = async move {
+                write.await?;
+                if must_sync { engine.make_durable().await } else { Ok(()) }
+            };
+            self.writing = Some((unwritten, write.boxed_local()));
         }
     }
 

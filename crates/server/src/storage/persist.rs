@@ -40,7 +40,8 @@ impl Server {
             let unwritten = self.store.borrow_mut().begin_write().expect("it is due");
             written.advance(&unwritten.source);
             let metadata = encode_manifest(&written);
-            let must_sync = self.is_worth_a_sync(&unwritten.source, synced_at);
+            let must_sync = self.is_worth_a_sync(&unwritten.source, synced_at)
+                && !self.can_share_next_sync(&unwritten);
             while let Err(error) = self.write(&unwritten, metadata.clone(), must_sync).await {
                 match self.reopen(error).await {
                     Ok(found) if found == on_disk || found.as_ref() == Some(&metadata) => {
@@ -69,6 +70,15 @@ impl Server {
         let is_alone =
             self.store.borrow().unwritten_copies().count() == 1 && self.missing.borrow().is_empty();
         is_last && (is_alone || self.host.runtime.now() - synced_at >= COPY_SYNC_INTERVAL)
+    }
+
+    /// A busy server cuts its segments short. If it made each durable, the engine would have many
+    /// small files to merge. The logs keep far more than the few seconds that this holds back.
+    fn can_share_next_sync(&self, Unwritten { segment, source, .. }: &Unwritten) -> bool {
+        let Source::Stream { position, .. } = source else { return false };
+        let unsynced_versions = position.version.since(self.durable.borrow().position.version);
+        segment.bytes() >= self.store.borrow().segment_bytes_max()
+            && unsynced_versions < self.host.settings.window_versions / 2
     }
 
     async fn write(

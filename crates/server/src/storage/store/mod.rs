@@ -151,6 +151,11 @@ impl Store {
         self.budget_bytes
     }
 
+    /// A segment that reaches this is frozen early.
+    pub fn segment_bytes_max(&self) -> usize {
+        self.budget_bytes / 4
+    }
+
     /// Whether the stream must wait for the engine.
     pub fn is_full(&self) -> bool {
         self.window.bytes() >= self.budget_bytes
@@ -200,7 +205,8 @@ impl Store {
     /// A segment spans a whole window: a longer one merges more overwrites, and reads have fewer
     /// to ask.
     fn freeze_if_due(&mut self) {
-        if self.applied.version >= self.top_ends || self.window.top_bytes() >= self.budget_bytes / 4
+        if self.applied.version >= self.top_ends
+            || self.window.top_bytes() >= self.segment_bytes_max()
         {
             self.freeze(Vec::new());
         }
