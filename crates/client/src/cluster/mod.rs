@@ -28,7 +28,7 @@ use ledgerline_rpc::Rpc;
 use ledgerline_runtime::{Runtime, Signal};
 pub use locations::Location;
 pub(crate) use read_versions::ReadVersion;
-pub(crate) use storage::Wanted;
+pub(crate) use storage::{Stretch, Wanted};
 pub(crate) use turns::Claim;
 
 use self::{commits::Doubts, locations::Locations, proxies::Pipeline, read_versions::ReadVersions};

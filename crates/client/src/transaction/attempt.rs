@@ -4,12 +4,15 @@ use std::sync::Arc;
 
 use futures::channel::oneshot;
 use ledgerline_protocol::{
-    ConflictRange, ConflictRanges, ConflictRangesBuilder, messages::resolver::AwaitTurn,
+    ConflictRange, ConflictRanges, ConflictRangesBuilder, limits::TRANSACTION_BYTES_MAX,
+    messages::resolver::AwaitTurn,
 };
 use slab::Slab;
 
 use super::{
     overlay::{Effect, Overlay},
+    read_cache::ReadCache,
+    spans::deduplicate,
     writes::Writes,
 };
 use crate::{
@@ -31,6 +34,7 @@ pub(super) struct Attempt {
     /// All that each range read in flight may come to depend on. A commit counts these as read
     /// instead of waiting for them, since their caller may never poll them again.
     pub unfinished_reads: Slab<KeyRange>,
+    pub cache: ReadCache,
     pub writes: Writes,
     pub serials_taken: u64,
     /// The first bad write, or failed read or commit. The attempt cannot commit after it.
@@ -85,12 +89,16 @@ impl Attempt {
         if !options.read_your_writes || self.writes.bytes() == 0 {
             return None;
         }
-        let floor = self.read_version.as_ref().and_then(|version| version.peek()?.ok());
-        let mut overlay = self.writes.overlay(reach, floor.unwrap_or_default())?.clone();
+        let mut overlay = self.writes.overlay(reach, self.floor())?.clone();
         if options.bypass_unreadable {
             overlay.make_all_readable();
         }
         Some(overlay)
+    }
+
+    /// A version that the commit is sure to be above.
+    fn floor(&self) -> Version {
+        self.read_version.as_ref().and_then(|version| version.peek()?.ok()).unwrap_or_default()
     }
 
     pub fn note_read(&mut self, range: ConflictRange<'_>) {
@@ -117,6 +125,29 @@ impl Attempt {
 
     pub fn bytes(&self) -> usize {
         self.reads.len() + self.writes.bytes()
+    }
+
+    /// Fails if the commit would be over `limit`. Only an attempt that seems so pays for finding
+    /// its overwritten mutations and repeated ranges.
+    pub fn fit_within(&mut self, limit: usize) -> Result<()> {
+        if self.bytes() > limit {
+            self.writes.compact(self.floor());
+            deduplicate(&mut self.reads);
+        }
+        match self.bytes() {
+            bytes if bytes > limit => Err(Error::TransactionTooLarge { bytes, limit }),
+            _ => Ok(()),
+        }
+    }
+
+    /// Keeps an open attempt within twice the largest commit. The slack means that each compaction
+    /// is paid for by as many new bytes. The caller's own limit may still be raised, so that is
+    /// checked only at the commit.
+    pub fn bound_memory(&mut self) -> Result<()> {
+        match self.bytes() > 2 * TRANSACTION_BYTES_MAX {
+            true => self.fit_within(TRANSACTION_BYTES_MAX),
+            false => Ok(()),
+        }
     }
 
     /// What was read, and what was written.

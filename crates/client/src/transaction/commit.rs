@@ -11,7 +11,6 @@ use ledgerline_protocol::{ConflictRanges, Mutations, messages::proxy::Commit};
 use super::{
     Ticket, Transaction,
     attempt::{Attempt, Phase, UnarmedWatch},
-    check_size,
     reads::value_of,
     writes::check_key,
 };
@@ -115,7 +114,7 @@ impl Transaction {
 fn seal(ticket: Ticket, attempt: &mut Attempt, options: &Options) -> Result<Option<Sealed>> {
     let is_read_only = attempt.writes.bytes() == 0;
     if !is_read_only {
-        check_size(attempt.bytes(), options.size_limit)?;
+        attempt.fit_within(options.size_limit)?;
     }
     let reads = attempt.take_reads();
     let (mutations, writes) = std::mem::take(&mut attempt.writes).finish();
@@ -192,7 +191,7 @@ async fn watched_values(
         return Ok(Vec::new());
     }
     let value = |watch: &UnarmedWatch| {
-        value_of(ticket.cluster(), version.clone(), watch.key.clone(), watch.effect.clone())
+        value_of(ticket, version.clone(), watch.key.clone(), watch.effect.clone())
     };
     try_join_all(watches.iter().map(value)).await
 }

@@ -3,12 +3,13 @@
 use std::iter::Peekable;
 
 use super::{
+    Ticket,
     overlay::{Effect, Overlay},
     writes::shorten,
 };
 use crate::{
     Error, Key, KeyRange, KeySelector, Page, Result, Value,
-    cluster::{Cluster, ReadVersion, Wanted},
+    cluster::{ReadVersion, Wanted},
     key_after,
 };
 
@@ -36,11 +37,7 @@ pub(super) struct Cursor {
 impl Lens {
     /// The key that `selector` picks, and the range on which that depends. Beyond either end of
     /// the key space, that end is the key.
-    pub async fn select(
-        &self,
-        cluster: &Cluster,
-        selector: &KeySelector,
-    ) -> Result<(Key, KeyRange)> {
+    pub async fn select(&self, ticket: &Ticket, selector: &KeySelector) -> Result<(Key, KeyRange)> {
         let (pivot, reverse) = (pivot(selector, &self.end), selector.offset <= 0);
         let (range, mut to_pass) = match reverse {
             true => (KeyRange::new(Key::new(), pivot), selector.offset.unsigned_abs() as usize + 1),
@@ -49,7 +46,7 @@ impl Lens {
         let mut cursor = Cursor { unread: range.clone(), reverse };
         let key = loop {
             let mut page =
-                self.read_page(cluster, &mut cursor, to_pass, SELECTOR_PAGE_BYTES).await?;
+                self.read_page(ticket, &mut cursor, to_pass, SELECTOR_PAGE_BYTES).await?;
             to_pass -= page.rows.len();
             match page.rows.pop() {
                 Some((key, _)) if to_pass == 0 => break key,
@@ -64,7 +61,7 @@ impl Lens {
     /// just past the last thing on which the page depends.
     pub async fn read_page(
         &self,
-        cluster: &Cluster,
+        ticket: &Ticket,
         cursor: &mut Cursor,
         rows_max: usize,
         bytes_target: usize,
@@ -85,8 +82,7 @@ impl Lens {
                         rows: page.rows_left.saturating_add(rows_wasted),
                         bytes: if rows_wasted == 0 { page.bytes_left } else { usize::MAX },
                     };
-                    let version = self.version.clone().get().await?;
-                    let stored = Box::pin(cluster.scan(version, &range, wanted)).await?;
+                    let stored = ticket.stored_rows(&self.version, &range, wanted).await?;
                     let fetched = stored.rows.len();
                     let rows =
                         self.merge(stored.rows, cursor.up_to(&stored.reached), cursor.reverse);

@@ -8,6 +8,7 @@ mod attempt;
 mod commit;
 mod cursor;
 mod overlay;
+mod read_cache;
 mod reads;
 mod retry;
 mod spans;
@@ -15,15 +16,14 @@ mod writes;
 
 use std::sync::Arc;
 
-use ledgerline_protocol::{
-    ConflictRange, ConflictRanges, METADATA_VERSION_KEY, Mutation, limits::TRANSACTION_BYTES_MAX,
-};
+use ledgerline_protocol::{ConflictRange, METADATA_VERSION_KEY, Mutation};
 use ledgerline_runtime::Instant;
 use parking_lot::{Mutex, MutexGuard};
 
 use self::{
     attempt::Attempt,
     retry::Retries,
+    spans::coalesce,
     writes::{admit, admit_range, written_by},
 };
 use crate::{
@@ -61,6 +61,8 @@ struct Ticket {
     shared: Arc<Shared>,
     attempt_number: u64,
     deadline: Option<Instant>,
+    /// As in FoundationDB, turning off read-your-writes turns off the read cache too.
+    caches_reads: bool,
 }
 
 impl Transaction {
@@ -190,9 +192,20 @@ impl Transaction {
         self.state().attempt.spoiled_by.clone()
     }
 
-    /// The bytes of mutations and conflict ranges so far, which is what the size limit counts.
+    /// The bytes of mutations and conflict ranges so far. The size limit counts no more than this,
+    /// and leaves out writes that were overwritten and conflict ranges that repeat.
     pub fn approximate_size(&self) -> usize {
         self.state().attempt.bytes()
+    }
+
+    /// Whether this attempt has written any key in `range`.
+    pub fn has_written(&self, range: &KeyRange) -> bool {
+        let State { attempt, options, .. } = &mut *self.state();
+        let reach = ConflictRange::between(&range.begin, &range.end);
+        reach.and_then(|reach| attempt.overlay(reach, options)).is_some_and(|overlay| {
+            overlay.effects_in(range).next().is_some()
+                || overlay.unreadable_in(range).next().is_some()
+        })
     }
 
     /// In order, with those that touch merged.
@@ -209,10 +222,7 @@ impl Transaction {
     fn change(&self, change: impl FnOnce(&mut Attempt, &Options) -> Result<()>) {
         let State { attempt, options, .. } = &mut *self.state();
         let changed = attempt.check_open().and_then(|()| change(attempt, options));
-        // The caller's own limit may still be raised, so it is checked only at the commit.
-        if let Err(error) =
-            changed.and_then(|()| check_size(attempt.bytes(), TRANSACTION_BYTES_MAX))
-        {
+        if let Err(error) = changed.and_then(|()| attempt.bound_memory()) {
             attempt.spoil(error);
         }
     }
@@ -247,7 +257,8 @@ impl Transaction {
         if deadline.is_some_and(|deadline| self.database().runtime().now() >= deadline) {
             return Err(Error::TimedOut);
         }
-        Ok(Ticket { shared: self.shared.clone(), attempt_number: state.attempt_number, deadline })
+        let (attempt_number, caches_reads) = (state.attempt_number, state.options.read_your_writes);
+        Ok(Ticket { shared: self.shared.clone(), attempt_number, deadline, caches_reads })
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -281,21 +292,4 @@ impl Ticket {
         let is_current = state.attempt_number == self.attempt_number;
         is_current.then(|| change(&mut state.attempt)).ok_or(Error::Cancelled)
     }
-}
-
-fn check_size(bytes: usize, limit: usize) -> Result<()> {
-    if bytes > limit { Err(Error::TransactionTooLarge { bytes, limit }) } else { Ok(()) }
-}
-
-fn coalesce(ranges: &ConflictRanges) -> Vec<KeyRange> {
-    let mut ranges: Vec<_> = ranges.iter().map(ConflictRange::to_key_range).collect();
-    ranges.sort();
-    ranges.dedup_by(|next, merged| {
-        let touches = next.begin <= merged.end;
-        if touches && next.end > merged.end {
-            merged.end = next.end.clone();
-        }
-        touches
-    });
-    ranges
 }

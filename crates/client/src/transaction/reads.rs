@@ -22,7 +22,7 @@ use super::{
 use crate::{
     Error, Key, KeyRange, KeySelector, Location, Options, Page, Pending, Result, Scan, Value,
     Version,
-    cluster::{Cluster, ReadVersion},
+    cluster::{ReadVersion, Stretch, Wanted},
 };
 
 /// A stream's pages grow from the first size to the last, so that a caller who stops early has
@@ -41,8 +41,7 @@ impl Transaction {
             let version = attempt.read_version(ticket.cluster(), options);
             let key = Key::copy_from_slice(key);
             Ok(async move {
-                let value =
-                    ticket.in_time(pin!(value_of(ticket.cluster(), version, key, effect))).await;
+                let value = ticket.in_time(pin!(value_of(&ticket, version, key, effect))).await;
                 ticket.end_read(value, |_| {})
             })
         })
@@ -80,7 +79,7 @@ impl Transaction {
             let reach = reach([&selector], options)?;
             let mut read = self.range_read(ticket, reach, attempt, options);
             Ok(async move {
-                let selecting = read.lens.select(read.ticket.cluster(), &selector);
+                let selecting = read.lens.select(&read.ticket, &selector);
                 let key = read.ticket.in_time(pin!(selecting)).await.map(|(key, seen)| {
                     read.seen.push(seen);
                     key
@@ -214,18 +213,14 @@ impl Transaction {
 }
 
 pub(super) async fn value_of(
-    cluster: &Cluster,
+    ticket: &Ticket,
     version: ReadVersion,
     key: Key,
     effect: Option<Effect>,
 ) -> Result<Option<Value>> {
     let stored = match &effect {
         Some(effect) if effect.is_settled() => None,
-        _ => {
-            let version = version.get().await?;
-            // Boxed only now, and so by the thread that will use it, which keeps its memory warm.
-            Box::pin(cluster.get(version, key)).await?
-        }
+        _ => ticket.stored_value(&version, key).await?,
     };
     Ok(match effect {
         Some(effect) => effect.over(stored),
@@ -249,15 +244,14 @@ impl RangeRead {
         let Self { ticket, lens, seen, .. } = self;
         let page = ticket
             .in_time(pin!(async {
-                let cluster = ticket.cluster();
                 if scan.rows_max == 0 {
                     return Ok(Page::default());
                 }
                 let cursor = match cursor {
                     Some(cursor) => cursor,
                     None => {
-                        let begin = bound(lens, cluster, &scan.begin, seen).await?;
-                        let end = bound(lens, cluster, &scan.end, seen).await?;
+                        let begin = bound(lens, ticket, &scan.begin, seen).await?;
+                        let end = bound(lens, ticket, &scan.end, seen).await?;
                         cursor.insert(Cursor {
                             unread: KeyRange::new(begin, end),
                             reverse: scan.reverse,
@@ -265,8 +259,7 @@ impl RangeRead {
                     }
                 };
                 let ahead = cursor.unread.clone();
-                let page =
-                    lens.read_page(cluster, cursor, scan.rows_max, scan.bytes_target).await?;
+                let page = lens.read_page(ticket, cursor, scan.rows_max, scan.bytes_target).await?;
                 seen.push(cursor.read_part_of(ahead));
                 Ok(page)
             }))
@@ -295,6 +288,38 @@ impl RangeRead {
 }
 
 impl Ticket {
+    /// From the read cache, or else from storage.
+    async fn stored_value(&self, version: &ReadVersion, key: Key) -> Result<Option<Value>> {
+        if let Some(value) = self.with_attempt(|attempt| attempt.cache.get(&key))? {
+            return Ok(value);
+        }
+        let version = version.clone().get().await?;
+        // Boxed only now, and so by the thread that will use it, which keeps its memory warm.
+        let value = Box::pin(self.cluster().get(version, key.clone())).await?;
+        if self.caches_reads {
+            self.with_attempt(|attempt| attempt.cache.insert_key(&key, value.as_deref()))?;
+        }
+        Ok(value)
+    }
+
+    /// The first part of `range`, from the read cache or else from storage.
+    pub(super) async fn stored_rows(
+        &self,
+        version: &ReadVersion,
+        range: &KeyRange,
+        wanted: Wanted,
+    ) -> Result<Stretch> {
+        if let Some(found) = self.with_attempt(|attempt| attempt.cache.scan(range, wanted))? {
+            return Ok(found);
+        }
+        let version = version.clone().get().await?;
+        let found = Box::pin(self.cluster().scan(version, range, wanted)).await?;
+        if self.caches_reads {
+            self.with_attempt(|attempt| attempt.cache.insert_scan(range, &found, wanted.reverse))?;
+        }
+        Ok(found)
+    }
+
     fn end_read<T>(&self, result: Result<T>, note: impl FnOnce(&mut Attempt)) -> Result<T> {
         self.with_attempt(|attempt| match (&attempt.phase, &result) {
             (Phase::Sealed { .. }, _) | (_, Err(Error::Unreadable)) => {}
@@ -308,7 +333,7 @@ impl Ticket {
 /// The key at which a selector makes a range begin or end.
 async fn bound(
     lens: &Lens,
-    cluster: &Cluster,
+    ticket: &Ticket,
     selector: &KeySelector,
     seen: &mut SmallVec<[KeyRange; 1]>,
 ) -> Result<Key> {
@@ -316,7 +341,7 @@ async fn bound(
     if selector.offset == 1 {
         return Ok(pivot(selector, &lens.end));
     }
-    let (key, range) = Box::pin(lens.select(cluster, selector)).await?;
+    let (key, range) = Box::pin(lens.select(ticket, selector)).await?;
     seen.push(range);
     Ok(key)
 }

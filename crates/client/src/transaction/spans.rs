@@ -1,5 +1,6 @@
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
+use ledgerline_protocol::{ConflictRange, ConflictRanges, ConflictRangesBuilder};
 use rpds::RedBlackTreeMapSync;
 
 use crate::{Key, KeyRange};
@@ -32,6 +33,14 @@ impl<T: Clone> Spans<T> {
         spans.into_iter().flatten().map(|(_, span)| span)
     }
 
+    /// Whether every key of `range` lies in some span.
+    pub fn covers(&self, range: &KeyRange) -> bool {
+        let reached = self.touching(range).try_fold(&range.begin, |reached, (span, _)| {
+            (span.begin <= *reached).then_some(&span.end)
+        });
+        reached.is_some_and(|reached| *reached >= range.end)
+    }
+
     pub fn insert(&mut self, range: KeyRange, value: T) {
         self.remove(&range);
         self.put(range, value);
@@ -50,5 +59,26 @@ impl<T: Clone> Spans<T> {
         if !range.is_empty() {
             self.0.insert_mut(range.begin.clone(), (range, value));
         }
+    }
+}
+
+/// In order, with those that touch merged.
+pub(super) fn coalesce(ranges: &ConflictRanges) -> Vec<KeyRange> {
+    let mut ranges: Vec<_> = ranges.iter().map(ConflictRange::to_key_range).collect();
+    ranges.sort();
+    ranges.dedup_by(|next, merged| {
+        let touches = next.begin <= merged.end;
+        if touches && next.end > merged.end {
+            merged.end = next.end.clone();
+        }
+        touches
+    });
+    ranges
+}
+
+/// Leaves `ranges` with the same keys, each named once.
+pub(super) fn deduplicate(ranges: &mut ConflictRangesBuilder) {
+    for range in coalesce(&std::mem::take(ranges).finish()) {
+        ranges.push(ConflictRange::between(&range.begin, &range.end).expect("none is empty"));
     }
 }

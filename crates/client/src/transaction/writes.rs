@@ -3,13 +3,18 @@
 //! Most transactions never read what they wrote, so the index for that is built only when a read
 //! needs it.
 
+use std::collections::BTreeSet;
+
 use ledgerline_protocol::{
     ConflictRange, ConflictRanges, ConflictRangesBuilder, METADATA_VERSION_KEY, Mutation,
     Mutations, MutationsBuilder,
     limits::{VALUE_BYTES_MAX, key_bytes_max},
 };
 
-use super::overlay::{Overlay, stamped_range};
+use super::{
+    overlay::{Overlay, stamped_range},
+    spans::{Spans, deduplicate},
+};
 use crate::{Error, MutationKind, Options, Result, Version, Versionstamp};
 
 /// Up to this many writes are searched one by one instead of being indexed.
@@ -57,16 +62,55 @@ impl Writes {
     pub fn overlay(&mut self, reach: ConflictRange<'_>, floor: Version) -> Option<&Overlay> {
         let mut unindexed = self.mutations.iter_from(self.indexed_bytes);
         if self.unindexed > UNINDEXED_MAX || unindexed.any(|m| touches(m, reach, floor)) {
-            let overlay = self.overlay.get_or_insert_default();
-            self.mutations.iter_from(self.indexed_bytes).for_each(|m| overlay.apply(m, floor));
-            (self.indexed_bytes, self.unindexed) = (self.mutations.len(), 0);
+            drop(unindexed);
+            self.index(floor);
         }
         self.overlay.as_ref()
+    }
+
+    fn index(&mut self, floor: Version) {
+        let overlay = self.overlay.get_or_insert_default();
+        self.mutations.iter_from(self.indexed_bytes).for_each(|m| overlay.apply(m, floor));
+        (self.indexed_bytes, self.unindexed) = (self.mutations.len(), 0);
+    }
+
+    /// Drops the mutations that later ones overwrite, and the conflict ranges that repeat.
+    pub fn compact(&mut self, floor: Version) {
+        // A clear that is dropped here may still have made a key readable.
+        self.index(floor);
+        let all = std::mem::take(&mut self.mutations).finish();
+        surviving(&all).for_each(|mutation| self.mutations.push(mutation));
+        self.indexed_bytes = self.mutations.len();
+        deduplicate(&mut self.conflicts);
     }
 
     pub fn finish(self) -> (Mutations, ConflictRanges) {
         (self.mutations.finish(), self.conflicts.finish().sorted_if_many())
     }
+}
+
+/// Those that no later mutation wholly overwrites, in order.
+fn surviving(mutations: &Mutations) -> impl Iterator<Item = Mutation<'_>> {
+    use MutationKind::{Clear, ClearRange, Set, SetVersionstampedValue};
+    let (mut keys_set, mut ranges_cleared) = (BTreeSet::new(), Spans::default());
+    let mut latest_first = Vec::from_iter(mutations.iter());
+    latest_first.reverse();
+    latest_first.retain(|&mutation| {
+        let is_overwritten = match written_by(mutation) {
+            None => false,
+            Some(ConflictRange::Key(key)) => {
+                keys_set.contains(key) || ranges_cleared.at(key).is_some()
+            }
+            Some(range) => ranges_cleared.covers(&range.to_key_range()),
+        };
+        match (mutation.kind, written_by(mutation)) {
+            (ClearRange, Some(range)) => ranges_cleared.insert(range.to_key_range(), ()),
+            (Set | Clear | SetVersionstampedValue, _) => _ = keys_set.insert(mutation.key),
+            _ => {}
+        }
+        !is_overwritten
+    });
+    latest_first.into_iter().rev()
 }
 
 /// The keys that a mutation writes. Only the proxy knows them for a versionstamped key.
@@ -95,7 +139,7 @@ pub(super) fn admit<'a>(mutation: Mutation<'a>, options: &Options) -> Result<Opt
             let (begin, end) = admit_range(key, operand, options.write_end())?;
             return Ok((begin < end).then_some(Mutation::new(kind, begin, end)));
         }
-        _ if key == METADATA_VERSION_KEY => {
+        _ if key == METADATA_VERSION_KEY && kind != MutationKind::Clear => {
             let is_bare_stamp = operand == [0; Versionstamp::BYTES + size_of::<u32>()];
             let is_allowed = kind == MutationKind::SetVersionstampedValue && is_bare_stamp;
             return if is_allowed { Ok(Some(mutation)) } else { Err(Error::BadMetadataVersion) };

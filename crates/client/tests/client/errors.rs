@@ -131,3 +131,27 @@ async fn another_cluster_refuses_instead_of_keeping_us_waiting() {
     assert!(matches!(db.run(|tx| tx.get("a")).await, Err(Error::Refused(_))));
     assert!(matches!(db.begin().estimated_size(KeyRange::USER).await, Err(Error::Refused(_))));
 }
+
+#[tokio::test(start_paused = true)]
+async fn overwrites_and_repeated_reads_count_once_against_the_size_limit() {
+    let db = FakeCluster::new().connect();
+    let tx = db.begin();
+    for round in 0..=255 {
+        tx.clear_range("a", "b");
+        tx.set("a1", [round; 100_000]);
+        tx.set([b'k'; 10_000], [round; 100_000]);
+        (0..5).for_each(|_| tx.add_read_conflict_key([b'r'; 10_000]));
+        assert!(tx.approximate_size() <= 20_000_000);
+    }
+    assert_eq!(tx.get("a1").await.unwrap().unwrap()[0], 255);
+    tx.commit().await.unwrap();
+    assert_eq!(db.begin().get("a1").await.unwrap().unwrap()[0], 255);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_metadata_version_is_cleared_like_any_system_key() {
+    let db = FakeCluster::new().connect();
+    assert_eq!(commit(&db, |tx| tx.clear(METADATA_VERSION_KEY)).await, Err(Error::SystemKey));
+    let system = db.with_options(Options::system());
+    commit(&system, |tx| tx.clear(METADATA_VERSION_KEY)).await.unwrap();
+}

@@ -4,4 +4,5 @@
 mod errors;
 mod failures;
 mod fake_cluster;
+mod read_cache;
 mod read_your_writes;

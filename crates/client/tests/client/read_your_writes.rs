@@ -178,7 +178,7 @@ fn start(tx: &Transaction, read: &Read) -> BoxFuture<'static, Result<Found, Erro
     }
 }
 
-async fn check(stored: Vec<(Key, Value)>, steps: Vec<Step>) {
+async fn check(stored: Vec<(Key, Value)>, steps: Vec<Step>, overwrites: bool) {
     let cluster = FakeCluster::new();
     cluster.place(&[(b"", [0, 1, 2]), (b"a\0", [2, 3, 4]), (b"b", [0, 3, 4]), (b"bb", [1, 2, 3])]);
     let tx = cluster.connect().begin();
@@ -224,6 +224,11 @@ async fn check(stored: Vec<(Key, Value)>, steps: Vec<Step>) {
     assert_eq!(keys_of(tx.write_conflict_ranges()), model.written);
 
     let mut expected: Data = stored.into_iter().collect();
+    // A limit that the commit meets only once its overwritten mutations have been dropped.
+    if overwrites {
+        (0..50).for_each(|_| tx.clear("z"));
+        tx.configure(|options| options.size_limit = tx.approximate_size() - 1);
+    }
     let stamp = tx.commit().await.unwrap();
     for step in &steps {
         if let (Step::Write(kind, key, operand), Some(stamp)) = (step, stamp) {
@@ -297,8 +302,8 @@ proptest! {
     })]
 
     #[test]
-    fn transactions_agree_with_the_model(stored in vec((key(), value()), 0..30), steps in vec(step(), 1..30)) {
+    fn transactions_agree_with_the_model(stored in vec((key(), value()), 0..30), steps in vec(step(), 1..30), overwrites: bool) {
         let mut tokio = tokio::runtime::Builder::new_current_thread();
-        tokio.enable_time().start_paused(true).build().unwrap().block_on(check(stored, steps));
+        tokio.enable_time().start_paused(true).build().unwrap().block_on(check(stored, steps, overwrites));
     }
 }

@@ -1,0 +1,161 @@
+//! What an attempt has fetched from storage, so that it need not fetch it again.
+//!
+//! An attempt reads at one version, so nothing here ever goes stale, and a repeated read succeeds
+//! even after that version has left the window. The cache holds stored rows only: the
+//! transaction's own writes are laid over them by the reader.
+//!
+//! Most transactions never repeat a read, so filling must cost next to nothing. Rows are copied
+//! into one buffer, which takes no allocation for each and keeps no network buffer alive.
+
+use std::ops::Range;
+
+use crate::{
+    Key, KeyRange, Value,
+    cluster::{Stretch, Wanted},
+    key_after,
+};
+
+/// A full cache keeps what it has and takes no more, so a long scan pays only for its first pages.
+const BYTES_MAX: usize = 4 << 20;
+/// Spares a typical transaction the first few doublings of its buffers.
+const BYTES_FIRST: usize = 1024;
+const ENTRIES_FIRST: usize = 16;
+
+/// A place in [`ReadCache::bytes`].
+type Place = Range<u32>;
+
+#[derive(Default)]
+pub(super) struct ReadCache {
+    bytes: Vec<u8>,
+    /// Keys and values. Those of one segment are adjacent, and in key order.
+    rows: Vec<(Place, Place)>,
+    /// They may overlap, but none covers another. So they are sorted by begin and by end alike.
+    segments: Vec<Segment>,
+}
+
+/// A range of which every stored row is known.
+struct Segment {
+    begin: Place,
+    end: Place,
+    rows: Range<usize>,
+}
+
+impl ReadCache {
+    /// `None` if the key has not been fetched.
+    pub fn get(&self, key: &[u8]) -> Option<Option<Value>> {
+        let rows = &self.rows[self.segment_at(key)?.rows.clone()];
+        let found = rows.binary_search_by(|(stored, _)| self.at(stored).cmp(key));
+        Some(found.ok().map(|index| self.copy(&rows[index].1)))
+    }
+
+    /// The first part of `range` in the order of the scan, or `None` if that has not been fetched.
+    pub fn scan(&self, range: &KeyRange, wanted: Wanted) -> Option<Stretch> {
+        let segment = match wanted.reverse {
+            true => self.segment_before(&range.end)?,
+            false => self.segment_at(&range.begin)?,
+        };
+        let begin = self.at(&segment.begin).max(&range.begin);
+        let end = self.at(&segment.end).min(&range.end);
+        let rows = &self.rows[segment.rows.clone()];
+        let [first, last] = [begin, end].map(|b| rows.partition_point(|(key, _)| self.at(key) < b));
+        let mut ahead = rows[first..last].iter();
+        let (mut rows, mut bytes) = (Vec::<(Key, Value)>::new(), 0);
+        while let Some((key, value)) = if wanted.reverse { ahead.next_back() } else { ahead.next() }
+        {
+            bytes += key.len() + value.len();
+            let key = self.copy(key);
+            rows.push((key.clone(), self.copy(value)));
+            if rows.len() >= wanted.rows || bytes >= wanted.bytes {
+                let reached = if wanted.reverse { key } else { key_after(&key) };
+                return Some(Stretch { rows, reached });
+            }
+        }
+        let reached = Key::copy_from_slice(if wanted.reverse { begin } else { end });
+        Some(Stretch { rows, reached })
+    }
+
+    pub fn insert_key(&mut self, key: &[u8], value: Option<&[u8]>) {
+        if !self.make_room(key.len() + 1 + value.map_or(0, <[u8]>::len), 1) {
+            return;
+        }
+        // The key, and the key after it, which is one zero longer.
+        let begin = self.store(key);
+        let end = begin.start..self.store(&[0]).end;
+        let first_row = self.rows.len();
+        if let Some(value) = value {
+            let value = self.store(value);
+            self.rows.push((begin.clone(), value));
+        }
+        self.index(Segment { begin, end, rows: first_row..self.rows.len() });
+    }
+
+    /// Takes what a scan of `range` returned.
+    pub fn insert_scan(&mut self, range: &KeyRange, found: &Stretch, reverse: bool) {
+        let Stretch { rows, reached } = found;
+        let (begin, end) = if reverse { (reached, &range.end) } else { (&range.begin, reached) };
+        let bytes: usize = rows.iter().map(|(key, value)| key.len() + value.len()).sum();
+        if !self.make_room(begin.len() + end.len() + bytes, rows.len()) {
+            return;
+        }
+        let (begin, end, first_row) = (self.store(begin), self.store(end), self.rows.len());
+        for (key, value) in rows {
+            let row = (self.store(key), self.store(value));
+            self.rows.push(row);
+        }
+        if reverse {
+            self.rows[first_row..].reverse();
+        }
+        self.index(Segment { begin, end, rows: first_row..self.rows.len() });
+    }
+
+    /// Whether a segment with so many bytes and rows fits.
+    fn make_room(&mut self, bytes: usize, rows: usize) -> bool {
+        let total = (self.bytes.len() + bytes)
+            + (self.rows.len() + rows) * size_of::<(Place, Place)>()
+            + (self.segments.len() + 1) * size_of::<Segment>();
+        if total > BYTES_MAX {
+            return false;
+        }
+        let is_first = self.segments.is_empty();
+        self.bytes.reserve(if is_first { bytes.max(BYTES_FIRST) } else { bytes });
+        self.rows.reserve(if is_first { rows.max(ENTRIES_FIRST) } else { rows });
+        self.segments.reserve(if is_first { ENTRIES_FIRST } else { 1 });
+        true
+    }
+
+    fn index(&mut self, new: Segment) {
+        let (begin, end) = (self.at(&new.begin), self.at(&new.end));
+        if self.segment_at(begin).is_some_and(|old| self.at(&old.end) >= end) {
+            return;
+        }
+        let first = self.segments.partition_point(|old| self.at(&old.begin) < begin);
+        let covered = self.segments[first..].partition_point(|old| self.at(&old.end) <= end);
+        self.segments.splice(first..first + covered, [new]);
+    }
+
+    /// Of the segments that hold `key`, the one that reaches furthest up.
+    fn segment_at(&self, key: &[u8]) -> Option<&Segment> {
+        let after = self.segments.partition_point(|segment| self.at(&segment.begin) <= key);
+        self.segments[..after].last().filter(|segment| key < self.at(&segment.end))
+    }
+
+    /// Of the segments that hold the keys just below `bound`, the one that reaches furthest down.
+    fn segment_before(&self, bound: &[u8]) -> Option<&Segment> {
+        let first = self.segments.partition_point(|segment| self.at(&segment.end) < bound);
+        self.segments.get(first).filter(|segment| self.at(&segment.begin) < bound)
+    }
+
+    fn store(&mut self, bytes: &[u8]) -> Place {
+        let start = self.bytes.len() as u32;
+        self.bytes.extend_from_slice(bytes);
+        start..self.bytes.len() as u32
+    }
+
+    fn at(&self, place: &Place) -> &[u8] {
+        &self.bytes[place.start as usize..place.end as usize]
+    }
+
+    fn copy(&self, place: &Place) -> Value {
+        Value::copy_from_slice(self.at(place))
+    }
+}
