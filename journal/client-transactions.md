@@ -30,7 +30,7 @@ appended to the buffer that the commit will send. A read scans the last few (64 
 built only if one of them touches it.
 
 The price: writes are not merged. FoundationDB sends a key that was set a hundred times once. We send it
-a hundred times, and it counts a hundred times against the size limit.
+a hundred times, unless that would break the size limit ([read-cache](read-cache.md)).
 
 One thing was wrong in the first version, found by rereading it: a scan with a limit of one merged *all*
 the transaction's writes up to the next stored row, which is quadratic for a loop of inserts and short

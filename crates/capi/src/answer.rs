@@ -1,8 +1,15 @@
 //! What futures hold, laid out as C reads it.
 
-use std::ffi::{CString, c_char, c_int};
+use std::{
+    ffi::{CString, c_char, c_int},
+    path::PathBuf,
+    sync::Arc,
+};
 
 use bytes::Bytes;
+use ledgerline_client::KeyRange;
+
+use crate::database::FDBDatabase;
 
 #[repr(C, packed(4))]
 pub struct FDBKey {
@@ -18,6 +25,36 @@ pub struct FDBKeyValue {
     pub value_length: c_int,
 }
 
+#[repr(C)]
+pub struct FDBKeySelector {
+    pub key: FDBKey,
+    pub or_equal: c_int,
+    pub offset: c_int,
+}
+
+#[repr(C)]
+pub struct FDBMappedKeyValue {
+    pub key: FDBKey,
+    pub value: FDBKey,
+    pub begin: FDBKeySelector,
+    pub end: FDBKeySelector,
+    pub records: *const FDBKeyValue,
+    pub count: c_int,
+    pub capacity: c_int,
+    pub padding: [u8; 32],
+}
+
+const _: () = assert!(size_of::<FDBMappedKeyValue>() == 112, "bindings step by this size");
+
+/// An index entry, the range that it maps to, and the rows there.
+pub struct MappedRow<Records> {
+    pub entry: (Bytes, Bytes),
+    pub range: KeyRange,
+    pub records: Records,
+}
+
+type Rows = Array<(Bytes, Bytes), FDBKeyValue>;
+
 pub enum Answer {
     Nothing,
     Integer(i64),
@@ -26,7 +63,17 @@ pub enum Answer {
     Value(Option<Bytes>),
     Keys(Array<Bytes, FDBKey>),
     Strings(Array<CString, *const c_char>),
-    Rows { rows: Array<(Bytes, Bytes), FDBKeyValue>, more: bool },
+    Rows {
+        rows: Rows,
+        more: bool,
+    },
+    MappedRows {
+        rows: Array<MappedRow<Rows>, FDBMappedKeyValue>,
+        more: bool,
+    },
+    /// The path of a cluster file.
+    Cluster(PathBuf),
+    Database(Arc<FDBDatabase>),
 }
 
 /// A C array whose elements point into memory that `_owners` keeps alive.
@@ -52,12 +99,16 @@ pub fn parts<T>(slice: &[T]) -> (*const T, c_int) {
     (slice.as_ptr(), slice.len().try_into().expect("answers are far smaller than 2 GB"))
 }
 
+impl FDBKey {
+    fn of(key: &Bytes) -> Self {
+        let (key, key_length) = parts(key);
+        Self { key, key_length }
+    }
+}
+
 impl Answer {
     pub fn keys(keys: Vec<Bytes>) -> Self {
-        Self::Keys(Array::new(keys, |key| {
-            let (key, key_length) = parts(key);
-            FDBKey { key, key_length }
-        }))
+        Self::Keys(Array::new(keys, FDBKey::of))
     }
 
     pub fn strings(strings: Vec<CString>) -> Self {
@@ -65,10 +116,36 @@ impl Answer {
     }
 
     pub fn rows(rows: Vec<(Bytes, Bytes)>, more: bool) -> Self {
-        let rows = Array::new(rows, |(key, value)| {
-            let ((key, key_length), (value, value_length)) = (parts(key), parts(value));
-            FDBKeyValue { key, key_length, value, value_length }
-        });
-        Self::Rows { rows, more }
+        Self::Rows { rows: row_array(rows), more }
     }
+
+    pub fn mapped_rows(rows: Vec<MappedRow<Vec<(Bytes, Bytes)>>>, more: bool) -> Self {
+        let rows = rows.into_iter().map(|MappedRow { entry, range, records }| MappedRow {
+            entry,
+            range,
+            records: row_array(records),
+        });
+        let from = |key| FDBKeySelector { key, or_equal: 0, offset: 1 };
+        let rows = Array::new(rows.collect(), |row| {
+            let (records, count) = row.records.parts();
+            FDBMappedKeyValue {
+                key: FDBKey::of(&row.entry.0),
+                value: FDBKey::of(&row.entry.1),
+                begin: from(FDBKey::of(&row.range.begin)),
+                end: from(FDBKey::of(&row.range.end)),
+                records,
+                count,
+                capacity: count,
+                padding: [0; 32],
+            }
+        });
+        Self::MappedRows { rows, more }
+    }
+}
+
+fn row_array(rows: Vec<(Bytes, Bytes)>) -> Rows {
+    Array::new(rows, |(key, value)| {
+        let ((key, key_length), (value, value_length)) = (parts(key), parts(value));
+        FDBKeyValue { key, key_length, value, value_length }
+    })
 }

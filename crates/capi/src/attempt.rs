@@ -26,7 +26,8 @@ struct State {
     deadline: Option<Instant>,
     reads: usize,
     read_unreadable: bool,
-    committed: bool,
+    /// Whether the commit succeeded, once it has ended.
+    committed: Option<bool>,
 }
 
 /// Holds up the commit for as long as it lives.
@@ -84,14 +85,18 @@ impl Attempt {
     /// For what outlives a transaction that commits: watches and the versionstamp.
     pub async fn ended_uncommitted(self: Arc<Self>) -> Code {
         let reason = self.clone().ended().await;
-        if self.state.lock().committed {
+        if self.state.lock().committed == Some(true) {
             std::future::pending().await
         }
         reason
     }
 
-    pub fn mark_committed(&self) {
-        self.state.lock().committed = true;
+    pub fn end_commit(&self, has_succeeded: bool) {
+        self.state.lock().committed = Some(has_succeeded);
+    }
+
+    pub fn has_commit_ended(&self) -> bool {
+        self.state.lock().committed.is_some()
     }
 
     pub fn start_reading(self: &Arc<Self>) -> Reading {

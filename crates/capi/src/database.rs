@@ -25,6 +25,7 @@ use crate::{
 const CLUSTER_FILE_VARIABLE: &str = "FDB_CLUSTER_FILE";
 const DEFAULT_CLUSTER_FILES: [&str; 3] =
     ["ledgerline.cluster", "fdb.cluster", "/etc/foundationdb/fdb.cluster"];
+const ADVISE_AFTER: Duration = Duration::from_secs(2);
 const WATCHES_MAX_DEFAULT: usize = 10_000;
 const WATCHES_MAX_LIMIT: i64 = 1_000_000;
 
@@ -32,6 +33,8 @@ const WATCHES_MAX_LIMIT: i64 = 1_000_000;
 pub struct FDBDatabase {
     pub client: Database,
     pub cluster: ClusterFile,
+    /// As it was given, which may be in FoundationDB's form.
+    pub connection_string: String,
     /// `None` if opened from a connection string.
     pub cluster_path: Option<PathBuf>,
     defaults: Mutex<Settings>,
@@ -63,17 +66,29 @@ impl FDBDatabase {
 
     pub fn connect(cluster: &[u8], cluster_path: Option<PathBuf>) -> Result<Self> {
         let _inside = Network::get()?.tokio.enter();
-        let cluster =
-            String::from_utf8_lossy(cluster).parse().map_err(|_| Code::INVALID_CLUSTER_FILE)?;
+        let text = String::from_utf8_lossy(cluster);
+        let cluster: ClusterFile = text.parse().map_err(|error| {
+            let source = cluster_path.as_deref().unwrap_or(Path::new("the connection string"));
+            eprintln!("libfdb_c: {}: {error}", source.display());
+            Code::INVALID_CLUSTER_FILE
+        })?;
         let tls =
             real::Tls::find(cluster_path.as_deref().unwrap_or(Path::new(""))).map_err(|error| {
                 eprintln!("libfdb_c: {error}"); // A number cannot say which file, or why.
                 Code::TLS
             })?;
         let mut defaults = Settings::default();
-        defaults.ports_in_addresses = network::api_version()? >= 630;
+        defaults.ports_in_addresses = !network::api_predates(630);
+        let client = Database::connect_with(tls, &cluster);
+        let line =
+            text.lines().map(str::trim).find(|line| !line.is_empty() && !line.starts_with('#'));
+        let connection_string = line.unwrap_or_default().to_owned();
+        if !connection_string.starts_with("ledgerline:") {
+            advise_unless_found(&client, connection_string.clone());
+        }
         Ok(Self {
-            client: Database::connect_with(tls, &cluster),
+            client,
+            connection_string,
             cluster,
             cluster_path,
             defaults: Mutex::new(defaults),
@@ -128,7 +143,7 @@ impl FDBDatabase {
     /// JSON. Healthy means that this client has heard from the cluster.
     pub fn client_status(&self) -> String {
         let healthy = self.client.view().get().is_some();
-        serde_json::json!({ "Healthy": healthy, "ConnectionRecord": self.cluster.to_string() })
+        serde_json::json!({ "Healthy": healthy, "ConnectionRecord": self.connection_string })
             .to_string()
     }
 }
@@ -137,6 +152,21 @@ impl Drop for WatchPermit {
     fn drop(&mut self) {
         self.0.watches.fetch_sub(1, Relaxed);
     }
+}
+
+/// A file in FoundationDB's form may well be left over from a FoundationDB cluster. The program
+/// would then wait in silence, or get an error that does not say why.
+fn advise_unless_found(client: &Database, connection_string: String) {
+    let (runtime, view) = (client.runtime().clone(), client.view().clone());
+    client.runtime().spawn(async move {
+        if runtime.timeout(ADVISE_AFTER, view.wait_until(Option::is_some)).await.is_err() {
+            eprintln!(
+                "libfdb_c: no Ledgerline cluster has answered to {connection_string}. This library \
+                 cannot talk to FoundationDB: start Ledgerline's nodes with that same cluster \
+                 file, or use the file that they were started with."
+            );
+        }
+    });
 }
 
 fn default_cluster_file() -> Result<PathBuf> {

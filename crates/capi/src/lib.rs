@@ -16,10 +16,12 @@ mod exports;
 mod future;
 #[cfg(test)]
 mod header;
+mod mapped_range;
 mod network;
 mod options;
 mod range;
 mod settings;
 mod special_keys;
+mod status;
 mod tasks;
 mod transaction;

@@ -18,7 +18,7 @@ use crate::{
     tasks::Tasks,
 };
 
-pub const API_VERSIONS: RangeInclusive<c_int> = 610..=730;
+pub const API_VERSIONS: RangeInclusive<c_int> = 510..=800;
 
 static API_VERSION: OnceLock<c_int> = OnceLock::new();
 static NETWORK: OnceLock<Network> = OnceLock::new();
@@ -37,8 +37,9 @@ pub fn select_api_version(version: c_int, header_version: c_int) -> Result<()> {
     API_VERSION.set(version).map_err(|_| Code::API_VERSION_ALREADY_SET)
 }
 
-pub fn api_version() -> Result<c_int> {
-    API_VERSION.get().copied().ok_or(Code::API_VERSION_UNSET)
+/// Whether the program asked for an API version from before a change in behaviour.
+pub fn api_predates(version: c_int) -> bool {
+    API_VERSION.get().is_some_and(|&selected| selected < version)
 }
 
 pub fn is_current_thread() -> bool {
@@ -65,7 +66,7 @@ unsafe impl Send for Hook {}
 
 impl Network {
     pub fn set_up() -> Result<()> {
-        api_version()?;
+        API_VERSION.get().ok_or(Code::API_VERSION_UNSET)?;
         let runtime =
             Builder::new_current_thread().enable_all().build().map_err(|_| Code::PLATFORM)?;
         let network = Self {

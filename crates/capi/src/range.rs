@@ -2,7 +2,7 @@
 
 use std::ffi::c_int;
 
-use ledgerline_client::{Key, KeySelector, Scan, Value};
+use ledgerline_client::{Key, KeyRange, KeySelector, Scan, Value};
 
 use crate::{
     answer::Answer,
@@ -13,16 +13,33 @@ const ITERATOR: c_int = -1;
 const EXACT: c_int = 0;
 const BULK_BYTES: usize = 1 << 20;
 
-/// Each mode's name, number and batch size in bytes.
-pub const STREAMING_MODES: [(&str, c_int, usize); 7] = [
-    ("WANT_ALL", -2, BULK_BYTES),
-    ("ITERATOR", ITERATOR, 4096),
-    ("EXACT", EXACT, usize::MAX),
-    ("SMALL", 1, 256),
-    ("MEDIUM", 2, 1000),
-    ("LARGE", 3, 4096),
-    ("SERIAL", 4, BULK_BYTES),
-];
+#[cfg_attr(not(test), allow(dead_code, reason = "the words are for the header"))]
+pub struct StreamingMode {
+    pub name: &'static str,
+    pub number: c_int,
+    batch_bytes: usize,
+    pub description: &'static str,
+}
+
+pub const STREAMING_MODES: [StreamingMode; 7] = {
+    const fn mode(
+        name: &'static str,
+        number: c_int,
+        batch_bytes: usize,
+        description: &'static str,
+    ) -> StreamingMode {
+        StreamingMode { name, number, batch_bytes, description }
+    }
+    [
+        mode("WANT_ALL", -2, BULK_BYTES, "For a range that will be read to its end."),
+        mode("ITERATOR", ITERATOR, 4096, "Batches that start small and double."),
+        mode("EXACT", EXACT, usize::MAX, "One batch, up to the limit, which must be given."),
+        mode("SMALL", 1, 256, "Batches of 256 bytes."),
+        mode("MEDIUM", 2, 1000, "Batches of 1,000 bytes."),
+        mode("LARGE", 3, 4096, "Batches of 4 KiB."),
+        mode("SERIAL", 4, BULK_BYTES, "Batches of 1 MiB."),
+    ]
+};
 
 pub struct RangeRead {
     pub begin: KeySelector,
@@ -46,12 +63,13 @@ impl Limits {
             _ => usize::try_from(limit).map_err(|_| Code::INVALID_LIMITS),
         };
         let (rows, bytes) = (limit(rows)?, limit(bytes)?);
-        let row = STREAMING_MODES.iter().find(|row| row.1 == mode).ok_or(Code::INVALID_CALL)?;
+        let row =
+            STREAMING_MODES.iter().find(|row| row.number == mode).ok_or(Code::INVALID_CALL)?;
         let batch_bytes = match mode {
             EXACT if rows.min(bytes) == usize::MAX => return Err(Code::EXACT_WITHOUT_LIMITS),
             ITERATOR if iteration < 1 => return Err(Code::INVALID_CALL),
-            ITERATOR => row.2 << (iteration - 1).min(5),
-            _ => row.2,
+            ITERATOR => row.batch_bytes << (iteration - 1).min(5),
+            _ => row.batch_bytes,
         };
         Ok(Self { rows, bytes: bytes.min(batch_bytes) })
     }
@@ -62,6 +80,11 @@ impl RangeRead {
         let scan = Scan::between(self.begin, self.end);
         let scan = scan.limit(self.limits.rows).bytes_target(self.limits.bytes);
         if self.reverse { scan.reverse() } else { scan }
+    }
+
+    /// The range that it reads, if neither selector has an offset.
+    pub fn between_pivots(&self) -> KeyRange {
+        KeyRange::new(self.begin.pivot(), self.end.pivot())
     }
 
     /// Answers the read from `rows`, which are sorted, instead of from the cluster.

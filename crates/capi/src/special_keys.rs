@@ -4,16 +4,17 @@
 use std::{os::unix::ffi::OsStrExt, sync::Arc};
 
 use futures::FutureExt;
-use ledgerline_client::{Key, KeyRange, Pending, SystemKeys, Transaction, Value, admin};
+use ledgerline_client::{Key, KeyRange, Pending, SystemKeys, Transaction, Value};
 use ledgerline_protocol::KEYSPACE_END;
-use serde_json::json;
 
 use crate::{
     answer::Answer,
     database::FDBDatabase,
     error::{Code, Result},
+    network::api_predates,
     range::RangeRead,
     settings::Settings,
+    status,
 };
 
 const SPECIAL_END: &[u8] = b"\xff\xff\xff";
@@ -30,25 +31,16 @@ pub fn is_special(key: &[u8]) -> bool {
 
 pub async fn get(database: Arc<FDBDatabase>, key: Key) -> Result<Answer> {
     let value = match &key[..] {
-        b"\xff\xff/status/json" => Some(status(&database).await.into()),
-        b"\xff\xff/connection_string" => Some(database.cluster.to_string().into()),
+        b"\xff\xff/status/json" => Some(status::json(&database).await.to_string().into()),
+        b"\xff\xff/connection_string" => Some(database.connection_string.clone().into()),
         b"\xff\xff/cluster_file_path" => {
             database.cluster_path.as_ref().map(|path| path.as_os_str().as_bytes().to_vec().into())
         }
+        _ if api_predates(630) => return Err(Code::KEY_OUTSIDE_LEGAL_RANGE),
         key if TENANTS.contains(key) => None,
         _ => return Err(Code::NO_SUCH_SPECIAL_KEY),
     };
     Ok(Answer::Value(value))
-}
-
-/// `client` has the fields that health checks look at. `cluster` is our own status.
-async fn status(database: &FDBDatabase) -> String {
-    let cluster = admin::status(database.client.rpc(), &database.cluster).await.ok();
-    let available = cluster.as_ref().is_some_and(|status| status.available);
-    let healthy = cluster.as_ref().is_some_and(|status| status.failures_survivable >= 2);
-    let client =
-        json!({ "database_status": { "available": available, "healthy": available && healthy } });
-    json!({ "client": client, "cluster": cluster }).to_string()
 }
 
 pub fn get_range(
@@ -81,6 +73,7 @@ fn edges(prefix: &[u8], ranges: impl IntoIterator<Item = KeyRange>) -> Vec<(Key,
 /// There are no tenants, so deleting them all succeeds. Every other write fails.
 pub fn write(settings: &Settings, cleared: Option<(&[u8], &[u8])>) -> Result<()> {
     match cleared {
+        _ if api_predates(700) => Err(Code::KEY_OUTSIDE_LEGAL_RANGE),
         _ if !settings.special_key_writes => Err(Code::SPECIAL_KEY_WRITES_DISABLED),
         Some((begin, end)) if *TENANTS.begin <= *begin && *end <= *TENANTS.end => Ok(()),
         _ => Err(Code::UNSUPPORTED),

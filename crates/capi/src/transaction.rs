@@ -18,7 +18,8 @@ use crate::{
     database::FDBDatabase,
     error::{Code, Result},
     future::{FDBFuture, OnCancel},
-    network::Network,
+    mapped_range::{self, Mapper},
+    network::{Network, api_predates},
     options::{self, TransactionOption},
     range::RangeRead,
     settings::Settings,
@@ -37,7 +38,10 @@ pub struct Session {
     settings: Settings,
     began: Instant,
     attempt: Arc<Attempt>,
+    retries: u32,
     progress: Progress,
+    /// Below API version 700, a commit forgets its read version. This gives the next one.
+    after_commit: Option<Transaction>,
     /// From a call that cannot return an error. The attempt's later calls return it instead.
     deferred: Result<()>,
 }
@@ -79,7 +83,9 @@ impl Session {
             settings,
             began,
             attempt,
+            retries: 0,
             progress: Progress::Unused,
+            after_commit: None,
             deferred: Ok(()),
         }
     }
@@ -99,9 +105,9 @@ impl Session {
         let commit = async move {
             attempt.reads_finished().await?;
             // The check keeps a late commit from sending the next attempt's writes.
-            attempt.unless_ended(|| client.commit())?.await?;
-            attempt.mark_committed();
-            Ok(Answer::Nothing)
+            let outcome = attempt.unless_ended(|| client.commit())?.await;
+            attempt.end_commit(outcome.is_ok());
+            Ok(outcome.map(|_| Answer::Nothing)?)
         };
         self.start(OnCancel::Abandon, commit.boxed())
     }
@@ -109,16 +115,24 @@ impl Session {
     pub fn on_error(&mut self, code: Code) -> Started {
         let deadline = self.attempt.check()?;
         self.cancel();
-        if !code.is_retried_by_on_error() {
+        let is_exhausted = self.settings.client.retry_limit.is_some_and(|max| self.retries >= max);
+        self.retries = self.retries.saturating_add(1);
+        // Below API version 610, no option survives, and giving up resets the transaction too.
+        let forgets = api_predates(610);
+        if is_exhausted || !code.is_retried_by_on_error() {
+            if forgets {
+                let history = (self.began, self.retries);
+                self.reset();
+                (self.began, self.retries) = history;
+            }
             return Err(if code == Code::SUCCESS { Code::INVALID_CALL } else { code });
         }
-        if self.settings.client.retry_limit.is_some_and(|limit| self.client.retries() >= limit) {
-            return Err(code);
-        }
         let backoff = self.client.on_error(Error::from_code(code.0).unwrap_or(Error::Overloaded));
+        let deadline = deadline.filter(|_| !forgets);
         self.attempt = Attempt::new(self.database.client.runtime().clone(), deadline);
-        (self.progress, self.deferred) = (Progress::Unused, Ok(()));
-        self.configure(self.settings.for_retry(self.database.defaults()));
+        (self.progress, self.after_commit, self.deferred) = (Progress::Unused, None, Ok(()));
+        let defaults = self.database.defaults();
+        self.configure(if forgets { defaults } else { self.settings.for_retry(defaults) });
         self.start(OnCancel::Abandon, backoff.map_ok(|()| Answer::Nothing).err_into())
     }
 
@@ -226,7 +240,7 @@ impl Session {
     }
 
     pub fn get_range(&mut self, read: RangeRead, snapshot: bool) -> Started {
-        if is_special(&read.begin.key) {
+        if is_special(&read.begin.key) && !api_predates(630) {
             self.deferred?;
             return Ok(FDBFuture::ready(special_keys::get_range(
                 &self.client,
@@ -243,14 +257,31 @@ impl Session {
         })
     }
 
+    pub fn get_mapped_range(&mut self, read: RangeRead, mapper: &[u8], snapshot: bool) -> Started {
+        if is_special(&read.begin.key) {
+            return Err(Code::INVALID_CALL);
+        }
+        let reader = self.reader(false)?;
+        if snapshot || !self.settings.client.read_your_writes {
+            return Err(Code::UNSUPPORTED);
+        }
+        let rows = mapped_range::read(reader, self.attempt.clone(), read, Mapper::parse(mapper)?);
+        let reading = self.attempt.start_reading();
+        self.start(OnCancel::Finish, rows.inspect(|_| drop(reading)).boxed())
+    }
+
     pub fn estimated_size(&mut self, range: KeyRange) -> Started {
         let size = self.reader(true)?.estimated_size(range);
         self.start_read(size, |bytes| Answer::Integer(bytes as i64))
     }
 
-    pub fn split_points(&mut self, range: KeyRange, chunk_bytes: u64) -> Started {
+    pub fn split_points(&mut self, range: KeyRange, chunk_bytes: u64, limit: usize) -> Started {
         let points = self.reader(true)?.split_points(range, chunk_bytes);
-        self.start_read(points, Answer::keys)
+        self.start_read(points, move |mut points| {
+            let last = points.len() - 1;
+            points.drain(limit.saturating_add(1).min(last)..last);
+            Answer::keys(points)
+        })
     }
 
     pub fn addresses(&mut self, key: &[u8]) -> Started {
@@ -295,8 +326,21 @@ impl Session {
             MutationKind::Set | MutationKind::Clear if is_special(key) => {
                 return special_keys::write(&self.settings, None);
             }
-            _ if skip_conflict => self.client.without_write_conflicts().atomic(kind, key, operand),
-            _ => self.client.atomic(kind, key, operand),
+            _ => {}
+        }
+        let write = |key: &[u8], operand: &[u8]| match skip_conflict {
+            true => self.client.without_write_conflicts().atomic(kind, key, operand),
+            false => self.client.atomic(kind, key, operand),
+        };
+        // Below API version 520, a key's stamp has a two-byte offset, and a value's is at its start.
+        match kind {
+            MutationKind::SetVersionstampedKey if api_predates(520) => {
+                write(&[key, &[0; 2]].concat(), operand)
+            }
+            MutationKind::SetVersionstampedValue if api_predates(520) => {
+                write(key, &[operand, &[0; 4]].concat())
+            }
+            _ => write(key, operand),
         }
         Ok(())
     }
@@ -314,8 +358,11 @@ impl Session {
 impl Session {
     pub fn read_version(&mut self) -> Started {
         self.deferred.and(self.attempt.check())?;
-        let version =
-            self.client.read_version().map_ok(|version| Answer::Integer(version.0 as i64));
+        let client = match api_predates(700) && self.attempt.has_commit_ended() {
+            true => self.after_commit.get_or_insert_with(|| self.database.client.begin()),
+            false => &self.client,
+        };
+        let version = client.read_version().map_ok(|version| Answer::Integer(version.0 as i64));
         self.start(OnCancel::Abandon, version.err_into())
     }
 

@@ -15,7 +15,7 @@ use ledgerline_runtime::Runtime;
 use mimalloc::sys::{mi_option_arena_purge_min_size, mi_option_purge_delay};
 use tokio::task::spawn_blocking;
 
-use crate::resources::resident_bytes;
+use ledgerline_runtime::real::resident_bytes;
 
 /// The program, its threads and what is in flight take most of this under load.
 pub const BUDGET_BYTES_MIN: u64 = 128 << 20;

@@ -8,6 +8,7 @@ mod console;
 mod escape;
 mod files;
 pub mod heap;
+mod http;
 pub mod local;
 mod object_stores;
 pub mod resources;

@@ -2,8 +2,6 @@
 
 use std::ops::{Add, Range, Sub};
 
-use ledgerline_protocol::{KEYSPACE_END, SYSTEM_BEGIN};
-
 use crate::{Key, KeyRange, Value, key_after};
 
 /// A key given by its place among the stored keys: take the last one below `key` (or equal to it,
@@ -34,7 +32,7 @@ impl KeySelector {
 
     /// Where counting starts: offsets from 1 up count the keys from here on, and offsets from 0
     /// down count those before.
-    pub(crate) fn pivot(&self) -> Key {
+    pub fn pivot(&self) -> Key {
         if self.or_equal { key_after(&self.key) } else { self.key.clone() }
     }
 }
@@ -83,13 +81,7 @@ impl Scan {
 
     /// The keys that start with `prefix`. The empty prefix gives all but the system's.
     pub fn prefix(prefix: impl AsRef<[u8]>) -> Self {
-        let prefix = prefix.as_ref();
-        let end = match prefix.iter().rposition(|&byte| byte != 0xff) {
-            Some(last) => [&prefix[..last], &[prefix[last] + 1]].concat(),
-            None if prefix.is_empty() => SYSTEM_BEGIN.to_vec(),
-            None => prefix.max(KEYSPACE_END).to_vec(),
-        };
-        Self::new(prefix.to_vec(), end)
+        KeyRange::prefix(prefix.as_ref()).into()
     }
 
     /// From the key that `begin` selects up to the one that `end` selects, which may be no keys.

@@ -1,10 +1,13 @@
 use std::{fmt, str::FromStr};
 
-use crate::{Address, ClusterId};
+use crate::{Address, ClusterId, codec};
 
 /// All that a node or client needs to find its cluster: `ledgerline:ID@HOST:PORT,HOST:PORT,…`.
 ///
 /// Any node can point to the rest, so a file keeps working while one of its seeds is alive.
+///
+/// FoundationDB's form, `DESCRIPTION:ID@HOST:PORT,…`, names the cluster whose id is a hash of the
+/// part before the `@`. So nodes that are started with such a file serve the programs that have it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ClusterFile {
     pub id: ClusterId,
@@ -26,13 +29,16 @@ impl FromStr for ClusterFile {
         let mut lines =
             text.lines().map(str::trim).filter(|l| !l.is_empty() && !l.starts_with('#'));
         let line = lines.next().filter(|_| lines.next().is_none());
-        let (id, seeds) = line
-            .and_then(|line| line.strip_prefix("ledgerline:")?.split_once('@'))
-            .ok_or(ClusterFileError::Shape)?;
-        Ok(Self {
-            id: ClusterId(u64::from_str_radix(id, 16).map_err(|_| ClusterFileError::Shape)?),
-            seeds: seeds.split(',').map(parse_address).collect::<Result<_, _>>()?,
-        })
+        let (name, seeds) =
+            line.and_then(|it| it.split_once('@')).ok_or(ClusterFileError::Shape)?;
+        let id = match name.split_once(':').ok_or(ClusterFileError::Shape)? {
+            ("ledgerline", id) => {
+                u64::from_str_radix(id, 16).map_err(|_| ClusterFileError::Shape)?
+            }
+            _ => codec::checksum(name.as_bytes()),
+        };
+        let seeds = seeds.split(',').map(parse_address).collect::<Result<_, _>>()?;
+        Ok(Self { id: ClusterId(id), seeds })
     }
 }
 
@@ -45,7 +51,9 @@ impl Address {
 }
 
 fn parse_address(text: &str) -> Result<Address, ClusterFileError> {
-    Address::parse(text).ok_or_else(|| ClusterFileError::Address(text.into()))
+    // FoundationDB marks addresses for TLS. Here, having a certificate decides that.
+    Address::parse(text.trim().trim_end_matches(":tls"))
+        .ok_or_else(|| ClusterFileError::Address(text.into()))
 }
 
 impl fmt::Display for ClusterFile {
@@ -63,8 +71,15 @@ mod tests {
     fn parses_what_it_prints_and_refuses_the_rest() {
         let file: ClusterFile = "# ours\nledgerline:2a@db1:4500, [::1]:4501\n".parse().unwrap();
         assert_eq!(file.to_string().parse(), Ok(file));
-        assert_eq!("fdb:abc@db1:4500".parse::<ClusterFile>(), Err(ClusterFileError::Shape));
+        assert_eq!("db1:4500".parse::<ClusterFile>(), Err(ClusterFileError::Shape));
         let no_port = ClusterFileError::Address("db1".into());
         assert_eq!("ledgerline:2a@db1".parse::<ClusterFile>(), Err(no_port));
+    }
+
+    #[test]
+    fn a_file_of_foundationdbs_names_a_cluster_by_its_description_and_id() {
+        let parse = |text: &str| text.parse::<ClusterFile>().unwrap();
+        assert_eq!(parse("docker:docker@db1:4500:tls"), parse("docker:docker@db1:4500"));
+        assert_ne!(parse("docker:docker@db1:4500").id, parse("docker:other@db1:4500").id);
     }
 }

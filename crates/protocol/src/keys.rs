@@ -46,6 +46,16 @@ impl KeyRange {
         Self { begin: end.slice(..key.len()), end }
     }
 
+    /// The keys that start with `prefix`. The empty prefix gives all but the system's.
+    pub fn prefix(prefix: &[u8]) -> Self {
+        let end = match prefix.iter().rposition(|&byte| byte != 0xff) {
+            Some(last) => [&prefix[..last], &[prefix[last] + 1]].concat(),
+            None if prefix.is_empty() => SYSTEM_BEGIN.to_vec(),
+            None => prefix.max(KEYSPACE_END).to_vec(),
+        };
+        Self::new(prefix.to_vec(), end)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.begin >= self.end
     }

@@ -11,6 +11,7 @@ mod ids;
 mod keys;
 pub mod limits;
 pub mod messages;
+pub mod metrics;
 mod mutation;
 mod range_list;
 mod record;

@@ -267,6 +267,21 @@ impl Status {
         let mut up = self.nodes.iter().filter(|node| node.down_for.is_none());
         up.find_map(|node| node.report.backup.as_ref())
     }
+
+    /// For viewers who may see no keys. Whoever adds a field that holds one must empty it here.
+    pub fn without_keys(mut self) -> Self {
+        for NodeStatus { report, .. } in &mut self.nodes {
+            if let Some(resolver) = &mut report.resolver {
+                resolver.quantiles.clear();
+                resolver.hot_ranges.iter_mut().for_each(|(range, _)| *range = KeyRange::USER);
+            }
+            // An error's text may quote a key.
+            if let Some(trouble) = report.backup.as_mut().and_then(|it| it.trouble.as_mut()) {
+                *trouble = "`ledgerline backup status` says why it is not advancing".into();
+            }
+        }
+        self
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -274,6 +289,8 @@ pub struct RecoveryStatus {
     /// The ordinal of the generation that it began.
     pub generation: u64,
     pub reason: String,
+    /// How long ago it ended.
+    pub age: Duration,
     pub seal: Duration,
     pub copy_tail: Duration,
     pub swap: Duration,

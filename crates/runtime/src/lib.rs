@@ -46,6 +46,10 @@ pub trait Environment: Send + Sync + 'static {
     fn random(&self) -> u64;
     fn connect(&self, address: &Address) -> BoxFuture<'static, std::io::Result<Box<dyn Socket>>>;
     fn usage(&self) -> Usage;
+    /// The process's memory in use, or zero where that cannot be known.
+    fn resident_bytes(&self) -> u64 {
+        0
+    }
 }
 
 /// Totals since the process started.
@@ -108,5 +112,9 @@ impl Runtime {
 
     pub fn usage(&self) -> Usage {
         self.0.usage()
+    }
+
+    pub fn resident_bytes(&self) -> u64 {
+        self.0.resident_bytes()
     }
 }

@@ -31,6 +31,7 @@ pub mod storage;
 mod twin_file;
 
 pub use controller::pipeline_nodes_wanted;
-pub use metrics::{Histogram, Metrics};
+pub use metrics::COMMIT_STEPS;
+use metrics::{Histogram, Metrics};
 pub use node::{Exit, Hardware, NodeError, NodeHandle, NodeOptions, Observation, run};
 pub use settings::Settings;

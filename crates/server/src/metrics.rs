@@ -2,9 +2,19 @@
 //! Whatever can simply be looked at, such as a queue's depth, is not kept here: see
 //! [`crate::Observation`].
 
-use std::{cell::Cell, time::Duration};
+use std::{cell::Cell, collections::BTreeMap, time::Duration};
 
-use ledgerline_protocol::messages::proxy::{Abort, CommitOutcome};
+use ledgerline_protocol::{
+    messages::proxy::{Abort, CommitOutcome},
+    metrics::Timings,
+};
+
+/// The stages that a commit passes through one after another, and what each is, for the console.
+pub const COMMIT_STEPS: [(&str, &str); 3] = [
+    ("sequence", "getting its place in the order"),
+    ("resolve", "the check for conflicts"),
+    ("append", "three logs make it durable"),
+];
 
 /// Totals since the process started.
 #[derive(Clone, Default)]
@@ -46,6 +56,30 @@ pub struct Stages {
     pub read_cold: Histogram,
     pub engine_write: Histogram,
     pub recovery: Histogram,
+}
+
+impl Metrics {
+    pub(crate) fn counters(&self) -> BTreeMap<String, u64> {
+        let commits =
+            self.commits.by_name().map(|(name, count)| (format!("commits_{name}"), count));
+        let others = [
+            ("committed_bytes", &self.committed_bytes),
+            ("read_versions", &self.read_versions),
+            ("reads", &self.reads),
+            ("recoveries", &self.recoveries),
+        ];
+        let all = commits.into_iter().chain(others.map(|(name, count)| (name.into(), count)));
+        all.map(|(name, counter)| (name, counter.get())).collect()
+    }
+
+    pub(crate) fn timings(&self) -> BTreeMap<String, Timings> {
+        let timings = |histogram: &Histogram| Timings {
+            cumulative: histogram.cumulative().collect(),
+            count: histogram.count(),
+            sum: histogram.sum(),
+        };
+        self.stages.by_name().map(|(name, histogram)| (name.into(), timings(histogram))).into()
+    }
 }
 
 impl Commits {

@@ -5,7 +5,7 @@ use super::{
     fdb_bool_t, fdb_error_t,
 };
 use crate::{
-    answer::{Answer, FDBKey, FDBKeyValue, parts},
+    answer::{Answer, FDBKey, FDBKeyValue, FDBMappedKeyValue, parts},
     error::Code,
     future::{Callback, FDBFuture},
 };
@@ -68,6 +68,7 @@ macro_rules! pick {
         handle($future)?.read(|answer| if let $variant = answer { Some($picked) } else { None })?
     };
 }
+pub(super) use pick;
 
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn fdb_future_get_int64(
@@ -140,6 +141,20 @@ pub unsafe extern "C" fn fdb_future_get_keyvalue_array(
     status(|| unsafe {
         let ((rows, count), more) =
             pick!(future, Answer::Rows { rows, more } => (rows.parts(), *more));
+        put(out_rows, rows).and(put(out_count, count)).and(put(out_more, more.into()))
+    })
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn fdb_future_get_mappedkeyvalue_array(
+    future: *mut FDBFuture,
+    out_rows: *mut *const FDBMappedKeyValue,
+    out_count: *mut c_int,
+    out_more: *mut fdb_bool_t,
+) -> fdb_error_t {
+    status(|| unsafe {
+        let ((rows, count), more) =
+            pick!(future, Answer::MappedRows { rows, more } => (rows.parts(), *more));
         put(out_rows, rows).and(put(out_count, count)).and(put(out_more, more.into()))
     })
 }

@@ -5,6 +5,7 @@
 #![allow(non_camel_case_types, reason = "the names are C's")]
 
 mod boundary;
+mod cluster;
 mod database;
 mod future;
 mod network;
@@ -18,6 +19,7 @@ pub type fdb_error_t = c_int;
 pub type fdb_bool_t = c_int;
 
 // Enumerations in the header. Here they are integers, since C may pass any value.
+pub type FDBClusterOption = c_int;
 pub type FDBConflictRangeType = c_int;
 pub type FDBDatabaseOption = c_int;
 pub type FDBMutationType = c_int;

@@ -135,6 +135,41 @@ pub unsafe extern "C" fn fdb_transaction_get_range(
     })
 }
 
+/// Reads one batch of index entries, each with the rows that `mapper` makes of it. `mapper` is a
+/// packed tuple, in which "{K[n]}" and "{V[n]}" stand for elements of an entry's key and value, and
+/// a last "{...}" asks for every key with that prefix. It cannot be a snapshot read, nor read what
+/// the transaction has written.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn fdb_transaction_get_mapped_range(
+    tr: *mut FDBTransaction,
+    begin: *const u8,
+    begin_length: c_int,
+    begin_or_equal: fdb_bool_t,
+    begin_offset: c_int,
+    end: *const u8,
+    end_length: c_int,
+    end_or_equal: fdb_bool_t,
+    end_offset: c_int,
+    mapper: *const u8,
+    mapper_length: c_int,
+    limit: c_int,
+    target_bytes: c_int,
+    mode: FDBStreamingMode,
+    iteration: c_int,
+    snapshot: fdb_bool_t,
+    reverse: fdb_bool_t,
+) -> *mut FDBFuture {
+    future(|| unsafe {
+        let read = RangeRead {
+            begin: selector(begin, begin_length, begin_or_equal, begin_offset)?,
+            end: selector(end, end_length, end_or_equal, end_offset)?,
+            limits: Limits::new(limit, target_bytes, mode, iteration)?,
+            reverse: reverse != 0,
+        };
+        handle(tr)?.lock().get_mapped_range(read, bytes(mapper, mapper_length)?, snapshot != 0)
+    })
+}
+
 /// Ready once the value has changed. It starts to watch when the transaction commits.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn fdb_transaction_watch(
@@ -292,9 +327,34 @@ pub unsafe extern "C" fn fdb_transaction_get_range_split_points(
     end_length: c_int,
     chunk_bytes: i64,
 ) -> *mut FDBFuture {
+    unsafe {
+        fdb_transaction_get_range_split_points_with_limit(
+            tr,
+            begin,
+            begin_length,
+            end,
+            end_length,
+            chunk_bytes,
+            -1,
+        )
+    }
+}
+
+/// At most `limit` points besides `begin` and `end`. A negative limit is none.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn fdb_transaction_get_range_split_points_with_limit(
+    tr: *mut FDBTransaction,
+    begin: *const u8,
+    begin_length: c_int,
+    end: *const u8,
+    end_length: c_int,
+    chunk_bytes: i64,
+    limit: c_int,
+) -> *mut FDBFuture {
     future(|| unsafe {
+        let limit = limit.try_into().unwrap_or(usize::MAX);
         let range = range(bytes(begin, begin_length)?, bytes(end, end_length)?)?;
-        handle(tr)?.lock().split_points(range, chunk_bytes.max(1) as u64)
+        handle(tr)?.lock().split_points(range, chunk_bytes.max(1) as u64, limit)
     })
 }
 

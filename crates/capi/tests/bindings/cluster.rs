@@ -24,6 +24,14 @@ pub fn library_folder() -> &'static Path {
     static FOLDER: LazyLock<PathBuf> = LazyLock::new(|| {
         let mut cargo = Command::new(env!("CARGO"));
         cargo.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../..")).arg("build");
+        // Build scripts watch these, which cargo has set for this test, and would all run again.
+        let is_ours = |name: &String| {
+            ["CARGO_PKG_", "CARGO_MANIFEST_", "OUT_DIR"].iter().any(|it| name.starts_with(it))
+        };
+        std::env::vars()
+            .map(|(name, _)| name)
+            .filter(is_ours)
+            .for_each(|name| _ = cargo.env_remove(name));
         cargo.args((!cfg!(debug_assertions)).then_some("--release"));
         assert!(cargo.status().unwrap().success(), "the workspace does not build");
         std::env::current_exe().unwrap().ancestors().nth(2).unwrap().into()

@@ -86,21 +86,7 @@ fn go() {
 #[test]
 fn cancelling_and_destroying_from_many_threads_is_clean_under_valgrind() {
     let cluster = Cluster::start();
-    let program = scratch("threads");
-    run(Command::new("cc")
-        .args([
-            "-g",
-            "-Wall",
-            "-Werror",
-            "-pthread",
-            "-I",
-            INCLUDE,
-            &format!("{TESTS}/c/threads.c"),
-        ])
-        .arg("-L")
-        .arg(library_folder())
-        .args(["-lfdb_c", "-o"])
-        .arg(&program));
+    let program = compile("threads", &[]);
     // Valgrind runs one thread at a time, so the first run is the one that meets real races.
     run(cluster.client(&program).arg(cluster.file()).arg("1000"));
     run(cluster
@@ -109,6 +95,23 @@ fn cancelling_and_destroying_from_many_threads_is_clean_under_valgrind() {
         .args(["--errors-for-leak-kinds=definite", "--show-leak-kinds=definite"])
         .args([program, cluster.file()])
         .arg("100"));
+}
+
+#[test]
+fn the_oldest_and_the_newest_api_version_each_behave_as_in_foundationdb() {
+    let cluster = Cluster::start();
+    for version in ["-DFDB_API_VERSION=510", "-DFDB_USE_LATEST_API_VERSION"] {
+        run(cluster.client(compile("api_versions", &[version])).arg(cluster.file()));
+    }
+}
+
+/// Builds one of the C programs against our header and library.
+fn compile(name: &str, flags: &[&str]) -> PathBuf {
+    let (source, program) = (format!("{TESTS}/c/{name}.c"), scratch(name));
+    let mut cc = Command::new("cc");
+    cc.args(["-g", "-Wall", "-Werror", "-pthread", "-I", INCLUDE, &source]).args(flags);
+    run(cc.arg("-L").arg(library_folder()).args(["-lfdb_c", "-o"]).arg(&program));
+    program
 }
 
 fn scratch(name: &str) -> PathBuf {

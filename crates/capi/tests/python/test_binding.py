@@ -3,6 +3,7 @@
 import json
 import os
 import struct
+import tempfile
 import threading
 import time
 import unittest
@@ -233,6 +234,25 @@ class Lifecycle(Case):
         self.assertTrue(json.loads(db.get_client_status().wait())["Healthy"])
         status = json.loads(db[b"\xff\xff/status/json"])
         self.assertTrue(status["client"]["database_status"]["available"])
+        cluster = status["cluster"]
+        self.assertTrue(cluster["database_available"])
+        self.assertTrue(status["client"]["coordinators"]["quorum_reachable"])
+        self.assertEqual(cluster["recovery_state"]["name"], "fully_recovered")
+        self.assertGreater(cluster["latency_probe"]["read_seconds"], 0)
+        self.assertGreater(cluster["workload"]["transactions"]["committed"]["counter"], 0)
+        roles = {role["role"] for process in cluster["processes"].values() for role in process["roles"]}
+        self.assertLessEqual({"cluster_controller", "commit_proxy", "log", "master"}, roles)
+
+    def test_a_malformed_cluster_file_is_refused(self):
+        with tempfile.NamedTemporaryFile("w") as file, self.assertRaises(fdb.FDBError) as caught:
+            print("127.0.0.1:4500", file=file, flush=True)
+            fdb.open(file.name)
+        self.assertEqual((caught.exception.code, caught.exception.description), (2104, b"Connection string invalid"))
+
+    def test_a_cluster_file_of_foundationdbs_opens(self):
+        with tempfile.NamedTemporaryFile("w") as file:
+            print("fake:fake@127.0.0.1:1", file=file, flush=True)
+            self.assertEqual(fdb.open(file.name)[b"\xff\xff/connection_string"], b"fake:fake@127.0.0.1:1")
 
     def test_tenants_are_refused(self):
         with self.assertRaises(fdb.FDBError):

@@ -1,6 +1,10 @@
 //! `ledgerline dev`: a whole cluster on this machine.
 
-use std::{collections::BTreeSet, path::PathBuf, time::Duration};
+use std::{
+    collections::BTreeSet,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::Result;
 use bytesize::ByteSize;
@@ -8,8 +12,9 @@ use clap::Args;
 use ledgerline_runtime::race;
 use tokio::signal::unix::{SignalKind, signal};
 
+use super::console::serve_to_operator;
 use crate::{
-    console,
+    console, files,
     local::{Cores, Delay, LocalCluster, Plan, parse_round_trip},
 };
 
@@ -35,7 +40,7 @@ pub struct Dev {
     /// Keep this many nodes free of data, for the commit pipeline [default: by size, or as last time]
     #[arg(long, value_name = "COUNT")]
     pipeline_nodes: Option<usize>,
-    /// Serve each node's metrics over HTTP, from this port upward
+    /// Serve each node's metrics, and its own console, over HTTP, from this port upward
     #[arg(long, value_name = "PORT")]
     metrics_base_port: Option<u16>,
     /// Make certificates, and use TLS on every connection
@@ -101,7 +106,10 @@ async fn host(plan: Plan) -> Result<()> {
     let mut child_ended = signal(SignalKind::child())?;
     let hint = hint_if_slow(plan.nodes_cluster_file());
     let mut cluster = race(LocalCluster::start(plan), async { match hint.await {} }).await?;
-    print_welcome(&cluster);
+    let file = files::read_cluster_file(&cluster.cluster_file())?;
+    // Served from here, it outlives whichever nodes its viewer kills.
+    let console_link = serve_to_operator(cluster.database().clone(), file, 0).await?;
+    print_welcome(&cluster, &console_link);
 
     let mut ended = BTreeSet::new();
     while child_ended.recv().await.is_some() {
@@ -125,19 +133,33 @@ async fn hint_if_slow(cluster_file: PathBuf) -> std::convert::Infallible {
     std::future::pending().await
 }
 
-fn print_welcome(cluster: &LocalCluster) {
+fn print_welcome(cluster: &LocalCluster, console_link: &str) {
     let (plan, file) = (cluster.plan(), cluster.cluster_file());
+    let library = library_folder(&plan.program).display().to_string();
     let (program, file) = (plan.program.display(), file.display());
     _ = console::print(format_args!(
         "Ledgerline is ready: {} nodes, from {} upward. Ctrl-C stops them.
+
+  Console: {console_link}
 
   export LEDGERLINE_CLUSTER={file}
   {program} status
   {program} shell
   {program} bench quillbox
 
+For a FoundationDB program or binding:
+
+  export FDB_CLUSTER_FILE={file} LD_LIBRARY_PATH={library}
+
 ",
         plan.nodes,
         plan.address(0),
     ));
+}
+
+/// Where `libfdb_c.so` is: beside the program in a build, and under `lib` once installed.
+fn library_folder(program: &Path) -> PathBuf {
+    let beside = program.parent().unwrap_or(program);
+    let installed = beside.with_file_name("lib").join("ledgerline");
+    if installed.exists() { installed } else { beside.into() }
 }

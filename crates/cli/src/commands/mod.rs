@@ -5,6 +5,8 @@ mod backup;
 mod bench;
 mod changes;
 mod check;
+mod completions;
+mod console;
 mod declare_lost;
 mod dev;
 mod drill;
@@ -45,6 +47,8 @@ pub enum Command {
     Forward(drill::Forward),
     /// Say how a cluster is doing, and what to do next
     Status(status::ShowStatus),
+    /// Serve the web console on this computer, with the keys that a node's own console hides
+    Console(console::ServeConsole),
     /// Read and write keys at a prompt
     Shell(shell::Shell),
     /// Run a workload, check every answer, and report how fast it went
@@ -78,6 +82,8 @@ pub enum Command {
     DeclareLost(declare_lost::DeclareLost),
     /// Go on from what is left after three coordinators have lost their disks. May lose commits
     ForceRecover(force_recover::ForceRecover),
+    /// Print a script that makes a shell complete these commands
+    Completions(completions::Completions),
 }
 
 impl Command {
@@ -90,6 +96,8 @@ impl Command {
             Self::Drill(command) => block_on(command.run()),
             Self::Forward(command) => command.run(),
             Self::Status(command) => block_on(command.run()),
+            Self::Console(command) => block_on(command.run()),
+            Self::Completions(command) => command.run(),
             Self::Shell(command) => block_on(command.run()),
             Self::Bench(command) => block_on(command.run()),
             Self::Changes(command) => block_on(command.run()),

@@ -6,6 +6,7 @@ mod certificates;
 mod changes;
 mod client;
 mod commands;
+mod console;
 mod damage;
 mod dead_owner;
 mod formats;
@@ -15,6 +16,7 @@ mod import;
 mod mistakes;
 mod monitoring;
 mod odd_requests;
+mod package;
 mod startup;
 
 use std::{path::PathBuf, process::Stdio, time::Duration};

@@ -24,7 +24,7 @@ async fn get(address: &str, path: &str) -> Option<(u16, String)> {
     Some((head.split(' ').nth(1)?.parse().ok()?, body.into()))
 }
 
-async fn get_until(address: &str, path: &str, wanted: impl Fn(u16, &str) -> bool) -> String {
+pub async fn get_until(address: &str, path: &str, wanted: impl Fn(u16, &str) -> bool) -> String {
     eventually(async {
         loop {
             match get(address, path).await {
@@ -54,7 +54,23 @@ async fn a_node_without_its_cluster_is_alive_but_not_ready() {
 }
 
 #[tokio::test]
-async fn prometheus_accepts_the_rules_and_scrapes_every_metric_that_they_use() {
+async fn idle_sockets_do_not_keep_a_health_check_waiting() {
+    let fixture = Fixture::start(|plan| plan.metrics_base_port = Some(24600)).await;
+    let address = fixture.cluster.plan().metrics_address(0).unwrap();
+    let mut idle = Vec::new();
+    for _ in 0..400 {
+        idle.push(TcpStream::connect(&address).await.unwrap());
+    }
+    get_until(&address, "/health", |code, _| code == 200).await;
+    // It has not waited for the idle ones to time out: the last of them can still be used.
+    let last = idle.last_mut().unwrap();
+    last.write_all(b"GET /health HTTP/1.0\r\n\r\n").await.unwrap();
+    assert_eq!(last.read_u8().await.unwrap(), b'H');
+    assert_eq!(idle[0].read(&mut [0]).await.unwrap_or(0), 0);
+}
+
+#[tokio::test]
+async fn prometheus_accepts_the_rules_and_the_dashboard_and_scrapes_every_metric_that_they_use() {
     let fixture =
         Fixture::start(|plan| (plan.metrics_base_port, plan.tls) = (Some(24600), true)).await;
     let plan = fixture.cluster.plan();
@@ -81,7 +97,19 @@ async fn prometheus_accepts_the_rules_and_scrapes_every_metric_that_they_use() {
     let _prometheus = prometheus.kill_on_drop(true).spawn().unwrap();
 
     let rules = fs::read_to_string(format!("{DEPLOY}/alerts.yml")).unwrap();
-    let expressions = rules.lines().filter_map(|line| line.trim().strip_prefix("expr:"));
+    let dashboard = fs::read(format!("{DEPLOY}/grafana.json")).unwrap();
+    let dashboard: Value = serde_json::from_slice(&dashboard).unwrap();
+    let panels = dashboard["panels"].as_array().unwrap().iter();
+    let queries = panels.flat_map(|panel| panel["targets"].as_array().unwrap());
+    let plotted = queries.map(|query| query["expr"].as_str().unwrap());
+    get_until(&web, "/-/ready", |code, _| code == 200).await;
+    for query in plotted.clone() {
+        let query = query.replace("$job", "ledgerline").replace("$__rate_interval", "1m");
+        promtool(&["query", "instant", &format!("http://{web}"), &query], Stdio::null()).await;
+    }
+
+    let alerted = rules.lines().filter_map(|line| line.trim().strip_prefix("expr:"));
+    let expressions = alerted.chain(plotted);
     let words = expressions.flat_map(|text| text.split(|c: char| !c.is_alphanumeric() && c != '_'));
     let used = words.filter(|word| word.starts_with("ledgerline_"));
     for query in used.chain(["sum(up)==3", "sum(ledgerline_commits_total)>0"]) {

@@ -2,7 +2,11 @@
 
 mod forced_recovery;
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use ledgerline_protocol::{
@@ -10,8 +14,12 @@ use ledgerline_protocol::{
     limits::COPIES,
     messages::{
         Call,
-        control::{Configure, DeclareLost, FollowView, GetStatus, Identify, Identity, Learn, Seek},
+        control::{
+            Configure, DeclareLost, FollowView, GetMetrics, GetStatus, Identify, Identity, Learn,
+            Seek,
+        },
     },
+    metrics::NodeMetrics,
     spread,
     status::Status,
 };
@@ -24,6 +32,7 @@ const PATIENCE: Duration = Duration::from_secs(4);
 /// How long a first answer waits for a better one.
 const SECOND_OPINION: Duration = Duration::from_millis(300);
 const CONFIGURE_PATIENCE: Duration = Duration::from_secs(10);
+const METRICS_TIMEOUT: Duration = Duration::from_millis(700);
 const CONFIGURE_RETRY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -88,6 +97,17 @@ pub async fn status(rpc: &Rpc, cluster: &ClusterFile) -> Result<Status, AdminErr
     let answers = cluster.seeds.iter().map(|seed| answer_of(rpc, seed, ask(seed)));
     let rank = |status: &Status| (status.available, status.generation, status.nodes.len());
     best_answer(rpc, answers, |status| status.available && status.waiting_for.is_none(), rank).await
+}
+
+/// What each node that is up has counted. Those that do not answer promptly are left out.
+pub async fn metrics(rpc: &Rpc, status: &Status) -> BTreeMap<Address, NodeMetrics> {
+    let up = status.nodes.iter().filter(|node| node.down_for.is_none());
+    let answers = up.map(|node| async {
+        let address = &node.info.process.address;
+        let answer = rpc.runtime().timeout(METRICS_TIMEOUT, rpc.call(address, &GetMetrics)).await;
+        Some((address.clone(), answer.ok()?.ok()?))
+    });
+    join_all(answers).await.into_iter().flatten().collect()
 }
 
 /// Returns once the change is chosen. Every change is safe to repeat.

@@ -24,6 +24,10 @@ pub struct GetStatus {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetFounding;
 
+/// To any node, for its own.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetMetrics;
+
 /// To any node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Identify;

@@ -69,6 +69,7 @@ requests! {
     11 Node     Call   control::Probe => bool;
     12 Operator Call   control::Seek => bool;
     18 Client   Call   control::GetFounding => Option<crate::FoundingId>;
+    19 Client   Call   control::GetMetrics => crate::metrics::NodeMetrics;
 
     20 Node     Call   coordinator::Consult => coordinator::Consulted;
 

@@ -77,6 +77,10 @@ impl Environment for Real {
         }))
     }
 
+    fn resident_bytes(&self) -> u64 {
+        resident_bytes().unwrap_or(0)
+    }
+
     fn usage(&self) -> Usage {
         let cpu = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
         let metrics = self.tokio.metrics();
@@ -84,4 +88,10 @@ impl Environment for Real {
         let busy: Duration = workers.map(|w| metrics.worker_total_busy_duration(w)).sum();
         Usage { cpu, busy: busy / metrics.num_workers() as u32 }
     }
+}
+
+pub fn resident_bytes() -> Option<u64> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?;
+    Some(line.trim_end_matches("kB").trim().parse::<u64>().ok()? << 10)
 }

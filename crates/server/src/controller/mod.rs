@@ -97,7 +97,7 @@ pub struct Controller {
     /// Set while a recovery is under way.
     recovering_since: Cell<Option<Instant>>,
     last_recovery: Cell<Instant>,
-    recoveries: RefCell<VecDeque<RecoveryStatus>>,
+    recoveries: RefCell<VecDeque<(Instant, RecoveryStatus)>>,
 }
 
 /// Stands for election whenever there is no controller. `office` holds the controller while this
@@ -327,6 +327,6 @@ impl Controller {
         if recoveries.len() == RECOVERIES_REMEMBERED {
             recoveries.pop_front();
         }
-        recoveries.push_back(recovery);
+        recoveries.push_back((self.host.runtime.now(), recovery));
     }
 }

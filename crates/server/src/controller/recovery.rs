@@ -71,7 +71,14 @@ impl Controller {
         self.host.metrics.recoveries.add(1);
         self.host.metrics.stages.recovery.record(seal + copy_tail + swap);
         probe("controller: recovered");
-        self.note_recovery(RecoveryStatus { generation, reason, seal, copy_tail, swap });
+        self.note_recovery(RecoveryStatus {
+            generation,
+            reason,
+            age: Duration::ZERO,
+            seal,
+            copy_tail,
+            swap,
+        });
         self.waiting_for.replace(None);
         Ok(())
     }

@@ -7,7 +7,7 @@ use ledgerline_protocol::{
     limits::COPIES,
     messages::control::Space,
     shard_map::Replica,
-    status::{Distribution, NodeStatus, Role, Status},
+    status::{Distribution, NodeStatus, RecoveryStatus, Role, Status},
 };
 
 use super::{
@@ -60,7 +60,7 @@ impl Controller {
                 missing: roster.missing().cloned().collect(),
                 distribution: distribution.clone(),
                 nodes,
-                recoveries: self.recoveries.borrow().iter().cloned().collect(),
+                recoveries: self.recent_recoveries(),
             }
         })
     }
@@ -83,6 +83,11 @@ impl Controller {
         let throttle = self.throttle.borrow();
         let reason = throttle.reason.as_ref().filter(|_| throttle.admission.space == Space::Spent);
         reason.map(|reason| format!("room, since {reason}"))
+    }
+
+    fn recent_recoveries(&self) -> Vec<RecoveryStatus> {
+        let (now, recoveries) = (self.host.runtime.now(), self.recoveries.borrow());
+        recoveries.iter().map(|(at, it)| RecoveryStatus { age: now - *at, ..it.clone() }).collect()
     }
 
     pub(super) fn nodes(&self) -> Vec<NodeStatus> {

@@ -3,20 +3,22 @@
 use std::rc::Rc;
 
 use futures::channel::oneshot;
-use ledgerline_protocol::status::{NodeReport, Status};
+use ledgerline_protocol::{
+    metrics::NodeMetrics,
+    status::{NodeReport, Status},
+};
 use ledgerline_runtime::Signal;
 
 use super::{Node, NodeHandle};
-use crate::Metrics;
 
+#[derive(Debug)]
 pub struct Observation {
     /// Why the node is not doing its share, if it is not.
     pub unready: Option<&'static str>,
     pub generation: u64,
     pub report: NodeReport,
-    pub metrics: Metrics,
-    /// How much waits in each queue of the roles that the node has.
-    pub queues: Vec<(&'static str, usize)>,
+    /// Without hot prefixes.
+    pub metrics: NodeMetrics,
     /// Only the controller tells of the whole cluster.
     pub cluster: Option<Status>,
 }
@@ -47,17 +49,37 @@ impl Node {
 
     fn observe(&self) -> Observation {
         let report = self.report();
-        let mut queues = self.log.queues().to_vec();
-        queues.extend(self.pipeline.get().proxy.iter().flat_map(|proxy| proxy.queues()));
-        queues.extend(self.storage.queues().into_iter().flatten());
         Observation {
             unready: self.unready(&report),
             generation: self.host.record().map_or(0, |record| record.ordinal()),
-            metrics: self.host.metrics.clone(),
+            metrics: self.totals(),
             cluster: self.controller.get().map(|controller| controller.status()),
             report,
-            queues,
         }
+    }
+
+    pub(super) fn metrics(&self) -> NodeMetrics {
+        NodeMetrics { hot_prefixes: self.storage.hot_prefixes(), ..self.totals() }
+    }
+
+    fn totals(&self) -> NodeMetrics {
+        let (runtime, queues) = (&self.host.runtime, self.queues().into_iter());
+        NodeMetrics {
+            elapsed: runtime.now().0,
+            cpu: runtime.usage().cpu,
+            resident_bytes: runtime.resident_bytes(),
+            queues: queues.map(|(name, depth)| (name.into(), depth as u64)).collect(),
+            hot_prefixes: Vec::new(),
+            counters: self.host.metrics.counters(),
+            stages: self.host.metrics.timings(),
+        }
+    }
+
+    fn queues(&self) -> Vec<(&'static str, usize)> {
+        let mut queues = self.log.queues().to_vec();
+        queues.extend(self.pipeline.get().proxy.iter().flat_map(|proxy| proxy.queues()));
+        queues.extend(self.storage.queues().into_iter().flatten());
+        queues
     }
 
     fn unready(&self, report: &NodeReport) -> Option<&'static str> {

@@ -9,8 +9,8 @@ use ledgerline_protocol::{
         Request,
         changes::{FollowChanges, HoldChanges},
         control::{
-            Complain, Configure, DeclareLost, FindController, FollowView, GetFounding, GetStatus,
-            Heartbeat, Identify, Identity, Learn, Probe, ReportDistribution, Seek,
+            Complain, Configure, DeclareLost, FindController, FollowView, GetFounding, GetMetrics,
+            GetStatus, Heartbeat, Identify, Identity, Learn, Probe, ReportDistribution, Seek,
         },
         coordinator::Consult,
         proxy::{Commit, GetReadVersion, ResolveCommits},
@@ -144,6 +144,9 @@ impl Node {
             GetStatus::TAG => incoming.call().map(|(ask, reply)| {
                 self.tasks.spawn(async move { reply.send(&this.status(ask).await) })
             }),
+            GetMetrics::TAG => {
+                incoming.call().map(|(GetMetrics, reply)| reply.send(&self.metrics()))
+            }
             FindController::TAG => incoming.call().map(|(ask, reply)| {
                 self.tasks.spawn(async move { reply.send(&this.on_find_controller(ask).await) })
             }),

@@ -18,6 +18,7 @@ mod cache;
 mod copy;
 mod follow;
 mod heads;
+mod hot_prefixes;
 mod persist;
 mod range_map;
 mod reads;
@@ -39,6 +40,7 @@ use ledgerline_protocol::messages::Request;
 use ledgerline_protocol::messages::storage::{
     Digest, Get, Holdings, Inventory, Measure, ReadError, Scan, Watch,
 };
+use ledgerline_protocol::metrics::HotPrefix;
 use ledgerline_protocol::status::StorageReport;
 use ledgerline_protocol::{KeyRange, Mark};
 use ledgerline_rpc::Incoming;
@@ -125,6 +127,10 @@ impl Storage {
     pub fn report(&self) -> StorageReport {
         let report = self.server().ok().map(|server| server.report(&self.engine));
         self.aside.borrow().add_to(report, &self.engine)
+    }
+
+    pub fn hot_prefixes(&self) -> Vec<HotPrefix> {
+        self.server().map_or(Vec::new(), |it| it.traffic.borrow_mut().by_key().hot_prefixes())
     }
 
     pub fn queues(&self) -> Option<[(&'static str, usize); 2]> {

@@ -1,12 +1,13 @@
 //! Where the recent reads and writes went, from a random sample of them.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
-use ledgerline_protocol::{KeyRange, limits::KEY_BYTES_MAX};
+use ledgerline_protocol::{KeyRange, SYSTEM_BEGIN, limits::KEY_BYTES_MAX, metrics::HotPrefix};
 use ledgerline_runtime::{Instant, Runtime};
 
-use super::window::Key;
+use super::{hot_prefixes, window::Key};
 
 const HORIZON: Duration = Duration::from_secs(4);
 
@@ -100,6 +101,25 @@ impl ByKey<'_> {
     /// Reads and written bytes a second.
     pub fn rates(&self, range: &KeyRange) -> (u64, u64) {
         rates(self.within(range))
+    }
+
+    /// Among the applications' keys.
+    pub fn hot_prefixes(&self) -> Vec<HotPrefix> {
+        let keys =
+            self.0.iter().map(|sample| &sample.key[..]).take_while(|key| *key < SYSTEM_BEGIN);
+        let keys: Vec<_> = keys.collect();
+        let describe = |(prefix, run): (&[u8], Range<usize>)| {
+            let samples = &self.0[run.clone()];
+            let writes = samples.iter().filter(|sample| sample.reads == 0);
+            let writes = writes.map(|sample| sample.weight - sample.written_bytes);
+            HotPrefix {
+                prefix: prefix.to_vec().into(),
+                is_one_key: keys[run.end - 1] == prefix,
+                reads_per_second: rates(samples.iter().copied()).0,
+                writes_per_second: writes.sum::<u64>() / WRITE_WEIGHT / HORIZON.as_secs(),
+            }
+        };
+        hot_prefixes::find(&keys).into_iter().map(describe).collect()
     }
 
     pub fn weights(&self, range: &KeyRange) -> impl Iterator<Item = (&[u8], u64)> + Clone {

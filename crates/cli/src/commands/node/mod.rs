@@ -5,8 +5,14 @@ mod logging;
 mod monitor;
 
 use std::{
-    env, net::SocketAddr, os::unix::process::CommandExt, path::PathBuf, process::Command, rc::Rc,
-    sync::Arc, time::Duration,
+    env,
+    net::{SocketAddr, ToSocketAddrs},
+    os::unix::process::CommandExt,
+    path::PathBuf,
+    process::Command,
+    rc::Rc,
+    sync::Arc,
+    time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -68,8 +74,8 @@ pub struct Node {
     /// Listen beyond loopback without TLS. Whoever reaches the port can then do anything
     #[arg(long)]
     insecure: bool,
-    /// Serve /metrics, /health and /ready over plain HTTP here
-    #[arg(long, env = "LEDGERLINE_METRICS", value_name = "IP:PORT")]
+    /// Serve the console, /metrics, /health and /ready over plain HTTP here
+    #[arg(long, env = "LEDGERLINE_METRICS", value_name = "HOST:PORT", value_parser = resolve)]
     metrics: Option<SocketAddr>,
     /// The form of the log on standard error. LEDGERLINE_LOG sets its level
     #[arg(long, env = "LEDGERLINE_LOG_FORMAT", value_enum, default_value_t = LogFormat::Text)]
@@ -114,6 +120,10 @@ struct Tuning {
     disk_reserve: Option<ByteSize>,
 }
 
+fn resolve(text: &str) -> Result<SocketAddr> {
+    text.to_socket_addrs()?.next().context("the host has no address")
+}
+
 fn parse_failure_timeout(text: &str) -> Result<Duration> {
     let (timeout, sensible) =
         (humantime::parse_duration(text)?, Duration::from_millis(10)..=Duration::from_hours(1));
@@ -156,6 +166,14 @@ impl Node {
             engine: Rc::new(engine),
             object_stores: Arc::new(RealStores),
         };
+        if let Some(address) = self.metrics {
+            // The console must work when this node is the only one that is left.
+            let mut cluster = cluster.clone();
+            cluster.seeds.retain(|seed| *seed != self.address);
+            cluster.seeds.push(self.address.clone());
+            let handle = handle.clone();
+            monitor::start(address, Monitored { handle, certificate_expiry, cluster, tls }).await?;
+        }
         let options = NodeOptions {
             cluster,
             address: self.address.clone(),
@@ -164,10 +182,6 @@ impl Node {
             class: self.class.into(),
             settings,
         };
-        if let Some(address) = self.metrics {
-            monitor::start(address, Monitored { handle: handle.clone(), certificate_expiry })
-                .await?;
-        }
         tokio::spawn(leave_when_told(handle.clone())?);
         let running = ledgerline_server::run(options, hardware, handle);
         match running.await.with_context(|| self.data_dir.display().to_string()) {

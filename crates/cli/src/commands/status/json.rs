@@ -88,10 +88,11 @@ fn node(status: &Status, node: &NodeStatus) -> Value {
     })
 }
 
-fn recovery(recovery: &RecoveryStatus) -> Value {
+pub fn recovery(recovery: &RecoveryStatus) -> Value {
     json!({
         "generation": recovery.generation,
         "reason": recovery.reason,
+        "age_seconds": recovery.age.as_secs_f64(),
         "seal_seconds": recovery.seal.as_secs_f64(),
         "copy_tail_seconds": recovery.copy_tail.as_secs_f64(),
         "swap_seconds": recovery.swap.as_secs_f64(),

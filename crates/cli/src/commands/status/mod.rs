@@ -1,6 +1,6 @@
 //! `ledgerline status`, for people and for programs.
 
-mod json;
+pub mod json;
 mod text;
 
 use std::{collections::BTreeSet, time::Duration};

@@ -49,7 +49,7 @@ impl fmt::Display for Report<'_> {
 }
 
 impl Report<'_> {
-    pub(super) fn verdict(&self) -> String {
+    pub fn verdict(&self) -> String {
         if !self.0.available {
             let reason = self.0.waiting_for.as_deref().unwrap_or("a recovery");
             return format!("UNAVAILABLE, and waiting for {reason}");
@@ -188,7 +188,7 @@ impl Report<'_> {
         }
     }
 
-    fn next_steps(&self) -> Vec<String> {
+    pub fn next_steps(&self) -> Vec<String> {
         let mut steps = self.steps_for_nodes();
         let unheard = self.0.unheard.iter().filter(|_| self.0.waiting_for.is_none());
         steps.extend(

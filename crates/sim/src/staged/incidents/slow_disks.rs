@@ -55,8 +55,8 @@ fn attempts_to_recover_that_fail_leave_only_one_copy_of_the_tail() {
         });
         race(async { _ = commit.await }, cluster.sleep(40 * SECOND)).await;
 
-        let queues = sound.handle().unwrap().observe().await.unwrap().queues;
-        let cached = queues.iter().find(|(name, _)| *name == "log_cached_bytes").unwrap().1;
+        let queues = sound.handle().unwrap().observe().await.unwrap().metrics.queues;
+        let cached = queues["log_cached_bytes"] as usize;
         // The generation's own copy, and the last attempt's.
         assert_eq!(cached / TAIL_BYTES, 2);
     });

@@ -55,7 +55,7 @@ fn a_client_reads_in_its_own_zone_while_it_can() {
             let mut reads = 0;
             for machine in machines_in(cluster, &zone) {
                 let seen = machine.nodes[0].handle().unwrap().observe().await.unwrap();
-                reads += seen.metrics.reads.get();
+                reads += seen.metrics.counter("reads");
             }
             reads
         };

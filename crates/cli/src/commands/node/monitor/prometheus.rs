@@ -1,89 +1,106 @@
-//! An observation in Prometheus's text format. `deploy/alerts.yml` depends on these names.
+//! An observation as Prometheus reads it. The files in `deploy/` depend on these names.
 
-use std::fmt::{Display, Write};
+use std::fmt;
 
-use ledgerline_protocol::status::{NodeReport, Status};
-use ledgerline_server::{Histogram, Metrics, Observation};
+use ledgerline_protocol::{
+    metrics::{NodeMetrics, Timings},
+    status::{NodeReport, Status},
+};
+use ledgerline_server::Observation;
+use prometheus_client::{
+    collector::Collector,
+    encoding::{DescriptorEncoder, EncodeGaugeValue, NoLabelSet, prometheus_text},
+    metrics::MetricType,
+    registry::Registry,
+};
 use time::OffsetDateTime;
 
-use crate::{commands::status, resources};
+use crate::commands::status;
 
-pub fn render(observation: &Observation, certificate_expiry: Option<OffsetDateTime>) -> String {
-    let mut page = Page::default();
-    page.gauge("ready", "Whether /ready succeeds.", u8::from(observation.unready.is_none()));
-    page.gauge("generation", "The newest generation that the node knows.", observation.generation);
-    page.family("queue_depth", "gauge", "How much waits in each queue, in the unit that it names.");
-    for (queue, depth) in &observation.queues {
-        page.sample(format_args!("queue_depth{{queue={queue:?}}}"), depth);
-    }
-    if let Some(expiry) = certificate_expiry {
-        let help = "When the node's certificate expires, in Unix time.";
-        page.gauge("certificate_expiry_timestamp_seconds", help, expiry.unix_timestamp());
-    }
-    page.work(&observation.metrics);
-    page.node(&observation.report);
-    observation.cluster.iter().for_each(|status| page.cluster(status));
-    page.0
+pub const MEDIA_TYPE: &str = "text/plain; version=0.0.4";
+
+/// Each is `NodeMetrics::counters` of the same name.
+const COUNTERS: [(&str, &str); 4] = [
+    ("committed_bytes", "Mutations committed, before copies."),
+    ("read_versions", "Requests for a read version served."),
+    ("reads", "Gets and scans that storage received."),
+    ("recoveries", "Recoveries that this node led."),
+];
+
+pub fn render(observation: Observation, certificate_expiry: Option<OffsetDateTime>) -> String {
+    let mut registry = Registry::with_prefix("ledgerline");
+    registry.register_collector(Box::new(Scrape { observation, certificate_expiry }));
+    let mut page = String::new();
+    prometheus_text::encode(&mut page, &registry).expect("a string takes any text");
+    page
 }
 
-#[derive(Default)]
-struct Page(String);
+/// The node has done the counting, so there is nothing to register but one collector.
+#[derive(Debug)]
+struct Scrape {
+    observation: Observation,
+    certificate_expiry: Option<OffsetDateTime>,
+}
 
-impl Page {
-    fn work(&mut self, metrics: &Metrics) {
-        self.family("commits_total", "counter", "Commits, by the answer of this node's proxy.");
-        for (outcome, counter) in metrics.commits.by_name() {
-            self.sample(format_args!("commits_total{{outcome={outcome:?}}}"), counter.get());
+impl Collector for Scrape {
+    fn encode(&self, encoder: DescriptorEncoder<'_>) -> fmt::Result {
+        let (mut page, node) = (Page(encoder), &self.observation);
+        page.flag("ready", "Whether /ready succeeds.", node.unready.is_none())?;
+        page.gauge("generation", "The newest generation that the node knows.", node.generation)?;
+        if let Some(expiry) = self.certificate_expiry {
+            let help = "When the node's certificate expires, in Unix time.";
+            page.gauge("certificate_expiry_timestamp_seconds", help, expiry.unix_timestamp())?;
         }
-        let counters = [
-            (
-                "committed_bytes_total",
-                "Mutations committed, before copies.",
-                &metrics.committed_bytes,
-            ),
-            ("read_versions_total", "Requests for a read version served.", &metrics.read_versions),
-            ("reads_total", "Gets and scans that storage received.", &metrics.reads),
-            ("recoveries_total", "Recoveries that this node led.", &metrics.recoveries),
-        ];
-        for (name, help, counter) in counters {
-            self.counter(name, help, counter.get());
+        page.work(&node.metrics)?;
+        page.node(&node.report)?;
+        node.cluster.iter().try_for_each(|status| page.cluster(status))
+    }
+}
+
+struct Page<'a>(DescriptorEncoder<'a>);
+
+impl Page<'_> {
+    fn work(&mut self, metrics: &NodeMetrics) -> fmt::Result {
+        let help = "Commits, by the answer of this node's proxy.";
+        let mut commits = self.0.encode_descriptor("commits", help, None, MetricType::Counter)?;
+        for (name, count) in &metrics.counters {
+            if let Some(outcome) = name.strip_prefix("commits_") {
+                let labels = [("outcome", outcome)];
+                commits
+                    .encode_family(&labels)?
+                    .encode_counter::<NoLabelSet, _, u64>(count, None)?;
+            }
         }
-        self.family("stage_seconds", "histogram", "The time that each stage of the work takes.");
-        for (stage, histogram) in metrics.stages.by_name() {
-            self.stage(stage, histogram);
+        for (name, help) in COUNTERS {
+            self.counter(name, help, metrics.counter(name) as f64)?;
         }
+        self.counter("cpu_seconds", "Processor time of all threads.", metrics.cpu.as_secs_f64())?;
+        self.gauge("resident_bytes", "Memory in use.", metrics.resident_bytes)?;
+        let depths = metrics.queues.iter().map(|(queue, &depth)| (queue.as_str(), depth));
+        let help = "How much waits in each queue, in the unit that it names.";
+        self.gauges("queue_depth", help, "queue", depths)?;
+
+        let help = "The time that each stage of the work takes.";
+        let mut stages =
+            self.0.encode_descriptor("stage_seconds", help, None, MetricType::Histogram)?;
+        metrics.stages.iter().try_for_each(|(stage, timings)| {
+            let (labels, sum) = ([("stage", stage.as_str())], timings.sum.as_secs_f64());
+            let mut stage = stages.encode_family(&labels)?;
+            stage.encode_histogram::<NoLabelSet>(sum, timings.count, &buckets(timings), None)
+        })
     }
 
-    fn stage(&mut self, stage: &str, histogram: &Histogram) {
-        let bounded =
-            histogram.cumulative().map(|(le, count)| (le.as_secs_f64().to_string(), count));
-        for (le, count) in bounded.chain([("+Inf".into(), histogram.count())]) {
-            self.sample(format_args!("stage_seconds_bucket{{stage={stage:?},le={le:?}}}"), count);
-        }
-        let sum = histogram.sum().as_secs_f64();
-        self.sample(format_args!("stage_seconds_sum{{stage={stage:?}}}"), sum);
-        self.sample(format_args!("stage_seconds_count{{stage={stage:?}}}"), histogram.count());
+    fn node(&mut self, report: &NodeReport) -> fmt::Result {
+        self.gauge("busy_ratio", "How much of the time the event loop has work.", report.busy)?;
+        self.gauge("disk_free_bytes", "Free space in the data folder.", report.disk_free_bytes)?;
+        self.flag("disk_failing", "Whether the disk refuses writes.", report.disk_error.is_some())?;
+        let Some(storage) = &report.storage else { return Ok(()) };
+        self.gauge("storage_bytes", "Keys and values held.", storage.bytes)?;
+        let help = "How full the memory for versions not yet in the engine is.";
+        self.gauge("storage_window_ratio", help, storage.window_fullness)
     }
 
-    fn node(&mut self, report: &NodeReport) {
-        self.counter(
-            "cpu_seconds_total",
-            "Processor time of all threads.",
-            report.cpu.as_secs_f64(),
-        );
-        self.gauge("busy_ratio", "How much of the time the event loop has work.", report.busy);
-        self.gauge("resident_bytes", "Memory in use.", resources::resident_bytes().unwrap_or(0));
-        self.gauge("disk_free_bytes", "Free space in the data folder.", report.disk_free_bytes);
-        let failing = u8::from(report.disk_error.is_some());
-        self.gauge("disk_failing", "Whether the disk refuses writes.", failing);
-        if let Some(storage) = &report.storage {
-            self.gauge("storage_bytes", "Keys and values held.", storage.bytes);
-            let help = "How full the memory for versions not yet in the engine is.";
-            self.gauge("storage_window_ratio", help, storage.window_fullness);
-        }
-    }
-
-    fn cluster(&mut self, status: &Status) {
+    fn cluster(&mut self, status: &Status) -> fmt::Result {
         let down = status.nodes.iter().filter(|node| node.down_for.is_some());
         let down =
             down.filter(|node| !status::is_excluded(status, node)).count() + status.unheard.len();
@@ -122,37 +139,49 @@ impl Page {
             ("backup_gaps", "Stretches that the backup cannot restore.", backup.gaps.into()),
         ];
         for (name, help, value) in gauges.into_iter().chain(of_map).chain(of_backup) {
-            self.gauge(&format!("cluster_{name}"), help, value);
+            self.gauge(&format!("cluster_{name}"), help, value)?;
         }
-        self.family(
-            "cluster_storage_lag_seconds",
-            "gauge",
-            "How far behind each storage server is.",
-        );
-        for node in status.nodes.iter().filter(|node| node.down_for.is_none()) {
-            if let Some(lag) = status::lag(status, node) {
-                let address = node.info.process.address.as_str();
-                let name = format_args!("cluster_storage_lag_seconds{{node={address:?}}}");
-                self.sample(name, lag.as_secs_f64());
-            }
-        }
+        let up = status.nodes.iter().filter(|node| node.down_for.is_none());
+        let lags = up.filter_map(|node| {
+            Some((node.info.process.address.as_str(), status::lag(status, node)?.as_secs_f64()))
+        });
+        let help = "How far behind each storage server is.";
+        self.gauges("cluster_storage_lag_seconds", help, "node", lags)
     }
 
-    fn counter(&mut self, name: &str, help: &str, value: impl Display) {
-        self.family(name, "counter", help);
-        self.sample(name, value);
+    /// Its name gains `_total`.
+    fn counter(&mut self, name: &str, help: &str, value: f64) -> fmt::Result {
+        let mut counter = self.0.encode_descriptor(name, help, None, MetricType::Counter)?;
+        counter.encode_counter::<NoLabelSet, _, u64>(&value, None)
     }
 
-    fn gauge(&mut self, name: &str, help: &str, value: impl Display) {
-        self.family(name, "gauge", help);
-        self.sample(name, value);
+    fn flag(&mut self, name: &str, help: &str, is_set: bool) -> fmt::Result {
+        self.gauge(name, help, i64::from(is_set))
     }
 
-    fn family(&mut self, name: &str, kind: &str, help: &str) {
-        _ = writeln!(self.0, "# HELP ledgerline_{name} {help}\n# TYPE ledgerline_{name} {kind}");
+    fn gauge(&mut self, name: &str, help: &str, value: impl EncodeGaugeValue) -> fmt::Result {
+        self.0.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)
     }
 
-    fn sample(&mut self, name: impl Display, value: impl Display) {
-        _ = writeln!(self.0, "ledgerline_{name} {value}");
+    /// One for each value of `label`.
+    fn gauges<'a>(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &str,
+        mut values: impl Iterator<Item = (&'a str, impl EncodeGaugeValue)>,
+    ) -> fmt::Result {
+        let mut family = self.0.encode_descriptor(name, help, None, MetricType::Gauge)?;
+        values.try_for_each(|(labelled, value)| {
+            family.encode_family(&[(label, labelled)])?.encode_gauge(&value)
+        })
     }
+}
+
+/// Each bound with the count of its own bucket alone. The encoder writes `f64::MAX` as infinity.
+fn buckets(timings: &Timings) -> Vec<(f64, u64)> {
+    let bounded = timings.cumulative.iter().map(|(bound, &count)| (bound.as_secs_f64(), count));
+    let mut below = 0;
+    let all = bounded.chain([(f64::MAX, timings.count)]);
+    all.map(|(bound, count)| (bound, count - std::mem::replace(&mut below, count))).collect()
 }

@@ -1,0 +1,31 @@
+# Reading a key twice, and writing it twice
+
+**Decision.** An attempt copies the first 4 MiB that it fetches into one buffer, and answers repeated reads from there.
+Its writes stay an unmerged log, which is compacted only if it is over the size limit.
+
+## The problem
+
+Programs written for FoundationDB lean on two things that its client does and ours did not. They read a key again instead of keeping
+its value, which here cost a round trip and could fail as too old. And they overwrite one key in a loop, which here added up to the 10 MB limit.
+Most transactions do neither, so neither cure may cost them anything.
+
+## The read cache
+
+| option | |
+|---|---|
+| Keep the replies | No copy, but a `Bytes` is allocated or promoted for each row, and a small row can keep a large buffer alive, so there is no bound |
+| A map of keys, and another of ranges | Two structures, and an allocation for each row |
+| **One buffer, and a sorted list of the ranges that are wholly known** | Three allocations an attempt. A get is a range of one key |
+
+Ranges are not merged or split. It is enough that none covers another: the list is then sorted by both ends, and one binary search
+finds the range that reaches furthest in either direction. A full cache takes nothing more. Evicting would make a long scan copy
+all that it reads, and push out the first reads, which are a layer's metadata and the likeliest to be repeated.
+
+## Overwrites
+
+Merging every write as it comes means an ordered map for every transaction, which [we had avoided](client-transactions.md).
+Instead one pass from the last write to the first drops what a later set or clear covers. It runs at a commit that is over its limit, and
+whenever an open transaction passes twice the largest commit. With the threshold at the limit itself, a transaction of 9.9 MB
+would compact after every further 100 kB.
+
+Atomic operations are not folded together, so a million additions to one key still count a million times.
