@@ -56,3 +56,12 @@ A read version, which needs two round trips, took five. And once more than 1% of
 ## p99 is back
 
 The time until p99 is back runs to the end of the last bad quarter second. For a while it ran only to the first four good ones: see [failover.md](failover.md).
+
+The six cases that that entry ran at 99d2e1e, again with the code of 1aea678 and the restored definition: on loopback, at 23,800 saves a second, once each, on a shared machine. The calm p99 was 21 ms, so the limit was 42.
+
+| | a log | the sequencer, or for a freeze the controller | a proxy, with a log if killed |
+|---|---|---|---|
+| killed: gap; slowest save; p99 back | 33 ms; 117 ms; 0.25 s | 29 ms; 148 ms; 0.5 s | 33 ms; 88 ms; 0.25 s |
+| frozen for 3 s | 408 ms; 905 ms; 1.0 s | 535 ms; 1,127 ms; 1.25 s | 517 ms; 1,275 ms; 1.5 s |
+
+A log that lost 3% of its packets for 3 s, at 1 ms and 3,000 saves a second, had a bad p99 as late as 6.75 s, on a machine that was far too busy to say why.
