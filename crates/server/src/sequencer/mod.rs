@@ -82,16 +82,14 @@ impl Sequencer {
         let peer = |process: &Process| host.rpc.peer(&process.address);
         let logs = generation.logs.clone();
         let batch_bytes = FULL_PAYLOADS_IN_A_BATCH * host.settings.batch_bytes;
+        let is_local = generation.proxies == [generation.sequencer.clone()];
+        let pending = Pending::new(generation.proxies.len(), logs.teams.len(), batch_bytes);
         let this = Rc::new(Self {
             tasks: tasks.clone(),
             complainer: Complainer { host: host.clone(), generation: generation.id() },
             resolvers: generation.resolvers.iter().map(|seat| peer(&seat.process)).collect(),
             teams: logs.teams.iter().map(|team| team.iter().map(peer).collect()).collect(),
-            pending: Signal::new(Pending::new(
-                generation.proxies.len(),
-                logs.teams.len(),
-                batch_bytes,
-            )),
+            pending: Signal::new(pending.with_local_proxy(is_local)),
             in_flight: Signal::default(),
             watermark: Signal::new(logs.opening),
             version_min: Cell::default(),
@@ -100,7 +98,7 @@ impl Sequencer {
             logs,
             host,
         });
-        for (team, members) in this.teams.iter().enumerate() {
+        for (team, members) in this.teams.iter().enumerate().filter(|_| !is_local) {
             (0..members.len()).for_each(|at| tasks.spawn(this.clone().follow_staged(team, at)));
         }
         tasks.spawn(this.clone().begin_rounds());

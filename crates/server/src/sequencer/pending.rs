@@ -2,6 +2,9 @@
 //!
 //! A payload is *ready* once its proxy's [`Order`] has come and three logs have said that they hold
 //! it. Those messages arrive in any order, and a log's may be late or repeated.
+//!
+//! A small cluster's only proxy shares the sequencer's process. It cannot stall by itself, and its
+//! payloads reach the logs ahead of the decisions, so they are ready at once.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -28,6 +31,8 @@ pub struct Pending<R> {
     /// For each team, oldest first. Bounded by what the proxies keep in flight.
     ready: Vec<VecDeque<Request<R>>>,
     batch_bytes: usize,
+    /// The only proxy is in this process.
+    is_local: bool,
 }
 
 struct FromProxy<R> {
@@ -50,7 +55,12 @@ impl<R> Pending<R> {
             proxies: (0..proxies).map(proxy).collect(),
             ready: (0..teams).map(|_| VecDeque::new()).collect(),
             batch_bytes,
+            is_local: false,
         }
+    }
+
+    pub fn with_local_proxy(self, is_local: bool) -> Self {
+        Self { is_local, ..self }
     }
 
     pub fn on_order(&mut self, request: Request<R>) {
@@ -73,7 +83,7 @@ impl<R> Pending<R> {
         let unheard = Unready { request: None, holders: 0, timeouts: 0 };
         let unready = proxy.unready.entry(payload.sequence).or_insert(unheard);
         change(unready);
-        if unready.holders.count_ones() as usize >= COPIES
+        if (self.is_local || unready.holders.count_ones() as usize >= COPIES)
             && let Some(request) = unready.request.take()
         {
             self.ready[request.order.team].push_back(request);
@@ -84,10 +94,11 @@ impl<R> Pending<R> {
         self.ready.iter().any(|team| !team.is_empty())
     }
 
-    /// Whether the next round should not wait for more: others wait for it, or a batch is full.
+    /// Whether the next round should not wait for more: others wait for it, a batch is full, or the
+    /// only proxy has done the waiting.
     pub fn is_urgent(&self) -> bool {
         self.ready.iter().any(|team| {
-            team.iter().any(|request| request.order.is_urgent)
+            team.iter().any(|request| request.order.is_urgent || self.proxies.len() == 1)
                 || team.iter().map(|it| it.order.bytes).sum::<usize>() >= self.batch_bytes
         })
     }
