@@ -30,7 +30,7 @@ use super::{
 };
 use crate::{Error, Result, error::Setback};
 
-const ROUND_INTERVAL: Duration = Duration::from_micros(500);
+const ROUND_INTERVAL: Duration = Duration::from_millis(1);
 const ROUNDS_IN_FLIGHT_MAX: usize = 64;
 /// With this many reads unanswered, more transactions would only queue behind them and grow old.
 /// They wait here instead, but not for ever, since those reads may all be for one dead shard.

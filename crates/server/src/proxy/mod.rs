@@ -34,8 +34,9 @@ use self::{
 pub use self::{admission::permitted, transaction::validate};
 use crate::{health::Complainer, host::Host};
 
-/// Each proxy's rounds are this far apart for every proxy that
-/// there is. So the sequencer gets as many messages in a large cluster as in a small one.
+/// A proxy's rounds are this far apart, and further for every proxy that there is, since each round
+/// costs the one sequencer some messages.
+const INTERVAL: Duration = Duration::from_micros(500);
 const INTERVAL_FOR_EACH_PROXY: Duration = Duration::from_micros(250);
 
 pub struct Proxy {
@@ -105,7 +106,7 @@ impl Proxy {
     /// the sequencer and the logs.
     async fn begin_rounds(self: &Rc<Self>) -> Infallible {
         let full_bytes = self.host.settings.batch_bytes;
-        let interval = INTERVAL_FOR_EACH_PROXY * self.generation.proxies.len().max(2) as u32;
+        let interval = INTERVAL + INTERVAL_FOR_EACH_PROXY * self.generation.proxies.len() as u32;
         let mut pacer = Pacer::new(&self.host.runtime, interval);
         loop {
             let commits = self.queue.wait_until(|queue| queue.can_send(full_bytes));

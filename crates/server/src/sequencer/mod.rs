@@ -41,8 +41,9 @@ use self::{
 };
 use crate::{health::Complainer, host::Host};
 
-/// A round costs every storage server a message from each team, so rounds are this far apart for
-/// every team that there is.
+/// Rounds are this far apart, and further for every team that there is, since each round costs every
+/// storage server a message from each team.
+const INTERVAL: Duration = Duration::from_micros(500);
 const INTERVAL_FOR_EACH_TEAM: Duration = Duration::from_micros(500);
 /// An idle cluster still commits, to keep versions moving and to notice faults.
 const IDLE_INTERVAL: Duration = Duration::from_millis(250);
@@ -159,7 +160,8 @@ impl Sequencer {
     /// A *round* is one batch for each team, empty or not, so that no team's number is skipped.
     async fn begin_rounds(self: Rc<Self>) {
         let runtime = &self.host.runtime;
-        let mut pacer = Pacer::new(runtime, INTERVAL_FOR_EACH_TEAM * self.teams.len() as u32);
+        let mut pacer =
+            Pacer::new(runtime, INTERVAL + INTERVAL_FOR_EACH_TEAM * self.teams.len() as u32);
         let mut clock = VersionClock {
             last: self.logs.opening,
             read: runtime.now(),
