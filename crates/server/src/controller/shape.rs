@@ -16,7 +16,7 @@ const LOAD_LOW: f32 = 0.3;
 /// What a change aims for.
 const LOAD_WANTED: f32 = 0.6;
 /// A lone proxy shares its node with the sequencer and the resolver, so it is full sooner.
-const NODES_FOR_TWO_PROXIES: usize = 16;
+const NODES_FOR_TWO_PROXIES: usize = 12;
 /// Enough for the sequencer, the logs and one proxy to have a node each.
 const DEDICATED_FOR_TWO_PROXIES: usize = LOG_TEAM_SIZE + 2;
 
@@ -85,7 +85,7 @@ impl Shape {
 pub fn pipeline_nodes_wanted(nodes: usize) -> usize {
     let Shape { proxies, resolvers, teams } = Shape::for_size(nodes, 0);
     let front = if proxies == 1 { 1 } else { proxies + resolvers + usize::from(resolvers > 1) };
-    if nodes < 10 { 0 } else { front + teams * LOG_TEAM_SIZE }
+    if nodes < 10 { 0 } else { (front + teams * LOG_TEAM_SIZE).min(nodes / 2) }
 }
 
 struct Load<'a> {
