@@ -17,8 +17,6 @@ const LOAD_LOW: f32 = 0.3;
 const LOAD_WANTED: f32 = 0.6;
 /// A lone proxy shares its node with the sequencer and the resolver, so it is full sooner.
 const NODES_FOR_TWO_PROXIES: usize = 12;
-/// Enough for the sequencer, the logs and one proxy to have a node each.
-const DEDICATED_FOR_TWO_PROXIES: usize = LOG_TEAM_SIZE + 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Shape {
@@ -29,19 +27,17 @@ pub struct Shape {
 
 impl Shape {
     /// Each pipeline role can keep a certain number of storage servers busy. The caps bound the
-    /// messages that one batch costs. `dedicated` of the `nodes` do nothing but the pipeline.
-    fn for_size(nodes: usize, dedicated: usize) -> Self {
+    /// messages that one batch costs.
+    fn for_size(nodes: usize) -> Self {
         let count = |nodes_for_each: usize, cap: usize| (nodes / nodes_for_each).clamp(1, cap);
-        let has_two = nodes >= NODES_FOR_TWO_PROXIES || dedicated >= DEDICATED_FOR_TWO_PROXIES;
-        let proxies = count(14, 24).max(if has_two { 2 } else { 1 });
+        let proxies = count(14, 24).max(if nodes >= NODES_FOR_TWO_PROXIES { 2 } else { 1 });
         Self { proxies, resolvers: count(40, 8), teams: count(28, 16) }
     }
 
     /// As [`Self::for_size`], but a cluster keeps what it has until a quarter of its nodes are
     /// gone. A failure must not take a proxy away as well, just when there is a backlog to clear.
-    fn following(generation: &Generation, nodes: usize, dedicated: usize) -> Self {
-        let least = Self::for_size(nodes, dedicated);
-        let most = Self::for_size(nodes + nodes / 3, dedicated + dedicated / 3);
+    fn following(generation: &Generation, nodes: usize) -> Self {
+        let (least, most) = (Self::for_size(nodes), Self::for_size(nodes + nodes / 3));
         Self {
             proxies: generation.proxies.len().clamp(least.proxies, most.proxies),
             resolvers: generation.resolvers.len().clamp(least.resolvers, most.resolvers),
@@ -52,10 +48,10 @@ impl Shape {
     pub fn wanted(roster: &Roster, record: &Record) -> Self {
         let configuration = &record.configuration;
         let welcome = || roster.up().filter(|member| !member.is_unwelcome(configuration));
-        let (nodes, dedicated) = (welcome().count(), welcome().filter(|m| is_dedicated(m)).count());
-        let mut shape = Self::for_size(nodes, dedicated);
+        let nodes = welcome().count();
+        let mut shape = Self::for_size(nodes);
         if let Some(generation) = &record.generation {
-            shape = Self::following(generation, nodes, dedicated);
+            shape = Self::following(generation, nodes);
             let employed: BTreeSet<_> = generation.processes().collect();
             let idle = welcome().filter(|m| is_dedicated(m) && !employed.contains(m.process()));
             let mut load = Load { roster, idle: idle.count() };
@@ -83,7 +79,7 @@ impl Shape {
 /// How many of a cluster's nodes to keep free of shards. In a small cluster that would leave too
 /// few for storage, but from ten nodes up, commits that queue behind reads cost more.
 pub fn pipeline_nodes_wanted(nodes: usize) -> usize {
-    let Shape { proxies, resolvers, teams } = Shape::for_size(nodes, 0);
+    let Shape { proxies, resolvers, teams } = Shape::for_size(nodes);
     let front = if proxies == 1 { 1 } else { proxies + resolvers + usize::from(resolvers > 1) };
     if nodes < 10 { 0 } else { (front + teams * LOG_TEAM_SIZE).min(nodes / 2) }
 }

@@ -179,7 +179,7 @@ fn roles_go_to_the_idlest_storage_node_and_come_back_from_it() {
 fn a_second_slow_log_is_replaced_only_by_a_spare_pipeline_node() {
     let replaces_a_second = |pipeline_nodes| {
         let mut roster = Roster::default();
-        for node in 0..12 {
+        for node in 0..11 {
             let class =
                 if node < pipeline_nodes { NodeClass::Pipeline } else { NodeClass::Storage };
             roster.hear(heartbeat(process(node, node), class), Instant::default());
@@ -243,7 +243,7 @@ fn a_cluster_that_loses_two_machines_keeps_its_proxies() {
     let generation = Some(Generation { sequencer, proxies, resolvers, logs });
     let record = Record { generation, ..record(Configuration::default()) };
     let proxies_with = |nodes| Shape::wanted(&roster(nodes, 15), &record).proxies;
-    assert_eq!([30, 26, 14, 11].map(proxies_with), [2, 2, 2, 1]);
+    assert_eq!([30, 26, 10, 8].map(proxies_with), [2, 2, 2, 1]);
 }
 
 #[test]
