@@ -69,3 +69,11 @@ target also tries its input under valid checksums, or it would never get past th
 | files | identity, register, storage's manifest and size sample, shard map, cluster file | 21 million |
 
 RocksDB's files, TLS records and the layers' rows are not covered.
+
+## Replacing certificates, and the modes of their files
+
+A handshake first reads the process's certificate file again, off the event loop and at most once a second. A signal would have done for nodes,
+but a library cannot take its application's signals, and clients' certificates run out too. A watcher on the file misses the swapped links by which
+container platforms update secrets. A new file is used only if it is of the same kind, and valid now under the authorities that it lists.
+
+A key that others can read is refused, as ssh does. The group may read it, as in PostgreSQL, since Kubernetes hands secrets over that way.

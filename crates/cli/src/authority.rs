@@ -3,11 +3,11 @@
 //! Each file that it issues is all that one kind of process needs: a private key, its certificate,
 //! and the authority's certificate.
 
-use std::{fs, io, path::Path, time::Duration};
+use std::{io, path::Path, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_protocol::Trust;
-use ledgerline_runtime::real::{Tls, certificate_name};
+use ledgerline_runtime::real::{Tls, certificate_name, read_secret};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
     Issuer, KeyPair, KeyUsagePurpose,
@@ -39,7 +39,7 @@ impl Authority {
     /// The authority in `folder`, which is made if the folder has no certificates yet.
     pub fn open(folder: &Path) -> Result<Self> {
         let path = folder.join(AUTHORITY_FILE);
-        match fs::read_to_string(&path) {
+        match read_secret(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 ensure!(
                     !KINDS.iter().any(|&kind| folder.join(file_name(kind)).exists()),
@@ -53,7 +53,7 @@ impl Authority {
             }
             read => read
                 .map_err(Into::into)
-                .and_then(|pem| Self::from_pem(&pem))
+                .and_then(|pem| Self::from_pem(str::from_utf8(&pem)?))
                 .with_context(|| format!("cannot use the authority in {}", path.display())),
         }
     }
@@ -93,7 +93,8 @@ impl Authority {
 
 /// When a process's own certificate expires.
 pub fn expiry(tls: &Tls) -> Result<OffsetDateTime> {
-    let (_, certificate) = x509_parser::parse_x509_certificate(tls.certificate())?;
+    let der = tls.certificate();
+    let (_, certificate) = x509_parser::parse_x509_certificate(&der)?;
     Ok(certificate.validity().not_after.to_datetime())
 }
 

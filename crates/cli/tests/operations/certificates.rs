@@ -1,6 +1,6 @@
 //! Who gets in, and what each kind of certificate may do.
 
-use std::{fs, io::ErrorKind, sync::Arc};
+use std::{fs, io::ErrorKind, os::unix::fs::PermissionsExt, sync::Arc, time::Duration};
 
 use ledgerline_cli::authority::{Authority, DAY};
 use ledgerline_client::{Database, Options};
@@ -127,6 +127,61 @@ async fn a_renewed_certificate_works_with_those_before_it() {
     let both =
         async { tokio::try_join!(listener.accept(), real::connect(&address, Some(&new_client))) };
     eventually(both).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_private_key_that_others_can_read_is_refused() {
+    let dir = tempfile::tempdir().unwrap();
+    let make = ["certificates", "--dir", dir.path().to_str().unwrap()];
+    run(&make).await.output();
+    let chmod = |name: &str, mode| {
+        fs::set_permissions(dir.path().join(name), fs::Permissions::from_mode(mode)).unwrap();
+        dir.path().join(name)
+    };
+    assert!(Tls::load(&chmod("node.pem", 0o640)).is_ok());
+    let error = Tls::load(&chmod("node.pem", 0o644)).err().unwrap().to_string();
+    assert!(error.contains("0644") && error.contains("chmod 600"), "{error}");
+    chmod("authority.pem", 0o644);
+    run(&make).await.fails_with(&["authority.pem", "chmod 600"]);
+}
+
+#[tokio::test]
+async fn a_cluster_and_its_client_change_authority_without_a_restart() {
+    let mut fixture = Fixture::start(|plan| plan.tls = true).await;
+    let plan = fixture.cluster.plan().clone();
+    let client = Tls::load(&plan.certificate(Trust::Client)).unwrap();
+    assert_eq!(increment(fixture.cluster.database()).await, 1);
+    let connects = async |tls: &Tls| real::connect(&plan.address(0), Some(tls)).await.is_ok();
+    let pause = || tokio::time::sleep(Duration::from_millis(100));
+
+    // What cannot be used is ignored.
+    let new = Authority::generate().unwrap();
+    for useless in ["half a file".into(), expired(&new, Trust::Node), valid(&new, Trust::Client)] {
+        fs::write(plan.certificate(Trust::Node), useless).unwrap();
+        let complaints = || {
+            let log = fs::read_to_string(plan.log_file(0)).unwrap();
+            log.matches("keeping the old certificate").count()
+        };
+        let before = complaints();
+        eventually(async {
+            while complaints() == before {
+                assert!(connects(&client).await);
+                pause().await;
+            }
+        })
+        .await;
+    }
+
+    new.issue_all(&plan.certificates(), DAY).unwrap();
+    let newcomer = tls(&valid(&new, Trust::Client));
+    eventually(async {
+        while !(connects(&newcomer).await && connects(&client).await) {
+            pause().await;
+        }
+    })
+    .await;
+    assert!((0..plan.nodes).all(|node| fixture.cluster.node(node).exit_status().is_none()));
+    assert_eq!(increment(fixture.cluster.database()).await, 2);
 }
 
 #[tokio::test]

@@ -13,7 +13,7 @@ use futures::future::BoxFuture;
 use ledgerline_protocol::Address;
 use rustix::time::{ClockId, clock_gettime};
 pub use tcp::{TcpListener, connect};
-pub use tls::{CERTIFICATE_FILE, CERTIFICATE_VARIABLE, Tls, certificate_name};
+pub use tls::{CERTIFICATE_FILE, CERTIFICATE_VARIABLE, Tls, certificate_name, read_secret};
 use tokio::runtime::Handle;
 
 use self::alarm::Alarms;

@@ -4,17 +4,21 @@
 //! may be any node, so machines can be renamed and replaced without new certificates.
 
 use std::{
-    fs, io,
+    fs::File,
+    io::{self, Read},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::Arc,
+    time::{Duration, Instant},
 };
 
 use ledgerline_protocol::Trust;
+use parking_lot::Mutex;
 use rustls::{
     AlertDescription, CertificateError, ClientConfig, RootCertStore, ServerConfig,
     client::{Resumption, verify_server_name},
-    pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject},
-    server::{ParsedCertificate, WebPkiClientVerifier},
+    pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
+    server::{ParsedCertificate, WebPkiClientVerifier, danger::ClientCertVerifier},
 };
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -32,6 +36,25 @@ pub const CERTIFICATE_FILE: &str = "ledgerline.pem";
 /// In TLS 1.3 a caller finishes its handshake before its certificate has been judged. It waits for
 /// this byte, so that a refusal comes before any request is sent.
 const WELCOME: u8 = b'+';
+const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+/// A handshake waits no longer than this for a slow disk, and goes on with the old certificate.
+const REFRESH_TIMEOUT: Duration = Duration::from_millis(100);
+/// The owner's group may read a secret: that is how container platforms hand them over.
+const MODE_FORBIDDEN: u32 = 0o027;
+
+/// Reads a file with a private key, unless strangers could read or change it too.
+pub fn read_secret(path: &Path) -> io::Result<Vec<u8>> {
+    let (mut file, mut bytes) = (File::open(path)?, Vec::new());
+    let mode = file.metadata()?.mode() & 0o777;
+    if mode & MODE_FORBIDDEN != 0 {
+        let path = path.display();
+        return Err(io::Error::other(format!(
+            "it holds a private key, but its mode is {mode:04o}: run `chmod 600 {path}`"
+        )));
+    }
+    file.read_to_end(&mut bytes)?;
+    Ok(bytes)
+}
 
 /// The DNS name by which a certificate says what kind it is.
 pub fn certificate_name(kind: Trust) -> &'static str {
@@ -42,13 +65,28 @@ pub fn certificate_name(kind: Trust) -> &'static str {
     }
 }
 
-/// A process's key and certificate, and the authority that it trusts.
+/// A process's key and certificate, and the authorities that it trusts. Clones share them.
 #[derive(Clone)]
 pub struct Tls {
+    current: Arc<Mutex<Arc<Credentials>>>,
+    source: Option<Arc<Source>>,
+}
+
+struct Credentials {
     kind: Trust,
-    certificate: Arc<[u8]>,
+    certificate: CertificateDer<'static>,
+    verifier: Arc<dyn ClientCertVerifier>,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
+}
+
+/// The file that the credentials came from.
+struct Source {
+    path: PathBuf,
+    /// When it was last read. `None` while it is being read.
+    read_at: Mutex<Option<Instant>>,
+    /// Why it could not be used then, so that the same complaint is logged once.
+    complaint: Mutex<Option<String>>,
 }
 
 impl Tls {
@@ -60,16 +98,94 @@ impl Tls {
         named.map(PathBuf::from).or_else(beside).map(|path| Self::load(&path)).transpose()
     }
 
+    /// Also follows the file from now on: see [`Self::refresh`].
     pub fn load(path: &Path) -> io::Result<Self> {
-        fs::read(path).and_then(|pem| Self::from_pem(&pem)).map_err(|error| {
+        let tls = read_secret(path).and_then(|pem| Self::from_pem(&pem)).map_err(|error| {
             let path = path.display();
             io::Error::new(error.kind(), format!("cannot use the certificate {path}: {error}"))
-        })
+        })?;
+        let (path, read_at) = (std::path::absolute(path)?, Mutex::new(Some(Instant::now())));
+        Ok(Self { source: Some(Arc::new(Source { path, read_at, complaint: None.into() })), ..tls })
     }
 
+    pub fn from_pem(pem: &[u8]) -> io::Result<Self> {
+        let current = Arc::new(Mutex::new(Arc::new(Credentials::from_pem(pem)?)));
+        Ok(Self { current, source: None })
+    }
+
+    pub fn kind(&self) -> Trust {
+        self.current().kind
+    }
+
+    /// In DER.
+    pub fn certificate(&self) -> Vec<u8> {
+        self.current().certificate.to_vec()
+    }
+
+    /// Reads the file again, unless that was done just now. Every handshake begins with this, so a
+    /// certificate is replaced by replacing its file. A file that cannot be used changes nothing.
+    pub async fn refresh(&self) {
+        let Some(source) = self.source.clone() else { return };
+        if source.read_at.lock().take_if(|at| at.elapsed() >= REFRESH_INTERVAL).is_none() {
+            return;
+        }
+        let this = self.clone();
+        let reading = tokio::task::spawn_blocking(move || {
+            let complaint = this.replace_from(&source.path).err().map(|error| error.to_string());
+            if std::mem::replace(&mut *source.complaint.lock(), complaint.clone()) != complaint
+                && let Some(error) = complaint
+            {
+                tracing::error!(path = %source.path.display(), error, "keeping the old certificate");
+            }
+            *source.read_at.lock() = Some(Instant::now());
+        });
+        _ = tokio::time::timeout(REFRESH_TIMEOUT, reading).await;
+    }
+
+    fn replace_from(&self, path: &Path) -> io::Result<()> {
+        let (old, new) = (self.current(), Credentials::from_pem(&read_secret(path)?)?);
+        if new.kind != old.kind {
+            return Err(io::Error::other(format!("it is of kind {:?}", new.kind).to_lowercase()));
+        }
+        let now = UnixTime::now();
+        new.verifier.verify_client_cert(&new.certificate, &[], now).map_err(io::Error::other)?;
+        if new.certificate != old.certificate {
+            tracing::info!(path = %path.display(), "using a new certificate");
+        }
+        *self.current.lock() = Arc::new(new);
+        Ok(())
+    }
+
+    fn current(&self) -> Arc<Credentials> {
+        self.current.lock().clone()
+    }
+
+    pub(super) async fn connect(&self, stream: TcpStream) -> io::Result<Box<dyn Socket>> {
+        self.refresh().await;
+        let connecting = self.current().connector.connect(server_name(Trust::Node), stream);
+        let mut stream = connecting.await.map_err(explain)?;
+        match stream.read_u8().await.map_err(explain)? {
+            WELCOME => Ok(Box::new(stream)),
+            _ => Err(refused("it does not speak Ledgerline's protocol")),
+        }
+    }
+
+    pub(super) async fn accept(&self, stream: TcpStream) -> io::Result<Accepted> {
+        self.refresh().await;
+        let mut stream = self.current().acceptor.accept(stream).await.map_err(explain)?;
+        let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        let trust = certificate.and_then(kind_of);
+        let trust = trust.ok_or_else(|| refused("its certificate is of no known kind"))?;
+        stream.write_u8(WELCOME).await?;
+        stream.flush().await?;
+        Ok(Accepted { socket: Box::new(stream), trust })
+    }
+}
+
+impl Credentials {
     /// Reads a private key, its certificate, and after that the authorities to trust: more than one
     /// while a cluster changes authority.
-    pub fn from_pem(pem: &[u8]) -> io::Result<Self> {
+    fn from_pem(pem: &[u8]) -> io::Result<Self> {
         let shape = || io::Error::other("expected a file made by `ledgerline certificates`");
         let key = PrivateKeyDer::from_pem_slice(pem).map_err(|_| shape())?;
         let certificates: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(pem).collect();
@@ -102,46 +218,20 @@ impl Tls {
             .with_root_certificates(roots.clone())
             .with_client_auth_cert(vec![own.clone()], key.clone_key())?;
         client.resumption = Resumption::disabled();
-        let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()?
-            .with_client_cert_verifier(verifier.build()?)
+            .with_client_cert_verifier(verifier.clone())
             .with_single_cert(vec![own.clone()], key)?;
         server.send_tls13_tickets = 0;
         Ok(Self {
             kind,
-            certificate: own[..].into(),
+            certificate: own.clone(),
+            verifier,
             connector: Arc::new(client).into(),
             acceptor: Arc::new(server).into(),
         })
-    }
-
-    pub fn kind(&self) -> Trust {
-        self.kind
-    }
-
-    /// In DER.
-    pub fn certificate(&self) -> &[u8] {
-        &self.certificate
-    }
-
-    pub(super) async fn connect(&self, stream: TcpStream) -> io::Result<Box<dyn Socket>> {
-        let connecting = self.connector.connect(server_name(Trust::Node), stream);
-        let mut stream = connecting.await.map_err(explain)?;
-        match stream.read_u8().await.map_err(explain)? {
-            WELCOME => Ok(Box::new(stream)),
-            _ => Err(refused("it does not speak Ledgerline's protocol")),
-        }
-    }
-
-    pub(super) async fn accept(&self, stream: TcpStream) -> io::Result<Accepted> {
-        let mut stream = self.acceptor.accept(stream).await.map_err(explain)?;
-        let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
-        let trust = certificate.and_then(kind_of);
-        let trust = trust.ok_or_else(|| refused("its certificate is of no known kind"))?;
-        stream.write_u8(WELCOME).await?;
-        stream.flush().await?;
-        Ok(Accepted { socket: Box::new(stream), trust })
     }
 }
 

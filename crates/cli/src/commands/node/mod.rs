@@ -142,7 +142,7 @@ impl Node {
         logging::start(self.log_format);
 
         let (cluster, tls) = self.cluster.load()?;
-        let certificate_expiry = tls.as_ref().map(check_certificate).transpose()?;
+        tls.iter().try_for_each(check_certificate)?;
         let settings = self.settings()?;
         let listen = self.listen_address(tls.is_some()).await?;
         let disk = resources::lock_folder(&self.data_dir).await?;
@@ -172,7 +172,7 @@ impl Node {
             cluster.seeds.retain(|seed| *seed != self.address);
             cluster.seeds.push(self.address.clone());
             let handle = handle.clone();
-            monitor::start(address, Monitored { handle, certificate_expiry, cluster, tls }).await?;
+            monitor::start(address, Monitored { handle, cluster, tls }).await?;
         }
         let options = NodeOptions {
             cluster,
@@ -242,8 +242,7 @@ impl From<Class> for NodeClass {
     }
 }
 
-/// Returns when it expires.
-fn check_certificate(tls: &Tls) -> Result<OffsetDateTime> {
+fn check_certificate(tls: &Tls) -> Result<()> {
     ensure!(
         tls.kind() == Trust::Node,
         "the certificate is not a node's: use node.pem from `ledgerline certificates`"
@@ -254,7 +253,7 @@ fn check_certificate(tls: &Tls) -> Result<OffsetDateTime> {
         "the certificate expired on {}: renew it with `ledgerline certificates`",
         expiry.date(),
     );
-    Ok(expiry)
+    Ok(())
 }
 
 /// Stops a new node that its seeds will not have, before it ties its folder to the wrong cluster.

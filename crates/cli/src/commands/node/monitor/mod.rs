@@ -27,7 +27,6 @@ const OBSERVE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Monitored {
     pub handle: NodeHandle,
-    pub certificate_expiry: Option<OffsetDateTime>,
     /// How the console reaches the cluster.
     pub cluster: ClusterFile,
     pub tls: Option<Tls>,
@@ -65,7 +64,8 @@ impl Monitor {
         };
         match (path, observation.unready) {
             ("/metrics", _) => {
-                let page = prometheus::render(observation, self.node.certificate_expiry);
+                let certificate_expiry = self.certificate_expiry().await;
+                let page = prometheus::render(observation, certificate_expiry);
                 http::respond(StatusCode::OK, prometheus::MEDIA_TYPE, page)
             }
             ("/health", _) => http::text(StatusCode::OK, "alive"),
@@ -74,6 +74,13 @@ impl Monitor {
                 http::text(StatusCode::SERVICE_UNAVAILABLE, &format!("not ready: {why}"))
             }
         }
+    }
+
+    /// Of the certificate that the next connection would use.
+    async fn certificate_expiry(&self) -> Option<OffsetDateTime> {
+        let tls = self.node.tls.as_ref()?;
+        tls.refresh().await;
+        crate::authority::expiry(tls).ok()
     }
 
     async fn console(&self) -> &Console {
