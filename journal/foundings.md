@@ -52,3 +52,13 @@ A new founding shuts it out at the connection.
 Without a controller nobody knows all the nodes, so the command cannot tell each. It tells those in the record and the cluster file.
 Any other, on being refused, asks why, and follows if it knows no later record than the one that was continued. A node moves by
 rewriting its identity and restarting, so no role has to cope with a change of founding.
+
+With teams of four logs, three empty disks can leave a team one member, where a witness takes two. The forced founding therefore names
+the generation that it took over, and that one alone is ended on the word of whichever logs are left.
+
+## Changing every address
+
+The record names coordinators and logs by address, so after a move nobody could be found. The automatic cure is to look members up by
+their disks' ids. It was not built, because a copied folder has the same id: two nodes would then vote for one seat, each for different
+askers. `readdress` uses the machinery above instead. It demands every coordinator's disk, and continues from their latest *accepted*
+proposal: a record can be chosen and acted on before any node has saved it as chosen.

@@ -92,14 +92,17 @@ impl Record {
     }
 }
 
-/// One life of a cluster, begun by `init` or by a forced recovery.
+/// One life of a cluster, begun by `init`, `readdress` or `force-recover`.
 ///
 /// A process belongs to one founding for as long as it runs, and talks to no process of another.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Founding {
     pub id: FoundingId,
-    /// After a forced recovery: the founding whose data this one took over, as of which revision.
+    /// The founding whose data this one took over, and as of which revision.
     pub predecessor: Option<(FoundingId, u64)>,
+    /// After `force-recover`: the ordinal of the generation that it took over. That one is ended on
+    /// the word of whichever logs are left.
+    pub forced_generation: Option<u64>,
 }
 
 impl Founding {
@@ -107,7 +110,8 @@ impl Founding {
     /// same command at once make one founding, and do not split the nodes between two.
     pub fn new(coordinators: &Coordinators, predecessor: Option<(FoundingId, u64)>) -> Self {
         let boots = BTreeSet::from_iter(coordinators.members.iter().map(|member| member.boot));
-        Self { id: FoundingId(codec::checksum(&codec::encode(&(boots, predecessor)))), predecessor }
+        let id = FoundingId(codec::checksum(&codec::encode(&(boots, predecessor))));
+        Self { id, predecessor, forced_generation: None }
     }
 
     /// Whether a node of founding `other` may move to this one with its data. It may not if it

@@ -234,6 +234,8 @@ pub struct Status {
     /// How many more machines, the worst chosen, could be lost with no data lost and commits
     /// going on.
     pub failures_survivable: u32,
+    /// The zones that could not be lost whole, with no data lost and commits going on.
+    pub vital_zones: Vec<Zone>,
     /// In plain words, what the cluster is waiting for. Commits may go on meanwhile.
     pub waiting_for: Option<String>,
     /// Too many coordinators are silent or have lost their disks for the rest to prove that they

@@ -33,8 +33,8 @@ impl Affiliation {
         let (ours, theirs) = self.founding().zip(theirs).filter(|(ours, theirs)| ours != theirs)?;
         Some(format!(
             "the node is of founding {ours}, not {theirs}: the cluster was founded again, by \
-             `init` or `force-recover`. Restart each client of the earlier founding, and erase \
-             the data folder of each of its nodes"
+             `init`, `readdress` or `force-recover`. Restart each client of the earlier founding, \
+             and erase the data folder of each of its nodes that stays refused"
         ))
     }
 }

@@ -17,8 +17,9 @@ pub fn on_lost_quorum(silent: &[&Process], blank: &[&Process]) -> String {
     let causes = causes.map(|(nodes, cause)| format!("{cause} {}. ", names(nodes)));
     format!(
         "coordinators that can prove that they have the newest state. {}At least {} of those must \
-         come back with its data. If that cannot be, run `ledgerline force-recover`, which goes on \
-         from what is left, and first says what may be lost",
+         come back with its data. If they are back at other addresses, run `ledgerline readdress`. \
+         If their data is gone, run `ledgerline force-recover`, which goes on from what is left, \
+         and first says what may be lost",
         causes.collect::<String>(),
         silent.len() + blank.len() + 1 - COPIES
     )

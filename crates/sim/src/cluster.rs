@@ -101,6 +101,12 @@ impl Cluster {
         self.file.borrow().clone()
     }
 
+    /// Edits the cluster file, for processes that start later.
+    #[cfg(test)]
+    pub fn set_seeds(&self, seeds: &[Address]) {
+        self.file.borrow_mut().seeds = seeds.to_vec();
+    }
+
     /// Those that have not been destroyed.
     pub fn machines(&self) -> Vec<Rc<Machine>> {
         self.machines.borrow().iter().filter(|m| !m.is_destroyed()).cloned().collect()

@@ -97,8 +97,9 @@ async fn wait_until_drained(cluster: &Cluster, machines: &[Machine]) -> Result<(
 }
 
 fn describe_drain(status: &Status, machines: &[Machine]) -> String {
-    if let Some(reason) = &status.waiting_for {
-        return format!("The cluster is waiting for {reason}");
+    // The reason may advise `declare-lost`, which must not be taken for a step of an exclusion.
+    if status.waiting_for.is_some() {
+        return "The cluster is recovering. If this lasts, see `ledgerline status`".into();
     }
     let nodes = status.nodes.iter().filter(|node| machines.contains(&node.info.process.machine));
     let bytes = nodes.clone().filter_map(|node| Some(node.report.storage.as_ref()?.bytes)).sum();

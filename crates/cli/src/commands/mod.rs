@@ -10,12 +10,12 @@ mod console;
 mod declare_lost;
 mod dev;
 mod drill;
-mod force_recover;
 mod import;
 mod machines;
 mod node;
 mod prepare;
 mod range;
+mod refound;
 mod restore;
 mod shell;
 mod status;
@@ -80,8 +80,10 @@ pub enum Command {
     Configure(admin::ConfigureCounts),
     /// Let a cluster stop waiting for a machine whose disks are gone for good
     DeclareLost(declare_lost::DeclareLost),
+    /// Let a cluster start again after its nodes have changed addresses
+    Readdress(refound::Readdress),
     /// Go on from what is left after three coordinators have lost their disks. May lose commits
-    ForceRecover(force_recover::ForceRecover),
+    ForceRecover(refound::ForceRecover),
     /// Print a script that makes a shell complete these commands
     Completions(completions::Completions),
 }
@@ -113,6 +115,7 @@ impl Command {
             Self::Check(command) => block_on(command.run()),
             Self::Configure(command) => block_on(command.run()),
             Self::DeclareLost(command) => block_on(command.run()),
+            Self::Readdress(command) => block_on(command.run()),
             Self::ForceRecover(command) => block_on(command.run()),
         }
     }

@@ -1,11 +1,12 @@
-//! Founding a cluster a second time, with `init` or with `force-recover`.
+//! Founding a cluster a second time, with `init`, `readdress` or `force-recover`.
 
-use std::fs;
+use std::{fs, process::Stdio};
 
+use ledgerline_cli::local::Plan;
 use ledgerline_client::Error;
 use ledgerline_protocol::status::Role;
 
-use crate::{Fixture, eventually, increment};
+use crate::{Fixture, command, eventually, increment};
 
 async fn erase_and_restart(fixture: &mut Fixture, nodes: &[usize]) {
     for &node in nodes {
@@ -73,4 +74,31 @@ async fn after_three_coordinators_lose_their_disks_only_a_forced_recovery_goes_o
     unconfirmed.fails_with(&["nothing was changed", "--yes"]);
     fixture.run(&["force-recover", "--yes"]).await.output();
     assert!(fixture.shell("get kept; set more yes").await.output().contains("yes"));
+}
+
+#[tokio::test]
+async fn a_cluster_starts_again_at_other_addresses() {
+    let mut fixture = Fixture::start(|_| {}).await;
+    fixture.shell("set kept yes").await.output();
+    let old = fixture.cluster.plan().clone();
+    (0..old.nodes).for_each(|node| fixture.cluster.node(node).kill());
+
+    let new = Plan { base_port: old.base_port + 100, ..old.clone() };
+    let mut file = fs::read_to_string(fixture.cluster.cluster_file()).unwrap();
+    for node in 0..old.nodes {
+        file = file.replace(old.address(node).as_str(), new.address(node).as_str());
+    }
+    fs::write(fixture.cluster.cluster_file(), &file).unwrap();
+    fs::write(new.nodes_cluster_file(), &file).unwrap();
+    let start = |node| command(&new.argv(node)[1..]).stderr(Stdio::null()).spawn().unwrap();
+    let _nodes: Vec<_> = (0..new.nodes).map(start).collect();
+
+    eventually(async {
+        while !fixture.run(&["status"]).await.stdout.contains("ledgerline readdress") {}
+        // Until all have started.
+        while !fixture.run(&["readdress"]).await.success {}
+    })
+    .await;
+    assert!(fixture.shell("get kept; set more yes").await.output().contains("yes"));
+    fixture.run(&["readdress"]).await.fails_with(&["does not need"]);
 }

@@ -18,6 +18,7 @@ mod monitoring;
 mod odd_requests;
 mod package;
 mod startup;
+mod zones;
 
 use std::{path::PathBuf, process::Stdio, time::Duration};
 

@@ -5,7 +5,7 @@ use std::{fs, os::unix::fs::PermissionsExt};
 use ledgerline_cli::local::Plan;
 use tempfile::TempDir;
 
-use crate::{Fixture, LEDGERLINE, Outcome, command, finish, increment, run};
+use crate::{Fixture, LEDGERLINE, Outcome, command, eventually, finish, increment, run};
 
 /// The arguments of a fourth node, with some flags overridden.
 fn fourth_node(plan: &Plan, overrides: &[&str]) -> Vec<String> {
@@ -30,6 +30,18 @@ async fn a_folder_or_port_in_use_is_refused_and_its_user_is_unharmed() {
     let same_port = fourth_node(plan, &["--address", first.address.as_str()]);
     run(&same_port).await.fails_with(&[first.address.as_str(), "is taken"]);
     assert_eq!(increment(cluster.database()).await, 1);
+}
+
+#[tokio::test]
+async fn a_second_node_with_one_address_stops_before_it_disturbs_the_first() {
+    let Fixture { cluster, _dir } = &Fixture::start(|_| {}).await;
+    let (plan, taken) = (cluster.plan(), cluster.nodes()[0].address.as_str());
+    let second = fourth_node(plan, &["--address", taken, "--listen", plan.address(3).as_str()]);
+    let outcome = run(&second).await;
+    let last_words = outcome.stderr.lines().last().unwrap();
+    assert!(!outcome.success && last_words.contains("already answers at"), "{outcome:?}");
+    let status = eventually(cluster.wait_for_full_strength()).await;
+    assert!(status.nodes.iter().all(|node| node.info.process.machine != plan.machine(3)));
 }
 
 #[tokio::test]

@@ -1,6 +1,6 @@
 //! Operating a cluster. Nothing here needs transactions to work, and nothing waits for long.
 
-mod forced_recovery;
+mod refounding;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -15,17 +15,16 @@ use ledgerline_protocol::{
     messages::{
         Call,
         control::{
-            Configure, DeclareLost, FollowView, GetMetrics, GetStatus, Identify, Identity, Learn,
-            Seek,
+            Configure, DeclareLost, FollowView, GetMetrics, GetStatus, Identify, Learn, Seek,
         },
     },
     metrics::NodeMetrics,
     spread,
-    status::Status,
+    status::{NodeInfo, Status},
 };
 use ledgerline_rpc::{Rpc, RpcError};
 
-pub use self::forced_recovery::ForcedRecovery;
+pub use self::refounding::Refounding;
 use crate::founding;
 
 const PATIENCE: Duration = Duration::from_secs(4);
@@ -61,7 +60,7 @@ pub async fn found(rpc: &Rpc, cluster: &ClusterFile) -> Result<(), AdminError> {
         return Err(AdminError::AlreadyFounded);
     }
     let identities = identities.into_iter().collect::<Result<Vec<_>, _>>()?;
-    let learn = Learn(Arc::new(Record::first(appoint(0, identities.iter())?)));
+    let learn = Learn(Arc::new(Record::first(appoint(0, identities.iter().map(|it| &it.info))?)));
     let joined = join_all(cluster.seeds.iter().map(|seed| call(rpc, seed, &learn))).await;
     if joined.contains(&Ok(false)) {
         return Err(AdminError::JoinedAnother);
@@ -73,10 +72,10 @@ pub async fn found(rpc: &Rpc, cluster: &ClusterFile) -> Result<(), AdminError> {
 /// The first of `nodes` that are on different machines, as coordinators, spread over the zones.
 fn appoint<'a>(
     epoch: u64,
-    nodes: impl Iterator<Item = &'a Identity>,
+    nodes: impl Iterator<Item = &'a NodeInfo>,
 ) -> Result<Coordinators, AdminError> {
     let mut machines = BTreeSet::new();
-    let nodes = nodes.map(|node| &node.info).filter(|info| machines.insert(&info.process.machine));
+    let nodes = nodes.filter(|info| machines.insert(&info.process.machine));
     let coordinators =
         Coordinators::new(epoch, spread(nodes).into_iter().take(Coordinators::WANTED));
     match coordinators.members.len() {

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Address, Ballot, BatchNumber, BootId, FoundingId, GenerationId, Machine, Process, Record, View,
+    messages::coordinator::Answer,
     status::{Distribution, NodeInfo, NodeReport, NodeStatus},
 };
 
@@ -38,6 +39,20 @@ pub struct Identity {
     pub founding: Option<FoundingId>,
     /// The newest chosen record that it knows.
     pub record: Option<Arc<Record>>,
+}
+
+/// To any node, from an operator who is about to found the cluster again on the data that is left.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Survey;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DiskContents {
+    pub info: NodeInfo,
+    pub record: Option<Arc<Record>>,
+    /// Its coordinator's register, and the epoch of that.
+    pub register: Option<(u64, Answer)>,
+    /// The generations of which it is a log, each with the index of its team.
+    pub logs: Vec<(GenerationId, usize)>,
 }
 
 /// To any node: this record is chosen. A cluster is founded by telling its seeds the first.

@@ -68,6 +68,7 @@ requests! {
     10 Node     Call   control::ReportDistribution => control::Membership;
     11 Node     Call   control::Probe => bool;
     12 Operator Call   control::Seek => bool;
+    17 Operator Call   control::Survey => control::DiskContents;
     18 Client   Call   control::GetFounding => Option<crate::FoundingId>;
     19 Client   Call   control::GetMetrics => crate::metrics::NodeMetrics;
 

@@ -45,9 +45,11 @@ pub fn has_witness(team: &Testimonies) -> bool {
 
 /// `None` until every team has a witness.
 pub fn decide(logs: &LogSet, teams: &[Testimonies]) -> Option<Ending> {
-    if !teams.iter().all(has_witness) {
-        return None;
-    }
+    teams.iter().all(has_witness).then(|| of_what_is_held(logs, teams))
+}
+
+/// Without a witness in every team, this may drop batches that were acknowledged.
+pub fn of_what_is_held(logs: &LogSet, teams: &[Testimonies]) -> Ending {
     let heard = teams.iter().flatten().flatten().map(|testimony| testimony.watermark);
     let mut ending = Ending { watermark: heard.fold(logs.opening, Mark::max), tail: Vec::new() };
     loop {
@@ -60,7 +62,7 @@ pub fn decide(logs: &LogSet, teams: &[Testimonies]) -> Option<Ending> {
             teams[logs.team_of(number)].iter().enumerate().filter_map(held).unzip();
         match marks.first() {
             Some(&mark) => ending.tail.push((mark, holders)),
-            None => return Some(ending),
+            None => return ending,
         }
     }
 }

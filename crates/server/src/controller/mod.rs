@@ -34,6 +34,7 @@ pub mod tally;
 mod tests;
 mod upkeep;
 mod watch;
+mod zones;
 
 use std::{
     cell::{Cell, RefCell},

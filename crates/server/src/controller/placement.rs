@@ -17,6 +17,7 @@ use ledgerline_runtime::Instant;
 use super::{
     roster::{Member, Roster},
     shape::Shape,
+    zones,
 };
 use crate::health::probation::BLAME_OF_A_FAULT;
 
@@ -38,6 +39,8 @@ pub struct Placement {
 pub struct Flaws {
     pub unwelcome: usize,
     pub full_logs: usize,
+    /// Teams of logs that would not survive the loss of some zone.
+    unspread: usize,
     misshapen: usize,
     missing_logs: usize,
     misclassed: usize,
@@ -155,6 +158,7 @@ impl Placement {
             full_logs: logs
                 .filter(|m| m.report.disk_free_bytes < roster.disk_reserve_bytes)
                 .count(),
+            unspread: self.teams.iter().filter(|team| !zones::is_spread(roster, team)).count(),
             misshapen: shape.proxies.abs_diff(self.proxies.len())
                 + shape.resolvers.abs_diff(self.resolvers.len())
                 + shape.teams.abs_diff(self.teams.len()),
@@ -257,12 +261,25 @@ impl<'a> Casting<'a> {
     ) -> Option<Vec<LogTeam>> {
         let mut teams: Vec<LogTeam> = Vec::new();
         while teams.len() < count {
-            let mut machines = BTreeSet::new();
-            let team = self.cast(COPIES, &rank, |member| {
+            let is_free = |member: &Member| {
                 member.report.disk_error.is_none()
                     && !teams.iter().flatten().any(|log| log == member.process())
-                    && (teams.is_empty() || is_spare(member))
-                    && machines.insert(member.process().machine.clone())
+            };
+            // Zones count for more than classes, but not for more than health.
+            let mut members = Vec::new();
+            let spread = self.cast(COPIES, &rank, |member| {
+                let suits =
+                    is_free(member) && is_spare(member) && zones::may_join(&members, &member.info);
+                members.extend(suits.then(|| member.info.clone()));
+                suits
+            });
+            let mut machines = BTreeSet::new();
+            let team = spread.or_else(|| {
+                self.cast(COPIES, &rank, |member| {
+                    is_free(member)
+                        && (teams.is_empty() || is_spare(member))
+                        && machines.insert(member.process().machine.clone())
+                })
             });
             match team {
                 Some(team) => teams.push(team),
@@ -280,11 +297,14 @@ impl<'a> Casting<'a> {
         is_spare: impl Fn(&Member) -> bool,
     ) {
         for team in 0..teams.len() {
+            let nodes = self.candidates.iter().map(|(member, _)| &member.info);
+            let members: Vec<_> =
+                nodes.filter(|it| teams[team].contains(&it.process)).cloned().collect();
             let fourth = self.cast(LOG_TEAM_SIZE - COPIES, &rank, |member| {
                 member.report.disk_error.is_none()
                     && is_spare(member)
                     && !teams.iter().flatten().any(|log| log == member.process())
-                    && teams[team].iter().all(|log| log.machine != member.process().machine)
+                    && zones::may_join(&members, &member.info)
             });
             teams[team].extend(fourth.into_iter().flatten());
         }

@@ -30,6 +30,9 @@ use super::{
 use crate::health::probation::Charge;
 
 const RESEAL_DELAY: Duration = Duration::from_millis(50);
+/// Every recovery waits for logs for a moment. Only after this long is an operator told that the
+/// silent ones could be declared lost.
+const ADVISE_AFTER: Duration = Duration::from_secs(1);
 const TAIL_COPIES_FOR_EACH_TEAM: usize = 16;
 /// A node that is named in an attempt gets this many times the usual patience, at most, as the
 /// attempts go on: if every disk is slow, one must succeed in the end.
@@ -174,7 +177,8 @@ impl Controller {
         })
     }
 
-    /// `None` if all have answered, and some team still has no witness.
+    /// `None` if all have answered, and some team still has no witness, unless an operator has
+    /// accepted that.
     async fn hear_witnesses(&self, logs: &LogSet) -> Option<Ending> {
         let ask = async |(team, member): (usize, usize)| {
             let seal = Seal { generation: logs.generation, team };
@@ -185,8 +189,16 @@ impl Controller {
         let mut answers: FuturesUnordered<_> = seats.map(ask).collect();
         let mut teams = Vec::from_iter(logs.teams.iter().map(|team| vec![None; team.len()]));
         loop {
-            self.waiting_for.replace(Some(describe_silent(logs, &teams)));
-            let (team, member, testimony) = answers.next().await?;
+            let answer = self.host.runtime.timeout(ADVISE_AFTER, answers.next()).await;
+            let Ok(answer) = answer else {
+                self.waiting_for.replace(Some(describe_silent(logs, &teams)));
+                continue;
+            };
+            let Some((team, member, testimony)) = answer else {
+                let forced = self.record().founding.forced_generation;
+                let is_forced = forced == Some(logs.generation.ordinal);
+                return is_forced.then(|| ending::of_what_is_held(logs, &teams));
+            };
             teams[team][member] = Some(testimony);
             if let Some(ending) = ending::decide(logs, &teams) {
                 let unbroken = |t: &Testimony| t.memory == Memory::Unbroken;

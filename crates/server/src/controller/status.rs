@@ -13,6 +13,7 @@ use ledgerline_protocol::{
 use super::{
     Controller,
     roster::{Health, Member, Roster},
+    zones,
 };
 
 /// An idle generation commits an empty batch at least twice a second.
@@ -32,6 +33,9 @@ impl Controller {
             let available = outage.is_none();
             let waiting_for = self.waiting_for.borrow().clone().or(outage);
             let survivable = distribution.as_ref().filter(|_| waiting_for.is_none());
+            let needed = survivable.into_iter().flat_map(|d| still_needed(record, d));
+            let needed: Vec<_> =
+                needed.chain(record.generation.iter().map(|it| &it.logs)).collect();
             let named = record.processes().chain(roster.missing()).map(|process| &process.address);
             let servers = distribution.iter().flat_map(|d| &d.servers_in_use);
             let unheard: BTreeSet<_> = named.chain(servers.map(|server| &server.address)).collect();
@@ -43,6 +47,7 @@ impl Controller {
                 available,
                 failures_survivable: survivable
                     .map_or(0, |d| failures_survivable(roster, record, d)),
+                vital_zones: zones::vital(roster, record, needed.into_iter(), survivable),
                 waiting_for,
                 limited_by: self.throttle.borrow().reason.clone(),
                 generation: record.ordinal(),

@@ -3,7 +3,7 @@
 //! Five, on different machines, if there are that many. One that has long been down, unreachable or
 //! without a disk is *replaced* if there is a spare machine, but only an operator makes them fewer,
 //! by an exclusion or by declaring a machine lost. So any two machines can fail and leave a majority,
-//! even if the controller was wrong about which are well.
+//! even if the controller was wrong about which are well. No zone has three, if that can be helped.
 
 use std::collections::BTreeSet;
 
@@ -13,6 +13,7 @@ use ledgerline_runtime::Instant;
 use super::{
     Controller,
     roster::{Member, Roster},
+    zones::Seats,
 };
 
 /// Who gets a seat, the first first.
@@ -70,6 +71,15 @@ impl Controller {
         claims.retain(|(_, it)| {
             !record.configuration.excluded.contains(&it.machine) && machines.insert(&it.machine)
         });
+        // A third in one zone gives way to a healthy node elsewhere.
+        let mut seats = Seats::default();
+        let mut ranked = Vec::from_iter(claims.iter().map(|&(claim, process)| {
+            let is_surplus =
+                roster.get(&process.address).is_some_and(|it| seats.is_surplus(&it.info));
+            ((claim.max(Claim::Spare), claim <= Claim::Spare && is_surplus), (claim, process))
+        }));
+        ranked.sort_by_key(|&(rank, _)| rank);
+        let mut claims = Vec::from_iter(ranked.into_iter().map(|(_, claim)| claim));
         claims.truncate(Coordinators::WANTED);
         let disk_of = |process: &Process| match roster.get(&process.address) {
             Some(member) => member.info.id,

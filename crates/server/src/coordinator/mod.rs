@@ -16,7 +16,7 @@ use futures::{StreamExt, lock::Mutex, stream::FuturesUnordered};
 use ledgerline_protocol::{
     Ballot, Machine, Record,
     limits::COPIES,
-    messages::coordinator::{Consult, Consulted, Question},
+    messages::coordinator::{Answer, Consult, Consulted, Question},
 };
 use ledgerline_rpc::Responder;
 use ledgerline_runtime::{Disk, Tasks, probe};
@@ -72,6 +72,14 @@ impl Coordinator {
         let is_sound = self.disk_health.error().is_none() && !self.is_saved_blank.get();
         let acceptor = acceptor.as_ref().filter(|a| a.caught_up && is_sound)?;
         Some((acceptor.coordinators().epoch, acceptor.register.promised))
+    }
+
+    /// The register and its epoch, even if the record places no coordinator at this address.
+    pub fn inspect(&self) -> Option<(u64, Answer)> {
+        let mut acceptor = self.acceptor.borrow_mut();
+        let acceptor = acceptor.as_mut()?;
+        let is_own = self.host.rpc.founding() == Some(acceptor.register.appointment.founding.id);
+        is_own.then(|| (acceptor.coordinators().epoch, acceptor.answer(&Question::Inspect)))
     }
 
     pub fn on_consult(self: &Rc<Self>, consult: Consult, responder: Responder<Consult>) {

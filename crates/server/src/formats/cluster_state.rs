@@ -15,6 +15,7 @@ pub struct ClusterStateLayout {
     founding: u64,
     /// A founding, and its last revision.
     predecessor: Option<(u64, u64)>,
+    forced_generation: Option<u64>,
     revision: u64,
     coordinators: CoordinatorsLayout,
     configuration: ConfigurationLayout,
@@ -26,7 +27,7 @@ pub struct ClusterStateLayout {
 impl From<&Record> for ClusterStateLayout {
     fn from(state: &Record) -> Self {
         let Record {
-            founding: Founding { id, predecessor },
+            founding: Founding { id, predecessor, forced_generation },
             revision,
             coordinators,
             configuration,
@@ -37,6 +38,7 @@ impl From<&Record> for ClusterStateLayout {
         Self {
             founding: id.0,
             predecessor: predecessor.map(|(id, revision)| (id.0, revision)),
+            forced_generation: *forced_generation,
             revision: *revision,
             coordinators: coordinators.into(),
             configuration: configuration.into(),
@@ -53,6 +55,7 @@ impl ClusterStateLayout {
         let Self {
             founding,
             predecessor,
+            forced_generation,
             revision,
             coordinators,
             configuration,
@@ -62,7 +65,7 @@ impl ClusterStateLayout {
         } = self;
         let predecessor = predecessor.map(|(id, revision)| (FoundingId(id), revision));
         Some(Record {
-            founding: Founding { id: FoundingId(founding), predecessor },
+            founding: Founding { id: FoundingId(founding), predecessor, forced_generation },
             revision,
             coordinators: coordinators.into(),
             configuration: configuration.into(),

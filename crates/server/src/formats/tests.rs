@@ -140,7 +140,11 @@ fn log_set(ordinal: u64) -> LogSet {
 
 fn cluster_state(revision: u64) -> Arc<Record> {
     Arc::new(Record {
-        founding: Founding { id: FoundingId(13), predecessor: Some((FoundingId(14), 15)) },
+        founding: Founding {
+            id: FoundingId(13),
+            predecessor: Some((FoundingId(14), 15)),
+            forced_generation: Some(16),
+        },
         revision,
         coordinators: Coordinators {
             epoch: 4,

@@ -118,6 +118,12 @@ impl Log {
         [("log_unwritten_batches", self.unwritten.read(Vec::len)), ("log_cached_bytes", cached)]
     }
 
+    /// The generations that it holds, each with the index of its team.
+    pub async fn memberships(&self) -> Vec<(GenerationId, usize)> {
+        self.loaded.wait_until(|loaded| *loaded).await;
+        self.holdings.borrow().iter().map(|(id, holding)| (*id, holding.stripe.team())).collect()
+    }
+
     pub fn watermark(&self) -> Mark {
         let holdings = self.holdings.borrow();
         holdings.values().map(|holding| holding.watermark.get()).max().unwrap_or_default()

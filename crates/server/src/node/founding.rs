@@ -3,13 +3,16 @@
 //! - A data folder holds data of one founding, and names it durably before it holds any. Until then
 //!   the node learns no record and takes no request for a role.
 //! - A node with an empty folder joins the founding of its seeds, whoever spoke to it first.
-//! - A running node never changes its founding. To follow a forced recovery, it rewrites its folder
+//! - A running node never changes its founding. To follow one that takes over its data, it rewrites its folder
 //!   and restarts.
 
 use std::{sync::Arc, time::Duration};
 
 use ledgerline_client::founding;
-use ledgerline_protocol::{Address, Record, messages::control::Identify};
+use ledgerline_protocol::{
+    Address, Record,
+    messages::control::{DiskContents, Identify},
+};
 use ledgerline_rpc::RpcError;
 use ledgerline_runtime::{probe, race};
 
@@ -46,8 +49,8 @@ impl Node {
             identity.record = Some(record.clone());
             if identity.founding.replace(record.founding.id) != Some(record.founding.id) {
                 self.save_both_copies(&mut file, &identity).await;
-                probe("node: followed a forced recovery");
-                tracing::warn!(founding = %record.founding.id, "a recovery was forced: restarting");
+                probe("node: moved to a new founding");
+                tracing::warn!(founding = %record.founding.id, "the cluster goes on as a new founding: restarting");
                 return self.remembered.set(Some(record));
             }
             if file.save(&identity).await.is_err() {
@@ -79,6 +82,12 @@ impl Node {
                 .then_some(false),
         });
         host.runtime.timeout(REMEMBER_TIMEOUT, outcome).await.ok()
+    }
+
+    pub(super) async fn disk_contents(&self) -> DiskContents {
+        let logs = self.log.memberships().await;
+        let (info, record) = (self.host.info.clone(), self.host.record());
+        DiskContents { info, record, register: self.coordinator.inspect(), logs }
     }
 
     /// A node that refuses this one may have moved to a founding that this one can follow it to.

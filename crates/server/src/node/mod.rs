@@ -4,6 +4,7 @@
 //! [`pipeline`] roles come and go with generations. [`router`] takes each request to its role, and
 //! [`membership`] keeps the node in touch with the controller.
 
+mod address;
 mod diagnosis;
 mod founding;
 mod membership;
@@ -108,6 +109,11 @@ pub enum NodeError {
          use that cluster's file, or another folder"
     )]
     WrongCluster { found: ClusterId, expected: ClusterId },
+    #[error(
+        "another node, on machine {machine}, already answers at {address}: \
+         give each node an --address of its own"
+    )]
+    AddressTaken { address: Address, machine: Machine },
 }
 
 /// What a node remembers of itself.
@@ -196,6 +202,7 @@ pub async fn run(
             storage,
         });
         tasks.spawn(node.clone().accept(listener));
+        node.check_address().await?;
         tasks.spawn(node.clone().stay_member());
         tasks.spawn(stalls::watch(node.host.clone()));
         tasks.spawn(Prober::run(node.host.clone(), tasks.clone()));
@@ -209,13 +216,14 @@ pub async fn run(
                 own.serve(Accepted { socket, trust: Trust::Node });
             }
         });
-        let halted = async { Err(NodeError::Disk(node.host.halt.wait().await.into())) };
+        let halted = async { NodeError::Disk(node.host.halt.wait().await.into()) };
+        let failed = race(halted, node.keep_checking_address()).map(Err);
         let moved = async {
             node.keep_identity(file, identity).await;
             runtime.sleep(LEAVE_LINGER).await;
             Exit::Restart
         };
-        race(halted, race(moved, node.run_until_left().map(|()| Exit::Left)).map(Ok)).await
+        race(failed, race(moved, node.run_until_left().map(|()| Exit::Left)).map(Ok)).await
     })
     .await
 }

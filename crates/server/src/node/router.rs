@@ -11,6 +11,7 @@ use ledgerline_protocol::{
         control::{
             Complain, Configure, DeclareLost, FindController, FollowView, GetFounding, GetMetrics,
             GetStatus, Heartbeat, Identify, Identity, Learn, Probe, ReportDistribution, Seek,
+            Survey,
         },
         coordinator::Consult,
         proxy::{Commit, GetReadVersion, ResolveCommits},
@@ -159,6 +160,9 @@ impl Node {
             Identify::TAG => incoming.call().map(|(Identify, reply)| {
                 let (info, founding) = (host.info.clone(), host.rpc.founding());
                 reply.send(&Identity { info, founding, record: host.record() })
+            }),
+            Survey::TAG => incoming.call().map(|(Survey, reply)| {
+                self.tasks.spawn(async move { reply.send(&this.disk_contents().await) })
             }),
             GetFounding::TAG => {
                 incoming.call().map(|(GetFounding, reply)| reply.send(&host.rpc.founding()))

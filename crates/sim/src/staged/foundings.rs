@@ -1,9 +1,10 @@
 //! Stories in which a cluster is founded a second time, or loses more than it can survive.
 
-use std::{rc::Rc, sync::Arc, time::Duration};
+use std::{cell::Cell, rc::Rc, sync::Arc, time::Duration};
 
-use ledgerline_client::{Database, Error, Transaction, admin::ForcedRecovery};
+use ledgerline_client::{Database, Error, Transaction, admin::Refounding};
 use ledgerline_protocol::{Record, Trust, messages::control::Configure, status::NodeClass};
+use ledgerline_runtime::race;
 
 use super::incidents::SECOND;
 use crate::{
@@ -171,14 +172,14 @@ async fn lose_the_newest_record(cluster: &Rc<Cluster>, story: &Story, latecomers
 async fn force_recovery(cluster: &Rc<Cluster>) {
     let (operator, file) = (Operator::new(cluster), cluster.file());
     let rpc = operator.database.rpc();
-    ForcedRecovery::plan(rpc, &file).await.unwrap().carry_out(rpc, &file).await.unwrap();
+    Refounding::force(rpc, &file, &[]).await.unwrap().carry_out(rpc, &file).await.unwrap();
 }
 
 #[test]
 fn three_empty_coordinators_stop_the_cluster_until_a_recovery_is_forced() {
     on_every_seed(Scenario::calm(5), async |cluster, story| {
         let rpc = story.operator.database.rpc();
-        assert!(ForcedRecovery::plan(rpc, &cluster.file()).await.is_err());
+        assert!(Refounding::force(rpc, &cluster.file(), &[]).await.is_err());
         lose_the_newest_record(cluster, story, 0).await;
         let reader = application(cluster);
         let read = story.within(10 * SECOND, "answer", get(&reader)).await;
@@ -207,5 +208,47 @@ fn a_node_that_knows_the_dropped_history_stays_out() {
         assert_eq!(get(&newcomer).await, Ok(Some("new".into())));
         let seen = witness.nodes[0].handle().unwrap().observe().await.unwrap();
         assert_eq!(seen.unready, Some("it is not in touch with a controller"));
+    });
+}
+
+/// The power fails in the middle of commits and changes of the record.
+#[test]
+fn a_cluster_whose_addresses_have_all_changed_goes_on_and_loses_nothing() {
+    on_every_seed(Scenario::calm(7), async |cluster, story| {
+        let (old, acknowledged) = (cluster.machines(), Cell::new(0));
+        set(&story.operator.database, "0").await.unwrap();
+        let commit = async {
+            loop {
+                set(&story.operator.database, &(acknowledged.get() + 1).to_string()).await.unwrap();
+                acknowledged.set(acknowledged.get() + 1);
+            }
+        };
+        let recover = async {
+            for proxies in [2, 1].into_iter().cycle() {
+                story.operator.configure(Configure::Proxies(Some(proxies))).await;
+            }
+        };
+        race(race(commit, recover), cluster.sleep(cluster.dice.millis(100.0, 300.0))).await;
+        old.iter().for_each(|machine| cluster.cut_power(machine));
+        let new: Vec<_> = old.iter().map(|_| cluster.add_machine(&[NodeClass::Any])).collect();
+        let addresses: Vec<_> =
+            new.iter().map(|machine| machine.nodes[0].address.clone()).collect();
+        cluster.set_seeds(&addresses[..3]);
+        for (old, new) in old.iter().zip(&new) {
+            cluster.cut_power(new);
+            new.nodes[0].drive.borrow_mut().restore(&old.nodes[0].drive.borrow().image());
+            cluster.restore_power(new);
+        }
+        cluster.sleep(3 * SECOND).await;
+
+        let (operator, file) = (Operator::new(cluster), cluster.file());
+        let rpc = operator.database.rpc();
+        assert!(Refounding::readdress(rpc, &file, &[]).await.is_err(), "without two coordinators");
+        let plan = Refounding::readdress(rpc, &file, &addresses).await.unwrap();
+        plan.carry_out(rpc, &file).await.unwrap();
+        let newcomer = application(cluster);
+        let found: u32 = get(&newcomer).await.unwrap().unwrap().parse().unwrap();
+        assert!(found >= acknowledged.get(), "{found} of {acknowledged:?}");
+        set(&newcomer, "new").await.unwrap();
     });
 }

@@ -16,6 +16,7 @@ pub fn status(status: &Status) -> Value {
         "available": status.available,
         "healthy": super::is_healthy(status),
         "failures_survivable": status.failures_survivable,
+        "vital_zones": status.vital_zones,
         "waiting_for": status.waiting_for,
         "limited_by": status.limited_by,
         "generation": status.generation,

@@ -2,6 +2,7 @@
 
 pub mod json;
 mod text;
+mod zones;
 
 use std::{collections::BTreeSet, time::Duration};
 

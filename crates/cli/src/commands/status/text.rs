@@ -67,6 +67,7 @@ impl Report<'_> {
 
     fn facts(&self) -> Vec<(&'static str, String)> {
         let mut facts = vec![("Load", self.load()), ("Limited by", self.limit())];
+        facts.extend(super::zones::describe(self.0).map(|zones| ("Zones", zones)));
         facts.extend(self.hot_ranges().into_iter().map(|(range, rate)| {
             ("Hot", format!("{}: {rate} conflicts/s", describe_range(range)))
         }));
@@ -155,8 +156,9 @@ impl Report<'_> {
 
     fn row(&self, node: &NodeStatus) -> Vec<String> {
         let (process, report) = (&node.info.process, &node.report);
-        let mut row =
-            vec![process.address.to_string(), process.machine.to_string(), self.state(node)];
+        let zone = node.info.zone.as_ref().map_or(String::new(), |zone| format!(" in {zone}"));
+        let machine = format!("{}{zone}", process.machine);
+        let mut row = vec![process.address.to_string(), machine, self.state(node)];
         if node.down_for.is_none() {
             row.extend([
                 format!("{:.0}%", report.busy * 100.0),

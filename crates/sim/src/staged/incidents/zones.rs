@@ -1,15 +1,18 @@
 //! Clusters whose machines name zones.
 
-use std::rc::Rc;
+use std::{collections::BTreeSet, rc::Rc};
 
 use ledgerline_client::Transaction;
-use ledgerline_protocol::Zone;
+use ledgerline_protocol::{KeyRange, Zone, status::NodeClass};
 
-use super::{SECOND, application, stage};
+use super::{SECOND, application, seed, stage};
 use crate::{
+    audit,
     cluster::{Cluster, Machine},
     scenario::Scenario,
+    scenario_of,
     story::Story,
+    world::DiskImage,
 };
 
 fn in_three_zones(machines: usize) -> Scenario {
@@ -37,6 +40,75 @@ async fn fill(cluster: &Cluster, story: &Story) {
     }
     cluster.sleep(5 * SECOND).await;
     story.heal().await.unwrap();
+}
+
+/// For each shard, how many copies it has, and in how many zones.
+async fn spreads(cluster: &Cluster, story: &Story) -> BTreeSet<(usize, usize)> {
+    let shards = story.operator.database.run(|tx| tx.locations(KeyRange::USER)).await.unwrap();
+    assert!(shards.len() > 5, "{shards:?}");
+    let spread = |owners: &[_]| {
+        let zones = owners.iter().map(|owner| zone_of(&cluster.machine_at(owner).unwrap()));
+        (owners.len(), BTreeSet::from_iter(zones).len())
+    };
+    shards.iter().map(|shard| spread(&shard.addresses)).collect()
+}
+
+#[test]
+fn copies_leave_a_zone_that_has_failed_and_go_back_when_it_returns() {
+    stage(in_three_zones(9), async |cluster, story| {
+        fill(cluster, story).await;
+        assert_eq!(spreads(cluster, story).await, [(3, 3)].into());
+        let failed = machines_in(cluster, &Zone::new("z0"));
+        failed.iter().for_each(|machine| cluster.cut_power(machine));
+        while spreads(cluster, story).await != [(3, 2)].into() {
+            cluster.sleep(SECOND).await;
+        }
+        failed.iter().for_each(|machine| cluster.restore_power(machine));
+        while spreads(cluster, story).await != [(3, 3)].into() {
+            cluster.sleep(SECOND).await;
+        }
+    });
+}
+
+/// No operator acts. The zone comes back with empty disks, and then every answer is audited.
+#[test]
+fn a_whole_zone_fails_under_load_and_nothing_is_lost() {
+    for (machines, zone) in [(5, "z0"), (6, "z1"), (9, "z2"), (12, "z0")] {
+        let mut scenario = in_three_zones(machines);
+        // The nodes that are first in line for logs are all in the zone.
+        let in_zone = scenario.machines.iter_mut().enumerate();
+        let in_zone = in_zone.filter(|(index, _)| format!("z{}", index % 3) == zone);
+        in_zone.for_each(|(_, nodes)| nodes.push(NodeClass::Pipeline));
+        (scenario.clients, scenario.pace) = (scenario_of(seed()).clients, SECOND / 5);
+        stage(scenario, async move |cluster, story| {
+            fill(cluster, story).await;
+            let clients = story.start_clients();
+            while story.operator.with_status(|status| status.vital_zones.is_empty()) != Some(true) {
+                cluster.sleep(SECOND / 10).await;
+            }
+            cluster.sleep(cluster.dice.millis(500.0, 1500.0)).await;
+            let failed = machines_in(cluster, &Zone::new(zone));
+            failed.iter().for_each(|machine| cluster.cut_power(machine));
+            story.within(5 * SECOND, "commit without the zone", story.commit()).await.unwrap();
+            let contents = audit::read_all(&story.operator.database, KeyRange::new("f", "g"));
+            assert_eq!(contents.await.unwrap().len(), 100);
+
+            for node in failed.iter().flat_map(|machine| &machine.nodes) {
+                node.drive.borrow_mut().restore(&DiskImage::default());
+            }
+            cluster.sleep(SECOND).await;
+            failed.iter().for_each(|machine| cluster.restore_power(machine));
+            story.conclude(&clients).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn status_names_the_zone_that_has_too_much() {
+    stage(Scenario { zones: 2, ..Scenario::calm(6) }, async |_, story| {
+        let vital = story.operator.with_status(|status| status.vital_zones.len());
+        assert_eq!(vital, Some(1), "one of two zones has three coordinators");
+    });
 }
 
 #[test]

@@ -1,0 +1,239 @@
+//! Founding a cluster again on its own data, when its coordinators cannot choose a record.
+//!
+//! - If they have only changed addresses, all their disks are found, and the newest proposal among
+//!   those is safe to go on from. Nothing is lost.
+//! - If three have lost their disks, the newest record may have been on those alone, and with it a
+//!   generation that acknowledged commits. A *forced* recovery drops all that, and goes on from the
+//!   newest record that is left.
+//!
+//! Nodes and clients of a dropped history may turn up later, and must not mix with the new one. So
+//! the result is a new [`Founding`]. A node moves to it with its data, and restarts, only if it
+//! knows no later record than the one that was continued. All others are refused.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use ledgerline_protocol::{
+    Address, ClusterFile, Coordinators, Founding, LogSet, Machine, Process, Record,
+    messages::control::{DiskContents, Learn, Survey},
+};
+use ledgerline_rpc::Rpc;
+
+use super::{AdminError, any_success, appoint, call, declare_lost, known_nodes, status};
+
+const POLL: Duration = Duration::from_millis(250);
+
+/// A plan, which changes nothing until it is carried out.
+pub struct Refounding {
+    /// The first record of the new founding.
+    record: Record,
+    nodes: Vec<Address>,
+    /// The machines with logs that did not answer, and that a forced recovery does without.
+    pub absent_logs: BTreeSet<Machine>,
+}
+
+impl Refounding {
+    /// For a cluster whose nodes have moved. They are looked for at the addresses that the cluster
+    /// knows, in its file, and at `others`.
+    pub async fn readdress(
+        rpc: &Rpc,
+        cluster: &ClusterFile,
+        others: &[Address],
+    ) -> Result<Self, AdminError> {
+        let found = Found::survey(rpc, cluster, others).await?;
+        let known = found.newest_record()?;
+        if !found.are_stuck(&known.coordinators) {
+            return Err(needless("its addresses changed"));
+        }
+        // If this names new coordinators, they have chosen nothing, or they would know it.
+        let last = found.latest_proposal(known).unwrap_or(known);
+        found.check_all_of(&known.coordinators)?;
+        found.check_all_of(&last.coordinators)?;
+        let plan = found.continue_from(last)?;
+        plan.record.generation.iter().try_for_each(|it| found.check_logs(&it.logs))?;
+        Ok(plan)
+    }
+
+    /// Likewise, for a cluster that says that it has lost its quorum. It may lose commits.
+    pub async fn force(
+        rpc: &Rpc,
+        cluster: &ClusterFile,
+        others: &[Address],
+    ) -> Result<Self, AdminError> {
+        if !status(rpc, cluster).await?.is_quorum_lost {
+            return Err(needless("a forced recovery"));
+        }
+        let found = Found::survey(rpc, cluster, others).await?;
+        let mut plan = found.continue_from(found.newest_record()?)?;
+        plan.record.founding.forced_generation = Some(plan.record.ordinal());
+        for logs in plan.record.generation.iter().map(|generation| &generation.logs) {
+            if (0..logs.teams.len()).any(|team| found.logs_of(logs, team).next().is_none()) {
+                return Err(AdminError::Rejected(
+                    "no log of one team was found, and without any the stores cannot be brought to \
+                     one version: start one, or restore a backup into a new cluster"
+                        .into(),
+                ));
+            }
+            let absent = logs.teams.iter().flatten().filter(|log| !found.answers_at(&log.address));
+            plan.absent_logs.extend(absent.map(|log| log.machine.clone()));
+        }
+        Ok(plan)
+    }
+
+    pub fn record(&self) -> &Record {
+        &self.record
+    }
+
+    /// Returns once the cluster is available, however long that takes. `rpc` is refused from now on.
+    pub async fn carry_out(&self, rpc: &Rpc, cluster: &ClusterFile) -> Result<(), AdminError> {
+        let learn = Learn(Arc::new(self.record.clone()));
+        let moved = join_all(self.nodes.iter().map(|node| call(rpc, node, &learn))).await;
+        // One is enough: the others ask why it refuses them, and follow.
+        if !moved.contains(&Ok(true)) {
+            any_success(moved)?;
+            return Err(AdminError::Rejected("the cluster has changed meanwhile".into()));
+        }
+        let rpc = rpc.unaffiliated();
+        rpc.affiliation().join(self.record.founding.id);
+        loop {
+            match status(&rpc, cluster).await {
+                Ok(status) if status.available && status.distribution.is_some() => return Ok(()),
+                Ok(status) if status.generation == self.record.ordinal() => {
+                    for machine in &self.absent_logs {
+                        _ = declare_lost(&rpc, cluster, machine.clone()).await;
+                    }
+                }
+                _ => {}
+            }
+            rpc.runtime().sleep(POLL).await;
+        }
+    }
+}
+
+fn needless(what: &str) -> AdminError {
+    AdminError::Rejected(format!("the cluster does not need {what}: see `ledgerline status`"))
+}
+
+fn not_found(roles: &str, addresses: &[&str]) -> AdminError {
+    AdminError::Rejected(format!(
+        "the {roles} that were at {} were not found: start them, and name their new addresses. \
+         If their data is gone, use `ledgerline force-recover`",
+        addresses.join(", ")
+    ))
+}
+
+/// The nodes that have answered, with one for each disk.
+struct Found(Vec<DiskContents>);
+
+impl Found {
+    async fn survey(
+        rpc: &Rpc,
+        cluster: &ClusterFile,
+        others: &[Address],
+    ) -> Result<Self, AdminError> {
+        let mut addresses = known_nodes(rpc, cluster).await;
+        addresses.extend(others.iter().cloned());
+        let answers = join_all(addresses.iter().map(|node| call(rpc, node, &Survey))).await;
+        any_success(answers.clone())?;
+        let mut disks = BTreeSet::new();
+        Ok(Self(answers.into_iter().flatten().filter(|it| disks.insert(it.info.id)).collect()))
+    }
+
+    fn answers_at(&self, address: &Address) -> bool {
+        self.0.iter().any(|node| node.info.process.address == *address)
+    }
+
+    fn newest_record(&self) -> Result<&Record, AdminError> {
+        let records = self.0.iter().filter_map(|node| node.record.as_deref());
+        let newest = records.max_by_key(|record| record.revision);
+        newest.ok_or(AdminError::Rejected("no node that answers knows the cluster".into()))
+    }
+
+    /// The record in the register of `known`, if that is newer. It may have been chosen.
+    fn latest_proposal<'a>(&'a self, known: &Record) -> Option<&'a Record> {
+        let registers = self.0.iter().filter_map(|node| node.register.as_ref());
+        let own = registers.filter(|(epoch, _)| *epoch == known.coordinators.epoch);
+        let latest = own.map(|(_, register)| &register.accepted).max_by_key(|it| it.rank())?;
+        Some(&*latest.record).filter(|record| record.revision > known.revision)
+    }
+
+    /// Whether too few can vote, and no more can catch up, so that the record stays as it is.
+    fn are_stuck(&self, coordinators: &Coordinators) -> bool {
+        let registers = self.0.iter().filter_map(|node| node.register.as_ref());
+        let voters = registers.filter(|(epoch, it)| *epoch == coordinators.epoch && it.caught_up);
+        voters.count() < coordinators.votes_needed()
+            && coordinators.addresses().any(|address| !self.answers_at(address))
+    }
+
+    fn check_all_of(&self, coordinators: &Coordinators) -> Result<(), AdminError> {
+        let is_member = |node: &&DiskContents| {
+            coordinators.disks.contains(&node.info.id)
+                || node
+                    .register
+                    .iter()
+                    .any(|(epoch, it)| *epoch == coordinators.epoch && !it.is_blank)
+        };
+        if self.0.iter().filter(is_member).count() >= coordinators.members.len() {
+            return Ok(());
+        }
+        let members = coordinators.members.iter().zip(&coordinators.disks);
+        let missing = members.filter(|(_, disk)| self.0.iter().all(|node| node.info.id != **disk));
+        let missing: Vec<_> = missing.map(|(member, _)| member.address.as_str()).collect();
+        Err(not_found("coordinators", &missing))
+    }
+
+    /// Afterwards, a log that has moved could only be declared lost.
+    fn check_logs(&self, logs: &LogSet) -> Result<(), AdminError> {
+        let missing = logs.teams.iter().flatten().filter(|log| !self.answers_at(&log.address));
+        let missing: Vec<_> = missing.map(|log| log.address.as_str()).collect();
+        if missing.is_empty() {
+            return Ok(());
+        }
+        Err(not_found("logs", &missing))
+    }
+
+    fn logs_of(&self, logs: &LogSet, team: usize) -> impl Iterator<Item = &Process> {
+        let membership = (logs.generation, team);
+        let members = self.0.iter().filter(move |node| node.logs.contains(&membership));
+        members.map(|node| &node.info.process)
+    }
+
+    /// Names each log that has moved in the place of one that is not where it was.
+    fn relocate(&self, logs: &mut LogSet) {
+        for index in 0..logs.teams.len() {
+            let found: Vec<_> = self.logs_of(logs, index).collect();
+            let team = &mut logs.teams[index];
+            for log in &found {
+                if team.iter().all(|member| member.address != log.address) {
+                    let is_vacant =
+                        |it: &&mut Process| found.iter().all(|f| f.address != it.address);
+                    let vacant = team.iter_mut().filter(is_vacant);
+                    if let Some(place) = vacant.min_by_key(|it| it.machine != log.machine) {
+                        place.clone_from(log);
+                    }
+                }
+            }
+        }
+    }
+
+    fn continue_from(&self, last: &Record) -> Result<Refounding, AdminError> {
+        let mut nodes: Vec<_> = self.0.iter().map(|node| &node.info).collect();
+        nodes.sort_by_key(|node| last.configuration.excluded.contains(&node.process.machine));
+        let coordinators = appoint(last.coordinators.epoch + 1, nodes.iter().copied());
+        let coordinators = coordinators.map_err(|_| {
+            let reason = "fewer than three machines answer: start nodes, with empty data folders \
+                          if need be, at the addresses in the cluster file";
+            AdminError::Rejected(reason.into())
+        })?;
+        let mut record = Record {
+            founding: Founding::new(&coordinators, Some((last.founding.id, last.revision))),
+            revision: last.revision + 1,
+            coordinators,
+            ..last.clone()
+        };
+        let current = record.generation.iter_mut().map(|generation| &mut generation.logs);
+        record.retired.iter_mut().chain(current).for_each(|logs| self.relocate(logs));
+        let nodes = nodes.iter().map(|node| node.process.address.clone()).collect();
+        Ok(Refounding { record, nodes, absent_logs: BTreeSet::new() })
+    }
+}
