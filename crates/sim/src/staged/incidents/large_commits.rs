@@ -91,6 +91,8 @@ fn large_commits_go_on_although_more_are_waiting_than_can_make_it_in_time() {
 fn freight_and_another_commit_of_the_largest_size_cause_no_recovery() {
     let mut scenario = Scenario::calm(3);
     (scenario.settings.failure_timeout, scenario.settings.freight_bytes_min) = (5 * SECOND, 1);
+    // The slow disks can hold a commit for over five seconds, and it may then be refused as too old.
+    scenario.settings.window_versions *= 2;
     stage(scenario, async |cluster, story| {
         let (database, before) = (&story.operator.database, story.operator.generation());
         let view = database.view().get().unwrap();
