@@ -1,7 +1,10 @@
 //! FoundationDB's error numbers and texts. Programs compare both, so both are part of the API.
 //! Where the text cannot say what to do, the library adds a line on standard error.
 
-use std::ffi::{CStr, c_int};
+use std::{
+    ffi::{CStr, c_int},
+    sync::Once,
+};
 
 pub type Result<T> = std::result::Result<T, Code>;
 
@@ -92,6 +95,11 @@ codes! {
 
 impl From<ledgerline_client::Error> for Code {
     fn from(error: ledgerline_client::Error) -> Self {
+        static EXPLAINED: Once = Once::new();
+        if let ledgerline_client::Error::Refused(_) = error {
+            let advice = "use the cluster file that the nodes were started with, and a certificate of theirs if they have TLS";
+            EXPLAINED.call_once(|| eprintln!("libfdb_c: {error}. To connect, {advice}."));
+        }
         Self(error.code())
     }
 }

@@ -15,7 +15,7 @@ use ledgerline_protocol::{
     limits::{COPIES, VERSIONS_PER_SECOND},
     messages::control::GetMetrics,
     metrics::{NodeMetrics, Timings},
-    status::{NodeClass, NodeStatus, Role, Status, StorageReport},
+    status::{NodeClass, NodeStatus, Role, Status, StorageReport, health},
 };
 use serde_json::{Map, Value, json};
 
@@ -50,7 +50,7 @@ pub async fn json(database: &FDBDatabase) -> Value {
             "coordinators": coordinators,
             "database_status": {
                 "available": status.is_some_and(|status| status.available),
-                "healthy": status.is_some_and(|status| status.available && status.failures_survivable >= 2),
+                "healthy": status.is_some_and(health::is_healthy),
             },
             "messages": Vec::from_iter(messages),
             "timestamp": unix_seconds(),
@@ -183,20 +183,29 @@ impl Survey {
             ends.max_by_key(|(newest, own)| newest.since(*own))
                 .map(|(newest, own)| lag(newest, own))
         };
-        let (released, limited_by) = (self.rate("read_versions"), &self.status.limited_by);
-        let limit = if limited_by.is_some() { released } else { NO_LIMIT };
+        let limited_by = &self.status.limited_by;
+        let released = self.rate("transactions_started");
+        let batch_released = self.rate("transactions_started_batch");
+        let limit = |released| if limited_by.is_some() { released } else { NO_LIMIT };
         let reason = match limited_by {
-            Some(why) => {
-                json!({ "name": "throttled", "description": why, "reason_id": -1 })
-            }
+            Some(why) => json!({ "name": "throttled", "description": why, "reason_id": -1 }),
             None => {
                 json!({ "name": "workload", "description": "Nothing is held back.", "reason_id": 0 })
             }
         };
+        // FoundationDB's queues are what a server holds in memory.
+        let longest = |queue| self.totals.values().filter_map(|node| node.queues.get(queue)).max();
+        let storage_queue = longest("storage_window_bytes").unwrap_or(&0);
         json!({
             "performance_limited_by": reason,
+            "batch_performance_limited_by": reason,
             "released_transactions_per_second": released,
-            "transactions_per_second_limit": limit,
+            "batch_released_transactions_per_second": batch_released,
+            "transactions_per_second_limit": limit(released),
+            "batch_transactions_per_second_limit": limit(batch_released),
+            "worst_queue_bytes_log_server": longest("log_cached_bytes").unwrap_or(&0),
+            "worst_queue_bytes_storage_server": storage_queue,
+            "limiting_queue_bytes_storage_server": storage_queue,
             "worst_data_lag_storage_server": worst(|storage| storage.applied.version),
             "worst_durability_lag_storage_server": worst(|storage| storage.durable.version),
         })
@@ -211,7 +220,8 @@ impl Survey {
             "bytes": { "written": meter("committed_bytes") },
             "operations": { "read_requests": meter("reads"), "reads": meter("reads") },
             "transactions": {
-                "started": meter("read_versions"),
+                "started": meter("transactions_started"),
+                "started_batch_priority": meter("transactions_started_batch"),
                 "committed": meter("commits_committed"),
                 "conflicted": meter("commits_conflict"),
                 "rejected_for_queued_too_long": meter("commits_refused"),
@@ -251,7 +261,7 @@ impl Survey {
             },
             "cpu": recent.map(|recent| json!({ "usage_cores": recent.cores_used() })),
             "degraded": is_degraded(node),
-            "excluded": self.status.configuration.excluded.contains(&process.machine),
+            "excluded": health::is_excluded(&self.status, node),
             "fault_domain": zone,
             "locality": { "machineid": process.machine, "processid": node.info.id.to_string(), "zoneid": zone },
             "machine_id": process.machine,
@@ -318,7 +328,7 @@ fn serving(node: &NodeStatus) -> Option<&StorageReport> {
 }
 
 fn is_degraded(node: &NodeStatus) -> bool {
-    node.report.disk_error.is_some()
+    node.problem.is_some() || node.report.disk_error.is_some()
 }
 
 fn lag(newest: Version, own: Version) -> Value {

@@ -1,5 +1,7 @@
 //! What nodes tell the controller, and what the controller tells people.
 
+pub mod health;
+
 use std::{fmt, time::Duration};
 
 use serde::{Deserialize, Serialize};

@@ -22,6 +22,9 @@ pub struct Metrics {
     pub commits: Commits,
     pub committed_bytes: Counter,
     pub read_versions: Counter,
+    /// Many may share one request for a read version.
+    pub transactions_started: Counter,
+    pub transactions_started_batch: Counter,
     pub reads: Counter,
     pub recoveries: Counter,
     pub stages: Stages,
@@ -59,12 +62,19 @@ pub struct Stages {
 }
 
 impl Metrics {
+    pub(crate) fn count_started(&self, transactions: usize, is_batch: bool) {
+        self.transactions_started.add(transactions);
+        self.transactions_started_batch.add(if is_batch { transactions } else { 0 });
+    }
+
     pub(crate) fn counters(&self) -> BTreeMap<String, u64> {
         let commits =
             self.commits.by_name().map(|(name, count)| (format!("commits_{name}"), count));
         let others = [
             ("committed_bytes", &self.committed_bytes),
             ("read_versions", &self.read_versions),
+            ("transactions_started", &self.transactions_started),
+            ("transactions_started_batch", &self.transactions_started_batch),
             ("reads", &self.reads),
             ("recoveries", &self.recoveries),
         ];

@@ -187,8 +187,11 @@ impl Proxy {
             (self.host.runtime.now(), self.host.orders.read(|o| o.admission.clone()));
         let drag = self.lobby.drag.borrow().get(now);
         self.lobby.valves.update(|valves| {
-            for valve in valves {
-                while let Some((_, reader)) = valve.pop(now, &admission, drag) {
+            for (priority, valve) in valves.iter_mut().enumerate() {
+                while let Some((transactions, reader)) = valve.pop(now, &admission, drag) {
+                    self.host
+                        .metrics
+                        .count_started(transactions as usize, priority == Priority::Batch as usize);
                     self.admit_reader(reader);
                 }
             }

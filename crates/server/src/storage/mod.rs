@@ -133,8 +133,10 @@ impl Storage {
         self.server().map_or(Vec::new(), |it| it.traffic.borrow_mut().by_key().hot_prefixes())
     }
 
-    pub fn queues(&self) -> Option<[(&'static str, usize); 2]> {
-        self.server().ok().map(|server| server.waiting.queues())
+    pub fn queues(&self) -> Option<[(&'static str, usize); 3]> {
+        let server = self.server().ok()?;
+        let [parked, cold] = server.waiting.queues();
+        Some([parked, cold, ("storage_window_bytes", server.store.borrow().window.bytes())])
     }
 
     /// Whether it is still opening, or refuses readers for lack of their versions.

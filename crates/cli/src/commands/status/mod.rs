@@ -4,13 +4,15 @@ pub mod json;
 mod text;
 mod zones;
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use clap::Args;
-use ledgerline_protocol::{
-    limits::{COPIES, failures_survivable_max},
-    status::{NodeStatus, Problem, Status},
+use ledgerline_protocol::status::{
+    NodeStatus, Status,
+    health::{
+        is_excluded, is_healthy, is_lagging, is_nearly_full, is_rebuilding, lag, machines_included,
+    },
 };
 pub use text::Report;
 
@@ -20,10 +22,6 @@ use crate::console::{Progress, print, say};
 const POLL: Duration = Duration::from_millis(250);
 /// The controller's news can be a second old, so one good answer proves little.
 const HEALTHY_POLLS: u32 = 6;
-/// A storage server that is further behind than this serves no reads.
-const LAG_MAX: Duration = Duration::from_secs(1);
-/// A disk is nearly full with less than so many times the reserve free.
-const DISK_LOW_RESERVES: u64 = 4;
 
 #[derive(Args)]
 pub struct ShowStatus {
@@ -86,55 +84,6 @@ async fn wait_until_healthy(cluster: &Cluster) -> Result<()> {
     Ok(())
 }
 
-fn is_rebuilding(node: &NodeStatus) -> bool {
-    node.report.storage.as_ref().is_some_and(|storage| storage.is_rebuilding)
-}
-
-fn is_nearly_full(status: &Status, node: &NodeStatus) -> bool {
-    node.report.disk_free_bytes / DISK_LOW_RESERVES < status.disk_reserve_bytes
-}
-
-/// Whether there is nothing for an operator to do, or to wait for, before stopping a machine.
-fn is_healthy(status: &Status) -> bool {
-    let in_trouble = |node: &NodeStatus| {
-        node.down_for.is_some()
-            // A crowded machine keeps its data and its vote, so stalls are only pointed out.
-            || node.problem.is_some_and(|problem| problem != Problem::Stalls)
-            || node.report.disk_error.is_some()
-            || is_nearly_full(status, node)
-            || is_rebuilding(node)
-            || is_lagging(status, node)
-    };
-    status.available
-        && status.waiting_for.is_none()
-        && status.failures_survivable >= failures_survivable_max(machines_included(status))
-        && status.distribution.as_ref().is_some_and(|map| map.copies_min as usize >= COPIES)
-        && status.unheard.is_empty()
-        && !status.nodes.iter().any(|node| in_trouble(node) && !is_excluded(status, node))
-}
-
-fn machines_included(status: &Status) -> usize {
-    let nodes = status.nodes.iter().filter(|node| !is_excluded(status, node));
-    BTreeSet::from_iter(nodes.map(|node| &node.info.process.machine)).len()
-}
-
 pub fn role_names(node: &NodeStatus) -> Vec<String> {
     node.roles.iter().map(|role| format!("{role:?}").to_lowercase()).collect()
-}
-
-fn is_lagging(status: &Status, node: &NodeStatus) -> bool {
-    lag(status, node).is_some_and(|lag| lag > LAG_MAX)
-}
-
-pub fn is_excluded(status: &Status, node: &NodeStatus) -> bool {
-    status.configuration.excluded.contains(&node.info.process.machine)
-}
-
-/// The least by which a storage server that holds shards is behind the newest commit.
-pub fn lag(status: &Status, node: &NodeStatus) -> Option<Duration> {
-    /// Reports are up to a heartbeat old, which is no lag.
-    const REPORT_AGE_VERSIONS: u64 = 1_100_000;
-    let storage = node.report.storage.as_ref().filter(|storage| storage.holds_shards)?;
-    let newest = node.report.watermark.version.max(status.version.minus(REPORT_AGE_VERSIONS));
-    Some(Duration::from_micros(newest.since(storage.applied.version)))
 }

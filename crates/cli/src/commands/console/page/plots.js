@@ -18,7 +18,7 @@ const PLOTS = [
   {
     title: "Reads a second",
     format: count,
-    series: { reads: "gets and scans", read_versions: "read versions" },
+    series: { reads: "gets and scans", transactions_started: "transactions begun" },
     colors: ["--blue", "--teal"],
   },
   {

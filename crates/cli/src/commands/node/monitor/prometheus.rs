@@ -4,7 +4,7 @@ use std::fmt;
 
 use ledgerline_protocol::{
     metrics::{NodeMetrics, Timings},
-    status::{NodeReport, Status},
+    status::{NodeReport, Status, health},
 };
 use ledgerline_server::Observation;
 use prometheus_client::{
@@ -15,14 +15,14 @@ use prometheus_client::{
 };
 use time::OffsetDateTime;
 
-use crate::commands::status;
-
 pub const MEDIA_TYPE: &str = "text/plain; version=0.0.4";
 
 /// Each is `NodeMetrics::counters` of the same name.
-const COUNTERS: [(&str, &str); 4] = [
+const COUNTERS: [(&str, &str); 6] = [
     ("committed_bytes", "Mutations committed, before copies."),
     ("read_versions", "Requests for a read version served."),
+    ("transactions_started", "Transactions that were given a read version."),
+    ("transactions_started_batch", "Those of them that had batch priority."),
     ("reads", "Gets and scans that storage received."),
     ("recoveries", "Recoveries that this node led."),
 ];
@@ -103,7 +103,7 @@ impl Page<'_> {
     fn cluster(&mut self, status: &Status) -> fmt::Result {
         let down = status.nodes.iter().filter(|node| node.down_for.is_some());
         let down =
-            down.filter(|node| !status::is_excluded(status, node)).count() + status.unheard.len();
+            down.filter(|node| !health::is_excluded(status, node)).count() + status.unheard.len();
         let gauges = [
             ("available", "Whether commits and all reads can succeed.", status.available.into()),
             (
@@ -143,7 +143,7 @@ impl Page<'_> {
         }
         let up = status.nodes.iter().filter(|node| node.down_for.is_none());
         let lags = up.filter_map(|node| {
-            Some((node.info.process.address.as_str(), status::lag(status, node)?.as_secs_f64()))
+            Some((node.info.process.address.as_str(), health::lag(status, node)?.as_secs_f64()))
         });
         let help = "How far behind each storage server is.";
         self.gauges("cluster_storage_lag_seconds", help, "node", lags)

@@ -1,0 +1,61 @@
+//! What a status means. The command line, the console, the metrics and the C library all judge a
+//! cluster by these, so that they cannot disagree.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use super::{NodeStatus, Problem, Status};
+use crate::limits::{COPIES, failures_survivable_max};
+
+/// A storage server that is further behind than this serves no reads.
+const LAG_MAX: Duration = Duration::from_secs(1);
+/// A disk is nearly full with less than so many times the reserve free.
+const DISK_LOW_RESERVES: u64 = 4;
+
+pub fn is_rebuilding(node: &NodeStatus) -> bool {
+    node.report.storage.as_ref().is_some_and(|storage| storage.is_rebuilding)
+}
+
+pub fn is_nearly_full(status: &Status, node: &NodeStatus) -> bool {
+    node.report.disk_free_bytes / DISK_LOW_RESERVES < status.disk_reserve_bytes
+}
+
+/// Whether there is nothing for an operator to do, or to wait for, before stopping a machine.
+pub fn is_healthy(status: &Status) -> bool {
+    let in_trouble = |node: &NodeStatus| {
+        node.down_for.is_some()
+            // A crowded machine keeps its data and its vote, so stalls are only pointed out.
+            || node.problem.is_some_and(|problem| problem != Problem::Stalls)
+            || node.report.disk_error.is_some()
+            || is_nearly_full(status, node)
+            || is_rebuilding(node)
+            || is_lagging(status, node)
+    };
+    status.available
+        && status.waiting_for.is_none()
+        && status.failures_survivable >= failures_survivable_max(machines_included(status))
+        && status.distribution.as_ref().is_some_and(|map| map.copies_min as usize >= COPIES)
+        && status.unheard.is_empty()
+        && !status.nodes.iter().any(|node| in_trouble(node) && !is_excluded(status, node))
+}
+
+pub fn machines_included(status: &Status) -> usize {
+    let nodes = status.nodes.iter().filter(|node| !is_excluded(status, node));
+    BTreeSet::from_iter(nodes.map(|node| &node.info.process.machine)).len()
+}
+
+pub fn is_lagging(status: &Status, node: &NodeStatus) -> bool {
+    lag(status, node).is_some_and(|lag| lag > LAG_MAX)
+}
+
+pub fn is_excluded(status: &Status, node: &NodeStatus) -> bool {
+    status.configuration.excluded.contains(&node.info.process.machine)
+}
+
+/// The least by which a storage server that holds shards is behind the newest commit.
+pub fn lag(status: &Status, node: &NodeStatus) -> Option<Duration> {
+    /// Reports are up to a heartbeat old, which is no lag.
+    const REPORT_AGE_VERSIONS: u64 = 1_100_000;
+    let storage = node.report.storage.as_ref().filter(|storage| storage.holds_shards)?;
+    let newest = node.report.watermark.version.max(status.version.minus(REPORT_AGE_VERSIONS));
+    Some(Duration::from_micros(newest.since(storage.applied.version)))
+}
