@@ -40,6 +40,8 @@ pub struct Progress {
     pub epoch: u64,
     /// The last few stretches that can be restored, oldest first.
     pub windows: Vec<RangeInclusive<Version>>,
+    /// The log has had a gap since the last window, and a snapshot must open the next.
+    pub is_mending: bool,
     /// The size so far of the snapshot under way, if one is.
     pub snapshot_bytes: Option<u64>,
     /// Why the backup is not advancing, if the worker knows.
@@ -49,6 +51,11 @@ pub struct Progress {
 impl Progress {
     pub fn restorable_to(&self) -> Option<Version> {
         self.windows.last().map(|window| *window.end())
+    }
+
+    /// Stretches that cannot be restored, after the first that can.
+    pub fn gaps(&self) -> usize {
+        self.windows.len().saturating_sub(1) + usize::from(self.is_mending)
     }
 
     pub fn write(&self, tx: &Transaction) {

@@ -235,6 +235,7 @@ impl Stored for Job {
 pub struct ProgressLayout {
     epoch: u64,
     windows: Vec<(u64, u64)>,
+    is_mending: bool,
     snapshot_bytes: Option<u64>,
     trouble: Option<String>,
 }
@@ -245,15 +246,15 @@ impl Stored for Progress {
     type Layout = ProgressLayout;
 
     fn to_layout(&self) -> ProgressLayout {
-        let Self { epoch, windows, snapshot_bytes, trouble } = self.clone();
+        let Self { epoch, windows, is_mending, snapshot_bytes, trouble } = self.clone();
         let windows = windows.iter().map(|window| (window.start().0, window.end().0)).collect();
-        ProgressLayout { epoch, windows, snapshot_bytes, trouble }
+        ProgressLayout { epoch, windows, is_mending, snapshot_bytes, trouble }
     }
 
     fn from_layout(layout: ProgressLayout) -> Option<Self> {
-        let ProgressLayout { epoch, windows, snapshot_bytes, trouble } = layout;
+        let ProgressLayout { epoch, windows, is_mending, snapshot_bytes, trouble } = layout;
         let windows = windows.into_iter().map(|(from, to)| Version(from)..=Version(to)).collect();
-        Some(Self { epoch, windows, snapshot_bytes, trouble })
+        Some(Self { epoch, windows, is_mending, snapshot_bytes, trouble })
     }
 }
 

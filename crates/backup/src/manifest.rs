@@ -123,6 +123,11 @@ impl Manifest {
         self.snapshots.last().filter(|snapshot| snapshot.log_end.is_none())
     }
 
+    /// Whether a gap has closed the last window, and no other has opened yet.
+    pub fn is_mending(&self) -> bool {
+        self.windows().last().is_some_and(|window| Some(*window.end()) != self.logged_through)
+    }
+
     /// Takes note of the commits up to `through`, which are in `file` if there were any.
     pub fn add_log(&mut self, after: Version, through: Version, file: Option<Object>) {
         assert_eq!(self.logged_through, Some(after), "the log must have no hole");
@@ -197,7 +202,9 @@ mod tests {
         manifest.add_range(start.clone(), end.clone(), file(30));
         manifest.add_log(Version(5), Version(40), Some(file(40)));
         manifest.add_range(start.clone(), middle, file(41));
+        assert!(!manifest.is_mending());
         manifest.add_gap();
+        assert!(manifest.is_mending());
         manifest.logged_through = Some(Version(60));
         manifest.add_range(start, end, file(61));
         manifest.add_log(Version(60), Version(70), None);

@@ -86,7 +86,7 @@ pub struct NodeReport {
 pub struct BackupReport {
     /// The age of the newest moment that can be restored. `None` if none can yet.
     pub lag: Option<Duration>,
-    /// Stretches that cannot be restored, between those that can.
+    /// Stretches that cannot be restored, after the first that can.
     pub gaps: u32,
     /// Why it is not advancing, if that is known.
     pub trouble: Option<String>,

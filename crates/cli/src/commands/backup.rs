@@ -243,6 +243,8 @@ fn describe(status @ Status { job, progress, .. }: &Status) -> String {
         Some(lag) => format!("It can restore {windows}, which was {:.1} s ago.", lag.as_secs_f64()),
         None => "It can restore nothing until its first snapshot is complete.".into(),
     });
+    let gap = "Then comes a GAP: the logs were trimmed before it had copied them.";
+    lines.extend(progress.is_mending.then(|| gap.into()));
     let snapshot = progress.snapshot_bytes.filter(|_| job.is_running);
     lines.extend(snapshot.map(|bytes| format!("A snapshot has got to {}.", ByteSize(bytes))));
     lines.join("\n")
@@ -258,7 +260,7 @@ fn status_json(status: Option<&Status>) -> Value {
         "restorable_from": progress.windows.last().map_or(0, |window| window.start().0),
         "restorable_to": progress.restorable_to().unwrap_or_default(),
         "restorable": windows.map(|it| json!({"from": it.start(), "to": it.end()})).collect::<Value>(),
-        "gaps": progress.windows.len().saturating_sub(1),
+        "gaps": progress.gaps(),
         "lag_seconds": status.and_then(Status::lag).map(|lag| lag.as_secs_f64()),
         "snapshot_bytes": progress.snapshot_bytes,
         "trouble": progress.trouble,

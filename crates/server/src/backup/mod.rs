@@ -64,7 +64,7 @@ impl Backup {
         let (status, then) = status.as_ref()?;
         Some(BackupReport {
             lag: status.lag().map(|lag| lag + (self.host.runtime.now() - *then)),
-            gaps: status.progress.windows.len().saturating_sub(1) as u32,
+            gaps: status.progress.gaps() as u32,
             trouble: status.progress.trouble.clone(),
         })
     }

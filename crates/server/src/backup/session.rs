@@ -195,10 +195,8 @@ impl Session<'_> {
                 epoch: self.epoch,
                 windows: windows[windows.len().saturating_sub(WINDOWS_REPORTED)..].to_vec(),
                 snapshot_bytes: manifest.unfinished.as_ref().map(|(snapshot, _)| snapshot.bytes),
-                trouble: (manifest.current_snapshot().is_none() && !windows.is_empty()).then(|| {
-                    "the logs were trimmed before it had copied them, and a new snapshot is under way"
-                        .into()
-                }),
+                is_mending: manifest.is_mending(),
+                trouble: None,
             };
             match manifest.logged_through {
                 Some(through) => self.hold(tx, through).await,

@@ -24,7 +24,10 @@ pub async fn place_hold(
     settings: &Settings,
 ) -> Result<Result<(), HoldError>> {
     let key = holds::key(name);
-    let kept_anyway = tx.read_version().await?.minus(settings.log_retention_versions);
+    // One for the future would never grow old enough to be broken.
+    let present = tx.read_version().await?;
+    let version = version.min(present);
+    let kept_anyway = present.minus(settings.log_retention_versions);
     match tx.get(&key).await?.map(|old| stored::decode(&old)) {
         Some(Ok(Hold { broken: Some(why), .. })) if version < kept_anyway => {
             return Ok(Err(HoldError::Broken(why)));

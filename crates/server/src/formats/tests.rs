@@ -287,7 +287,10 @@ fn backup_keys() {
     };
     check(&[Job { id: BackupId(6), is_running: true, url: "s3://b".into(), schedule }], &[]);
     let (windows, trouble) = (vec![Version(2)..=Version(3)], Some("why".into()));
-    check(&[Progress { epoch: 1, windows, snapshot_bytes: Some(4), trouble }], &[]);
+    check(
+        &[Progress { epoch: 1, windows, is_mending: true, snapshot_bytes: Some(4), trouble }],
+        &[],
+    );
     let (range, sizes) =
         (KeyRange::new("a", "b"), Sizes { transaction_bytes: 5, log_stage_bytes: 6 });
     let goal = Goal { backup: BackupId(2), range, version: Version(3), snapshot: 4, sizes };
