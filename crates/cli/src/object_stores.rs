@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::{FutureExt, TryStreamExt, future::BoxFuture};
 use ledgerline_runtime::{ObjectStore, ObjectStores};
 use object_store::{
-    BackoffConfig, ObjectStoreExt, RetryConfig,
+    BackoffConfig, ClientConfigKey, ObjectStoreExt, RetryConfig,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
     local::LocalFileSystem,
     path::Path,
@@ -19,6 +19,9 @@ use url::Url;
 /// Short, because the backup tries again anyway, and until then cannot say what is wrong.
 const RETRIES_MAX: usize = 4;
 const RETRY_TIMEOUT: Duration = Duration::from_secs(15);
+/// A restore has dozens of files on their way at once, so only silence is given up on soon.
+const TIMEOUTS: [(ClientConfigKey, &str); 2] =
+    [(ClientConfigKey::ReadTimeout, "30s"), (ClientConfigKey::Timeout, "15min")];
 const THREADS: usize = 4;
 
 /// Signing and encrypting megabytes must not hold up a node's event loop.
@@ -85,6 +88,9 @@ impl Location {
                 let endpoint = bucket.get_config_value(&AmazonS3ConfigKey::Endpoint);
                 let is_plain = endpoint.is_some_and(|endpoint| endpoint.starts_with("http://"));
                 let bucket = if is_plain { bucket.with_allow_http(true) } else { *bucket };
+                let bucket = TIMEOUTS.into_iter().fold(bucket, |bucket, (key, time)| {
+                    bucket.with_config(AmazonS3ConfigKey::Client(key), time)
+                });
                 let (backoff, max_retries) = (BackoffConfig::default(), RETRIES_MAX);
                 let retry = RetryConfig { backoff, max_retries, retry_timeout: RETRY_TIMEOUT };
                 let store = PrefixStore::new(bucket.with_retry(retry).build()?, prefix);
