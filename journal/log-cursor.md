@@ -33,3 +33,14 @@ Bytes would be the natural limit, but no one role knows them: age, free disk and
 
 **Change feeds are served by nodes,** not read from the logs by clients. Clients then know nothing of teams or generations, logs
 trust only nodes, and a hostile reader is bounded by 64 feeds a node. The price is one more hop.
+
+## Measured
+
+`ledgerline-bench failover --rate 15000` at 256f550, with 16 nodes 1 ms apart and data on a memory file system; one run. Without a fault the slowest save took 89 ms.
+
+| a log is | killed | frozen | on a stalled disk | cut off | losing 3% of its packets |
+|---|---|---|---|---|---|
+| slowest save | 81 ms | 72 | 64 | 122 | 262 |
+
+The last two victims also held shards, so clients' own reads met the fault. The share that is the cursor's was not separated, and the old
+hedging was not run on the new pipeline.
