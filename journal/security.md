@@ -51,8 +51,7 @@ callers could hold 2 GB. We saw this by reading, and fixed it before running the
 
 Replies that a caller does not read count against the same bound, from 256 KB for a connection.
 
-Still open to a caller *with a valid certificate*: the number of its connections, and a request of very
-many tiny ranges, which takes about thirty times its size once decoded. Quotas for each client would close these.
+What a caller *with a valid certificate* can cost, and floods of handshakes, are in [hostile-clients.md](hostile-clients.md).
 
 ## Fuzzing
 

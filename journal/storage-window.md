@@ -115,5 +115,4 @@ ordinary priority under a load average of 300, had a p99 of 1.7 s in the last ca
 
 ## What is left
 
-A batch is applied whole. One transaction with an append to each of very many large values needs
-memory for all of them at once, whatever the budget.
+Large and hostile batches are in [hostile-clients.md](hostile-clients.md), which also ended gaps that clears leave.

@@ -72,8 +72,9 @@ impl fmt::Debug for ConflictRange<'_> {
 pub struct ConflictRanges(Bytes);
 
 impl ConflictRanges {
-    /// Resolvers take so many bytes of writes much faster in order.
-    pub const SORTED_BYTES_MIN: usize = 128 << 10;
+    /// With more than this, a commit's reads or writes must be [ordered](Self::is_ordered). A
+    /// resolver can then go through them once, and all other commits wait while it does.
+    pub const UNORDERED_MAX: usize = 256;
 
     pub fn iter(&self) -> impl Iterator<Item = ConflictRange<'_>> + Clone {
         let mut rest = &self.0[..];
@@ -84,23 +85,52 @@ impl ConflictRanges {
         })
     }
 
-    /// Each, with where it ends in [`Self::packed`].
-    pub fn with_ends(&self) -> impl Iterator<Item = (ConflictRange<'_>, usize)> {
+    /// Each, with where it begins in [`Self::packed`].
+    pub fn placed(&self) -> impl Iterator<Item = (ConflictRange<'_>, usize)> {
         let mut rest = &self.0[..];
         std::iter::from_fn(move || {
-            let range;
+            let (range, place);
+            place = self.0.len() - rest.len();
             (range, rest) = ConflictRange::unpack(rest)?;
-            Some((range, self.0.len() - rest.len()))
+            Some((range, place))
         })
     }
 
-    /// In the order of their beginnings, if they are many.
-    pub fn sorted_if_many(self) -> Self {
-        if self.0.len() < Self::SORTED_BYTES_MIN {
-            return self;
-        }
+    /// `place` must come from [`Self::placed`].
+    pub fn at(&self, place: usize) -> ConflictRange<'_> {
+        ConflictRange::unpack(&self.0[place..]).expect("a range begins there").0
+    }
+
+    /// Whether each lies wholly below the next.
+    pub fn is_ordered(&self) -> bool {
+        self.iter().is_sorted_by(|range, next| !range.reaches(next.begin()))
+    }
+
+    /// Whether they are too many to be out of order in a commit, and yet are.
+    pub fn needs_ordering(&self) -> bool {
+        self.iter().nth(Self::UNORDERED_MAX).is_some() && !self.is_ordered()
+    }
+
+    /// The same keys, as a commit may have them.
+    pub fn ordered_if_many(self) -> Self {
+        if self.needs_ordering() { self.ordered() } else { self }
+    }
+
+    pub fn ordered(&self) -> Self {
         let mut ranges: Vec<_> = self.iter().collect();
-        ranges.sort_unstable_by_key(|range| range.begin());
+        // A span goes before a key that it begins with, and so swallows it.
+        ranges
+            .sort_unstable_by_key(|range| (range.begin(), matches!(range, ConflictRange::Key(_))));
+        ranges.dedup_by(|next, merged| {
+            let overlaps = merged.reaches(next.begin());
+            if let (ConflictRange::Span { end, .. }, ConflictRange::Span { end: further, .. }) =
+                (merged, next)
+                && overlaps
+            {
+                *end = (*end).max(*further);
+            }
+            overlaps
+        });
         ranges.into_iter().collect()
     }
 

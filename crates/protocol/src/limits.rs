@@ -6,6 +6,10 @@ pub const SYSTEM_KEY_BYTES_MAX: usize = 30_000;
 pub const VALUE_BYTES_MAX: usize = 100_000;
 /// Counts the keys and values of mutations and the bounds of conflict ranges.
 pub const TRANSACTION_BYTES_MAX: usize = 10_000_000;
+/// The most mutations in a transaction, and likewise ranges read and ranges written. Each takes a
+/// node hundreds of bytes, however small it is. FoundationDB's size limit, which charges about 60
+/// bytes for a write, lets fewer through.
+pub const TRANSACTION_ITEMS_MAX: usize = 200_000;
 
 /// Copies of everything, each on a different machine.
 pub const COPIES: usize = 3;

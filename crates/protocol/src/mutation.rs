@@ -77,6 +77,10 @@ impl<'a> Mutation<'a> {
         Self { kind, key, operand }
     }
 
+    pub fn packed_bytes(&self) -> usize {
+        HEADER_BYTES + self.key.len() + self.operand.len()
+    }
+
     /// Splits a versionstamped key or value into its bytes and the offset of the stamp in them.
     /// `None` if the stamp would not fit.
     pub fn stamp_template(bytes: &[u8]) -> Option<(&[u8], usize)> {
@@ -129,7 +133,7 @@ impl Mutations {
     pub fn placed(&self) -> impl Iterator<Item = (Mutation<'_>, Range<usize>)> {
         self.iter().scan(0, |at, mutation| {
             let start = *at;
-            *at += HEADER_BYTES + mutation.key.len() + mutation.operand.len();
+            *at += mutation.packed_bytes();
             Some((mutation, start..*at))
         })
     }
@@ -210,7 +214,7 @@ impl MutationsBuilder {
     pub fn push(&mut self, mutation: Mutation<'_>) {
         let key_len = u16::try_from(mutation.key.len()).expect("key within limits");
         let operand_len = u32::try_from(mutation.operand.len()).expect("operand within limits");
-        self.0.reserve(HEADER_BYTES + mutation.key.len() + mutation.operand.len());
+        self.0.reserve(mutation.packed_bytes());
         self.0.push(mutation.kind as u8);
         self.0.extend(key_len.to_le_bytes());
         self.0.extend(operand_len.to_le_bytes());

@@ -24,7 +24,7 @@ use tokio::io::AsyncRead;
 use crate::{
     Affiliation,
     frame::{self, FRAME_BYTES_MAX, FrameReader, Header, Hello, Kind},
-    intake::{Claim, Intake},
+    intake::{Allowance, Claim, Intake},
     outbox::Outbox,
 };
 
@@ -34,8 +34,13 @@ pub(crate) const STREAM_WINDOW_BYTES: usize = 2 << 20;
 const QUEUED_BYTES_MAX: usize = 4 << 20;
 /// With this many unanswered, a caller's new requests are dropped.
 const OPEN_REQUESTS_MAX: usize = 100_000;
-/// After this many requests from one caller, the others get a turn.
+/// What an open request takes beyond its own bytes, in a task and its timers.
+const REQUEST_OVERHEAD_BYTES: usize = 1024;
+/// After this many requests from one caller, or this long with them, the others get a turn.
 const REQUESTS_IN_A_ROW_MAX: usize = 128;
+const TURN_MAX: Duration = Duration::from_millis(1);
+/// A client's frame that is larger is not even received. Those below are refused one by one.
+const CLIENT_FRAME_BYTES_MAX: usize = 16 << 20;
 /// Frames up to this size take too little memory to trouble the [`Intake`] with.
 const UNCOUNTED_FRAME_BYTES_MAX: usize = 32 << 10;
 /// Likewise, the replies that one caller has not read yet.
@@ -67,6 +72,7 @@ pub async fn serve(
         outbox: Outbox::default(),
         streams: Mutex::default(),
         open_requests: AtomicUsize::new(0),
+        allowance: (accepted.trust == Trust::Client).then(|| intake.allowance()),
         silent_ticks: AtomicU32::new(0),
         is_vital: AtomicBool::new(false),
         evicted: Signal::new(false),
@@ -89,6 +95,7 @@ struct Session {
     outbox: Outbox,
     streams: Mutex<BTreeMap<u64, Signal<Window>>>,
     open_requests: AtomicUsize,
+    allowance: Option<Allowance>,
     silent_ticks: AtomicU32,
     /// The caller is a node, and has sent a request that the [`Intake`] favours.
     is_vital: AtomicBool,
@@ -129,6 +136,7 @@ impl Session {
             return Err(self.refuse(runtime, reason).await);
         }
         let (mut in_a_row, mut unread, mut founding) = (0, None, None);
+        let mut turn_began = runtime.now();
         loop {
             unread = self.count_unread_replies(runtime, intake, unread);
             self.outbox.below(QUEUED_BYTES_MAX).await;
@@ -143,14 +151,16 @@ impl Session {
                     Some(reason) => return Err(self.refuse(runtime, reason).await),
                     None => self.on_frame(header, body, &mut handle)?,
                 },
-                None if reader.unfinished().1 > UNCOUNTED_FRAME_BYTES_MAX => {
-                    self.fill_large_frame(runtime, intake, &mut reader).await?
+                None => {
+                    let began = runtime.now();
+                    self.fill_frame(runtime, intake, &mut reader).await?;
+                    turn_began = turn_began + (runtime.now() - began);
                 }
-                None => self.fill(runtime, &mut reader).await?,
             }
             in_a_row += 1;
-            if in_a_row % REQUESTS_IN_A_ROW_MAX == 0 {
+            if in_a_row == REQUESTS_IN_A_ROW_MAX || runtime.now() - turn_began >= TURN_MAX {
                 yield_now().await;
+                (in_a_row, turn_began) = (0, runtime.now());
             }
         }
     }
@@ -186,6 +196,21 @@ impl Session {
         reader.fill(runtime).await?;
         self.silent_ticks.store(0, Relaxed);
         Ok(())
+    }
+
+    async fn fill_frame(
+        &self,
+        runtime: &Runtime,
+        intake: &Intake,
+        reader: &mut FrameReader<impl AsyncRead + Unpin>,
+    ) -> io::Result<()> {
+        match reader.unfinished().1 {
+            ..=UNCOUNTED_FRAME_BYTES_MAX => self.fill(runtime, reader).await,
+            bytes if bytes > CLIENT_FRAME_BYTES_MAX && self.trust == Trust::Client => {
+                Err(self.refuse(runtime, too_long(bytes, CLIENT_FRAME_BYTES_MAX)).await)
+            }
+            _ => self.fill_large_frame(runtime, intake, reader).await,
+        }
     }
 
     async fn fill_large_frame(
@@ -256,9 +281,11 @@ impl Session {
                         }
                     }
                 }
+                let bytes = body.len() + REQUEST_OVERHEAD_BYTES;
+                let has_room = self.allowance.as_ref().is_none_or(|it| it.take(bytes));
                 let answered = kind == Kind::Notice;
-                let ticket = Ticket { session: self.clone(), id, window, answered };
-                if open < OPEN_REQUESTS_MAX {
+                let ticket = Ticket { session: self.clone(), id, bytes, window, answered };
+                if open < OPEN_REQUESTS_MAX && has_room {
                     handle(Incoming { tag, body, ticket });
                 }
             }
@@ -286,10 +313,15 @@ impl Session {
     }
 }
 
+fn too_long(bytes: usize, limit: usize) -> String {
+    format!("a request of {bytes} bytes is too long: the limit is {limit}")
+}
+
 /// The duty to answer one request. Dropping it tells the caller that nothing more will come.
 struct Ticket {
     session: Arc<Session>,
     id: u64,
+    bytes: usize,
     window: Option<Signal<Window>>,
     answered: bool,
 }
@@ -304,6 +336,7 @@ impl Ticket {
 impl Drop for Ticket {
     fn drop(&mut self) {
         self.session.open_requests.fetch_sub(1, Relaxed);
+        self.session.allowance.iter().for_each(|allowance| allowance.release(self.bytes));
         if self.window.is_some() {
             self.session.streams.lock().remove(&self.id);
         }
@@ -348,6 +381,8 @@ impl Incoming {
         let trust = self.ticket.session.trust;
         let reason = if trust < R::TRUST {
             format!("this needs a certificate of kind {:?}, not {trust:?}", R::TRUST).to_lowercase()
+        } else if trust == Trust::Client && self.body.len() > messages::client_bytes_max(R::TAG) {
+            too_long(self.body.len(), messages::client_bytes_max(R::TAG))
         } else {
             match codec::decode(&self.body) {
                 Ok(request) => return Some((request, self.ticket)),
@@ -375,6 +410,11 @@ impl<R: Request> Responder<R> {
         self.ticket.answer(Kind::Reply, reply);
     }
 
+    /// For a request that breaks a limit. The caller gets [`crate::RpcError::Refused`].
+    pub fn refuse(self, reason: &str) {
+        self.ticket.answer(Kind::Refuse, &reason);
+    }
+
     pub fn trust(&self) -> Trust {
         self.ticket.session.trust
     }
@@ -392,6 +432,10 @@ impl<R: Request> Responder<R> {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct StreamClosed;
+
+/// Tells one connection from the others, for as long as any request of it is open.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct CallerId(usize);
 
 /// Sends the replies of one stream. Dropping it ends the stream.
 pub struct Feed<R> {
@@ -411,6 +455,19 @@ impl<R: Request> Feed<R> {
             _ => (window.unconsumed_bytes < STREAM_WINDOW_BYTES).then_some(Ok(())),
         };
         self.window.wait_for(room).await
+    }
+
+    pub fn trust(&self) -> Trust {
+        self.ticket.session.trust
+    }
+
+    pub fn caller(&self) -> CallerId {
+        CallerId(Arc::as_ptr(&self.ticket.session).addr())
+    }
+
+    /// As [`Responder::is_backed_up`].
+    pub fn is_backed_up(&self) -> bool {
+        self.ticket.session.outbox.queued_bytes() >= QUEUED_BYTES_MAX
     }
 
     /// Sends a last reply.

@@ -6,20 +6,34 @@
 //! may never let go. First to go are frames that have dawdled, then the largest, and of equal ones
 //! the newest, so that of many large commits some finish. Callers that have sent a *vital* request,
 //! whose loss would cost a recovery, go last.
+//!
+//! The requests that clients have *open*, whichever role holds them, have a bound of the same size.
+//! Each client gets no more of it than it leaves free, and beyond that its requests are dropped.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use ledgerline_runtime::{Instant, Signal, probe};
 use parking_lot::Mutex;
 
 const DAWDLING: Duration = Duration::from_secs(2);
 const VITAL_DAWDLING: Duration = Duration::from_secs(10);
+/// A client may have this much open, whatever the others have.
+const OPEN_BYTES_ASSURED: usize = 128 << 10;
 
 /// Shared by all of a node's connections. Cheap to clone.
 #[derive(Clone)]
 pub struct Intake {
     state: Arc<Mutex<State>>,
     vital_tags: &'static [u8],
+    bytes_max: usize,
+    open_bytes: Arc<AtomicUsize>,
 }
 
 struct State {
@@ -41,7 +55,12 @@ impl Intake {
     /// One frame alone may exceed `bytes_max`.
     pub fn new(bytes_max: usize) -> Self {
         let state = State { bytes: 0, bytes_max, frames: BTreeMap::new(), tickets: 0 };
-        Self { state: Arc::new(Mutex::new(state)), vital_tags: &[] }
+        Self {
+            state: Arc::new(Mutex::new(state)),
+            vital_tags: &[],
+            bytes_max,
+            open_bytes: Arc::default(),
+        }
     }
 
     /// Names the vital requests.
@@ -51,6 +70,15 @@ impl Intake {
 
     pub(crate) fn is_vital(&self, tag: u8) -> bool {
         self.vital_tags.contains(&tag)
+    }
+
+    /// For a new connection from a client.
+    pub(crate) fn allowance(&self) -> Allowance {
+        Allowance {
+            own: AtomicUsize::new(0),
+            all: self.open_bytes.clone(),
+            all_max: self.bytes_max,
+        }
     }
 
     /// Starts to count a frame. If it must give way, `hang_up` turns true.
@@ -85,6 +113,27 @@ impl State {
         };
         let (&ticket, _) = self.frames.iter().max_by_key(|(_, frame)| rank(frame))?;
         self.release(ticket)
+    }
+}
+
+/// The bytes of one client's open requests, and of all clients'.
+pub(crate) struct Allowance {
+    own: AtomicUsize,
+    all: Arc<AtomicUsize>,
+    all_max: usize,
+}
+
+impl Allowance {
+    /// Counts a request until it is released, and says whether there was room for it.
+    pub fn take(&self, bytes: usize) -> bool {
+        let own = self.own.fetch_add(bytes, Relaxed);
+        let free = self.all_max.saturating_sub(self.all.fetch_add(bytes, Relaxed));
+        own + bytes <= OPEN_BYTES_ASSURED || own.max(bytes) <= free
+    }
+
+    pub fn release(&self, bytes: usize) {
+        self.own.fetch_sub(bytes, Relaxed);
+        self.all.fetch_sub(bytes, Relaxed);
     }
 }
 

@@ -9,7 +9,7 @@
 //!
 //! Memory is bounded on both sides: a caller refuses to queue more than a fixed amount, a callee
 //! stops reading from a caller that does not read its replies, [`Intake`] bounds what callers have
-//! half sent, and a stream sends only what its receiver has room for.
+//! half sent or left open, and a stream sends only what its receiver has room for.
 
 mod affiliation;
 mod callee;
@@ -21,7 +21,7 @@ mod outbox;
 mod replies;
 
 pub use affiliation::Affiliation;
-pub use callee::{Feed, Incoming, Responder, StreamClosed, serve};
+pub use callee::{CallerId, Feed, Incoming, Responder, StreamClosed, serve};
 pub use caller::{Peer, Rpc};
 pub use frame::count_frames;
 pub use intake::Intake;

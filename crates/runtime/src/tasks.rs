@@ -1,10 +1,11 @@
 //! Tasks that share one thread, and so may share `Rc` and `RefCell`, and that end with their owner.
 
 use std::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     ops::Deref,
+    pin::Pin,
     rc::{Rc, Weak},
-    task::{Poll, Waker},
+    task::{Context, Poll, Waker},
 };
 
 use futures::{
@@ -12,6 +13,10 @@ use futures::{
     future::{AbortHandle, Abortable, LocalBoxFuture, poll_fn},
     stream::FuturesUnordered,
 };
+
+/// One event can wake any number of tasks, as a closed connection does those of its requests. After
+/// so many have run, the scope lets the event loop see to its sockets and timers.
+const POLLS_IN_A_ROW_MAX: usize = 512;
 
 /// Starts tasks in one scope. Once the scope has ended, new tasks are dropped unrun.
 #[derive(Clone)]
@@ -21,6 +26,26 @@ pub struct Tasks(Weak<RefCell<Inbox>>);
 struct Inbox {
     new: Vec<LocalBoxFuture<'static, ()>>,
     waker: Option<Waker>,
+}
+
+struct Task {
+    future: LocalBoxFuture<'static, ()>,
+    /// Shared by the tasks of a scope.
+    polls_left: Rc<Cell<usize>>,
+}
+
+impl Future for Task {
+    type Output = ();
+
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<()> {
+        let Some(left) = self.polls_left.get().checked_sub(1) else {
+            // `FuturesUnordered` returns when its futures yield.
+            cx.waker().wake_by_ref();
+            return Poll::Pending;
+        };
+        self.polls_left.set(left);
+        self.future.as_mut().poll(cx)
+    }
 }
 
 impl Tasks {
@@ -50,10 +75,12 @@ impl Tasks {
     fn new() -> (Self, impl Future<Output = std::convert::Infallible>) {
         let inbox = Rc::new(RefCell::new(Inbox::default()));
         let tasks = Self(Rc::downgrade(&inbox));
-        let mut running = FuturesUnordered::new();
+        let (mut running, polls_left) = (FuturesUnordered::new(), Rc::new(Cell::new(0)));
         let drive = poll_fn(move |cx| {
+            polls_left.set(POLLS_IN_A_ROW_MAX);
             loop {
-                running.extend(inbox.borrow_mut().new.drain(..));
+                let task = |future| Task { future, polls_left: polls_left.clone() };
+                running.extend(inbox.borrow_mut().new.drain(..).map(task));
                 if let Poll::Ready(Some(())) = running.poll_next_unpin(cx) {
                     continue;
                 }

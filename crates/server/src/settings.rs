@@ -1,9 +1,6 @@
 use std::time::Duration;
 
-use ledgerline_protocol::{
-    ConflictRanges,
-    limits::{VERSIONS_PER_SECOND, WINDOW_VERSIONS},
-};
+use ledgerline_protocol::limits::{VERSIONS_PER_SECOND, WINDOW_VERSIONS};
 
 use crate::memory::Share;
 
@@ -29,6 +26,9 @@ pub struct Settings {
     pub freight_bytes_min: usize,
     /// A resolver keeps this many bytes of one transaction's writes as a list, unfiled.
     pub list_bytes_min: usize,
+    /// How much storage does for one request or batch before it lets other work in. A unit takes
+    /// about half a microsecond.
+    pub step_work: usize,
     /// With less disk than this free, only clears and system transactions commit.
     pub disk_reserve_bytes: u64,
     /// The least silence that counts as a failure. The controller raises it if most machines are slow.
@@ -61,7 +61,8 @@ impl Default for Settings {
             log_segment_bytes: 32 << 20,
             batch_bytes: 1 << 20,
             freight_bytes_min: 1 << 20,
-            list_bytes_min: ConflictRanges::SORTED_BYTES_MIN,
+            list_bytes_min: 128 << 10,
+            step_work: 4096,
             disk_reserve_bytes: 512 << 20,
             failure_timeout: Duration::from_millis(250),
             shard_bytes_max: 250 << 20,

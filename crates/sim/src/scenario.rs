@@ -120,6 +120,8 @@ impl Scenario {
         scenario.zones = dice.pick(&[0, 0, 0, 1, 2, 3, 3, 4]);
         (scenario.backup, scenario.change_feed) = (dice.chance(0.12), dice.chance(0.2));
         scenario.settings.hold_limit = dice.millis(300.0, 20_000.0);
+        let shipped = scenario.settings.step_work;
+        scenario.settings.step_work = dice.pick(&[3, 50, shipped]);
         scenario
     }
 }

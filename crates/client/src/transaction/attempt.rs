@@ -120,7 +120,7 @@ impl Attempt {
         for (_, range) in std::mem::take(&mut self.unfinished_reads) {
             self.note_range_read(&range, None);
         }
-        std::mem::take(&mut self.reads).finish()
+        std::mem::take(&mut self.reads).finish().ordered_if_many()
     }
 
     pub fn bytes(&self) -> usize {

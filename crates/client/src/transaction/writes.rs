@@ -85,7 +85,7 @@ impl Writes {
     }
 
     pub fn finish(self) -> (Mutations, ConflictRanges) {
-        (self.mutations.finish(), self.conflicts.finish().sorted_if_many())
+        (self.mutations.finish(), self.conflicts.finish().ordered_if_many())
     }
 }
 

@@ -11,7 +11,10 @@ pub mod storage;
 
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::Trust;
+use crate::{
+    Trust,
+    limits::{TRANSACTION_BYTES_MAX, TRANSACTION_ITEMS_MAX},
+};
 
 pub trait Request: Serialize + DeserializeOwned + Send + 'static {
     /// Tells it from other requests on the wire.
@@ -29,6 +32,18 @@ pub trait Stream: Request {}
 
 /// A request with no reply.
 pub trait Notice: Request {}
+
+/// The longest body of a client's request with this tag. Decoding may take thirty times as much
+/// memory, for a list of empty ranges.
+pub fn client_bytes_max(tag: u8) -> usize {
+    /// Of one mutation, one range read and one written, and a little for the rest.
+    const FRAMING_BYTES: usize = 16;
+    match tag {
+        proxy::Commit::TAG => TRANSACTION_BYTES_MAX + FRAMING_BYTES * TRANSACTION_ITEMS_MAX,
+        proxy::ResolveCommits::TAG => 32 * proxy::ResolveCommits::ATTEMPTS_MAX,
+        _ => 256 << 10,
+    }
+}
 
 macro_rules! requests {
     ($($tag:literal $trust:ident $shape:ident $request:ty => $reply:ty;)*) => {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Key, KeyRange, Mark, NodeId, Value, Version, shard_map::Revision};
+use crate::{Key, KeyRange, Mark, NodeId, Trust, Value, Version, shard_map::Revision};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReadError {
@@ -87,9 +87,9 @@ pub struct Measure {
 impl Measure {
     const RANGES_MAX: usize = 1024;
 
-    /// One that is not goes unanswered, since its answer could be of any size.
-    pub fn is_within_limits(&self) -> bool {
-        self.ranges.len() <= if self.cut.is_some() { 1 } else { Self::RANGES_MAX }
+    /// Each range may cost a walk over the whole sample, and its cuts may be all of that.
+    pub fn ranges_max(&self, caller: Trust) -> usize {
+        if self.cut.is_some() || caller == Trust::Client { 1 } else { Self::RANGES_MAX }
     }
 }
 

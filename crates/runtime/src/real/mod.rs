@@ -3,6 +3,7 @@
 
 mod alarm;
 mod folder;
+mod listener;
 mod tcp;
 mod tls;
 
@@ -11,8 +12,9 @@ use std::{io, time::Duration};
 pub use folder::Folder;
 use futures::future::BoxFuture;
 use ledgerline_protocol::Address;
+pub use listener::TcpListener;
 use rustix::time::{ClockId, clock_gettime};
-pub use tcp::{TcpListener, connect};
+pub use tcp::connect;
 pub use tls::{CERTIFICATE_FILE, CERTIFICATE_VARIABLE, Tls, certificate_name, read_secret};
 use tokio::runtime::Handle;
 

@@ -24,9 +24,9 @@ use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
 };
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::{TlsAcceptor, TlsConnector, server::TlsStream};
 
-use crate::{Accepted, Socket};
+use crate::Socket;
 
 /// The environment variable that names a process's certificate file.
 pub const CERTIFICATE_VARIABLE: &str = "LEDGERLINE_CERTIFICATE";
@@ -170,7 +170,10 @@ impl Tls {
         }
     }
 
-    pub(super) async fn accept(&self, stream: TcpStream) -> io::Result<Accepted> {
+    pub(super) async fn accept(
+        &self,
+        stream: TcpStream,
+    ) -> io::Result<(TlsStream<TcpStream>, Trust)> {
         self.refresh().await;
         let mut stream = self.current().acceptor.accept(stream).await.map_err(explain)?;
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
@@ -178,7 +181,7 @@ impl Tls {
         let trust = trust.ok_or_else(|| refused("its certificate is of no known kind"))?;
         stream.write_u8(WELCOME).await?;
         stream.flush().await?;
-        Ok(Accepted { socket: Box::new(stream), trust })
+        Ok((stream, trust))
     }
 }
 

@@ -90,8 +90,8 @@ impl<C: Chunks> Assembler<C> {
                 {
                     chunks.push(mutations);
                 }
+                yield_now().await;
             }
-            yield_now().await;
         }
         Ok(chunks)
     }

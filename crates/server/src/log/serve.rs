@@ -17,6 +17,8 @@ const SCAN_BYTES_MAX: usize = 256 << 10;
 const SCAN_OVERHEAD_BYTES: usize = 128;
 /// How long a subscriber is kept waiting for a committed batch that this log may yet get.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(50);
+/// A search for commits may go through all that the log keeps.
+const COMMITS_IN_A_ROW_MAX: usize = 8192;
 
 impl Log {
     pub(super) async fn feed_subscriber(
@@ -70,6 +72,7 @@ impl Log {
             trimmed: false,
         };
         let mut number = holding.stripe.number_from(request.last.next());
+        let mut looked_at = 0;
         while number > holding.stripe.first {
             number = BatchNumber(number.0.saturating_sub(holding.stripe.stride.get()));
             if holding.version_of(number).is_some_and(|version| version <= request.after) {
@@ -87,6 +90,11 @@ impl Log {
                 batch.commits.iter().filter(|(id, _)| request.ids.binary_search(id).is_ok());
             search.found.extend(wanted.map(|&(id, index)| (id, Versionstamp { version, index })));
             search.searched_above = version.minus(1);
+            looked_at += 1 + batch.commits.len();
+            if looked_at >= COMMITS_IN_A_ROW_MAX {
+                looked_at = 0;
+                yield_now().await;
+            }
         }
         search.searched_above = request.after;
         Some(search)

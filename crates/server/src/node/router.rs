@@ -1,7 +1,7 @@
 //! Takes each request to the role that answers it. If the node has no such role, the request is
 //! dropped, which its caller sees at once.
 
-use std::{rc::Rc, sync::Arc};
+use std::{rc::Rc, sync::Arc, time::Duration};
 
 use ledgerline_protocol::{
     View,
@@ -23,6 +23,8 @@ use ledgerline_rpc::{Feed, Incoming, Responder};
 
 use super::{Node, pipeline::Pipeline, relay::Relayable};
 use crate::{health::Prober, proxy::Proxy};
+
+const BACKED_UP_RETRY: Duration = Duration::from_millis(100);
 
 impl Node {
     pub(super) fn route(self: &Rc<Self>, incoming: Incoming) -> Option<()> {
@@ -187,6 +189,13 @@ impl Node {
             let newer =
                 |view: &Option<Arc<View>>| view.clone().filter(|v| Some(v.recency()) > sent);
             let Ok(view) = feed.while_open(self.host.view.wait_for(newer)).await else { return };
+            // One connection may have thousands of these streams, and read none.
+            if feed.is_backed_up() {
+                let Ok(()) = feed.while_open(self.host.runtime.sleep(BACKED_UP_RETRY)).await else {
+                    return;
+                };
+                continue;
+            }
             sent = Some(view.recency());
             if feed.send(&view).await.is_err() {
                 return;

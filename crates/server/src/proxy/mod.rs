@@ -55,6 +55,7 @@ pub struct Proxy {
     /// The highest that the sequencer has told this proxy of.
     watermark: Cell<Mark>,
     lobby: Lobby,
+    resolve_limiter: resolve::ResolveLimiter,
     readers: Signal<Readers>,
     queue: Signal<Queue>,
     last_commit_wait: Cell<Duration>,
@@ -78,6 +79,7 @@ impl Proxy {
             rounds: Cell::default(),
             failed: Signal::new(false),
             watermark: generation.logs.opening.into(),
+            resolve_limiter: Default::default(),
             lobby: Lobby::new(host.runtime.now()),
             readers: Signal::default(),
             queue: Signal::default(),

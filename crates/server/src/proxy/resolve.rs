@@ -7,7 +7,7 @@
 
 use std::{collections::BTreeMap, rc::Rc};
 
-use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
+use futures::{StreamExt, future::try_join_all, lock::Mutex, stream::FuturesUnordered};
 use ledgerline_protocol::{
     BatchNumber, CommitId, LogTeam, Record, Version,
     messages::{
@@ -16,21 +16,49 @@ use ledgerline_protocol::{
     },
 };
 use ledgerline_rpc::Responder;
-use ledgerline_runtime::probe;
+use ledgerline_runtime::{Signal, probe};
 
 use super::{Proxy, transaction::Transaction};
 
+/// A request's search of the logs counts as this many attempts, however few it names.
+const SEARCH_WEIGHT: usize = 64;
+
+/// Fences go ahead of all commits, and any client may ask for them. So requests wait in line while
+/// as many attempts are being resolved as one request may name.
+#[derive(Default)]
+pub(super) struct ResolveLimiter {
+    line: Mutex<()>,
+    attempts: Signal<usize>,
+}
+
+impl ResolveLimiter {
+    async fn run<T>(&self, attempts: usize, work: impl Future<Output = T>) -> T {
+        let (weight, first) = (attempts.max(SEARCH_WEIGHT), self.line.lock().await);
+        self.attempts.wait_until(|all| all + weight <= ResolveCommits::ATTEMPTS_MAX).await;
+        self.attempts.update(|all| *all += weight);
+        drop(first);
+        let output = work.await;
+        self.attempts.update(|all| *all -= weight);
+        output
+    }
+}
+
 impl Proxy {
     pub fn on_resolve(self: &Rc<Self>, request: ResolveCommits, reply: Responder<ResolveCommits>) {
-        if request.attempts.len() <= ResolveCommits::ATTEMPTS_MAX {
-            let this = self.clone();
-            self.tasks.spawn(async move { reply.send(&this.resolve(&request.attempts).await) });
+        let (this, attempts, limit) =
+            (self.clone(), request.attempts, ResolveCommits::ATTEMPTS_MAX);
+        if attempts.len() > limit {
+            return reply.refuse(&format!("too many attempts: the limit is {limit}"));
         }
+        self.tasks.spawn(async move {
+            reply.send(&this.resolve_limiter.run(attempts.len(), this.resolve(&attempts)).await)
+        });
     }
 
     async fn resolve(&self, attempts: &[(CommitId, Version)]) -> Result<Vec<Resolution>, Refusal> {
         let mut ids: Vec<_> = attempts.iter().map(|&(id, _)| id).collect();
-        ids.sort();
+        ids.sort_unstable();
+        ids.dedup();
         let (fence, outcome) = Transaction::fence(&ids);
         self.enqueue(fence, Priority::System);
         let Ok(CommitOutcome::Committed(fence)) = outcome.await else {

@@ -5,7 +5,7 @@ use ledgerline_protocol::{
     CommitId, ConflictRange, ConflictRanges, ConflictRangesBuilder, KEYSPACE_END,
     METADATA_VERSION_KEY, Mutation, MutationKind, Mutations, SYSTEM_BEGIN, Trust, Version,
     Versionstamp,
-    limits::{self, TRANSACTION_BYTES_MAX, VALUE_BYTES_MAX},
+    limits::{self, TRANSACTION_BYTES_MAX, TRANSACTION_ITEMS_MAX, VALUE_BYTES_MAX},
     messages::{
         proxy::{Commit, CommitOutcome, Priority},
         resolver::{Check, Footprint},
@@ -165,23 +165,49 @@ impl Transaction {
 
 /// Our own client checks all this first, with better errors. Nothing behind a proxy checks again.
 pub fn validate(commit: &Commit, trust: Trust) -> Result<(), String> {
-    let mut bytes = 0;
-    for mutation in commit.mutations.iter() {
-        validate_mutation(mutation, trust)?;
+    let writable_end = if trust == Trust::Client { SYSTEM_BEGIN } else { KEYSPACE_END };
+    let mut bytes = validate_ranges(&commit.reads, KEYSPACE_END)?;
+    bytes += validate_ranges(&commit.writes, writable_end)?;
+    for (index, mutation) in commit.mutations.iter().enumerate() {
+        if index == TRANSACTION_ITEMS_MAX {
+            return Err(format!("a transaction may hold at most {index} mutations"));
+        }
+        validate_mutation(mutation, writable_end)?;
         bytes += mutation.key.len() + mutation.operand.len();
     }
-    // Allows for the framing of very many tiny keys, and no more.
-    let packed = [commit.reads.packed(), commit.writes.packed(), commit.mutations.packed()];
-    let packed: usize = packed.iter().map(|bytes| bytes.len()).sum();
-    if bytes > TRANSACTION_BYTES_MAX || packed > 4 * TRANSACTION_BYTES_MAX {
+    if bytes > TRANSACTION_BYTES_MAX {
         return Err(format!("a transaction may hold at most {TRANSACTION_BYTES_MAX} bytes"));
     }
     Ok(())
 }
 
-fn validate_mutation(mutation: Mutation<'_>, trust: Trust) -> Result<(), String> {
+/// Returns the bytes of their bounds.
+///
+/// A write conflict range alone makes the readers of its keys abort, so it takes the same rights as
+/// a write. Beyond [`KEYSPACE_END`] lie the fences, of which every commit reads one.
+fn validate_ranges(ranges: &ConflictRanges, end: &[u8]) -> Result<usize, String> {
+    let mut bytes = 0;
+    for (index, range) in ranges.iter().enumerate() {
+        if index == TRANSACTION_ITEMS_MAX {
+            return Err(format!("a transaction may read or write at most {index} conflict ranges"));
+        } else if range.reaches(end) && range != ConflictRange::Key(METADATA_VERSION_KEY) {
+            return Err(
+                "this connection may not have a conflict range over those system keys".into()
+            );
+        }
+        bytes += match range {
+            ConflictRange::Key(key) => key.len(),
+            ConflictRange::Span { begin, end } => begin.len() + end.len(),
+        };
+    }
+    match ranges.needs_ordering() {
+        true => Err("so many conflict ranges must be in order, and must not overlap".into()),
+        false => Ok(bytes),
+    }
+}
+
+fn validate_mutation(mutation: Mutation<'_>, writable_end: &[u8]) -> Result<(), String> {
     let Mutation { kind, key, operand } = mutation;
-    let writable_end = if trust == Trust::Client { SYSTEM_BEGIN } else { KEYSPACE_END };
     let fill = |template| {
         let stamp = Versionstamp { version: Version(0), index: 0 };
         Mutation::stamped(template, stamp).ok_or("a versionstamp's offset is out of bounds")

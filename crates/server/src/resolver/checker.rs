@@ -1,12 +1,22 @@
 use std::collections::VecDeque;
 
 use ledgerline_protocol::{
-    ConflictRange, ConflictRanges, KeyRange, Version,
+    ConflictRange, KeyRange, Version,
     messages::resolver::{Footprint, Verdict},
 };
 use ledgerline_runtime::probe;
 
 use super::{history::History, lists::Lists};
+use crate::Settings;
+
+/// Every later commit waits while a batch is checked, and a read with an old version may have to be
+/// compared with thousands of writes. So the reads of one batch get this many comparisons, about
+/// 20 ms' worth, and each transaction a few more. One that needs more is refused as too old: with a
+/// newer read version it has fewer writes to be compared with.
+const BATCH_COST_MAX: usize = 2 << 20;
+const OWN_COST_MAX: usize = 4 << 10;
+/// Ordered reads are checked together if they take this part of what a list of writes must.
+const ORDERED_READS_DIVISOR: usize = 32;
 
 /// The resolver's rule, with no I/O: takes batches in order and gives their verdicts.
 pub struct Checker {
@@ -27,7 +37,7 @@ impl Checker {
             batches: VecDeque::new(),
             bytes: 0,
         };
-        let lists = Lists::new(ConflictRanges::SORTED_BYTES_MIN);
+        let lists = Lists::new(Settings::default().list_bytes_min);
         Self { history: History::new(opening), lists, window }
     }
 
@@ -51,10 +61,10 @@ impl Checker {
         self.window.advance(version);
         self.history.forget_through(self.window.floor);
         self.lists.forget_through(self.window.floor);
-        let mut recorded_bytes = 0;
+        let (mut recorded_bytes, mut cost) = (0, 0);
         let mut verdicts = Vec::with_capacity(transactions.len());
         for transaction in transactions {
-            let verdict = match self.judge(version, transaction) {
+            let verdict = match self.judge(version, transaction, &mut cost) {
                 Verdict::Pass => objection(transaction).map_or(Verdict::Pass, Verdict::Conflict),
                 refusal => refusal,
             };
@@ -71,10 +81,21 @@ impl Checker {
 
     /// Whether a write to `range` has passed since `version`, as far as the history tells.
     pub fn written_after(&mut self, range: ConflictRange<'_>, version: Version) -> bool {
-        self.history.written_after(range, version) || self.lists.written_after(range, version)
+        self.conflict(&[range], version, &mut 0, usize::MAX).is_some()
     }
 
-    fn judge(&mut self, version: Version, transaction: &Footprint) -> Verdict {
+    fn conflict<'r>(
+        &mut self,
+        reads: &[ConflictRange<'r>],
+        version: Version,
+        cost: &mut usize,
+        cost_max: usize,
+    ) -> Option<ConflictRange<'r>> {
+        let filed = self.history.conflict(reads, version, cost, cost_max);
+        filed.or_else(|| self.lists.conflict(reads, version, cost, cost_max))
+    }
+
+    fn judge(&mut self, version: Version, transaction: &Footprint, cost: &mut usize) -> Verdict {
         let Some(read_version) = transaction.read_version else { return Verdict::Pass };
         if read_version < self.window.floor {
             probe("resolver: a read version was too old");
@@ -82,10 +103,21 @@ impl Checker {
         }
         // Nobody can have seen this batch's writes, whatever read version they claim.
         let seen = read_version.min(version.minus(1));
-        match transaction.reads.iter().find(|&read| self.written_after(read, seen)) {
-            Some(read) => Verdict::Conflict(read.to_key_range()),
-            None => Verdict::Pass,
-        }
+        let (reads, cost_max) = (&transaction.reads, BATCH_COST_MAX.max(*cost) + OWN_COST_MAX);
+        let are_many = reads.packed().len() >= self.lists.bytes_min / ORDERED_READS_DIVISOR;
+        let mut check = |reads: &[ConflictRange]| match self.conflict(reads, seen, cost, cost_max) {
+            Some(read) => Some(Verdict::Conflict(read.to_key_range())),
+            None if *cost > cost_max => {
+                probe("resolver: gave up on a costly check");
+                Some(Verdict::TooOld)
+            }
+            None => None,
+        };
+        let refusal = match are_many && reads.is_ordered() {
+            true => check(&Vec::from_iter(reads.iter())),
+            false => reads.iter().find_map(|read| check(&[read])),
+        };
+        refusal.unwrap_or(Verdict::Pass)
     }
 }
 

@@ -41,13 +41,33 @@ impl History {
         Self { directory: Directory::new(), buckets: vec![Writes::default()], floor, broom: 0 }
     }
 
-    /// Writes at or below the floor may be missed.
-    pub fn written_after(&mut self, range: ConflictRange<'_>, version: Version) -> bool {
-        let (first, last) = self.directory.touching(range);
-        self.buckets[first..=last].iter().any(|bucket| {
-            bucket.newest() > version
-                && bucket.after(version).any(|write| intersect(write.range, range))
-        })
+    /// One of `reads`, which are in order, that was written after `version`. Writes at or below the
+    /// floor may be missed. It looks at no write twice, and gives up once `cost` passes `cost_max`.
+    pub fn conflict<'r>(
+        &mut self,
+        reads: &[ConflictRange<'r>],
+        version: Version,
+        cost: &mut usize,
+        cost_max: usize,
+    ) -> Option<ConflictRange<'r>> {
+        let (mut unseen, write_cost) = (0, search_cost(reads.len()));
+        for (index, &read) in reads.iter().enumerate() {
+            let (first, last) = self.directory.touching(read);
+            let buckets = &self.buckets[first.max(unseen)..last + 1];
+            unseen = last + 1;
+            *cost += buckets.len();
+            for bucket in buckets.iter().filter(|bucket| bucket.newest() > version) {
+                // Earlier reads lie wholly in earlier buckets.
+                let conflict = bucket.after(version).find_map(|write| {
+                    *cost += write_cost;
+                    first_meeting(&reads[index..], write.range)
+                });
+                if conflict.is_some() || *cost > cost_max {
+                    return conflict;
+                }
+            }
+        }
+        None
     }
 
     /// `version` must not be below any recorded before.
@@ -152,6 +172,23 @@ impl History {
         writes.into_iter().for_each(|write| self.push(before, write));
         self.broom = before;
     }
+}
+
+/// How many comparisons a search among `count` ranges takes.
+pub fn search_cost(count: usize) -> usize {
+    1 + count.max(1).ilog2() as usize
+}
+
+#[inline]
+fn first_meeting<'r>(
+    reads: &[ConflictRange<'r>],
+    write: ConflictRange<'_>,
+) -> Option<ConflictRange<'r>> {
+    let read = match reads {
+        [only] => only,
+        _ => reads.get(reads.partition_point(|read| !read.reaches(write.begin())))?,
+    };
+    intersect(write, *read).then_some(*read)
 }
 
 /// Two single keys, the commonest case by far, mostly differ in length and need no comparing.

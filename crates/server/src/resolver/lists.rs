@@ -1,30 +1,33 @@
-//! The keys written by very large transactions, left as they came.
+//! The ranges written by very large transactions, left as they came.
 //!
 //! Filing 72,000 keys in the history's buckets takes 5 to 17 ms, for which every commit waits. But
-//! clients sort so many, and a sorted list can be searched where it lies. Few reads ever do that:
-//! only those whose read versions are older than the list.
+//! so many come in order, and an ordered list can be searched where it lies. Few reads ever do
+//! that: only those whose read versions are older than the list.
 
-use std::{collections::VecDeque, ops::Range};
+use std::collections::VecDeque;
 
-use bytes::Bytes;
 use ledgerline_protocol::{ConflictRange, ConflictRanges, Version};
 use ledgerline_runtime::probe;
 
-/// An old read searches every list.
-const LISTS_MAX: usize = 8;
+use super::history::search_cost;
+
+/// An old read searches every list. So beyond this many, only what is so many times the least
+/// size gets one.
+const LISTS_USUAL: usize = 8;
+const ALWAYS_LISTED_FACTOR: usize = 4;
 
 pub struct Lists {
     /// Oldest first.
     lists: VecDeque<List>,
     /// Fewer bytes of writes are not worth a list.
-    bytes_min: usize,
+    pub bytes_min: usize,
 }
 
 struct List {
     version: Version,
-    packed: Bytes,
-    /// Where the keys are, in their order.
-    keys: Vec<Range<usize>>,
+    writes: ConflictRanges,
+    /// Where some are packed, which are in order and disjoint. Never empty.
+    places: Vec<u32>,
 }
 
 impl Lists {
@@ -32,42 +35,76 @@ impl Lists {
         Self { lists: VecDeque::new(), bytes_min }
     }
 
-    /// Lists the keys that come in rising order, if they are many. All else goes to `file`.
+    /// Lists the writes that come in rising order, if they are many. All else goes to `file`.
     pub fn record(
         &mut self,
         writes: &ConflictRanges,
         version: Version,
         mut file: impl FnMut(ConflictRange<'_>),
     ) {
-        if writes.packed().len() < self.bytes_min || self.lists.len() == LISTS_MAX {
+        let factor = if self.lists.len() < LISTS_USUAL { 1 } else { ALWAYS_LISTED_FACTOR };
+        if writes.is_empty() || writes.packed().len() / factor < self.bytes_min {
             return writes.iter().for_each(file);
         }
-        let (mut keys, mut last) = (Vec::new(), None);
-        for (write, end) in writes.with_ends() {
-            match write {
-                ConflictRange::Key(key) if last <= Some(key) => {
-                    keys.push(end - key.len()..end);
-                    last = Some(key);
-                }
-                _ => file(write),
+        let (mut places, mut last) = (Vec::new(), None::<ConflictRange>);
+        for (write, place) in writes.placed() {
+            if last.is_some_and(|last| last.reaches(write.begin())) {
+                file(write);
+            } else {
+                places.push(place as u32);
+                last = Some(write);
             }
         }
-        self.lists.push_back(List { version, packed: writes.packed().clone(), keys });
+        self.lists.push_back(List { version, writes: writes.clone(), places });
     }
 
-    pub fn written_after(&self, range: ConflictRange<'_>, version: Version) -> bool {
+    /// One of `reads`, which are in order, that was written after `version`. It gives up once `cost`
+    /// passes `cost_max`.
+    pub fn conflict<'r>(
+        &self,
+        reads: &[ConflictRange<'r>],
+        version: Version,
+        cost: &mut usize,
+        cost_max: usize,
+    ) -> Option<ConflictRange<'r>> {
         let mut newer = self.lists.iter().rev().take_while(|list| list.version > version);
-        let is_written = newer.any(|List { packed, keys, .. }| {
-            let first = keys.partition_point(|key| packed[key.clone()] < *range.begin());
-            keys.get(first).is_some_and(|key| range.reaches(&packed[key.clone()]))
-        });
-        if is_written {
-            probe("resolver: found a write in a list");
-        }
-        is_written
+        let conflict =
+            newer.find_map(|list| (*cost <= cost_max).then(|| list.conflict(reads, cost))?);
+        conflict.inspect(|_| probe("resolver: found a write in a list"))
     }
 
     pub fn forget_through(&mut self, floor: Version) {
         while self.lists.pop_front_if(|list| list.version <= floor).is_some() {}
     }
+}
+
+impl List {
+    /// The two lists leap over each other, so parts that do not interleave cost next to nothing.
+    fn conflict<'r>(
+        &self,
+        mut reads: &[ConflictRange<'r>],
+        cost: &mut usize,
+    ) -> Option<ConflictRange<'r>> {
+        let (mut places, write_at) =
+            (&self.places[..], |place: u32| self.writes.at(place as usize));
+        loop {
+            let begin = reads.first()?.begin();
+            places = &places[gallop(places, cost, |&place| !write_at(place).reaches(begin))..];
+            let write = write_at(*places.first()?);
+            reads = &reads[gallop(reads, cost, |read| !read.reaches(write.begin()))..];
+            if let Some(read) = reads.first().filter(|read| read.intersects(write)) {
+                return Some(*read);
+            }
+        }
+    }
+}
+
+/// Like `partition_point`, but quicker the nearer that is to the front.
+fn gallop<T>(items: &[T], cost: &mut usize, is_before: impl Fn(&T) -> bool) -> usize {
+    let mut bound = 1;
+    while items.get(bound).is_some_and(&is_before) {
+        bound *= 2;
+    }
+    *cost += 2 * search_cost(bound);
+    bound / 2 + items[bound / 2..items.len().min(bound)].partition_point(is_before)
 }

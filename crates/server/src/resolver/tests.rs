@@ -69,8 +69,9 @@ proptest! {
     fn verdicts_match_a_naive_model(
         batches in vec((1..12u64, vec((
             prop_oneof![0..20u64, 0..WINDOW + 20],
-            vec(any_range(), 0..3),
+            prop_oneof![4 => vec(any_range(), 0..3), 1 => vec(any_range(), 0..12)],
             vec(any_range(), 0..6),
+            any::<bool>(),
         ), 0..5)), 1..200),
     ) {
         let mut version = Version(1000);
@@ -80,10 +81,34 @@ proptest! {
             version = version.plus(step);
             let batch: Vec<_> = batch
                 .iter()
-                .map(|(age, reads, writes)| footprint(version.0 - age, reads, writes))
+                .map(|(age, reads, writes, is_ordered)| {
+                    let plain = footprint(version.0 - age, reads, writes);
+                    let (reads, writes) = (plain.reads.ordered(), plain.writes.ordered());
+                    if *is_ordered { Footprint { reads, writes, ..plain } } else { plain }
+                })
                 .collect();
-            let expected: Vec<_> = batch.iter().map(|each| naive.check(version, each)).collect();
-            prop_assert_eq!(checker.check(version, &batch), expected);
+            for (transaction, verdict) in batch.iter().zip(checker.check(version, &batch)) {
+                // Of several conflicts, any may be named.
+                if let Verdict::Conflict(range) = &verdict {
+                    prop_assert!(transaction.reads.iter().any(|read| read.to_key_range() == *range));
+                    let reads = pack(std::slice::from_ref(range));
+                    prop_assert_eq!(naive.check(version, &Footprint { reads, ..transaction.clone() }), verdict);
+                } else {
+                    prop_assert_eq!(naive.check(version, transaction), verdict);
+                }
+            }
+        }
+    }
+}
+
+proptest! {
+    #[test]
+    fn ordering_ranges_keeps_their_keys(ranges in vec(any_range(), 0..12), keys in vec(any_key(), 50)) {
+        let (plain, ordered) = (pack(&ranges), pack(&ranges).ordered());
+        prop_assert!(ordered.is_ordered());
+        for key in keys.iter().map(|key| ConflictRange::Key(key)) {
+            let has = |ranges: &ConflictRanges| ranges.iter().any(|range| range.intersects(key));
+            prop_assert_eq!(has(&ordered), has(&plain));
         }
     }
 }

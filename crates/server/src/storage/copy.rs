@@ -171,6 +171,7 @@ impl Server {
         while let Some(source) = job.sources.last().filter(|_| failures <= job.sources.len()) {
             pace.is_halted.wait_until(|is_halted| !is_halted).await;
             self.wait_for(|store| store.has_room_for_copy().then_some(())).await;
+            self.between_entries().await;
             // The stream carries all that is assigned, and only the claim's holder can land in it.
             if self.assigned().max_over(&job.range).is_none() {
                 return false;
@@ -204,6 +205,7 @@ impl Server {
             Scan { version, range, reverse: false, rows_max: u32::MAX, bytes_max, is_copy: true };
         let reply = self.host.runtime.timeout(CHUNK_TIMEOUT, self.fetch(source, &request)).await;
         self.silent.note(source, matches!(reply, Ok(Ok(_))));
+        self.between_entries().await;
         let mut store = self.store.borrow_mut();
         let Ok(Ok(Ok(Rows { rows, more }))) = reply else {
             store.end_flights(|range| *range == job.range);

@@ -1,29 +1,23 @@
 //! Keeping the store up with the commit stream, which a [`Cursor`] reads from the logs.
 
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::poll_immediate;
 use ledgerline_client::Database;
-use ledgerline_engine::EngineError;
 use ledgerline_protocol::messages::log::{Entry, Freight};
 use ledgerline_protocol::{BatchNumber, Mutation, Mutations, Version};
 use ledgerline_runtime::{Signal, probe, race, yield_now};
 
+use super::applier::Applier;
 use super::server::{Ending, Server};
-use super::store::{Bases, Parcels};
 use crate::cursor::{Assembler, Cursor, NoEntry};
 use crate::host::Host;
 
 const INQUIRY_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long an entry that seems lost may still take, once the others are known to be serving.
 const LAST_CHANCE: Duration = Duration::from_secs(5);
-const READ_RETRY_AFTER: Duration = Duration::from_millis(100);
-/// Cold reads go to the engine in groups, which its threads work on side by side.
-const COLD_KEYS_IN_A_GROUP: usize = 8;
-const COLD_KEYS_AT_ONCE: usize = 128;
-/// After applying this much, a server that is catching up lets the node's other work in.
-const BYTES_IN_A_ROW_MAX: usize = 128 << 10;
 
 impl Server {
     pub async fn follow(self: &Rc<Self>, database: &Database) -> Ending {
@@ -39,9 +33,10 @@ impl Server {
             let cursor = Cursor::after(self.host.clone(), position, ranges);
             let outdated = async {
                 self.followed.wait_until(|(current, _)| *current != edition).await;
+                self.between_entries().await;
                 Ok(())
             };
-            // `outdated` is asked first, so no entry is applied that was filtered by other ranges.
+            // `outdated` is asked first, so no entry is begun that was filtered by other ranges.
             match race(outdated, self.consume(cursor)).await {
                 Err(NoEntry::Trimmed) => return Ending::Trimmed,
                 Err(NoEntry::Lost) => {
@@ -91,26 +86,33 @@ impl Server {
 
     async fn consume(self: &Rc<Self>, mut cursor: Cursor) -> Result<(), NoEntry> {
         let mut assembler = Assembler::new(self.store.borrow().budget_bytes());
-        let mut bytes_in_a_row = 0;
+        let mut applier = Applier::new(self);
         loop {
-            let entries = cursor.next(&**self).await?;
+            let entries = {
+                let mut next = pin!(cursor.next(&**self));
+                match poll_immediate(&mut next).await {
+                    Some(entries) => entries?,
+                    None => {
+                        // Other tasks get in while it waits, so a new step begins.
+                        applier = Applier::new(self);
+                        next.await?
+                    }
+                }
+            };
             let last = entries.last().expect("the cursor has no end");
             self.suffer_drill(last.mark.version).await;
             let mut applied = 0;
             for (index, entry) in entries.iter().enumerate() {
                 self.count_traffic(entry);
                 if let Some(parcels) = assembler.on_entry(entry, &cursor, &**self).await? {
-                    self.apply_all(&entries[applied..index]).await;
-                    self.deliver(parcels, entry).await;
+                    applier.apply_all(&entries[applied..index]).await;
+                    applier.deliver(parcels, entry).await;
                     applied = index + 1;
+                } else if entry.freight.is_some() {
+                    yield_now().await;
                 }
             }
-            self.apply_all(&entries[applied..]).await;
-            bytes_in_a_row += entries.iter().map(|entry| entry.bytes() + 64).sum::<usize>();
-            if bytes_in_a_row >= BYTES_IN_A_ROW_MAX {
-                bytes_in_a_row = 0;
-                yield_now().await;
-            }
+            applier.apply_all(&entries[applied..]).await;
         }
     }
 
@@ -128,55 +130,6 @@ impl Server {
         }
     }
 
-    async fn apply_all(self: &Rc<Self>, mut entries: &[Entry]) {
-        while !entries.is_empty() {
-            self.wait_for_room().await;
-            let (fitting, bases) = self.gather_what_fits(entries).await;
-            entries = &entries[self.apply(fitting, &bases)..];
-        }
-    }
-
-    /// Applies `entry` with the parcels that it delivers: if possible, as they were prepared.
-    async fn deliver(self: &Rc<Self>, mut parcels: Parcels, entry: &Entry) {
-        let unprepared = |parcels: &Parcels| {
-            let mutations = parcels.unprepared_and(&entry.mutations);
-            [Entry { mark: entry.mark, mutations, freight: None }]
-        };
-        self.wait_for_room().await;
-        let rest = unprepared(&parcels);
-        let (_, bases) = self.gather_what_fits(&rest).await;
-        let version = entry.mark.version;
-        let is_watched = parcels.ends().is_some_and(|(a, z)| self.watches.any_between(&a, &z));
-        if !bases.is_for_a_slice() && self.store.borrow_mut().adopt(&mut parcels, version) {
-            if is_watched {
-                parcels.prepared().for_each(|mutation| self.watches.on_mutation(mutation));
-            }
-            self.apply(&rest, &bases);
-        } else {
-            parcels.unprepare();
-            self.apply_all(&unprepared(&parcels)).await;
-        }
-    }
-
-    async fn wait_for_room(&self) {
-        if self.store.borrow().is_full() {
-            probe("storage: the window is full");
-            self.wait_for(|store| (!store.is_full()).then_some(())).await;
-        }
-    }
-
-    /// Applies the first of `entries`, and says how many.
-    fn apply(self: &Rc<Self>, entries: &[Entry], bases: &Bases) -> usize {
-        let entries = &entries[..self.store.borrow_mut().apply(entries, bases)];
-        let mutations = entries.iter().flat_map(|entry| entry.mutations.iter());
-        mutations.for_each(|mutation| self.watches.on_mutation(mutation));
-        self.unpark_reads();
-        if self.store.borrow().due().is_some() {
-            self.changed.set(());
-        }
-        entries.len()
-    }
-
     /// A parcel counts when it comes, which is when most of its work is done.
     fn count_traffic(&self, entry: &Entry) {
         let parcel = entry.freight.iter().flat_map(Freight::parcel);
@@ -185,54 +138,6 @@ impl Server {
             parcel.chain([&entry.mutations]).flat_map(Mutations::iter)
         {
             traffic.on_write(key, key.len() + operand.len());
-        }
-    }
-
-    async fn gather_what_fits<'a>(&self, mut entries: &'a [Entry]) -> (&'a [Entry], Bases<'a>) {
-        let mut bases = Bases::default();
-        loop {
-            while let Err(error) = self.gather(entries, &mut bases).await {
-                if self.is_aside && matches!(error, EngineError::Corrupt(_)) {
-                    self.drop_unreadable_bases(entries).await;
-                }
-                self.on_read_error(error);
-                self.host.runtime.sleep(READ_RETRY_AFTER).await;
-            }
-            if !self.store.borrow().is_too_heavy(&bases) {
-                return (entries, bases);
-            }
-            (entries, bases) = match entries {
-                [only] => (entries, self.store.borrow().lighter(only, &bases)),
-                _ => (&entries[..entries.len() / 2], Bases::default()),
-            };
-            yield_now().await;
-        }
-    }
-
-    async fn gather<'a>(
-        &self,
-        entries: &'a [Entry],
-        bases: &mut Bases<'a>,
-    ) -> Result<(), EngineError> {
-        loop {
-            self.check_engine()?;
-            let cold = self.store.borrow().gather(entries, &*self.engine, bases)?;
-            if cold.is_empty() {
-                return Ok(());
-            }
-            for cold in cold.chunks(COLD_KEYS_AT_ONCE) {
-                let groups = cold
-                    .chunks(COLD_KEYS_IN_A_GROUP)
-                    .map(|keys| keys.iter().map(|key| key.to_vec()).collect());
-                let values = try_join_all(groups.map(|keys| self.engine.get(keys))).await?;
-                self.check_engine()?;
-                cold.iter()
-                    .zip(values.into_iter().flatten())
-                    .for_each(|(key, value)| bases.insert(key, value));
-                if self.store.borrow().is_too_heavy(bases) {
-                    return Ok(());
-                }
-            }
         }
     }
 }

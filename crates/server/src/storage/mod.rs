@@ -12,6 +12,7 @@
 //! to start another, from what the engine holds or, if that is of no use, from nothing. Even then
 //! the old store is kept, for as long as it may be the last copy of anything: see [`aside`].
 
+mod applier;
 mod aside;
 mod assignment;
 mod cache;
@@ -29,6 +30,7 @@ mod store;
 mod traffic;
 mod watches;
 mod window;
+mod work;
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -167,9 +169,12 @@ impl Storage {
             Measure::TAG => {
                 if let (Some((request, responder)), Ok(server)) =
                     (incoming.call::<Measure>(), self.server())
-                    && request.is_within_limits()
                 {
-                    responder.send(&server.measure(&request));
+                    match request.ranges_max(responder.trust()) {
+                        most if request.ranges.len() > most => responder
+                            .refuse(&format!("too many ranges to measure: the limit is {most}")),
+                        _ => responder.send(&server.measure(&request)),
+                    }
                 }
             }
             Inventory::TAG => {

@@ -8,12 +8,13 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::lock::Mutex;
 use ledgerline_engine::{Cached, Direction, Limit, Rows};
 use ledgerline_protocol::Version;
 use ledgerline_protocol::limits::VERSIONS_PER_SECOND;
 use ledgerline_protocol::messages::storage::{self, Digest, Get, ReadError};
 use ledgerline_rpc::Responder;
-use ledgerline_runtime::{Instant, Signal, probe};
+use ledgerline_runtime::{Instant, Signal, probe, yield_now};
 
 use super::request::{Raw, Read};
 use super::server::Server;
@@ -51,6 +52,8 @@ pub struct Waiting {
     wanted: Signal<(Version, Instant)>,
     cold_gets: RefCell<Vec<(Get, Responder<Get>)>>,
     cold_bytes: Cell<usize>,
+    /// Paused scans take their steps one at a time, so other tasks wait for one step at most.
+    stepping: Mutex<()>,
     strain: Cell<Strain>,
     /// Buffers that inline reads reuse.
     value: RefCell<Vec<u8>>,
@@ -262,27 +265,36 @@ impl Server {
         }
     }
 
-    fn scan(self: &Rc<Self>, mut scan: Scan, read: Read) {
+    fn scan(self: &Rc<Self>, scan: Scan, read: Read) {
+        let mut scan = scan.pausing_after(self.host.settings.step_work);
         let mut rows = self.waiting.rows.borrow_mut();
         rows.clear();
         let window = &mut self.store.borrow_mut().window;
         match scan.run(window, &*self.engine, &mut rows) {
-            Ok(Progress::Cold) if self.reserve_cold(cold_bytes(scan.limit())) => {
-                self.tasks.spawn(self.clone().scan_cold(scan, rows.clone(), read));
+            Ok(Progress::Exhausted | Progress::Stopped) => read.finish(&rows),
+            Ok(progress) if self.reserve_cold(cold_bytes(scan.limit())) => {
+                self.tasks.spawn(self.clone().finish_scan(scan, progress, rows.clone(), read));
             }
-            Ok(Progress::Cold) => read.refuse(ReadError::Overloaded),
-            Ok(_) => read.finish(&rows),
+            Ok(_) => read.refuse(ReadError::Overloaded),
             Err(error) => read.refuse(self.on_read_error(error)),
         }
     }
 
-    async fn scan_cold(self: Rc<Self>, mut scan: Scan, mut rows: Rows, read: Read) {
-        let outcome = loop {
-            match self.scan_once(&mut scan, &mut rows, &read).await {
-                Ok(Progress::Cold) => {}
-                outcome => break outcome,
-            }
-        };
+    async fn finish_scan(
+        self: Rc<Self>,
+        mut scan: Scan,
+        progress: Progress,
+        mut rows: Rows,
+        read: Read,
+    ) {
+        let mut outcome = Ok(progress);
+        loop {
+            outcome = match outcome {
+                Ok(Progress::Cold) => self.scan_cold(&mut scan, &mut rows, &read).await,
+                Ok(Progress::Paused) => self.scan_step(&mut scan, &mut rows, &read).await,
+                _ => break,
+            };
+        }
         self.release_cold(cold_bytes(scan.limit()));
         match outcome {
             Ok(_) => read.finish(&rows),
@@ -290,7 +302,21 @@ impl Server {
         }
     }
 
-    async fn scan_once(
+    async fn scan_step(
+        &self,
+        scan: &mut Scan,
+        rows: &mut Rows,
+        read: &Read,
+    ) -> Result<Progress, ReadError> {
+        probe("storage: paused a scan");
+        let _turn = self.waiting.stepping.lock().await;
+        yield_now().await;
+        self.admit(read)?;
+        let progress = scan.run(&mut self.store.borrow_mut().window, &*self.engine, rows);
+        progress.map_err(|error| self.on_read_error(error))
+    }
+
+    async fn scan_cold(
         &self,
         scan: &mut Scan,
         rows: &mut Rows,

@@ -63,7 +63,8 @@ pub struct Server {
     pub disk_error: RefCell<Option<EngineError>>,
     pub ending: Signal<Option<Ending>>,
     pub waiting: Waiting,
-    pub watches: Watches,
+    /// The store's, which they share with it.
+    pub watches: Rc<Watches>,
     pub silent: Silent,
     pub hedges: Hedges,
     /// The last version that was applied without a drill's delay, and when.
@@ -81,13 +82,11 @@ impl Server {
         is_aside: bool,
     ) -> Rc<Self> {
         let budget_bytes = host.settings.memory(Share::Window);
+        let store =
+            Store::new(manifest.clone(), sizes, host.settings.window_versions, budget_bytes);
         Rc::new(Self {
-            store: RefCell::new(Store::new(
-                manifest.clone(),
-                sizes,
-                host.settings.window_versions,
-                budget_bytes,
-            )),
+            watches: store.watches.clone(),
+            store: RefCell::new(store),
             followed: Signal::new((0, manifest.held.without([]).ranges().collect())),
             durable: RefCell::new(manifest),
             assignment: RefCell::default(),
@@ -98,7 +97,6 @@ impl Server {
             disk_error: RefCell::default(),
             ending: Signal::default(),
             waiting: Waiting::default(),
-            watches: Watches::default(),
             silent: Silent::default(),
             hedges: Hedges::default(),
             last_on_time: Cell::default(),
@@ -113,6 +111,11 @@ impl Server {
     /// Waits until `look` finds something in the store.
     pub async fn wait_for<T>(&self, mut look: impl FnMut(&Store) -> Option<T>) -> T {
         self.changed.wait_for(|()| look(&self.store.borrow())).await
+    }
+
+    /// A copy must wait for this just before it begins, and before it takes in a chunk.
+    pub async fn between_entries(&self) {
+        self.wait_for(|store| (!store.is_mid_entry()).then_some(())).await;
     }
 
     /// Ask before using anything read from the engine.

@@ -14,12 +14,16 @@ use std::ops::Range;
 use ledgerline_protocol::{KEYSPACE_END, KeyRange, codec};
 use rustc_hash::FxHashSet;
 
+use super::work::Work;
+
 /// Where the sample is stored. The unit is at the first key.
 pub const STORED: Range<&[u8]> = KEYSPACE_END..b"\xff\xff\x01";
 const ROW_PREFIX: &[u8] = b"\xff\xff\x00";
 
 const UNIT_BYTES_MIN: u64 = 64;
 const ROWS_MIN: u64 = 4096;
+/// So many bytes of keys count as another row, or long keys would make the sample huge.
+const ROW_KEY_BYTES: usize = 512;
 
 /// Is given each change to the stored sample.
 pub type Writer<'a> = &'a mut dyn FnMut(&[u8], Option<&[u8]>);
@@ -30,6 +34,7 @@ pub struct SizeSample {
     /// The hashes of the keys in `sizes`, which spare nearly every write a search of it.
     hashes: FxHashSet<u64>,
     total: u64,
+    key_bytes: usize,
 }
 
 impl Default for SizeSample {
@@ -45,6 +50,7 @@ impl SizeSample {
             sizes: BTreeMap::new(),
             hashes: FxHashSet::default(),
             total: 0,
+            key_bytes: 0,
         }
     }
 
@@ -78,13 +84,31 @@ impl SizeSample {
     }
 
     pub fn on_clear(&mut self, range: Range<&[u8]>, write: Writer) {
-        let cleared: Vec<_> = self.range(range).map(|(key, _)| key.clone()).collect();
-        cleared.iter().for_each(|key| self.remove(key, write));
+        self.clear_some(range, |_| true, &mut Work::unlimited(), write);
+    }
+
+    /// Removes the keys of `range` that are `cleared`. Says whether it got to the end.
+    pub fn clear_some(
+        &mut self,
+        range: Range<&[u8]>,
+        cleared: impl Fn(&[u8]) -> bool,
+        work: &mut Work,
+        write: Writer,
+    ) -> bool {
+        let mut keys = Vec::new();
+        let is_done = self.range(range).filter(|(key, _)| cleared(key)).all(|(key, _)| {
+            keys.push(key.clone());
+            work.spend_on(3 * key.len());
+            !work.is_spent()
+        });
+        keys.iter().for_each(|key| self.remove(key, write));
+        is_done
     }
 
     /// Doubles the unit if the sample has outgrown it.
     pub fn thin(&mut self, write: Writer) {
-        if self.sizes.len() as u64 <= ROWS_MIN + self.unit / 8 {
+        if (self.sizes.len().max(self.key_bytes / ROW_KEY_BYTES)) as u64 <= ROWS_MIN + self.unit / 8
+        {
             return;
         }
         self.unit *= 2;
@@ -109,13 +133,17 @@ impl SizeSample {
 
     fn insert(&mut self, key: &[u8], size: u64) {
         self.total += self.unit.max(size);
-        self.total -= self.sizes.insert(key.to_vec(), size).map_or(0, |old| self.unit.max(old));
+        match self.sizes.insert(key.to_vec(), size) {
+            Some(old) => self.total -= self.unit.max(old),
+            None => self.key_bytes += key.len(),
+        }
         self.hashes.insert(codec::checksum(key));
     }
 
     fn remove(&mut self, key: &[u8], write: Writer) {
         if let Some(size) = self.sizes.remove(key) {
             self.total -= self.unit.max(size);
+            self.key_bytes -= key.len();
             self.hashes.remove(&codec::checksum(key));
             write(&[ROW_PREFIX, key].concat(), None);
         }

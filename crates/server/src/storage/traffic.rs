@@ -17,6 +17,8 @@ const WRITE_WEIGHT: u64 = 512;
 
 /// The interval between samples follows the traffic, so as to keep about this many.
 const SAMPLES: usize = 2048;
+/// Or fewer, if their keys would take more than this much for each.
+const SAMPLE_KEY_BYTES: usize = 256;
 
 pub struct Traffic {
     runtime: Runtime,
@@ -24,6 +26,7 @@ pub struct Traffic {
     samples: VecDeque<Sample>,
     /// The weight of all that the samples stand for.
     weight: u64,
+    key_bytes: usize,
     /// The mean weight from the last sample to the next, and how much of it is left this time.
     interval: u64,
     countdown: u64,
@@ -43,7 +46,14 @@ pub struct ByKey<'a>(Vec<&'a Sample>);
 
 impl Traffic {
     pub fn new(runtime: Runtime) -> Self {
-        Self { runtime, samples: VecDeque::new(), weight: 0, interval: 0, countdown: 0 }
+        Self {
+            runtime,
+            samples: VecDeque::new(),
+            weight: 0,
+            key_bytes: 0,
+            interval: 0,
+            countdown: 0,
+        }
     }
 
     pub fn on_read(&mut self, key: &[u8]) {
@@ -79,10 +89,12 @@ impl Traffic {
         let [weight, reads, written_bytes] =
             [own_weight, reads, bytes].map(|n| (n as f64 * scale).round() as u64);
         // It may become a shard's bound, and a read or a clear can name a key of any length.
-        let key = key[..key.len().min(KEY_BYTES_MAX)].into();
+        let key = Key::from(&key[..key.len().min(KEY_BYTES_MAX)]);
+        self.key_bytes += key.len();
         self.samples.push_back(Sample { at, key, weight, reads, written_bytes });
         self.weight += weight;
-        self.interval = self.weight / SAMPLES as u64;
+        let excess = (self.key_bytes / self.samples.len()).div_ceil(SAMPLE_KEY_BYTES).max(1);
+        self.interval = self.weight * excess as u64 / SAMPLES as u64;
         self.countdown =
             (-(1.0 - self.runtime.random_fraction()).ln() * self.interval as f64) as u64;
     }
@@ -90,6 +102,7 @@ impl Traffic {
     fn expire(&mut self, now: Instant) {
         while let Some(sample) = self.samples.pop_front_if(|sample| now - sample.at > HORIZON) {
             self.weight -= sample.weight;
+            self.key_bytes -= sample.key.len();
         }
         if self.samples.len() < self.samples.capacity() / 16 {
             self.samples.shrink_to(SAMPLES / 16);

@@ -3,6 +3,7 @@
 mod drill;
 mod logging;
 mod monitor;
+mod stalls;
 
 use std::{
     env,
@@ -80,6 +81,9 @@ pub struct Node {
     /// The form of the log on standard error. LEDGERLINE_LOG sets its level
     #[arg(long, env = "LEDGERLINE_LOG_FORMAT", value_enum, default_value_t = LogFormat::Text)]
     log_format: LogFormat,
+    /// Log whenever one piece of work holds up the node's thread for longer than this, such as 20ms
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    log_stalls: Option<Duration>,
     /// Take a --memory that is too small to be kept, for tests that want tiny caches
     #[arg(long, hide = true)]
     overrun_memory: bool,
@@ -182,6 +186,7 @@ impl Node {
             class: self.class.into(),
             settings,
         };
+        self.log_stalls.map(|threshold| tokio::spawn(stalls::log_longer_than(threshold)));
         tokio::spawn(leave_when_told(handle.clone())?);
         let running = ledgerline_server::run(options, hardware, handle);
         match running.await.with_context(|| self.data_dir.display().to_string()) {

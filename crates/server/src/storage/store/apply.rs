@@ -1,8 +1,12 @@
 //! Applying the commit stream.
 //!
 //! An atomic operation is turned into a plain write at once, so that reading a hot counter costs
-//! no more than any other key. That needs the key's last value, which may be on disk. So entries
-//! are applied in two steps: gather those values, waiting if need be, then apply without a pause.
+//! no more than any other key. That needs the key's last value, its *base*, which may be on disk.
+//! So bases are gathered first, waiting if need be.
+//!
+//! An entry may be far too much [`Work`] for one step, so applying can pause **mid-entry**. Readers
+//! do not notice, since its version is not applied yet. But until it is finished, no segment is
+//! frozen, and no copy begins or takes in a chunk.
 
 use std::ops::Range;
 
@@ -12,7 +16,11 @@ use ledgerline_protocol::{KeyRange, Mutation, MutationKind, Version, atomic};
 use rustc_hash::FxHashMap;
 
 use super::Store;
-use crate::storage::window::LATEST;
+use super::heavy::within;
+use crate::storage::window::{Covered, LATEST};
+use crate::storage::work::Work;
+
+const ENGINE_READ_WORK: usize = 8;
 
 /// The values of keys that the window knows nothing of. Only applying an entry can change them.
 #[derive(Default)]
@@ -24,6 +32,10 @@ pub struct Bases<'a> {
 }
 
 impl<'a> Bases<'a> {
+    pub fn for_slice(slice: Option<KeyRange>) -> Self {
+        Self { slice, ..Self::default() }
+    }
+
     pub fn is_for_a_slice(&self) -> bool {
         self.slice.is_some()
     }
@@ -34,21 +46,66 @@ impl<'a> Bases<'a> {
     }
 }
 
+pub(super) struct Partial {
+    version: Version,
+    /// Where its next mutation is packed.
+    next: usize,
+    /// Where its range clears have left tombstones in all that is held.
+    cleared: Covered,
+}
+
+impl Partial {
+    pub fn new(version: Version) -> Self {
+        Self { version, next: 0, cleared: Covered::default() }
+    }
+}
+
 impl Store {
-    /// Adds to `bases` what applying `entries` now would need. Returns the keys for which it would
-    /// have had to wait: read those from the engine, and try again. It gives up, and returns
-    /// none, once [`Self::is_too_heavy`].
+    pub fn is_mid_entry(&self) -> bool {
+        self.partial.is_some()
+    }
+
+    /// No write to the window may have a lower version.
+    pub(super) fn newest_written(&self) -> Version {
+        self.partial.as_ref().map_or(self.applied.version, |partial| partial.version)
+    }
+
+    /// The mutations of the next `entries` that have yet to be applied, with their versions.
+    pub fn unapplied<'a>(
+        &self,
+        entries: &'a [Entry],
+    ) -> impl Iterator<Item = (Mutation<'a>, Version)> + use<'a> {
+        let mut start = self.partial.as_ref().map_or(0, |partial| partial.next);
+        entries.iter().flat_map(move |Entry { mark, mutations, .. }| {
+            mutations.iter_from(std::mem::take(&mut start)).map(|it| (it, mark.version))
+        })
+    }
+
+    /// [`Self::gather_step`] for all of `entries`, however long that takes.
     pub fn gather<'a>(
         &self,
         entries: &'a [Entry],
         engine: &dyn Engine,
         bases: &mut Bases<'a>,
     ) -> Result<Vec<&'a [u8]>> {
+        self.gather_step(&mut self.unapplied(entries), engine, bases, &mut Work::unlimited())
+    }
+
+    /// Adds to `bases` what the next `mutations` need. Returns the keys for which it would have had
+    /// to wait: add those from the engine. It gives up, and returns none, once
+    /// [`Self::is_too_heavy`].
+    pub fn gather_step<'a>(
+        &self,
+        mutations: &mut impl Iterator<Item = (Mutation<'a>, Version)>,
+        engine: &dyn Engine,
+        bases: &mut Bases<'a>,
+        work: &mut Work,
+    ) -> Result<Vec<&'a [u8]>> {
         let mut cold = Vec::new();
-        let mutations = entries
-            .iter()
-            .flat_map(|entry| entry.mutations.iter().map(|m| (m, entry.mark.version)));
-        for (mutation @ Mutation { key, .. }, version) in mutations {
+        while !work.is_spent()
+            && let Some((mutation @ Mutation { key, .. }, version)) = mutations.next()
+        {
+            work.spend_on(key.len());
             if !self.lacks_base(mutation, version, bases) || bases.values.contains_key(key) {
                 continue;
             } else if self.is_too_heavy(bases) {
@@ -60,6 +117,7 @@ impl Store {
                 continue;
             }
             let mut value = Vec::new();
+            work.spend(ENGINE_READ_WORK);
             match engine.get_cached(key, &mut value)? {
                 Cached::Hit(exists) => bases.insert(key, exists.then_some(value)),
                 Cached::Cold => cold.push(key),
@@ -88,55 +146,101 @@ impl Store {
             && self.window.get(key, LATEST).is_none()
     }
 
-    /// Applies the next entries, for which [`Self::gather`] has just found all `bases`. Returns
-    /// how many, since it stops when the window is full: a tiny append stores a whole new value.
+    /// [`Self::apply_step`], however long it takes.
     pub fn apply(&mut self, entries: &[Entry], bases: &Bases) -> usize {
-        if let Some(slice) = &bases.slice {
-            self.apply_ahead(&entries[0], slice, bases);
-            return 0;
-        }
-        let before = self.applied.number;
+        self.apply_step(entries, bases, &mut Work::unlimited())
+    }
+
+    /// Applies the next entries, and returns how many it finished. It stops early when the window
+    /// is full, since a tiny append stores a whole new value. It stops mid-entry when `work` is
+    /// spent, or for a base that the window has let go of since `bases` were gathered.
+    ///
+    /// Unless it stops mid-entry, `bases` are of no more use.
+    pub fn apply_step(&mut self, entries: &[Entry], bases: &Bases, work: &mut Work) -> usize {
+        let (before, was_mid_entry) = (self.applied.number, self.is_mid_entry());
         for entry in entries {
             assert_eq!(entry.mark.number, self.applied.number.next(), "gap in the commit stream");
             assert!(entry.mark.version > self.applied.version, "versions must rise");
-            for mutation in entry.mutations.iter() {
-                self.flights
-                    .iter_mut()
-                    .for_each(|flight| flight.on_mutation(mutation, entry.mark.version));
-                self.apply_mutation(mutation, entry.mark.version, bases);
+            let mut partial = self.partial.take().unwrap_or(Partial::new(entry.mark.version));
+            assert_eq!(partial.version, entry.mark.version, "another entry is half applied");
+            if !self.apply_mutations(entry, &mut partial, bases, work) {
+                self.partial = Some(partial);
+                break;
+            }
+            if let Some(slice) = &bases.slice {
+                self.finish_slice(slice, entry.mark.version);
+                break;
             }
             self.applied = entry.mark;
-            if self.is_full() {
+            // Whoever has waited for the end of an entry goes before the next.
+            if was_mid_entry || work.is_spent() || self.is_full() {
                 break;
             }
         }
-        self.sizes.thin(&mut |key, value| self.window.put(key, value, self.applied.version));
-        self.freeze_if_due();
+        let version = self.newest_written();
+        self.sizes.thin(&mut |key, value| self.window.put(key, value, version));
+        if !self.is_mid_entry() {
+            self.freeze_if_due();
+        }
         self.applied.number.since(before) as usize
     }
 
+    /// Whether the entry that is half applied cannot go on without more `bases`.
+    pub fn must_gather_again(&self, entry: &Entry, bases: &Bases) -> bool {
+        let next = self.unapplied(std::slice::from_ref(entry)).next();
+        next.is_some_and(|(mutation, version)| {
+            self.lacks_base(mutation, version, bases) && !bases.values.contains_key(mutation.key)
+        })
+    }
+
+    /// Says whether it got to the end of the entry.
+    fn apply_mutations(
+        &mut self,
+        entry: &Entry,
+        partial: &mut Partial,
+        bases: &Bases,
+        work: &mut Work,
+    ) -> bool {
+        let first = partial.next;
+        for whole in entry.mutations.iter_from(first) {
+            if work.is_spent() && partial.next > first {
+                return false;
+            }
+            work.spend_on(whole.key.len());
+            let part = bases.slice.as_ref().map_or(Some(whole), |slice| within(slice, whole));
+            if part.is_some_and(|part| !self.apply_mutation(part, partial, bases, work)) {
+                return false;
+            }
+            if bases.slice.is_none() {
+                self.flights.iter_mut().for_each(|it| it.on_mutation(whole, partial.version));
+            }
+            partial.next += whole.packed_bytes();
+        }
+        true
+    }
+
+    /// Says whether it is done. If not, it can be called again.
+    ///
     /// A range's snapshot already has the mutations up to its own version. Applying one of those
     /// again would repeat an atomic add.
-    pub(super) fn apply_mutation(
+    fn apply_mutation(
         &mut self,
         Mutation { kind, key, operand }: Mutation,
-        version: Version,
+        partial: &mut Partial,
         bases: &Bases,
-    ) {
+        work: &mut Work,
+    ) -> bool {
+        let version = partial.version;
         match kind {
             MutationKind::ClearRange if !is_single_key(key, operand) => {
-                for index in 0..self.held.overlapping(key, operand).len() {
-                    let (held, snapshot) = self.held.overlapping(key, operand)[index].clone();
-                    if snapshot < version {
-                        self.clear(key.max(&held.begin)..operand.min(&held.end), version);
-                    }
-                }
+                return self.clear(key..operand, partial, work);
             }
             _ if self.held.get(key).is_none_or(|snapshot| version <= snapshot) => {}
-            MutationKind::Set => self.put(key, Some(operand), version),
-            MutationKind::Clear | MutationKind::ClearRange => self.put(key, None, version),
-            _ => self.apply_atomic(Mutation { kind, key, operand }, version, bases),
+            MutationKind::Set => self.put(key, Some(operand), version, work),
+            MutationKind::Clear | MutationKind::ClearRange => self.put(key, None, version, work),
+            _ => return self.apply_atomic(Mutation { kind, key, operand }, version, bases, work),
         }
+        true
     }
 
     /// A batch may change one large value very many times, so this copies it only if it must.
@@ -145,36 +249,65 @@ impl Store {
         Mutation { kind, key, operand }: Mutation,
         version: Version,
         bases: &Bases,
-    ) {
-        let mut old = self.latest(key, bases);
+        work: &mut Work,
+    ) -> bool {
+        let Some(mut old) = self.latest(key, bases) else { return false };
+        work.spend_on(operand.len());
         if old.is_some_and(|old| atomic::keeps(kind, old, operand)) {
-            return;
+            return true;
         }
         if kind == MutationKind::AppendIfFits {
             if let Some(bytes) = self.window.extend(key, operand, version) {
-                return self.note_size(key, Some(bytes), version);
+                self.note_write(key, Some(bytes), version);
+                return true;
             }
-            old = self.latest(key, bases);
+            old = self.latest(key, bases).flatten();
         }
-        self.put(key, atomic::apply(kind, old, operand).as_deref(), version);
+        self.put(key, atomic::apply(kind, old, operand).as_deref(), version, work);
+        true
     }
 
-    fn latest<'a>(&'a self, key: &[u8], bases: &'a Bases) -> Option<&'a [u8]> {
-        self.window.get(key, LATEST).unwrap_or_else(|| bases.values[key].as_deref())
+    /// `None` if it is not known.
+    fn latest<'a>(&'a self, key: &[u8], bases: &'a Bases) -> Option<Option<&'a [u8]>> {
+        self.window.get(key, LATEST).or_else(|| Some(bases.values.get(key)?.as_deref()))
     }
 
-    fn put(&mut self, key: &[u8], value: Option<&[u8]>, version: Version) {
+    fn put(&mut self, key: &[u8], value: Option<&[u8]>, version: Version, work: &mut Work) {
+        work.spend_on(key.len() + value.map_or(0, <[u8]>::len));
         self.window.put(key, value, version);
-        self.note_size(key, value.map(<[u8]>::len), version);
+        self.note_write(key, value.map(<[u8]>::len), version);
     }
 
-    pub(super) fn note_size(&mut self, key: &[u8], bytes: Option<usize>, version: Version) {
+    pub(super) fn note_write(&mut self, key: &[u8], bytes: Option<usize>, version: Version) {
+        self.watches.on_write(key);
         self.sizes.on_put(key, bytes, &mut |key, value| self.window.put(key, value, version));
     }
 
-    pub(super) fn clear(&mut self, range: Range<&[u8]>, version: Version) {
-        self.window.clear(range.clone(), version);
-        self.sizes.on_clear(range, &mut |key, value| self.window.put(key, value, version));
+    /// Each part skips what it has done before, so the same call goes on where this one stops.
+    fn clear(&mut self, range: Range<&[u8]>, partial: &mut Partial, work: &mut Work) -> bool {
+        let Self { window, sizes, held, watches, .. } = self;
+        let version = partial.version;
+        let hide_what_is_held = |hole: Range<&[u8]>, work: &mut Work| {
+            for (held, snapshot) in held.overlapping(hole.start, hole.end) {
+                let part = hole.start.max(&held.begin)..hole.end.min(&held.end);
+                if *snapshot < version && !window.hide_older(part.clone(), version, work) {
+                    return Some(part.start.into());
+                }
+                work.spend(1);
+                if work.is_spent() && part.end < hole.end {
+                    return Some(part.end.into());
+                }
+            }
+            None
+        };
+        let is_cleared = |key: &[u8]| held.get(key).is_some_and(|snapshot| snapshot < version);
+        // The top segment has no keys of a range whose snapshot is ahead.
+        partial.cleared.cover(range.clone(), work, hide_what_is_held)
+            && window.delete_keys(range.clone(), version, work)
+            && watches.on_clear(range.clone(), work)
+            && sizes.clear_some(range, is_cleared, work, &mut |key, value| {
+                window.put(key, value, version)
+            })
     }
 }
 

@@ -65,6 +65,7 @@ impl Store {
     /// Starts a flight for the first rows of a copyable `range`, which the stream must carry from
     /// now on. Returns the version at which to read them, which is at least `version_min`.
     pub fn take_off(&mut self, range: &KeyRange, version_min: Version) -> Version {
+        assert!(!self.is_mid_entry(), "a copy would miss part of an entry");
         assert!(self.held.overlapping(&range.begin, &range.end).is_empty(), "copying a held range");
         let version = self.applied.version.max(version_min);
         let backlog = Some(MutationsBuilder::default());
@@ -85,6 +86,7 @@ impl Store {
     /// Ends the flight that began where `chunk` does, with all the `rows` of `chunk`. Returns
     /// whether they were taken, which they are not if the flight was given up.
     pub fn land(&mut self, chunk: KeyRange, rows: Vec<(Key, Value)>) -> bool {
+        assert!(!self.is_mid_entry(), "a chunk would show part of an entry");
         let flight = self.flights.extract_if(.., |flight| flight.range.begin == chunk.begin).next();
         let Some(Flight { range, version, backlog: Some(backlog), .. }) = flight else {
             return false;

@@ -6,8 +6,9 @@
 //! itself. A slice is then a snapshot at the batch's version, just like a copied chunk: it refuses
 //! older reads, and skips the batch when that is finally applied to everything else.
 
-use ledgerline_protocol::messages::log::Entry;
-use ledgerline_protocol::{Key, KeyRange, Mutation, MutationKind, key_after};
+use std::collections::BTreeSet;
+
+use ledgerline_protocol::{Key, KeyRange, Mutation, MutationKind, Version, key_after};
 use ledgerline_runtime::probe;
 
 use super::{Bases, Store};
@@ -15,34 +16,49 @@ use super::{Bases, Store};
 /// The share of the window's budget that the bases of one step may take.
 const BASES_BUDGET_DIVISOR: usize = 8;
 
+/// The lowest keys that need bases: half as many as were too heavy.
+#[derive(Default)]
+pub struct SliceKeys<'a>(BTreeSet<&'a [u8]>);
+
+impl SliceKeys<'_> {
+    /// For a fresh start on their slice.
+    pub fn into_bases<'a>(self) -> Bases<'a> {
+        let ends = self.0.first().zip(self.0.last());
+        Bases::for_slice(
+            ends.map(|(first, last)| KeyRange::new(Key::copy_from_slice(first), key_after(last))),
+        )
+    }
+}
+
 impl Store {
-    /// Whether gathering has stopped short, and less must be tried.
+    /// Whether gathering has stopped short, and less must be tried. Mid-entry it is too late, and
+    /// little is missing: only what a segment of the window had.
     pub fn is_too_heavy(&self, bases: &Bases) -> bool {
-        bases.bytes > self.budget_bytes / BASES_BUDGET_DIVISOR && bases.values.len() > 1
+        !self.is_mid_entry()
+            && bases.bytes > self.budget_bytes / BASES_BUDGET_DIVISOR
+            && bases.values.len() > 1
     }
 
-    /// A fresh start on a slice of `entry` with half as many keys as were too `heavy`.
-    pub fn lighter<'a>(&self, entry: &Entry, heavy: &Bases) -> Bases<'a> {
-        let mutations = entry.mutations.iter();
-        let wanting = mutations.filter(|m| self.lacks_base(*m, entry.mark.version, heavy));
-        let mut keys: Vec<_> = wanting.map(|mutation| mutation.key).collect();
-        keys.sort_unstable();
-        keys.dedup();
-        keys.truncate(heavy.values.len() / 2);
-        let ends = keys.first().zip(keys.last());
-        let slice =
-            ends.map(|(first, last)| KeyRange::new(Key::copy_from_slice(first), key_after(last)));
-        Bases { slice, ..Bases::default() }
-    }
-
-    /// Applies the next entry to `slice` alone, for which `bases` has just been gathered.
-    pub(super) fn apply_ahead(&mut self, entry: &Entry, slice: &KeyRange, bases: &Bases) {
-        assert_eq!(entry.mark.number, self.applied.number.next(), "gap in the commit stream");
-        probe("storage: applied a heavy batch in slices");
-        let version = entry.mark.version;
-        for mutation in entry.mutations.iter().filter_map(|mutation| within(slice, mutation)) {
-            self.apply_mutation(mutation, version, bases);
+    /// Takes note of a mutation of the entry for which `heavy` was gathered.
+    pub fn consider_for_slice<'a>(
+        &self,
+        (mutation, version): (Mutation<'a>, Version),
+        heavy: &Bases,
+        SliceKeys(keys): &mut SliceKeys<'a>,
+    ) {
+        let keys_max = heavy.values.len() / 2;
+        let is_low = keys.len() < keys_max || keys.last() > Some(&mutation.key);
+        if is_low && self.lacks_base(mutation, version, heavy) {
+            keys.insert(mutation.key);
         }
+        if keys.len() > keys_max {
+            keys.pop_last();
+        }
+    }
+
+    /// The next entry, at `version`, has been applied to `slice` alone.
+    pub(super) fn finish_slice(&mut self, slice: &KeyRange, version: Version) {
+        probe("storage: applied a heavy batch in slices");
         let held = self.held.overlapping(&slice.begin, &slice.end).iter();
         let behind = held.filter(|(_, snapshot)| *snapshot < version);
         let ahead: Vec<_> =
@@ -52,7 +68,7 @@ impl Store {
     }
 }
 
-fn within<'a>(slice: &'a KeyRange, mutation: Mutation<'a>) -> Option<Mutation<'a>> {
+pub(super) fn within<'a>(slice: &'a KeyRange, mutation: Mutation<'a>) -> Option<Mutation<'a>> {
     if mutation.kind != MutationKind::ClearRange {
         return slice.contains(mutation.key).then_some(mutation);
     }

@@ -15,17 +15,22 @@ mod parcels;
 mod tests;
 
 use std::collections::VecDeque;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use ledgerline_protocol::messages::storage::ReadError;
 use ledgerline_protocol::{KeyRange, Mark, Version};
 
 pub use self::apply::Bases;
+use self::apply::Partial;
 use self::copies::Flight;
+pub use self::heavy::SliceKeys;
 pub use self::parcels::Parcels;
 use super::range_map::RangeMap;
 use super::size_sample::SizeSample;
+use super::watches::Watches;
 use super::window::{Segment, Window};
+use super::work::Work;
 
 /// What the engine holds: each range as of the later of its own version and `position`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -53,10 +58,13 @@ pub enum Source {
 pub struct Store {
     pub window: Window,
     pub sizes: SizeSample,
+    pub watches: Rc<Watches>,
     window_versions: u64,
     budget_bytes: usize,
     held: RangeMap<Version>,
     applied: Mark,
+    /// The entry after `applied`, while only some of it is in the window.
+    partial: Option<Partial>,
     /// The engine may have writes up to this version, so nothing older can be read.
     oldest: Version,
     /// When the window's top segment is to be frozen, and the ranges dropped since it began.
@@ -96,6 +104,8 @@ impl Store {
             budget_bytes,
             held: manifest.held,
             applied: manifest.position,
+            partial: None,
+            watches: Rc::default(),
             oldest: manifest.position.version,
             top_ends: manifest.position.version.plus(window_versions),
             top_dropped: Vec::new(),
@@ -143,7 +153,10 @@ impl Store {
     /// Stops holding `range`. Its rows leave the engine with the segment that is now on top.
     pub fn drop_range(&mut self, range: &KeyRange) {
         self.held.remove(range);
-        self.clear(&range.begin..&range.end, self.applied.version);
+        let (bounds, version) = (&range.begin[..]..&range.end[..], self.newest_written());
+        self.window.delete_keys(bounds.clone(), version, &mut Work::unlimited());
+        self.window.hide_older(bounds.clone(), version, &mut Work::unlimited());
+        self.sizes.on_clear(bounds, &mut |key, value| self.window.put(key, value, version));
         self.top_dropped.push(range.clone());
     }
 
@@ -213,6 +226,7 @@ impl Store {
     }
 
     fn freeze(&mut self, ahead: Vec<(KeyRange, Version)>) {
+        assert!(!self.is_mid_entry(), "the engine must never get part of an entry");
         self.top_ends = self.applied.version.plus(self.window_versions);
         let dropped = std::mem::take(&mut self.top_dropped);
         let source = Source::Stream { position: self.applied, dropped, ahead };

@@ -1,7 +1,7 @@
 //! Applying a large transaction before it has committed.
 //!
-//! Putting a hundred thousand keys into the window takes 50 ms, in which the node would do nothing
-//! else. But sets and clears of single keys depend on nothing. So as parcels come, those are put
+//! Putting a hundred thousand keys into the window takes 50 ms, for which every later read would
+//! wait. But sets and clears of single keys depend on nothing. So as parcels come, those are put
 //! into a segment that nobody reads, and on delivery it becomes the top of the window.
 
 use ledgerline_engine::{Direction, KEY_END};
@@ -10,12 +10,14 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::probe;
 
-use super::Store;
+use super::{Partial, Store};
 use crate::cursor::Chunks;
-use crate::storage::window::{Key, LATEST, Segment};
+use crate::storage::window::{LATEST, Segment};
 
 /// Each segment costs every read a search, so it takes this share of the window's budget to get one.
 const SEGMENT_BUDGET_DIVISOR: usize = 256;
+/// Preparing cannot pause. What is not prepared is applied on delivery, which can.
+const PREPARED_AT_ONCE_MAX: usize = 16 << 10;
 
 /// One freight's mutations so far.
 pub struct Parcels {
@@ -48,27 +50,25 @@ impl Chunks for Parcels {
     fn push(&mut self, parcel: Mutations) {
         self.bytes += parcel.packed().len();
         self.parcels.push(parcel);
+        let mut writes_left = PREPARED_AT_ONCE_MAX;
         while self.bytes >= self.segment_bytes_min
             && !self.is_blocked
             && let Some(next) = self.parcels.get(self.prepared)
         {
-            self.is_blocked = next.iter().any(|mutation| written(mutation).is_none());
-            if !self.is_blocked {
-                let writes = next.iter().filter_map(written);
-                writes.for_each(|(key, value)| self.segment.put(key, value, LATEST));
-                self.prepared += 1;
+            let count = next.iter().count();
+            self.is_blocked =
+                count > PREPARED_AT_ONCE_MAX || next.iter().any(|it| written(it).is_none());
+            if self.is_blocked || count > writes_left {
+                break;
             }
+            let writes = next.iter().filter_map(written);
+            writes.for_each(|(key, value)| self.segment.put(key, value, LATEST));
+            (self.prepared, writes_left) = (self.prepared + 1, writes_left - count);
         }
     }
 }
 
 impl Parcels {
-    /// The first and the last key of [`Self::prepared`], until they are adopted.
-    pub fn ends(&self) -> Option<(Key, Key)> {
-        let end = |direction| self.segment.keys(&[]..KEY_END, direction).next();
-        Some((end(Direction::Forward)?.0.into(), end(Direction::Reverse)?.0.into()))
-    }
-
     /// The mutations that [`Store::adopt`] applies.
     pub fn prepared(&self) -> impl Iterator<Item = Mutation<'_>> {
         self.parcels[..self.prepared].iter().flat_map(Mutations::iter)
@@ -95,8 +95,9 @@ fn written(Mutation { kind, key, operand }: Mutation<'_>) -> Option<(&[u8], Opti
 }
 
 impl Store {
-    /// Applies the prepared parcels as the start of the next entry, whose rest must follow without
-    /// a pause. Does nothing, and says so, if some are of keys that must not have them.
+    /// Applies the prepared parcels as the start of the next entry, and is then mid-entry:
+    /// [`Self::note_adopted`] and the rest of the entry must follow. Does nothing, and says so, if
+    /// some are of keys that must not have them.
     pub fn adopt(&mut self, parcels: &mut Parcels, version: Version) -> bool {
         if parcels.prepared == 0 {
             return true;
@@ -109,10 +110,18 @@ impl Store {
         // No flight needs these mutations, since flights are of ranges that are not held.
         self.freeze(Vec::new());
         self.window.begin_top(std::mem::take(&mut parcels.segment), version);
-        for (key, value) in parcels.prepared().filter_map(written) {
-            self.note_size(key, value.map(<[u8]>::len), version);
-        }
+        self.partial = Some(Partial::new(version));
         true
+    }
+
+    /// For each of [`Parcels::prepared`].
+    pub fn note_adopted(&mut self, mutation: Mutation) {
+        let (key, value) = written(mutation).expect("it was prepared");
+        let version = self.newest_written();
+        if self.held.get(key).is_some() {
+            self.note_write(key, value.map(<[u8]>::len), version);
+        }
+        self.sizes.thin(&mut |key, value| self.window.put(key, value, version));
     }
 
     /// Looks at one key for each range.

@@ -1,13 +1,16 @@
 //! Short stories about one counter, each of which goes wrong if one rule is left out.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use futures::executor::block_on;
 use ledgerline_engine::{Engine, Immediate, ModelDisk};
 use ledgerline_protocol::messages::log::Entry;
 use ledgerline_protocol::{
-    BatchNumber, Mutation, MutationKind, Mutations, limits::VALUE_BYTES_MAX,
+    BatchNumber, Mutation, MutationKind, Mutations, atomic, key_after, limits::VALUE_BYTES_MAX,
 };
+use proptest::collection::vec;
+use proptest::prelude::*;
 
 use super::*;
 
@@ -184,7 +187,10 @@ fn a_heavy_batch_is_applied_once_in_slices_even_across_restarts() {
     while story.store.applied != entries[0].mark {
         assert!(story.store.gather(&entries, &*story.engine, &mut bases).unwrap().is_empty());
         if story.store.is_too_heavy(&bases) {
-            bases = story.store.lighter(&entries[0], &bases);
+            let mut keys = SliceKeys::default();
+            let mutations = story.store.unapplied(&entries);
+            mutations.for_each(|it| story.store.consider_for_slice(it, &bases, &mut keys));
+            bases = keys.into_bases();
             continue;
         }
         story.store.apply(&entries, &std::mem::take(&mut bases));
@@ -228,5 +234,64 @@ fn a_batch_of_very_many_appends_fills_values_to_the_limit() {
     for key in keys {
         assert_eq!(story.store.window.get(key, Version(1)), Some(Some(&full[..3])));
         assert!(story.store.window.get(key, Version(2)) == Some(Some(&full[..])));
+    }
+}
+
+fn any_mutation() -> impl Strategy<Value = (MutationKind, Vec<u8>, Vec<u8>)> {
+    use MutationKind::*;
+    let kind = prop::sample::select(vec![Set, Set, Add, Add, AppendIfFits, Clear, ClearRange]);
+    let key = || vec(0..6u8, 1..3);
+    (kind, key(), key()).prop_map(|(kind, a, b)| match kind {
+        ClearRange => (kind, a.clone().min(b.clone()), key_after(&a.max(b)).to_vec()),
+        _ => (kind, a, b),
+    })
+}
+
+proptest! {
+    /// The store holds every other range, and the engine takes segments between any two steps.
+    #[test]
+    fn entries_applied_in_steps_are_seen_whole_or_not_at_all(
+        batches in vec(vec(any_mutation(), 0..30), 1..40),
+        step_work in 1..30usize,
+        writes_every in 1..20usize,
+    ) {
+        let mut story = Story::new();
+        let held = [0, 2, 4].map(|first| KeyRange::new(vec![first], vec![first + 1]));
+        story.store = Story::store(Manifest { held: held.iter().cloned().collect(), ..Manifest::default() });
+        let (mut model, mut steps) = (BTreeMap::<Vec<u8>, Vec<u8>>::new(), 0usize);
+        let check = |story: &Story, model: &BTreeMap<Vec<u8>, Vec<u8>>| {
+            let keys = (0..6).flat_map(|a| (0..6).map(move |b| vec![a, b]).chain([vec![a]]));
+            for key in keys.filter(|key| held.iter().any(|range| range.contains(key))) {
+                let stored = block_on(story.engine.get(vec![key.clone()])).unwrap().remove(0);
+                let value = story.store.window.get(&key, story.store.applied.version);
+                assert_eq!(value.unwrap_or(stored.as_deref()), model.get(&key).map(|it| &it[..]));
+            }
+        };
+        for (n, batch) in (1..).zip(&batches) {
+            let mutations = batch.iter().map(|(kind, key, operand)| Mutation::new(*kind, key, operand));
+            let mark = Mark { number: BatchNumber(n), version: Version(4 * n) };
+            let entries = [Entry { mark, mutations: mutations.collect(), freight: None }];
+            let mut bases = Bases::default();
+            story.store.gather(&entries, &*story.engine, &mut bases).unwrap();
+            while story.store.apply_step(&entries, &bases, &mut Work::up_to(step_work)) == 0 {
+                steps += 1;
+                if steps.is_multiple_of(writes_every) {
+                    story.write();
+                    check(&story, &model);
+                }
+                if story.store.must_gather_again(&entries[0], &bases) {
+                    story.store.gather(&entries, &*story.engine, &mut bases).unwrap();
+                }
+            }
+            for (kind, key, operand) in batch {
+                if *kind == MutationKind::ClearRange {
+                    model.retain(|other, _| !(key..operand).contains(&other));
+                } else {
+                    let old = model.remove(key);
+                    model.extend(atomic::apply(*kind, old.as_deref(), operand).map(|new| (key.clone(), new)));
+                }
+            }
+            check(&story, &model);
+        }
     }
 }

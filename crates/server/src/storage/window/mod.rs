@@ -10,26 +10,29 @@
 //! until the engine has it, a read need not know whether a write is under way.
 //!
 //! Queues leave long runs of dead keys, here and in the engine, which every read of the front would
-//! walk. So a scan or clear that wasted its time leaves a **gap**: a range known to have been empty
+//! walk. So a scan that wasted its time leaves a **gap**: a range known to have been empty
 //! from some version until now. Gaps are only hints, and can be forgotten at any time.
 
+mod covered;
+mod ranges;
 mod scan;
 mod segment;
 #[cfg(test)]
 mod tests;
 mod tree;
-mod voids;
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
 use ledgerline_engine::Direction;
-use ledgerline_protocol::{Version, key_after};
+use ledgerline_protocol::Version;
 
+pub use self::covered::Covered;
+use self::ranges::HidingRanges;
 pub use self::scan::{Progress, Scan};
 pub use self::segment::Segment;
-use self::voids::Voids;
+use super::work::Work;
 
 /// Most keys fit inline, where comparing them follows no pointer.
 pub type Key = smallvec::SmallVec<[u8; 48]>;
@@ -39,8 +42,7 @@ pub const LATEST: Version = Version(u64::MAX);
 
 /// Walking over this many dead entries in a row is worth a gap.
 const GAP_WASTE_MIN: usize = if cfg!(test) { 2 } else { 48 };
-/// A write ends the gap that it falls in, unless this many dead keys lie in the rest of it.
-const GAP_REST_KEYS_MIN: usize = if cfg!(test) { 2 } else { 1024 };
+const GAP_LEARNING_WORK_MAX: usize = if cfg!(test) { 8 } else { 16 << 10 };
 const GAPS_MAX: usize = 256;
 
 #[derive(Default)]
@@ -48,7 +50,7 @@ pub struct Window {
     top: Segment,
     /// Oldest first.
     frozen: VecDeque<Arc<Segment>>,
-    gaps: Voids,
+    gaps: HidingRanges,
     retired: u64,
 }
 
@@ -73,12 +75,8 @@ impl Window {
     }
 
     pub fn put(&mut self, key: &[u8], value: Option<&[u8]>, version: Version) {
-        if value.is_some()
-            && let Some((end, since)) = self.gaps.cut_at(key)
-            && self.top.keys(key..&end, Direction::Forward).nth(GAP_REST_KEYS_MIN).is_some()
-        {
-            self.gaps.insert(&key_after(key)..&end, since);
-            self.limit_gaps();
+        if value.is_some() {
+            self.gaps.cut_at(key);
         }
         self.top.put(key, value, version);
     }
@@ -88,19 +86,14 @@ impl Window {
         self.top.extend(key, suffix, version)
     }
 
-    pub fn clear(&mut self, range: Range<&[u8]>, version: Version) {
-        let mut rest = range.clone();
-        let mut wasted = 0;
-        while rest.start < rest.end {
-            let stretch = self.gaps.first_stretch(rest.clone(), Direction::Forward, LATEST);
-            if stretch.voids == 0 {
-                wasted += self.top.clear(rest.start..stretch.until, version);
-            }
-            rest.start = stretch.until;
-        }
-        if wasted >= GAP_WASTE_MIN {
-            self.add_gap(range, version);
-        }
+    /// See [`Segment::delete_keys`].
+    pub fn delete_keys(&mut self, range: Range<&[u8]>, version: Version, work: &mut Work) -> bool {
+        self.top.delete_keys(range, version, work)
+    }
+
+    /// See [`Segment::hide_older`].
+    pub fn hide_older(&mut self, range: Range<&[u8]>, version: Version, work: &mut Work) -> bool {
+        self.top.hide_older(range, version, work)
     }
 
     /// Closes the top segment and starts another.
@@ -126,7 +119,7 @@ impl Window {
 
     /// For when rows reach the engine other than through the window.
     pub fn forget_gaps(&mut self) {
-        self.gaps = Voids::default();
+        self.gaps = HidingRanges::default();
     }
 
     /// Newest first.
@@ -134,27 +127,33 @@ impl Window {
         std::iter::once(&self.top).chain(self.frozen.iter().rev().map(|segment| &**segment))
     }
 
-    /// Learns from a range that was empty at `version`, as far as nothing has been set in it since.
+    /// Learns from a range that was empty at `version`, as far as nothing has been written in it
+    /// since, and as far as that is quick to tell.
     fn learn_gap(&mut self, range: Range<&[u8]>, version: Version) {
-        let set = self
-            .segments()
-            .filter_map(|segment| segment.keys_set_after(range.clone(), version).next());
-        let end = Key::from(set.min().unwrap_or(range.end));
+        let (mut rest, mut work) = (range.clone(), Work::up_to(GAP_LEARNING_WORK_MAX));
+        while rest.start < rest.end {
+            let stretch = self.gaps.first_stretch(rest.clone(), Direction::Forward, LATEST);
+            let unknown = self.segments().filter(|_| stretch.hidden_by == 0);
+            let written = unknown.filter_map(|it| {
+                it.first_written_after(rest.start..stretch.until, version, &mut work)
+            });
+            rest = match written.min() {
+                Some(key) => key..key,
+                None => stretch.until..rest.end,
+            };
+        }
+        let end = Key::from(rest.end);
         if range.start < &end[..] {
             self.add_gap(range.start..&end, version);
         }
     }
 
     fn add_gap(&mut self, range: Range<&[u8]>, version: Version) {
-        self.gaps.insert(range, version);
+        self.gaps.insert(range, version, &mut Work::unlimited());
         // A queue's gaps form a run, from old to young. Joining those of similar age keeps it
         // short, and still leaves a reader at an older version most of the way to its own front.
         let age = |since: Version| version.0.saturating_sub(since.0);
         self.gaps.join(|a, b| age(a.min(b)) <= 2 * age(a.max(b)));
-        self.limit_gaps();
-    }
-
-    fn limit_gaps(&mut self) {
         if self.gaps.len() > GAPS_MAX {
             self.gaps.keep_longest_runs(GAPS_MAX / 4);
         }

@@ -2,16 +2,24 @@
 //!
 //! A scan goes piece by piece. Within one piece, range clears hide the same segments throughout,
 //! so the merge deals with single keys only, and never walks what a clear has hidden.
+//!
+//! A limit on rows does not limit its work, since it may pass any number of deleted keys, range
+//! tombstones and writes that are too new for it. So it counts those, and pauses.
 
 use std::ops::{ControlFlow, Range};
 
 use ledgerline_engine::{Cached, Direction, Engine, Limit, Result, Rows};
-use ledgerline_protocol::Version;
+use ledgerline_protocol::{Version, key_after};
 use smallvec::SmallVec;
 
+use super::ranges::STRETCH_RANGES_MAX;
 use super::segment::Segment;
 use super::tree::Keys;
 use super::{GAP_WASTE_MIN, Key, Window};
+use crate::storage::work::Work;
+
+/// Each piece costs a search of every segment and of the engine, and a walk over some ranges.
+const PIECE_WORK: usize = 8 + STRETCH_RANGES_MAX / 4;
 
 /// A range read, which can stop to wait for the disk and then go on.
 pub struct Scan {
@@ -23,6 +31,7 @@ pub struct Scan {
     direction: Direction,
     version: Version,
     skips_caches: bool,
+    work: Work,
     /// Dead entries passed since the last row.
     wasted: usize,
     /// The first stretch found empty at a high cost.
@@ -37,6 +46,8 @@ pub enum Progress {
     Stopped,
     /// Scan the engine over [`Scan::rest`], and give the rows to [`Scan::resume`].
     Cold,
+    /// It has done a step's work. Let other tasks in, and [`Scan::run`] it again.
+    Paused,
 }
 
 /// Hands the engine's rows in a range to a merge.
@@ -51,6 +62,7 @@ impl Scan {
             direction,
             version,
             skips_caches: false,
+            work: Work::unlimited(),
             wasted: 0,
             gap: None,
         }
@@ -59,6 +71,10 @@ impl Scan {
     /// Makes every read of the engine a cold one, which no page in memory can answer.
     pub fn skipping_caches(self) -> Self {
         Self { skips_caches: true, ..self }
+    }
+
+    pub fn pausing_after(self, step_work: usize) -> Self {
+        Self { work: Work::up_to(step_work), ..self }
     }
 
     pub fn direction(&self) -> Direction {
@@ -90,7 +106,7 @@ impl Scan {
                 return engine.scan_cached(range, direction, visit);
             }
             let cached = engine.copy_cached(range, merge.rows, merge.scan.limit);
-            merge.stopped = merge.rows.is_limited();
+            merge.end = merge.rows.is_limited().then_some(Progress::Stopped);
             cached
         };
         self.run_over(window, base, rows)
@@ -131,11 +147,14 @@ impl Scan {
             return Ok(progress);
         }
         self.passed = rows.len();
+        let is_paused = progress == Progress::Paused;
         self.rest = match direction {
+            Direction::Forward if is_paused => self.rest.start.clone()..whole.end,
+            Direction::Reverse if is_paused => whole.start..self.rest.end.clone(),
             Direction::Forward => covered.end..whole.end,
             Direction::Reverse => whole.start..covered.start,
         };
-        self.run(window, engine, rows)
+        if is_paused { Ok(progress) } else { self.run(window, engine, rows) }
     }
 
     fn run_over(&mut self, window: &mut Window, base: Base, rows: &mut Rows) -> Result<Progress> {
@@ -155,7 +174,7 @@ impl Scan {
         rows: &mut Rows,
     ) -> Result<Progress> {
         while ahead.start < ahead.end {
-            let mut merge = Merge { scan: self, cursors: SmallVec::new(), rows, stopped: false };
+            let mut merge = Merge { scan: self, cursors: SmallVec::new(), rows, end: None };
             let (piece, reaches_engine) = merge.open(window, ahead.clone());
             if reaches_engine && base(piece.clone(), &mut merge)? == Cached::Cold {
                 drop(merge);
@@ -172,16 +191,25 @@ impl Scan {
                 }
                 return Ok(Progress::Cold);
             }
-            if merge.stopped || merge.emit_until(None).is_break() {
-                return Ok(Progress::Stopped);
+            if merge.end.is_some() || merge.emit_until(None).is_break() {
+                return Ok(merge.end.expect("a merge says why it ends"));
             }
             drop(merge);
-            match self.direction {
-                Direction::Forward => ahead.start = piece.end,
-                Direction::Reverse => ahead.end = piece.start,
+            let reached = match self.direction {
+                Direction::Forward => piece.end,
+                Direction::Reverse => piece.start,
+            };
+            ahead = match self.direction {
+                Direction::Forward => reached..ahead.end,
+                Direction::Reverse => ahead.start..reached,
+            };
+            self.work.spend(PIECE_WORK);
+            if ahead.start < ahead.end && self.work.renew_if_spent() {
+                self.pause_at(reached, rows);
+                return Ok(Progress::Paused);
             }
         }
-        self.note_gap(rows, None);
+        self.note_gap(rows);
         Ok(Progress::Exhausted)
     }
 
@@ -195,18 +223,29 @@ impl Scan {
         }
     }
 
-    /// Notes that nothing lies between the last row and the `next`, if that was costly to find out.
-    fn note_gap(&mut self, rows: &Rows, next: Option<&[u8]>) {
-        if std::mem::take(&mut self.wasted) < GAP_WASTE_MIN || self.gap.is_some() {
-            return;
-        }
-        self.pass(rows);
-        let gap = self.gap.insert(self.rest.clone());
-        match (next, self.direction) {
-            (Some(next), Direction::Forward) => set_to(&mut gap.end, next),
-            (Some(next), Direction::Reverse) => set_to_successor(&mut gap.start, next),
+    /// All is done up to the bound `reached`.
+    fn pause_at(&mut self, reached: &[u8], rows: &Rows) {
+        let direction = self.direction;
+        match (self.note_gap(rows), direction) {
+            (Some(gap), Direction::Forward) => set_to(&mut gap.end, reached),
+            (Some(gap), Direction::Reverse) => set_to(&mut gap.start, reached),
             (None, _) => {}
         }
+        self.passed = rows.len();
+        match direction {
+            Direction::Forward => set_to(&mut self.rest.start, reached),
+            Direction::Reverse => set_to(&mut self.rest.end, reached),
+        }
+    }
+
+    /// Notes that nothing lies beyond the last row, if that was costly to find out. The caller
+    /// must cut the gap short if it has not looked to the end.
+    fn note_gap(&mut self, rows: &Rows) -> Option<&mut Range<Key>> {
+        if std::mem::take(&mut self.wasted) < GAP_WASTE_MIN || self.gap.is_some() {
+            return None;
+        }
+        self.pass(rows);
+        Some(self.gap.insert(self.rest.clone()))
     }
 }
 
@@ -216,14 +255,15 @@ struct Merge<'s, 'w> {
     /// Newest segment first.
     cursors: SmallVec<[Cursor<'w>; 4]>,
     rows: &'s mut Rows,
-    stopped: bool,
+    /// Why it has ended before its piece has.
+    end: Option<Progress>,
 }
 
 struct Cursor<'w> {
     segment: &'w Segment,
     keys: Keys<'w>,
-    /// The next key written at or before the scan's version, and what was written.
-    next: Option<(&'w [u8], Option<&'w [u8]>)>,
+    /// The next key, and its latest write.
+    next: Option<(&'w [u8], u32)>,
 }
 
 impl<'w> Merge<'_, 'w> {
@@ -233,14 +273,16 @@ impl<'w> Merge<'_, 'w> {
         let mut piece = range;
         let mut hiding = 0;
         let mut exposed = 0;
-        for voids in std::iter::once(&window.gaps).chain(window.segments().map(Segment::cleared)) {
-            if !voids.is_empty() {
-                let stretch = voids.first_stretch(piece.clone(), direction, version);
+        for ranges in
+            std::iter::once(&window.gaps).chain(window.segments().map(Segment::tombstones))
+        {
+            if !ranges.is_empty() {
+                let stretch = ranges.first_stretch(piece.clone(), direction, version);
                 match direction {
                     Direction::Forward => piece.end = stretch.until,
                     Direction::Reverse => piece.start = stretch.until,
                 }
-                hiding = stretch.voids;
+                hiding = stretch.hidden_by;
             }
             if hiding > 0 {
                 break;
@@ -251,11 +293,9 @@ impl<'w> Merge<'_, 'w> {
             self.scan.wasted += hiding;
         }
         for segment in window.segments().take(exposed) {
-            let keys = segment.keys(piece.clone(), direction);
-            let mut cursor = Cursor { segment, keys, next: None };
-            cursor.advance(version);
-            if cursor.next.is_some() {
-                self.cursors.push(cursor);
+            let mut keys = segment.keys(piece.clone(), direction);
+            if let next @ Some(_) = keys.next() {
+                self.cursors.push(Cursor { segment, keys, next });
             }
         }
         (piece, hiding == 0)
@@ -267,8 +307,13 @@ impl<'w> Merge<'_, 'w> {
     }
 
     fn on_engine_row(&mut self, key: &[u8], value: &[u8]) -> ControlFlow<()> {
-        let is_decided = !self.cursors.is_empty() && self.emit_until(Some(key))?;
-        if is_decided { ControlFlow::Continue(()) } else { self.emit(key, value) }
+        if self.cursors.is_empty() {
+            return self.emit(key, value);
+        }
+        if !self.emit_until(Some(key))? {
+            self.emit(key, value)?;
+        }
+        self.pause_if_due(key)
     }
 
     /// Emits the segments' rows up to and including `last`, and says whether they decided `last`.
@@ -276,45 +321,61 @@ impl<'w> Merge<'_, 'w> {
         let (direction, version) = (self.scan.direction, self.scan.version);
         let order =
             |a: &[u8], b: &[u8]| if direction == Direction::Forward { a.cmp(b) } else { b.cmp(a) };
-        // Of equal keys, `min_by` takes the first, which is the newest.
-        while let Some((key, value)) =
-            self.cursors.iter().filter_map(|cursor| cursor.next).min_by(|a, b| order(a.0, b.0))
+        while let Some(key) =
+            self.cursors.iter().filter_map(|it| Some(it.next?.0)).min_by(|a, b| order(a, b))
         {
             let to_last = last.map_or(std::cmp::Ordering::Less, |last| order(key, last));
             if to_last.is_gt() {
                 break;
             }
-            for cursor in &mut self.cursors {
-                if cursor.next.is_some_and(|(next, _)| next == key) {
-                    cursor.advance(version);
+            // The newest segment that wrote the key by the scan's version decides.
+            let (work, mut written) = (&mut self.scan.work, None);
+            for Cursor { segment, keys, next } in &mut self.cursors {
+                if let Some((_, latest)) = next.filter(|(next, _)| *next == key) {
+                    written = written.or_else(|| segment.value_at(latest, version, work));
+                    work.spend_on(key.len());
+                    *next = keys.next();
                 }
             }
-            match value {
-                Some(value) => self.emit(key, value)?,
-                None => self.scan.wasted += 1,
+            match written {
+                Some(Some(value)) => self.emit(key, value)?,
+                Some(None) => self.scan.wasted += 1,
+                None => {}
             }
             if to_last.is_eq() {
-                return ControlFlow::Continue(true);
+                return ControlFlow::Continue(written.is_some());
             }
+            self.pause_if_due(key)?;
         }
         ControlFlow::Continue(false)
     }
 
+    /// All is done up to and including `key`.
+    fn pause_if_due(&mut self, key: &[u8]) -> ControlFlow<()> {
+        if !self.scan.work.renew_if_spent() {
+            return ControlFlow::Continue(());
+        }
+        match self.scan.direction {
+            Direction::Forward => self.scan.pause_at(&key_after(key), self.rows),
+            Direction::Reverse => self.scan.pause_at(key, self.rows),
+        }
+        self.end = Some(Progress::Paused);
+        ControlFlow::Break(())
+    }
+
     fn emit(&mut self, key: &[u8], value: &[u8]) -> ControlFlow<()> {
-        if self.scan.wasted > 0 {
-            self.scan.note_gap(self.rows, Some(key));
+        let direction = self.scan.direction;
+        if self.scan.wasted > 0
+            && let Some(gap) = self.scan.note_gap(self.rows)
+        {
+            match direction {
+                Direction::Forward => set_to(&mut gap.end, key),
+                Direction::Reverse => set_to_successor(&mut gap.start, key),
+            }
         }
         let flow = self.rows.push(key, value, self.scan.limit);
-        self.stopped = flow.is_break();
+        self.end = flow.is_break().then_some(Progress::Stopped);
         flow
-    }
-}
-
-impl Cursor<'_> {
-    fn advance(&mut self, version: Version) {
-        let segment = self.segment;
-        self.next =
-            self.keys.find_map(|(key, latest)| Some((key, segment.value_at(latest, version)?)));
     }
 }
 

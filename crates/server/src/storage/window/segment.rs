@@ -1,17 +1,23 @@
 //! The writes of a run of consecutive versions, readable as of any of them.
 //!
-//! A range clear is applied at once to the keys that the segment holds, so its only lasting job is
-//! to hide older data. For that, only the first version at which each key was cleared matters.
+//! A range clear deletes at once the keys that the segment holds, so the only job of its *range
+//! tombstone* is to hide older data. For that, only the first version at which each key was cleared
+//! matters. Both halves skip what earlier clears have done, so any run of writes and clears costs
+//! about as much as it is long.
 
 use std::ops::Range;
 
 use ledgerline_engine::{Batch, Change, Direction, KEY_END};
 use ledgerline_protocol::Version;
 
+use super::covered::Covered;
+use super::ranges::HidingRanges;
 use super::tree::{Keys, Tree};
-use super::voids::Voids;
+use crate::storage::work::Work;
 
-const VOID_OVERHEAD_BYTES: usize = 160;
+const RANGES_FREED_IN_A_STEP: usize = 1024;
+/// Passing this many of a key's writes is one unit of work.
+const WRITES_IN_A_UNIT: usize = 4;
 
 /// Values are packed into slabs, which double in size from the first bound to the second.
 const SLAB_BYTES: Range<usize> = 1 << 10..1 << 19;
@@ -23,8 +29,9 @@ pub struct Segment {
     /// Each key's latest write.
     keys: Tree,
     writes: Writes,
-    cleared: Voids,
-    cleared_bytes: usize,
+    tombstones: HidingRanges,
+    /// Where tombstones lie side by side, as far as that was costly to find out.
+    cleared: Covered,
 }
 
 type WriteId = u32;
@@ -56,11 +63,11 @@ struct Span {
 impl Segment {
     /// Roughly the memory that it takes.
     pub fn bytes(&self) -> usize {
-        self.keys.bytes() + self.writes.bytes + self.cleared_bytes
+        self.keys.bytes() + self.writes.bytes + self.tombstones.bytes() + self.cleared.bytes()
     }
 
-    pub fn cleared(&self) -> &Voids {
-        &self.cleared
+    pub fn tombstones(&self) -> &HidingRanges {
+        &self.tombstones
     }
 
     /// Sets or deletes a key. Versions must not go down.
@@ -70,7 +77,7 @@ impl Segment {
 
     /// Gives every write this version. It must have no range clears.
     pub fn date(&mut self, version: Version) {
-        assert_eq!(self.cleared_bytes, 0, "a range clear cannot be dated");
+        assert!(self.tombstones.is_empty(), "a range clear cannot be dated");
         self.writes.blocks.iter_mut().flatten().for_each(|write| write.version = version);
     }
 
@@ -80,24 +87,32 @@ impl Segment {
         self.writes.extend(self.keys.get(key)?, suffix, version)
     }
 
-    /// Clears a non-empty range. Returns how much that was already cleared it had to walk over.
-    pub fn clear(&mut self, range: Range<&[u8]>, version: Version) -> usize {
-        self.cleared_bytes += range.start.len() + range.end.len() + VOID_OVERHEAD_BYTES;
-        let mut wasted = self.cleared.insert(range.clone(), version);
-        self.keys.update_all(range, |latest| {
-            if self.writes.get(latest).value.is_some() {
-                return self.writes.push(Some(latest), None, version);
-            }
-            wasted += 1;
-            latest
-        });
-        wasted
+    /// Clears a non-empty range, however long that takes.
+    pub fn clear(&mut self, range: Range<&[u8]>, version: Version) {
+        self.delete_keys(range.clone(), version, &mut Work::unlimited());
+        self.hide_older(range, version, &mut Work::unlimited());
+    }
+
+    /// One half of a clear. Says whether it is done, and if not, the same call goes on with it.
+    pub fn delete_keys(&mut self, range: Range<&[u8]>, version: Version, work: &mut Work) -> bool {
+        self.keys.sweep(range, work, |latest| match self.writes.get(latest).value {
+            Some(_) => self.writes.push(Some(latest), None, version),
+            None => latest,
+        })
+    }
+
+    /// Likewise, the other half.
+    pub fn hide_older(&mut self, range: Range<&[u8]>, version: Version, work: &mut Work) -> bool {
+        self.cleared.cover(range, work, |part, work| self.tombstones.insert(part, version, work))
     }
 
     /// The key's value or absence at `version`, or `None` if that is for older data to say.
     pub fn get(&self, key: &[u8], version: Version) -> Option<Option<&[u8]>> {
-        let written = self.keys.get(key).and_then(|latest| self.value_at(latest, version));
-        written.or_else(|| self.cleared.hides(key, version).then_some(None))
+        let written = self
+            .keys
+            .get(key)
+            .and_then(|latest| self.value_at(latest, version, &mut Work::unlimited()));
+        written.or_else(|| self.tombstones.hides(key, version).then_some(None))
     }
 
     pub fn keys<'a>(&'a self, range: Range<&'a [u8]>, direction: Direction) -> Keys<'a> {
@@ -105,33 +120,43 @@ impl Segment {
     }
 
     /// What the last write at or before `version` left, of those that `latest` leads back to.
-    pub fn value_at(&self, latest: WriteId, version: Version) -> Option<Option<&[u8]>> {
-        self.writes
-            .history(latest)
-            .find(|write| write.version <= version)
-            .map(|write| self.writes.value(write))
+    pub fn value_at(
+        &self,
+        latest: WriteId,
+        version: Version,
+        work: &mut Work,
+    ) -> Option<Option<&[u8]>> {
+        let mut passed = 0;
+        let write =
+            self.writes.history(latest).inspect(|_| passed += 1).find(|it| it.version <= version);
+        work.spend(passed / WRITES_IN_A_UNIT);
+        write.map(|write| self.writes.value(write))
     }
 
-    /// The keys of `range` that were given a value at some version after `version`.
-    pub fn keys_set_after<'a>(
+    /// The first key of `range` that may have been written after `version`.
+    pub fn first_written_after<'a>(
         &'a self,
         range: Range<&'a [u8]>,
         version: Version,
-    ) -> impl Iterator<Item = &'a [u8]> {
-        let is_set = move |latest| {
-            self.writes
-                .history(latest)
-                .take_while(|write| write.version > version)
-                .any(|write| write.value.is_some())
-        };
-        let keys = self.keys(range, Direction::Forward);
-        keys.filter(move |(_, latest)| is_set(*latest)).map(|(key, _)| key)
+        work: &mut Work,
+    ) -> Option<&'a [u8]> {
+        let is_after = |write| self.writes.get(write).version > version;
+        if !is_after(self.writes.count.checked_sub(1)? as WriteId) {
+            return None;
+        }
+        let found = self.keys(range, Direction::Forward).find(|&(key, latest)| {
+            work.spend_on(key.len());
+            work.is_spent() || is_after(latest)
+        });
+        found.map(|(key, _)| key)
     }
 
     /// Frees the segment in steps of about a tenth of a millisecond.
     pub fn dismantle(self) -> impl Iterator<Item = ()> {
         let Writes { blocks, slabs, .. } = self.writes;
-        self.keys.dismantle().chain(blocks.into_iter().map(drop)).chain(slabs.into_iter().map(drop))
+        let ranges = self.tombstones.dismantle().chain(self.cleared.dismantle());
+        let steps = self.keys.dismantle().chain(ranges.step_by(RANGES_FREED_IN_A_STEP));
+        steps.chain(blocks.into_iter().map(drop)).chain(slabs.into_iter().map(drop))
     }
 }
 
@@ -142,7 +167,7 @@ impl Batch for Segment {
     }
 
     fn clears(&self) -> Box<dyn Iterator<Item = Range<&[u8]>> + '_> {
-        let mut ranges = self.cleared.ranges().peekable();
+        let mut ranges = self.tombstones.ranges().peekable();
         Box::new(std::iter::from_fn(move || {
             let mut joined = ranges.next()?;
             while let Some(next) = ranges.next_if(|next| next.start == joined.end) {
@@ -153,7 +178,7 @@ impl Batch for Segment {
     }
 
     fn rows(&self) -> Box<dyn Iterator<Item = Change<'_>> + '_> {
-        let mut clears = self.cleared.ranges().peekable();
+        let mut clears = self.tombstones.ranges().peekable();
         let rows = self
             .keys(&[]..KEY_END, Direction::Forward)
             .map(|(key, latest)| (key, self.writes.value(self.writes.get(latest))));
@@ -164,7 +189,7 @@ impl Batch for Segment {
     }
 
     fn touches(&self, range: Range<&[u8]>) -> bool {
-        self.cleared.overlapping(range.clone()).next().is_some()
+        self.tombstones.touches(range.clone())
             || self.keys(range, Direction::Forward).next().is_some()
     }
 }

@@ -51,6 +51,10 @@ impl Timing for ColdEvery {
     }
 }
 
+fn clear(window: &mut Window, range: Range<&[u8]>, version: Version, work: &mut Work) -> bool {
+    window.delete_keys(range.clone(), version, work) && window.hide_older(range, version, work)
+}
+
 struct Fixture {
     window: Window,
     engine: Rc<dyn Engine>,
@@ -59,10 +63,11 @@ struct Fixture {
     frozen: VecDeque<(usize, Arc<Segment>)>,
     written: Option<Arc<Segment>>,
     oldest: usize,
+    step_work: usize,
 }
 
 impl Fixture {
-    fn new(cold_every: usize) -> Self {
+    fn new(cold_every: usize, step_work: usize) -> Self {
         let engine = ModelDisk::new().engine(Rc::new(ColdEvery(cold_every, Cell::new(1))));
         block_on(engine.open()).unwrap();
         let history = vec![BTreeMap::new(); 2];
@@ -73,6 +78,7 @@ impl Fixture {
             frozen: VecDeque::new(),
             written: None,
             oldest: 0,
+            step_work,
         }
     }
 
@@ -86,7 +92,13 @@ impl Fixture {
                 self.history[now].extend(value.map(|value| (key, value)));
             }
             Step::Clear(range) => {
-                self.window.clear(&range.start..&range.end, Version(now as u64));
+                let (bounds, version) = (&range.start[..]..&range.end[..], Version(now as u64));
+                while !clear(
+                    &mut self.window,
+                    bounds.clone(),
+                    version,
+                    &mut Work::up_to(self.step_work),
+                ) {}
                 self.history[now].retain(|key, _| !range.contains(key));
             }
             Step::NextVersion => self.history.push(self.history[now].clone()),
@@ -128,9 +140,14 @@ impl Fixture {
     ) {
         let (mut found, limit) = (Rows::default(), Limit { rows, bytes: usize::MAX });
         let mut scan =
-            Scan::new(&range.start..&range.end, direction, Version(version as u64), limit);
+            Scan::new(&range.start..&range.end, direction, Version(version as u64), limit)
+                .pausing_after(self.step_work);
         let mut progress = scan.run(&mut self.window, &*self.engine, &mut found).unwrap();
-        while progress == Progress::Cold {
+        while matches!(progress, Progress::Cold | Progress::Paused) {
+            if progress == Progress::Paused {
+                progress = scan.run(&mut self.window, &*self.engine, &mut found).unwrap();
+                continue;
+            }
             let fetched =
                 block_on(self.engine.scan(scan.rest(), direction, Limit { rows: 3, bytes: 100 }))
                     .unwrap();
@@ -155,8 +172,8 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(1000))]
 
     #[test]
-    fn every_read_sees_its_own_version(steps in vec(step(), 0..400), cold_every in 1..40usize) {
-        let mut fixture = Fixture::new(cold_every);
+    fn every_read_sees_its_own_version(steps in vec(step(), 0..400), cold_every in 1..40usize, step_bits in 0..8u32) {
+        let mut fixture = Fixture::new(cold_every, 1 << step_bits);
         steps.into_iter().for_each(|step| fixture.take(step));
     }
 }
@@ -164,7 +181,7 @@ proptest! {
 #[test]
 fn a_queue_leaves_a_short_run_of_gaps_up_to_its_head() {
     let item = |number: u32| number.to_be_bytes().to_vec();
-    let mut fixture = Fixture::new(usize::MAX);
+    let mut fixture = Fixture::new(usize::MAX, usize::MAX);
     for number in 0..2000 {
         fixture.take(Step::Put(item(number + 5), Some(1)));
         fixture.take(Step::Put(item(number), None));
@@ -176,9 +193,9 @@ fn a_queue_leaves_a_short_run_of_gaps_up_to_its_head() {
             age: 0,
         });
     }
-    let skipped = fixture.window.gaps.first_stretch(&[]..&[1], Direction::Forward, LATEST);
-    assert!(skipped.until >= &item(1995)[..]);
-    assert!(skipped.voids < 20);
+    let gaps = &fixture.window.gaps;
+    assert!((0..1995).all(|number| gaps.hides(&item(number), LATEST)));
+    assert!(gaps.len() < 20);
 }
 
 #[test]
@@ -193,12 +210,20 @@ fn a_value_that_grows_within_one_version_is_not_kept_at_every_size() {
 }
 
 #[test]
-fn a_write_at_the_front_of_a_cleared_range_leaves_the_dead_keys_behind_it_in_a_gap() {
-    let mut window = Window::default();
-    for key in (0..100).rev() {
-        window.clear(b"a"..b"b", Version(1));
-        window.put(&[b'a', key], Some(b""), Version(1));
+fn clears_pay_only_for_what_was_written_since_the_last() {
+    const COUNT: u32 = 5000;
+    let key = |number: u32| [&[b'a'][..], &number.to_be_bytes()].concat();
+    let (mut window, mut work) = (Window::default(), Work::unlimited());
+    for number in 1..COUNT {
+        let version = Version(number.into());
+        window.put(&key(2 * number), Some(b""), version);
+        clear(&mut window, &key(2 * number)..&key(2 * number + 1), version, &mut work);
     }
-    assert!((5..95).all(|key| window.gaps.hides(&[b'a', key], Version(1))));
-    assert_eq!(window.get(&[b'a', 0], Version(1)), Some(Some(&b""[..])));
+    for number in COUNT..2 * COUNT {
+        let version = Version(number.into());
+        window.put(&key(number % 7 * 1000), Some(b""), version);
+        clear(&mut window, b"a"..b"b", version, &mut work);
+        assert_eq!(window.get(&key(number % 7 * 1000), version), Some(None));
+    }
+    assert!(work.spent() < 20 * COUNT as usize, "{}", work.spent());
 }

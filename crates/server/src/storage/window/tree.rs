@@ -8,9 +8,10 @@ use std::ops::Range;
 use ledgerline_engine::Direction;
 
 use super::Key;
-use crate::storage::heads;
+use crate::storage::{heads, work::Work};
 
 const FANOUT: usize = if cfg!(test) { 4 } else { 32 };
+const KEYS_SWEPT_IN_A_UNIT: usize = 4;
 const NODES_FREED_IN_A_STEP: usize = 128;
 
 type NodeId = u32;
@@ -32,6 +33,8 @@ pub struct Tree {
 #[repr(C)]
 struct Node {
     len: usize,
+    /// A sweep has had all the keys in or below it since their last update.
+    is_swept: bool,
     prefix: Key,
     /// The keys, in the order of their arrival.
     bytes: Vec<u8>,
@@ -78,22 +81,62 @@ impl Tree {
 
     /// Gives `key` the number that `next` makes of its present one.
     pub fn update(&mut self, key: &[u8], next: impl FnOnce(Option<u32>) -> u32) {
-        let id = self.descend(key, 0);
+        let id = (0..self.height).fold(self.root, |id, _| {
+            let node = &mut self.nodes[id as usize];
+            node.is_swept = false;
+            node.child(node.child_index(key))
+        });
         let leaf = &mut self.nodes[id as usize];
+        leaf.is_swept = false;
         match leaf.search(key) {
             Ok(index) => leaf.slots[index].number = next(Some(leaf.slots[index].number)),
             Err(index) => self.insert(id, 0, index, key, next(None)),
         }
     }
 
-    /// The same for each key that `range` has.
-    pub fn update_all(&mut self, range: Range<&[u8]>, mut next: impl FnMut(u32) -> u32) {
-        let mut id = Some(self.descend(range.start, 0));
-        while let Some(leaf) = id.map(|id| &mut self.nodes[id as usize]) {
-            let (first, last) = (leaf.rank(range.start), leaf.rank(range.end));
-            leaf.slots[first..last].iter_mut().for_each(|slot| slot.number = next(slot.number));
-            id = leaf.after.filter(|_| last == leaf.len);
+    /// Does the same for the keys of `range`, but may skip those that a sweep has had since their
+    /// last update. So however often a range is swept, each update is paid for once.
+    ///
+    /// Says whether it got to the end. If not, the same call goes on from there.
+    pub fn sweep(
+        &mut self,
+        range: Range<&[u8]>,
+        work: &mut Work,
+        mut next: impl FnMut(u32) -> u32,
+    ) -> bool {
+        self.sweep_below(self.root, self.height, range, work, &mut next)
+    }
+
+    fn sweep_below(
+        &mut self,
+        id: NodeId,
+        level: usize,
+        range: Range<&[u8]>,
+        work: &mut Work,
+        next: &mut impl FnMut(u32) -> u32,
+    ) -> bool {
+        let node = &mut self.nodes[id as usize];
+        if node.is_swept {
+            return true;
         }
+        if level == 0 {
+            let (first, last) = (node.rank(range.start), node.rank(range.end));
+            node.slots[first..last].iter_mut().for_each(|slot| slot.number = next(slot.number));
+            node.is_swept = last - first == node.len;
+            work.spend(1 + (last - first) / KEYS_SWEPT_IN_A_UNIT);
+            return !(node.is_swept && work.is_spent());
+        }
+        let children = node.child_index(range.start)..=node.child_index(range.end);
+        let mut is_swept = children == (0..=node.len);
+        for index in children {
+            let child = self.node(id).child(index);
+            if !self.sweep_below(child, level - 1, range.clone(), work, next) {
+                return false;
+            }
+            is_swept &= self.node(child).is_swept;
+        }
+        self.nodes[id as usize].is_swept = is_swept;
+        true
     }
 
     pub fn keys<'a>(&'a self, range: Range<&'a [u8]>, direction: Direction) -> Keys<'a> {
@@ -119,11 +162,7 @@ impl Tree {
     fn descend(&self, key: &[u8], level: usize) -> NodeId {
         (level..self.height).fold(self.root, |id, _| {
             let node = self.node(id);
-            match node.search(key) {
-                Err(0) => node.before.expect("it is above the leaves"),
-                Err(next) => node.slots[next - 1].number,
-                Ok(index) => node.slots[index].number,
-            }
+            node.child(node.child_index(key))
         })
     }
 
@@ -172,6 +211,18 @@ impl Node {
 
     fn search(&self, key: &[u8]) -> Result<usize, usize> {
         heads::search(&self.prefix, &self.heads[..self.len], |at| self.key(at), key)
+    }
+
+    /// Which child `key` belongs under, counting `before` as the first.
+    fn child_index(&self, key: &[u8]) -> usize {
+        self.search(key).map_or_else(|index| index, |index| index + 1)
+    }
+
+    fn child(&self, index: usize) -> NodeId {
+        match index.checked_sub(1) {
+            Some(slot) => self.slots[slot].number,
+            None => self.before.expect("it is above the leaves"),
+        }
     }
 
     /// How many of its keys are below `key`.
@@ -260,13 +311,13 @@ mod tests {
         fn agrees_with_the_standard_map(steps in vec((key(), key(), key()), 0..200)) {
             let (mut tree, mut model) = (Tree::default(), BTreeMap::new());
             for (key, a, b) in steps {
-                tree.update(&key, |old| old.map_or(0, |old| old + 100));
-                model.entry(key).and_modify(|old| *old += 100).or_insert(0);
+                tree.update(&key, |old| old.map_or(0, |old| (old + 100) & !1));
+                model.entry(key).and_modify(|old| *old = (*old + 100) & !1).or_insert(0);
                 prop_assert_eq!(tree.get(&a), model.get(&a).copied());
 
                 let range = a.clone().min(b.clone())..a.max(b);
-                tree.update_all(&range.start..&range.end, |old| old + 1);
-                model.range_mut(range.clone()).for_each(|(_, old)| *old += 1);
+                while !tree.sweep(&range.start..&range.end, &mut Work::up_to(1), |old| old | 1) {}
+                model.range_mut(range.clone()).for_each(|(_, old)| *old |= 1);
                 let expected = model.range(range.clone()).map(|(key, n)| (&key[..], *n));
                 let keys = |direction| tree.keys(&range.start..&range.end, direction);
                 prop_assert!(keys(Direction::Forward).eq(expected.clone()));

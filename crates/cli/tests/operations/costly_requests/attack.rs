@@ -1,0 +1,316 @@
+//! A small language for requests that cost a node far more than they cost their sender.
+
+use std::time::Duration;
+
+use futures::{FutureExt, future::join_all};
+use ledgerline_cli::local::LocalCluster;
+use ledgerline_protocol::{
+    CommitId, ConflictRange, ConflictRanges, Key, KeyRange, Mutation, MutationKind,
+    MutationsBuilder, Trust, Version, key_after,
+    messages::{
+        Call, Stream,
+        control::{FollowView, GetStatus},
+        proxy::{Commit, CommitOutcome, GetReadVersion, Priority, ResolveCommits},
+        storage::{Cut, Get, Measure, Scan, Watch},
+    },
+    status::{NodeStatus, Role, Status},
+};
+use ledgerline_rpc::{Peer, Rpc, RpcError};
+use ledgerline_runtime::real::{self, Tls};
+
+use crate::eventually;
+
+/// All of an attack's keys are in here.
+pub const REGION: KeyRange = KeyRange::of_static(b"x", b"y");
+/// A flood ends after about this long, or this many bytes to one node.
+const FLOOD_TIME_MAX: Duration = Duration::from_secs(3);
+const FLOOD_BYTES_MAX: usize = 400 << 20;
+
+/// The keys that one part of a request names, by their number in it.
+#[derive(Clone, Copy, Debug)]
+pub struct Keys {
+    pub order: Order,
+    /// Long keys differ only at their ends.
+    pub bytes: usize,
+    /// Keys of different lanes alternate.
+    pub lane: u8,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Order {
+    /// Always the same key, below all others.
+    Same,
+    Rising,
+    Falling,
+    Scattered,
+}
+
+/// How far a range goes from its key.
+#[derive(Clone, Copy, Debug)]
+pub enum Reach {
+    Key,
+    /// To the next lane.
+    Little,
+    /// To the end of the region.
+    Rest,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Write {
+    /// With the operand's length.
+    Point(MutationKind, Keys, usize),
+    ClearRange(Keys, Reach),
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Transaction {
+    /// Each run of writes is repeated so many times.
+    pub mutations: Vec<(usize, Vec<Write>)>,
+    pub reads: Option<(usize, Keys, Reach)>,
+    pub writes: Option<(usize, Keys, Reach)>,
+    /// It reads at the version of the last [`Step::Snapshot`].
+    pub is_old: bool,
+}
+
+/// Each has a count of requests. Commits go one after another, and the others all at once.
+#[derive(Clone, Debug)]
+pub enum Step {
+    Snapshot,
+    Commits(usize, Transaction),
+    /// To a generation that is yet to come.
+    EarlyCommits(usize, Transaction),
+    Gets(usize, Keys, Age),
+    Scans {
+        count: usize,
+        rows: u32,
+        reverse: bool,
+        age: Age,
+    },
+    /// With the length of the value that each expects.
+    Watches(usize, Keys, Option<usize>),
+    /// With the number of ranges in each.
+    Measures(usize, usize, Option<Cut>),
+    /// With the number of attempts in each.
+    Resolves(usize, usize),
+    ReadVersions(usize),
+    Statuses(usize),
+    Views(usize),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Age {
+    Snapshot,
+    Now,
+    Ahead,
+}
+
+impl Keys {
+    pub fn short(order: Order, lane: u8) -> Self {
+        Self { order, bytes: 0, lane }
+    }
+
+    pub fn nth(self, n: usize) -> Key {
+        let number = match self.order {
+            Order::Same => 0,
+            Order::Rising => 1 + n,
+            Order::Falling => 0xff_ffff - n,
+            Order::Scattered => n.wrapping_mul(0x9e_3779),
+        };
+        let mut key = vec![REGION.begin[0]; self.bytes.saturating_sub(4).max(1)];
+        key.extend(&(number as u32).to_be_bytes()[1..]);
+        key.push(self.lane);
+        key.into()
+    }
+
+    fn range(self, n: usize, reach: Reach) -> KeyRange {
+        let end = match reach {
+            Reach::Key => key_after(&self.nth(n)),
+            Reach::Little => Self { lane: self.lane + 1, ..self }.nth(n),
+            Reach::Rest => REGION.end,
+        };
+        KeyRange::new(self.nth(n), end)
+    }
+}
+
+impl Transaction {
+    pub fn of(count: usize, writes: &[Write]) -> Self {
+        Self { mutations: vec![(count, writes.to_vec())], ..Self::default() }
+    }
+
+    /// The `round`th of its kind goes on with the keys where the one before stopped.
+    pub fn commit(&self, round: usize, ordinal: u64, read_version: Version) -> Commit {
+        let mut mutations = MutationsBuilder::default();
+        for (count, writes) in &self.mutations {
+            for (n, write) in
+                numbers(round, *count).flat_map(|n| writes.iter().map(move |w| (n, w)))
+            {
+                let (kind, key, operand) = match *write {
+                    Write::Point(kind @ MutationKind::SetVersionstampedKey, keys, bytes) => {
+                        let key = Keys { bytes: keys.bytes.saturating_sub(10), ..keys }.nth(n);
+                        let template = [&key, &[0; 10][..], &(key.len() as u32).to_le_bytes()];
+                        (kind, template.concat().into(), vec![0; bytes].into())
+                    }
+                    Write::Point(kind, keys, bytes) => (kind, keys.nth(n), vec![0; bytes].into()),
+                    Write::ClearRange(keys, reach) => {
+                        let KeyRange { begin, end } = keys.range(n, reach);
+                        (MutationKind::ClearRange, begin, end)
+                    }
+                };
+                mutations.push(Mutation::new(kind, &key, &operand));
+            }
+        }
+        let [reads, writes] = [self.reads, self.writes].map(|part| -> ConflictRanges {
+            let Some((count, keys, reach)) = part else { return ConflictRanges::default() };
+            let ranges = Vec::from_iter(numbers(round, count).map(|n| keys.range(n, reach)));
+            ranges.iter().filter_map(|it| ConflictRange::between(&it.begin, &it.end)).collect()
+        });
+        Commit {
+            ordinal,
+            priority: Priority::Normal,
+            holds_turn: false,
+            id: CommitId { client: rand::random(), attempt: 0 },
+            read_version,
+            reads,
+            writes,
+            mutations: mutations.finish(),
+        }
+    }
+}
+
+fn numbers(round: usize, count: usize) -> std::ops::Range<usize> {
+    round * count..(round + 1) * count
+}
+
+/// Has a client's certificate, and one connection to each node.
+pub struct Attacker<'a> {
+    cluster: &'a LocalCluster,
+    peers: Vec<Peer>,
+    snapshot: Version,
+    /// Watches and other streams stay open for as long as it lives.
+    streams: Vec<Box<dyn Send>>,
+}
+
+impl<'a> Attacker<'a> {
+    pub fn new(cluster: &'a LocalCluster) -> Self {
+        let tls = Tls::load(&cluster.plan().certificate(Trust::Client)).unwrap();
+        let rpc = Rpc::new(real::runtime(Some(tls)), cluster.id());
+        let peers = cluster.nodes().iter().map(|node| rpc.peer(&node.address)).collect();
+        Self { cluster, peers, snapshot: Version(0), streams: Vec::new() }
+    }
+
+    pub fn peer(&self) -> &Peer {
+        &self.peers[0]
+    }
+
+    pub async fn now(&self) -> Version {
+        eventually(self.cluster.database().run(|tx| tx.read_version())).await.unwrap()
+    }
+
+    /// The current generation, and its first proxy.
+    pub async fn proxy(&self) -> (u64, &Peer) {
+        let is_proxy = |node: &&NodeStatus| node.roles.contains(&Role::Proxy);
+        let has_proxy = |status: &Status| status.nodes.iter().any(|node| is_proxy(&node));
+        let status = eventually(self.cluster.wait_for(has_proxy)).await;
+        let address = &status.nodes.iter().find(is_proxy).unwrap().info.process.address;
+        (status.generation, self.peers.iter().find(|peer| peer.address() == address).unwrap())
+    }
+
+    pub async fn commit(
+        &self,
+        build: impl Fn(u64, Version) -> Commit,
+    ) -> Result<CommitOutcome, RpcError> {
+        let (ordinal, proxy) = self.proxy().await;
+        eventually(proxy.call(&build(ordinal, self.now().await))).await
+    }
+
+    pub async fn take(&mut self, step: &Step) {
+        let (now, snapshot) = (self.now().await, self.snapshot);
+        let at = |age| match age {
+            Age::Snapshot => snapshot,
+            Age::Now => now,
+            Age::Ahead => now.plus(400_000),
+        };
+        let ordinal = self.proxy().await.0;
+        match *step {
+            Step::Snapshot => self.snapshot = now,
+            Step::Commits(count, ref transaction) => self.commits(count, transaction).await,
+            Step::EarlyCommits(count, ref transaction) => {
+                let commit = transaction.commit(0, u64::MAX, now);
+                self.flood(count, |_| commit.clone()).await
+            }
+            Step::Gets(count, keys, age) => {
+                self.flood(count, |n| Get { version: at(age), key: keys.nth(n) }).await
+            }
+            Step::Scans { count, rows, reverse, age } => {
+                let (version, rows_max, bytes_max) = (at(age), rows, u32::MAX);
+                let scan =
+                    Scan { version, range: REGION, reverse, rows_max, bytes_max, is_copy: false };
+                self.flood(count, |_| scan.clone()).await
+            }
+            Step::Watches(count, keys, bytes) => {
+                let value = bytes.map(|bytes| vec![0; bytes].into());
+                self.open(count, |n| Watch { version: now, key: keys.nth(n), value: value.clone() })
+                    .await
+            }
+            Step::Measures(count, ranges, cut) => {
+                self.flood(count, |_| Measure { ranges: vec![REGION; ranges], cut }).await
+            }
+            Step::Resolves(count, attempts) => {
+                let attempt = |_| (CommitId { client: rand::random(), attempt: 0 }, snapshot);
+                let attempts = Vec::from_iter((0..attempts).map(attempt));
+                self.flood(count, |_| ResolveCommits { ordinal, attempts: attempts.clone() }).await
+            }
+            Step::ReadVersions(count) => {
+                let priority = Priority::Normal;
+                let ask = GetReadVersion { ordinal, priority, transactions: 1 };
+                self.flood(count, |_| ask.clone()).await
+            }
+            Step::Statuses(count) => self.flood(count, |_| GetStatus { forwarded: false }).await,
+            Step::Views(count) => self.open(count, |_| FollowView).await,
+        }
+    }
+
+    /// Whether they commit is of no interest: a refusal must be cheap too.
+    async fn commits(&self, count: usize, transaction: &Transaction) {
+        let ((ordinal, proxy), began) = (self.proxy().await, tokio::time::Instant::now());
+        for round in (0..count).take_while(|_| began.elapsed() < FLOOD_TIME_MAX) {
+            let version = if transaction.is_old { self.snapshot } else { self.now().await };
+            _ = eventually(proxy.call(&transaction.commit(round, ordinal, version))).await;
+        }
+    }
+
+    async fn flood<R: Call>(&self, count: usize, request: impl Fn(usize) -> R) {
+        let replies = self.send(count, request, |peer, request| peer.call(request).map(drop)).await;
+        _ = tokio::time::timeout(FLOOD_TIME_MAX, join_all(replies)).await;
+    }
+
+    async fn open<R: Stream>(&mut self, count: usize, request: impl Fn(usize) -> R) {
+        let streams = self.send(count, request, |peer, request| peer.stream(request)).await;
+        self.streams.push(Box::new(streams));
+        // Behind all the requests, so they have been read when it is answered.
+        _ = tokio::time::timeout(FLOOD_TIME_MAX, join_all(self.peers.iter().map(Peer::ping))).await;
+    }
+
+    async fn send<R, T>(
+        &self,
+        count: usize,
+        request: impl Fn(usize) -> R,
+        send: impl Fn(&Peer, &R) -> T,
+    ) -> Vec<T>
+    where
+        R: serde::Serialize,
+    {
+        let bytes = ledgerline_protocol::codec::encode(&request(0)).len().max(1);
+        let (mut sent, began) = (Vec::new(), tokio::time::Instant::now());
+        for request in (0..count.min(FLOOD_BYTES_MAX / bytes)).map(request) {
+            sent.extend(self.peers.iter().map(|peer| send(peer, &request)));
+            while self.peers.iter().any(|peer| peer.unsent_bytes() > 16 << 20) {
+                if began.elapsed() > FLOOD_TIME_MAX {
+                    return sent;
+                }
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+        }
+        sent
+    }
+}

@@ -1,0 +1,141 @@
+//! The cost fuzzer: random attacks on real nodes. `scripts/fuzz-cost` runs it.
+
+use std::{panic::AssertUnwindSafe, time::Duration};
+
+use futures::FutureExt;
+use ledgerline_protocol::{MutationKind::*, limits::TRANSACTION_BYTES_MAX, messages::storage::Cut};
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
+
+use super::{
+    Cost,
+    attack::{Age, Keys, Order, Reach, Step, Transaction, Write},
+    cost_of,
+};
+
+const STALL_MAX: Duration = Duration::from_millis(50);
+
+struct Dice(SmallRng);
+
+impl Dice {
+    fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
+        *choices.choose(&mut self.0).unwrap()
+    }
+
+    fn keys(&mut self) -> Keys {
+        Keys {
+            order: self.pick(&[
+                Order::Same,
+                Order::Rising,
+                Order::Rising,
+                Order::Falling,
+                Order::Scattered,
+            ]),
+            bytes: self.pick(&[0, 0, 0, 0, 60, 10_000]),
+            lane: self.pick(&[0, 0, 2]),
+        }
+    }
+
+    fn reach(&mut self) -> Reach {
+        self.pick(&[Reach::Key, Reach::Little, Reach::Little, Reach::Rest])
+    }
+
+    fn write(&mut self) -> Write {
+        let kinds = [
+            Set,
+            Set,
+            Set,
+            Clear,
+            Add,
+            AppendIfFits,
+            Or,
+            ByteMax,
+            CompareAndClear,
+            SetVersionstampedKey,
+        ];
+        match self.0.random_bool(0.35) {
+            true => Write::ClearRange(self.keys(), self.reach()),
+            false => {
+                Write::Point(self.pick(&kinds), self.keys(), self.pick(&[0, 0, 1, 1, 100, 100_000]))
+            }
+        }
+    }
+
+    /// Takes up to `bytes`, and often nearly all.
+    fn transaction(&mut self, bytes: usize) -> Transaction {
+        let (runs, has_reads, has_writes) =
+            (self.pick(&[0, 1, 1, 2]), self.0.random_bool(0.3), self.0.random_bool(0.4));
+        let share = bytes / (runs + usize::from(has_reads) + usize::from(has_writes)).max(1);
+        let count = |dice: &mut Self, sample: Transaction, items: usize| {
+            let commit = sample.commit(0, 0, Default::default());
+            let parts = [commit.mutations.packed(), commit.reads.packed(), commit.writes.packed()];
+            let most = share / parts.iter().map(|part| part.len()).sum::<usize>();
+            most.min(dice.pick(&[2000, 30_000, 200_000 / runs.max(1), usize::MAX]) / items).max(1)
+        };
+        let mut transaction = Transaction { is_old: self.0.random_bool(0.3), ..Default::default() };
+        for _ in 0..runs {
+            let writes = Vec::from_iter((0..self.pick(&[1, 1, 2, 3])).map(|_| self.write()));
+            let count = count(self, Transaction::of(1, &writes), writes.len());
+            transaction.mutations.push((count, writes));
+        }
+        [transaction.reads, transaction.writes] = [has_reads, has_writes].map(|is_wanted| {
+            let (keys, reach) = (self.keys(), self.reach());
+            let sample = Transaction { reads: Some((1, keys, reach)), ..Default::default() };
+            is_wanted.then(|| (count(self, sample, 1), keys, reach))
+        });
+        transaction
+    }
+
+    fn step(&mut self) -> Step {
+        let count = self.pick(&[1, 300, 5000, 100_000]);
+        let age = self.pick(&[Age::Snapshot, Age::Snapshot, Age::Now, Age::Ahead]);
+        match self.0.random_range(0..24) {
+            0..7 => Step::Commits(self.pick(&[1, 1, 4]), self.transaction(TRANSACTION_BYTES_MAX)),
+            7..11 => Step::Commits(self.pick(&[30, 300]), self.transaction(100_000)),
+            11 => Step::Snapshot,
+            12 => Step::EarlyCommits(count, self.transaction(TRANSACTION_BYTES_MAX)),
+            13 => Step::Gets(count, self.keys(), age),
+            14..17 => Step::Scans {
+                count,
+                rows: self.pick(&[1, u32::MAX]),
+                reverse: self.0.random(),
+                age,
+            },
+            17..19 => {
+                Step::Watches(count, self.keys(), self.pick(&[None, None, Some(0), Some(100_000)]))
+            }
+            19 => {
+                let cut =
+                    self.pick(&[None, Some(Cut::EveryBytes(1)), Some(Cut::ByTraffic(u32::MAX))]);
+                Step::Measures(count, self.pick(&[1, 1024, 1_000_000]), cut)
+            }
+            20 => Step::Resolves(count, self.pick(&[1, 20_000])),
+            21 => Step::ReadVersions(count),
+            22 => Step::Statuses(count),
+            _ => Step::Views(count),
+        }
+    }
+}
+
+fn attack(seed: u64) -> Vec<Step> {
+    let mut dice = Dice(SmallRng::seed_from_u64(seed));
+    let steps = Vec::from_iter((0..dice.pick(&[2, 3, 5])).map(|_| dice.step()));
+    [vec![Step::Snapshot], steps].concat()
+}
+
+#[tokio::test]
+#[ignore = "it runs for as long as it is given seeds"]
+async fn search() {
+    let seeds = std::env::var("COST_SEEDS").expect("COST_SEEDS, such as 0..100");
+    let (first, end) = seeds.split_once("..").expect("a range of seeds");
+    let mut failures = Vec::new();
+    for seed in first.parse().unwrap()..end.parse::<u64>().unwrap() {
+        let attack = attack(seed);
+        let cost = AssertUnwindSafe(cost_of(&attack)).catch_unwind().await.ok();
+        println!("seed {seed}: {cost:?}");
+        if !cost.is_some_and(|cost: Cost| cost.is_within(STALL_MAX)) {
+            attack.iter().for_each(|step| println!("    {step:?}"));
+            failures.push(seed);
+        }
+    }
+    assert!(failures.is_empty(), "too costly: {failures:?}");
+}

@@ -1,0 +1,190 @@
+//! A node's port.
+//!
+//! Until its handshake is over, a connection is a stranger's, and a stranger can make us sign an
+//! answer for the price of sending a few hundred bytes. So handshakes have a thread of their own,
+//! which yields to the node's, and connections that are already open never notice them.
+//!
+//! Strangers get a few seconds, and a place in their own address's line. The lines take turns to
+//! begin a handshake. When they are full, a newcomer pushes out the oldest of the longest. So no
+//! number of strangers can use up a node's memory, and those at one address keep out no other.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    io,
+    net::{IpAddr, SocketAddr},
+    os::fd::AsFd,
+    sync::Arc,
+    thread::{self, JoinHandle},
+    time::Duration,
+};
+
+use futures::future::BoxFuture;
+use ledgerline_protocol::Trust;
+use tokio::{
+    net::{TcpSocket, TcpStream},
+    sync::{Mutex, mpsc},
+    task::AbortHandle,
+};
+use tokio_rustls::server::TlsStream;
+
+use super::{tcp::exchange_openings, tls::Tls};
+use crate::{Accepted, Listener, race};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+const STRANGERS_MAX: usize = 2048;
+const BACKLOG: u32 = 4096;
+/// When accepting fails, as it does without file descriptors, trying again at once would spin.
+const ACCEPT_RETRY: Duration = Duration::from_millis(20);
+/// On a core that it shares with the node's thread, this leaves the node three quarters.
+const NICENESS: i32 = 5;
+
+/// Without TLS, whoever can reach it is trusted as a node.
+pub struct TcpListener {
+    address: SocketAddr,
+    admitted: mpsc::Receiver<Admitted>,
+    /// Ends once `admitted` is closed.
+    thread: Option<JoinHandle<()>>,
+}
+
+/// A connection after its handshake, still bound to the handshakes' event loop.
+enum Admitted {
+    Plain(TcpStream),
+    Tls(Box<TlsStream<TcpStream>>, Trust),
+}
+
+#[derive(Default)]
+struct Strangers {
+    lines: BTreeMap<IpAddr, Line>,
+    count: usize,
+}
+
+#[derive(Default)]
+struct Line {
+    /// The latest handshakes, finished or not, oldest first.
+    handshakes: VecDeque<AbortHandle>,
+    turn: Arc<Mutex<()>>,
+}
+
+impl TcpListener {
+    pub fn bind(address: SocketAddr, tls: Option<Tls>) -> io::Result<Self> {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        let socket = socket.listen(BACKLOG)?.into_std()?;
+        let address = socket.local_addr()?;
+        let (sender, admitted) = mpsc::channel(STRANGERS_MAX);
+        let thread = thread::Builder::new().name("handshakes".into()).spawn(move || {
+            // On Linux it changes this thread alone.
+            _ = rustix::process::nice(NICENESS);
+            let tokio = tokio::runtime::Builder::new_current_thread().enable_all().build();
+            let served = tokio.and_then(|tokio| {
+                tokio.block_on(race(admit(socket, tls, &sender), async {
+                    sender.closed().await;
+                    Ok(())
+                }))
+            });
+            if let Err(error) = served {
+                tracing::error!(%error, "cannot accept connections");
+            }
+        })?;
+        Ok(Self { address, admitted, thread: Some(thread) })
+    }
+
+    pub fn local_address(&self) -> io::Result<SocketAddr> {
+        Ok(self.address)
+    }
+}
+
+impl Listener for TcpListener {
+    fn accept(&mut self) -> BoxFuture<'_, io::Result<Accepted>> {
+        Box::pin(async {
+            let ended = || io::Error::other("the thread for handshakes has ended");
+            Ok(match self.admitted.recv().await.ok_or_else(ended)? {
+                Admitted::Plain(stream) => {
+                    Accepted { socket: Box::new(on_this_event_loop(&stream)?), trust: Trust::Node }
+                }
+                Admitted::Tls(mut socket, trust) => {
+                    let (stream, _) = socket.get_mut();
+                    *stream = on_this_event_loop(stream)?;
+                    Accepted { socket, trust }
+                }
+            })
+        })
+    }
+}
+
+/// The port is free when this returns.
+impl Drop for TcpListener {
+    fn drop(&mut self) {
+        self.admitted.close();
+        self.thread.take().map(JoinHandle::join);
+    }
+}
+
+fn on_this_event_loop(stream: &TcpStream) -> io::Result<TcpStream> {
+    TcpStream::from_std(stream.as_fd().try_clone_to_owned()?.into())
+}
+
+async fn admit(
+    socket: std::net::TcpListener,
+    tls: Option<Tls>,
+    admitted: &mpsc::Sender<Admitted>,
+) -> io::Result<()> {
+    let (socket, mut strangers) =
+        (tokio::net::TcpListener::from_std(socket)?, Strangers::default());
+    loop {
+        let (stream, peer) = match socket.accept().await {
+            Ok(accepted) => accepted,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                tokio::time::sleep(ACCEPT_RETRY).await;
+                continue;
+            }
+        };
+        let (line, admitted) = (strangers.make_room(peer.ip()), admitted.clone());
+        let handshake = handshake(stream, tls.clone(), line.turn.clone());
+        let task = tokio::spawn(async move {
+            let outcome = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await;
+            match outcome.unwrap_or_else(|late| Err(late.into())) {
+                Ok(connection) => _ = admitted.send(connection).await,
+                Err(error) => tracing::debug!(%peer, %error, "handshake failed"),
+            }
+        });
+        line.handshakes.push_back(task.abort_handle());
+    }
+}
+
+async fn handshake(
+    mut stream: TcpStream,
+    tls: Option<Tls>,
+    turn: Arc<Mutex<()>>,
+) -> io::Result<Admitted> {
+    exchange_openings(&mut stream, tls.as_ref()).await?;
+    let Some(tls) = tls else { return Ok(Admitted::Plain(stream)) };
+    // A turn is one round of the event loop, and no stranger can make it last longer.
+    stream.peek(&mut [0]).await?;
+    let turn = turn.lock().await;
+    tokio::task::yield_now().await;
+    drop(turn);
+    let (stream, trust) = tls.accept(stream).await?;
+    Ok(Admitted::Tls(Box::new(stream), trust))
+}
+
+impl Strangers {
+    /// Counts one more, and returns the line for it to join.
+    fn make_room(&mut self, address: IpAddr) -> &mut Line {
+        // A handle keeps all its task's memory.
+        self.lines.retain(|_, line| {
+            while line.handshakes.pop_front_if(|oldest| oldest.is_finished()).is_some() {
+                self.count -= 1;
+            }
+            !line.handshakes.is_empty()
+        });
+        let longest = self.lines.values_mut().max_by_key(|line| line.handshakes.len());
+        match longest.filter(|_| self.count == STRANGERS_MAX) {
+            Some(line) => _ = line.handshakes.pop_front().inspect(AbortHandle::abort),
+            None => self.count += 1,
+        }
+        self.lines.entry(address).or_default()
+    }
+}

@@ -1,0 +1,183 @@
+//! Driving the store through the entries of the commit stream: fetching the bases of their atomic
+//! operations, waiting for room, and letting the node's other tasks in after each step of work.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use ledgerline_engine::EngineError;
+use ledgerline_protocol::messages::log::Entry;
+use ledgerline_runtime::{probe, yield_now};
+
+use super::server::Server;
+use super::store::{Bases, Parcels, SliceKeys};
+use super::work::Work;
+
+const READ_RETRY_AFTER: Duration = Duration::from_millis(100);
+/// Cold reads go to the engine in groups, which its threads work on side by side.
+const COLD_KEYS_IN_A_GROUP: usize = 8;
+const COLD_KEYS_AT_ONCE: usize = 128;
+/// Bases are gathered for about this much of the stream at a time.
+const GATHERED_BYTES: usize = 128 << 10;
+
+/// Whoever drives it must not drop it mid-entry, unless the store goes too.
+pub struct Applier<'s> {
+    server: &'s Rc<Server>,
+    /// Since it last let other tasks in.
+    work: Work,
+}
+
+impl<'s> Applier<'s> {
+    pub fn new(server: &'s Rc<Server>) -> Self {
+        Self { server, work: Work::up_to(server.host.settings.step_work) }
+    }
+
+    pub async fn apply_all(&mut self, mut entries: &[Entry]) {
+        while !entries.is_empty() {
+            self.wait_for_room().await;
+            let mut bytes = 0;
+            let within = |entry: &&Entry| {
+                let before = bytes;
+                bytes += entry.bytes();
+                before < GATHERED_BYTES
+            };
+            let next = &entries[..entries.iter().take_while(within).count()];
+            let (fitting, bases) = self.gather_what_fits(next).await;
+            entries = &entries[self.apply(fitting, bases).await..];
+        }
+    }
+
+    /// Applies `entry` with the parcels that it delivers: if possible, as they were prepared.
+    pub async fn deliver(&mut self, mut parcels: Parcels, entry: &Entry) {
+        let store = &self.server.store;
+        let unprepared = |parcels: &Parcels| {
+            let mutations = parcels.unprepared_and(&entry.mutations);
+            [Entry { mark: entry.mark, mutations, freight: None }]
+        };
+        self.wait_for_room().await;
+        let rest = unprepared(&parcels);
+        let (_, bases) = self.gather_what_fits(&rest).await;
+        if !bases.is_for_a_slice() && store.borrow_mut().adopt(&mut parcels, entry.mark.version) {
+            for mutation in parcels.prepared() {
+                store.borrow_mut().note_adopted(mutation);
+                self.work.spend_on(mutation.key.len());
+                self.pause_if_due().await;
+            }
+            self.apply(&rest, bases).await;
+        } else {
+            parcels.unprepare();
+            self.apply_all(&unprepared(&parcels)).await;
+        }
+    }
+
+    async fn pause_if_due(&mut self) {
+        if self.work.renew_if_spent() {
+            yield_now().await;
+        }
+    }
+
+    async fn wait_for_room(&self) {
+        if self.server.store.borrow().is_full() {
+            probe("storage: the window is full");
+            self.server.wait_for(|store| (!store.is_full()).then_some(())).await;
+        }
+    }
+
+    /// Applies the first of `entries`, and says how many. It never returns mid-entry.
+    async fn apply<'a>(&mut self, entries: &'a [Entry], mut bases: Bases<'a>) -> usize {
+        let Server { store, changed, watches, .. } = &**self.server;
+        let mut has_paused = store.borrow().is_mid_entry();
+        let mut count = store.borrow_mut().apply_step(entries, &bases, &mut self.work);
+        while store.borrow().is_mid_entry() {
+            probe("storage: paused mid-entry");
+            has_paused = true;
+            self.server.unpark_reads();
+            self.pause_if_due().await;
+            let unfinished = &entries[count..=count];
+            if store.borrow().must_gather_again(&unfinished[0], &bases) {
+                probe("storage: a base left the window after it was gathered");
+                self.gather(unfinished, &mut bases).await;
+            }
+            count += store.borrow_mut().apply_step(unfinished, &bases, &mut self.work);
+        }
+        self.server.unpark_reads();
+        if has_paused || store.borrow().due().is_some() {
+            changed.set(());
+        }
+        // The ranges may have changed in a pause, and then the cursor's next entries are stale.
+        if has_paused {
+            yield_now().await;
+        }
+        while !watches.settle(&store.borrow(), &mut self.work) {
+            self.pause_if_due().await;
+        }
+        self.work.spend(count);
+        self.pause_if_due().await;
+        count
+    }
+
+    async fn gather_what_fits<'a>(&mut self, mut entries: &'a [Entry]) -> (&'a [Entry], Bases<'a>) {
+        let mut bases = Bases::default();
+        loop {
+            self.gather(entries, &mut bases).await;
+            if !self.server.store.borrow().is_too_heavy(&bases) {
+                return (entries, bases);
+            }
+            (entries, bases) = match entries {
+                [_] => (entries, self.choose_slice(entries, &bases).await),
+                _ => (&entries[..entries.len() / 2], Bases::default()),
+            };
+            yield_now().await;
+        }
+    }
+
+    async fn choose_slice<'a>(&mut self, entries: &'a [Entry], heavy: &Bases<'a>) -> Bases<'a> {
+        let (store, mut keys) = (&self.server.store, SliceKeys::default());
+        let mutations = store.borrow().unapplied(entries);
+        for next @ (mutation, _) in mutations {
+            store.borrow().consider_for_slice(next, heavy, &mut keys);
+            self.work.spend_on(mutation.key.len());
+            self.pause_if_due().await;
+        }
+        keys.into_bases()
+    }
+
+    async fn gather<'a>(&mut self, entries: &'a [Entry], bases: &mut Bases<'a>) {
+        while let Err(error) = self.try_gather(entries, bases).await {
+            if self.server.is_aside && matches!(error, EngineError::Corrupt(_)) {
+                self.server.drop_unreadable_bases(entries).await;
+            }
+            self.server.on_read_error(error);
+            self.server.host.runtime.sleep(READ_RETRY_AFTER).await;
+        }
+    }
+
+    async fn try_gather<'a>(
+        &mut self,
+        entries: &'a [Entry],
+        bases: &mut Bases<'a>,
+    ) -> Result<(), EngineError> {
+        let server @ Server { store, engine, .. } = &**self.server;
+        let mut mutations = store.borrow().unapplied(entries).peekable();
+        while mutations.peek().is_some() && !store.borrow().is_too_heavy(bases) {
+            self.pause_if_due().await;
+            server.check_engine()?;
+            let cold =
+                store.borrow().gather_step(&mut mutations, &**engine, bases, &mut self.work)?;
+            for cold in cold.chunks(COLD_KEYS_AT_ONCE) {
+                let groups = cold
+                    .chunks(COLD_KEYS_IN_A_GROUP)
+                    .map(|keys| keys.iter().map(|key| key.to_vec()).collect());
+                let values = try_join_all(groups.map(|keys| engine.get(keys))).await?;
+                server.check_engine()?;
+                cold.iter()
+                    .zip(values.into_iter().flatten())
+                    .for_each(|(key, value)| bases.insert(key, value));
+                if store.borrow().is_too_heavy(bases) {
+                    break;
+                }
+            }
+        }
+        Ok(())
+    }
+}
