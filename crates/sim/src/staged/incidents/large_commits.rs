@@ -9,7 +9,7 @@ use ledgerline_protocol::{
     limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX},
     messages::{
         control::Configure,
-        proxy::{Commit, CommitOutcome, Priority},
+        proxy::{Abort, Commit, CommitOutcome, Priority},
     },
     status::{NodeClass, Status},
 };
@@ -98,7 +98,7 @@ fn freight_and_another_commit_of_the_largest_size_cause_no_recovery() {
         let view = database.view().get().unwrap();
         let proxy = &view.record.generation.as_ref().unwrap().proxies[0].address;
         let read_version = database.run(|tx: Transaction| tx.read_version()).await.unwrap();
-        let key = vec![0; KEY_BYTES_MAX];
+        let keys = Vec::from_iter((0..3500u16).map(|n| n.to_be_bytes().repeat(KEY_BYTES_MAX / 2)));
         let send = |attempt, reads: usize, writes: usize| {
             let set = Mutation::new(MutationKind::Set, b"key", b"value");
             let commit = Commit {
@@ -107,19 +107,23 @@ fn freight_and_another_commit_of_the_largest_size_cause_no_recovery() {
                 holds_turn: false,
                 id: CommitId { client: 0, attempt },
                 read_version,
-                reads: std::iter::repeat_n(ConflictRange::Key(&key), reads).collect(),
+                reads: keys[..reads].iter().map(|key| ConflictRange::Key(key)).collect(),
                 writes: Default::default(),
                 mutations: std::iter::repeat_n(set, writes).collect(),
             };
             database.rpc().call(proxy, &commit)
         };
+        for reads in [1001, 3500] {
+            let outcome = send(4, reads, 0).await;
+            assert!(matches!(outcome, Ok(CommitOutcome::NotCommitted(Abort::Invalid(_)))));
+        }
         // Slow logs hold up the last parcel. Then 2 fills its batch, and 3 is due with the delivery.
         let slow =
             |trouble| cluster.nodes().iter().for_each(|n| n.drive.borrow().set_trouble(trouble));
         slow(Some(DiskTrouble::Slow(3 * SECOND)));
-        let mut commits = vec![send(0, 0, 0), send(1, 3500, 66_000)];
+        let mut commits = vec![send(0, 0, 0), send(1, 947, 66_000)];
         cluster.sleep(SECOND).await;
-        commits.extend([send(2, 200, 0), send(3, 3500, 0)]);
+        commits.extend([send(2, 105, 0), send(3, 1000, 0)]);
         cluster.sleep(SECOND).await;
         slow(None);
 
