@@ -44,6 +44,8 @@ pub enum Error {
     ValueTooLarge { bytes: usize, limit: usize },
     #[error("a transaction of {bytes} bytes is over the limit of {limit}")]
     TransactionTooLarge { bytes: usize, limit: usize },
+    #[error("the transaction has {count} writes or conflict ranges, and the limit is {limit}")]
+    TooManyItems { count: usize, limit: usize },
     #[error("the range is reversed: its begin is after its end")]
     ReversedRange,
     #[error("keys from \\xff up belong to the system, and this transaction has no access to them")]
@@ -111,7 +113,7 @@ impl Error {
             Self::ReadVersionAlreadySet => 2010,
             Self::UsedAfterCommit => 2017,
             Self::NoVersionstamp => 2021,
-            Self::TransactionTooLarge { .. } => 2101,
+            Self::TransactionTooLarge { .. } | Self::TooManyItems { .. } => 2101,
             Self::KeyTooLarge { .. } => 2102,
             Self::ValueTooLarge { .. } => 2103,
             Self::CorruptShardMap | Self::Broken => 4100,

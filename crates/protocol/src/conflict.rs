@@ -77,12 +77,7 @@ impl ConflictRanges {
     pub const UNORDERED_MAX: usize = 256;
 
     pub fn iter(&self) -> impl Iterator<Item = ConflictRange<'_>> + Clone {
-        let mut rest = &self.0[..];
-        std::iter::from_fn(move || {
-            let (range, after) = ConflictRange::unpack(rest)?;
-            rest = after;
-            Some(range)
-        })
+        unpack_all(&self.0)
     }
 
     /// Each, with where it begins in [`Self::packed`].
@@ -144,6 +139,14 @@ impl ConflictRanges {
     }
 }
 
+fn unpack_all(mut packed: &[u8]) -> impl Iterator<Item = ConflictRange<'_>> + Clone {
+    std::iter::from_fn(move || {
+        let (range, rest) = ConflictRange::unpack(packed)?;
+        packed = rest;
+        Some(range)
+    })
+}
+
 impl TryFrom<Bytes> for ConflictRanges {
     type Error = DecodeError;
 
@@ -198,6 +201,10 @@ impl ConflictRangesBuilder {
 
     pub fn extend(&mut self, ranges: &ConflictRanges) {
         self.0.extend_from_slice(&ranges.0);
+    }
+
+    pub fn count(&self) -> usize {
+        unpack_all(&self.0).count()
     }
 
     /// In packed bytes.

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use futures::channel::oneshot;
 use ledgerline_protocol::{
-    ConflictRange, ConflictRanges, ConflictRangesBuilder, limits::TRANSACTION_BYTES_MAX,
+    ConflictRange, ConflictRanges, ConflictRangesBuilder,
+    limits::{TRANSACTION_BYTES_MAX, TRANSACTION_ITEMS_MAX},
     messages::resolver::AwaitTurn,
 };
 use slab::Slab;
@@ -130,14 +131,22 @@ impl Attempt {
     /// Fails if the commit would be over `limit`. Only an attempt that seems so pays for finding
     /// its overwritten mutations and repeated ranges.
     pub fn fit_within(&mut self, limit: usize) -> Result<()> {
-        if self.bytes() > limit {
+        if self.bytes() > limit || self.excess_items().is_some() {
             self.writes.compact(self.floor());
             deduplicate(&mut self.reads);
         }
-        match self.bytes() {
-            bytes if bytes > limit => Err(Error::TransactionTooLarge { bytes, limit }),
+        match (self.bytes(), self.excess_items()) {
+            (bytes, _) if bytes > limit => Err(Error::TransactionTooLarge { bytes, limit }),
+            (_, Some(count)) => Err(Error::TooManyItems { count, limit: TRANSACTION_ITEMS_MAX }),
             _ => Ok(()),
         }
+    }
+
+    /// The number of its mutations, reads or written ranges, if that is too many.
+    fn excess_items(&self) -> Option<usize> {
+        let count = || self.reads.count().max(self.writes.items());
+        // Each takes more than a byte.
+        (self.bytes() > TRANSACTION_ITEMS_MAX).then(count).filter(|&it| it > TRANSACTION_ITEMS_MAX)
     }
 
     /// Keeps an open attempt within twice the largest commit. The slack means that each compaction

@@ -54,6 +54,11 @@ impl Writes {
         self.mutations.len() + self.conflicts.len()
     }
 
+    /// The number of its mutations or of its conflict ranges, whichever is more.
+    pub fn items(&self) -> usize {
+        self.mutations.iter_from(0).count().max(self.conflicts.count())
+    }
+
     pub fn conflicts(&self) -> ConflictRanges {
         self.conflicts.clone().finish()
     }

@@ -39,6 +39,8 @@ async fn a_bad_write_fails_its_transaction_with_an_error_of_its_own() {
 
     let huge = commit(&db, |tx| (0..100).for_each(|key| tx.set([key], [0; 100_000]))).await;
     assert!(matches!(huge, Err(Error::TransactionTooLarge { limit: 10_000_000, .. })));
+    let many = commit(&db, |tx| (0..200_000u32).for_each(|key| tx.clear(key.to_be_bytes()))).await;
+    assert_eq!(many, Err(Error::TooManyItems { count: 200_001, limit: 200_000 }));
     let limited = commit(&db, |tx| tx.configure(|options| options.size_limit = 10)).await;
     assert!(matches!(limited, Err(Error::TransactionTooLarge { limit: 10, .. })));
     assert_eq!(cluster.take_count::<Commit>(), 0);
