@@ -16,7 +16,8 @@ use crate::{
     run::run,
     scenario::Scenario,
     story::Story,
-    world::{DiskImage, DiskTrouble},
+    workloads::Workload,
+    world::{DiskImage, DiskTrouble, Link},
 };
 
 #[test]
@@ -111,4 +112,27 @@ fn a_server_that_needs_an_entry_which_all_logs_have_lost_copies_afresh() {
     });
     assert_eq!(report.violation, None);
     assert!(report.probes.contains_key("storage: gave up on an entry that its logs had lost"));
+}
+
+/// A copy's snapshot is then often of the very batch that the stream brings next.
+#[test]
+fn additions_count_once_while_their_shards_move_to_a_server_that_lags() {
+    let mut scenario = Scenario::calm(5);
+    scenario.settings.shard_bytes_max = 4096;
+    (scenario.clients, scenario.pace) = (vec![vec![Workload::Totals; 2]], SECOND / 1000);
+    let report = run(seed(), scenario, async |cluster, history| {
+        let story = Story::found(cluster.clone(), history).await?;
+        story.heal().await?;
+        let (clients, machines) = (story.start_clients(), cluster.machines());
+        let links = machines.iter().map(|from| Link { from: from.id, to: machines[4].id });
+        cluster.network.slow_down(&links.collect::<Vec<_>>(), SECOND / 200);
+        for machine in machines.iter().rev() {
+            let names = || vec![machine.name.clone()];
+            assert!(story.operator.configure(Configure::Exclude(names())).await);
+            cluster.sleep(SECOND).await;
+            assert!(story.operator.configure(Configure::Include(names())).await);
+        }
+        story.conclude(&clients).await
+    });
+    assert_eq!(report.violation, None);
 }
