@@ -230,3 +230,30 @@ impl<T: Transaction> Transaction for Traced<'_, T> {
         outcome
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_runtime::real;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_retry_takes_over_all_but_the_queueing_and_reads_that_overlap_are_one_round() {
+        let runtime = real::runtime(None);
+        let pause = || runtime.sleep(Duration::from_millis(2));
+        let due = runtime.now();
+        pause().await;
+        let mut trace = Trace::begin(&runtime, due);
+        pause().await;
+        trace.charge(Wait::Commit);
+        trace.on_retry();
+        assert_eq!([trace.on_read_started(), trace.on_read_started()], [true, false]);
+        for _ in 0..2 {
+            pause().await;
+            trace.on_read_ended();
+        }
+        let Waits([queueing, retries, _, first_reads, second_reads, _, commit, _]) = trace.finish();
+        assert!(queueing >= 2000 && retries >= 2000 && first_reads >= 4000);
+        assert_eq!((second_reads, commit), (0, 0));
+    }
+}

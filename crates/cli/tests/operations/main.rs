@@ -18,6 +18,7 @@ mod mistakes;
 mod monitoring;
 mod odd_requests;
 mod package;
+mod round_trip;
 mod startup;
 mod zones;
 
