@@ -54,7 +54,7 @@ fn a_different_bad_block_on_every_node_loses_nothing() {
 
 #[test]
 fn a_dead_owner_without_a_successor_does_not_pin_the_logs() {
-    for seed in 0..15 {
+    for seed in 0..40 {
         assert_eq!(run_with_dead_owner(seed).violation, None, "seed {seed}");
     }
 }
@@ -62,7 +62,7 @@ fn a_dead_owner_without_a_successor_does_not_pin_the_logs() {
 #[test]
 fn starved_machines_cause_no_loop_of_recoveries() {
     // The last four once had a loop, in the controller or in the client.
-    for seed in (0..30).chain([212, 92, 601, 670]) {
+    for seed in (0..40).chain([212, 92, 601, 670]) {
         assert_eq!(run_with_famine(seed).violation, None, "seed {seed}");
     }
 }
