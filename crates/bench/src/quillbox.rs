@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use bytesize::ByteSize;
 use clap::Args;
+use ledgerline_cli::local::forwarder::Lateness;
 use ledgerline_loadgen::{
     Tally, process_cpu,
     report::{Cpu, Report, ServerCpu, Step},
@@ -152,6 +153,7 @@ struct Usage {
     at: Instant,
     nodes: Vec<Duration>,
     forwarders: Vec<Duration>,
+    lateness: Lateness,
     clients: Vec<Duration>,
 }
 
@@ -162,6 +164,7 @@ impl Usage {
             at: Instant::now(),
             nodes: rig.nodes().iter().map(|node| cpu(node.pid)).collect(),
             forwarders: rig.forwarders().pids().map(cpu).collect(),
+            lateness: rig.forwarders().lateness(),
             clients: clients.pids().map(cpu).collect(),
         }
     }
@@ -179,6 +182,9 @@ impl Usage {
         let servers = cores(&self.nodes, &before.nodes).into_iter().enumerate().map(server);
         let clients = cores(&self.clients, &before.clients).iter().sum();
         let forwarder_cores = cores(&self.forwarders, &before.forwarders);
-        Cpu { forwarder_cores, ..Cpu::new(clients, servers.collect()) }
+        let (now, then) = (self.lateness, before.lateness);
+        let forwarder_lateness_ms = 1000.0 * now.total.saturating_sub(then.total).as_secs_f64()
+            / now.chunks.saturating_sub(then.chunks).max(1) as f64;
+        Cpu { forwarder_cores, forwarder_lateness_ms, ..Cpu::new(clients, servers.collect()) }
     }
 }

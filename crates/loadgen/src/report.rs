@@ -79,8 +79,10 @@ pub struct Cpu {
     /// A process's time cannot be split, so these are by combination of roles.
     pub cores_by_roles: BTreeMap<String, f64>,
     pub servers: Vec<ServerCpu>,
-    /// Of each process that makes the round trip. One that nears a whole core adds delay.
+    /// Of each process that makes the round trip.
     pub forwarder_cores: Vec<f64>,
+    /// The mean by which they missed their time, on each leg.
+    pub forwarder_lateness_ms: f64,
 }
 
 #[derive(Serialize)]
@@ -190,7 +192,8 @@ impl Cpu {
         let Self { client_cores, client_ms_each, .. } = self;
         writeln!(f, "  client CPU: {client_cores:.2} cores, {client_ms_each:.3} ms per {counted}")?;
         if !self.forwarder_cores.is_empty() {
-            writeln!(f, "  forwarders' CPU: {:.2?} cores", self.forwarder_cores)?;
+            let (cores, late) = (&self.forwarder_cores, self.forwarder_lateness_ms);
+            writeln!(f, "  forwarders: {cores:.2?} cores, and {late:.3} ms late on average")?;
         }
         let (Some(cores), Some(each)) = (self.server_cores, self.per_server_cpu_second) else {
             return writeln!(f, "  server CPU: unknown; name the processes with --server-pids");

@@ -1,7 +1,6 @@
 //! `ledgerline drill` and `ledgerline forward`: a local cluster's imperfect world.
 
 use std::{
-    io::{Read, Write},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -12,6 +11,7 @@ use ledgerline_runtime::race;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::console::say;
 use crate::local::{
     Drill, Plan,
     forwarder::{Forwarder, loss},
@@ -89,16 +89,19 @@ pub struct Forward {
 }
 
 impl Forward {
-    /// Prints a line once it listens, and ends when its standard input does.
+    /// Answers each line on standard input with its lateness, and ends when that input does.
     pub fn run(self) -> Result<()> {
         let plan = recall(&self.dir)?;
         let delay = plan.delay.as_ref().context("that cluster has no round trip")?;
         let route = |&node: &usize| (plan.public_address(node), plan.listen_address(node));
         let routes: Vec<_> = self.nodes.iter().map(route).collect();
         let forwarder = Forwarder::bind(delay.round_trip, &routes)?;
-        writeln!(std::io::stdout())?;
-        std::thread::spawn(|| {
-            _ = std::io::stdin().read(&mut [0]);
+        let lateness = forwarder.lateness();
+        std::thread::spawn(move || {
+            for _ in std::io::stdin().lines().map_while(Result::ok) {
+                let so_far = *lateness.lock();
+                _ = say!("{}", serde_json::json!(so_far));
+            }
             std::process::exit(0);
         });
         forwarder.run(plan)

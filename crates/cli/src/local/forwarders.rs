@@ -1,21 +1,27 @@
 //! The processes that stand in front of a local cluster's nodes, when it is to have a round trip.
 
 use std::{
-    io::Read,
+    io::{BufRead, BufReader, Write},
     ops::Range,
-    process::{Child, Command, Stdio},
+    process::{Child, ChildStdout, Command, Stdio},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
 
-use super::{Plan, plan::pinned};
+use super::{Plan, forwarder::Lateness, plan::pinned};
 
 /// More would wait for each other, and with thousands of clients would run out of descriptors.
 const NODES_IN_ONE_FORWARDER_MAX: usize = 4;
 
 /// Dropping this kills them. They also end by themselves if this process is killed.
 #[derive(Default)]
-pub struct Forwarders(Vec<Child>);
+pub struct Forwarders(Vec<Process>);
+
+struct Process {
+    child: Child,
+    answers: Mutex<BufReader<ChildStdout>>,
+}
 
 impl Forwarders {
     /// Returns once they listen at these nodes' addresses.
@@ -35,22 +41,39 @@ impl Forwarders {
             command.args((first..nodes.end).step_by(count).map(|node| node.to_string()));
             let child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn();
             let mut child = child.with_context(|| format!("cannot run {}", argv[0]))?;
-            let ready = child.stdout.take().expect("it is piped").read_exact(&mut [0]);
-            self.0.push(child);
-            ensure!(ready.is_ok(), "a forwarder did not start");
+            let answers = BufReader::new(child.stdout.take().expect("it is piped")).into();
+            let process = Process { child, answers };
+            process.lateness().context("a forwarder did not start")?;
+            self.0.push(process);
         }
         Ok(())
     }
 
     pub fn pids(&self) -> impl Iterator<Item = u32> {
-        self.0.iter().map(Child::id)
+        self.0.iter().map(|process| process.child.id())
+    }
+
+    /// Of all together.
+    pub fn lateness(&self) -> Lateness {
+        let each = self.0.iter().filter_map(|process| process.lateness().ok());
+        each.fold(Lateness::default(), |sum, one| Lateness {
+            chunks: sum.chunks + one.chunks,
+            total: sum.total + one.total,
+        })
     }
 }
 
-impl Drop for Forwarders {
+impl Process {
+    fn lateness(&self) -> Result<Lateness> {
+        let mut line = String::new();
+        self.child.stdin.as_ref().expect("it is piped").write_all(b"\n")?;
+        self.answers.lock().read_line(&mut line)?;
+        Ok(serde_json::from_str(&line)?)
+    }
+}
+
+impl Drop for Process {
     fn drop(&mut self) {
-        for child in &mut self.0 {
-            _ = child.kill().and_then(|()| child.wait());
-        }
+        _ = self.child.kill().and_then(|()| self.child.wait());
     }
 }

@@ -16,7 +16,7 @@ use std::{
     io::{self, ErrorKind},
     net::SocketAddr,
     os::fd::{AsRawFd, OwnedFd},
-    sync::mpsc,
+    sync::{Arc, mpsc},
     time::{Duration, Instant},
 };
 
@@ -24,10 +24,12 @@ use anyhow::{Context, Result};
 use connection::Connection;
 use loss::Losses;
 use mio::{Events, Interest, Poll, Token, Waker, event::Event, net::TcpListener, unix::SourceFd};
+use parking_lot::Mutex;
 use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
     timerfd_settime,
 };
+use serde::{Deserialize, Serialize};
 use slab::Slab;
 
 use super::Plan;
@@ -45,6 +47,14 @@ const READ_BYTES_MAX: usize = 256 << 10;
 /// Below the listeners' tokens are those of connections, two for each.
 const FIRST_LISTENER: usize = usize::MAX / 2;
 const WAKE_UP: Token = Token(usize::MAX);
+
+/// How much later than planned a forwarder has passed bytes on, since it started. A busy one is
+/// late, and then the round trip is longer than it should be.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Lateness {
+    pub chunks: u64,
+    pub total: Duration,
+}
 
 /// One node's two addresses.
 struct Route {
@@ -64,6 +74,7 @@ pub struct Forwarder {
     /// When to look at which connection. An entry that has outlived its connection is harmless.
     deadlines: BinaryHeap<Reverse<(Instant, usize)>>,
     losses: Losses,
+    lateness: Arc<Mutex<Lateness>>,
     buffer: Vec<u8>,
 }
 
@@ -91,8 +102,13 @@ impl Forwarder {
             connections: Slab::new(),
             deadlines: BinaryHeap::new(),
             losses: Losses::default(),
+            lateness: Arc::default(),
             buffer: vec![0; READ_BYTES_MAX],
         })
+    }
+
+    pub fn lateness(&self) -> Arc<Mutex<Lateness>> {
+        self.lateness.clone()
     }
 
     /// Forwards for ever, and loses packets as [`loss::set`] says for the cluster of `plan`.
@@ -134,6 +150,9 @@ impl Forwarder {
                 false => self.wake_time.saturating_sub(WAKE_TIME_STEP),
             };
             self.advance(key, now);
+            let mut lateness = self.lateness.lock();
+            lateness.chunks += 1;
+            lateness.total += Instant::now().saturating_duration_since(due + self.wake_time);
         }
         Ok(())
     }
