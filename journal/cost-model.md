@@ -40,7 +40,7 @@ that of its own benchmark (4 µs) and what these runs suggest (11 µs). The real
 
 ## What it found
 
-Save p50 and p99 in ms, at 1 ms, with 325 MB of data, one seed and at most a simulated second each. *Old* is the pipeline of 1aea678, and *new* is that of 44bec10, which sends bytes first, to four logs.
+Save p50 and p99 in ms, at 1 ms, with 325 MB of data, one seed and at most a simulated second each, which leaves out the job's reconnect storms. *Old* is the pipeline of 1aea678, and *new* is that of 44bec10, which sends bytes first, to four logs.
 
 | machines | saves a second | old | new | sequencer's node, in cores: old, new | busiest log | all servers |
 |---|---|---|---|---|---|---|
@@ -58,7 +58,7 @@ Save p50 and p99 in ms, at 1 ms, with 325 MB of data, one seed and at most a sim
 
 - **The new pipeline buys its latency with messages.** At 120 machines its sequencer sent 63,000 a second, against 14,000, and messages were three quarters of its time.
 - **Logs fan out to every storage server,** mostly with nothing to say: 69,000 sends a second from each at 1,000 machines and light load, against 20,000.
-- **At 12 machines one node was sequencer, resolver and proxy,** and filled at 20,000.
+- **At 12 machines one node was sequencer, resolver and proxy,** and filled at 20,000. Since 68d84c8 that size gets two proxies.
 - **The p99 at high rates is that of conflicts.** With so little data, 5 to 14% of attempts are retries at 100,000 a second, and the slowest saves wait for their turn. That says more about the data's size than about the design.
 
 A run takes one minute and 8 GB at 16 machines, four minutes and 15 GB at 120, and up to nine minutes and 19 GB at 1,000, on a busy host.

@@ -30,6 +30,9 @@ The detour takes time too: two more wake-ups and a send for each leg. Asked for 
 Those include the two ends' own wake-ups, which a real network has as well. One forwarder carried 1.5 GB/s on one connection. At 24,000 saves a second, four of them took 0.7 of a core each.
 They are separate processes, and not threads, because 2,000 clients of 16 nodes need 64,000 descriptors.
 
+Under load they look busier than they are, since they poll while anything is about to be due: 0.8 of a core at 15,000 saves a second, and the same at 30,000. With the cluster at 20,000,
+the ping-pong through one of them had a p10, p50 and p90 of 1.05, 1.14 and 1.34 ms. We looked for savings and made none: 72% of their time is the kernel's sending, receiving and waking.
+
 **How it differs from a network.** TCP itself sees a round trip of microseconds, so windows open sooner and a fast retransmission is a millisecond too fast.
 A dead node's port accepts and then closes, where a real one refuses. There is no jitter but the machine's own, and bandwidth has no limit unless `failover --link` sets one.
 
@@ -52,6 +55,9 @@ That works with any library, and in the simulator. The code of 1aea678, at 1 ms,
 | | slowest 1% | 41.7 | 0.7 | 16.6 | 8.7 | 2.3 | 13.3 |
 
 A read version, which needs two round trips, took five. And once more than 1% of saves conflict, the p99 is that of a save that ran twice.
+
+Queueing in the slowest 1% is mostly the job's reconnect storm, 50 ms in every 10 s, which saturates the few client processes. At 30,000 saves a second, the second with the storm had a p99 of 115 ms and
+most others 35 to 45. So a step should last a multiple of 10 s. The clients' profile is flat: 45% in the library, 22% in the kernel, and 28% in making and checking notes.
 
 ## p99 is back
 
