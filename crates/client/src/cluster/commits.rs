@@ -19,8 +19,6 @@ use ledgerline_runtime::{Runtime, Signal, probe, race};
 use super::{Cluster, proxies::overloaded, server::Errand};
 use crate::{Error, backoff::Backoff, error::Setback};
 
-/// A proxy that outlives its generation answers by itself, and more cheaply, within this time.
-const OLD_PROXY_PATIENCE: Duration = Duration::from_millis(30);
 /// A search of the logs is slow and costly, so a second proxy is not asked soon.
 const RESOLVE_HEDGE: Duration = Duration::from_millis(250);
 const RESOLVE_RETRY: Backoff = Backoff::from_millis(10, 500);
@@ -61,7 +59,6 @@ impl Cluster {
 
         let superseded = async {
             self.server_lost(proxies.ordinal, proxy).await;
-            self.runtime().sleep(OLD_PROXY_PATIENCE).await;
             probe("client: a commit's proxy stayed silent");
             None
         };

@@ -15,9 +15,9 @@ use ledgerline_runtime::{probe, race};
 
 use super::{Cluster, server::Server};
 
-const SILENCE_BEFORE_PING: Duration = Duration::from_millis(100);
+const SILENCE_BEFORE_PING: Duration = Duration::from_millis(20);
 /// A ping may take this long, and a few of the server's usual latencies.
-const PING_PATIENCE: Duration = Duration::from_millis(250);
+const PING_PATIENCE: Duration = Duration::from_millis(40);
 const PING_LATENCIES: u32 = 4;
 /// A verdict was wrong if the proxy answers within so many patiences more.
 const WRONG_WITHIN_PATIENCES: u32 = 4;
