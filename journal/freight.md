@@ -1,5 +1,8 @@
 # Large commits as freight
 
+**As it stands:** a large commit's mutations go ahead in parcels of 256 kB, each sent when the one before has committed (de69ce2). There is no
+other pace. If they take over a second, the commit is sent whole.
+
 ## The problem
 
 Beside one client that commits 10 MB in a loop, Quillbox's p99 rose 3.1 times if the values were large, and 6.6 times if they were

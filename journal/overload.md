@@ -1,5 +1,8 @@
 # Where a third of the goodput went, and serving the newest first
 
+**As it stands:** a client serves its queue in order of arrival. Serving the newest first raised goodput, but starved old work: a p99 of 32 s,
+against 2 s in order. We would rather lose the goodput. It was removed in cd773d5.
+
 **The times after which "p99 is normal" are lower bounds.** Those measured from 6cae75b until dd71598 counted to the first four good windows, not to the end of the last bad one,
 so a relapse would not have shown. Where one met its target, we withdraw that claim.
 

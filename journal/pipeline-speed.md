@@ -1,5 +1,8 @@
 # Making the commit pipeline cheap
 
+**As it stands:** the rests and lingers below have given way to one fixed interval ([batching](batching.md)), and the pipeline has a new order
+of steps ([commit-pipeline](commit-pipeline.md)).
+
 All runs: Quillbox, 325 MB, open loop, Rust client, 16 nodes on 16 cores of an otherwise idle 32-core
 VM with one virtual disk. Each cell is a single step of 9 to 13 seconds, so the CPU figures are good to
 a few percent, and a p99 only to a factor of two.

@@ -149,7 +149,7 @@ pub struct ConfigureCounts {
     /// How many resolvers, or `auto`
     #[arg(long, value_name = "COUNT", value_parser = parse_count)]
     resolvers: Option<Count>,
-    /// How many teams of three logs, or `auto`
+    /// How many teams of logs, or `auto`
     #[arg(long, value_name = "COUNT", value_parser = parse_count)]
     log_teams: Option<Count>,
 }
