@@ -1,5 +1,8 @@
 # Hot ranges
 
+**As it stands:** a transaction that loses a conflict waits in a line at the resolver, and gets a committed version when its turn comes. A client whose turns are slow,
+come to nothing or hold up bystanders gets at most a sixth of the time ([below](#a-slow-or-hostile-holder)). Early and rushed turns are gone ([batching](batching.md)).
+
 ## The problem
 
 One key admits one read-modify-write for each round of read version, read and commit. With 500
@@ -148,3 +151,24 @@ cluster was saturating the other cores. Pops ran at 2,200 to 2,800 a second, and
 | polling an empty queue | 0.96, 7.87 | 0.70, 5.25 |
 
 The nodes' resident memory was the same, 194 to 201 MiB, at each of five readings two minutes apart.
+
+## A slow or hostile holder
+
+A job that scans a prefix, thinks for 0.55 s and writes one key there, lost to everybody, and so insisted on its next turn. That kept the others out for the 0.5 s that a turn could last,
+which was too short for it, so it lost again. In the simulator the others kept 17% of their commits, and the job none. A client that simply took turns over all keys stopped every commit.
+
+We thought of three cures.
+
+- **No lines for wide ranges.** Then a wide transaction starves, which is what insisting was for.
+- **A rest for the range after a slow turn.** A hostile client would make its turns just quick enough, and on a slow network every turn is slow.
+- **A penalty for the connection**, which we built (`resolver/fairness.rs`). A turn may now last a second, so the job commits, and then goes without turns for five times as long.
+
+A quick turn over a wide range would still be free, and its line would go on serving the narrow transactions in it one at a time, long after. So those count as *bystanders*: a turn that
+holds one up is never free, and when it ends they leave the line.
+
+What is left: the penalty falls on all of a process's transactions, since they share a connection, and a client that opens many connections has as many shares.
+
+## At a round trip of 1 ms
+
+One round is four round trips and a sync: the turn to the client, its read, and a commit as far as the third log's answer. To do 250 a second it would have to be three. The turn could carry
+the key's new value, and so save the read. But that helps only a transaction that reads nothing else, and we did not build it.

@@ -437,6 +437,16 @@ pub struct StreamClosed;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct CallerId(usize);
 
+/// Likewise, for as long as it is kept.
+#[derive(Clone)]
+pub struct Caller(Arc<Session>);
+
+impl PartialEq for Caller {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
 /// Sends the replies of one stream. Dropping it ends the stream.
 pub struct Feed<R> {
     ticket: Ticket,
@@ -463,6 +473,10 @@ impl<R: Request> Feed<R> {
 
     pub fn caller(&self) -> CallerId {
         CallerId(Arc::as_ptr(&self.ticket.session).addr())
+    }
+
+    pub fn lasting_caller(&self) -> Caller {
+        Caller(self.ticket.session.clone())
     }
 
     /// As [`Responder::is_backed_up`].

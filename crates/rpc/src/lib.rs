@@ -21,7 +21,7 @@ mod outbox;
 mod replies;
 
 pub use affiliation::Affiliation;
-pub use callee::{CallerId, Feed, Incoming, Responder, StreamClosed, serve};
+pub use callee::{Caller, CallerId, Feed, Incoming, Responder, StreamClosed, serve};
 pub use caller::{Peer, Rpc};
 pub use frame::count_frames;
 pub use intake::Intake;

@@ -4,6 +4,9 @@
 //! transaction stands in all its lines at once, and is called when it is first in each and none is
 //! held. All lines go by the same order, so there is no deadlock. Nothing but time is lost by a
 //! wrong guess here.
+//!
+//! A *bystander* wants only some inner part of a line's range. Bystanders may have nothing to do with
+//! each other, so when a turn ends, they are all sent away to try again.
 
 use std::{
     cell::RefCell,
@@ -38,13 +41,16 @@ struct Line {
     end: Key,
     holder: Option<Rank>,
     waiting: BTreeSet<Rank>,
+    /// Some of those waiting.
+    bystanders: BTreeSet<Rank>,
 }
 
 struct Claim {
     lines: Vec<Key>,
     bytes: usize,
     insists: bool,
-    /// Taken when it is called.
+    is_called: bool,
+    /// Taken when it is called, or sent away.
     call: Option<oneshot::Sender<()>>,
     /// Dropped at the next write to any of its lines.
     watcher: Option<oneshot::Sender<()>>,
@@ -75,7 +81,10 @@ impl Lines {
         let lines: Vec<_> = ranges.iter().filter_map(|range| state.stand(range, rank)).collect();
         state.bytes += bytes;
         let (call, called) = oneshot::channel();
-        state.claims.insert(rank, Claim { lines, bytes, insists, call: Some(call), watcher: None });
+        state.claims.insert(
+            rank,
+            Claim { lines, bytes, insists, is_called: false, call: Some(call), watcher: None },
+        );
         state.call_if_first(rank);
         Some(Place { lines: self.clone(), rank, called })
     }
@@ -121,9 +130,14 @@ impl State {
     fn stand(&mut self, range: &KeyRange, rank: Rank) -> Option<Key> {
         let nearest = self.lines.range_mut(..range.end.clone()).next_back();
         if let Some((begin, line)) = nearest.filter(|(_, line)| line.end > range.begin) {
+            let is_inner = range.begin > begin || *range == KeyRange::single(begin);
+            if is_inner && range.end < line.end {
+                line.bystanders.insert(rank);
+            }
             return line.waiting.insert(rank).then(|| begin.clone());
         }
-        let line = Line { end: range.end.clone(), holder: None, waiting: [rank].into() };
+        let (end, bystanders) = (range.end.clone(), BTreeSet::new());
+        let line = Line { end, holder: None, waiting: [rank].into(), bystanders };
         self.lines.insert(range.begin.clone(), line);
         Some(range.begin.clone())
     }
@@ -137,21 +151,28 @@ impl State {
         for begin in &claim.lines {
             let line = self.lines.get_mut(begin).expect("a line outlives its places");
             line.holder = line.waiting.pop_first();
+            line.bystanders.remove(&rank);
         }
+        claim.is_called = true;
         self.insisting += usize::from(claim.insists);
         _ = claim.call.take().map(|call| call.send(()));
     }
 
     fn leave(&mut self, rank: Rank) {
-        let Claim { lines, bytes, insists, call, .. } =
+        let Claim { lines, bytes, insists, is_called, .. } =
             self.claims.remove(&rank).expect("one claim a place");
         self.bytes -= bytes;
-        self.insisting -= usize::from(insists && call.is_none());
+        self.insisting -= usize::from(insists && is_called);
         let mut next = Vec::new();
         for begin in lines {
             let line = self.lines.get_mut(&begin).expect("a line outlives its places");
-            line.holder.take_if(|holder| *holder == rank);
             line.waiting.remove(&rank);
+            line.bystanders.remove(&rank);
+            if line.holder.take_if(|holder| *holder == rank).is_some() {
+                for bystander in &line.bystanders {
+                    self.claims.get_mut(bystander).expect("whoever waits has a claim").call = None;
+                }
+            }
             next.extend(line.waiting.first().copied());
             if line.holder.is_none() && line.waiting.is_empty() {
                 self.lines.remove(&begin);
@@ -168,6 +189,11 @@ impl Place {
         let claims = &mut self.lines.0.borrow_mut().claims;
         claims.get_mut(&self.rank).expect("one claim a place").watcher = Some(watcher);
         async { _ = dropped.await }
+    }
+
+    pub fn holds_up_bystanders(&self) -> bool {
+        let State { lines, claims, .. } = &*self.lines.0.borrow();
+        claims[&self.rank].lines.iter().any(|begin| !lines[begin].bystanders.is_empty())
     }
 }
 

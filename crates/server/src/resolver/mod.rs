@@ -10,6 +10,7 @@
 
 mod checker;
 mod directory;
+mod fairness;
 mod history;
 mod lines;
 mod lists;
@@ -19,9 +20,15 @@ mod tests;
 mod turns;
 mod writes;
 
-use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeMap,
+    rc::Rc,
+    time::Duration,
+};
 
 pub use checker::Checker;
+use fairness::Penalties;
 use ledgerline_protocol::{
     BatchNumber, ConflictRange, ConflictRangesBuilder, Generation, GenerationId, Mark, Mutation,
     Versionstamp, codec,
@@ -50,6 +57,9 @@ pub struct Resolver {
     state: RefCell<State>,
     horizon: Signal<Horizon>,
     lines: Lines,
+    penalties: Penalties,
+    /// How long a turn's version has lately taken to commit.
+    commit_time: Cell<Duration>,
     report: RefCell<ResolverReport>,
 }
 
@@ -83,6 +93,8 @@ impl Resolver {
             state: state.into(),
             horizon: Signal::default(),
             lines: Lines::default(),
+            penalties: Penalties::default(),
+            commit_time: Cell::default(),
             report: RefCell::default(),
             host,
         });

@@ -6,7 +6,8 @@
 //! sync earlier, so the next in line is ready by then.
 //!
 //! A wide or slow transaction can lose even with a turn, to newcomers that have never had to wait.
-//! The next time it *insists*, and those newcomers are refused instead.
+//! The next time it *insists*, and those newcomers are refused instead. [`super::fairness`] bounds
+//! what that may cost them.
 //!
 //! A slow cluster has thousands of short lines. So a batch or a watermark wakes only those whom it
 //! concerns: otherwise the lines slow the resolver, which makes more conflicts and more lines.
@@ -18,7 +19,7 @@ use std::{rc::Rc, time::Duration};
 
 use futures::channel::oneshot;
 use ledgerline_protocol::{
-    ConflictRange, KeyRange, Version,
+    ConflictRange, KEYSPACE_END, KeyRange, SYSTEM_BEGIN, Trust, Version,
     limits::SYSTEM_KEY_BYTES_MAX,
     messages::{
         resolver::{AwaitTurn, Footprint},
@@ -33,7 +34,10 @@ use super::Resolver;
 /// A turn lasts at most this many times as long as its holder's last attempt, within the bounds. So
 /// a slow or frozen client does not hold up a line.
 const TURN_ATTEMPTS: u32 = 2;
-const TURN_BOUNDS: (Duration, Duration) = (Duration::from_millis(100), Duration::from_millis(500));
+const TURN_BOUNDS: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
+/// A turn is quick if it takes at most this long, and so many times as long as a commit.
+const QUICK_TURN: Duration = Duration::from_millis(20);
+const QUICK_TURN_COMMITS: u32 = 8;
 /// Blind writes may keep a range from ever being at rest. After so many, a turn begins anyway.
 const COMMITS_AWAITED_MAX: usize = 3;
 
@@ -48,30 +52,43 @@ pub(super) struct Horizon {
 impl Resolver {
     pub fn on_await_turn(self: &Rc<Self>, request: AwaitTurn, feed: Feed<AwaitTurn>) {
         let this = self.clone();
-        self.tasks.spawn(async move { _ = feed.while_open(this.serve_turn(request, &feed)).await });
+        self.tasks.spawn(async move { _ = this.serve_turn(request, &feed).await });
     }
 
     async fn serve_turn(&self, request: AwaitTurn, feed: &Feed<AwaitTurn>) -> Option<()> {
         let AwaitTurn { ranges, seniority, insists, lost_with, .. } = &request;
+        let end = if feed.trust() == Trust::Client { SYSTEM_BEGIN } else { KEYSPACE_END };
         let is_odd = |range: &KeyRange| {
-            range.is_empty() || range.begin.len().max(range.end.len()) > SYSTEM_KEY_BYTES_MAX + 1
+            range.is_empty()
+                || range.end > end
+                || range.begin.len().max(range.end.len()) > SYSTEM_KEY_BYTES_MAX + 1
         };
+        let (runtime, caller) = (&self.host.runtime, feed.lasting_caller());
+        let may_have_turn = || (!self.penalties.bars(&caller, runtime.now())).then_some(());
         if !(1..=AwaitTurn::RANGES_MAX).contains(&ranges.len()) || ranges.iter().any(is_odd) {
             return None;
         }
+        may_have_turn()?;
         let last_took = self.state.borrow().checked.version.time_since(*lost_with);
         let mut place = self.lines.join(ranges, *seniority, *insists)?;
-        (&mut place.called).await.ok()?;
-        let version = self.version_at_rest(ranges).await?;
+        feed.while_open(&mut place.called).await.ok()?.ok()?;
+        may_have_turn()?;
+        let version = feed.while_open(self.version_at_rest(ranges)).await.ok()??;
         // Once a range is written, this transaction has either won or is sure to lose.
-        let written = place.next_write();
+        let (began, written) = (runtime.now(), place.next_write());
         feed.send(&version).await.ok()?;
         probe("resolver: gave a turn");
 
         let length = last_took.saturating_mul(TURN_ATTEMPTS).clamp(TURN_BOUNDS.0, TURN_BOUNDS.1);
-        if self.host.runtime.timeout(length, written).await.is_err() {
-            probe("resolver: a turn ran out");
-        }
+        let free = match feed.while_open(runtime.timeout(length, written)).await {
+            _ if place.holds_up_bystanders() => Duration::ZERO,
+            Ok(Ok(())) => QUICK_TURN + self.commit_time.get() * QUICK_TURN_COMMITS,
+            Ok(Err(_)) | Err(_) => {
+                probe("resolver: a turn ended without a write");
+                Duration::ZERO
+            }
+        };
+        self.penalties.charge(caller, (runtime.now() - began).saturating_sub(free), runtime.now());
         Some(())
     }
 
@@ -80,7 +97,10 @@ impl Resolver {
         let mut version = watermark_from(&self.horizon, Version::default()).await?;
         for _ in 0..COMMITS_AWAITED_MAX {
             let Some(checked) = self.checked_if_written_after(ranges, version) else { break };
+            let began = self.host.runtime.now();
             version = watermark_from(&self.horizon, checked).await?;
+            let took = self.host.runtime.now() - began;
+            self.commit_time.update(|usual| (usual * 7 + took) / 8);
         }
         Some(version)
     }

@@ -8,6 +8,7 @@ mod links;
 mod overload;
 mod slow_disks;
 mod storage;
+mod turns;
 mod zones;
 
 use std::{rc::Rc, time::Duration};

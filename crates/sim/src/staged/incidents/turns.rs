@@ -1,0 +1,89 @@
+//! Clients whose turns at a range would hold up others who do not conflict with them.
+
+use std::{cell::Cell, convert::Infallible, time::Duration};
+
+use futures::{TryStreamExt, future::join_all};
+use ledgerline_client::{Scan, Transaction};
+use ledgerline_protocol::{
+    KEYSPACE_END, KeyRange, SYSTEM_BEGIN, Version, messages::resolver::AwaitTurn,
+};
+use ledgerline_runtime::race;
+
+use super::{SECOND, application, stage};
+use crate::{cluster::Cluster, scenario::Scenario};
+
+/// Twenty workers each change a key of their own under `notes/`, and must keep 70% of their commits.
+async fn assert_others_go_on(cluster: &Cluster, neighbour: impl Future<Output = Infallible>) {
+    let (database, commits) = (application(cluster), Cell::new(0));
+    let work = async |worker: u8| {
+        let change = async |transaction: Transaction| {
+            let key = format!("notes/{worker}");
+            transaction.get(key.clone()).await?;
+            transaction.set(key, "value");
+            Ok(())
+        };
+        loop {
+            database.run(change).await.unwrap();
+            commits.update(|count| count + 1);
+            cluster.sleep(SECOND / 50).await;
+        }
+    };
+    let measure = async {
+        cluster.sleep(3 * SECOND).await;
+        let alone = commits.take() / 3;
+        race(cluster.sleep(12 * SECOND), async { match neighbour.await {} }).await;
+        let beside = commits.take() / 12;
+        assert!(beside * 10 >= alone * 7, "{beside} commits a second, and {alone} alone");
+    };
+    race(measure, async { _ = join_all((0..20).map(work)).await }).await;
+}
+
+#[test]
+fn a_job_that_scans_and_thinks_commits_now_and_then_and_leaves_others_most_of_the_time() {
+    for thinking in [550, 60, 10].map(Duration::from_millis) {
+        stage(Scenario::calm(3), async move |cluster, _| {
+            let (database, commits) = (application(cluster), Cell::new(0));
+            let summarize = async |transaction: Transaction| {
+                let _: Vec<_> = transaction.scan(Scan::prefix("notes/")).try_collect().await?;
+                cluster.sleep(thinking).await;
+                transaction.set("notes/summary", "value");
+                Ok(())
+            };
+            let job = async {
+                loop {
+                    database.run(summarize).await.unwrap();
+                    commits.update(|count| count + 1);
+                }
+            };
+            assert_others_go_on(cluster, job).await;
+            assert!(commits.get() >= 2, "the job starved");
+        });
+    }
+}
+
+#[test]
+fn a_client_that_keeps_taking_turns_over_all_keys_stops_nobody() {
+    for end in [SYSTEM_BEGIN, KEYSPACE_END] {
+        stage(Scenario::calm(3), async move |cluster, story| {
+            let view = story.operator.database.view().get().unwrap();
+            let resolver = &view.record.generation.as_ref().unwrap().resolvers[0].process.address;
+            let claim = AwaitTurn {
+                ordinal: view.record.ordinal(),
+                ranges: vec![KeyRange::new(Vec::new(), end)],
+                seniority: Version(0),
+                insists: true,
+                lost_with: Version(0),
+            };
+            let database = application(cluster);
+            let squat = async |_| loop {
+                let mut turn = database.rpc().stream(resolver, &claim);
+                while turn.next().await.is_ok() {
+                    assert_eq!(end, SYSTEM_BEGIN, "a client was given a turn over system keys");
+                }
+                cluster.sleep(SECOND / 100).await;
+            };
+            let squatters = async { join_all((0..8).map(squat)).await[0] };
+            assert_others_go_on(cluster, squatters).await;
+        });
+    }
+}
