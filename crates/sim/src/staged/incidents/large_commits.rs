@@ -123,7 +123,7 @@ fn freight_and_another_commit_of_the_largest_size_cause_no_recovery() {
         slow(Some(DiskTrouble::Slow(3 * SECOND)));
         let mut commits = vec![send(0, 0, 0), send(1, 947, 66_000)];
         cluster.sleep(SECOND).await;
-        commits.extend([send(2, 105, 0), send(3, 1000, 0)]);
+        commits.extend([send(2, 200, 0), send(3, 1000, 0)]);
         cluster.sleep(SECOND).await;
         slow(None);
 
