@@ -15,6 +15,9 @@ const WRITEBACK_BYTES: u64 = 256 << 10;
 const READAHEAD_BYTES: usize = 512 << 10;
 /// A cold read fetches, checks and decompresses a whole block, which has a few hundred rows.
 const BLOCK_BYTES: usize = 4 << 10;
+/// More than the longest key. Otherwise each such key would have a partition to itself, and an entry
+/// in the top-level index, which stays in memory.
+const INDEX_PARTITION_BYTES: usize = 12 << 10;
 /// Only one key in so many of a table's index is stored whole.
 const INDEX_RESTART_KEYS: i32 = 8;
 /// Against the usual ten, rows are rewritten less often, for a tenth more disk.
@@ -59,7 +62,11 @@ pub fn options(budget: Budget) -> Options {
     options.set_log_level(LogLevel::Warn);
     options.set_keep_log_file_num(2);
     options.set_stats_dump_period_sec(0);
+    // A file's index is built in memory, and with long keys that compress well it can be hundreds
+    // of times the size of the file. So it must count towards that size.
     options
+        .get_options_from_string("target_file_size_is_upper_bound=true")
+        .expect("RocksDB has this option, though its C interface has no setter")
 }
 
 /// Compactions compress for as long as that saves space. All levels but the flushed files are
@@ -82,6 +89,7 @@ fn table_options(cache_bytes: usize) -> BlockBasedOptions {
     // into blocks, so that a store too large for the cache reads a block, and not megabytes.
     table.set_cache_index_and_filter_blocks(true);
     table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+    table.set_metadata_block_size(INDEX_PARTITION_BYTES);
     table.set_partition_filters(true);
     table.set_top_level_index_pinning_tier(BlockBasedPinningTier::All);
     table.set_partition_pinning_tier(BlockBasedPinningTier::FlushAndSimilar);
