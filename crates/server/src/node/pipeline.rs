@@ -4,7 +4,7 @@
 use std::{rc::Rc, time::Duration};
 
 use ledgerline_protocol::{Generation, GenerationId};
-use ledgerline_runtime::Scope;
+use ledgerline_runtime::{Scope, yield_now};
 
 use super::Node;
 use crate::{proxy::Proxy, resolver::Resolver, sequencer::Sequencer};
@@ -70,6 +70,8 @@ impl Node {
                 .timeout(NEWS_TIMEOUT, pipeline.wait_until(|p| p.ordinal() >= ordinal))
                 .await;
             action(&pipeline.get());
+            // Very many may have waited, and this lets the event loop in between them.
+            yield_now().await;
         });
     }
 
