@@ -22,8 +22,12 @@ Three real nodes of 256 MiB, the worst of the three, one run each on a shared ma
 | 200,000 reads against a full history, then 38 MB of conflict ranges | 3.4 s, 198 MiB | 31 ms, 41 MiB |
 | an estimate for ten million ranges | 3.1 s, 849 MiB | 10 ms, 53 MiB |
 | commits for a future generation, and 100,000 each of views, watches and statuses | 75 ms, 316 MiB | 41 ms, 99 MiB |
-| 10,000 keys of 10 kB, and reads of them | 38 ms, 212 MiB | 12 ms, 151 MiB |
-| ClientHellos: the event loop's share of the node's processor time | 99.9% | see below |
+| scans past 105,000 cleared ranges, some too new for them | 2.2 s | 15 ms |
+| 10,000 keys of 10 kB, and reads of them | 65 ms, 582 MiB | 18 ms, 169 MiB |
+| ClientHellos: the event loop's share of the node's processor time | 99.9% | under half, which is all that the test asks |
+
+The main job pays nothing that we can tell from noise. In five pairs of runs of the storage benchmark, side by side, the event loop took
+18.3 to 19.7 µs a save before (mean 18.8), and 18.2 to 19.8 after (mean 19.0).
 
 ## Range clears
 
@@ -51,6 +55,12 @@ the batch is over, and which is woken only if the value then differs. Absent key
 
 A full budget used to refuse everybody, the nodes' own watches of the shard map included, and a refused watch never looked at its key. Now a refused one looks once, so its client polls.
 
+## Long keys
+
+The samples of sizes and of traffic were bounded in rows, which with 10 kB keys is 40 MB or more each. They now count bytes too. That gave 151 MiB, until
+the engine's index was partitioned and the same test took 420: each such key had a partition to itself, and a file whose keys compress well has an index hundreds of times its size.
+Counting the index towards a file's size gave 216 MiB, partitions larger than a key 169, and both 166. We kept both.
+
 ## The resolver
 
 It cannot pause, since every commit waits for it. Many ranges must therefore come in order, which moves the sorting to the client, and lets one pass over the history check them all.
@@ -61,8 +71,15 @@ Widening many ranges into a few would need no rule, but a large transaction amon
 A ClientHello cost the node's thread 1.5 ms, and its sender nothing. A limit on their rate would keep honest newcomers out with the rest, and still spend the thread's time.
 So they have their own thread, and addresses take turns.
 
+## What the fuzzer found
+
+Its first 45 seeds found floods of requests to resolve commits (63 to 89 ms), whose fences also went ahead of the distributor's commits. They now wait in line.
+Of 49 more, none passed the memory budget, and 6 held a thread for 55 to 75 ms. Seed 211 has taken from 57 to 134 ms in different runs. Each of those sends several megabytes of commits at once.
+
 ## What is left
 
+- **The 50 ms are missed for the largest commits**, as just said. A profile shows copies, checksums and page faults, spread over every role that a node of a small cluster has.
+  A node of 256 MiB gives freed memory back at once, so each copy faults anew. Nothing there grows faster than the request.
 - A client may open any number of connections, and each has its own share. Quotas would need certificates that tell clients apart.
 - One client can use up the memory for reads that wait for the disk, and others' are then refused until they retry.
 - A batch of atomic operations on more large values than fit in memory is gone through once for each slice. It pauses, but the replica lags.
