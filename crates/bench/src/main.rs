@@ -19,15 +19,16 @@ mod hot;
 mod job;
 mod lag;
 mod large_map;
+mod load;
 mod memory;
 mod moves;
 mod network;
 mod overload;
 mod quillbox;
 mod real_conditions;
+mod repair;
 mod rig;
 mod rolling;
-mod spread;
 mod starvation;
 mod testbed;
 
@@ -59,8 +60,10 @@ enum Scenario {
     Starvation(Scale),
     /// The pause when each node in turn is stopped cleanly and started again, with TLS [16 nodes]
     Rolling(Scale),
-    /// How soon a new cluster spreads a bulk load, and whether it then leaves the data alone [16 nodes]
-    Spread(Scale),
+    /// A bulk load into an empty cluster: its speed, how evenly it lands, and what is written for it
+    Load(load::Arguments),
+    /// How fast a lost storage machine's data gets three copies again, and what clients feel of it
+    Repair(repair::Arguments),
     /// Grow from 5 to 16 nodes under load, wipe two, and then wipe two others
     Growth(Scale),
     /// How fast a new node is filled, and what clients feel of it
@@ -171,7 +174,8 @@ async fn run(scenario: Scenario) -> Result<()> {
             starvation::run(it.nodes(5), it.bytes(100), it.rate(), it.length(20), cases).await
         }
         Rolling(it) => rolling::run(it.nodes(16), it.bytes(325), it.rate()).await,
-        Spread(it) => spread::run(it.nodes(16), it.bytes(325), it.rate()).await,
+        Load(arguments) => load::run(arguments).await,
+        Repair(arguments) => repair::run(arguments).await,
         Growth(it) => growth::run(it.bytes(325), it.rate()).await,
         Moves(it) => moves::run(it.bytes(1500), it.rate()).await,
         Memory(it) => memory::run(it.bytes(6800), it.rate(), it.length(300)).await,

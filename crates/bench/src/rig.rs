@@ -3,7 +3,7 @@
 use std::{
     fs,
     ops::{Deref, DerefMut},
-    path::PathBuf,
+    path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 
@@ -79,6 +79,23 @@ impl Rig {
         );
     }
 
+    /// The data of each node that is not kept for the pipeline and is up, with the node's index.
+    pub fn stored_bytes(&self, summary: &Summary) -> Vec<(usize, u64)> {
+        let stored = |index| {
+            let address = self.plan().address(index);
+            let node = summary.nodes.iter().find(|it| it.up && it.address == address.as_str())?;
+            Some((index, node.storage.as_ref().map_or(0, |storage| storage.bytes)))
+        };
+        (self.plan().pipeline_nodes..self.nodes().len()).filter_map(stored).collect()
+    }
+
+    /// The size of those nodes' files, as a multiple of their data.
+    pub async fn files_over_data(&self) -> f64 {
+        let stored = self.stored_bytes(&self.wait_for_summary(|_| true).await);
+        let files = stored.iter().map(|(index, _)| folder_bytes(&self.plan().data_dir(*index)));
+        files.sum::<u64>() as f64 / stored.iter().map(|(_, bytes)| bytes).sum::<u64>() as f64
+    }
+
     pub async fn check(&mut self) -> Result<()> {
         print!("{}", String::from_utf8_lossy(&self.plan().operate(&["check"]).await?));
         (0..self.nodes().len()).try_for_each(|index| self.node(index).check_running())
@@ -90,6 +107,15 @@ impl Rig {
     }
 }
 
+/// Leaves out the files that vanish meanwhile.
+fn folder_bytes(path: &Path) -> u64 {
+    let bytes = |entry: fs::DirEntry| match entry.metadata() {
+        Ok(found) if found.is_dir() => folder_bytes(&entry.path()),
+        found => found.map_or(0, |file| file.len()),
+    };
+    fs::read_dir(path).into_iter().flatten().flatten().map(bytes).sum()
+}
+
 /// A file that was built together with this program.
 pub fn own_build(name: &str) -> Result<PathBuf> {
     let path = std::env::current_exe()?.with_file_name(name);
@@ -97,7 +123,7 @@ pub fn own_build(name: &str) -> Result<PathBuf> {
     Ok(path)
 }
 
-fn peak_over_mean(amounts: &[u64]) -> f64 {
+pub fn peak_over_mean(amounts: &[u64]) -> f64 {
     let peak = amounts.iter().max().copied().unwrap_or(0);
     (peak * amounts.len() as u64) as f64 / amounts.iter().sum::<u64>().max(1) as f64
 }

@@ -7,6 +7,7 @@
 //! by all. A run is: every worker loads, every worker drives, every worker audits. A wrong answer
 //! is an [`Error::Inconsistent`].
 
+pub mod bulk;
 pub mod churn;
 pub mod hot;
 pub mod large;

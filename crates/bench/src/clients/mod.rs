@@ -5,7 +5,7 @@
 
 mod process;
 
-use std::{cell::RefCell, path::PathBuf, process::Stdio, time::Duration};
+use std::{cell::RefCell, num::NonZeroUsize, path::PathBuf, process::Stdio, time::Duration};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::future::try_join_all;
@@ -52,6 +52,11 @@ pub enum Work {
         bytes: u64,
         seed: u64,
         is_loaded: bool,
+    },
+    Bulk {
+        bytes: u64,
+        /// Written in key order, at so many places at once. Otherwise at random.
+        ascending: Option<NonZeroUsize>,
     },
     Hot {
         style: hot::Style,
@@ -116,6 +121,7 @@ impl Clients {
         }
         let (kinds, counted) = match work {
             Work::Quillbox { .. } | Work::KeptQuillbox { .. } => describe(&process::quillbox(0)),
+            Work::Bulk { .. } => describe(&process::bulk(0, None)),
             Work::Hot { style, share } => describe(&hot::Hot::new(0, style, share, 1)),
         };
         let clients = Self { kinds, counted, processes, samples: RefCell::default() };

@@ -1,12 +1,13 @@
 //! The inside of one client process.
 
-use std::{cell::Cell, pin::pin, sync::Arc, time::Duration};
+use std::{cell::Cell, num::NonZeroUsize, pin::pin, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use ledgerline_layers::Store;
 use ledgerline_loadgen::{Library, Order, Workers};
 use ledgerline_workloads::{
     Error, Workload,
+    bulk::{self, Bulk},
     hot::Hot,
     quillbox::{Quillbox, Shape},
 };
@@ -18,6 +19,7 @@ use tokio::{
 
 use super::{HOT_COUNTERS, Reply, Request, Setup, Work, receive, send};
 
+const BULK_VALUE_BYTES: usize = 1000;
 const SEND_EVERY: Duration = Duration::from_millis(20);
 
 /// Carries out the requests on standard input, until that ends.
@@ -35,6 +37,9 @@ pub async fn serve() -> Result<()> {
             let open = if is_loaded { Quillbox::resume } else { Quillbox::new };
             obey(open(seed ^ setup.index as u64, shape), setup, requests).await
         }
+        Work::Bulk { bytes, ascending } => {
+            obey(bulk(bytes / setup.layout.processes as u64, ascending), setup, requests).await
+        }
         Work::Hot { style, share } => {
             obey(Hot::new(rand::random(), style, share, HOT_COUNTERS), setup, requests).await
         }
@@ -43,6 +48,11 @@ pub async fn serve() -> Result<()> {
 
 pub fn quillbox(bytes: u64) -> Quillbox {
     Quillbox::new(rand::random(), Shape::with_bytes(bytes))
+}
+
+pub fn bulk(bytes: u64, ascending: Option<NonZeroUsize>) -> Bulk {
+    let order = ascending.map_or(bulk::Order::Random, |runs| bulk::Order::Ascending { runs });
+    Bulk::new(rand::random(), bytes, BULK_VALUE_BYTES, order)
 }
 
 async fn obey(workload: impl Workload + 'static, setup: Setup, requests: Stdin) -> Result<()> {

@@ -17,6 +17,7 @@ pub struct Summary {
     pub failures_survivable: u32,
     pub generation: u64,
     pub shards_moving: usize,
+    pub moved_bytes_per_second: u64,
     pub copies_min: Option<usize>,
     pub nodes: Vec<NodeSummary>,
 }

@@ -17,6 +17,7 @@ use ledgerline_protocol::limits::{TRANSACTION_BYTES_MAX, VALUE_BYTES_MAX};
 use ledgerline_runtime::real;
 use ledgerline_workloads::{
     Workload,
+    bulk::{Bulk, Order},
     churn::Churn,
     hot::{self, Hot},
     large::Large,
@@ -88,6 +89,20 @@ enum Job {
         /// The size of each value in it
         #[arg(long, default_value = "100KB", value_parser = size_up_to::<VALUE_BYTES_MAX>)]
         value: usize,
+        #[command(flatten)]
+        options: Options,
+    },
+    /// A bulk load by ordinary transactions, and then gets of what it wrote
+    Bulk {
+        /// How much data to load, before copies
+        #[arg(long, default_value = "1GB")]
+        size: ByteSize,
+        /// The size of each value
+        #[arg(long, default_value = "1KB", value_parser = size_up_to::<VALUE_BYTES_MAX>)]
+        value: usize,
+        /// Write in key order, at so many places at once [default: write at random]
+        #[arg(long, value_name = "RUNS", value_parser = count_up_to::<COUNT_MAX>)]
+        ascending: Option<NonZeroUsize>,
         #[command(flatten)]
         options: Options,
     },
@@ -223,6 +238,10 @@ impl Bench {
                     options.clients.push(NonZeroUsize::MIN);
                 }
                 options.run("large", seed, Large::new(seed, size, value)).await
+            }
+            Job::Bulk { size, value, ascending, options } => {
+                let order = ascending.map_or(Order::Random, |runs| Order::Ascending { runs });
+                options.run("bulk", seed, Bulk::new(seed, size.as_u64(), value, order)).await
             }
             Job::Mix { style, keys, options } => {
                 check_model_fits(
