@@ -35,6 +35,8 @@ pub struct Settings {
     pub failure_timeout: Duration,
     /// Shards larger than this are split.
     pub shard_bytes_max: u64,
+    /// How fast a storage server that has readers lets others copy from it.
+    pub copy_bytes_per_second: u64,
     /// How long a storage server or a coordinator may be down before it is replaced.
     pub replace_after: Duration,
 }
@@ -66,6 +68,7 @@ impl Default for Settings {
             disk_reserve_bytes: 512 << 20,
             failure_timeout: Duration::from_millis(250),
             shard_bytes_max: 250 << 20,
+            copy_bytes_per_second: 20 << 20,
             replace_after: Duration::from_secs(20),
         }
     }

@@ -71,7 +71,6 @@ impl Cluster {
             reverse,
             rows_max: u32::try_from(rows).unwrap_or(u32::MAX),
             bytes_max: bytes.min(SCAN_BYTES_MAX) as u32,
-            is_copy: false,
         };
         let (found, team) = self.read(spot, request, |reply| reply).await?;
         let reached = match (found.rows.last().filter(|_| found.more), reverse) {

@@ -122,4 +122,5 @@ requests! {
     73 Client   Call   storage::Measure => Vec<storage::Measurement>;
     74 Operator Call   storage::Digest => Result<storage::Digested, storage::ReadError>;
     75 Node     Call   storage::Inventory => storage::Holdings;
+    76 Node     Call   storage::Fetch => Result<storage::Chunk, storage::ReadError>;
 }

@@ -1,7 +1,5 @@
 //! To storage servers: reads, and the distributor's questions.
 
-use std::num::NonZeroU64;
-
 use bytes::Bytes;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -34,8 +32,6 @@ pub struct Scan {
     pub rows_max: u32,
     /// The row that crosses this is the last one. The server may use a lower limit.
     pub bytes_max: u32,
-    /// For a move. It does not count as traffic, or moving a shard would make it look hot.
-    pub is_copy: bool,
 }
 
 /// Travels as the lengths of its keys and values, then all their bytes in one run, then `more`.
@@ -109,6 +105,9 @@ pub struct Measurement {
     pub written_bytes_per_second: u64,
     /// In order, and strictly inside the range.
     pub cuts: Vec<Key>,
+    /// With [`Cut::EveryBytes`], if the range is being written in key order: the nearly empty part
+    /// of it that the writer is coming to.
+    pub growing_end: Option<KeyRange>,
 }
 
 /// A checksum of the first rows of a range, the same on every replica that is right. It vouches for
@@ -129,12 +128,28 @@ pub struct Digested {
     pub checksum: u64,
 }
 
+/// From a server that is copying `range`: the rows at one of its ends.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fetch {
+    /// The oldest that will do.
+    pub version: Version,
+    pub range: KeyRange,
+    pub reverse: bool,
+    /// As for a [`Scan`].
+    pub bytes_max: u32,
+}
+
+/// All the rows of `range` at `version`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Chunk {
+    pub version: Version,
+    pub range: KeyRange,
+    pub rows: Rows,
+}
+
 /// From the distributor: how far has the server got with what is assigned to it?
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Inventory {
-    /// How fast the server may copy from now on. `None` is as fast as it can.
-    pub copy_bytes_per_second: Option<NonZeroU64>,
-}
+pub struct Inventory;
 
 /// One moment's truth: every range assigned as of `stamp`, except `lacking`, is complete on the
 /// server's disk through `durable`.

@@ -34,7 +34,7 @@ use ledgerline_protocol::{
     },
     shard_map::Replica,
 };
-use ledgerline_runtime::{Tasks, probe, race};
+use ledgerline_runtime::{Signal, Tasks, probe, race};
 
 use self::{
     holds::Holds,
@@ -45,8 +45,11 @@ use crate::host::Host;
 
 /// Between turns of the planner, and between inventories of a server that a move waits for.
 const TURN: Duration = Duration::from_millis(100);
+/// A turn comes this soon after the last if there is something new to act on.
+const TURN_MIN: Duration = Duration::from_millis(10);
 const REPORT_INTERVAL: Duration = Duration::from_millis(200);
-const SURVEY_INTERVAL: Duration = Duration::from_millis(500);
+/// Shards are measured once in so many turns, and those that are filling up fast in each.
+const SURVEY_TURNS: u64 = 5;
 /// Other servers are asked in rotation: each at most once in so many turns, and so many in one.
 const INVENTORY_TURNS_MIN: usize = 10;
 const INVENTORIES_PER_TURN: usize = 100;
@@ -104,21 +107,26 @@ async fn serve(
     let (mut store, mut planner) = take_over(host, database).await?;
     // Nothing is trimmed until the holds are known.
     planner.on_holds(Version(0));
-    let (planner, asked) = (RefCell::new(planner), RefCell::default());
+    let (planner, asked, has_news) = (RefCell::new(planner), RefCell::default(), Signal::default());
     let holds = Holds::new(database);
-    let distributor = Rc::new(Distributor { host: host.clone(), planner, holds, asked });
+    let distributor = Rc::new(Distributor { host: host.clone(), planner, holds, asked, has_news });
     in_office.replace(Some(distributor.clone()));
     tasks.spawn(distributor.clone().take_inventories(tasks.clone()));
     tasks.spawn(distributor.clone().survey());
     tasks.spawn(distributor.clone().enforce_holds());
     loop {
-        let turn = host.runtime.sleep(TURN);
+        let (turn, turn_min) = (host.runtime.sleep(TURN), host.runtime.sleep(TURN_MIN));
+        distributor.has_news.set(false);
         let edit = distributor.planner.borrow_mut().plan(host.runtime.now());
         if let Some(edit) = edit {
             store.commit(&edit).await?;
             distributor.planner.borrow_mut().on_committed();
         }
-        turn.await;
+        let hurried = async {
+            distributor.has_news.wait_until(|has_news| *has_news).await;
+            turn_min.await;
+        };
+        race(turn, hurried).await;
     }
 }
 
@@ -144,6 +152,8 @@ struct Distributor {
     holds: Holds,
     /// The servers with an inventory under way. One at a time keeps their answers in order.
     asked: RefCell<BTreeSet<NodeId>>,
+    /// A move has got further or a cut has been found since the planner's last turn.
+    has_news: Signal<bool>,
 }
 
 impl Distributor {
@@ -161,30 +171,32 @@ impl Distributor {
                 let due = servers.filter(|((_, awaited), slot)| *awaited || slot % period == 0);
                 due.map(|((server, _), _)| server.clone()).collect()
             };
-            let copy_bytes_per_second = self.planner.borrow().copy_bytes_per_second();
             for server in due {
                 if self.asked.borrow_mut().insert(server.node) {
-                    tasks.spawn(
-                        self.clone().take_inventory(server, Inventory { copy_bytes_per_second }),
-                    );
+                    tasks.spawn(self.clone().take_inventory(server));
                 }
             }
             self.host.runtime.sleep(TURN).await;
         }
     }
 
-    async fn take_inventory(self: Rc<Self>, server: Replica, request: Inventory) {
-        let answer = self.host.rpc.call(&server.address, &request);
+    async fn take_inventory(self: Rc<Self>, server: Replica) {
+        let answer = self.host.rpc.call(&server.address, &Inventory);
         let answer = self.host.runtime.patiently(ANSWER_TIMEOUT, answer).await;
-        self.planner.borrow_mut().on_holdings(server.node, answer.ok().and_then(Result::ok));
+        if self.planner.borrow_mut().on_holdings(server.node, answer.ok().and_then(Result::ok)) {
+            self.has_news.set(true);
+        }
         self.asked.borrow_mut().remove(&server.node);
     }
 
     /// Measures a batch of shards, and asks where to cut those that are too large or too busy.
     async fn survey(self: Rc<Self>) {
-        loop {
-            let interval = self.host.runtime.sleep(SURVEY_INTERVAL);
-            let survey = self.planner.borrow_mut().next_survey();
+        for turn in 0.. {
+            let interval = self.host.runtime.sleep(TURN);
+            let survey = match turn % SURVEY_TURNS {
+                0 => self.planner.borrow_mut().next_survey(),
+                _ => self.planner.borrow().urgent_survey(),
+            };
             let asking = survey.iter().map(|(server, ranges)| self.measure(server, ranges, None));
             let mut answers = BTreeMap::<KeyRange, Vec<Measurement>>::new();
             for (ranges, measurements) in survey.values().zip(join_all(asking).await) {
@@ -204,7 +216,8 @@ impl Distributor {
     async fn find_cuts(&self, Cutting { server, range, cut }: Cutting) {
         let answer = self.measure(&server, std::slice::from_ref(&range), Some(cut)).await.pop();
         if let Some(measurement) = answer {
-            self.planner.borrow_mut().on_cuts(range, measurement.cuts);
+            self.planner.borrow_mut().on_cuts(range, measurement);
+            self.has_news.set(true);
         }
     }
 

@@ -25,7 +25,7 @@ use futures::{StreamExt, future::join_all};
 use ledgerline_engine::{Engine, EngineError};
 use ledgerline_protocol::limits::COPIES;
 use ledgerline_protocol::messages::log::Entry;
-use ledgerline_protocol::messages::storage::{Digest, ReadError, Scan};
+use ledgerline_protocol::messages::storage::{Digest, Fetch, ReadError, Scan};
 use ledgerline_protocol::status::StorageReport;
 use ledgerline_protocol::{Key, KeyRange, Mark, key_after};
 use ledgerline_runtime::{Tasks, probe, race};
@@ -55,6 +55,10 @@ pub enum Aside {
 }
 
 impl Aside {
+    pub fn server(&self) -> Option<Rc<Server>> {
+        if let Self::Serving(server) = self { Some(server.clone()) } else { None }
+    }
+
     pub fn hold_back(&self, durable: Mark) -> Mark {
         match self {
             Self::Serving(server) => durable.min(server.durable.borrow().position),
@@ -64,7 +68,7 @@ impl Aside {
 
     /// Completes the report of the new store, if there is one.
     pub fn add_to(&self, new: Option<StorageReport>, cache: &Cache) -> StorageReport {
-        let old = if let Self::Serving(server) = self { Some(server.report(cache)) } else { None };
+        let old = self.server().map(|server| server.report(cache));
         let holds_map = new.iter().chain(&old).any(|report| report.holds_map);
         let is_rebuilding = !matches!(self, Self::None);
         StorageReport { holds_map, is_rebuilding, ..new.or(old).unwrap_or_default() }
@@ -86,7 +90,7 @@ impl Storage {
             while self.engine.discard_aside().await.is_err() {
                 self.host.runtime.sleep(DISK_RETRY_AFTER).await;
             }
-            self.pace.is_halted.set(false);
+            self.is_copying_halted.set(false);
             probe("storage: discarded what it had set aside");
             tracing::info!("storage no longer needs the store that it had set aside");
         }
@@ -121,8 +125,8 @@ impl Storage {
     async fn watch_free_space(&self) {
         loop {
             let is_short = self.disk.free_bytes() < 2 * self.host.settings.disk_reserve_bytes;
-            if self.pace.is_halted.get() != is_short {
-                self.pace.is_halted.set(is_short);
+            if self.is_copying_halted.get() != is_short {
+                self.is_copying_halted.set(is_short);
                 tracing::warn!(is_halted = is_short, "the room for rebuilding storage has changed");
             }
             self.host.runtime.sleep(LOOK_EVERY).await;
@@ -131,7 +135,7 @@ impl Storage {
 
     async fn vouched_for(&self) {
         loop {
-            self.pace.is_halted.wait_until(|is_halted| *is_halted).await;
+            self.is_copying_halted.wait_until(|is_halted| *is_halted).await;
             // All of it, since the new store may itself be set aside meanwhile.
             let assignment = self.assignment.wait_for(Clone::clone).await;
             let ranges = futures::stream::iter(assignment.ranges.ranges());
@@ -158,11 +162,11 @@ impl Storage {
 
     /// The key up to which two others have read.
     async fn others_read_start_of(&self, range: &KeyRange) -> Option<Key> {
-        let job = self.database.run(|tx| copy::plan(tx, range.clone())).await.ok()??;
+        let job = self.database.run(|tx| copy::look_up(tx, range.clone())).await.ok()??;
         let request = Digest { version: job.version, range: job.range };
         let Host { runtime, rpc, .. } = &*self.host;
-        let others: BTreeSet<_> =
-            job.sources.iter().filter(|at| *at != self.host.address()).collect();
+        let assignees = job.shard.assignees().map(|assignee| &assignee.address);
+        let others: BTreeSet<_> = assignees.filter(|at| *at != self.host.address()).collect();
         let asking =
             others.iter().map(|at| runtime.timeout(DIGEST_TIMEOUT, rpc.call(at, &request)));
         let answers = join_all(asking).await.into_iter();
@@ -236,20 +240,29 @@ impl Server {
     }
 
     fn stop_short_of_holes(&self, read: Read) -> Read {
-        let Read::Scan(scan @ Scan { reverse: false, .. }, responder) = read else { return read };
-        let range = &scan.range;
+        match read {
+            Read::Scan(scan @ Scan { reverse: false, .. }, responder) => {
+                match self.before_first_hole(&scan.range) {
+                    Some(range) => Read::Part(Scan { range, ..scan }, responder),
+                    None => Read::Scan(scan, responder),
+                }
+            }
+            Read::Fetch(fetch @ Fetch { reverse: false, .. }, responder) => {
+                let range = self.before_first_hole(&fetch.range).unwrap_or(fetch.range);
+                Read::Fetch(Fetch { range, ..fetch }, responder)
+            }
+            read => read,
+        }
+    }
+
+    /// `None` if `range` has no hole, or begins with one.
+    fn before_first_hole(&self, range: &KeyRange) -> Option<KeyRange> {
         let store = self.store.borrow();
         let mut end = &range.begin;
         for (held, _) in store.held().overlapping(&range.begin, &range.end) {
             end = if held.begin <= *end { &held.end } else { break };
         }
-        if range.begin < *end && *end < range.end {
-            Read::Part(
-                Scan { range: KeyRange::new(range.begin.clone(), end.clone()), ..scan },
-                responder,
-            )
-        } else {
-            Read::Scan(scan, responder)
-        }
+        (range.begin < *end && *end < range.end)
+            .then(|| KeyRange::new(range.begin.clone(), end.clone()))
     }
 }

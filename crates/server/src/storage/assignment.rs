@@ -84,52 +84,42 @@ async fn read(
 }
 
 impl Server {
-    /// Goes by each new assignment.
-    pub async fn obey(self: Rc<Self>, latest: Signal<Option<Assignment>>) {
+    /// Goes by each new assignment, until there has been nothing to hold for a while.
+    pub async fn obey(&self, latest: &Signal<Option<Assignment>>) -> Ending {
+        // Transactions under way may still read what has been dropped.
+        let linger = Duration::from_micros(self.host.settings.window_versions / 5);
         loop {
             let is_news = |latest: &Assignment| self.assignment.borrow().as_ref() != Some(latest);
-            let assignment = latest.wait_for(|latest| latest.clone().filter(is_news)).await;
-            self.store
-                .borrow_mut()
-                .end_flights(|range| assignment.ranges.max_over(range).is_none());
-            self.assignment.replace(Some(assignment));
-            self.take_stock();
+            let news = latest.wait_for(|latest| latest.clone().filter(is_news));
+            let is_empty = self.assignment.borrow().as_ref().is_some_and(|it| it.ranges.is_empty());
+            let assignment = match is_empty {
+                true => self.host.runtime.timeout(linger, news).await,
+                false => Ok(news.await),
+            };
+            let Ok(assignment) = assignment else { return Ending::Emptied };
+            self.between_entries().await;
+            self.adopt(assignment);
         }
     }
 
-    /// Drops what is held but not assigned, after a pause in which transactions under way can end.
-    /// Their versions may be older than any that the new owners have.
-    pub async fn shed(&self) -> Ending {
-        let pause = Duration::from_micros(self.host.settings.window_versions / 5);
-        loop {
-            let leaving = self.wait_for(|_| {
-                self.assignment.borrow().as_ref()?;
-                let surplus = self.surplus.borrow();
-                (!surplus.is_empty() || self.assigned().is_empty()).then(|| surplus.clone())
-            });
-            let leaving = leaving.await;
-            self.host.runtime.sleep(pause).await;
-            for range in leaving.without(self.assigned().ranges()).ranges() {
-                probe("storage: dropped a range");
-                self.store.borrow_mut().drop_range(range);
-            }
-            if self.assigned().is_empty() && self.store.borrow().held().is_empty() {
-                return Ending::Emptied;
-            }
-            self.watches.wake_all();
-            self.take_stock();
+    /// Drops at once what is no longer assigned: in a bulk load, every moment costs more writes.
+    fn adopt(&self, assignment: Assignment) {
+        let (assigned, mut store) = (assignment.ranges.clone(), self.store.borrow_mut());
+        tracing::debug!(stamp = assignment.stamp, "storage has a new assignment");
+        self.assignment.replace(Some(assignment));
+        store.cancel_copies(|range| assigned.max_over(range).is_none());
+        let surplus = store.held().without(assigned.ranges());
+        for range in surplus.ranges() {
+            probe("storage: dropped a range");
+            store.drop_range(range);
         }
-    }
-
-    /// Brings up to date all that depends on the assignment and on what is held.
-    fn take_stock(&self) {
-        let (assigned, store) = (self.assigned(), self.store.borrow());
         self.missing.replace(assigned.without(store.held().ranges()));
-        self.surplus.replace(store.held().without(assigned.ranges()));
+        store.drain_for(&self.missing.borrow());
         drop(store);
-        let mut ranges = RangeSet::clone(&assigned);
-        self.surplus.borrow().ranges().for_each(|range| ranges.insert(range.clone(), ()));
-        let ranges = ranges.ranges().collect();
+        if !surplus.is_empty() {
+            self.watches.wake_all();
+        }
+        let ranges = assigned.ranges().collect();
         if self.followed.read(|(_, followed)| *followed != ranges) {
             self.followed.update(|followed| *followed = (followed.0 + 1, ranges));
         }

@@ -40,7 +40,7 @@ use ledgerline_client::{Database, Options};
 use ledgerline_engine::{Direction, Engine, EngineError, Limit, Pending};
 use ledgerline_protocol::messages::Request;
 use ledgerline_protocol::messages::storage::{
-    Digest, Get, Holdings, Inventory, Measure, ReadError, Scan, Watch,
+    Digest, Fetch, Get, Holdings, Inventory, Measure, ReadError, Scan, Watch,
 };
 use ledgerline_protocol::metrics::HotPrefix;
 use ledgerline_protocol::status::StorageReport;
@@ -51,7 +51,7 @@ use ledgerline_runtime::{Disk, Signal, Tasks, probe, race};
 use self::aside::Aside;
 use self::assignment::Assignment;
 use self::cache::Cache;
-use self::copy::CopyPace;
+use self::copy::CopyLimiter;
 use self::persist::DISK_RETRY_AFTER;
 use self::request::Read;
 use self::server::{Ending, Server};
@@ -63,12 +63,15 @@ use crate::memory::Share;
 
 pub struct Storage {
     host: Rc<Host>,
+    tasks: Tasks,
     database: Database,
     engine: Rc<Cache>,
     /// Only asked how full it is.
     disk: Arc<dyn Disk>,
     assignment: Signal<Option<Assignment>>,
-    pace: Rc<CopyPace>,
+    copy_limiter: CopyLimiter,
+    /// Set while the disk has no room for more beside a store that was set aside.
+    is_copying_halted: Signal<bool>,
     state: RefCell<State>,
     aside: RefCell<Aside>,
 }
@@ -97,11 +100,13 @@ impl Storage {
         tasks.spawn(cache.clone().keep_filling());
         let storage = Rc::new(Self {
             host,
+            tasks: tasks.clone(),
             database,
             engine: Rc::new(cache),
             disk,
             assignment,
-            pace: Rc::default(),
+            copy_limiter: CopyLimiter::default(),
+            is_copying_halted: Signal::default(),
             state: RefCell::new(State::Opening(None)),
             aside: RefCell::new(Aside::None),
         });
@@ -109,7 +114,7 @@ impl Storage {
         storage
     }
 
-    pub fn handle(&self, incoming: Incoming) {
+    pub fn handle(self: &Rc<Self>, incoming: Incoming) {
         let read = match incoming.tag() {
             Get::TAG => incoming.call().map(|(get, responder)| Read::Get(get, responder)),
             Scan::TAG => incoming.call().map(|(scan, responder)| Read::Scan(scan, responder)),
@@ -119,7 +124,11 @@ impl Storage {
             _ => return self.handle_other(incoming),
         };
         self.host.metrics.reads.add(1);
-        match (read.and_then(|read| self.offer_aside(read)), self.server()) {
+        read.into_iter().for_each(|read| self.on_read(read));
+    }
+
+    fn on_read(&self, read: Read) {
+        match (self.offer_aside(read), self.server()) {
             (Some(read), Ok(server)) => server.on_read(read),
             (Some(read), Err(error)) => read.refuse(error),
             (None, _) => {}
@@ -159,7 +168,7 @@ impl Storage {
         }
     }
 
-    fn handle_other(&self, incoming: Incoming) {
+    fn handle_other(self: &Rc<Self>, incoming: Incoming) {
         match incoming.tag() {
             Watch::TAG => match (incoming.stream(), self.server()) {
                 (Some((watch, feed)), Ok(server)) => server.on_watch(watch, feed),
@@ -177,9 +186,13 @@ impl Storage {
                     }
                 }
             }
+            Fetch::TAG => {
+                if let Some((fetch, responder)) = incoming.call() {
+                    self.on_fetch(fetch, responder);
+                }
+            }
             Inventory::TAG => {
-                if let Some((request, responder)) = incoming.call::<Inventory>() {
-                    self.pace.set(request.copy_bytes_per_second);
+                if let Some((Inventory, responder)) = incoming.call() {
                     responder.send(&self.holdings());
                 }
             }
@@ -279,12 +292,11 @@ impl Storage {
             let server = Server::new(host, tasks.clone(), engine, manifest, sizes, false);
             server.store.borrow_mut().stagger(self.host.runtime.random_fraction());
             self.state.replace(State::Serving(server.clone()));
-            tasks.spawn(server.clone().obey(self.assignment.clone()));
-            tasks.spawn(server.clone().copy(self.database.clone(), self.pace.clone()));
+            tasks.spawn(server.clone().copy(self.database.clone(), self.is_copying_halted.clone()));
             let failure = server.ending.wait_for(Option::clone);
             race(
-                race(failure, server.follow(&self.database)),
-                race(server.persist(metadata), server.shed()),
+                race(failure, server.obey(&self.assignment)),
+                race(server.follow(&self.database), server.persist(metadata)),
             )
             .await
         })

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ledgerline_engine::EngineError;
 use ledgerline_protocol::stored::{self, FormatError};
-use ledgerline_runtime::{Instant, probe, yield_now};
+use ledgerline_runtime::{probe, yield_now};
 
 use super::server::{Ending, Server};
 use super::store::{Manifest, Source, Unwritten};
@@ -13,7 +13,6 @@ use super::window::Segment;
 use crate::halt::Halt;
 
 pub const DISK_RETRY_AFTER: Duration = Duration::from_secs(1);
-const COPY_SYNC_INTERVAL: Duration = Duration::from_millis(500);
 
 pub fn encode_manifest(manifest: &Manifest) -> Vec<u8> {
     stored::with_checksum(stored::encode(manifest))
@@ -34,13 +33,12 @@ impl Server {
     /// `on_disk` is the metadata that the engine was opened with.
     pub async fn persist(&self, mut on_disk: Option<Vec<u8>>) -> Ending {
         let mut written = self.durable.borrow().clone();
-        let mut synced_at = self.host.runtime.now();
         loop {
             self.wait_for(|store| store.due().map(drop)).await;
             let unwritten = self.store.borrow_mut().begin_write().expect("it is due");
             written.advance(&unwritten.source);
             let metadata = encode_manifest(&written);
-            let must_sync = self.is_worth_a_sync(&unwritten.source, synced_at)
+            let must_sync = self.store.borrow().needs_sync(&unwritten.source)
                 && !self.can_share_next_sync(&unwritten);
             while let Err(error) = self.write(&unwritten, metadata.clone(), must_sync).await {
                 match self.reopen(error).await {
@@ -55,7 +53,6 @@ impl Server {
             self.disk_error.take();
             if must_sync {
                 self.durable.replace(written.clone());
-                synced_at = self.host.runtime.now();
             }
             self.store.borrow_mut().finish_write(&unwritten);
             self.changed.set(());
@@ -63,21 +60,14 @@ impl Server {
         }
     }
 
-    /// A sync is dear, and a log on the same disk feels it. So copies get one only when they finish
-    /// a shard, and while more are on the way, share it with the next few.
-    fn is_worth_a_sync(&self, source: &Source, synced_at: Instant) -> bool {
-        let Source::Copy { is_last, .. } = *source else { return true };
-        let is_alone =
-            self.store.borrow().unwritten_copies().count() == 1 && self.missing.borrow().is_empty();
-        is_last && (is_alone || self.host.runtime.now() - synced_at >= COPY_SYNC_INTERVAL)
-    }
-
     /// A busy server cuts its segments short. If it made each durable, the engine would have many
-    /// small files to merge. The logs keep far more than the few seconds that this holds back.
+    /// small files to merge. The logs keep far more than the few seconds that this holds back. A drop is
+    /// never left unsynced, or the old copy could be taken for a new one of the same range.
     fn can_share_next_sync(&self, Unwritten { segment, source, .. }: &Unwritten) -> bool {
-        let Source::Stream { position, .. } = source else { return false };
+        let Source::Stream { position, dropped, .. } = source else { return false };
         let unsynced_versions = position.version.since(self.durable.borrow().position.version);
-        segment.bytes() >= self.store.borrow().segment_bytes_max()
+        dropped.is_empty()
+            && segment.bytes() >= self.store.borrow().segment_bytes_max()
             && unsynced_versions < self.host.settings.window_versions / 2
     }
 
@@ -88,7 +78,7 @@ impl Server {
         must_sync: bool,
     ) -> Result<(), EngineError> {
         let write = async {
-            self.engine.write(unwritten.segment.clone(), metadata).await?;
+            self.engine.write(unwritten.batch(), metadata).await?;
             if must_sync { self.engine.make_durable().await } else { Ok(()) }
         };
         self.host.timed(&self.host.metrics.stages.engine_write, write).await

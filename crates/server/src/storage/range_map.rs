@@ -80,6 +80,10 @@ impl<V: Copy + Eq> RangeMap<V> {
             .splice(indexes, before.into_iter().chain(after).filter(|(rest, _)| !rest.is_empty()));
     }
 
+    pub fn retain(&mut self, keep: impl Fn(V) -> bool) {
+        self.0.retain(|(_, value)| keep(*value));
+    }
+
     /// The keys of this map that are in none of `others`.
     pub fn without<'a>(&self, others: impl IntoIterator<Item = &'a KeyRange>) -> RangeSet {
         let mut others: Vec<_> = others.into_iter().filter(|other| !other.is_empty()).collect();

@@ -12,7 +12,7 @@ use futures::lock::Mutex;
 use ledgerline_engine::{Cached, Direction, Limit, Rows};
 use ledgerline_protocol::Version;
 use ledgerline_protocol::limits::VERSIONS_PER_SECOND;
-use ledgerline_protocol::messages::storage::{self, Digest, Get, ReadError};
+use ledgerline_protocol::messages::storage::{self, Digest, Fetch, Get, ReadError};
 use ledgerline_rpc::Responder;
 use ledgerline_runtime::{Instant, Signal, probe, yield_now};
 
@@ -153,7 +153,8 @@ impl Server {
             Read::Get(get, _) => store.check_key(&get.key, get.version),
             Read::Scan(storage::Scan { range, version, .. }, _)
             | Read::Part(storage::Scan { range, version, .. }, _)
-            | Read::Digest(Digest { range, version }, _) => {
+            | Read::Digest(Digest { range, version }, _)
+            | Read::Fetch(Fetch { range, version, .. }, _) => {
                 if range.is_empty() {
                     Ok(())
                 } else {
@@ -167,11 +168,8 @@ impl Server {
         match read {
             Read::Get(get, responder) => self.get(get, responder),
             Read::Scan(ref request, _) | Read::Part(ref request, _) => {
-                let storage::Scan { version, ref range, reverse, rows_max, bytes_max, .. } =
-                    *request;
-                if !request.is_copy {
-                    self.traffic.borrow_mut().on_read(&range.begin);
-                }
+                let storage::Scan { version, ref range, reverse, rows_max, bytes_max } = *request;
+                self.traffic.borrow_mut().on_read(&range.begin);
                 let direction = if reverse { Direction::Reverse } else { Direction::Forward };
                 let limit = Limit {
                     rows: SCAN_ROWS_MAX.min(rows_max as usize),
@@ -183,6 +181,15 @@ impl Server {
                 let limit = Limit { rows: SCAN_ROWS_MAX, bytes: SCAN_BYTES_MAX };
                 let range = &range.begin[..]..&range.end;
                 let scan = Scan::new(range, Direction::Forward, version, limit);
+                self.scan(scan.skipping_caches(), read);
+            }
+            // It is no traffic, or moving a shard would make it look hot. And the engine's threads
+            // do the reading, so that clients neither wait for it nor lose their pages to it.
+            Read::Fetch(Fetch { version, ref range, reverse, bytes_max }, _) => {
+                let direction = if reverse { Direction::Reverse } else { Direction::Forward };
+                let bytes = SCAN_BYTES_MAX.min(bytes_max as usize);
+                let limit = Limit { rows: SCAN_ROWS_MAX, bytes };
+                let scan = Scan::new(&range.begin..&range.end, direction, version, limit);
                 self.scan(scan.skipping_caches(), read);
             }
         }

@@ -1,8 +1,8 @@
 //! A read with the duty to answer it, and replies that are encoded straight from borrowed bytes.
 
 use ledgerline_engine::Rows;
-use ledgerline_protocol::messages::storage::{Digest, Digested, Get, ReadError, Scan};
-use ledgerline_protocol::{KeyRange, Version, codec, key_after};
+use ledgerline_protocol::messages::storage::{Digest, Digested, Fetch, Get, ReadError, Scan};
+use ledgerline_protocol::{Key, KeyRange, Version, codec, key_after};
 use ledgerline_rpc::Responder;
 use serde::{Serialize, Serializer};
 
@@ -12,6 +12,7 @@ pub enum Read {
     /// A scan whose range has been cut short, so that more follows its rows.
     Part(Scan, Responder<Scan>),
     Digest(Digest, Responder<Digest>),
+    Fetch(Fetch, Responder<Fetch>),
 }
 
 impl Read {
@@ -20,7 +21,8 @@ impl Read {
             Self::Get(Get { version, .. }, _)
             | Self::Scan(Scan { version, .. }, _)
             | Self::Part(Scan { version, .. }, _)
-            | Self::Digest(Digest { version, .. }, _) => *version,
+            | Self::Digest(Digest { version, .. }, _)
+            | Self::Fetch(Fetch { version, .. }, _) => *version,
         }
     }
 
@@ -29,6 +31,7 @@ impl Read {
             Self::Get(_, responder) => responder.is_backed_up(),
             Self::Scan(_, responder) | Self::Part(_, responder) => responder.is_backed_up(),
             Self::Digest(_, responder) => responder.is_backed_up(),
+            Self::Fetch(_, responder) => responder.is_backed_up(),
         }
     }
 
@@ -37,6 +40,7 @@ impl Read {
             Self::Get(_, responder) => responder.send(&Err(error)),
             Self::Scan(_, responder) | Self::Part(_, responder) => responder.send(&Err(error)),
             Self::Digest(_, responder) => responder.send(&Err(error)),
+            Self::Fetch(_, responder) => responder.send(&Err(error)),
         }
     }
 
@@ -52,6 +56,14 @@ impl Read {
                 responder.send_as(&Ok::<_, ReadError>((packed(rows), true)))
             }
             Self::Digest(request, responder) => responder.send(&Ok(digest(request.range, rows))),
+            Self::Fetch(Fetch { version, mut range, reverse, .. }, responder) => {
+                match rows.last_key().filter(|_| rows.is_limited()) {
+                    Some(last) if reverse => range.begin = Key::copy_from_slice(last),
+                    Some(last) => range.end = key_after(last),
+                    None => {}
+                }
+                responder.send_as(&Ok::<_, ReadError>((version, range, (packed(rows), false))))
+            }
         }
     }
 }

@@ -18,6 +18,7 @@ use super::size_sample::SizeSample;
 use super::store::{Manifest, Store};
 use super::traffic::Traffic;
 use super::watches::Watches;
+use super::window::LATEST;
 use crate::cursor::Hedges;
 use crate::host::Host;
 use crate::memory::Share;
@@ -49,10 +50,9 @@ pub struct Server {
     pub durable: RefCell<Manifest>,
     /// The assignment that the server goes by.
     pub assignment: RefCell<Option<Assignment>>,
-    /// What is assigned but not held, and the reverse. A server may have thousands of ranges, too
-    /// many to compare for each chunk that it copies.
+    /// What is assigned but not held. A server may have thousands of ranges, too many to compare
+    /// for each chunk that it copies.
     pub missing: RefCell<RangeSet>,
-    pub surplus: RefCell<RangeSet>,
     /// The ranges that the stream carries: all that are held or assigned. With them is their
     /// edition, which counts their changes.
     pub followed: Signal<(u64, RangeList)>,
@@ -91,7 +91,6 @@ impl Server {
             durable: RefCell::new(manifest),
             assignment: RefCell::default(),
             missing: RefCell::default(),
-            surplus: RefCell::default(),
             changed: Signal::default(),
             is_suspect: Cell::new(false),
             disk_error: RefCell::default(),
@@ -141,11 +140,13 @@ impl Server {
             .unwrap_or_default()
     }
 
-    /// What is durable and will stay so: a dropped range is on disk for a few seconds more.
+    /// What is durable and will stay so. A dropped range is on disk for a few seconds more, and its
+    /// clear may be on the way to the engine even though it has been copied again.
     pub fn safely_held(&self) -> Manifest {
-        let mut durable = self.durable.borrow().clone();
-        let dropped = durable.held.without(self.store.borrow().held().ranges());
-        dropped.ranges().for_each(|range| durable.held.remove(range));
+        let (mut durable, store) = (self.durable.borrow().clone(), self.store.borrow());
+        let dropped = durable.held.without(store.held().ranges());
+        let unwritten = store.unwritten_copies().map(|(range, _)| range);
+        dropped.ranges().chain(unwritten).for_each(|range| durable.held.remove(range));
         durable
     }
 
@@ -172,7 +173,8 @@ impl Server {
     pub fn measure(&self, request: &Measure) -> Vec<Measurement> {
         let store = self.store.borrow();
         let mut traffic = self.traffic.borrow_mut();
-        let traffic = traffic.by_key();
+        traffic.expire();
+        let (by_time, traffic) = (&*traffic, traffic.by_key());
         let measure = |range: &KeyRange| {
             let bytes = store.sizes.weights(range).map(|(_, bytes)| bytes).sum();
             let (reads_per_second, written_bytes_per_second) = traffic.rates(range);
@@ -183,10 +185,21 @@ impl Server {
                 Some(Cut::ByTraffic(pieces)) => cuts(traffic.weights(range), pieces.into()),
                 None => Vec::new(),
             };
-            Measurement { bytes, reads_per_second, written_bytes_per_second, cuts }
+            let is_by_bytes = matches!(request.cut, Some(Cut::EveryBytes(_)));
+            let reach = is_by_bytes.then(|| by_time.ordered_writes_reach(range)).flatten();
+            let growing_end = reach.map(|reach| room_ahead(&store, reach, &range.end));
+            Measurement { bytes, reads_per_second, written_bytes_per_second, cuts, growing_end }
         };
         request.ranges.iter().map(measure).collect()
     }
+}
+
+/// From a key that has just been written to about where older data begins, or else to `end`.
+fn room_ahead(store: &Store, reach: &[u8], end: &Key) -> KeyRange {
+    let rest = KeyRange::new(Key::copy_from_slice(reach), end.clone());
+    let is_older = |key: &&[u8]| *key > reach && store.window.get(key, LATEST).is_none();
+    let older = store.sizes.weights(&rest).map(|(key, _)| key).find(is_older);
+    KeyRange::new(rest.begin.clone(), older.map_or(end.clone(), Key::copy_from_slice))
 }
 
 /// Keys that cut `weights`, which are in key order, into at most `pieces` of similar weight.

@@ -28,6 +28,16 @@ const ROW_KEY_BYTES: usize = 512;
 /// Is given each change to the stored sample.
 pub type Writer<'a> = &'a mut dyn FnMut(&[u8], Option<&[u8]>);
 
+/// Where the sample of `range` is stored.
+pub fn stored_for(range: &KeyRange) -> KeyRange {
+    KeyRange::new([ROW_PREFIX, &range.begin].concat(), [ROW_PREFIX, &range.end].concat())
+}
+
+/// The reverse of [`stored_for`], for one bound.
+pub fn key_stored_at(stored_key: &[u8]) -> &[u8] {
+    &stored_key[ROW_PREFIX.len()..]
+}
+
 pub struct SizeSample {
     unit: u64,
     sizes: BTreeMap<Vec<u8>, u64>,

@@ -19,6 +19,10 @@ const WRITE_WEIGHT: u64 = 512;
 const SAMPLES: usize = 2048;
 /// Or fewer, if their keys would take more than this much for each.
 const SAMPLE_KEY_BYTES: usize = 256;
+/// Writes count as coming in key order if, of at least so many pairs of samples, all but this part
+/// ascend. Writes at random pass about once in a million.
+const ORDERED_PAIRS_MIN: usize = 32;
+const ORDERED_EXCEPTIONS_DIVISOR: usize = 10;
 
 pub struct Traffic {
     runtime: Runtime,
@@ -66,15 +70,28 @@ impl Traffic {
 
     /// Reads and written bytes a second.
     pub fn totals(&mut self) -> (u64, u64) {
-        self.expire(self.runtime.now());
+        self.expire();
         rates(self.samples.iter())
     }
 
-    pub fn by_key(&mut self) -> ByKey<'_> {
-        self.expire(self.runtime.now());
+    pub fn by_key(&self) -> ByKey<'_> {
         let mut samples: Vec<_> = self.samples.iter().collect();
         samples.sort_by_key(|&sample| &sample.key);
         ByKey(samples)
+    }
+
+    /// The greatest key lately written in `range`, if writes are still coming to it in key order.
+    /// Samples are compared with much later ones, since a writer has many transactions in flight.
+    pub fn ordered_writes_reach(&self, range: &KeyRange) -> Option<&[u8]> {
+        let writes = self.samples.iter().filter(|it| it.reads == 0 && range.contains(&it.key));
+        let (first, last) = (writes.clone().next()?.at, writes.clone().next_back()?.at);
+        let has_passed = self.runtime.now() - last > (last - first) / 2;
+        let keys: Vec<&[u8]> = writes.map(|sample| &sample.key[..]).collect();
+        let (older, newer) = keys.split_at(keys.len() / 2);
+        let exceptions = older.iter().zip(newer).filter(|(older, newer)| older >= newer).count();
+        let is_ordered = older.len() >= ORDERED_PAIRS_MIN
+            && exceptions <= older.len() / ORDERED_EXCEPTIONS_DIVISOR;
+        keys.into_iter().max().filter(|key| is_ordered && !has_passed && **key > *range.begin)
     }
 
     fn count(&mut self, key: &[u8], own_weight: u64, reads: u64, bytes: u64) {
@@ -83,7 +100,7 @@ impl Traffic {
             return;
         }
         let at = self.runtime.now();
-        self.expire(at);
+        self.expire();
         // With exponential intervals, this is the inverse of the chance to be picked.
         let scale = 1.0 / -(-(own_weight as f64) / self.interval as f64).exp_m1();
         let [weight, reads, written_bytes] =
@@ -99,7 +116,9 @@ impl Traffic {
             (-(1.0 - self.runtime.random_fraction()).ln() * self.interval as f64) as u64;
     }
 
-    fn expire(&mut self, now: Instant) {
+    /// Forgets the samples that are too old to count.
+    pub fn expire(&mut self) {
+        let now = self.runtime.now();
         while let Some(sample) = self.samples.pop_front_if(|sample| now - sample.at > HORIZON) {
             self.weight -= sample.weight;
             self.key_bytes -= sample.key.len();

@@ -119,6 +119,9 @@ struct Tuning {
     /// Shards larger than this are split
     #[arg(long, value_name = "SIZE", value_parser = parse_shard_size)]
     shard_size: Option<ByteSize>,
+    /// How much a second a busy storage server lets others copy from it, such as 20MiB
+    #[arg(long, value_name = "SIZE", value_parser = parse_copy_rate)]
+    copy_rate: Option<ByteSize>,
     /// With less disk than this free, applications' commits are refused
     #[arg(long, value_name = "SIZE")]
     disk_reserve: Option<ByteSize>,
@@ -139,6 +142,12 @@ fn parse_shard_size(text: &str) -> Result<ByteSize> {
     let size = text.parse().map_err(anyhow::Error::msg::<String>)?;
     ensure!(size >= SHARD_SIZE_MIN, "expected {SHARD_SIZE_MIN} or more");
     Ok(size)
+}
+
+fn parse_copy_rate(text: &str) -> Result<ByteSize> {
+    let (rate, least) = (text.parse().map_err(anyhow::Error::msg::<String>)?, ByteSize::mib(1));
+    ensure!(rate >= least, "expected {least} or more");
+    Ok(rate)
 }
 
 impl Node {
@@ -215,6 +224,7 @@ impl Node {
             replace_after: tuning.replace_after.unwrap_or(usual.replace_after),
             hold_limit: tuning.hold_limit.unwrap_or(usual.hold_limit),
             shard_bytes_max: tuning.shard_size.map_or(usual.shard_bytes_max, |size| size.as_u64()),
+            copy_bytes_per_second: tuning.copy_rate.map_or(usual.copy_bytes_per_second, |it| it.0),
             disk_reserve_bytes: tuning
                 .disk_reserve
                 .map_or(usual.disk_reserve_bytes, |s| s.as_u64()),

@@ -243,8 +243,7 @@ impl<'a> Attacker<'a> {
             }
             Step::Scans { count, rows, reverse, age } => {
                 let (version, rows_max, bytes_max) = (at(age), rows, u32::MAX);
-                let scan =
-                    Scan { version, range: REGION, reverse, rows_max, bytes_max, is_copy: false };
+                let scan = Scan { version, range: REGION, reverse, rows_max, bytes_max };
                 self.flood(count, |_| scan.clone()).await
             }
             Step::Watches(count, keys, bytes) => {

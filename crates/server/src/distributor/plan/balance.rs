@@ -52,6 +52,8 @@ struct Weight {
 
 struct Scales {
     fair: Load,
+    /// A difference in the weight of bytes that is ignored, on top of the tolerance and the margin.
+    slack: f64,
 }
 
 impl Planner {
@@ -59,7 +61,8 @@ impl Planner {
         if self.now < self.balancer.paused_until {
             return;
         }
-        let scales = Scales { fair: self.fair_share() };
+        let fair = self.fair_share();
+        let scales = Scales { fair, slack: self.handoff_slack_bytes() as f64 / fair.bytes as f64 };
         let eligible = self.roster.servers().filter(|it| it.is_sound() && it.takes_a_share());
         let mut servers: Vec<Replica> = eligible.map(|server| server.replica.clone()).collect();
         let (mut moves, mut failures) = (0, 0);
@@ -82,7 +85,7 @@ impl Planner {
         let loads = || servers.iter().map(|server| self.map.load_of(server.node));
         let mean = scales.weigh(loads().sum::<Load>().divided(servers.len().max(1) as u64));
         loads().map(|load| scales.weigh(load)).any(|weight| {
-            (weight.bytes - mean.bytes).abs() > TOLERANCE.bytes
+            (weight.bytes - mean.bytes).abs() > TOLERANCE.bytes + scales.slack
                 || (weight.traffic - mean.traffic).abs() > TOLERANCE.traffic
         })
     }
@@ -128,6 +131,7 @@ impl Planner {
         let shard = &entry.shard;
         shard.moving.is_none()
             && !entry.is_system()
+            && self.reserved_bytes(entry) == 0
             && shard.owners.iter().all(|owner| self.holds(owner, shard))
             && self.can_leave(entry, Urgency::Routine)
     }
@@ -176,6 +180,7 @@ impl Planner {
                 return 0.0;
             }
             gain -= shard.times(weight(newcomer)) + shard.times(shard) + shard.times(MARGIN);
+            gain -= shard.bytes * scales.slack;
         }
         gain
     }

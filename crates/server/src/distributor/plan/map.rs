@@ -16,6 +16,8 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::Instant;
 
+use super::handoff::Handoff;
+
 /// An edit takes no new work beyond this, which keeps it far below a transaction's limit.
 const EDIT_BYTES_MAX: usize = 500_000;
 
@@ -38,8 +40,9 @@ pub struct Entry {
     pub measured: bool,
     /// When it got its bounds.
     pub cut_at: Instant,
-    /// When its owners or its move last changed.
-    pub placed_at: Instant,
+    pub handoff: Option<Handoff>,
+    /// When its owners or its move last changed, or a destination last copied some of it.
+    pub progressed_at: Instant,
 }
 
 /// One server's part of the map.
@@ -85,7 +88,14 @@ pub struct Map {
 
 impl Entry {
     pub fn new(shard: Shard, now: Instant) -> Self {
-        Self { shard, load: Load::default(), measured: false, cut_at: now, placed_at: now }
+        Self {
+            shard,
+            load: Load::default(),
+            measured: false,
+            cut_at: now,
+            handoff: None,
+            progressed_at: now,
+        }
     }
 
     /// Its owners once any move is over.
@@ -177,9 +187,11 @@ impl Map {
         self.write_number(shard_map::TRIM_KEY.into(), trim.0);
     }
 
-    pub fn set_load(&mut self, begin: &Key, load: Load) {
-        let entry = self.unindex(begin);
-        self.index(Entry { load, measured: true, ..entry });
+    /// Changes what is known of a shard. The shard itself must stay as it is stored.
+    pub fn update(&mut self, begin: &Key, change: impl FnOnce(&mut Entry)) {
+        let mut entry = self.unindex(begin);
+        change(&mut entry);
+        self.index(entry);
     }
 
     /// Removes a shard. Others must be put in its place before the edit is taken.
@@ -217,7 +229,7 @@ impl Map {
         for &node in before.symmetric_difference(&after).chain(destinations) {
             self.stamp(node);
         }
-        self.put(Entry { shard, placed_at: now, ..old });
+        self.put(Entry { shard, progressed_at: now, ..old });
     }
 
     pub fn stamp(&mut self, node: NodeId) {

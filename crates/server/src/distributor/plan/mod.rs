@@ -7,9 +7,9 @@
 //! under way, but not to the shards.
 
 mod balance;
+mod handoff;
 mod map;
 mod moves;
-mod pace;
 mod repair;
 mod resize;
 mod roster;
@@ -47,10 +47,10 @@ pub struct Planner {
     roster: Roster,
     /// How many failure domains each team must span.
     domains: usize,
-    demand: pace::Demand,
     retention: trim::Retention,
     surveyor: survey::Surveyor,
     resizer: resize::Resizer,
+    handoffs: handoff::Handoffs,
     balancer: balance::Balancer,
     arrivals: summary::Arrivals,
     committed: Committed,
@@ -73,10 +73,10 @@ impl Planner {
             map: Map::new(revision, trim),
             roster: Roster::new(settings),
             domains: 0,
-            demand: pace::Demand::default(),
             retention: trim::Retention::new(settings.log_retention_versions),
             surveyor: survey::Surveyor::default(),
             resizer: resize::Resizer::default(),
+            handoffs: handoff::Handoffs::default(),
             balancer: balance::Balancer::default(),
             arrivals: summary::Arrivals::default(),
             committed: Committed { trim, servers: BTreeSet::new() },
@@ -106,7 +106,6 @@ impl Planner {
 
     pub fn on_membership(&mut self, membership: &Membership, excluded: &[Machine], now: Instant) {
         self.roster.on_membership(membership, excluded, now);
-        self.demand = pace::Demand::of(membership);
         if let Some(watermark) = membership.nodes.iter().map(|node| node.report.watermark).max() {
             self.retention.on_watermark(watermark);
         }
@@ -121,9 +120,15 @@ impl Planner {
         })
     }
 
-    /// `None` if the server did not answer.
-    pub fn on_holdings(&mut self, node: NodeId, holdings: Option<Holdings>) {
-        self.roster.on_holdings(node, holdings, self.retention.version());
+    /// `None` if the server did not answer. Says whether it has copied anything since it last did.
+    pub fn on_holdings(&mut self, node: NodeId, holdings: Option<Holdings>) -> bool {
+        let shrunk = self.roster.on_holdings(node, holdings, self.retention.version());
+        let shards = shrunk.iter().flat_map(|range| self.map.assigned_within(node, range));
+        let moving = shards.filter(|entry| entry.shard.moving.is_some());
+        for begin in Vec::from_iter(moving.map(|entry| entry.shard.range.begin.clone())) {
+            self.map.update(&begin, |entry| entry.progressed_at = self.now);
+        }
+        !shrunk.is_empty()
     }
 
     /// The most urgent changes first, as many as fit in one edit.
@@ -132,11 +137,13 @@ impl Planner {
         if !self.is_acquainted {
             return None;
         }
+        self.shorten_handoffs();
         self.finish_moves();
         let repairing = self.repair();
         if self.surveyor.has_seen_all() {
             self.split();
             if !repairing {
+                self.part_users_from_map();
                 self.merge();
                 self.balance();
             }

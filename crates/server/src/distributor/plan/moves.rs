@@ -21,12 +21,13 @@ use super::{
 /// leaves a lost server about twenty partners to be copied from.
 const TEAMS_PER_SERVER: usize = 12;
 
-/// Moves that one server may be copying at once. It is the pace that spares clients. This only has
-/// to keep a destination supplied, while finished copies wait to become durable.
+/// Moves that one server may be copying at once. It is the sources' rate that spares clients. This
+/// only has to keep a destination supplied.
 const INBOUND_MOVES_MAX: u64 = 16;
 /// The same limit in bytes, as a multiple of the largest shard.
 const INBOUND_SHARDS_MAX: u64 = 4;
-/// The owners of a shard share the work of being its source, so each may have more.
+/// An owner may be the source of this multiple of those bytes, in any number of moves: the first
+/// team of a large cluster has hundreds of tiny shards to give away at once.
 const OUTBOUND_FACTOR: u64 = 4;
 /// In the whole cluster. Each is looked at in every turn.
 const MOVES_MAX: usize = 2048;
@@ -50,7 +51,8 @@ impl Planner {
             }
             let entry = self.map.entry(&begin);
             let copies = entry.shard.destinations().count() as u64;
-            self.arrivals.record(entry.load.bytes * copies, self.now);
+            let bytes = entry.load.bytes.saturating_sub(self.reserved_bytes(entry));
+            self.arrivals.record(bytes * copies, self.now);
             self.map.place(self.settled(&entry.shard, entry.target()), self.now);
             self.resizer.consider_merging(begin);
         }
@@ -100,7 +102,8 @@ impl Planner {
         let shard = &entry.shard;
         let is_source = |owner: &Replica| {
             let outbound = self.map.shares()[&owner.node].outbound;
-            self.holds(owner, shard) && self.is_within(outbound, OUTBOUND_FACTOR, urgency)
+            self.holds(owner, shard)
+                && outbound.bytes < OUTBOUND_FACTOR * self.flow_bytes_max(urgency)
         };
         !self.map.edit_is_full()
             && self.map.moving().len() < MOVES_MAX * urgency.allowance() as usize
@@ -113,7 +116,8 @@ impl Planner {
         let is_trusted = urgency == Urgency::Repair || server.takes_a_share();
         server.is_eligible()
             && is_trusted
-            && self.is_within(inbound, 1, urgency)
+            && inbound.moves < INBOUND_MOVES_MAX * urgency.allowance()
+            && inbound.bytes < self.flow_bytes_max(urgency)
             && inbound.bytes + bytes < self.spare_bytes(server)
     }
 
@@ -131,10 +135,8 @@ impl Planner {
         self.map.shares().get(&node).is_none_or(|share| share.teams.len() < limit)
     }
 
-    fn is_within(&self, flow: Flow, factor: u64, urgency: Urgency) -> bool {
-        let factor = factor * urgency.allowance();
-        flow.moves < INBOUND_MOVES_MAX * factor
-            && flow.bytes < INBOUND_SHARDS_MAX * factor * self.settings.shard_bytes_max
+    fn flow_bytes_max(&self, urgency: Urgency) -> u64 {
+        INBOUND_SHARDS_MAX * urgency.allowance() * self.settings.shard_bytes_max
     }
 }
 

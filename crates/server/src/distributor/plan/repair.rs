@@ -28,7 +28,7 @@ use super::{
 /// A destination in trouble has nothing worth waiting for, so it gets this part of the time that
 /// an owner gets.
 const DESTINATION_GRACE_DIVISOR: u32 = 4;
-/// A move that takes this multiple of an owner's time is given other destinations.
+/// A move that copies nothing for this multiple of an owner's time is given other destinations.
 const MOVE_GRACE_FACTOR: u32 = 30;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -96,8 +96,10 @@ impl Planner {
 
     fn may_keep(&self, assignee: &Replica, entry: &Entry) -> bool {
         let (server, grace) = (self.roster.server(assignee.node), self.settings.replace_after);
-        let on_time = server.troubled_for(self.now) < grace / DESTINATION_GRACE_DIVISOR
-            && self.now - entry.placed_at < grace * MOVE_GRACE_FACTOR;
+        let is_stalled = self.now - entry.progressed_at >= grace * MOVE_GRACE_FACTOR
+            && !self.holds(assignee, &entry.shard);
+        let on_time =
+            server.troubled_for(self.now) < grace / DESTINATION_GRACE_DIVISOR && !is_stalled;
         server.is_staying() && (on_time || includes(&entry.shard.owners, assignee.node))
     }
 

@@ -6,11 +6,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ledgerline_protocol::{Address, Key, KeyRange, messages::storage::Cut, shard_map::Shard};
+use ledgerline_protocol::{
+    Address, Key, KeyRange,
+    messages::storage::{Cut, Measurement},
+    shard_map::Shard,
+};
 use ledgerline_runtime::probe;
 
 use super::{
     Planner,
+    handoff::Handoff,
     map::{Entry, Load, includes},
     moves::Urgency,
 };
@@ -34,7 +39,8 @@ pub struct Cutting {
 
 #[derive(Default)]
 pub struct Resizer {
-    splits: BTreeMap<KeyRange, Vec<Key>>,
+    /// Where to cut each range, and the first key of its growing end, if it has one.
+    splits: BTreeMap<KeyRange, (Vec<Key>, Option<Key>)>,
     /// Shards that may be small enough to merge with a neighbour.
     small: BTreeSet<Key>,
 }
@@ -64,21 +70,38 @@ impl Planner {
         cuttings
     }
 
-    pub fn on_cuts(&mut self, range: KeyRange, cuts: Vec<Key>) {
+    pub fn on_cuts(&mut self, range: KeyRange, answer: Measurement) {
+        let Measurement { mut cuts, growing_end, .. } = answer;
+        if let Some(end) = &growing_end {
+            cuts.retain(|cut| !end.contains(cut));
+            cuts.extend([end.begin.clone(), end.end.clone()]);
+            cuts.retain(|cut| *cut != range.end);
+            cuts.sort();
+            cuts.dedup();
+        }
         let are_inside = cuts.first().is_some_and(|first| range.begin < *first)
             && cuts.last().is_some_and(|last| *last < range.end);
         let are_ordered = cuts.is_sorted_by(|left, right| left < right);
         if are_inside && are_ordered && self.resizer.splits.len() < BACKLOG_MAX {
-            self.resizer.splits.insert(range, cuts);
+            self.resizer.splits.insert(range, (cuts, growing_end.map(|end| end.begin)));
         }
     }
 
     pub(super) fn split(&mut self) {
         while !self.map.edit_is_full()
-            && let Some((range, cuts)) = self.resizer.splits.pop_first()
+            && let Some((range, (cuts, growing_end))) = self.resizer.splits.pop_first()
         {
             if self.map.get(&range.begin).is_some_and(|entry| entry.shard.range == range) {
-                self.split_at(range, cuts);
+                let Entry { shard, load: Load { bytes, .. }, .. } =
+                    self.map.entry(&range.begin).clone();
+                // Balancing may have sent it off, not knowing that it would outgrow its copy.
+                if growing_end.is_some() && shard.moving.is_some() && self.is_fit(&shard.owners) {
+                    self.send(&range.begin, shard.owners);
+                }
+                self.split_at(range, cuts, growing_end.is_some());
+                if let Some(begin) = growing_end.filter(|begin| self.map.get(begin).is_some()) {
+                    self.hand_off(&begin, bytes);
+                }
             }
         }
     }
@@ -124,9 +147,10 @@ impl Planner {
     fn cutting(&self, entry: &Entry, limit: Load) -> Option<Cutting> {
         // Writes at the end of a range would otherwise shave off a cold sliver in every survey.
         let has_aged = self.now - entry.cut_at >= self.settings.replace_after / 4;
-        let cut = if entry.is_system() {
+        let reserved_bytes = self.reserved_bytes(entry);
+        let cut = if entry.is_system() || reserved_bytes > 0 && entry.shard.moving.is_some() {
             return None;
-        } else if entry.load.bytes > limit.bytes {
+        } else if entry.load.bytes > limit.bytes.max(reserved_bytes) {
             Cut::EveryBytes(limit.bytes.div_ceil(2))
         } else if entry.load.traffic > limit.traffic && has_aged {
             let pieces = 2 * entry.load.traffic / limit.traffic;
@@ -141,9 +165,13 @@ impl Planner {
     }
 
     /// The pieces of a shard that is moving move on, each by itself.
-    fn split_at(&mut self, range: KeyRange, cuts: Vec<Key>) {
+    pub(super) fn split_at(&mut self, range: KeyRange, cuts: Vec<Key>, is_handoff: bool) {
         probe("distributor: split a shard");
-        let whole = self.map.take(&range.begin);
+        let mut whole = self.map.take(&range.begin);
+        whole.handoff = (is_handoff || self.handoff(&whole).is_some()).then_some(Handoff::Behind);
+        if is_handoff {
+            whole.load.traffic = 0;
+        }
         let piece_load = whole.load.divided(cuts.len() as u64 + 1);
         let (mut begin, mut load_left) = (range.begin, whole.load);
         let mut cuts = cuts.into_iter();

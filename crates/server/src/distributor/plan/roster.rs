@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use ledgerline_protocol::{
-    BatchNumber, KeyRange, Machine, NodeId, Version,
+    BatchNumber, Key, KeyRange, Machine, NodeId, Version,
     limits::VERSIONS_PER_SECOND,
     messages::{control::Membership, storage::Holdings},
     shard_map::{Replica, Revision},
@@ -127,11 +127,18 @@ impl Server {
     /// An answer from before that revision proves nothing: the server may have the range left
     /// over from an earlier stay, and be about to drop it.
     pub fn holds(&self, range: &KeyRange, revision: Revision, trim: BatchNumber) -> bool {
-        let Some(Holdings { stamp, lacking, .. }) = &self.holdings else { return false };
-        let nearest = lacking.get(lacking.partition_point(|lack| lack.end <= range.begin));
+        let Some(holdings) = &self.holdings else { return false };
         self.is_current(trim)
-            && *stamp >= Some(revision)
-            && !nearest.is_some_and(|lack| lack.intersects(range))
+            && holdings.stamp >= Some(revision)
+            && first_lack(holdings, range).is_none()
+    }
+
+    /// The key from which it has said that it has all the rest of `range`.
+    pub fn holds_from(&self, range: &KeyRange, revision: Revision) -> Key {
+        let holdings = self.holdings.as_ref().filter(|it| it.stamp >= Some(revision));
+        let Some(Holdings { lacking, .. }) = holdings else { return range.end.clone() };
+        let last = lacking[..lacking.partition_point(|lack| lack.begin < range.end)].last();
+        last.map_or(&range.begin, |lack| (&lack.end).clamp(&range.begin, &range.end)).clone()
     }
 
     fn on_status(&mut self, status: &NodeStatus, now: Instant) {
@@ -207,21 +214,29 @@ impl Roster {
         }
     }
 
-    /// `None` if the server did not answer.
-    pub fn on_holdings(&mut self, node: NodeId, holdings: Option<Holdings>, version: Version) {
-        let Some(server) = self.servers.get_mut(&node) else { return };
+    /// `None` if the server did not answer. Returns the ranges that it used to lack whole, and no
+    /// longer does.
+    pub fn on_holdings(
+        &mut self,
+        node: NodeId,
+        holdings: Option<Holdings>,
+        version: Version,
+    ) -> Vec<KeyRange> {
+        let Some(server) = self.servers.get_mut(&node) else { return Vec::new() };
         let holdings = holdings.filter(|answer| answer.node == node && answer.stamp.is_some());
         server.answering = Some(holdings.is_some());
-        if let Some(holdings) = holdings {
-            if server.durable() != Some(holdings.durable.number) {
-                let lag = version.since(holdings.durable.version);
-                if lag < server.lag.max(self.stuck_after_versions) {
-                    server.progressed_at = version;
-                }
-                server.lag = lag;
+        let Some(holdings) = holdings else { return Vec::new() };
+        if server.durable() != Some(holdings.durable.number) {
+            let lag = version.since(holdings.durable.version);
+            if lag < server.lag.max(self.stuck_after_versions) {
+                server.progressed_at = version;
             }
-            server.holdings = Some(holdings);
+            server.lag = lag;
         }
+        let mut shrunk = server.holdings.take().map_or(Vec::new(), |before| before.lacking);
+        shrunk.retain(|range| !first_lack(&holdings, range).is_some_and(|lack| lack.covers(range)));
+        server.holdings = Some(holdings);
+        shrunk
     }
 
     /// Judges every server anew, and forgets those that are down and that the map does not name.
@@ -242,4 +257,12 @@ impl Roster {
             in_use || server.up
         });
     }
+}
+
+fn first_lack<'a>(
+    Holdings { lacking, .. }: &'a Holdings,
+    range: &KeyRange,
+) -> Option<&'a KeyRange> {
+    let nearest = lacking.get(lacking.partition_point(|lack| lack.end <= range.begin));
+    nearest.filter(|lack| lack.intersects(range))
 }

@@ -83,13 +83,22 @@ impl Planner {
         batch.survey
     }
 
+    /// Only the shards that cannot wait for [`Self::next_survey`].
+    pub fn urgent_survey(&self) -> Survey {
+        let mut batch = Batch::default();
+        let at_rest = self.growing_ends().filter(|entry| entry.shard.moving.is_none());
+        at_rest.take(SHARDS_PER_SERVER).for_each(|entry| self.include(entry, &mut batch));
+        batch.survey
+    }
+
     /// Takes in each owner's measurement of each range, and says which shards should be cut.
     pub fn on_survey(&mut self, answers: BTreeMap<KeyRange, Vec<Measurement>>) -> Vec<Cutting> {
         let mut measured = Vec::new();
         for (range, measurements) in answers {
             let Some(entry) = self.map.get(&range.begin) else { continue };
             if entry.shard.range == range {
-                self.map.set_load(&range.begin, updated_load(entry, &measurements));
+                let load = self.updated_load(entry, &measurements);
+                self.map.update(&range.begin, |entry| (entry.load, entry.measured) = (load, true));
                 measured.push(range.begin);
             }
         }
@@ -109,19 +118,18 @@ impl Planner {
             batch.longest = batch.longest.max(ranges.len());
         }
     }
-}
 
-pub fn traffic(reads: u64, written_bytes: u64) -> u64 {
-    reads + written_bytes / WRITTEN_BYTES_PER_READ
-}
-
-/// Clients choose among the owners, so reads are averaged. Traffic comes in bursts, so it is
-/// smoothed over a few surveys.
-fn updated_load(entry: &Entry, measurements: &[Measurement]) -> Load {
-    let mean = |of: fn(&Measurement) -> u64| {
-        measurements.iter().map(of).sum::<u64>() / measurements.len() as u64
-    };
-    let traffic = traffic(mean(|of| of.reads_per_second), mean(|of| of.written_bytes_per_second));
-    let traffic = if entry.measured { (3 * entry.load.traffic + traffic) / 4 } else { traffic };
-    Load { bytes: mean(|of| of.bytes), traffic }
+    /// Clients choose among the owners, so reads are averaged. Traffic comes in bursts, so it is
+    /// smoothed over a few surveys.
+    fn updated_load(&self, entry: &Entry, measurements: &[Measurement]) -> Load {
+        let mean = |of: fn(&Measurement) -> u64| {
+            measurements.iter().map(of).sum::<u64>() / measurements.len() as u64
+        };
+        let mut traffic = mean(|of| of.reads_per_second);
+        if self.handoff(entry).is_none() {
+            traffic += mean(|of| of.written_bytes_per_second) / WRITTEN_BYTES_PER_READ;
+        }
+        let traffic = if entry.measured { (3 * entry.load.traffic + traffic) / 4 } else { traffic };
+        Load { bytes: mean(|of| of.bytes).max(self.reserved_bytes(entry)), traffic }
+    }
 }

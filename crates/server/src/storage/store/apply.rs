@@ -212,7 +212,7 @@ impl Store {
                 return false;
             }
             if bases.slice.is_none() {
-                self.flights.iter_mut().for_each(|it| it.on_mutation(whole, partial.version));
+                self.transfers.iter_mut().for_each(|it| it.on_mutation(whole, partial.version));
             }
             partial.next += whole.packed_bytes();
         }

@@ -9,6 +9,7 @@
 
 mod apply;
 mod copies;
+mod drops;
 mod heavy;
 mod parcels;
 #[cfg(test)]
@@ -23,14 +24,13 @@ use ledgerline_protocol::{KeyRange, Mark, Version};
 
 pub use self::apply::Bases;
 use self::apply::Partial;
-use self::copies::Flight;
+use self::copies::Transfer;
 pub use self::heavy::SliceKeys;
 pub use self::parcels::Parcels;
-use super::range_map::RangeMap;
+use super::range_map::{RangeMap, RangeSet};
 use super::size_sample::SizeSample;
 use super::watches::Watches;
 use super::window::{Segment, Window};
-use super::work::Work;
 
 /// What the engine holds: each range as of the later of its own version and `position`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -50,9 +50,9 @@ pub struct Unwritten {
 pub enum Source {
     /// The commit stream up to `position`, during which some ranges were dropped. Those
     /// `ahead` have had the next batch too: see [`heavy`].
-    Stream { position: Mark, dropped: Vec<KeyRange>, ahead: Vec<(KeyRange, Version)> },
-    /// A chunk copied from another server.
-    Copy { range: KeyRange, version: Version, is_last: bool },
+    Stream { position: Mark, dropped: RangeSet, ahead: Vec<(KeyRange, Version)> },
+    /// A chunk copied from another server. A move may be waiting for it to be durable.
+    Copy { range: KeyRange, version: Version, is_awaited: bool },
 }
 
 pub struct Store {
@@ -62,6 +62,8 @@ pub struct Store {
     window_versions: u64,
     budget_bytes: usize,
     held: RangeMap<Version>,
+    /// The ranges that were held until lately, with their V0 and the version that dropped them.
+    formerly_held: RangeMap<(Version, Version)>,
     applied: Mark,
     /// The entry after `applied`, while only some of it is in the window.
     partial: Option<Partial>,
@@ -69,10 +71,12 @@ pub struct Store {
     oldest: Version,
     /// When the window's top segment is to be frozen, and the ranges dropped since it began.
     top_ends: Version,
-    top_dropped: Vec<KeyRange>,
-    /// In the order of their making.
+    top_dropped: RangeSet,
+    /// Segments up to this version are due, however young.
+    drain_through: Option<Version>,
+    /// In the order of their making, but for chunks that have taken over a drop: see [`drops`].
     unwritten: VecDeque<Unwritten>,
-    flights: Vec<Flight>,
+    transfers: Vec<Transfer>,
 }
 
 impl Manifest {
@@ -81,7 +85,7 @@ impl Manifest {
         match source {
             Source::Stream { position, dropped, ahead } => {
                 self.position = *position;
-                dropped.iter().for_each(|range| self.held.remove(range));
+                dropped.ranges().for_each(|range| self.held.remove(range));
                 ahead.iter().for_each(|(range, at)| self.held.insert(range.clone(), *at));
                 self.held.forget_up_to(position.version);
             }
@@ -103,14 +107,16 @@ impl Store {
             window_versions,
             budget_bytes,
             held: manifest.held,
+            formerly_held: RangeMap::default(),
             applied: manifest.position,
             partial: None,
             watches: Rc::default(),
             oldest: manifest.position.version,
             top_ends: manifest.position.version.plus(window_versions),
-            top_dropped: Vec::new(),
+            top_dropped: RangeSet::default(),
+            drain_through: None,
             unwritten: VecDeque::new(),
-            flights: Vec::new(),
+            transfers: Vec::new(),
         }
     }
 
@@ -129,13 +135,15 @@ impl Store {
     }
 
     pub fn check_key(&self, key: &[u8], version: Version) -> Result<(), ReadError> {
-        let is_landing = self.unwritten_copies().any(|(range, _)| range.contains(key));
-        self.check(self.held.get(key).filter(|_| !is_landing), version)
+        let is_unwritten = self.unwritten_copies().any(|(range, _)| range.contains(key));
+        let former = || self.former_snapshot(&KeyRange::single(key), version);
+        self.check(self.held.get(key).or_else(former).filter(|_| !is_unwritten), version)
     }
 
     pub fn check_range(&self, range: &KeyRange, version: Version) -> Result<(), ReadError> {
-        let is_landing = self.unwritten_copies().any(|(copied, _)| copied.intersects(range));
-        self.check(self.held.max_over(range).filter(|_| !is_landing), version)
+        let is_unwritten = self.unwritten_copies().any(|(copied, _)| copied.intersects(range));
+        let former = || self.former_snapshot(range, version);
+        self.check(self.held.max_over(range).or_else(former).filter(|_| !is_unwritten), version)
     }
 
     fn check(&self, snapshot: Option<Version>, version: Version) -> Result<(), ReadError> {
@@ -150,16 +158,6 @@ impl Store {
         }
     }
 
-    /// Stops holding `range`. Its rows leave the engine with the segment that is now on top.
-    pub fn drop_range(&mut self, range: &KeyRange) {
-        self.held.remove(range);
-        let (bounds, version) = (&range.begin[..]..&range.end[..], self.newest_written());
-        self.window.delete_keys(bounds.clone(), version, &mut Work::unlimited());
-        self.window.hide_older(bounds.clone(), version, &mut Work::unlimited());
-        self.sizes.on_clear(bounds, &mut |key, value| self.window.put(key, value, version));
-        self.top_dropped.push(range.clone());
-    }
-
     pub fn budget_bytes(&self) -> usize {
         self.budget_bytes
     }
@@ -169,9 +167,9 @@ impl Store {
         self.budget_bytes / 4
     }
 
-    /// Whether the stream must wait for the engine.
+    /// Whether the stream must wait, for the engine or for a copy's source.
     pub fn is_full(&self) -> bool {
-        self.window.bytes() >= self.budget_bytes
+        self.window.bytes() >= self.budget_bytes || self.has_full_backlog()
     }
 
     /// From 0 while the engine keeps up, to 1 when the stream must wait for it.
@@ -190,7 +188,9 @@ impl Store {
                 Source::Stream { position, .. } => {
                     let is_old =
                         self.applied.version.since(position.version) >= self.window_versions;
-                    index == 0 && (is_old || self.window.bytes() >= self.budget_bytes / 2)
+                    let is_in_the_way = Some(position.version) <= self.drain_through;
+                    index == 0
+                        && (is_old || is_in_the_way || self.window.bytes() >= self.budget_bytes / 2)
                 }
                 Source::Copy { .. } => true,
             };
@@ -204,6 +204,7 @@ impl Store {
         if let Source::Stream { position, .. } = unwritten.source {
             self.oldest = position.version;
             self.held.forget_up_to(self.oldest);
+            self.formerly_held.retain(|(_, dropped)| dropped > self.oldest);
         }
         Some(unwritten)
     }

@@ -107,7 +107,7 @@ impl Store {
             return false;
         }
         probe("storage: adopted a prepared segment");
-        // No flight needs these mutations, since flights are of ranges that are not held.
+        // No backlog needs these mutations, since copies are of ranges that are not held.
         self.freeze(Vec::new());
         self.window.begin_top(std::mem::take(&mut parcels.segment), version);
         self.partial = Some(Partial::new(version));

@@ -6,13 +6,16 @@ use std::rc::Rc;
 use futures::executor::block_on;
 use ledgerline_engine::{Engine, Immediate, ModelDisk};
 use ledgerline_protocol::messages::log::Entry;
+use ledgerline_protocol::messages::storage::{Chunk, Rows};
 use ledgerline_protocol::{
-    BatchNumber, Mutation, MutationKind, Mutations, atomic, key_after, limits::VALUE_BYTES_MAX,
+    BatchNumber, Key, Mutation, MutationKind, Mutations, Value, atomic, key_after,
+    limits::VALUE_BYTES_MAX,
 };
 use proptest::collection::vec;
 use proptest::prelude::*;
 
 use super::*;
+use crate::storage::work::Work;
 
 const COUNTER: &[u8] = b"counter";
 const RANGE: KeyRange = KeyRange::of_static(b"c", b"d");
@@ -50,16 +53,33 @@ impl Story {
         }
     }
 
-    fn land(&mut self, version: Version) -> bool {
-        self.store.land(RANGE, vec![(COUNTER.into(), vec![version.0 as u8].into())])
+    /// All of the range at once, from a source that is at `version`.
+    fn add_counter(&mut self, version: u64) -> bool {
+        self.add_chunk(RANGE, version, vec![(COUNTER.into(), vec![version as u8].into())])
+    }
+
+    fn add_chunk(&mut self, range: KeyRange, version: u64, rows: Vec<(Key, Value)>) -> bool {
+        let (version, rows) = (Version(version), Rows { rows, more: false });
+        self.store.add_chunk(&RANGE, Chunk { version, range, rows })
+    }
+
+    fn holding(rows: Vec<(Key, Value)>) -> Self {
+        let mut story = Self::new();
+        story.store.begin_copy(&RANGE);
+        assert!(story.add_chunk(RANGE, 0, rows));
+        story
     }
 
     fn write(&mut self) {
-        while let Some(unwritten) = self.store.begin_write() {
-            self.manifest.advance(&unwritten.source);
-            block_on(self.engine.write(unwritten.segment.clone(), Vec::new())).unwrap();
-            self.store.finish_write(&unwritten);
-        }
+        while self.write_one() {}
+    }
+
+    fn write_one(&mut self) -> bool {
+        let Some(unwritten) = self.store.begin_write() else { return false };
+        self.manifest.advance(&unwritten.source);
+        block_on(self.engine.write(unwritten.batch(), Vec::new())).unwrap();
+        self.store.finish_write(&unwritten);
+        true
     }
 
     fn restart(&mut self) {
@@ -78,9 +98,9 @@ impl Story {
 fn mutations_that_pass_while_a_chunk_is_in_flight_are_folded_into_it() {
     let mut story = Story::new();
     story.follow_to(3);
-    let version = story.store.take_off(&RANGE, Version(5));
+    story.store.begin_copy(&RANGE);
     story.follow_to(8);
-    assert!(story.land(version));
+    assert!(story.add_counter(5));
     story.follow_to(9);
     assert_eq!(story.read(9), Err(ReadError::NotHere), "the engine does not have the chunk yet");
     story.write();
@@ -93,8 +113,8 @@ fn mutations_that_pass_while_a_chunk_is_in_flight_are_folded_into_it() {
 #[test]
 fn a_chunk_skips_the_mutations_that_it_already_has_even_after_a_restart() {
     let mut story = Story::new();
-    let version = story.store.take_off(&RANGE, Version(6));
-    assert!(story.land(version));
+    story.store.begin_copy(&RANGE);
+    assert!(story.add_counter(6));
     story.write();
     story.follow_to(8);
     assert_eq!(story.read(8), Ok(8));
@@ -105,9 +125,7 @@ fn a_chunk_skips_the_mutations_that_it_already_has_even_after_a_restart() {
 
 #[test]
 fn versions_that_the_engine_has_passed_are_refused() {
-    let mut story = Story::new();
-    let version = story.store.take_off(&RANGE, Version(0));
-    assert!(story.land(version));
+    let mut story = Story::holding(Vec::new());
     story.follow_to(25);
     story.write();
     assert_eq!([14, 15].map(|version| story.read(version)), [Err(ReadError::TooOld), Ok(15)]);
@@ -117,16 +135,14 @@ fn versions_that_the_engine_has_passed_are_refused() {
 
 #[test]
 fn a_dropped_range_is_copied_again_only_once_it_has_left_the_engine() {
-    let mut story = Story::new();
+    let mut story = Story::holding(Vec::new());
     let wanted = [RANGE].into_iter().collect();
-    let version = story.store.take_off(&RANGE, Version(0));
-    assert!(story.land(version));
     story.follow_to(4);
     story.store.drop_range(&RANGE);
     for version in 5..20 {
         story.follow_to(version);
         story.write();
-        assert!(story.store.copyable(&RANGE).is_empty());
+        assert_eq!(story.store.copyable(&RANGE).get(COUNTER), None);
     }
     story.follow_to(20);
     story.write();
@@ -136,21 +152,83 @@ fn a_dropped_range_is_copied_again_only_once_it_has_left_the_engine() {
 }
 
 #[test]
-fn a_flight_that_was_given_up_cannot_land() {
+fn a_dropped_range_answers_older_reads_until_it_leaves_the_engine() {
+    let mut story = Story::holding(Vec::new());
+    story.write();
+    story.follow_to(4);
+    story.store.drop_range(&RANGE);
+    story.follow_to(12);
+    assert_eq!([3, 5].map(|version| story.read(version)), [Ok(3), Err(ReadError::NotHere)]);
+    story.follow_to(20);
+    story.write();
+    assert_eq!(story.read(3), Err(ReadError::NotHere));
+}
+
+#[test]
+fn a_dropped_range_that_the_window_does_not_touch_is_copied_again_at_once() {
+    // Too small to be in the sample of sizes, which the drop would write to.
+    let stale = || Key::from_static(b"c9");
+    let mut story = Story::holding(vec![(stale(), Value::new())]);
+    story.write();
+    story.store.drop_range(&RANGE);
+    story.follow_to(21);
+    assert_eq!(story.store.copyable(&RANGE), [RANGE].into_iter().collect());
+    story.store.begin_copy(&RANGE);
+    assert!(story.add_counter(21));
+    // A crash after any of the writes leaves the right count, and no stale row.
+    while story.write_one() {
+        let (engine, manifest) = (story.engine.clone(), story.manifest.clone());
+        let mut after = Story { store: Story::store(manifest.clone()), engine, manifest };
+        after.follow_to(22);
+        assert_eq!(after.read(22), Ok(22));
+        assert_eq!(block_on(after.engine.get(vec![stale().into()])), Ok(vec![None]));
+    }
+}
+
+#[test]
+fn a_window_that_keeps_a_range_from_being_copied_is_written_early() {
+    let mut story = Story::holding(Vec::new());
+    let wanted = [RANGE].into_iter().collect();
+    story.write();
+    story.follow_to(4);
+    story.store.drop_range(&RANGE);
+    assert_eq!(
+        story.store.copyable(&RANGE),
+        [KeyRange::new("counter\0", "d")].into_iter().collect()
+    );
+    story.store.drain_for(&wanted);
+    story.write();
+    assert_eq!(story.store.copyable(&RANGE), wanted);
+}
+
+#[test]
+fn a_source_that_is_behind_is_waited_for_only_once() {
     let mut story = Story::new();
-    let version = story.store.take_off(&RANGE, Version(0));
-    story.store.end_flights(|_| true);
-    assert!(!story.land(version));
+    story.follow_to(3);
+    story.store.begin_copy(&RANGE);
+    story.follow_to(9);
+    assert!(story.add_chunk(KeyRange::new("c", "c0"), 4, Vec::new()));
+    let rest = story.store.next_fetch(&RANGE, 1).unwrap();
+    assert_eq!(rest.version, Version(4));
+    assert!(story.add_chunk(rest.range, 6, vec![(COUNTER.into(), vec![6].into())]));
+    story.write();
+    assert_eq!(story.read(9), Ok(9));
+}
+
+#[test]
+fn a_copy_that_was_cancelled_takes_no_chunk() {
+    let mut story = Story::new();
+    story.store.begin_copy(&RANGE);
+    story.store.cancel_copies(|_| true);
+    assert!(!story.add_counter(0));
 }
 
 #[test]
 fn small_appends_to_a_large_value_do_not_overrun_the_budget() {
-    let mut story = Story::new();
-    let version = story.store.take_off(&RANGE, Version(0));
-    assert!(story.store.land(RANGE, vec![(COUNTER.into(), vec![0; 90_000].into())]));
+    let mut story = Story::holding(vec![(COUNTER.into(), vec![0; 90_000].into())]);
     let append = |n| Entry {
         freight: None,
-        mark: Mark { number: BatchNumber(n), version: version.plus(n) },
+        mark: Mark { number: BatchNumber(n), version: Version(n) },
         mutations: [Mutation::new(MutationKind::AppendIfFits, COUNTER, &[1])].into_iter().collect(),
     };
     let entries: Vec<_> = (1..=1000).map(append).collect();
@@ -168,11 +246,9 @@ fn small_appends_to_a_large_value_do_not_overrun_the_budget() {
 
 #[test]
 fn a_heavy_batch_is_applied_once_in_slices_even_across_restarts() {
-    let mut story = Story::new();
     let keys: Vec<_> = (0..200).map(|key| [b'c', key]).collect();
-    story.store.take_off(&RANGE, Version(0));
     let rows = keys.iter().map(|key| (key.to_vec().into(), vec![0; 20_000].into()));
-    assert!(story.store.land(RANGE, rows.collect()));
+    let mut story = Story::holding(rows.collect());
     story.write();
     let clear = Mutation::new(MutationKind::ClearRange, &keys[50], &keys[150]);
     let appends = keys.iter().rev().map(|key| Mutation::new(MutationKind::AppendIfFits, key, b"!"));
@@ -212,9 +288,7 @@ fn a_heavy_batch_is_applied_once_in_slices_even_across_restarts() {
 /// If each copied its value, this would move 100 GB.
 #[test]
 fn a_batch_of_very_many_appends_fills_values_to_the_limit() {
-    let mut story = Story::new();
-    story.store.take_off(&RANGE, Version(0));
-    assert!(story.store.land(RANGE, Vec::new()));
+    let mut story = Story::holding(Vec::new());
     let (keys, bytes): ([&[u8]; 2], Vec<u8>) = ([b"c1", b"c2"], (0..=255).collect());
     let operands = bytes.chunks(1).cycle().take(300_000);
     let appends = operands

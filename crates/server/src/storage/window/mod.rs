@@ -74,6 +74,18 @@ impl Window {
         self.segments().find_map(|segment| segment.get(key, version))
     }
 
+    /// The bound from which a non-empty `range` has no writes here, if it has any.
+    pub fn written_until(&self, range: Range<&[u8]>) -> Option<Key> {
+        let until = |segment: &Segment| {
+            if segment.tombstones().touches(range.clone()) {
+                return Some(range.end.into());
+            }
+            let (last, _) = segment.keys(range.clone(), Direction::Reverse).next()?;
+            Some(last.iter().copied().chain([0]).collect())
+        };
+        self.segments().filter_map(until).max()
+    }
+
     pub fn put(&mut self, key: &[u8], value: Option<&[u8]>, version: Version) {
         if value.is_some() {
             self.gaps.cut_at(key);

@@ -74,6 +74,58 @@ fn a_bulk_load_is_spread_as_it_comes_and_then_left_alone() {
     assert_at_rest(&mut model);
 }
 
+/// What the fullest server holds, as a multiple of the mean.
+fn unevenness(model: &Model) -> f64 {
+    let totals = model.totals(|cell| cell.bytes);
+    (totals.iter().max().unwrap() * totals.len() as u64) as f64 / totals.iter().sum::<u64>() as f64
+}
+
+#[test]
+fn a_first_load_reaches_all_of_a_large_cluster_while_it_is_small() {
+    let mut model = Model::new(120);
+    model.run(3);
+    for tick in 1..=200 {
+        model.fill(tick * 10 * MB);
+        model.step();
+        assert!(tick < 100 || unevenness(&model) < 1.5, "{} at {tick}", unevenness(&model));
+    }
+    assert!(model.copied_bytes < 3 * 400 * MB, "{} MB", model.copied_bytes / MB);
+}
+
+#[test]
+fn a_load_in_key_order_is_handed_on_and_hardly_copied() {
+    let mut model = Model::new(10);
+    model.run(3);
+    for cell in 0..CELLS {
+        (model.cells[cell].bytes, model.growing_end) = (5 * MB, Some(cell));
+        model.step();
+        assert!(cell < 200 || unevenness(&model) < 1.5, "{} at {cell}", unevenness(&model));
+    }
+    model.growing_end = None;
+    model.run(30);
+    assert_even(&model.totals(|cell| cell.bytes), 0.11);
+    assert!(model.copied_bytes < CELLS as u64 * 5 * MB * 3 / 10, "{} MB", model.copied_bytes / MB);
+    assert_at_rest(&mut model);
+}
+
+#[test]
+fn a_move_is_given_up_for_copying_nothing_and_not_for_being_slow() {
+    for (ticks_per_cell, is_kept) in [(500, true), (7000, false)] {
+        let mut model = settled(4);
+        let newcomer = model.servers.len();
+        model.add_server();
+        model.servers[newcomer].ticks_per_cell = ticks_per_cell;
+        model.run(5);
+        let moves = |model: &Model| {
+            let shards = model.shards().into_iter().filter(|shard| shard.moving.is_some());
+            shards.map(|shard| (shard.range, shard.moving)).collect::<Vec<_>>()
+        };
+        let first = moves(&model);
+        model.run(620);
+        assert_eq!(moves(&model).iter().any(|it| first.contains(it)), is_kept);
+    }
+}
+
 #[test]
 fn new_servers_take_their_share_in_few_teams() {
     let mut model = settled(5);

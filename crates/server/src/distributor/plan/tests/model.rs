@@ -48,6 +48,8 @@ pub struct Server {
     pub deaf: bool,
     /// Set to keep its durable mark from moving.
     pub stuck_at: Option<u64>,
+    /// Each cell of a shard takes this much longer to copy than the one before it.
+    pub ticks_per_cell: u64,
     stamp: Option<u64>,
     durable: u64,
     copies: Vec<Copy>,
@@ -63,6 +65,10 @@ pub struct Model {
     pub tick: u64,
     /// Edits that changed more than the trim point.
     pub edits: usize,
+    /// The last cell that a load in key order has reached.
+    pub growing_end: Option<usize>,
+    /// What was in the cells that servers began to copy, when they did.
+    pub copied_bytes: u64,
     stored: BTreeMap<Key, Value>,
     revision: u64,
 }
@@ -93,6 +99,8 @@ impl Model {
             lost,
             tick,
             edits,
+            growing_end: None,
+            copied_bytes: 0,
             stored,
             revision,
         };
@@ -112,6 +120,7 @@ impl Model {
             down_since: None,
             deaf: false,
             stuck_at: None,
+            ticks_per_cell: 0,
             stamp: None,
             durable: self.tick,
             copies: vec![Copy::Absent; CELLS + 1],
@@ -214,17 +223,22 @@ impl Model {
         }
         if server.stamp != Some(stamp) && !server.deaf {
             let old = std::mem::replace(&mut server.copies, vec![Copy::Absent; CELLS + 1]);
-            for cell in assigned.iter().flat_map(cells_of) {
+            for (place, cell) in assigned.iter().flat_map(|range| (0..).zip(cells_of(range))) {
+                let done_at = tick + TICKS_TO_COPY + place * server.ticks_per_cell;
                 let is_new = old[cell] == Copy::Absent;
-                server.copies[cell] =
-                    if is_new { Copy::DoneAt(tick + TICKS_TO_COPY) } else { old[cell] };
+                server.copies[cell] = if is_new { Copy::DoneAt(done_at) } else { old[cell] };
+                self.copied_bytes += if is_new { self.cells[cell].bytes } else { 0 };
             }
             server.stamp = Some(stamp);
         }
         server.durable = server.stuck_at.unwrap_or(tick);
         let is_copying = |copy: &Copy| matches!(copy, Copy::DoneAt(at) if *at > tick);
-        let lacking =
-            assigned.into_iter().filter(|r| server.copies[cells_of(r)].iter().any(is_copying));
+        let lacking = assigned.into_iter().filter_map(|range| {
+            let first = cells_of(&range).position(|cell| is_copying(&server.copies[cell]))?;
+            let begin =
+                if first == 0 { range.begin.clone() } else { key(cells_of(&range).start + first) };
+            Some(KeyRange::new(begin, range.end))
+        });
         let (stamp, durable) = (server.stamp, mark(server.durable));
         Some(Holdings { node, stamp, durable, lacking: lacking.collect() })
     }
@@ -241,7 +255,11 @@ impl Model {
         }
         for cutting in self.planner.on_survey(answers) {
             let cuts = self.cuts(&cutting.range, cutting.cut);
-            self.planner.on_cuts(cutting.range, cuts);
+            let reach = self.growing_end.map(key).filter(|key| *key > cutting.range.begin);
+            let growing_end = reach.map(|reach| KeyRange::new(reach, cutting.range.end.clone()));
+            let growing_end = growing_end.filter(|end| !end.is_empty());
+            let answer = Measurement { cuts, growing_end, ..Measurement::default() };
+            self.planner.on_cuts(cutting.range, answer);
         }
     }
 

@@ -1,0 +1,238 @@
+//! Copying the ranges that are assigned but not held, from the servers that have them.
+//!
+//! This is the destination's side. The store's `copies` module keeps a copy right while the stream
+//! goes on, and [`source`] decides how fast it goes.
+
+mod source;
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use ledgerline_client::{Database, Scan, Transaction};
+use ledgerline_protocol::messages::storage::{Chunk, Fetch, ReadError};
+use ledgerline_protocol::shard_map::{self, Replica, Shard};
+use ledgerline_protocol::{Address, KEYSPACE_END, Key, KeyRange, SYSTEM_BEGIN, Version, key_after};
+use ledgerline_rpc::RpcError;
+use ledgerline_runtime::{Signal, probe};
+
+pub use self::source::CopyLimiter;
+use super::server::Server;
+
+/// Shards copied at once. Each begins with a wait if its source is behind, as in a bulk load.
+const COPIERS: usize = 16;
+const CHUNK_BYTES_MAX: u64 = 1 << 20;
+/// After a failure, chunks start from one row and grow by this factor.
+const CHUNK_GROWTH: u32 = 32;
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(5);
+/// How often a source that is behind is asked again, and for how long.
+const SOURCE_LAG_POLL: Duration = Duration::from_millis(20);
+const SOURCE_LAG_MAX: Duration = Duration::from_secs(2);
+const RETRY_AFTER: Duration = Duration::from_millis(200);
+
+/// The sources that have lately failed to answer, newest last. They are asked last, or every shard
+/// of a dead server would begin by waiting for it.
+#[derive(Default)]
+pub struct Silent(RefCell<VecDeque<Address>>);
+
+impl Silent {
+    const REMEMBERED: usize = 16;
+
+    fn note(&self, source: &Address, has_answered: bool) {
+        let mut silent = self.0.borrow_mut();
+        silent.retain(|other| other != source);
+        silent.extend((!has_answered).then(|| source.clone()));
+        if silent.len() > Self::REMEMBERED {
+            silent.pop_front();
+        }
+    }
+
+    fn contains(&self, source: &Address) -> bool {
+        self.0.borrow().contains(source)
+    }
+}
+
+/// Which copier works on what.
+#[derive(Default)]
+struct Claims {
+    ranges: Vec<KeyRange>,
+    /// Claims go round the key space, so that shards without a live source don't block the rest.
+    cursor: Key,
+}
+
+/// A part of one shard, and who should have it.
+pub struct Job {
+    pub range: KeyRange,
+    pub shard: Shard,
+    /// The version at which the map said so.
+    pub version: Version,
+}
+
+impl Server {
+    /// Copies nothing while `is_halted`.
+    pub async fn copy(self: Rc<Self>, database: Database, is_halted: Signal<bool>) {
+        let claims = RefCell::default();
+        join_all((0..COPIERS).map(|_| self.run_copier(&database, &claims, &is_halted))).await;
+    }
+
+    async fn run_copier(
+        &self,
+        database: &Database,
+        claims: &RefCell<Claims>,
+        is_halted: &Signal<bool>,
+    ) {
+        loop {
+            is_halted.wait_until(|is_halted| !is_halted).await;
+            let mut claim = self.claim(claims).await;
+            let job = database.run(|tx| look_up(tx, claim.clone())).await.ok().flatten();
+            let mut is_done = false;
+            if let Some(job) = job {
+                self.change_claim(claims, &claim, Some(&job.range));
+                claim = job.range.clone();
+                tracing::debug!(range = %claim, "copying");
+                is_done = self.copy_range(job, is_halted).await;
+                tracing::debug!(range = %claim, is_done, "copied");
+            }
+            if !is_done {
+                probe("storage: a copy must start again");
+                self.store.borrow_mut().cancel_copies(|range| *range == claim);
+                self.changed.set(());
+                self.host.runtime.sleep(RETRY_AFTER).await;
+            }
+            self.change_claim(claims, &claim, None);
+        }
+    }
+
+    async fn claim(&self, claims: &RefCell<Claims>) -> KeyRange {
+        let claim = self.wait_for(|store| {
+            let claims = &mut *claims.borrow_mut();
+            let missing = self.missing.borrow();
+            let ahead = KeyRange::new(claims.cursor.clone(), KEYSPACE_END);
+            let later = missing.overlapping(&ahead.begin, &ahead.end).iter();
+            let later = later.filter_map(|(range, ())| range.intersection(&ahead));
+            let claim = later.chain(missing.ranges().cloned()).find_map(|range| {
+                store.copyable(&range).without(&claims.ranges).ranges().next().cloned()
+            })?;
+            claims.ranges.push(claim.clone());
+            claims.cursor = claim.end.clone();
+            Some(claim)
+        });
+        claim.await
+    }
+
+    fn change_claim(&self, claims: &RefCell<Claims>, old: &KeyRange, new: Option<&KeyRange>) {
+        let claims = &mut *claims.borrow_mut();
+        claims.ranges.retain(|range| range != old);
+        if let Some(new) = new {
+            claims.ranges.push(new.clone());
+            claims.cursor = new.end.clone();
+        }
+        self.changed.set(());
+    }
+
+    /// The best first. Destinations come after owners, and this node is among them: it may have the
+    /// range in a store that it has set aside.
+    fn sources(&self, shard: &Shard) -> VecDeque<Address> {
+        let address = |replica: &Replica| replica.address.clone();
+        let mut sources: Vec<_> = shard.assignees().map(address).collect();
+        if shard.range.begin >= SYSTEM_BEGIN {
+            sources.extend(self.host.view.get().iter().flat_map(|view| view.map_holders.clone()));
+        }
+        sources.sort();
+        sources.dedup();
+        sources.sort_by_cached_key(|source| {
+            let is_owner = shard.owners.iter().any(|owner| owner.address == *source);
+            let is_self = source == self.host.address();
+            (self.silent.contains(source), !is_owner, is_self, self.host.runtime.random())
+        });
+        sources.into()
+    }
+
+    /// Returns whether it got to the end. What it has copied stays either way.
+    ///
+    /// Each source may have a bad block in a different part of one chunk. So after a failure it
+    /// asks for one row, and gives up only when no source has that.
+    async fn copy_range(&self, Job { range, shard, .. }: Job, is_halted: &Signal<bool>) -> bool {
+        self.between_entries().await;
+        // The stream carries all that is assigned, and a copy is cancelled when it no longer is.
+        if self.assigned().max_over(&range).is_none() {
+            return false;
+        }
+        self.store.borrow_mut().begin_copy(&range);
+        let mut sources = self.sources(&shard);
+        let (mut failures, mut bytes_max) = (0, u32::MAX);
+        while failures <= sources.len() && !is_halted.get() {
+            // The stream may be waiting for this copy, so it must not wait long for a failing disk.
+            let room = self.wait_for(|store| store.has_room_for_chunk().then_some(()));
+            if self.host.runtime.timeout(CHUNK_TIMEOUT, room).await.is_err() {
+                return false;
+            }
+            bytes_max = bytes_max.min(self.chunk_bytes());
+            let Some(request) = self.store.borrow_mut().next_fetch(&range, bytes_max) else {
+                return false;
+            };
+            let Some(chunk) = self.fetch(&sources[0], &request).await else {
+                (failures, bytes_max) = (failures + 1, 1);
+                sources.rotate_left(1);
+                continue;
+            };
+            (failures, bytes_max) = (0, bytes_max.saturating_mul(CHUNK_GROWTH));
+            self.between_entries().await;
+            let copied = chunk.range.clone();
+            if !self.store.borrow_mut().add_chunk(&range, chunk) {
+                return false;
+            }
+            self.missing.borrow_mut().remove(&copied);
+            self.changed.set(());
+            if copied == request.range {
+                return true;
+            }
+        }
+        false
+    }
+
+    async fn fetch(&self, source: &Address, request: &Fetch) -> Option<Chunk> {
+        let reply = self.fetch_when_ready(source, request);
+        let reply = self.host.runtime.timeout(CHUNK_TIMEOUT, reply).await;
+        self.silent.note(source, matches!(reply, Ok(Ok(_))));
+        let refused = |error: &_| tracing::debug!(%source, ?error, "a source refused a chunk");
+        reply.ok()?.ok()?.inspect_err(refused).ok()
+    }
+
+    /// A source that is overworked is always a little behind, and is the one that most needs its
+    /// shards taken away. Only the first chunk of a copy has to wait for it.
+    async fn fetch_when_ready(
+        &self,
+        source: &Address,
+        request: &Fetch,
+    ) -> Result<Result<Chunk, ReadError>, RpcError> {
+        let runtime = &self.host.runtime;
+        let deadline = runtime.now() + SOURCE_LAG_MAX;
+        loop {
+            let reply = self.host.rpc.call(source, request).await?;
+            let Err(ReadError::Behind(applied)) = reply else { return Ok(reply) };
+            if runtime.now() + request.version.time_since(applied) > deadline {
+                return Ok(reply);
+            }
+            probe("storage: waited for a copy's source to catch up");
+            runtime.sleep(SOURCE_LAG_POLL).await;
+        }
+    }
+
+    fn chunk_bytes(&self) -> u32 {
+        let settings = &self.host.settings;
+        CHUNK_BYTES_MAX.min(settings.memory_bytes / 256).min(settings.shard_bytes_max / 4) as u32
+    }
+}
+
+/// Looks up the first shard of `wanted`.
+pub async fn look_up(tx: Transaction, wanted: KeyRange) -> ledgerline_client::Result<Option<Job>> {
+    let up_to = key_after(&shard_map::shard_key(&wanted.begin));
+    let page = tx.get_range(Scan::new(shard_map::SHARDS.begin, up_to).reverse().limit(1)).await?;
+    let version = tx.read_version().await?;
+    let shard = page.rows.first().and_then(|(_, value)| Shard::decode(value).ok());
+    Ok(shard
+        .and_then(|shard| Some(Job { range: shard.range.intersection(&wanted)?, shard, version })))
+}
