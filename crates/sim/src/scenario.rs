@@ -113,6 +113,8 @@ impl Scenario {
         // A run's data is small, and a cache that holds it all hides the engine.
         scenario.settings.cache_bytes_max =
             dice.pick(&[0, 0, 1 << 10, 4 << 10, 32 << 10, u64::MAX]);
+        let rate = &mut scenario.settings.copy_bytes_per_second;
+        *rate = (*rate).min(32 * scenario.settings.shard_bytes_max);
         let shipped = scenario.settings.freight_bytes_min;
         scenario.settings.freight_bytes_min = dice.pick(&[40, 200, 2000, shipped]);
         let shipped = scenario.settings.list_bytes_min;

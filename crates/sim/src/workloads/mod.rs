@@ -1,6 +1,7 @@
 //! What clients do while things break around them. A workload knows nothing of faults.
 
 mod archive;
+mod ascending;
 mod bulk;
 mod flood;
 mod increments;
@@ -53,6 +54,8 @@ pub enum Workload {
     Archive,
     /// Blind additions that are never overwritten.
     Totals,
+    /// Writes in key order.
+    Ascending,
     Watches,
     /// Reads sent straight to every node, whatever the shard map says.
     Snoop(Mix),
@@ -98,6 +101,7 @@ impl Workload {
             (flood, 1),
             (hot, 1),
             (Self::Large, 1),
+            (Self::Ascending, 1),
         ])
     }
 
@@ -117,6 +121,7 @@ impl Workload {
                 Self::Bulk => bulk::change_all(&worker).await,
                 Self::Archive => archive::browse(&worker).await,
                 Self::Totals => totals::add_to_all(&worker).await,
+                Self::Ascending => ascending::append(&worker).await,
                 Self::Snoop(mix) => snoop::snoop(&worker, mix).await,
                 Self::Stubborn => stubborn::commit(&worker).await,
                 Self::Watches => watches::watch_and_change(&worker).await,
