@@ -61,9 +61,13 @@ and within 6 s of the thaw the backup was current again, with one gap.
 
 The command took one core. The three founding storage servers were the limit: a new cluster spread its shards more slowly than they filled.
 
+`ledgerline import` copied and verified 96 MiB of Quillbox from a locked FoundationDB 7.3.79 in 2.6 s. The job's audit then passed on the copy, with new saves on top.
+
 ## What went wrong
 
 - `expire --keep 0s` deleted nothing. The manifest's last reading of the clock is a second older than its log, and a time after it had no version.
 - The folder store made a vanished folder afresh, and would have gone on "backing up" to the local disk. That was seen in reading, and now each
   operation looks for the folder, and each checkpoint for the backup's id.
+- After versions had leapt, the distributor took every storage server for stuck, since it measures their lag in versions. For some seconds status said
+  "unavailable" and no shard could move. The simulator's leaps were too short and nothing looked at status then. An import from the real FoundationDB showed it.
 - The simulator found no bug in the first 3,000 seeds, so it was given seven planted ones. It caught each within 175 seeds.

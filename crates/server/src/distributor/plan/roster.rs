@@ -51,6 +51,8 @@ pub struct Roster {
     /// A server that only loses ground while this many versions pass is stuck. It has to go, or
     /// it would pin the logs as surely as a dead one.
     stuck_after_versions: u64,
+    /// The cluster's version at the last review.
+    reviewed_at: Version,
 }
 
 impl Server {
@@ -165,7 +167,12 @@ impl Roster {
         // Storage may sit on a window of versions before it writes any.
         let stuck_after_versions = 2 * settings.window_versions + 5 * VERSIONS_PER_SECOND;
         let replace_after = settings.replace_after;
-        Self { servers: BTreeMap::new(), replace_after, stuck_after_versions }
+        Self {
+            servers: BTreeMap::new(),
+            replace_after,
+            stuck_after_versions,
+            reviewed_at: Version(0),
+        }
     }
 
     /// For a server that the map names.
@@ -241,6 +248,14 @@ impl Roster {
 
     /// Judges every server anew, and forgets those that are down and that the map does not name.
     pub fn review(&mut self, in_use: impl Fn(NodeId) -> bool, version: Version, now: Instant) {
+        // A restore or an import makes versions leap, and no server has lost ground by that.
+        let step = version.since(std::mem::replace(&mut self.reviewed_at, version));
+        if step > self.stuck_after_versions / 4 {
+            for server in self.servers.values_mut() {
+                server.progressed_at = server.progressed_at.plus(step);
+                server.lag = server.lag.saturating_add(step);
+            }
+        }
         self.servers.retain(|&node, server| {
             let in_use = in_use(node);
             if !in_use {

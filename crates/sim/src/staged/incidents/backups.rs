@@ -113,3 +113,14 @@ fn a_hold_keeps_a_feed_whole_until_the_logs_are_short_of_disk() {
         );
     });
 }
+
+#[test]
+fn a_leap_of_the_versions_makes_no_server_look_stuck() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        story.operator.database.advance_version_past(Version(1 << 50)).await.unwrap();
+        for _ in 0..20 {
+            work(cluster, story, 1).await;
+            assert_eq!(story.operator.complaint(), None);
+        }
+    });
+}
