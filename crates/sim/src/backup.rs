@@ -107,6 +107,11 @@ impl BackupDrill {
         contents: &[Row],
     ) -> Result<(), String> {
         let catch_up = async {
+            // As after years of service, so that the restore makes the new cluster's versions leap.
+            if self.dice.chance(0.5) {
+                let leap = self.database.advance_version_past(Version(1 << 48));
+                leap.await.expect("an operator may");
+            }
             self.start().await;
             let status = async || job::status(&self.database).await.ok().flatten();
             let present = status().await.expect("it has been started").version;
