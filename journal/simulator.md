@@ -125,7 +125,7 @@ for each other.
 ## What it does not see
 
 - RocksDB, TLS, the kernel and threads: it runs a model engine on one thread. The fault harness has those.
-- The cost of computing, and so overload.
+- The cost of computing, and so overload. Only [runs that measure speed](cost-model.md) pay it.
 - A second round of damage is rare: the cluster heals during the storm, and may be damaged again, in about
   4% of seeds.
 - The tests' slice is 100 seeds a core. Some bugs here showed in one seed of 4,000, so run a sweep after
@@ -176,3 +176,29 @@ gives to the model check or a unit test got only 20 seeds, and were caught that 
 ## The last sweep
 
 At cb17b8f all 100,000 seeds from 50,000,000 passed: 464 simulated hours, with 58 million reads and 27 million commits held against the model.
+
+## Bugs that we had not thought of
+
+All our mutants had been written by those who wrote the tests. When a reviewer planted eight bugs, the simulator caught three. The model was not at fault: the workloads did not get there.
+
+- **Rows were rewritten so often that the window answered most reads,** and the cache was seldom asked twice about one range. `archive` now reads 400 rows that seldom change, in overlapping pieces.
+- **A later `Set` hid a mutation that had been applied twice.** `totals` only ever adds.
+- **`And`, `Or`, `Xor`, `Max`, `Min` and `ByteMin` were never used,** and no append came near the limit. All are now, with operands of any width up to 16 bytes. The model works on whole integers, and the shipped code a byte at a time.
+
+| mutant | seeds that failed, at f57e0c1 |
+|---|---|
+| `cache-stopped-scan-is-whole` | 4 of the first 24 |
+| `cache-limited-fill-is-whole` | 2 of 7 |
+| `cache-limited-scan-is-whole` | 3 of 25 |
+| `atomic-compares-from-the-low-end` | 2 of 15 |
+| `atomic-and-with-absent-is-zero` | 5 of 8 |
+| `atomic-append-ignores-limit` | 3 of 303 |
+| `shards-copy-applies-twice` | 1 of 1,500 |
+
+## Stories on forty seeds
+
+The staged stories had run on seed 1 alone, and of 39 other seeds, 9 failed one. `scripts/stories` now plays each on forty. The suite still plays one, since forty take over an hour of one core.
+
+2d6d184 had doubled a sleep in the story of the kept parcels, to suit slower code, and we were asked whether that had blunted it. The sleep comes before the fault, and lets the distributor
+hear of a write, which 9cc95c5 had slowed from every 0.3 s to every second. No limit changed, and the story asserts that its moment was reached. The rule that it guards is now the mutant `shards-trim-without-margin`,
+which the story's three seeds caught in all of ten tries. So we let the change stand.
