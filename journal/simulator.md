@@ -193,11 +193,16 @@ All our mutants had been written by those who wrote the tests. When a reviewer p
 | `atomic-compares-from-the-low-end` | 2 of 15 |
 | `atomic-and-with-absent-is-zero` | 5 of 8 |
 | `atomic-append-ignores-limit` | 3 of 303 |
-| `shards-copy-applies-twice` | 1 of 1,500 |
+| `shards-copy-applies-twice` | 1 of 1,500; since copies keep a backlog, 3 of 52 |
+
+The last was too rare to rely on, so it also got a story, in which shards full of totals move to a server that lags. With copies as they are now, that caught it on eight seeds of eight.
 
 ## Stories on forty seeds
 
 The staged stories had run on seed 1 alone, and of 39 other seeds, 9 failed one. `scripts/stories` now plays each on forty. The suite still plays one, since forty take over an hour of one core.
+
+Forty is not many. The story of a rebuild among arriving shards passes its forty, and fails 3 of the first 240: the damaged server, whose disk is slow, is still rebuilding after a minute.
+We have not found whether it would ever end. The old store goes on answering meanwhile.
 
 2d6d184 had doubled a sleep in the story of the kept parcels, to suit slower code, and we were asked whether that had blunted it. The sleep comes before the fault, and lets the distributor
 hear of a write, which 9cc95c5 had slowed from every 0.3 s to every second. No limit changed, and the story asserts that its moment was reached. The rule that it guards is now the mutant `shards-trim-without-margin`,
