@@ -21,6 +21,7 @@ use super::{
 use crate::{Error, ErrorKind, Result, backoff::Backoff};
 
 const HEDGE: Duration = Duration::from_millis(4);
+const HEDGE_FROM_FIRST: Duration = Duration::from_millis(100);
 /// Doubles with each round, in case the silent replica is only slow and is the only one left.
 const LAST_HOPE_FIRST: Duration = Duration::from_millis(20);
 const RETRY: Backoff = Backoff::from_millis(2, 200);
@@ -32,6 +33,15 @@ const MEASURES_AT_ONCE: usize = 32;
 /// A replica that has fallen behind would keep a watch waiting, so it is placed anew this often.
 const WATCH_RENEWAL: Duration = Duration::from_secs(10);
 const WATCH_RETRY: Backoff = Backoff::from_millis(5, 1000);
+
+/// Which of a shard's replicas to ask, while all are well.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Prefer {
+    Quickest,
+    /// Replicas sample sizes differently. Only one replica's estimates of the parts of a range add
+    /// up to its estimate of the whole, and programs count on that.
+    First,
+}
 
 /// How much of a range a scan is after.
 #[derive(Clone, Copy)]
@@ -52,7 +62,7 @@ pub(crate) struct Stretch {
 impl Cluster {
     pub async fn get(&self, version: Version, key: Key) -> Result<Option<Value>> {
         let request = |_: &Team| Get { version, key: key.clone() };
-        Ok(self.read(Spot::At(&key), request, |reply| reply).await?.0)
+        Ok(self.read(Spot::At(&key), Prefer::Quickest, request, |reply| reply).await?.0)
     }
 
     /// One request's worth of `range`, which must not be empty. It ends at a shard's bound, if not
@@ -72,7 +82,7 @@ impl Cluster {
             rows_max: u32::try_from(rows).unwrap_or(u32::MAX),
             bytes_max: bytes.min(SCAN_BYTES_MAX) as u32,
         };
-        let (found, team) = self.read(spot, request, |reply| reply).await?;
+        let (found, team) = self.read(spot, Prefer::Quickest, request, |reply| reply).await?;
         let reached = match (found.rows.last().filter(|_| found.more), reverse) {
             (Some((last, _)), false) => key_after(last),
             (Some((last, _)), true) => last.clone(),
@@ -94,7 +104,8 @@ impl Cluster {
         let measure = |part: KeyRange| async move {
             let request = |_: &Team| Measure { ranges: vec![part.clone()], cut };
             let only = |mut all: Vec<Measurement>| all.pop().ok_or(ReadError::NotHere);
-            let (measurement, _) = self.read(Spot::At(&part.begin), request, only).await?;
+            let (measurement, _) =
+                self.read(Spot::At(&part.begin), Prefer::First, request, only).await?;
             Ok((part, measurement))
         };
         stream::iter(parts).map(measure).buffered(MEASURES_AT_ONCE).try_collect().await
@@ -103,17 +114,19 @@ impl Cluster {
     async fn read<R: Call, T>(
         &self,
         spot: Spot<'_>,
+        prefer: Prefer,
         request: impl Fn(&Team) -> R,
         unwrap: impl Fn(R::Reply) -> Result<T, ReadError>,
     ) -> Result<(T, Arc<Team>)> {
         let judge = |reply| unwrap(reply).map_or_else(Reply::Excuse, Reply::Answer);
-        let mut patience = Patience { hedge: HEDGE, last_hope: LAST_HOPE_FIRST };
+        let hedge = if prefer == Prefer::First { HEDGE_FROM_FIRST } else { HEDGE };
+        let mut patience = Patience { hedge, last_hope: LAST_HOPE_FIRST };
         let (mut backoff, mut failing_since) = (RETRY, None);
         loop {
             let team = self.locate(spot).await?;
+            let home = if prefer == Prefer::First { Some(0) } else { self.home(&team) };
             let in_flight = self.read_versions.begin_read();
-            let outcome =
-                self.ask(&team.servers, self.home(&team), &request(&team), patience, judge).await;
+            let outcome = self.ask(&team.servers, home, &request(&team), patience, judge).await;
             drop(in_flight);
             if !outcome.excuses.is_empty() {
                 self.recheck(spot, &team);
