@@ -117,23 +117,23 @@ impl Session {
         self.cancel();
         let is_exhausted = self.settings.client.retry_limit.is_some_and(|max| self.retries >= max);
         self.retries = self.retries.saturating_add(1);
-        // Below API version 610, no option survives, and giving up resets the transaction too.
-        let forgets = api_predates(610);
         if is_exhausted || !code.is_retried_by_on_error() {
-            if forgets {
-                let history = (self.began, self.retries);
-                self.reset();
-                (self.began, self.retries) = history;
+            // Below API version 610, the transaction can be used again even so.
+            if api_predates(610) {
+                self.client.reset();
+                self.begin_attempt(deadline);
             }
             return Err(if code == Code::SUCCESS { Code::INVALID_CALL } else { code });
         }
         let backoff = self.client.on_error(Error::from_code(code.0).unwrap_or(Error::Overloaded));
-        let deadline = deadline.filter(|_| !forgets);
+        self.begin_attempt(deadline);
+        self.start(OnCancel::Abandon, backoff.map_ok(|()| Answer::Nothing).err_into())
+    }
+
+    fn begin_attempt(&mut self, deadline: Option<Instant>) {
         self.attempt = Attempt::new(self.database.client.runtime().clone(), deadline);
         (self.progress, self.after_commit, self.deferred) = (Progress::Unused, None, Ok(()));
-        let defaults = self.database.defaults();
-        self.configure(if forgets { defaults } else { self.settings.for_retry(defaults) });
-        self.start(OnCancel::Abandon, backoff.map_ok(|()| Answer::Nothing).err_into())
+        self.configure(self.settings.for_retry(self.database.defaults()));
     }
 
     /// As in FoundationDB, only an unknown option fails here. A bad value fails later calls.

@@ -1,5 +1,5 @@
 // What a program written for API version 510 sees: clusters, short versionstamp offsets, and
-// options that end with the attempt. And at the newest version, mapped ranges.
+// transactions that outlive their errors. And at the newest version, mapped ranges.
 #include <assert.h>
 #include <foundationdb/fdb_c.h>
 #include <pthread.h>
@@ -65,12 +65,10 @@ static void check(FDBTransaction *tr) {
   assert(count == 2 && rows[0].key_length == 11 && rows[1].value_length == 11);
   assert(memcmp((const char *)rows[0].key + 1, rows[1].value, 10) == 0);
 
-  // The limit is forgotten with each attempt, and giving up leaves the transaction usable.
+  // Giving up leaves the transaction usable.
   int64_t one = 1;
   OK(fdb_transaction_set_option(tr, FDB_TR_OPTION_RETRY_LIMIT, (const uint8_t *)&one, 8));
   OK(error_of(fdb_transaction_on_error(tr, 1020)));
-  OK(error_of(fdb_transaction_on_error(tr, 1020)));
-  OK(fdb_transaction_set_option(tr, FDB_TR_OPTION_RETRY_LIMIT, (const uint8_t *)&one, 8));
   assert(error_of(fdb_transaction_on_error(tr, 1020)) == 1020);
   OK(error_of(fdb_transaction_get(tr, BYTES("s"), 0)));
   assert(error_of(fdb_transaction_get(tr, BYTES("\xff\xff/unknown"), 0)) == 2004);
@@ -121,6 +119,7 @@ static void check(FDBTransaction *tr, FDBTransaction *rival) {
   fdb_transaction_reset(tr);
   assert(error_of(follow_index(tr, 1)) == 2108);
   fdb_transaction_clear(tr, RECORD("\2", "\1"));
+  // FoundationDB would fail this batch already, and not only the next.
   OK(fdb_future_get_mappedkeyvalue_array(ready(follow_index(tr, 0)), &rows, &count, &more));
   assert(count == 1 && more);
   fdb_transaction_clear(tr, RECORD("\1", "\1"));
