@@ -5,6 +5,7 @@
 FoundationDB's documents leave much unsaid: which error wins, what a read conflicts on, what survives `on_error`.
 Programs depend on it all the same. So we built FoundationDB 7.3.79 and asked it. Our Python, Java and Record Layer
 tests were run against it first, so that they test the API and not our idea of it. All results below are for ed1acce.
+Mapped ranges and older API versions came [later](outside-programs.md).
 
 ## The differential test
 

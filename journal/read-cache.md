@@ -21,6 +21,15 @@ Ranges are not merged or split. It is enough that none covers another: the list 
 finds the range that reaches furthest in either direction. A full cache takes nothing more. Evicting would make a long scan copy
 all that it reads, and push out the first reads, which are a layer's metadata and the likeliest to be repeated.
 
+**What it costs.** Two Quillbox clients ran side by side on one cluster, through the C library, at 2,500 saves a second each: one with
+the cache, and one with it compiled out. The machine was busy. Client CPU a save, in milliseconds:
+
+| with | 0.460 | 0.468 | 0.511 | 0.604 |
+|---|---|---|---|---|
+| without | 0.457 | 0.466 | 0.487 | 0.577 |
+
+So it is not quite free: between 0.4% and 5% of the client's time, and more in all four pairs. Servers get no more requests than before.
+
 ## Overwrites
 
 Merging every write as it comes means an ordered map for every transaction, which [we had avoided](client-transactions.md).
