@@ -115,11 +115,19 @@ pub struct Links {
     pub broken: Vec<Process>,
     /// Whether it has found out about all its peers.
     pub are_tested: bool,
-    /// Something has just taken as long as a retransmission does.
-    pub was_late: bool,
+    /// Some link has just lost a packet.
+    pub has_lost_packet: bool,
     /// That keeps happening, with more peers than could be at fault themselves.
     pub is_lossy: bool,
     pub round_trip: Duration,
+}
+
+/// What one connection has sent so far.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Packets {
+    pub sent: u32,
+    /// May fall again, when a packet turns out to have arrived after all.
+    pub lost: u32,
 }
 
 /// Why a node that is up is unfit for a role.
@@ -251,6 +259,8 @@ pub struct Status {
     pub configuration: Configuration,
     /// With less disk than this free, a node holds up commits.
     pub disk_reserve_bytes: u64,
+    /// The setting, or more while most machines are slow.
+    pub failure_timeout: Duration,
     /// Excluded machines that no longer hold any role or data.
     pub safe_to_remove: Vec<Machine>,
     /// `None` until the distributor has reported to this controller.

@@ -20,7 +20,7 @@ use std::{sync::Arc, time::Duration};
 
 pub use disk::{BLOCK_BYTES, Disk, File};
 use futures::future::BoxFuture;
-use ledgerline_protocol::Address;
+use ledgerline_protocol::{Address, status::Packets};
 pub use network::{Accepted, Listener, Socket};
 pub use object_store::{ObjectStore, ObjectStores};
 pub use pacer::Pacer;
@@ -45,6 +45,10 @@ pub trait Environment: Send + Sync + 'static {
     fn spawn(&self, task: BoxFuture<'static, ()>);
     fn random(&self) -> u64;
     fn connect(&self, address: &Address) -> BoxFuture<'static, std::io::Result<Box<dyn Socket>>>;
+    /// Of the newest connection that was dialled to `address`. Zero where that cannot be known.
+    fn packets_to(&self, _address: &Address) -> Packets {
+        Packets::default()
+    }
     fn usage(&self) -> Usage;
     /// The process's memory in use, or zero where that cannot be known.
     fn resident_bytes(&self) -> u64 {
@@ -108,6 +112,10 @@ impl Runtime {
 
     pub fn connect(&self, to: &Address) -> BoxFuture<'static, std::io::Result<Box<dyn Socket>>> {
         self.0.connect(to)
+    }
+
+    pub fn packets_to(&self, address: &Address) -> Packets {
+        self.0.packets_to(address)
     }
 
     pub fn usage(&self) -> Usage {

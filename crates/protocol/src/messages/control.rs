@@ -182,7 +182,7 @@ pub enum Harm {
     Stopped,
 }
 
-/// To any node, which pings the asker, and then says whether that worked.
+/// To any node, which pings the asker. If that works, it says what its connection has sent and lost.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Probe {
     pub from: Address,

@@ -81,7 +81,7 @@ requests! {
     8  Node     Call   control::Heartbeat => control::HeartbeatReply;
     9  Node     Call   control::Complain => ();
     10 Node     Call   control::ReportDistribution => control::Membership;
-    11 Node     Call   control::Probe => bool;
+    11 Node     Call   control::Probe => Option<crate::status::Packets>;
     12 Operator Call   control::Seek => bool;
     17 Operator Call   control::Survey => control::DiskContents;
     18 Client   Call   control::GetFounding => Option<crate::FoundingId>;

@@ -4,6 +4,7 @@
 mod alarm;
 mod folder;
 mod listener;
+mod packets;
 mod tcp;
 mod tls;
 
@@ -11,14 +12,14 @@ use std::{io, time::Duration};
 
 pub use folder::Folder;
 use futures::future::BoxFuture;
-use ledgerline_protocol::Address;
+use ledgerline_protocol::{Address, status::Packets};
 pub use listener::TcpListener;
 use rustix::time::{ClockId, clock_gettime};
 pub use tcp::connect;
 pub use tls::{CERTIFICATE_FILE, CERTIFICATE_VARIABLE, Tls, certificate_name, read_secret};
 use tokio::runtime::Handle;
 
-use self::alarm::Alarms;
+use self::{alarm::Alarms, packets::Dialled};
 use crate::{Environment, Instant, Runtime, Socket, Usage};
 
 /// A runtime whose tasks, timers and sockets live on the current tokio runtime, whichever thread
@@ -33,6 +34,7 @@ pub fn runtime(tls: Option<Tls>) -> Runtime {
         start: std::time::Instant::now(),
         tls,
         alarms: Alarms::default(),
+        dialled: Dialled::default(),
     })
 }
 
@@ -41,6 +43,7 @@ struct Real {
     start: std::time::Instant,
     tls: Option<Tls>,
     alarms: Alarms,
+    dialled: Dialled,
 }
 
 impl Environment for Real {
@@ -72,11 +75,19 @@ impl Environment for Real {
 
     fn connect(&self, address: &Address) -> BoxFuture<'static, io::Result<Box<dyn Socket>>> {
         let (address, tls, tokio) = (address.clone(), self.tls.clone(), self.tokio.clone());
-        let mut connecting = Box::pin(async move { connect(&address, tls.as_ref()).await });
+        let dialled = self.dialled.clone();
+        let mut connecting = Box::pin(async move {
+            let (descriptor, socket) = tcp::dial(&address, tls.as_ref()).await?;
+            Ok(dialled.list(address, descriptor, socket))
+        });
         Box::pin(std::future::poll_fn(move |cx| {
             let _inside = tokio.enter();
             connecting.as_mut().poll(cx)
         }))
+    }
+
+    fn packets_to(&self, address: &Address) -> Packets {
+        self.dialled.packets_to(address)
     }
 
     fn resident_bytes(&self) -> u64 {

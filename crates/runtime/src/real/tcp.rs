@@ -2,7 +2,10 @@
 //! a mismatch is explained instead of looking like garbage. They grant nothing: a side that has a
 //! certificate always insists on TLS.
 
-use std::io;
+use std::{
+    io,
+    os::fd::{AsRawFd, RawFd},
+};
 
 use ledgerline_protocol::Address;
 use tokio::{
@@ -18,15 +21,24 @@ const OPENING_TLS: [u8; 8] = *b"ledger:t";
 
 /// Connects to a node. A failed handshake is [`io::ErrorKind::PermissionDenied`].
 pub async fn connect(address: &Address, tls: Option<&Tls>) -> io::Result<Box<dyn Socket>> {
+    Ok(dial(address, tls).await?.1)
+}
+
+/// As [`connect`], with the descriptor that the socket owns.
+pub(super) async fn dial(
+    address: &Address,
+    tls: Option<&Tls>,
+) -> io::Result<(RawFd, Box<dyn Socket>)> {
     let mut stream = TcpStream::connect(address.as_str()).await?;
     // Dialling a closed port on this machine can, rarely, connect a socket to itself.
     if stream.local_addr()? == stream.peer_addr()? {
         return Err(io::ErrorKind::ConnectionRefused.into());
     }
     exchange_openings(&mut stream, tls).await?;
+    let descriptor = stream.as_raw_fd();
     match tls {
-        Some(tls) => tls.connect(stream).await,
-        None => Ok(Box::new(stream)),
+        Some(tls) => Ok((descriptor, tls.connect(stream).await?)),
+        None => Ok((descriptor, Box::new(stream))),
     }
 }
 

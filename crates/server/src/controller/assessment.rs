@@ -125,7 +125,7 @@ fn problems(
 fn suspects(roster: &Roster) -> Vec<Process> {
     let blame = |member: &Member| roster.probations.blame_of(&member.process().machine);
     let mut up: Vec<_> =
-        roster.up().filter(|it| blame(it) > 0 || it.report.links.was_late).collect();
+        roster.up().filter(|it| blame(it) > 0 || it.report.links.has_lost_packet).collect();
     up.sort_by_key(|member| (member.problem.is_none(), blame(member) == 0));
     let up = up.into_iter().map(Member::process).take(SUSPECTS_MAX);
     up.chain(roster.missing().take(SUSPECTS_MAX)).cloned().collect()

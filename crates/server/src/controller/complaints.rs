@@ -59,14 +59,15 @@ impl Controller {
                 roster.get(node).is_some_and(|it| it.is_overdue(self.failure_timeout(), now))
             };
             let Complain { accuser, accused, .. } = complaint;
+            let has_stopped = complaint.harm == Harm::Stopped;
             match (is_overdue(accuser), is_overdue(accused)) {
-                _ if complaint.harm < Harm::Stopped => roster.charge(accused, Charge::Slow, now),
+                (true, false) if has_stopped => roster.charge(accuser, Charge::Stuck, now),
                 (false, true) => roster.charge(accused, Charge::Stuck, now),
-                (true, false) => roster.charge(accuser, Charge::Stuck, now),
-                _ => {
+                _ if has_stopped => {
                     roster.charge(accused, Charge::Stuck, now);
                     roster.note_accusation(accuser, now);
                 }
+                _ => roster.charge(accused, Charge::Slow, now),
             }
         });
     }

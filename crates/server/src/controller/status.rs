@@ -54,6 +54,7 @@ impl Controller {
                 version: roster.highest_watermark().version,
                 configuration: record.configuration.clone(),
                 disk_reserve_bytes: roster.disk_reserve_bytes,
+                failure_timeout: self.failure_timeout(),
                 safe_to_remove: record
                     .configuration
                     .excluded

@@ -35,6 +35,7 @@
 
 mod complaint;
 mod disk;
+mod loss;
 pub mod probation;
 mod probes;
 mod recent;

@@ -8,47 +8,32 @@
 //! node probes only the controller, and becomes a suspect if that goes badly. So the cost does not
 //! grow with the square of the cluster's size.
 //!
-//! A lost packet shows as a probe that is *late* by a retransmission timeout. One bad peer makes only
-//! its own probes late. So a node takes the loss for its own if it remains without its two worst peers.
+//! With each probe, both ends also read their kernel's count of lost packets. Round-trip times would
+//! not do: a stall looks like a loss, and a busy connection repairs a loss too quickly to show it.
 
-use std::{
-    cell::RefCell,
-    collections::{BTreeMap, VecDeque},
-    pin::pin,
-    rc::Rc,
-    time::Duration,
-};
+use std::{cell::RefCell, collections::BTreeMap, pin::pin, rc::Rc, time::Duration};
 
 use ledgerline_protocol::{
-    Address, Machine, Process, View,
-    limits::COPIES,
+    Address, Process, View,
     messages::control::{Orders, Probe},
-    status::Links,
+    status::{Links, Packets},
 };
 use ledgerline_runtime::{Instant, Tasks, probe};
 
-use super::TIMEOUTS_UNHURRIED;
+use super::{
+    TIMEOUTS_UNHURRIED,
+    loss::{Sample, Samples},
+};
 use crate::host::Host;
 
 /// Every peer is probed at least this often.
 const ROUND: Duration = Duration::from_secs(1);
 /// Between a pipeline node's probes under load, when a few percent of loss must show within seconds.
 const INTERVAL_UNDER_LOAD: Duration = Duration::from_millis(25);
-/// Between probes after a late one, for [`ALERT_LASTS`], and while some peer is new.
+/// Between probes after a lost packet, and while some peer is new.
 const INTERVAL_ALERT: Duration = Duration::from_millis(10);
-const ALERT_LASTS: Duration = Duration::from_secs(2);
 const PEERS_CHOSEN_EVERY: Duration = Duration::from_millis(100);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
-/// Of the failure timeout: below TCP's retransmission timeout of 200 ms, and above ordinary stalls.
-const LATE_SHARE: f32 = 0.6;
-/// A longer delay is no retransmission or two, but a stall.
-const LATE_MAX: Duration = Duration::from_millis(700);
-const STALLED_SHARE_MAX: f32 = 0.1;
-const SAMPLES_MAX: usize = 256;
-const SAMPLE_LASTS: Duration = Duration::from_secs(10);
-/// So many late samples, beside those of the two worst peers, mean that this node loses packets.
-const LATE_SAMPLES_MIN: usize = 3;
-const LOSS_LASTS: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Prober(RefCell<State>);
@@ -57,9 +42,7 @@ pub struct Prober(RefCell<State>);
 struct State {
     /// `None` until the node knows whom to probe.
     links: Option<BTreeMap<Address, Link>>,
-    samples: VecDeque<Sample>,
-    alert_until: Instant,
-    lossy_until: Instant,
+    samples: Samples,
 }
 
 struct Link {
@@ -68,13 +51,8 @@ struct Link {
     is_probe_pending: bool,
     /// `None` until it has been found to work, or not to.
     works: Option<bool>,
-}
-
-struct Sample {
-    at: Instant,
-    machine: Machine,
-    took: Duration,
-    is_late: bool,
+    /// Of this node's connection and of the peer's, at the last probe.
+    packets: [Packets; 2],
 }
 
 impl Prober {
@@ -100,16 +78,10 @@ impl Prober {
         }
     }
 
-    /// The peer's part. Whether it could ping the asker.
-    pub async fn answer(host: &Host, Probe { from }: Probe) -> bool {
-        host.rpc.peer(&from).ping().await.is_ok()
-    }
-
-    /// Heartbeats are far more frequent than a bystander's probes, and so show a loss sooner.
-    pub fn note_heartbeat(host: &Host, overdue: Duration) {
-        if is_late(host, overdue) {
-            host.prober.0.borrow_mut().alert_until = host.runtime.now() + ALERT_LASTS;
-        }
+    /// The peer's part. `None` if it cannot ping the asker.
+    pub async fn answer(host: &Host, Probe { from }: Probe) -> Option<Packets> {
+        host.rpc.peer(&from).ping().await.ok()?;
+        Some(host.runtime.packets_to(&from))
     }
 
     pub fn report(&self, now: Instant) -> Links {
@@ -121,9 +93,9 @@ impl Prober {
                 .map(|it| it.peer.clone())
                 .collect(),
             are_tested: state.links.is_some() && links().all(|link| link.works.is_some()),
-            was_late: now < state.alert_until,
-            is_lossy: now < state.lossy_until,
-            round_trip: state.round_trip(),
+            has_lost_packet: state.samples.has_lost_packet(now),
+            is_lossy: state.samples.is_lossy(now),
+            round_trip: state.samples.round_trip(),
         }
     }
 }
@@ -151,24 +123,16 @@ fn choose_peers(own: &Process, view: &View, orders: &Orders) -> (BTreeMap<Addres
     (involved().filter(is_remote).map(entry).collect(), duty)
 }
 
-/// A node that keeps stalling cannot tell.
-fn is_late(host: &Host, delay: Duration) -> bool {
-    (host.timeouts(1.0).mul_f32(LATE_SHARE)..LATE_MAX).contains(&delay)
-        && host.stalls.get().share < STALLED_SHARE_MAX
-}
-
 /// Ends when the peer has answered, or is no longer wanted.
 async fn probe_link(host: Rc<Host>, peer: Address) {
     let (state, runtime) = (&host.prober.0, &host.runtime);
-    let (began, limit) = (runtime.now(), host.timeouts(TIMEOUTS_UNHURRIED));
+    let limit = host.timeouts(TIMEOUTS_UNHURRIED);
     let mut attempts = pin!(async {
-        let mut is_first = true;
         while state.borrow_mut().link(&peer).is_some() {
-            let sent = runtime.now();
-            if host.rpc.call(&peer, &Probe { from: host.address().clone() }).await == Ok(true) {
-                return Some((runtime.now() - sent, is_first));
+            let (sent, from) = (runtime.now(), host.address().clone());
+            if let Ok(Some(packets)) = host.rpc.call(&peer, &Probe { from }).await {
+                return Some((runtime.now() - sent, packets));
             }
-            is_first = false;
             runtime.sleep(RETRY_DELAY).await;
         }
         None
@@ -182,13 +146,17 @@ async fn probe_link(host: Rc<Host>, peer: Address) {
         }
     };
     let mut state = state.borrow_mut();
-    let (Some((took, is_first)), Some(link)) = (answer, state.link(&peer)) else { return };
+    let (Some((took, theirs)), Some(link)) = (answer, state.link(&peer)) else { return };
     link.is_probe_pending = false;
-    let did_work = link.works.replace(was_prompt || took < limit) == Some(true);
-    // Any other probe may have had to wait for a connection.
-    if did_work && is_first {
-        let (machine, is_late) = (link.peer.machine.clone(), is_late(&host, took));
-        state.add(Sample { at: began + took, machine, took, is_late });
+    let worked = link.works.replace(was_prompt || took < limit);
+    let packets = [runtime.packets_to(&peer), theirs];
+    let before = std::mem::replace(&mut link.packets, packets);
+    let sample = Sample::between(before, packets, link.peer.machine.clone(), took, runtime.now());
+    match worked {
+        Some(true) => state.samples.add(sample),
+        // This node may have been cut off, and what all its links lost meanwhile proves nothing.
+        Some(false) => state.samples.forget(),
+        None => {}
     }
 }
 
@@ -201,7 +169,13 @@ impl State {
         let links = self.links.get_or_insert_default();
         links.retain(|address, _| peers.contains_key(address));
         for (address, peer) in peers {
-            let new = Link { peer, last_probed: None, is_probe_pending: false, works: None };
+            let new = Link {
+                peer,
+                last_probed: None,
+                is_probe_pending: false,
+                works: None,
+                packets: Default::default(),
+            };
             links.entry(address).or_insert(new);
         }
     }
@@ -218,7 +192,7 @@ impl State {
         let links = || self.links.iter().flat_map(BTreeMap::values);
         let usual = ROUND / links().count().max(1) as u32;
         // Bystanders all probe one node, so they must never hurry.
-        let is_alert = now < self.alert_until && duty != Duty::Bystander;
+        let is_alert = self.samples.has_lost_packet(now) && duty != Duty::Bystander;
         if is_alert || links().any(|link| link.last_probed.is_none()) {
             usual.min(INTERVAL_ALERT)
         } else if duty == Duty::UnderLoad {
@@ -226,34 +200,5 @@ impl State {
         } else {
             usual
         }
-    }
-
-    fn add(&mut self, sample: Sample) {
-        let Sample { at: now, is_late, .. } = sample;
-        if self.samples.len() == SAMPLES_MAX {
-            self.samples.pop_front();
-        }
-        while self.samples.pop_front_if(|old| now - old.at > SAMPLE_LASTS).is_some() {}
-        self.samples.push_back(sample);
-        if !is_late {
-            return;
-        }
-        self.alert_until = now + ALERT_LASTS;
-        let mut late = BTreeMap::<_, usize>::new();
-        for sample in self.samples.iter().filter(|sample| sample.is_late) {
-            *late.entry(&sample.machine).or_default() += 1;
-        }
-        let mut counts: Vec<_> = late.into_values().collect();
-        counts.sort_unstable();
-        if counts.iter().rev().skip(COPIES - 1).sum::<usize>() >= LATE_SAMPLES_MIN {
-            probe("health: a node loses packets");
-            self.lossy_until = now + LOSS_LASTS;
-        }
-    }
-
-    /// The least of the last few, which no bad peer can raise. A probe takes two round trips.
-    fn round_trip(&self) -> Duration {
-        let last = self.samples.iter().rev().take(2 * COPIES);
-        last.map(|sample| sample.took / 2).min().unwrap_or_default()
     }
 }

@@ -14,7 +14,6 @@ use ledgerline_rpc::RpcError;
 use ledgerline_runtime::race;
 
 use super::Node;
-use crate::health::Prober;
 
 /// How long a node that is not the controller keeps a seeker waiting, in case it becomes it.
 const SIGHTING_HOLD: Duration = Duration::from_secs(1);
@@ -149,18 +148,21 @@ impl Node {
         loop {
             let leaving = self.leaving.get();
             let (info, report) = (host.info.clone(), self.report());
-            let (sent, hold) = (host.runtime.now(), host.orders.read(|orders| orders.hold));
-            let reply =
-                peer.call(&Heartbeat { sent: sent.0, info, report, edition, hold, leaving });
+            let hold = host.orders.read(|orders| orders.hold);
+            let reply = peer.call(&Heartbeat {
+                sent: host.runtime.now().0,
+                info,
+                report,
+                edition,
+                hold,
+                leaving,
+            });
             let limit = hold + host.timeouts(1.0).max(hold);
             let Ok(Ok(HeartbeatReply { view, orders })) =
                 host.runtime.patiently(limit, reply).await
             else {
                 return;
             };
-            if host.controller.read(Option::is_some) {
-                Prober::note_heartbeat(host, host.runtime.now() - (sent + hold));
-            }
             if host.orders.read(|old| *old != orders) {
                 host.orders.set(orders);
             }

@@ -1,7 +1,7 @@
 use std::{io, time::Duration};
 
 use futures::future::BoxFuture;
-use ledgerline_protocol::{Address, Trust};
+use ledgerline_protocol::{Address, Trust, status::Packets};
 use ledgerline_runtime::{Environment, Instant, Runtime, Socket, Usage};
 
 use super::{MachineId, Network, Process};
@@ -46,6 +46,10 @@ impl Environment for Simulated {
 
     fn connect(&self, address: &Address) -> BoxFuture<'static, io::Result<Box<dyn Socket>>> {
         Box::pin(self.network.clone().connect(self.machine, address.clone(), self.trust))
+    }
+
+    fn packets_to(&self, address: &Address) -> Packets {
+        self.network.packets(self.machine, address)
     }
 
     fn usage(&self) -> Usage {

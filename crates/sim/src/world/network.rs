@@ -5,6 +5,7 @@
 //! it resets any old connection that it hears from.
 
 use std::{
+    cell::RefCell,
     collections::{BTreeMap, VecDeque},
     fmt, io,
     sync::Arc,
@@ -13,7 +14,7 @@ use std::{
 };
 
 use futures::future::{BoxFuture, poll_fn};
-use ledgerline_protocol::{Address, Trust};
+use ledgerline_protocol::{Address, Trust, status::Packets};
 use ledgerline_runtime::{Accepted, Listener, Socket};
 use parking_lot::Mutex;
 use slab::Slab;
@@ -76,6 +77,8 @@ pub(super) struct Links {
     latency: Latency,
     powered: Vec<bool>,
     troubles: BTreeMap<Link, Trouble>,
+    /// Counted only while a link is lossy.
+    packets: RefCell<BTreeMap<Link, Packets>>,
 }
 
 /// Faults on one link add up, so that each can be undone by itself.
@@ -125,11 +128,23 @@ impl Links {
         let latency = if link.from == link.to { SAME_MACHINE } else { self.latency };
         let usual = latency.draw(&self.dice);
         let Some(trouble) = self.troubles.get(&link) else { return usual };
-        let loss = f64::from(trouble.loss_percent) / 100.0;
-        let losses = (0..5).take_while(|_| loss > 0.0 && self.dice.chance(loss)).count();
-        usual
-            + Latency::steady(trouble.delay).draw(&self.dice)
-            + RETRANSMISSION * ((1 << losses) - 1)
+        usual + Latency::steady(trouble.delay).draw(&self.dice)
+    }
+
+    /// What retransmissions add to a packet's delay. Only a caller's are counted for [`Network::packets`].
+    pub fn draw_loss(&self, link: Link, is_callers: bool) -> Duration {
+        let percent = self.troubles.get(&link).map_or(0, |trouble| trouble.loss_percent);
+        if percent == 0 {
+            return Duration::ZERO;
+        }
+        let lost =
+            (0..5).take_while(|_| self.dice.chance(f64::from(percent) / 100.0)).count() as u32;
+        if is_callers {
+            let mut packets = self.packets.borrow_mut();
+            let packets = packets.entry(link).or_default();
+            *packets = Packets { sent: packets.sent + 1 + lost, lost: packets.lost + lost };
+        }
+        RETRANSMISSION * ((1 << lost) - 1)
     }
 
     fn is_barred(&mut self, link: Link, barrier: Barrier) -> bool {
@@ -140,7 +155,8 @@ impl Links {
 impl Network {
     pub fn new(timeline: Timeline, dice: Dice, latency: Latency, buffer_bytes: usize) -> Self {
         let (powered, troubles, connections, ports) = Default::default();
-        let links = Links { dice, buffer_bytes, latency, powered, troubles };
+        let links =
+            Links { dice, buffer_bytes, latency, powered, troubles, packets: RefCell::default() };
         Self(Arc::new(Mutex::new(State {
             timeline,
             links,
@@ -203,6 +219,12 @@ impl Network {
 
     pub fn stop_losing_packets(&self, links: &[Link], percent: u32) {
         self.change(links, |trouble| trouble.loss_percent -= percent);
+    }
+
+    pub(super) fn packets(&self, from: MachineId, address: &Address) -> Packets {
+        let state = self.0.lock();
+        let link = state.ports.get(address).map(|port| Link { from, to: port.machine });
+        link.and_then(|link| state.links.packets.borrow().get(&link).copied()).unwrap_or_default()
     }
 
     /// No new connection can be opened along these links. Those that exist, and those that are

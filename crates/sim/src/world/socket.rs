@@ -32,6 +32,7 @@ pub(super) struct Connection {
 
 struct Pipe {
     link: Link,
+    side: usize,
     segments: VecDeque<Segment>,
     bytes: usize,
     /// An end has been sent, so no more can be.
@@ -60,7 +61,7 @@ enum Content {
 
 impl Connection {
     pub fn new(link: Link) -> Self {
-        Self { pipes: [Pipe::new(link), Pipe::new(link.reversed())], sockets: 2 }
+        Self { pipes: [Pipe::new(link, CALLER), Pipe::new(link.reversed(), CALLEE)], sockets: 2 }
     }
 
     pub fn touches(&self, machine: MachineId) -> bool {
@@ -108,14 +109,16 @@ impl Connection {
 }
 
 impl Pipe {
-    fn new(link: Link) -> Self {
+    fn new(link: Link, side: usize) -> Self {
         let (segments, bytes, ended, forgotten, severed, held_until, reader, writer) =
             Default::default();
-        Self { link, segments, bytes, ended, forgotten, severed, held_until, reader, writer }
+        Self { link, side, segments, bytes, ended, forgotten, severed, held_until, reader, writer }
     }
 
     fn send(&mut self, content: Content, departure: Duration, timeline: &Timeline, links: &Links) {
-        let arrival = departure.max(self.held_until) + links.draw_delay(self.link);
+        let arrival = departure.max(self.held_until)
+            + links.draw_delay(self.link)
+            + links.draw_loss(self.link, self.side == CALLER);
         self.segments.push_back(Segment { arrival, content });
         if let Some(reader) = self.reader.take() {
             timeline.wake_at(arrival, reader);

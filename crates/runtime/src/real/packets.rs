@@ -1,0 +1,113 @@
+//! The kernel's count of the packets that a dialled connection has sent and lost.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    os::fd::RawFd,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll},
+};
+
+use ledgerline_protocol::{Address, status::Packets};
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+use crate::Socket;
+
+/// The newest open connection to each address.
+#[derive(Clone, Default)]
+pub struct Dialled(Arc<Mutex<BTreeMap<Address, RawFd>>>);
+
+impl Dialled {
+    /// `descriptor` must be the one that `socket` owns.
+    pub fn list(
+        &self,
+        address: Address,
+        descriptor: RawFd,
+        socket: Box<dyn Socket>,
+    ) -> Box<dyn Socket> {
+        self.0.lock().insert(address.clone(), descriptor);
+        Box::new(Listed { dialled: self.clone(), address, descriptor, socket })
+    }
+
+    pub fn packets_to(&self, address: &Address) -> Packets {
+        // The lock is held meanwhile, which keeps the descriptor open.
+        self.0.lock().get(address).map(|&descriptor| count(descriptor)).unwrap_or_default()
+    }
+}
+
+#[allow(unsafe_code, reason = "no safe wrapper offers TCP_INFO")]
+fn count(descriptor: RawFd) -> Packets {
+    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: the struct holds only integers, and the kernel writes at most `length` bytes of it.
+    // What an old kernel or a failure leaves unwritten stays zero.
+    let info = unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        let place = (&raw mut info).cast();
+        libc::getsockopt(descriptor, libc::IPPROTO_TCP, libc::TCP_INFO, place, &mut length);
+        info
+    };
+    // A packet that the receiver reports as a duplicate was only late.
+    Packets {
+        sent: info.tcpi_data_segs_out,
+        lost: info.tcpi_total_retrans.saturating_sub(info.tcpi_dsack_dups),
+    }
+}
+
+/// A socket that takes itself off the list before it closes.
+struct Listed {
+    dialled: Dialled,
+    address: Address,
+    descriptor: RawFd,
+    socket: Box<dyn Socket>,
+}
+
+impl Drop for Listed {
+    fn drop(&mut self) {
+        let mut dialled = self.dialled.0.lock();
+        if dialled.get(&self.address) == Some(&self.descriptor) {
+            dialled.remove(&self.address);
+        }
+    }
+}
+
+impl AsyncRead for Listed {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_read(cx, buffer)
+    }
+}
+
+impl AsyncWrite for Listed {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.socket).poll_write(cx, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        slices: &[io::IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.socket).poll_write_vectored(cx, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.socket.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_shutdown(cx)
+    }
+}
