@@ -146,7 +146,16 @@ async fn status_tells_of_a_lost_node_and_of_a_lost_cluster() {
     let text = fixture.run(&["status"]).await.output();
     assert!(text.contains("DEGRADED") && text.contains("1 more machine"), "{text}");
 
-    (0..4).for_each(|index| fixture.cluster.node(index).kill());
+    let impatient = fixture.run(&["status", "--wait", "--timeout", "1s"]).await;
+    assert!(!impatient.success && impatient.stderr.contains("healthy within 1s"), "{impatient:#?}");
+
+    // Two nodes still answer.
+    (2..4).for_each(|index| fixture.cluster.node(index).kill());
+    eventually(fixture.cluster.wait_for(|s| !s.available)).await;
+    let outcome = fixture.run(&["status"]).await;
+    assert!(!outcome.success && outcome.stdout.contains("UNAVAILABLE"), "{outcome:#?}");
+
+    (0..2).for_each(|index| fixture.cluster.node(index).kill());
     assert_eq!(status_json(&fixture).await["available"], false);
     assert!(!fixture.run(&["status"]).await.success);
 }
@@ -211,4 +220,15 @@ async fn nodes_restart_in_turn_without_an_error_or_a_lost_commit() {
         }
     };
     ledgerline_runtime::race(count, restart).await;
+}
+
+#[tokio::test]
+async fn status_is_not_healthy_while_a_disk_is_nearly_full() {
+    // With three times the reserve free, commits still go on.
+    let free = rustix::fs::statvfs(std::env::temp_dir()).unwrap();
+    let reserve = format!("--disk-reserve={}", free.f_bavail * free.f_frsize / 3);
+    let fixture = Fixture::start(|plan| plan.node_arguments.push(reserve)).await;
+    eventually(fixture.cluster.wait_for_full_strength()).await;
+    let text = fixture.run(&["status"]).await.output();
+    assert!(text.contains("DEGRADED") && text.contains("is nearly full"), "{text}");
 }

@@ -2,6 +2,7 @@
 
 use std::{rc::Rc, sync::Arc, time::Duration};
 
+use futures::future::join_all;
 use ledgerline_protocol::{
     Address, View,
     messages::control::Configure,
@@ -211,4 +212,34 @@ fn a_lossy_machine_loses_its_roles_once_and_status_names_it() {
             assert_eq!(problems(story).await, [(address, Problem::PacketLoss)]);
         });
     }
+}
+
+/// Hiccups are no failures, however many machines have them.
+#[test]
+fn a_large_noisy_cluster_has_no_recovery_and_no_election() {
+    let mut scenario = Scenario::calm(120);
+    scenario.machines[96..].fill(vec![NodeClass::Pipeline]);
+    let (typical, spike_max) = (Duration::from_micros(1250), Duration::from_millis(20));
+    scenario.hardware.network = Latency { typical, spike_chance: 0.01, spike_max };
+    scenario.hardware.disk = Latency { typical, spike_chance: 0.01, spike_max: SECOND / 10 };
+    stage(scenario, async |cluster, story| {
+        let (dice, before) = (cluster.dice.fork(), view(story));
+        let hiccups = async |machine: Rc<Machine>| {
+            loop {
+                cluster.sleep((6 * SECOND).mul_f64(dice.fraction())).await;
+                let hiccup = cluster.sleep(dice.millis(50.0, 120.0));
+                Misbehaviour::Pause.during(cluster, &machine, hiccup).await;
+            }
+        };
+        let work = async {
+            loop {
+                story.commit().await;
+            }
+        };
+        let noise = async { _ = join_all(cluster.machines().into_iter().map(hiccups)).await };
+        race(cluster.sleep(20 * SECOND), race(work, noise)).await;
+        let after = view(story);
+        assert_eq!(after.record.ordinal(), before.record.ordinal());
+        assert_eq!(after.edition.0, before.edition.0);
+    });
 }
