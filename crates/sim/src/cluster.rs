@@ -55,6 +55,7 @@ pub struct Node {
     running: RefCell<Option<(Process, NodeHandle)>>,
     /// How many faults keep it down. It starts again when the last is over.
     holds: Cell<u32>,
+    last_stopped: Cell<Option<Duration>>,
 }
 
 impl Cluster {
@@ -116,6 +117,12 @@ impl Cluster {
         self.machines.borrow().iter().filter(|m| m.is_destroyed()).cloned().collect()
     }
 
+    /// How many have had a node stop since `moment`, for good or not.
+    pub fn machines_stopped_since(&self, moment: Duration) -> usize {
+        let has_stopped = |node: &Rc<Node>| node.last_stopped.get() >= Some(moment);
+        self.machines.borrow().iter().filter(|m| m.nodes.iter().any(has_stopped)).count()
+    }
+
     pub fn nodes(&self) -> Vec<Rc<Node>> {
         self.machines().iter().flat_map(|machine| machine.nodes.clone()).collect()
     }
@@ -149,6 +156,7 @@ impl Cluster {
                 machine: (name.clone(), id),
                 running: RefCell::new(None),
                 holds: Cell::new(0),
+                last_stopped: Cell::new(None),
             })
         };
         let nodes = classes.iter().enumerate().map(node).collect();
@@ -200,6 +208,7 @@ impl Cluster {
     /// Kills the node, and keeps it down until the matching [`Self::bring_up`].
     pub fn take_down(&self, node: &Node) {
         node.holds.set(node.holds.get() + 1);
+        node.last_stopped.set(Some(self.timeline().now()));
         if let Some((process, _)) = node.running.take() {
             self.executor.kill(&process);
             node.drive.borrow().crash();

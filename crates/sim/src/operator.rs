@@ -1,7 +1,11 @@
 //! The person who runs the cluster, with nothing but the shipped tools, on a machine that no fault
 //! reaches.
 
-use std::{cell::RefCell, rc::Rc, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    rc::Rc,
+    time::Duration,
+};
 
 use ledgerline_client::{Database, admin};
 use ledgerline_protocol::{
@@ -18,6 +22,8 @@ use crate::{
 };
 
 const LOOK_EVERY: Duration = Duration::from_millis(400);
+/// A status is made of reports that may each be about this old.
+pub const STATUS_LAG: Duration = Duration::from_millis(1500);
 
 pub struct Operator {
     pub machine: MachineId,
@@ -25,6 +31,8 @@ pub struct Operator {
     cluster: Rc<Cluster>,
     /// The last answer to a request for status, and when that request was made.
     latest: RefCell<(Duration, Result<Status, String>)>,
+    /// When the cluster could last survive two failures, unless machines have been excluded since.
+    last_whole: Cell<Option<Duration>>,
 }
 
 impl Operator {
@@ -34,6 +42,7 @@ impl Operator {
             machine,
             database: cluster.connect(&cluster.director, machine, Trust::Operator),
             cluster: cluster.clone(),
+            last_whole: Cell::new(None),
             latest: RefCell::new((Duration::ZERO, Err("status was never asked for".into()))),
         })
     }
@@ -45,13 +54,18 @@ impl Operator {
 
     /// False if the change was refused, or if it is not known whether it was made.
     pub async fn configure(&self, change: Configure) -> bool {
+        let is_exclusion = matches!(change, Configure::Exclude(_));
         let result =
             admin::configure(self.database.rpc(), &self.cluster.file(), change.clone()).await;
         tracing::info!(?change, ?result, "configured");
+        if is_exclusion {
+            self.last_whole.set(None);
+        }
         result.is_ok()
     }
 
-    /// Follows the status, and declares a destroyed machine lost when the status asks for that.
+    /// Follows the status, and declares a destroyed machine lost when the status asks for that,
+    /// but only if the cluster has an excuse: help would hide a stall.
     pub async fn keep_watch(self: Rc<Self>) {
         loop {
             let (asked, file) = (self.cluster.timeline().now(), self.cluster.file());
@@ -59,8 +73,17 @@ impl Operator {
             let waiting_for = status.as_ref().ok().and_then(|status| status.waiting_for.clone());
             _ = self.latest.replace((asked, status.map_err(|error| format!("no status: {error}"))));
             tracing::debug!(complaint = self.complaint(), moving = self.shards_moving(), "status");
+            let is_whole = |status: &Status| {
+                status.failures_survivable as usize == COPIES - 1
+                    && status.configuration.excluded.is_empty()
+            };
+            if self.with_status(is_whole) == Some(true) && self.complaint().is_none() {
+                self.last_whole.set(Some(asked.saturating_sub(STATUS_LAG)));
+            }
             for machine in self.cluster.destroyed_machines() {
-                if waiting_for.as_ref().is_some_and(|text| text.contains(machine.name.as_str())) {
+                if self.may_need_help()
+                    && waiting_for.as_ref().is_some_and(|text| text.contains(machine.name.as_str()))
+                {
                     probe("operator: declared a machine lost");
                     tracing::info!(?machine, waiting_for, "declaring lost");
                     _ = admin::declare_lost(self.database.rpc(), &file, machine.name.clone()).await;
@@ -68,6 +91,13 @@ impl Operator {
             }
             self.cluster.sleep(LOOK_EVERY).await;
         }
+    }
+
+    /// Unless so, the promise of progress applies once the faults that pass have passed.
+    fn may_need_help(&self) -> bool {
+        self.last_whole
+            .get()
+            .is_none_or(|whole| self.cluster.machines_stopped_since(whole) >= COPIES)
     }
 
     /// Waits for a status that was asked for after this call.

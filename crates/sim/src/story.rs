@@ -48,7 +48,7 @@ pub async fn tell(cluster: Rc<Cluster>, history: History) -> Result<(), String> 
     if cluster.scenario.siege {
         story.eventually("heal", async || Ok(story.fresh_complaint().await)).await?;
         if story.operator.with_status(|status| status.failures_survivable) == Some(2) {
-            storm.besiege(story.hold_out()).await?;
+            story.demand_progress(storm.besiege(story.hold_out())).await??;
         }
     }
     let (contents, snapshots) = story.audit(&clients).await?;

@@ -17,11 +17,10 @@ use ledgerline_runtime::probe;
 use super::{Storm, aim::Victims};
 use crate::{
     cluster::{Machine, Node},
+    operator::STATUS_LAG,
     world::DiskImage,
 };
 
-/// A status is made of reports that may each be about this old.
-const STATUS_LAG: Duration = Duration::from_millis(1500);
 const IMAGES_KEPT: usize = 3;
 
 #[derive(Default)]

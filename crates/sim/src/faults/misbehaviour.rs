@@ -11,7 +11,7 @@ use crate::{
     world::{Barrier, Dice, DiskTrouble, Link, MachineId},
 };
 
-const HUNG: DiskTrouble = DiskTrouble::Slow(Duration::from_secs(3600));
+pub(super) const HUNG: DiskTrouble = DiskTrouble::Slow(Duration::from_secs(3600));
 
 #[derive(Clone, Debug)]
 pub enum Misbehaviour {

@@ -153,7 +153,7 @@ impl Storm {
     }
 
     /// The links out of `side`, or into it, or both.
-    pub(super) fn links_around(&self, side: &[MachineId]) -> Vec<Link> {
+    fn links_around(&self, side: &[MachineId]) -> Vec<Link> {
         let mut others = self.cluster.network.machines();
         others.retain(|other| !side.contains(other) && *other != self.operator.machine);
         let out = side.iter().flat_map(|&from| others.iter().map(move |&to| Link { from, to }));
