@@ -1,5 +1,7 @@
 # The pause when a machine fails
 
+*[failure-detection.md](failure-detection.md) has the present design: probes have replaced trials, and the 400 ms of patience are a failure timeout of 250.*
+
 The design is in [generations.md](generations.md). The targets: at 70% of the top rate, no gap in commits over
 150 ms after a kill or 1 s after a freeze or a partition, and no save slower than three times that.
 

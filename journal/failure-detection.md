@@ -1,0 +1,73 @@
+# Failure detection
+
+**The decision.** The controller judges a node by what its peers observe: they probe each other in both directions, and it blames the fewest machines that
+explain the broken links. It resigns when another coordinator reaches more. Coordinators are replaced, but only an operator makes them fewer. The failure
+timeout follows what most machines do, and keeps no history. Packet loss is read from TCP's own counters.
+[The rules](../docs/failure-detection.md) fit on a page.
+
+## The problem
+
+At 1aea678, one machine could stop the cluster for good, in four ways. Each is now a story in `staged/progress.rs`, and all of those failed at a3be629.
+
+| what happened | why |
+|---|---|
+| A node that could dial but not be dialled got roles and a coordinator's seat | Heartbeats go one way, and links were tested only after a failure |
+| A controller that lost two links evicted those two healthy coordinators, and then died | It believed its own view, and the set could shrink |
+| A controller cut off from a team of logs waited for ever | It resigned only on losing a majority of coordinators |
+| With never more than two of five down, nothing committed | The set had shrunk to four, and would not grow while any member was down |
+
+The simulator had seen none of this. Its cuts all ended within seconds, and its operator declared machines lost whenever status named one.
+So we wrote the promise down, and a story that attacks it with no operator. The old code failed 7 of its first 300 seeds.
+
+## What was tried
+
+**Shrinking the coordinators, but growing back at once,** would have cured the fourth row and not the second: a wrong controller can still evict the right machines.
+Five seats on five machines leave a majority whoever is wrong. The price is that a dead machine keeps its seat on a cluster of five, so a power cut then needs `declare-lost`.
+
+**Blaming the machine with most broken links** fails when two bad machines are each cut from one good one, and from one more each: the good one has as many as they.
+To blame it leaves two machines. So the cover is exact up to two, and greedy beyond.
+
+**Counting false alarms** made the timeout double, and needed reviews, famines and sitting still to keep it from looping ([starvation.md](starvation.md)). Two famines in 2,000 still failed.
+Now each node reports its second longest stall of the last minute, and the timeout is three times what a majority stay within. Two bad machines cannot move that, a benchmark that freezes one
+node after another does not either, and a new controller needs no history. Seeds 601 and 670 pass. Multiples of the timeout count the allowance once, or four waits of 3 s would break the promise.
+
+**Packet loss from round-trip times** (5cbae54) was a wrong guess. A probe that took 150 to 700 ms counted as a retransmission. That passed in the simulator, where every loss costs 200 ms.
+On real sockets it named the machine, and then lost sight of it, so that its roles came back. We think that a connection with other traffic repairs a loss too quickly, and
+that probing faster adds such traffic. It also took stalls for loss, which gave famines of up to 42 recoveries until it had two more guards. Each probe now carries `TCP_INFO`'s counts from both ends.
+
+12 nodes 1 ms apart, 3,000 saves a second, 3% loss each way on one node for 25 s, on a machine with a load average near 100. One run each, with status asked about 210 times:
+
+| lossy node | by round-trip times: named after, answers that lost it again, recoveries | by TCP's counts |
+|---|---|---|
+| sequencer | 1.6 s, 137, 2 | 1.3 s, 0, 1 |
+| log | 2.9 s, 48, 2 | 0.9 s, 0, 1 |
+| controller, with a log | 3.8 s, 117, 1 | 1.3 s, 0, 1 |
+| storage | 7.9 s, 0, 0 | 5.4 s, 0, 0 |
+
+**A handicap that a controller gave itself on resigning** did nothing against one in a crash loop, which forgot it, and won 79 elections in a row (seed 509). The voters now keep
+the last two candidates waiting. **Charging every accuser** moved a healthy proxy to a worse node and back, which was a second recovery; now only a repeated accusation counts.
+**Three seconds' grace for a somewhat slow log** never caught one, because a single good batch ends a streak, and was dropped.
+
+## What it costs, and what became simpler
+
+| | 1aea678 | now |
+|---|---|---|
+| evidence | heartbeats, roll call, complaints, slow logs, disk checks, stalls, trials, reviews of alarms | heartbeats, roll call, complaints, slow logs, disk checks, stalls, probes |
+| history in the controller | false alarms, last alarm, probation by node with five charges | probation by machine with three charges |
+| rules that damp | doubling of patience, patience by stalls, famine, sitting still, thriving successors, spares for slow logs | the norm, common slowness, rest after a recovery, spares for slow logs |
+| rules for the controller's own faults | lost majority, starved, handicap | lost majority, slow, stuck, outdone, handicap, rotation |
+| constants, and lines without tests | 52, and 1,627 | 66, and 2,240 |
+
+So there are fewer ways to judge a node, but more code: the old design had nothing for partial cuts, packet loss or a bad controller. We switched off rules one at a time, on 150 seeds of the story or 8 hard famines.
+Only the rest after a recovery was missed. We kept the others for cases that so few seeds do not reach: without the handicap, for one, a controller cut from the next two in line would pass the office round among
+those three for ever. Probes add a fifth to the polls of a simulated run.
+
+Gaps in commits at ecb5af0, with 16 nodes 1 ms apart, 5,000 saves a second, on the same crowded machine, once each:
+
+| | killed | frozen |
+|---|---|---|
+| the sequencer | 21 ms | 278 ms |
+| a log | 20 ms | 14 ms |
+| the controller and the sequencer | | 361 ms |
+| a log, and the sequencer beside the controller | | 418 ms |
+| two logs | | 527 ms |
