@@ -115,8 +115,8 @@ pub struct Links {
     pub broken: Vec<Process>,
     /// Whether it has found out about all its peers.
     pub are_tested: bool,
-    /// Some link has just lost a packet.
-    pub has_lost_packet: bool,
+    /// The machines to or from which packets have just been lost.
+    pub losing: Vec<Machine>,
     /// That keeps happening, with more peers than could be at fault themselves.
     pub is_lossy: bool,
     pub round_trip: Duration,

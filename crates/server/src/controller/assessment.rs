@@ -116,7 +116,12 @@ fn problems(
         }
         // Two other machines could account for fewer.
         let is_cut_off = edges.iter().filter(|edge| edge.contains(&machine)).count() >= COPIES;
-        Some(if is_cut_off { Problem::Unreachable } else { Problem::BrokenLinks })
+        Some(match member.report.links.is_lossy {
+            _ if is_cut_off => Problem::Unreachable,
+            // A few losses in a row look like a broken link.
+            true => Problem::PacketLoss,
+            false => Problem::BrokenLinks,
+        })
     };
     roster.up().filter_map(|it| Some((it.process().address.clone(), problem(it)?))).collect()
 }
@@ -125,7 +130,7 @@ fn problems(
 fn suspects(roster: &Roster) -> Vec<Process> {
     let blame = |member: &Member| roster.probations.blame_of(&member.process().machine);
     let mut up: Vec<_> =
-        roster.up().filter(|it| blame(it) > 0 || it.report.links.has_lost_packet).collect();
+        roster.up().filter(|it| blame(it) > 0 || !it.report.links.losing.is_empty()).collect();
     up.sort_by_key(|member| (member.problem.is_none(), blame(member) == 0));
     let up = up.into_iter().map(Member::process).take(SUSPECTS_MAX);
     up.chain(roster.missing().take(SUSPECTS_MAX)).cloned().collect()

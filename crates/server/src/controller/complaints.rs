@@ -44,6 +44,12 @@ impl Controller {
             probe("controller: put up with a slow log");
             return None;
         }
+        if harm < Harm::Stopped
+            && self.roster.read(|it| is_link_losing(it, &complaint.accuser, accused))
+        {
+            probe("controller: left it to the probes which end loses packets");
+            return None;
+        }
         self.lay_charges(&complaint);
         if harm < Harm::Stopped && self.placement(record)?.has_log_at(accused) {
             return None;
@@ -71,6 +77,11 @@ impl Controller {
             }
         });
     }
+}
+
+fn is_link_losing(roster: &Roster, from: &Address, to: &Address) -> bool {
+    let ends = roster.get(from).zip(roster.get(to));
+    ends.is_some_and(|(from, to)| from.report.links.losing.contains(&to.process().machine))
 }
 
 /// Whether the machine of a somewhat slow `node` should lose its roles. The first such machine

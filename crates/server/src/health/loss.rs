@@ -50,7 +50,9 @@ impl Sample {
 #[derive(Default)]
 pub struct Samples {
     samples: VecDeque<Sample>,
-    last_loss: Option<Instant>,
+    /// The peers whose links were losing packets at the last loss.
+    losing: Vec<Machine>,
+    last_loss: Instant,
     lossy_until: Instant,
 }
 
@@ -74,7 +76,7 @@ impl Samples {
         if links.is_empty() {
             return;
         }
-        self.last_loss = Some(now);
+        (self.losing, self.last_loss) = (links.keys().copied().cloned().collect(), now);
         let mut losses = Vec::from_iter(links.values().map(|&(_, lost)| lost as usize));
         losses.sort_unstable();
         let remaining: usize = losses.iter().rev().skip(COPIES - 1).sum();
@@ -91,9 +93,9 @@ impl Samples {
         self.samples.clear();
     }
 
-    /// Lately, and so more samples are wanted.
-    pub fn has_lost_packet(&self, now: Instant) -> bool {
-        self.last_loss.is_some_and(|at| now - at < SAMPLE_LASTS)
+    /// The peers whose links have lately lost packets. While there are any, more samples are wanted.
+    pub fn losing(&self, now: Instant) -> &[Machine] {
+        if now - self.last_loss < SAMPLE_LASTS { &self.losing } else { &[] }
     }
 
     pub fn is_lossy(&self, now: Instant) -> bool {

@@ -93,7 +93,7 @@ impl Prober {
                 .map(|it| it.peer.clone())
                 .collect(),
             are_tested: state.links.is_some() && links().all(|link| link.works.is_some()),
-            has_lost_packet: state.samples.has_lost_packet(now),
+            losing: state.samples.losing(now).to_vec(),
             is_lossy: state.samples.is_lossy(now),
             round_trip: state.samples.round_trip(),
         }
@@ -192,7 +192,7 @@ impl State {
         let links = || self.links.iter().flat_map(BTreeMap::values);
         let usual = ROUND / links().count().max(1) as u32;
         // Bystanders all probe one node, so they must never hurry.
-        let is_alert = self.samples.has_lost_packet(now) && duty != Duty::Bystander;
+        let is_alert = !self.samples.losing(now).is_empty() && duty != Duty::Bystander;
         if is_alert || links().any(|link| link.last_probed.is_none()) {
             usual.min(INTERVAL_ALERT)
         } else if duty == Duty::UnderLoad {

@@ -35,6 +35,10 @@ impl Readers {
     }
 }
 
+/// Heartbeats find a frozen sequencer sooner. This outlasts two retransmissions, so that a proxy that
+/// loses packets does not get the sequencer replaced.
+const SEQUENCER_TIMEOUTS: f32 = 3.0;
+
 impl Proxy {
     pub(super) fn admit_reader(&self, reader: Responder<GetReadVersion>) {
         self.readers.update(|readers| readers.waiting.push(reader));
@@ -54,7 +58,8 @@ impl Proxy {
         let confirmations = confirmations.collect();
         async move {
             let metrics = &this.host.metrics;
-            let watermark = this.expect(&this.sequencer, "sequencer", 1.0, watermark);
+            let watermark =
+                this.expect(&this.sequencer, "sequencer", SEQUENCER_TIMEOUTS, watermark);
             let confirmed = try_join(watermark, this.await_confirmations(team, confirmations));
             let confirmed = this.host.timed(&metrics.stages.read_version, confirmed);
             let version = match this.unless_failed(confirmed).await {
