@@ -20,7 +20,7 @@ use crate::health::{
 
 /// A cluster that is starting or growing is left to settle before its roles are tidied.
 const SETTLE: Duration = Duration::from_secs(1);
-const NODES_PER_SLOW_MACHINE: usize = 10;
+const NODES_PER_SLOW_MACHINE: usize = 50;
 const LOAD_PERIOD: Duration = Duration::from_secs(30);
 /// A node's recent load is averaged over about this long, so a pause in commits hardly shows in it.
 const LOAD_RECENT: Duration = Duration::from_secs(3);

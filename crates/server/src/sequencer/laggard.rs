@@ -16,6 +16,7 @@ const CRAWL_FACTOR: u32 = 10;
 const STREAK_TIME: Duration = Duration::from_millis(800);
 const STREAK_BATCHES: u32 = 6;
 /// A streak outlasts this much in which the log is not late: a teammate's hiccup must not clear it.
+/// Nor must a single batch, however far apart batches are.
 const DOUBT_MAX: Duration = Duration::from_millis(200);
 /// But it must be late with one batch in this many.
 const LATE_SHARE_DIVISOR: u32 = 2;
@@ -29,6 +30,7 @@ pub struct Laggards {
 struct Streak {
     since: Instant,
     last_late: Instant,
+    was_late: bool,
     late_batches: u32,
     batches: u32,
     /// What its late batches took it, and what they took its team.
@@ -55,7 +57,7 @@ impl Laggards {
         }
         let begun = Streak { since: now, ..Streak::default() };
         let streak = self.streaks.entry(last.clone()).or_insert(begun);
-        streak.last_late = now;
+        (streak.last_late, streak.was_late) = (now, true);
         streak.late_batches += 1;
         streak.batches += 1;
         streak.own_time += slowest;
@@ -72,7 +74,8 @@ impl Laggards {
 impl Streak {
     fn outlasts_a_good_batch(&mut self, now: Instant) -> bool {
         self.batches += 1;
-        now - self.last_late <= DOUBT_MAX && self.batches <= self.late_batches * LATE_SHARE_DIVISOR
+        let is_brief = std::mem::take(&mut self.was_late) || now - self.last_late <= DOUBT_MAX;
+        is_brief && self.batches <= self.late_batches * LATE_SHARE_DIVISOR
     }
 }
 
