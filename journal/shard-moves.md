@@ -1,6 +1,35 @@
 # The pace of moves, and large maps
 
-Figures are from `ledgerline-bench`, one run each. "Busy" is a 32-core
+**Decision.** Each source limits what it sends: 40 MiB/s, plus twice what it is being written, and no limit while nobody reads from it.
+A move is given up only when it has copied nothing for ten minutes. [Bulk loads](bulk-loads.md) have an entry of their own.
+
+## Each source paces itself
+
+The budget for the whole cluster, [below](#pace), began at 16 MB/s however many machines there were, and did nothing to protect one source from many
+destinations. A limit at the source needs no distributor, and grows with the cluster. It also does not depend on a "usual" latency, as feedback would.
+
+`ledgerline-bench repair --data 1.5GB --memory 256MiB --pipeline-nodes 6 --rate 6000 --length 8s -- --replace-after 5s --copy-rate R`, at d56f8af. Ten storage
+nodes on one real disk, 1 ms apart, with other work on the machine held to three cores, and no limit on the page cache. One run each. The lost node had 455 MB.
+
+| `--copy-rate` | three copies again, after the wait | MB/s (200) | save p99 meanwhile, and before | times (2) |
+|---|---|---|---|---|
+| 20 MiB, our first guess | 3.4 s | 132 | 27.7; 22.2 ms | 1.25 |
+| the same, beside a load average of 100 or more | 4.1 s | 110 | 112; 56 ms | 1.99 |
+| **40 MiB** | 2.1 s | **218** | 36.2; 25.9 ms | **1.40**, or 1.66 against the calm afterwards |
+| 48 MiB | 1.8 s | 261 | 42.7; 20.9 ms | 2.04 |
+
+The default was chosen from these runs, so they flatter it. They are short, too: nine sources at 40 MiB should give 470 MB/s, and we take the rest for
+the steps before and after the copying, and for sources that drew more shards than others. We did not measure the old budget in this way.
+
+**Space after a move** is the engine's to give back, as after any clear. Thirty seconds after a new node had taken a tenth of the data, under 6,000 saves a second, files were 1.52
+times the data, against 1.38 before. We have not watched them fall again.
+
+A move's ten minutes used to run from when it was queued, so a slow repair threw away what it had copied. They now run from the last chunk that became durable,
+and a destination that has finished is always kept.
+
+## Earlier measurements
+
+Figures from here on are from `ledgerline-bench`, one run each. "Busy" is a 32-core
 machine shared with builds, at a load average of 30 to 60. "Quiet" is one that ran nothing else. In
 both, all nodes share one disk.
 
@@ -14,7 +43,7 @@ With eleven new nodes, p99 was 3.0 s and 1.7 s in two runs, against 30-45 ms. We
 clients' location cache. The nodes' logs showed otherwise: logs were reported stuck, and recoveries
 followed. Each destination judged only its own round trips, and synced after every shard.
 
-**One budget for the cluster** (bdf4aa4, kept): the distributor allows 16 MB/s plus as much as clients
+**One budget for the cluster** (bdf4aa4, until d56f8af): the distributor allows 16 MB/s plus as much as clients
 are having written, shared among the destinations, and no limit when idle. Finished shards share a sync.
 The same growth then had a p99 of 43 ms, against 38 ms afterwards (busy), and took 24 s instead of 9-13.
 

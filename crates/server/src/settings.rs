@@ -68,7 +68,7 @@ impl Default for Settings {
             disk_reserve_bytes: 512 << 20,
             failure_timeout: Duration::from_millis(250),
             shard_bytes_max: 250 << 20,
-            copy_bytes_per_second: 20 << 20,
+            copy_bytes_per_second: 40 << 20,
             replace_after: Duration::from_secs(20),
         }
     }

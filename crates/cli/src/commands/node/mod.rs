@@ -119,7 +119,7 @@ struct Tuning {
     /// Shards larger than this are split
     #[arg(long, value_name = "SIZE", value_parser = parse_shard_size)]
     shard_size: Option<ByteSize>,
-    /// How much a second a busy storage server lets others copy from it, such as 20MiB
+    /// How much a second a busy storage server lets others copy from it, such as 40MiB
     #[arg(long, value_name = "SIZE", value_parser = parse_copy_rate)]
     copy_rate: Option<ByteSize>,
     /// With less disk than this free, applications' commits are refused
