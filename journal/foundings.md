@@ -62,3 +62,14 @@ The record names coordinators and logs by address, so after a move nobody could 
 their disks' ids. It was not built, because a copied folder has the same id: two nodes would then vote for one seat, each for different
 askers. `readdress` uses the machinery above instead. It demands every coordinator's disk, and continues from their latest *accepted*
 proposal: a record can be chosen and acted on before any node has saved it as chosen.
+
+## Shards without a copy
+
+Three empty disks of five take a tenth of the shards with them, and a cluster that only had its coordinators back stayed unavailable for ever.
+So `force-recover` has a second step, which is also of use alone. It rewrites each such shard to one new owner, which starts it empty, and
+repair does the rest. Three new owners at once would each start at another version, and differ by the blind writes between.
+
+The operator's command writes the map itself, under the distributor's own fence. Teaching the planner a kind of move without a source would have
+put the one rule that destroys data among those that run unattended.
+
+Not covered: a lost shard map, or a whole team of logs. Stores would then have to be reconciled at different versions, and a backup is the better tool.

@@ -82,7 +82,7 @@ pub enum Command {
     DeclareLost(declare_lost::DeclareLost),
     /// Let a cluster start again after its nodes have changed addresses
     Readdress(refound::Readdress),
-    /// Go on from what is left after three coordinators have lost their disks. May lose commits
+    /// Go on from what is left after three machines have lost their disks. May lose data
     ForceRecover(refound::ForceRecover),
     /// Print a script that makes a shell complete these commands
     Completions(completions::Completions),

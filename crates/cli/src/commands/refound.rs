@@ -5,17 +5,20 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use ledgerline_client::admin::Refounding;
+use ledgerline_client::admin::{AdminError, Refounding, WriteOff};
 use ledgerline_protocol::Address;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::{Cluster, ClusterArgs, parse_address};
-use crate::console::say;
+use crate::{console::say, escape::Escaped};
 
 const AVAILABLE_TIMEOUT: Duration = Duration::from_secs(60);
-const CONSENT: &str = "lose commits";
+/// How long storage servers get to come back from their restart, before their shards count as lost.
+const STORAGE_TIMEOUT: Duration = Duration::from_secs(15);
+const POLL: Duration = Duration::from_millis(250);
+const CONSENT: &str = "lose data";
 
 #[derive(Args)]
 pub struct Readdress {
@@ -32,7 +35,10 @@ impl Readdress {
         let plan =
             Refounding::readdress(cluster.database.rpc(), &cluster.file, &self.nodes).await?;
         say!("Found every coordinator and log, so nothing is lost. The nodes restart.")?;
-        carry_out(&plan, &cluster).await
+        in_time(plan.carry_out(cluster.database.rpc(), &cluster.file)).await?;
+        in_time(until_available(&self.cluster.connect()?)).await?;
+        say!("The cluster is available. Restart its applications.")?;
+        Ok(())
     }
 }
 
@@ -50,22 +56,68 @@ pub struct ForceRecover {
 
 impl ForceRecover {
     pub async fn run(self) -> Result<()> {
-        let cluster = self.cluster.connect()?;
-        let plan = Refounding::force(cluster.database.rpc(), &cluster.file, &self.nodes).await?;
-        describe(&plan)?;
-        if !self.yes {
-            confirm()?;
+        let mut cluster = self.cluster.connect()?;
+        let is_quorum_lost = cluster.status().await?.is_quorum_lost;
+        if is_quorum_lost {
+            let rpc = cluster.database.rpc();
+            let plan = Refounding::force(rpc, &cluster.file, &self.nodes).await?;
+            describe(&plan)?;
+            self.confirm()?;
+            in_time(plan.carry_out(rpc, &cluster.file)).await?;
+            say!("The cluster commits again. Restart its applications.")?;
+            cluster = self.cluster.connect()?;
+            _ = timeout(STORAGE_TIMEOUT, until_available(&cluster)).await;
         }
-        carry_out(&plan, &cluster).await
+        match WriteOff::plan(&cluster.database, &cluster.file).await? {
+            Some(plan) => {
+                describe_write_off(&plan)?;
+                self.confirm()?;
+                in_time(plan.carry_out(&cluster.database, &cluster.file)).await?;
+            }
+            None if is_quorum_lost => in_time(until_available(&cluster)).await?,
+            None => bail!(
+                "the cluster does not need a forced recovery, or none would help: \
+                 see `ledgerline status`"
+            ),
+        }
+        say!("The cluster is available.")?;
+        Ok(())
+    }
+
+    fn confirm(&self) -> Result<()> {
+        if self.yes {
+            return Ok(());
+        }
+        ensure!(io::stdin().is_terminal(), "nothing was changed: to go on, add --yes");
+        eprint!("Type `{CONSENT}` to go on: ");
+        let mut answer = String::new();
+        io::stdin().read_line(&mut answer)?;
+        ensure!(answer.trim() == CONSENT, "nothing was changed");
+        Ok(())
     }
 }
 
-async fn carry_out(plan: &Refounding, cluster: &Cluster) -> Result<()> {
-    timeout(AVAILABLE_TIMEOUT, plan.carry_out(cluster.database.rpc(), &cluster.file))
-        .await
-        .context("done, but the cluster is not available yet: see `ledgerline status`")??;
-    say!("The cluster is available. Restart its applications.")?;
+async fn in_time(work: impl Future<Output = Result<(), AdminError>>) -> Result<()> {
+    let outcome = timeout(AVAILABLE_TIMEOUT, work).await;
+    Ok(outcome.context("done, but the cluster is not available yet: see `ledgerline status`")??)
+}
+
+async fn until_available(cluster: &Cluster) -> Result<(), AdminError> {
+    while !cluster.status().await.is_ok_and(|it| it.available && it.distribution.is_some()) {
+        sleep(POLL).await;
+    }
     Ok(())
+}
+
+fn describe_write_off(plan: &WriteOff) -> io::Result<()> {
+    say!("No node that is up has a copy of these keys:")?;
+    for range in plan.ranges() {
+        say!("  from \"{}\" up to \"{}\"", Escaped(&range.begin), Escaped(&range.end))?;
+    }
+    say!(
+        "If the cluster goes on, they are lost, with all that is written to them until this command ends.
+A node that comes back with a copy deletes it. Indexes and counters elsewhere may still refer to them."
+    )
 }
 
 fn describe(plan: &Refounding) -> io::Result<()> {
@@ -74,6 +126,8 @@ fn describe(plan: &Refounding) -> io::Result<()> {
         "The newest state that any node in reach knows is generation {}. If the cluster goes on from it:
 - Every commit of a later generation is lost, although it was acknowledged. Nothing that is left
   can tell whether there were any. So are the last of this generation, if the logs that are left missed them.
+- Keys whose three copies are all gone are lost. They are listed next, if there are any. If the shard
+  map is among them, nothing can be served, and only a backup helps.
 - All nodes restart, and applications are refused until they are restarted too.
 - A node that knows a later state is refused for good, and must be erased.",
         record.ordinal()
@@ -82,13 +136,4 @@ fn describe(plan: &Refounding) -> io::Result<()> {
         say!("- {machine} has a log and does not answer. It is declared lost.")?;
     }
     say!("So first start every node that still has its data.")
-}
-
-fn confirm() -> Result<()> {
-    ensure!(io::stdin().is_terminal(), "nothing was changed: to go on, add --yes");
-    eprint!("Type `{CONSENT}` to go on: ");
-    let mut answer = String::new();
-    io::stdin().read_line(&mut answer)?;
-    ensure!(answer.trim() == CONSENT, "nothing was changed");
-    Ok(())
 }

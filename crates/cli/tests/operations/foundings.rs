@@ -4,7 +4,10 @@ use std::{fs, process::Stdio};
 
 use ledgerline_cli::local::Plan;
 use ledgerline_client::Error;
-use ledgerline_protocol::status::Role;
+use ledgerline_protocol::{
+    KeyRange,
+    status::{Distribution, Role},
+};
 
 use crate::{Fixture, command, eventually, increment};
 
@@ -74,6 +77,48 @@ async fn after_three_coordinators_lose_their_disks_only_a_forced_recovery_goes_o
     unconfirmed.fails_with(&["nothing was changed", "--yes"]);
     fixture.run(&["force-recover", "--yes"]).await.output();
     assert!(fixture.shell("get kept; set more yes").await.output().contains("yes"));
+}
+
+#[tokio::test]
+async fn a_forced_recovery_names_the_keys_without_a_copy_and_serves_the_rest() {
+    let mut fixture = Fixture::start(|plan| {
+        (plan.nodes, plan.node_arguments) = (5, vec!["--shard-size=32KiB".into()]);
+    })
+    .await;
+    let (database, keys) = (fixture.cluster.database().clone(), || (0..200u8).map(|n| [b'k', n]));
+    for key in keys() {
+        let write = database.run(|tx| async move {
+            tx.set(key, [1; 5000]);
+            Ok(())
+        });
+        eventually(write).await.unwrap();
+    }
+    // A team that holds some of those keys but not the shard map, and is not about to change.
+    let team = eventually(async {
+        loop {
+            let is_at_rest = |map: &Distribution| map.shards > 20 && map.shards_moving == 0;
+            fixture.cluster.wait_for(|it| it.distribution.iter().any(is_at_rest)).await;
+            let holders = database.view().get().unwrap().map_holders.clone();
+            let mut shards = database.run(|tx| tx.locations(KeyRange::USER)).await.unwrap();
+            shards.retain(|shard| keys().any(|key| shard.range.contains(&key)));
+            let mut teams = shards.into_iter().map(|shard| shard.addresses);
+            if let Some(team) = teams.rfind(|team| team.iter().any(|it| !holders.contains(it))) {
+                return team;
+            }
+        }
+    })
+    .await;
+    let is_in_team = |&node: &usize| team.contains(&fixture.cluster.nodes()[node].address);
+    let doomed: Vec<_> = (0..5).filter(is_in_team).collect();
+    doomed.iter().for_each(|&node| fixture.cluster.node(node).kill());
+    erase_and_restart(&mut fixture, &doomed).await;
+    let names_the_cure = |why: &String| why.contains("empty disk") && !why.contains("No answer");
+    eventually(fixture.cluster.wait_for(|it| it.waiting_for.iter().any(names_the_cure))).await;
+
+    let said = fixture.run(&["force-recover", "--yes"]).await.output();
+    assert!(said.contains("No node that is up has a copy of these keys"), "{said}");
+    let left = fixture.shell("prefix k limit 1000").await.output().lines().count();
+    assert!((1..keys().count()).contains(&left), "{left}");
 }
 
 #[tokio::test]

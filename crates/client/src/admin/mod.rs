@@ -1,6 +1,7 @@
 //! Operating a cluster. Nothing here needs transactions to work, and nothing waits for long.
 
 mod refounding;
+mod write_off;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -24,7 +25,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_rpc::{Rpc, RpcError};
 
-pub use self::refounding::Refounding;
+pub use self::{refounding::Refounding, write_off::WriteOff};
 use crate::founding;
 
 const PATIENCE: Duration = Duration::from_secs(4);

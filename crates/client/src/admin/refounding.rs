@@ -84,7 +84,8 @@ impl Refounding {
         &self.record
     }
 
-    /// Returns once the cluster is available, however long that takes. `rpc` is refused from now on.
+    /// Returns once the cluster commits and has read its shard map, however long that takes. `rpc`
+    /// is refused from now on.
     pub async fn carry_out(&self, rpc: &Rpc, cluster: &ClusterFile) -> Result<(), AdminError> {
         let learn = Learn(Arc::new(self.record.clone()));
         let moved = join_all(self.nodes.iter().map(|node| call(rpc, node, &learn))).await;
@@ -97,7 +98,12 @@ impl Refounding {
         rpc.affiliation().join(self.record.founding.id);
         loop {
             match status(&rpc, cluster).await {
-                Ok(status) if status.available && status.distribution.is_some() => return Ok(()),
+                Ok(status)
+                    if status.generation > self.record.ordinal()
+                        && status.distribution.is_some() =>
+                {
+                    return Ok(());
+                }
                 Ok(status) if status.generation == self.record.ordinal() => {
                     for machine in &self.absent_logs {
                         _ = declare_lost(&rpc, cluster, machine.clone()).await;

@@ -10,6 +10,7 @@
 //! | `\xff/shards/` begin | the [`Shard`] |
 //! | `\xff/assigned/` node, begin | the end of a shard of which that node is an owner or a destination |
 //! | `\xff/stamp/` node | the last [`Revision`] that changed which keys are assigned to that node |
+//! | `\xff/written-off/` begin | a node: the shard has lost every copy, and this new owner starts it empty |
 //! | `\xff/trim` | the trim point, a batch number |
 //! | `\xff/distributor` | the [`Tenure`], which every change reads and writes |
 //!
@@ -34,6 +35,8 @@ pub const TRIM_KEY: &[u8] = b"\xff/trim";
 pub const TENURE_KEY: &[u8] = b"\xff/distributor";
 
 const ASSIGNED: &[u8] = b"\xff/assigned/";
+/// Empty except while an operator writes off shards.
+pub const WRITTEN_OFF: KeyRange = KeyRange::of_static(b"\xff/written-off/", b"\xff/written-off0");
 const STAMPS: &[u8] = b"\xff/stamp/";
 
 /// Counts the changes to the map, from 1.
@@ -94,6 +97,10 @@ pub fn assigned_range(key: &Key, value: &Value) -> KeyRange {
 /// Absent if nothing was ever assigned to the node.
 pub fn stamp_key(node: NodeId) -> Key {
     [STAMPS, &node.0.to_be_bytes()].concat().into()
+}
+
+pub fn written_off_key(begin: &[u8]) -> Key {
+    [&WRITTEN_OFF.begin[..], begin].concat().into()
 }
 
 /// The value of a stamp or of the trim point.

@@ -147,7 +147,11 @@ fn missing_storage(
     if down.is_empty() && roster.up().any(is_rebuilding) {
         return Some("a whole copy of some shards, to be rebuilt from damaged ones".into());
     }
-    Some(format!("a copy of some shards, which have none that is up. Down: {}", down.join(", ")))
+    Some(format!(
+        "a copy of some shards, which have none that is up. Down: {}. If their data is gone for good, see \
+         `ledgerline force-recover`",
+        down.join(", ")
+    ))
 }
 
 fn is_serving(roster: &Roster, server: &Replica) -> bool {

@@ -53,6 +53,8 @@ const SURVEY_TURNS: u64 = 5;
 /// Other servers are asked in rotation: each at most once in so many turns, and so many in one.
 const INVENTORY_TURNS_MIN: usize = 10;
 const INVENTORIES_PER_TURN: usize = 100;
+/// An operator may have written off shards, while the distributor had nothing to commit.
+const CONFIRM_INTERVAL: Duration = Duration::from_secs(5);
 const CUTTINGS_AT_ONCE: usize = 16;
 /// A server that takes longer to answer does not count as a copy until it answers again.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -114,6 +116,7 @@ async fn serve(
     tasks.spawn(distributor.clone().take_inventories(tasks.clone()));
     tasks.spawn(distributor.clone().survey());
     tasks.spawn(distributor.clone().enforce_holds());
+    let mut confirmed = host.runtime.now();
     loop {
         let (turn, turn_min) = (host.runtime.sleep(TURN), host.runtime.sleep(TURN_MIN));
         distributor.has_news.set(false);
@@ -121,6 +124,10 @@ async fn serve(
         if let Some(edit) = edit {
             store.commit(&edit).await?;
             distributor.planner.borrow_mut().on_committed();
+            confirmed = host.runtime.now();
+        } else if host.runtime.now() - confirmed >= CONFIRM_INTERVAL {
+            store.confirm_tenure().await?;
+            confirmed = host.runtime.now();
         }
         let hurried = async {
             distributor.has_news.wait_until(|has_news| *has_news).await;

@@ -99,6 +99,11 @@ impl Store {
         Ok(())
     }
 
+    /// Fails if somebody else has changed the map.
+    pub async fn confirm_tenure(&self) -> Result<(), StoreError> {
+        self.database.try_run(async |tx| self.check_tenure(&tx).await).await
+    }
+
     async fn read_page(
         &self,
         tx: &Transaction,

@@ -2,12 +2,18 @@
 
 use std::{cell::Cell, rc::Rc, sync::Arc, time::Duration};
 
-use ledgerline_client::{Database, Error, Transaction, admin::Refounding};
-use ledgerline_protocol::{Record, Trust, messages::control::Configure, status::NodeClass};
+use ledgerline_client::{
+    Database, Error, Transaction,
+    admin::{Refounding, WriteOff},
+};
+use ledgerline_protocol::{
+    Address, KeyRange, Record, Trust, messages::control::Configure, status::NodeClass,
+};
 use ledgerline_runtime::race;
 
 use super::incidents::SECOND;
 use crate::{
+    audit,
     cluster::{Cluster, Machine},
     model::History,
     operator::Operator,
@@ -250,5 +256,53 @@ fn a_cluster_whose_addresses_have_all_changed_goes_on_and_loses_nothing() {
         let found: u32 = get(&newcomer).await.unwrap().unwrap().parse().unwrap();
         assert!(found >= acknowledged.get(), "{found} of {acknowledged:?}");
         set(&newcomer, "new").await.unwrap();
+    });
+}
+
+#[test]
+fn shards_without_a_copy_are_written_off_and_the_rest_is_kept() {
+    let mut scenario = Scenario::calm(5);
+    scenario.settings.shard_bytes_max = 16 << 10;
+    on_every_seed(scenario, async |cluster, story| {
+        let database = &story.operator.database;
+        let added = [(); 3].map(|()| cluster.add_machine(&[NodeClass::Storage]));
+        let keys = || (0..60u8).map(|key| [b'f', key]);
+        let write_all = async |value: u8| {
+            for key in keys() {
+                let write = async |tx: Transaction| {
+                    tx.set(key, [value; 2000]);
+                    Ok(())
+                };
+                database.run(write).await.unwrap();
+            }
+        };
+        write_all(1).await;
+        cluster.sleep(5 * SECOND).await;
+        story.heal().await.unwrap();
+        assert!(WriteOff::plan(database, &cluster.file()).await.unwrap().is_none());
+
+        // With one owner that is neither a coordinator nor a log, the rest of the cluster survives.
+        let shards = database.run(|tx| tx.locations(KeyRange::USER)).await.unwrap();
+        let is_added = |at: &Address| added.iter().any(|it| it.nodes[0].address == *at);
+        let victim = shards.iter().find(|shard| shard.addresses.iter().any(is_added)).unwrap();
+        let owners = victim.addresses.iter().map(|at| cluster.machine_at(at).unwrap());
+        let owners: Vec<_> = owners.collect();
+        owners.iter().for_each(|owner| cluster.cut_power(owner));
+        cluster.sleep(3 * SECOND).await;
+
+        let plan = WriteOff::plan(database, &cluster.file()).await.unwrap().unwrap();
+        plan.carry_out(database, &cluster.file()).await.unwrap();
+        // Their old copies must not show.
+        owners.iter().for_each(|owner| cluster.restore_power(owner));
+        for key in keys() {
+            let value = database.run(async |tx: Transaction| tx.get(key).await).await.unwrap();
+            assert_eq!(value.is_none(), plan.ranges().any(|range| range.contains(&key)));
+        }
+        write_all(2).await;
+        story.heal().await.unwrap();
+        let contents = audit::read_all(database, KeyRange::USER).await.unwrap();
+        while audit::check_replicas(cluster, database, &contents).await.unwrap().is_some() {
+            cluster.sleep(SECOND).await;
+        }
     });
 }

@@ -12,9 +12,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use ledgerline_client::{Database, Scan, Transaction};
-use ledgerline_protocol::messages::storage::{Chunk, Fetch, ReadError};
+use ledgerline_protocol::messages::storage::{Chunk, Fetch, ReadError, Rows};
 use ledgerline_protocol::shard_map::{self, Replica, Shard};
-use ledgerline_protocol::{Address, KEYSPACE_END, Key, KeyRange, SYSTEM_BEGIN, Version, key_after};
+use ledgerline_protocol::{
+    Address, KEYSPACE_END, Key, KeyRange, NodeId, SYSTEM_BEGIN, Version, key_after,
+};
 use ledgerline_rpc::RpcError;
 use ledgerline_runtime::{Signal, probe};
 
@@ -68,6 +70,8 @@ pub struct Job {
     pub shard: Shard,
     /// The version at which the map said so.
     pub version: Version,
+    /// The server that is to start the shard empty, because an operator has written it off.
+    pub heir: Option<NodeId>,
 }
 
 impl Server {
@@ -154,7 +158,11 @@ impl Server {
     ///
     /// Each source may have a bad block in a different part of one chunk. So after a failure it
     /// asks for one row, and gives up only when no source has that.
-    async fn copy_range(&self, Job { range, shard, .. }: Job, is_halted: &Signal<bool>) -> bool {
+    async fn copy_range(
+        &self,
+        Job { range, shard, heir, .. }: Job,
+        is_halted: &Signal<bool>,
+    ) -> bool {
         self.between_entries().await;
         // The stream carries all that is assigned, and a copy is cancelled when it no longer is.
         if self.assigned().max_over(&range).is_none() {
@@ -173,7 +181,16 @@ impl Server {
             let Some(request) = self.store.borrow_mut().next_fetch(&range, bytes_max) else {
                 return false;
             };
-            let Some(chunk) = self.fetch(&sources[0], &request).await else {
+            let chunk = if heir == Some(self.host.info.id) {
+                Some(Chunk {
+                    version: request.version,
+                    range: request.range.clone(),
+                    rows: Rows::default(),
+                })
+            } else {
+                self.fetch(&sources[0], &request).await
+            };
+            let Some(chunk) = chunk else {
                 (failures, bytes_max) = (failures + 1, 1);
                 sources.rotate_left(1);
                 continue;
@@ -233,6 +250,14 @@ pub async fn look_up(tx: Transaction, wanted: KeyRange) -> ledgerline_client::Re
     let page = tx.get_range(Scan::new(shard_map::SHARDS.begin, up_to).reverse().limit(1)).await?;
     let version = tx.read_version().await?;
     let shard = page.rows.first().and_then(|(_, value)| Shard::decode(value).ok());
-    Ok(shard
-        .and_then(|shard| Some(Job { range: shard.range.intersection(&wanted)?, shard, version })))
+    let Some(shard) = shard else { return Ok(None) };
+    let heir = heir_of(&tx, &shard).await?;
+    Ok(shard.range.intersection(&wanted).map(|range| Job { range, shard, version, heir }))
+}
+
+async fn heir_of(tx: &Transaction, shard: &Shard) -> ledgerline_client::Result<Option<NodeId>> {
+    let [owner] = &shard.owners[..] else { return Ok(None) };
+    let named = tx.get(shard_map::written_off_key(&shard.range.begin)).await?;
+    let named = named.and_then(|value| shard_map::decode_number(&value).ok());
+    Ok(Some(owner.node).filter(|node| named == Some(node.0)))
 }
