@@ -25,6 +25,8 @@ pub struct Options {
     pub snapshot_read_your_writes: bool,
     /// Lets reads see versionstamped writes as they were given, instead of failing.
     pub bypass_unreadable: bool,
+    /// For a pass over much data: its scans push nobody's rows out of the servers' caches.
+    pub bulk_scans: bool,
 }
 
 /// Access to the keys from `\xff` up.
@@ -48,6 +50,7 @@ impl Default for Options {
             read_your_writes: true,
             snapshot_read_your_writes: true,
             bypass_unreadable: false,
+            bulk_scans: false,
         }
     }
 }

@@ -124,6 +124,7 @@ async fn read_replica(
             reverse: false,
             rows_max: u32::MAX,
             bytes_max: PAGE_BYTES as u32,
+            is_bulk: false,
         };
         let page = database.rpc().call(replica, &scan).await.map_err(|error| error.to_string())?;
         let page = page.map_err(|error| format!("{error:?}"))?;

@@ -83,6 +83,7 @@ async fn send_one_of_each(peer: &Peer, now: Version) {
         reverse: random(),
         rows_max,
         bytes_max,
+        is_bulk: false,
     });
     peer.call(&Measure { ranges: vec![range()], cut });
     peer.call(&Measure { ranges: vec![KeyRange::ALL], cut });

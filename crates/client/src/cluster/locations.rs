@@ -301,7 +301,8 @@ impl Cluster {
         let pivot = key_after(&shard_key(key));
         let before = KeyRange::new(SHARDS.begin, pivot.clone());
         let after = KeyRange::new(pivot, SHARDS.end);
-        let wanted = |reverse| Wanted { reverse, rows: NEIGHBOURS, bytes: usize::MAX };
+        let wanted =
+            |reverse| Wanted { reverse, rows: NEIGHBOURS, bytes: usize::MAX, is_bulk: false };
         let (before, after) = try_join(
             self.scan(version, &before, wanted(true)),
             self.scan(version, &after, wanted(false)),

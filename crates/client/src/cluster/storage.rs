@@ -49,6 +49,7 @@ pub(crate) struct Wanted {
     pub reverse: bool,
     pub rows: usize,
     pub bytes: usize,
+    pub is_bulk: bool,
 }
 
 /// All the rows of the first part of a range.
@@ -73,7 +74,7 @@ impl Cluster {
         range: &KeyRange,
         wanted: Wanted,
     ) -> Result<Stretch> {
-        let Wanted { reverse, rows, bytes } = wanted;
+        let Wanted { reverse, rows, bytes, is_bulk } = wanted;
         let spot = if reverse { Spot::Before(&range.end) } else { Spot::At(&range.begin) };
         let request = |team: &Team| Scan {
             version,
@@ -81,6 +82,7 @@ impl Cluster {
             reverse,
             rows_max: u32::try_from(rows).unwrap_or(u32::MAX),
             bytes_max: bytes.min(SCAN_BYTES_MAX) as u32,
+            is_bulk,
         };
         let (found, team) = self.read(spot, Prefer::Quickest, request, |reply| reply).await?;
         let reached = match (found.rows.last().filter(|_| found.more), reverse) {

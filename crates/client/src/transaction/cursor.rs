@@ -81,6 +81,7 @@ impl Lens {
                         reverse: cursor.reverse,
                         rows: page.rows_left.saturating_add(rows_wasted),
                         bytes: if rows_wasted == 0 { page.bytes_left } else { usize::MAX },
+                        is_bulk: ticket.bulk_scans,
                     };
                     let stored = ticket.stored_rows(&self.version, &range, wanted).await?;
                     let fetched = stored.rows.len();

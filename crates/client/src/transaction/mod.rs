@@ -63,6 +63,7 @@ struct Ticket {
     deadline: Option<Instant>,
     /// As in FoundationDB, turning off read-your-writes turns off the read cache too.
     caches_reads: bool,
+    bulk_scans: bool,
 }
 
 impl Transaction {
@@ -258,7 +259,8 @@ impl Transaction {
             return Err(Error::TimedOut);
         }
         let (attempt_number, caches_reads) = (state.attempt_number, state.options.read_your_writes);
-        Ok(Ticket { shared: self.shared.clone(), attempt_number, deadline, caches_reads })
+        let (shared, bulk_scans) = (self.shared.clone(), state.options.bulk_scans);
+        Ok(Ticket { shared, attempt_number, deadline, caches_reads, bulk_scans })
     }
 
     fn state(&self) -> MutexGuard<'_, State> {

@@ -32,6 +32,8 @@ pub struct Scan {
     pub rows_max: u32,
     /// The row that crosses this is the last one. The server may use a lower limit.
     pub bytes_max: u32,
+    /// Part of a pass over much data, whose rows are not to be cached.
+    pub is_bulk: bool,
 }
 
 /// Travels as the lengths of its keys and values, then all their bytes in one run, then `more`.

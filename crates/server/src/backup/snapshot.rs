@@ -58,7 +58,8 @@ impl Session<'_> {
 
     /// The rows from `begin` on at one version, and the key before which they are complete.
     async fn read_range_file(&self, begin: &Key) -> Result<(Key, Version, DataFile)> {
-        let database = self.backup.database.with_options(Options::default());
+        let options = Options { bulk_scans: true, read_your_writes: false, ..Options::default() };
+        let database = self.backup.database.with_options(options);
         Ok(database.run(|tx| self.read_rows(tx, begin.clone())).await?)
     }
 

@@ -168,14 +168,16 @@ impl Server {
         match read {
             Read::Get(get, responder) => self.get(get, responder),
             Read::Scan(ref request, _) | Read::Part(ref request, _) => {
-                let storage::Scan { version, ref range, reverse, rows_max, bytes_max } = *request;
+                let storage::Scan { version, ref range, reverse, rows_max, bytes_max, is_bulk } =
+                    *request;
                 self.traffic.borrow_mut().on_read(&range.begin);
                 let direction = if reverse { Direction::Reverse } else { Direction::Forward };
                 let limit = Limit {
                     rows: SCAN_ROWS_MAX.min(rows_max as usize),
                     bytes: SCAN_BYTES_MAX.min(bytes_max as usize),
                 };
-                self.scan(Scan::new(&range.begin..&range.end, direction, version, limit), read);
+                let scan = Scan::new(&range.begin..&range.end, direction, version, limit);
+                self.scan(if is_bulk { scan.skipping_caches() } else { scan }, read);
             }
             Read::Digest(Digest { version, ref range }, _) => {
                 let limit = Limit { rows: SCAN_ROWS_MAX, bytes: SCAN_BYTES_MAX };

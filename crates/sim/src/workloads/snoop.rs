@@ -34,6 +34,7 @@ async fn ask(worker: &Worker, node: &ledgerline_protocol::Address, version: Vers
         reverse: query.reverse,
         rows_max: u32::try_from(query.limit).unwrap_or(u32::MAX),
         bytes_max: 10_000,
+        is_bulk: false,
     };
     if let Ok(Ok(storage::Rows { rows, more })) = worker.database.rpc().call(node, &scan).await {
         let limit = if more { rows.len() } else { query.limit };

@@ -243,7 +243,8 @@ impl<'a> Attacker<'a> {
             }
             Step::Scans { count, rows, reverse, age } => {
                 let (version, rows_max, bytes_max) = (at(age), rows, u32::MAX);
-                let scan = Scan { version, range: REGION, reverse, rows_max, bytes_max };
+                let scan =
+                    Scan { version, range: REGION, reverse, rows_max, bytes_max, is_bulk: false };
                 self.flood(count, |_| scan.clone()).await
             }
             Step::Watches(count, keys, bytes) => {
