@@ -17,7 +17,7 @@ writes and lets a dead store fill the database. Reading the logs costs the commi
 costs a gap in the backup and nothing else.
 
 **Snapshots are scans, not engine checkpoints.** Checkpoints would be cheaper to take, but tie a backup to one engine's files and to the shards
-of the moment, and the simulator could not run them.
+of the moment, and the simulator could not run them. The scans skip the servers' caches. What they cost with data beyond memory has not been measured.
 
 **One worker.** Slicing the log by time or by keys over several nodes was designed, and left out. The one worker takes about 0.1 core for 45 MB/s,
 so it should reach a few hundred, and not Quillbox's full 750 MB/s. The manifest can list files from many writers when that is needed.
@@ -58,8 +58,13 @@ and within 6 s of the thaw the backup was current again, with one gap.
 |---|---|---|---|
 | a snapshot (834dcf5) | 1.4 GiB | 9.0 s | 170 MB/s |
 | the same and 0.8 GiB of log (256f550) | 2.2 GiB | 14.4 s | 165 MB/s |
+| the snapshot (c004b56) | 1.4 GiB | 6.7 s | 225 MB/s |
+| the same and the log (c004b56) | 2.2 GiB | 11.3 s | 210 MB/s |
+| a snapshot, onto one real disk that others were using too; two runs (c004b56) | 0.7 GiB | 3.9 and 4.9 s | 185 and 147 MB/s |
 
-The command took one core. The three founding storage servers were the limit: a new cluster spread its shards more slowly than they filled.
+The command takes one core. At first the three founding storage servers were the limit, since shards spread more slowly than they filled.
+With the new placement of bulk loads and the fix for leaping versions (below), the data lands evenly, and the one team of logs is the busiest part, at 80%.
+Nothing larger than these few gigabytes has been restored.
 
 `ledgerline import` copied and verified 96 MiB of Quillbox from a locked FoundationDB 7.3.79 in 2.6 s. The job's audit then passed on the copy, with new saves on top.
 
