@@ -22,7 +22,8 @@ The default was chosen from these runs, so they flatter it. They are short, too:
 the steps before and after the copying, and for sources that drew more shards than others. We did not measure the old budget in this way.
 
 **Space after a move** is the engine's to give back, as after any clear. Thirty seconds after a new node had taken a tenth of the data, under 6,000 saves a second, files were 1.52
-times the data, against 1.38 before. We have not watched them fall again.
+times the data, against 1.38 before. At 200 saves a second, on tmpfs, they went from 1.23 before such a move to 1.14, 75 s after it.
+That run's repair, of 296 MB on a busy machine, made only 127 MB/s, and had a p99 of 4.8 times the calm one. We have not looked into why.
 
 A move's ten minutes used to run from when it was queued, so a slow repair threw away what it had copied. They now run from the last chunk that became durable,
 and a destination that has finished is always kept.
