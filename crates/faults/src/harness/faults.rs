@@ -14,7 +14,7 @@ use rustix::process::Signal;
 use super::cluster::{Cluster, DISK_RESERVE_BYTES};
 use super::network::{Cut, Host};
 use super::rig::Rig;
-use super::{bad_disks, losses, quiet, staged};
+use super::{bad_disks, losses, quiet, staged, teams};
 use crate::history::Promise;
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
@@ -132,7 +132,7 @@ impl Fault {
             Fault::TakeStatusAtItsWord => return losses::take_status_at_its_word(rig, victims[0]),
             Fault::Operate => return operate(rig, victims[0]),
             Fault::Storm => return storm(rig, &victims),
-            Fault::OldLogs => return staged::old_logs(rig),
+            Fault::OldLogs => return teams::old_logs(rig),
             Fault::Flood => return staged::flood(rig),
             Fault::LargeCommits => return staged::large_commits(rig, victims[0]),
             Fault::Rejoin => return losses::rejoin(rig, victims[0]),

@@ -14,6 +14,7 @@ mod quiet;
 mod rig;
 pub mod sandbox;
 mod staged;
+mod teams;
 
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -17,14 +17,18 @@ const FLOOD_COMMITS: usize = 100_000;
 /// How fast a large transaction's mutations go ahead of it.
 const PARCEL_BYTES_PER_SECOND: f64 = 32e6;
 
-/// The log freezes first, so that commits pile up behind it, all along the pipeline.
+/// The log and one more freeze first, since a team does without one, and commits pile up behind them.
 pub fn flood(rig: &mut Rig) -> Result<()> {
-    let log = *rig.holders("log").choose(&mut rig.rng).context("status names no log")?;
+    let mut logs = rig.holders("log");
+    logs.sort_unstable();
+    logs.dedup();
+    logs.shuffle(&mut rig.rng);
+    let &[log, other] = logs.first_chunk().context("status names too few logs")?;
     let flood = rig.runtime.block_on(rig.recorder.prepare_flood(FLOOD_COMMITS));
     let _runtime = rig.runtime.enter();
     let began = Instant::now();
     let (commits, in_flight) = flood.release();
-    rig.freeze(&[log])?;
+    rig.freeze(&[log, other])?;
     while in_flight.load(Ordering::Relaxed) < IN_FLIGHT_MIN * 3 / 2
         && began.elapsed() < Duration::from_secs(2)
     {
@@ -34,43 +38,10 @@ pub fn flood(rig: &mut Rig) -> Result<()> {
     rig.cluster.machines[log].signal(rustix::process::Signal::KILL);
     let count = before.min(in_flight.load(Ordering::Relaxed));
     rig.kill(&[log]);
+    rig.revive(&[other])?;
     rig.note(format!("{count} commits were in flight"));
     rig.runtime.block_on(commits.join_all());
     ensure!(count >= IN_FLIGHT_MIN, "the flood was too small to count");
-    Ok(())
-}
-
-/// The old disks lack acknowledged commits, and nothing on them says so.
-pub fn old_logs(rig: &mut Rig) -> Result<()> {
-    // Status does not say which logs form a team. With a single team, any two do.
-    rig.command(&["configure", "--log-teams", "1"])?;
-    let mut logs = Vec::new();
-    for _ in 0..120 {
-        rig.await_whole()?;
-        logs = rig.holders("log");
-        if logs.len() == 3 {
-            break;
-        }
-        sleep(Duration::from_millis(500));
-    }
-    ensure!(logs.len() == 3, "one team was asked for, but the logs are {logs:?}");
-    logs.shuffle(&mut rig.rng);
-    let victims = &logs[..2];
-
-    rig.back_up(victims)?;
-    sleep(Duration::from_millis(rig.rng.random_range(500..4000)));
-    rig.await_whole()?;
-    rig.note(format!("the logs were {logs:?}, and now are {:?}", rig.holders("log")));
-    match Fault::PowerCut.lacks(rig.cluster) {
-        None => rig.cut_power(&rig.all())?,
-        Some(_) => rig.kill(&rig.all()),
-    }
-    rig.restore_backups(victims)?;
-
-    // The one log that knows better comes last, to tempt the cluster to go on without it.
-    let early: Vec<_> = rig.all().into_iter().filter(|&machine| machine != logs[2]).collect();
-    rig.revive(&early)?;
-    sleep(Duration::from_millis(rig.rng.random_range(0..4000)));
     Ok(())
 }
 
