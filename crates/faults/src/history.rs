@@ -26,6 +26,8 @@ pub enum Event {
     Receipt(AttemptId, Stamp),
     /// Every receipt has been read.
     Audited,
+    Changes(Changes),
+    Restored(Restored),
     Fault(Micros, String),
     /// Something that the harness saw for itself, such as a node's panic.
     Complaint(Promise, String),
@@ -49,6 +51,9 @@ pub enum Promise {
     FailuresSurvivable,
     Progress,
     Healing,
+    ChangeFeeds,
+    Backups,
+    Zones,
 }
 
 /// A commit's place in the order: its version, and its index within that version.
@@ -203,6 +208,29 @@ pub struct Steady {
     pub occasion: String,
     pub during: Range<Micros>,
     pub gap_max: Micros,
+}
+
+/// What a change feed said of the versions above `after`, up to and including `through`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Changes {
+    pub after: Version,
+    pub through: Version,
+    pub commits: Vec<Changed>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Changed {
+    pub version: Version,
+    pub writes: Vec<Write>,
+    pub receipts: Vec<(AttemptId, Stamp)>,
+}
+
+/// All that the store held after a restore to this version.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Restored {
+    pub version: Version,
+    pub rows: Vec<(Key, Value)>,
+    pub receipts: Vec<(AttemptId, Stamp)>,
 }
 
 pub fn load(path: &Path) -> Result<Vec<Event>> {

@@ -92,7 +92,8 @@ async fn record(recording: Recording) -> Result<()> {
     println!("Recording for {seconds} s.");
     tokio::time::sleep(Duration::from_secs(seconds)).await;
     println!("Auditing.");
-    recorder.finish().await
+    recorder.audit().await;
+    recorder.close()
 }
 
 /// The first process of a sandbox ignores the signals that it does not ask for.

@@ -330,3 +330,46 @@ fn a_large_transaction_takes_effect_in_part() {
     expect(&[Promise::NoPhantoms], large(refused, 1, 0));
     expect(&[Promise::NoPhantoms], large(Outcome::Unknown, 20, 1));
 }
+
+#[test]
+fn a_feed_misses_repeats_or_reorders_something() {
+    let feed = |tamper: fn(&mut Vec<Changed>)| {
+        move |story: &mut Story| {
+            let changed = |n: u64| Changed {
+                version: stamp(n).0,
+                writes: story.attempts[n as usize].writes.clone(),
+                receipts: vec![(story.attempts[n as usize].id, stamp(n))],
+            };
+            let mut commits = [1, 4, 7].map(changed).to_vec();
+            tamper(&mut commits);
+            story.last.push(Event::Changes(Changes { after: 10, through: 80, commits }));
+        }
+    };
+    let broken = &[Promise::ChangeFeeds];
+    expect(&[], feed(|_| {}));
+    expect(broken, feed(|commits| commits.truncate(2)));
+    expect(broken, feed(|commits| commits.swap(0, 1)));
+    expect(broken, feed(|commits| commits.push(commits[2].clone())));
+    expect(broken, feed(|commits| commits[0].writes.truncate(2)));
+    expect(broken, feed(|commits| commits[2].writes.push(Write::Add(63, 1))));
+    expect(broken, feed(|commits| commits[1].writes.push(Write::Set(60, A))));
+    expect(broken, feed(|commits| commits[1].receipts.clear()));
+}
+
+#[test]
+fn a_restore_is_not_the_snapshot_at_its_version() {
+    let restore = |tamper: fn(&mut Restored)| {
+        move |story: &mut Story| {
+            let (rows, receipts) = (story.rows().clone(), story.receipts[..2].to_vec());
+            let mut restored = Restored { version: stamp(1).0, rows, receipts };
+            tamper(&mut restored);
+            story.last.push(Event::Restored(restored));
+        }
+    };
+    let broken = &[Promise::Backups];
+    expect(&[], restore(|_| {}));
+    expect(broken, restore(|restored| restored.version -= 1));
+    expect(broken, restore(|restored| restored.version = stamp(4).0));
+    expect(broken, restore(|restored| restored.rows[3].1 = Value::Counter(19)));
+    expect(broken, restore(|restored| restored.rows.push((41, A))));
+}

@@ -5,6 +5,7 @@
 //! serializable if that order agrees with real time (`order`), and replaying it on a plain map gives
 //! every answer that was read, with nothing changed between an attempt's reads and its commit (`replay`).
 
+mod copies;
 mod fates;
 mod liveness;
 mod order;
@@ -14,7 +15,8 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use crate::history::{
-    Attempt, AttemptId, Demand, Event, Micros, Outcome, Promise, Stamp, Steady, Watch, WatchEnd,
+    Attempt, AttemptId, Changes, Demand, Event, Micros, Outcome, Promise, Restored, Stamp, Steady,
+    Watch, WatchEnd,
 };
 
 /// One mistake often has many consequences. These are enough to find it.
@@ -78,6 +80,8 @@ struct History<'a> {
     demands: Vec<&'a Demand>,
     steadies: Vec<&'a Steady>,
     receipts: BTreeMap<AttemptId, Vec<Stamp>>,
+    changes: Vec<&'a Changes>,
+    restores: Vec<&'a Restored>,
     audited: bool,
 }
 
@@ -99,6 +103,8 @@ pub fn check(events: &[Event]) -> Report {
             Event::Steady(steady) => history.steadies.push(steady),
             Event::Receipt(id, stamp) => history.receipts.entry(*id).or_default().push(*stamp),
             Event::Audited => history.audited = true,
+            Event::Changes(changes) => history.changes.push(changes),
+            Event::Restored(restored) => history.restores.push(restored),
             Event::Fault(..) => {}
             Event::Complaint(promise, text) => report.violate(*promise, text.clone()),
         }
@@ -111,6 +117,8 @@ pub fn check(events: &[Event]) -> Report {
     if history.audited {
         replay::check(&history, &commits, &mut report);
         replay::check_without_versions(&history, &commits, &frontier, &mut report);
+        copies::check_feed(&history, &commits, &mut report);
+        copies::check_restores(&history, &commits, &mut report);
         liveness::check_watches(&history, &commits, &mut report);
     } else {
         report.violate(
@@ -144,6 +152,8 @@ fn describe(event: &Event) -> &'static str {
         Event::Steady(_) => "demands for steady commits",
         Event::Receipt(..) => "receipts",
         Event::Audited => "audits",
+        Event::Changes(_) => "answers of the change feed",
+        Event::Restored(_) => "restores",
         Event::Fault(..) => "steps of faults",
         Event::Complaint(..) => "complaints",
     }

@@ -19,7 +19,7 @@ struct Change {
 }
 
 #[derive(Default)]
-struct Model(BTreeMap<Key, Change>);
+pub(super) struct Model(BTreeMap<Key, Change>);
 
 pub(super) fn check(history: &History, commits: &[Commit], report: &mut Report) {
     let mut readers: Vec<_> = history
@@ -81,8 +81,23 @@ impl Model {
         self.apply(commit);
     }
 
-    fn apply(&mut self, commit: &Commit) {
-        for write in &commit.attempt.writes {
+    pub(super) fn apply(&mut self, commit: &Commit) {
+        self.write(commit, &commit.attempt.writes);
+    }
+
+    /// A copy of just the keys that these writes touch.
+    pub(super) fn excerpt<'a>(&self, writes: impl Iterator<Item = &'a Write>) -> Model {
+        let changes = writes.flat_map(|write| self.0.range(write.keys()));
+        Model(changes.map(|(&key, &change)| (key, change)).collect())
+    }
+
+    pub(super) fn rows(&self) -> Vec<(Key, Value)> {
+        self.0.iter().filter_map(|(&key, change)| Some((key, change.value?))).collect()
+    }
+
+    /// Applies `writes` in the name of `commit`.
+    pub(super) fn write(&mut self, commit: &Commit, writes: &[Write]) {
+        for write in writes {
             match *write {
                 Write::Set(key, value) => self.put(commit, key, Some(value), None),
                 Write::Clear(key) => self.put(commit, key, None, None),

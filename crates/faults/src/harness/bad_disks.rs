@@ -8,10 +8,8 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 
 use super::rig::Rig;
-use crate::history::{Event, Promise, Steady};
+use crate::history::Promise;
 
-/// "Not for long": a hung disk may cost one attempt at recovery, but not one after another.
-const GAP_MAX: Duration = Duration::from_secs(10);
 /// The probation of a slow disk, after which its node is tried again.
 const PROBATION: Duration = Duration::from_secs(15);
 const COORDINATORS: usize = 5;
@@ -60,11 +58,7 @@ pub fn hang_two(rig: &mut Rig) -> Result<()> {
     with_hung_disks(rig, &victims, |rig| {
         rig.demand_service(Promise::Progress, "with two hung disks")?;
         sleep(PROBATION.mul_f64(rig.rng.random_range(0.7..1.5)));
-        rig.recorder.tape.write(&Event::Steady(Steady {
-            occasion: "with two hung disks".into(),
-            during: from..rig.recorder.tape.now(),
-            gap_max: GAP_MAX.as_micros() as u64,
-        }));
+        rig.demand_steadiness("with two hung disks", from);
         Ok(())
     })
 }

@@ -26,6 +26,8 @@ pub struct Status {
     pub failures_survivable: usize,
     pub nodes: Vec<NodeStatus>,
     #[serde(default)]
+    pub vital_zones: Vec<serde_json::Value>,
+    #[serde(default)]
     pub stand_ins: Vec<serde_json::Value>,
     #[serde(default)]
     pub waiting_for: serde_json::Value,
@@ -46,6 +48,8 @@ pub struct Shape {
     pub nodes_per_machine: usize,
     /// So many of the machines, the last ones, are of the `pipeline` class.
     pub pipeline_machines: usize,
+    /// Machines take turns at them. With 0, none names a zone.
+    pub zones: usize,
     pub memory_mib: u32,
     /// Disks that can hang are slower, so only runs that need them have them.
     pub disks_may_hang: bool,
@@ -141,6 +145,9 @@ impl Cluster {
             argv.extend(["--disk-reserve".into(), DISK_RESERVE_BYTES.to_string()]);
             argv.extend(["--memory".into(), format!("{}MiB", shape.memory_mib)]);
             argv.push("--overrun-memory".into());
+            if let Some(zone) = index.checked_rem(shape.zones) {
+                argv.extend(["--zone".into(), format!("zone-{zone}")]);
+            }
             if index >= shape.storage_machines() {
                 argv.extend(["--class".into(), "pipeline".into()]);
             }
@@ -152,6 +159,11 @@ impl Cluster {
 
     pub fn nodes(&self) -> impl Iterator<Item = &Node> {
         self.machines.iter().flat_map(|machine| &machine.nodes)
+    }
+
+    /// A place that all machines share, and that no fault touches.
+    pub fn backup_url(&self) -> String {
+        format!("file://{}", self.disks.join("backup").display())
     }
 
     /// Runs one of the operator's commands.
@@ -198,6 +210,9 @@ impl Cluster {
 
     /// Copies the stopped machines' data to where it outlives the sandbox.
     pub fn keep_data(&self, folder: &Path) -> Result<()> {
+        if self.disks.join("backup").exists() {
+            disk::copy(&self.disks.join("backup"), &folder.join("backup"))?;
+        }
         let mut with_data = self.machines.iter().filter(|machine| machine.disk.data().exists());
         with_data
             .try_for_each(|machine| disk::copy(&machine.disk.data(), &folder.join(&machine.name)))

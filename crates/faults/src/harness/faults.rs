@@ -63,6 +63,14 @@ pub enum Fault {
     Storm,
     /// Two logs get old disks while the whole cluster restarts
     OldLogs,
+    /// The same, but one or both disks are empty
+    EmptyLogs,
+    /// A team's fourth log misses commits, and then one or two of the others are lost
+    LaggingLog,
+    /// Freeze a proxy again and again, and sometimes kill a log meanwhile
+    FrozenProxy,
+    /// Destroy, freeze or cut off a whole zone
+    ZoneLoss,
     /// Kill a log with at least 50,000 commits in flight
     Flood,
     /// Strike proxies, logs and storage while transactions of 1 to 10 MB are on their way
@@ -102,6 +110,7 @@ impl Fault {
                 Some("root, loop devices, mkfs.ext4 and FUSE")
             }
             CoordinatorDisk if cluster.machines.len() < 6 => Some("six machines"),
+            ZoneLoss if cluster.shape.zones < 3 => Some("three zones"),
             PowerCut | Rejoin => None,
             _ if cluster.machines.len() < 5 => Some("five machines"),
             _ => None,
@@ -132,7 +141,14 @@ impl Fault {
             Fault::TakeStatusAtItsWord => return losses::take_status_at_its_word(rig, victims[0]),
             Fault::Operate => return operate(rig, victims[0]),
             Fault::Storm => return storm(rig, &victims),
-            Fault::OldLogs => return teams::old_logs(rig),
+            Fault::OldLogs => return teams::old_logs(rig, 0),
+            Fault::EmptyLogs => {
+                let count = rig.rng.random_range(1..=2);
+                return teams::old_logs(rig, count);
+            }
+            Fault::LaggingLog => return teams::lagging_log(rig),
+            Fault::FrozenProxy => return teams::frozen_proxy(rig),
+            Fault::ZoneLoss => return losses::lose_zone(rig),
             Fault::Flood => return staged::flood(rig),
             Fault::LargeCommits => return staged::large_commits(rig, victims[0]),
             Fault::Rejoin => return losses::rejoin(rig, victims[0]),
@@ -145,9 +161,11 @@ impl Fault {
             rig.wait_up_to(1000);
             return Ok(());
         }
-        rig.demand_service(Promise::Progress, &format!("during {self:?}"))?;
+        let (occasion, from) = (format!("during {self:?}"), rig.recorder.tape.now());
+        rig.demand_service(Promise::Progress, &occasion)?;
         // Sometimes long enough for the cluster to start replacing the victims.
         sleep(Duration::from_millis(rig.rng.random_range(0..6000)));
+        rig.demand_steadiness(&occasion, from);
         Ok(())
     }
 }

@@ -7,7 +7,7 @@ use anyhow::Result;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
-use super::faults::{Fault, between};
+use super::faults::{Fault, between, hosts};
 use super::network::Host;
 use super::rig::Rig;
 use crate::history::Promise;
@@ -150,4 +150,25 @@ pub fn replace(rig: &mut Rig) -> Result<()> {
     rig.await_status("the stand-ins gave their shards back", |_, status| {
         status.stand_ins.is_empty()
     })
+}
+
+/// A zone may have any number of machines, and all of them may lose their disks.
+pub fn lose_zone(rig: &mut Rig) -> Result<()> {
+    rig.await_status("any zone can be lost", |_, status| {
+        status.healthy && status.vital_zones.is_empty()
+    })?;
+    let zones = rig.cluster.shape.zones;
+    let (zone, mut victims) = (rig.rng.random_range(0..zones), rig.all());
+    victims.retain(|machine| machine % zones == zone);
+    match rig.rng.random_range(0..4) {
+        0 => rig.freeze(&victims)?,
+        1 if rig.cluster.network.is_some() => {
+            let cuts = between(&hosts(&victims), &rig.hosts_except(&victims));
+            rig.cut(format!("cut {victims:?} off"), &cuts)?;
+        }
+        _ => rig.destroy(&victims)?,
+    }
+    rig.demand_service(Promise::Zones, "without a zone")?;
+    rig.wait_up_to(8000);
+    Ok(())
 }

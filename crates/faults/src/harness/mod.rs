@@ -2,6 +2,7 @@
 //!
 //! This is plain blocking code on the main thread. The recorder's clients run beside it, on tokio.
 
+mod backup;
 mod bad_disks;
 pub mod cable;
 mod cluster;
@@ -57,6 +58,12 @@ pub struct Settings {
     /// How many of the machines are of the pipeline class, and hold shards only as stand-ins
     #[arg(long, default_value_t = 0)]
     pipeline_machines: usize,
+    /// How many zones to spread the machines over
+    #[arg(long, default_value_t = 0)]
+    zones: usize,
+    /// Have the cluster back itself up throughout, and in the end restore some versions
+    #[arg(long)]
+    backup: bool,
     /// Each node's memory, in MiB. With 32 and many --keys, the data does not fit in it
     #[arg(long, default_value_t = 512)]
     memory_mib: u32,
@@ -90,6 +97,7 @@ pub fn run(settings: &Settings, runtime: &Handle) -> Result<Report> {
             .unwrap_or(1 + u8::from(rng.random_ratio(1, 3)))
             .into(),
         pipeline_machines: settings.pipeline_machines,
+        zones: settings.zones,
         memory_mib: settings.memory_mib,
         disks_may_hang: settings.faults().iter().any(|fault| fault.hangs_disks()),
     };
@@ -116,6 +124,9 @@ pub fn run(settings: &Settings, runtime: &Handle) -> Result<Report> {
     ))?;
 
     let mut rig = Rig { cluster: &mut cluster, recorder: &recorder, runtime, rng, status: None };
+    if settings.backup {
+        backup::start(&mut rig)?;
+    }
     let result = torment(&mut rig, faults, settings.seconds.map(Duration::from_secs));
     if let Err(error) = &result {
         // Audit what we can: a stuck cluster may have given wrong answers first.
@@ -125,8 +136,13 @@ pub fn run(settings: &Settings, runtime: &Handle) -> Result<Report> {
         }
         rig.revive(&rig.all())?;
     }
+    runtime.block_on(recorder.audit());
+    let result = match settings.backup {
+        true => result.and_then(|()| backup::restore(&mut rig)),
+        false => result,
+    };
     complain_of_panics(&rig)?;
-    runtime.block_on(recorder.finish())?;
+    recorder.close()?;
     judge(&mut cluster, &folder, &history, result)
 }
 

@@ -14,11 +14,13 @@ use tokio::runtime::Handle;
 use super::cluster::{Cluster, Status};
 use super::machine::Machine;
 use super::network::{Cut, Host};
-use crate::history::{Event, Promise};
+use crate::history::{Event, Micros, Promise, Steady};
 use crate::record::Recorder;
 
 /// How long a cluster may take to get all its copies back.
 const HEALING_PATIENCE: Duration = Duration::from_secs(180);
+/// How long commits may pause, whatever two machines do.
+const GAP_MAX: Duration = Duration::from_secs(10);
 const ROLES: [&str; 9] = [
     "coordinator",
     "controller",
@@ -187,6 +189,15 @@ impl Rig<'_> {
     pub fn demand_reads(&mut self, occasion: &str) -> Result<()> {
         let served = self.runtime.block_on(self.recorder.demand_reads(Promise::Progress, occasion));
         self.expect(served, occasion)
+    }
+
+    /// Records that commits must not have paused for long, from that time until now.
+    pub fn demand_steadiness(&self, occasion: &str, from: Micros) {
+        self.recorder.tape.write(&Event::Steady(Steady {
+            occasion: occasion.into(),
+            during: from..self.recorder.tape.now(),
+            gap_max: GAP_MAX.as_micros() as u64,
+        }));
     }
 
     fn expect(&self, served: bool, occasion: &str) -> Result<()> {

@@ -16,7 +16,7 @@ use super::Tape;
 use super::codec::{parse_stamp, parse_value, value_bytes, with_stamp};
 use super::plan::Plan;
 use crate::history::{
-    Attempt, AttemptId, Event, Micros, Outcome, Promise, Query, Read, ReadVersion, Write,
+    Attempt, AttemptId, Event, Micros, Outcome, Promise, Query, Read, ReadVersion, Version, Write,
 };
 
 /// A call that outlives its timeout by this much will never return.
@@ -39,6 +39,15 @@ impl Client {
     /// Makes one attempt.
     pub async fn once(&self, plan: &Plan) -> Outcome {
         self.commit(self.prepare(plan).await).await
+    }
+
+    /// A fresh read version, however long that takes.
+    pub async fn version(&self) -> Result<Version, Error> {
+        Ok(self
+            .database
+            .run(|transaction| async move { transaction.read_version().await })
+            .await?
+            .0)
     }
 
     pub async fn prepare(&self, plan: &Plan) -> Prepared {

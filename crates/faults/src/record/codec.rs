@@ -28,6 +28,19 @@ impl Space {
         key.filter(|&key| self.key(key) == bytes).unwrap_or(Key::MAX)
     }
 
+    /// The first of our keys that is not below the bound of a range clear.
+    pub fn parse_bound(&self, bytes: &[u8]) -> Key {
+        match bytes.strip_suffix(&[0]) {
+            Some(before) => self.parse_key(before).saturating_add(1),
+            None => self.parse_key(bytes),
+        }
+    }
+
+    /// The bounds of all keys and receipts.
+    pub fn everything(&self) -> (Vec<u8>, Vec<u8>) {
+        (self.key(0), self.receipts().1)
+    }
+
     /// The bounds of all receipts.
     pub fn receipts(&self) -> (Vec<u8>, Vec<u8>) {
         (format!("{}r", self.0).into_bytes(), format!("{}s", self.0).into_bytes())
@@ -39,7 +52,8 @@ impl Space {
     }
 
     pub fn parse_receipt(&self, bytes: &[u8]) -> Option<(AttemptId, Stamp)> {
-        let (transaction, rest) = bytes.get(self.0.len() + 1..)?.split_first_chunk()?;
+        let (transaction, rest) =
+            bytes.strip_prefix(&self.receipts().0[..])?.split_first_chunk()?;
         let (attempt, stamp) = rest.split_first_chunk()?;
         let id = AttemptId(u64::from_le_bytes(*transaction), u32::from_le_bytes(*attempt));
         Some((id, parse_stamp(stamp)?))

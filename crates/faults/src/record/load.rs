@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
 use ledgerline_client::{Error, Pending};
+use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::sync::oneshot;
@@ -32,7 +33,7 @@ pub struct Load {
     stopping: Arc<AtomicBool>,
     /// While this is set, no client begins a transaction.
     pub hushed: Arc<AtomicBool>,
-    tasks: JoinSet<()>,
+    tasks: Mutex<JoinSet<()>>,
 }
 
 impl Load {
@@ -63,12 +64,13 @@ impl Load {
         for index in 0..settings.large_clients {
             tasks.spawn(user(index).transact_in_bulk());
         }
-        Load { stopping, hushed, tasks }
+        Load { stopping, hushed, tasks: Mutex::new(tasks) }
     }
 
-    pub async fn stop(self) {
+    pub async fn stop(&self) {
         self.stopping.store(true, Ordering::Relaxed);
-        self.tasks.join_all().await;
+        let tasks = std::mem::take(&mut *self.tasks.lock());
+        tasks.join_all().await;
     }
 }
 

@@ -6,6 +6,7 @@
 
 mod client;
 mod codec;
+mod feed;
 mod large;
 mod load;
 mod lone;
@@ -25,16 +26,19 @@ use ledgerline_client::{Database, Scan, key_after};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use tokio::sync::watch;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
 use self::client::{Client, Prepared};
-use self::codec::Space;
+use self::codec::{Space, parse_value};
 pub use self::large::Large;
 use self::load::Load;
 pub use self::lone::Lone;
 use self::plan::Plan;
-use crate::history::{Demand, Event, Key, Micros, Outcome, Promise, Query, Write};
+use crate::history::{
+    Demand, Event, Key, Micros, Outcome, Promise, Query, Restored, Version, Write,
+};
 
 /// Separate connections share no caches and no batches, like separate applications.
 const CONNECTIONS: usize = 4;
@@ -100,6 +104,9 @@ pub struct Recorder {
     /// How long the cluster may take over something that it must do.
     patience: Duration,
     load: Load,
+    feed: JoinHandle<()>,
+    /// The version through which the feed is complete.
+    followed: watch::Receiver<Version>,
 }
 
 impl Recorder {
@@ -121,13 +128,17 @@ impl Recorder {
         let connect = |_| Ok(Client { database: Database::open(cluster)?, tape: tape.clone() });
         let clients = (0..CONNECTIONS).map(connect).collect::<Result<Vec<_>>>()?;
 
+        let first = timeout(patience, clients[0].version()).await;
+        let (reached, followed) = watch::channel(first.context("the cluster does not answer")??);
+        let feed = tokio::spawn(feed::follow(clients[1].clone(), reached));
+
         let mut rng = SmallRng::seed_from_u64(seed);
         for page in pages(settings.keys) {
             let filled = insist(&clients[0], Plan::fill(&mut rng, page), patience).await;
             ensure!(filled, "the cluster took no commit for {patience:?}");
         }
         let load = Load::start(&clients, settings, rng.random());
-        Ok(Recorder { tape, clients, settings, patience, load })
+        Ok(Recorder { tape, clients, settings, patience, load, feed, followed })
     }
 
     /// Reads every key and commits, and records that the cluster had to allow it. Returns whether it did.
@@ -202,22 +213,60 @@ impl Recorder {
     }
 
     /// Waits for the cluster to work, stops the load, and audits.
-    pub async fn finish(self) -> Result<()> {
+    pub async fn audit(&self) {
         self.demand_service(Promise::Progress, "after the last fault").await;
-        let Recorder { tape, clients, settings, patience, load } = self;
+        let Recorder { tape, clients, settings, patience, load, .. } = self;
         load.stop().await;
-        let audit = async {
-            for page in pages(settings.keys) {
-                if !insist(&clients[0], Plan::scan(page), patience).await {
-                    return false;
-                }
+        for page in pages(settings.keys) {
+            if !insist(&clients[0], Plan::scan(page), *patience).await {
+                return;
             }
-            read_receipts(&clients[0], patience).await
-        };
-        if audit.await {
-            tape.write(&Event::Audited);
         }
-        tape.close()
+        let note = |key: &[u8], _: &[u8]| {
+            tape.write(&match tape.space.parse_receipt(key) {
+                Some((id, stamp)) => Event::Receipt(id, stamp),
+                None => {
+                    Event::Complaint(Promise::NoPhantoms, format!("nobody wrote the key {key:?}"))
+                }
+            });
+        };
+        if read_all(&clients[0], tape.space.receipts(), *patience, note).await {
+            tape.write(&Event::Audited);
+            self.await_feed().await;
+        }
+        self.feed.abort();
+    }
+
+    async fn await_feed(&self) {
+        let Ok(present) = self.version().await else { return };
+        let mut followed = self.followed.clone();
+        let waited = timeout(self.patience, followed.wait_for(|&through| through >= present));
+        if !matches!(waited.await, Ok(Ok(_))) {
+            let text = format!("the feed never reached version {present}");
+            self.tape.write(&Event::Complaint(Promise::ChangeFeeds, text));
+        }
+    }
+
+    pub async fn version(&self) -> Result<Version> {
+        Ok(timeout(self.patience, self.clients[0].version()).await??)
+    }
+
+    /// After the audit, records what a restore to `version` has left.
+    pub async fn read_restored(&self, version: Version) {
+        let (space, mut rows, mut receipts) = (&self.tape.space, Vec::new(), Vec::new());
+        let note = |key: &[u8], value: &[u8]| match space.parse_receipt(key) {
+            Some(receipt) => receipts.push(receipt),
+            None => rows.push((space.parse_key(key), parse_value(value))),
+        };
+        let is_read = read_all(&self.clients[0], space.everything(), self.patience, note).await;
+        self.tape.write(&match is_read {
+            true => Event::Restored(Restored { version, rows, receipts }),
+            false => Event::Complaint(Promise::Backups, "a restore could not be read".into()),
+        });
+    }
+
+    pub fn close(self) -> Result<()> {
+        self.tape.close()
     }
 }
 
@@ -257,23 +306,19 @@ async fn insist(client: &Client, plan: Plan, patience: Duration) -> bool {
     false
 }
 
-/// Returns whether it read them all.
-async fn read_receipts(client: &Client, patience: Duration) -> bool {
-    let tape = &client.tape;
-    let (mut begin, end) = tape.space.receipts();
+/// Reads keys that no longer change, in as many transactions as it takes. Returns whether it read them all.
+async fn read_all(
+    client: &Client,
+    (mut begin, end): (Vec<u8>, Vec<u8>),
+    patience: Duration,
+    mut on_row: impl FnMut(&[u8], &[u8]),
+) -> bool {
     loop {
         let scan = || Scan::new(begin.clone(), end.clone()).limit(5000);
         let read = client.database.run(|transaction| transaction.get_range(scan()));
         let Ok(Ok(page)) = timeout(patience, read).await else { return false };
         let Some((last, _)) = page.rows.last() else { return true };
-        for (key, _) in &page.rows {
-            tape.write(&match tape.space.parse_receipt(key) {
-                Some((id, stamp)) => Event::Receipt(id, stamp),
-                None => {
-                    Event::Complaint(Promise::NoPhantoms, format!("nobody wrote the key {key:?}"))
-                }
-            });
-        }
+        page.rows.iter().for_each(|(key, value)| on_row(key, value));
         begin = key_after(last).to_vec();
     }
 }

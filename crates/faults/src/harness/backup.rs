@@ -1,0 +1,100 @@
+//! A backup that runs through all the faults, and is restored over the cluster once the audit is done.
+
+use std::thread::{scope, sleep};
+use std::time::Duration;
+
+use anyhow::Result;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use rustix::process::Signal;
+use serde::Deserialize;
+
+use super::rig::Rig;
+use crate::history::{Promise, Version};
+
+/// Besides the newest.
+const RANDOM_VERSIONS: usize = 2;
+/// A restore may be interrupted, and is then run again.
+const RESTORE_ATTEMPTS: usize = 3;
+
+#[derive(Deserialize)]
+struct Status {
+    restorable: Vec<Window>,
+}
+
+#[derive(Debug, Deserialize)]
+struct Window {
+    from: Version,
+    to: Version,
+}
+
+/// Snapshots are slow and frequent, so that most faults fall within one.
+pub fn start(rig: &mut Rig) -> Result<()> {
+    let url = rig.cluster.backup_url();
+    let schedule = ["--snapshot-every", "20s", "--snapshot-rate", "4MB"];
+    rig.command(&[&["backup", "start", "--to", &url][..], &schedule].concat()).map(drop)
+}
+
+pub fn restore(rig: &mut Rig) -> Result<()> {
+    let windows = await_present(rig)?;
+    rig.note(format!("restorable: {windows:?}"));
+    for command in ["stop", "verify"] {
+        if let Err(error) = rig.command(&["backup", command]) {
+            rig.complain(Promise::Backups, format!("{error}"));
+        }
+    }
+    let Some(newest) = windows.last() else { return Ok(()) };
+    restore_version(rig, newest.to)?;
+    for _ in 0..RANDOM_VERSIONS {
+        let window = windows.choose(&mut rig.rng).expect("not empty");
+        let version = rig.rng.random_range(window.from..=window.to);
+        restore_version(rig, version)?;
+    }
+    Ok(())
+}
+
+/// What can be restored, once that includes every commit.
+fn await_present(rig: &mut Rig) -> Result<Vec<Window>> {
+    let present = rig.runtime.block_on(rig.recorder.version())?;
+    let mut said = String::new();
+    for _ in 0..240 {
+        said = rig.cluster.command(&["backup", "status", "--json"])?;
+        let Status { restorable } = serde_json::from_str(&said)?;
+        if restorable.last().is_some_and(|window| window.to >= present) {
+            return Ok(restorable);
+        }
+        sleep(Duration::from_millis(500));
+    }
+    rig.complain(Promise::Backups, format!("the backup never reached version {present}: {said}"));
+    Ok(Vec::new())
+}
+
+/// A machine dies in the middle of it.
+fn restore_version(rig: &mut Rig, version: Version) -> Result<()> {
+    rig.await_whole()?;
+    let (url, text) = (rig.cluster.backup_url(), version.to_string());
+    let command = ["restore", "--from", &url, "--version", &text, "--overwrite"];
+    let (victim, delay) = (rig.victims(1)[0], rig.rng.random_range(100..1000));
+    rig.note(format!("restore version {version}, and kill {victim} after {delay} ms"));
+    let cluster = &*rig.cluster;
+    let mut result = scope(|scope| {
+        scope.spawn(|| {
+            sleep(Duration::from_millis(delay));
+            cluster.machines[victim].signal(Signal::KILL);
+        });
+        cluster.command(&command)
+    });
+    rig.kill(&[victim]);
+    rig.revive(&[victim])?;
+    for _ in 1..RESTORE_ATTEMPTS {
+        result = result.or_else(|error| {
+            rig.note(format!("{error}"));
+            rig.command(&command)
+        });
+    }
+    match result {
+        Ok(_) => rig.runtime.block_on(rig.recorder.read_restored(version)),
+        Err(error) => rig.complain(Promise::Backups, format!("{error}")),
+    }
+    Ok(())
+}
