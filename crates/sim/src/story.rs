@@ -97,6 +97,8 @@ impl Story {
         let cluster = &self.cluster;
         let database =
             cluster.connect(&cluster.director, cluster.network.add_machine(), Trust::Client);
+        // The ordeal may take down every node that the cluster file names.
+        self.within(PAUSE_MAX, "give a view", database.view().wait_until(Option::is_some)).await?;
         let update = async |transaction: Transaction| {
             transaction.get("progress").await?;
             transaction.set("progress", "");
