@@ -26,7 +26,7 @@ const CHUNK_TIME: Duration = Duration::from_millis(25);
 const BURST: Duration = Duration::from_millis(250);
 /// A request that would wait longer is refused. With the least charge, that bounds the queue.
 const WAIT_MAX: Duration = Duration::from_secs(2);
-const CHARGE_BYTES_MIN: u64 = 16 << 10;
+const CHARGE_MIN: Duration = Duration::from_micros(400);
 
 #[derive(Default)]
 pub struct CopyLimiter {
@@ -38,9 +38,9 @@ impl CopyLimiter {
     /// How long `bytes` must wait for their turn, or `None` if that would be too long.
     fn reserve(&self, bytes: u64, bytes_per_second: u64, now: Instant) -> Option<Duration> {
         let start = self.paid_until.get().max(Instant(now.0.saturating_sub(BURST)));
-        let cost = bytes.max(CHARGE_BYTES_MIN) as f64 / bytes_per_second as f64;
+        let cost = Duration::from_secs_f64(bytes as f64 / bytes_per_second as f64);
         (start - now <= WAIT_MAX).then(|| {
-            self.paid_until.set(start + Duration::from_secs_f64(cost));
+            self.paid_until.set(start + cost.max(CHARGE_MIN));
             start - now
         })
     }
