@@ -23,7 +23,8 @@ use crate::{Batch, Direction, EngineError, Limit, Result, Rows};
 const SEPARATE_BYTES_MIN: usize = 256;
 /// A store has about this many value files, until they reach the largest size.
 const VALUE_FILES: u64 = 128;
-const VALUE_FILE_BYTES_MAX: u64 = 1 << 30;
+/// Half of the disk's usual reserve, so that a file can be collected when the disk is that full.
+const VALUE_FILE_BYTES_MAX: u64 = 256 << 20;
 /// A step that finds little to move still ends after this many rows.
 const STEP_ROWS_MAX: usize = 32_000;
 /// Empty files usually wait for the owner's next flush, but not with this share of all value bytes.
