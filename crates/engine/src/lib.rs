@@ -23,7 +23,7 @@ use futures::future::LocalBoxFuture;
 
 pub use model::{Fault, Immediate, ModelDisk, Operation, Timing};
 #[cfg(feature = "rocksdb")]
-pub use rocks::RocksEngine;
+pub use rocks::{Footprint, RocksEngine};
 pub use rows::{Rows, SimpleBatch};
 
 /// All keys given to an engine are below this one, and all ranges end at or before it.
@@ -121,6 +121,11 @@ pub trait Engine {
 
     /// Reads many keys for the price of one trip to another thread.
     fn get(&self, keys: Vec<Vec<u8>>) -> Pending<Vec<Option<Vec<u8>>>>;
+
+    /// Like [`Self::get`], for values that everything else waits for. It queues behind no other read.
+    fn get_urgently(&self, keys: Vec<Vec<u8>>) -> Pending<Vec<Option<Vec<u8>>>> {
+        self.get(keys)
+    }
 
     /// Visits the rows of `range` until it ends or `visit` breaks. If it turns [`Cached::Cold`],
     /// the rows already visited were right, and the scan can be resumed after them.

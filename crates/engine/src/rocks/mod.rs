@@ -17,6 +17,7 @@ mod budget;
 mod collector;
 mod deleter;
 mod folder;
+mod footprint;
 mod index;
 mod odds;
 mod pool;
@@ -36,6 +37,7 @@ use rust_rocksdb::{ErrorKind, ReadOptions, ReadTier};
 
 use self::budget::Budget;
 use self::folder::Slot;
+pub use self::footprint::Footprint;
 use self::odds::Odds;
 use self::pool::Pool;
 use self::store::{Condition, Store};
@@ -45,6 +47,7 @@ pub struct RocksEngine {
     own: Arc<Slot>,
     aside: Arc<Slot>,
     readers: Arc<Pool>,
+    urgent_readers: Arc<Pool>,
     /// One thread, so that opening waits for a write that its caller has given up on.
     writer: Arc<Pool>,
     cache_only: ReadOptions,
@@ -66,10 +69,15 @@ impl RocksEngine {
             own: slot(Condition::Sound, budget),
             aside: slot(Condition::Damaged, Budget(memory_bytes / 4)),
             readers: Arc::new(Pool::new("engine-read", budget.reader_threads())),
+            urgent_readers: Arc::new(Pool::new("engine-urgent", budget.reader_threads())),
             writer: Arc::new(Pool::new("engine-write", 1)),
             cache_only: index::read_options(ReadTier::BlockCache),
             odds: Odds::default(),
         }
+    }
+
+    pub fn footprint(&self) -> Pending<Footprint> {
+        self.run(&self.readers, |store| Footprint::of(&store.disk()?.db))
     }
 
     fn run<T: Send + 'static>(
@@ -112,6 +120,7 @@ impl Engine for RocksEngine {
             own: self.aside.clone(),
             aside: self.aside.clone(),
             readers: self.readers.clone(),
+            urgent_readers: self.urgent_readers.clone(),
             writer: self.writer.clone(),
             cache_only: index::read_options(ReadTier::BlockCache),
             odds: Odds::default(),
@@ -132,6 +141,10 @@ impl Engine for RocksEngine {
 
     fn get(&self, keys: Vec<Vec<u8>>) -> Pending<Vec<Option<Vec<u8>>>> {
         self.run(&self.readers, move |store| store.get(&keys))
+    }
+
+    fn get_urgently(&self, keys: Vec<Vec<u8>>) -> Pending<Vec<Option<Vec<u8>>>> {
+        self.run(&self.urgent_readers, move |store| store.get(&keys))
     }
 
     fn scan_cached(

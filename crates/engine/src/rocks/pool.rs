@@ -1,7 +1,8 @@
 //! Threads that wait for the disk, so that the event loop does not.
 //!
 //! The allocator keeps megabytes for each thread that has worked. So threads start when they are
-//! needed, and end when they have not been for a while.
+//! needed, and end when they have not been for a while. A job goes to the one that worked last,
+//! whose processor still has the index's upper blocks in its cache.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -24,16 +25,15 @@ pub(super) struct Pool {
 }
 
 #[derive(Default)]
-struct Shared {
-    queue: Mutex<Queue>,
-    changed: Condvar,
-}
+struct Shared(Mutex<Queue>);
 
 #[derive(Default)]
 struct Queue {
     jobs: VecDeque<Job>,
     /// Each of these looks at the jobs again before it ends.
     threads: usize,
+    /// What each idle thread waits on, with the last to have worked at the end.
+    idle: Vec<Arc<Condvar>>,
 }
 
 impl Pool {
@@ -58,10 +58,11 @@ impl Pool {
     }
 
     fn queue(&self, job: Job) -> std::io::Result<()> {
-        let mut queue = self.shared.queue.lock();
-        if !self.shared.changed.notify_one() && queue.threads < self.threads_max {
-            let shared = self.shared.clone();
-            let work = move || std::iter::from_fn(|| shared.next_job()).for_each(|job| job());
+        let mut queue = self.shared.0.lock();
+        let idle = queue.idle.pop();
+        if idle.is_none() && queue.threads < self.threads_max {
+            let (shared, own) = (self.shared.clone(), Arc::default());
+            let work = move || std::iter::from_fn(|| shared.next_job(&own)).for_each(|job| job());
             match std::thread::Builder::new().name(self.name.into()).spawn(work) {
                 Ok(_) => queue.threads += 1,
                 Err(error) if queue.threads == 0 => return Err(error),
@@ -69,14 +70,20 @@ impl Pool {
             }
         }
         queue.jobs.push_back(job);
+        drop(queue);
+        idle.inspect(|thread| _ = thread.notify_one());
         Ok(())
     }
 }
 
 impl Shared {
-    fn next_job(&self) -> Option<Job> {
-        let mut queue = self.queue.lock();
-        self.changed.wait_while_for(&mut queue, |queue| queue.jobs.is_empty(), IDLE_MAX);
+    fn next_job(&self, own: &Arc<Condvar>) -> Option<Job> {
+        let (mut queue, mut is_needed) = (self.0.lock(), true);
+        while queue.jobs.is_empty() && is_needed {
+            queue.idle.push(own.clone());
+            is_needed = !own.wait_for(&mut queue, IDLE_MAX).timed_out();
+            queue.idle.retain(|other| !Arc::ptr_eq(other, own));
+        }
         let job = queue.jobs.pop_front();
         queue.threads -= usize::from(job.is_none());
         job

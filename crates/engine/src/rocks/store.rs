@@ -67,10 +67,11 @@ impl Store {
         let disk = Disk { db, values: ValueFiles::open(path)?, deleter, budget };
         let writer = match condition {
             _ if is_foreign => Err(foreign()),
-            _ if is_full => Err(EngineError::DiskFull),
+            // Also on a full disk, which what a failed write has left may have filled.
             Condition::Sound => Ok(Writer::recover(&disk)?),
             Condition::Damaged => Ok(Writer::without_checks(&disk)?),
         };
+        let writer = if is_full { Err(EngineError::DiskFull) } else { writer };
         let shared = Arc::new((disk, Collector::new(writer, condition == Condition::Sound)));
         let (thread, own) = (std::thread::Builder::new(), shared.clone());
         let collecting = thread.name("engine-collect".into()).spawn(move || own.1.run(&own.0))?;
@@ -127,17 +128,23 @@ impl Store {
     pub fn get(&self, keys: &[Vec<u8>]) -> Result<Vec<Option<Vec<u8>>>> {
         let disk = self.disk()?;
         let (mut values, reads) = disk.look_up(|wanted| {
-            let get = |(slot, key): (usize, &Vec<u8>)| {
-                let stored = disk.db.get_pinned(key)?;
-                Ok(stored.as_deref().map(Entry::decode).transpose()?.map(|entry| match entry {
-                    Entry::Inline(value) => value.to_vec(),
-                    Entry::Pointer(pointer) => {
-                        wanted(slot, key, pointer);
-                        Vec::new()
-                    }
-                }))
+            // Neighbouring keys share the search for their blocks, which costs a lone key more.
+            let found = match keys {
+                [key] => vec![disk.db.get_pinned(key)],
+                _ => disk.db.batched_multi_get_pinned(keys, false),
             };
-            keys.iter().enumerate().map(get).collect::<Result<Vec<_>>>()
+            let mut values = Vec::with_capacity(keys.len());
+            for (key, stored) in keys.iter().zip(found) {
+                values.push(match stored?.as_deref().map(Entry::decode).transpose()? {
+                    Some(Entry::Inline(value)) => Some(value.to_vec()),
+                    Some(Entry::Pointer(pointer)) => {
+                        wanted(values.len(), key, pointer);
+                        None
+                    }
+                    None => None,
+                });
+            }
+            Ok(values)
         })?;
         reads.run(|slot, value| values[slot] = Some(value.to_vec()))?;
         Ok(values)
@@ -162,7 +169,7 @@ impl Store {
         Ok(rows)
     }
 
-    fn disk(&self) -> Result<&Disk> {
+    pub fn disk(&self) -> Result<&Disk> {
         if self.is_foreign { Err(foreign()) } else { Ok(&self.shared.0) }
     }
 }

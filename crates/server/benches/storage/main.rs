@@ -80,9 +80,11 @@ fn main() {
     }
 
     drop(server);
+    meter::drop_from_page_cache(folder.path());
     let (engine, began) = (engine(), Instant::now());
     wait(engine.open());
-    println!("opening again: {:.1?}", began.elapsed());
+    let took = began.elapsed();
+    println!("opening again from the disk: {took:.1?}; {:?}", wait(engine.footprint()));
 }
 
 /// Runs one interval. Adds each batch's processor time to `turns`, and returns the highest ratio of

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use rustix::fs::{Advice, fadvise};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::server::Server;
@@ -76,10 +77,15 @@ fn time(clock: ClockId) -> Duration {
 }
 
 pub fn file_bytes(folder: &Path) -> u64 {
-    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
-    let bytes = |entry: fs::DirEntry| match entry.metadata().ok()? {
-        folder if folder.is_dir() => Some(file_bytes(&entry.path())),
-        file => Some(file.len()),
-    };
-    entries.filter_map(bytes).sum()
+    files(folder).filter_map(|path| Some(path.metadata().ok()?.len())).sum()
+}
+
+pub fn drop_from_page_cache(folder: &Path) {
+    for file in files(folder).flat_map(fs::File::open) {
+        _ = fadvise(&file, 0, None, Advice::DontNeed);
+    }
+}
+
+fn files(folder: &Path) -> impl Iterator<Item = PathBuf> {
+    fs::read_dir(folder.join("live")).into_iter().flatten().flatten().map(|entry| entry.path())
 }

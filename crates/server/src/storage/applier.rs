@@ -168,7 +168,7 @@ impl<'s> Applier<'s> {
                 let groups = cold
                     .chunks(COLD_KEYS_IN_A_GROUP)
                     .map(|keys| keys.iter().map(|key| key.to_vec()).collect());
-                let values = try_join_all(groups.map(|keys| engine.get(keys))).await?;
+                let values = try_join_all(groups.map(|keys| engine.get_urgently(keys))).await?;
                 server.check_engine()?;
                 cold.iter()
                     .zip(values.into_iter().flatten())

@@ -5,6 +5,7 @@
 //! Whatever waited is checked again afterwards, because the window has moved meanwhile.
 
 use std::cell::{Cell, RefCell};
+use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -33,10 +34,13 @@ const LAG_SERIOUS: Duration = Duration::from_millis(100);
 /// Keeps one reader's absurd version from counting as a lag for ever.
 const WANTED_FOR: Duration = Duration::from_secs(2);
 
-/// The least memory that a cold read is taken to need.
-const COLD_BYTES_MIN: usize = 16 << 10;
+/// The memory that a cold read takes while it waits. Only a few have their answers at a time.
+const COLD_READ_BYTES: usize = 1 << 10;
+/// Thousands may wait, so that a crowd of devices that reconnect is delayed for a moment and not
+/// refused. More would wait for too long.
+const COLD_BYTES_MAX: RangeInclusive<usize> = 4 << 20..=8 << 20;
 /// Cold gets that arrive together share a trip to the engine's threads, up to this many.
-const COLD_GETS_IN_A_GROUP: usize = 8;
+const COLD_GETS_IN_A_GROUP: usize = 24;
 
 const STRAIN_INTERVAL: Duration = Duration::from_millis(80);
 
@@ -238,7 +242,7 @@ impl Server {
             Ok(Cached::Hit(exists)) => {
                 responder.send_as(&Ok::<_, ReadError>(exists.then_some(Raw(&value))))
             }
-            Ok(Cached::Cold) if self.reserve_cold(COLD_BYTES_MIN) => {
+            Ok(Cached::Cold) if self.reserve_cold(COLD_READ_BYTES + get.key.len()) => {
                 let mut cold_gets = self.waiting.cold_gets.borrow_mut();
                 if cold_gets.len().is_multiple_of(COLD_GETS_IN_A_GROUP) {
                     self.tasks.spawn(self.clone().get_cold());
@@ -259,13 +263,15 @@ impl Server {
         };
         let values = self.engine.get(gets.iter().map(|(get, _)| get.key.to_vec()).collect());
         let values = self.host.timed(&self.host.metrics.stages.read_cold, values).await;
-        self.release_cold(gets.len() * COLD_BYTES_MIN);
+        self.release_cold(gets.iter().map(|(get, _)| COLD_READ_BYTES + get.key.len()).sum());
         let values = values.and_then(|values| self.check_engine().map(|()| values));
         for (index, (get, responder)) in gets.into_iter().enumerate() {
             // The window had no write of the key up to this version, so none has reached the
             // engine since, and a later one would have made the version too old.
             let checked = self.store.borrow().check_key(&get.key, get.version);
             match &values {
+                // Thousands may have waited, and each answer may be large.
+                _ if responder.is_backed_up() => responder.send(&Err(ReadError::Overloaded)),
                 Ok(values) => {
                     responder.send_as(&checked.map(|()| values[index].as_deref().map(Raw)))
                 }
@@ -281,7 +287,7 @@ impl Server {
         let window = &mut self.store.borrow_mut().window;
         match scan.run(window, &*self.engine, &mut rows) {
             Ok(Progress::Exhausted | Progress::Stopped) => read.finish(&rows),
-            Ok(progress) if self.reserve_cold(cold_bytes(scan.limit())) => {
+            Ok(progress) if self.reserve_cold(cold_bytes(&scan, &rows)) => {
                 self.tasks.spawn(self.clone().finish_scan(scan, progress, rows.clone(), read));
             }
             Ok(_) => read.refuse(ReadError::Overloaded),
@@ -296,7 +302,7 @@ impl Server {
         mut rows: Rows,
         read: Read,
     ) {
-        let mut outcome = Ok(progress);
+        let (mut outcome, reserved_bytes) = (Ok(progress), cold_bytes(&scan, &rows));
         loop {
             outcome = match outcome {
                 Ok(Progress::Cold) => self.scan_cold(&mut scan, &mut rows, &read).await,
@@ -304,7 +310,7 @@ impl Server {
                 _ => break,
             };
         }
-        self.release_cold(cold_bytes(scan.limit()));
+        self.release_cold(reserved_bytes);
         match outcome {
             Ok(_) => read.finish(&rows),
             Err(error) => read.refuse(error),
@@ -346,8 +352,8 @@ impl Server {
     }
 
     fn reserve_cold(&self, bytes: usize) -> bool {
-        let used = self.waiting.cold_bytes.get();
-        let has_room = used < self.host.settings.memory(Share::ColdReads).max(4 << 20);
+        let (used, (least, most)) = (self.waiting.cold_bytes.get(), COLD_BYTES_MAX.into_inner());
+        let has_room = used < self.host.settings.memory(Share::ColdReads).clamp(least, most);
         self.waiting.cold_bytes.set(if has_room { used + bytes } else { used });
         self.waiting.strain.update(|s| Strain { any_refused: s.any_refused || !has_room, ..s });
         has_room
@@ -359,6 +365,6 @@ impl Server {
 }
 
 /// Most scans find far less than their limit allows.
-fn cold_bytes(limit: Limit) -> usize {
-    COLD_BYTES_MIN.max(limit.bytes / 8)
+fn cold_bytes(scan: &Scan, found: &Rows) -> usize {
+    COLD_READ_BYTES + found.data().len() + scan.limit().bytes / 16
 }

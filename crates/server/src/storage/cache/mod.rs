@@ -92,6 +92,22 @@ impl Cache {
         bytes / OUTGROWN_FACTOR > self.0.pages.borrow().budget_bytes() as u64
     }
 
+    fn keep_values(
+        &self,
+        keys: Vec<Vec<u8>>,
+        getting: Pending<Vec<Option<Vec<u8>>>>,
+    ) -> Pending<Vec<Option<Vec<u8>>>> {
+        let (shared, since) = (self.0.clone(), self.0.moment());
+        async move {
+            let values = getting.await?;
+            for (key, value) in keys.iter().zip(&values) {
+                shared.keep_row(since, key, value.as_deref());
+            }
+            Ok(values)
+        }
+        .boxed_local()
+    }
+
     /// Never ends.
     pub async fn keep_filling(self) {
         loop {
@@ -200,16 +216,11 @@ impl Engine for Cache {
     }
 
     fn get(&self, keys: Vec<Vec<u8>>) -> Pending<Vec<Option<Vec<u8>>>> {
-        let (shared, since, getting) =
-            (self.0.clone(), self.0.moment(), self.0.engine.get(keys.clone()));
-        async move {
-            let values = getting.await?;
-            for (key, value) in keys.iter().zip(&values) {
-                shared.keep_row(since, key, value.as_deref());
-            }
-            Ok(values)
-        }
-        .boxed_local()
+        self.keep_values(keys.clone(), self.0.engine.get(keys))
+    }
+
+    fn get_urgently(&self, keys: Vec<Vec<u8>>) -> Pending<Vec<Option<Vec<u8>>>> {
+        self.keep_values(keys.clone(), self.0.engine.get_urgently(keys))
     }
 
     fn scan_cached(

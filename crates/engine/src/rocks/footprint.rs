@@ -1,0 +1,36 @@
+//! What an open store needs in memory, which grows with its data.
+
+use rust_rocksdb::{DB, properties};
+
+use crate::Result;
+
+/// In bytes.
+#[derive(Clone, Copy, Debug)]
+pub struct Footprint {
+    /// The index's files. Reads are quickest if the kernel can cache them.
+    pub tables: u64,
+    /// The parts of those that every read passes through, which compete for the block cache.
+    pub table_indexes: u64,
+    pub filters: u64,
+    /// What cannot be evicted: open tables, and the top levels of their indexes and filters.
+    pub pinned: u64,
+}
+
+impl Footprint {
+    pub(super) fn of(db: &DB) -> Result<Self> {
+        let number = |name| db.property_int_value(name).map(Option::unwrap_or_default);
+        let totals =
+            db.property_value(properties::AGGREGATED_TABLE_PROPERTIES)?.unwrap_or_default();
+        let total = |name| {
+            let field = totals.split("; ").find(|field| field.starts_with(name));
+            field.and_then(|field| field.rsplit_once('=')?.1.parse().ok()).unwrap_or(0)
+        };
+        Ok(Self {
+            tables: number(properties::LIVE_SST_FILES_SIZE)?,
+            table_indexes: total("index block size"),
+            filters: total("filter block size"),
+            pinned: number(properties::BLOCK_CACHE_PINNED_USAGE)?
+                + number(properties::ESTIMATE_TABLE_READERS_MEM)?,
+        })
+    }
+}
