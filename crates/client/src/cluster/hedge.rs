@@ -42,6 +42,9 @@ pub(super) struct Outcome<T, E> {
 pub(super) struct Patience {
     /// The least wait before a hedge.
     pub hedge: Duration,
+    /// How often that wait is renewed for a server that keeps answering other requests. It is only
+    /// busy then, and probably with a burst that a hedge would double.
+    pub renewals: u32,
     /// The wait for silent servers once all the others have failed. Failures may mean that the
     /// list of servers is stale, and then it is better to get a new one than to wait.
     pub last_hope: Duration,
@@ -80,7 +83,7 @@ impl Cluster {
                 None => (!excuses.is_empty()).then_some(patience.last_hope),
             };
             let landed = match wait {
-                Some(wait) => runtime.timeout(wait, flights.next()).await.ok(),
+                Some(wait) => flights.next_within(wait, now, patience.renewals).await,
                 None => Some(flights.next().await),
             };
             now = runtime.now();
@@ -135,6 +138,26 @@ struct Flights<'a, R: Call> {
 }
 
 impl<R: Call> Flights<'_, R> {
+    async fn next_within(
+        &mut self,
+        wait: Duration,
+        mut since: Instant,
+        renewals: u32,
+    ) -> Option<(Flight<R>, Result<R::Reply, RpcError>)> {
+        for _ in 0..=renewals {
+            if let Ok(landed) = self.runtime.timeout(wait, self.next()).await {
+                return Some(landed);
+            }
+            // Earlier answers may have been on their way before the server fell silent.
+            let lately = since + wait / 2;
+            if !self.flights.iter().any(|flight| flight.errand.has_server_answered_since(lately)) {
+                break;
+            }
+            since = self.runtime.now();
+        }
+        None
+    }
+
     async fn next(&mut self) -> (Flight<R>, Result<R::Reply, RpcError>) {
         poll_fn(|cx| {
             for index in 0..self.flights.len() {

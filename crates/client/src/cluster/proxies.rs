@@ -158,7 +158,7 @@ impl Cluster {
             Err(Refusal::Overloaded { retry_after }) => Reply::Answer(Err(overloaded(retry_after))),
             Err(Refusal::Unavailable) => Reply::Excuse(()),
         };
-        let patience = Patience { hedge, last_hope: LAST_HOPE };
+        let patience = Patience { hedge, renewals: 0, last_hope: LAST_HOPE };
         let mut backoff = RETRY;
         loop {
             let proxies = self.proxies().await?;

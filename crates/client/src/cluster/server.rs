@@ -38,6 +38,7 @@ struct Health {
     /// Smoothed over the last few answers.
     latency: Duration,
     last_tried: Instant,
+    last_answered: Instant,
     in_flight: u32,
     /// Requests that were hedged and are still unanswered. A frozen server thus gets no more
     /// requests, and its first sign of life brings it back.
@@ -154,6 +155,11 @@ impl Errand {
         self.is_overdue
     }
 
+    /// Whether its server has answered any request at or after `moment`.
+    pub fn has_server_answered_since(&self, moment: Instant) -> bool {
+        self.server.health.lock().last_answered >= moment
+    }
+
     pub fn mark_overdue(&mut self) {
         if !std::mem::replace(&mut self.is_overdue, true) {
             self.server.health.lock().overdue += 1;
@@ -177,7 +183,7 @@ impl Drop for Errand {
         if let Some(answered) = self.answered {
             let sample = (answered - self.sent).min(LATENCY_SAMPLE_MAX);
             health.latency = (health.latency * 3 + sample) / 4;
-            health.failures_in_a_row = 0;
+            (health.failures_in_a_row, health.last_answered) = (0, answered);
         }
     }
 }

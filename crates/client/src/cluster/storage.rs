@@ -22,6 +22,7 @@ use crate::{Error, ErrorKind, Result, backoff::Backoff};
 
 const HEDGE: Duration = Duration::from_millis(4);
 const HEDGE_FROM_FIRST: Duration = Duration::from_millis(100);
+const HEDGE_RENEWALS: u32 = 3;
 /// Doubles with each round, in case the silent replica is only slow and is the only one left.
 const LAST_HOPE_FIRST: Duration = Duration::from_millis(20);
 const RETRY: Backoff = Backoff::from_millis(2, 200);
@@ -122,7 +123,7 @@ impl Cluster {
     ) -> Result<(T, Arc<Team>)> {
         let judge = |reply| unwrap(reply).map_or_else(Reply::Excuse, Reply::Answer);
         let hedge = if prefer == Prefer::First { HEDGE_FROM_FIRST } else { HEDGE };
-        let mut patience = Patience { hedge, last_hope: LAST_HOPE_FIRST };
+        let mut patience = Patience { hedge, renewals: HEDGE_RENEWALS, last_hope: LAST_HOPE_FIRST };
         let (mut backoff, mut failing_since) = (RETRY, None);
         loop {
             let team = self.locate(spot).await?;
