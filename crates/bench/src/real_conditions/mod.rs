@@ -5,7 +5,7 @@ mod disks;
 
 use std::{
     fs,
-    path::PathBuf,
+    path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 
@@ -18,6 +18,7 @@ use ledgerline_cli::local::Plan;
 use ledgerline_protocol::limits::COPIES;
 use ledgerline_runtime::race;
 use ledgerline_workloads::Pace;
+use rustix::fs::{Advice, fadvise};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
@@ -67,6 +68,7 @@ struct Loaded {
 
 pub async fn run(arguments: Arguments) -> Result<()> {
     let limit = MemoryLimit::new(arguments.memory_limit.as_u64())?;
+    arguments.keep.as_deref().into_iter().for_each(drop_from_page_cache);
     let rig = arguments.testbed.start(|plan| arguments.adjust(plan, &limit)).await?;
     let clients = arguments.load(&rig).await?;
     sleep(*arguments.pause).await;
@@ -99,6 +101,14 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     println!("\n{}", summary.join("\n"));
     println!("the largest node peaked at {} of its {}", ByteSize(peak), ByteSize(budget));
     Ok(())
+}
+
+/// What an earlier run has left there would not count against the limit.
+fn drop_from_page_cache(path: &Path) {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flatten().for_each(|entry| drop_from_page_cache(&entry.path())),
+        Err(_) => _ = fs::File::open(path).map(|file| fadvise(file, 0, None, Advice::DontNeed)),
+    }
 }
 
 impl Arguments {
