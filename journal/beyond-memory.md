@@ -1,5 +1,7 @@
 # Data beyond memory
 
+The cache of exactly what was read, and home replicas, stand as described here. The engine under them has [a new layout](storage-layout.md), and [cold-reads.md](cold-reads.md) has newer figures.
+
 ## The problem
 
 With data five times the servers' memory we were level with FoundationDB, against a target of twice its rate. A save cost five times

@@ -1,5 +1,8 @@
 # Feeding RocksDB
 
+This entry is about the engine when RocksDB held whole rows. Large values have since got [files of their own](storage-layout.md). We still feed RocksDB through its memtable,
+turn small clears into deletes, and write back in small steps, for the reasons below.
+
 ## The problem
 
 The window hands the engine a sorted batch every five seconds. That is unusual enough that RocksDB's

@@ -41,6 +41,11 @@ three. Random storms seldom go so far: 26 seeds in 2,000 called on a stand-in. 4
 
 ## Memory
 
+The budget now has one home, `server/src/memory.rs` (72b043f). Its shares had been set in eight files, and added up to 146% of what the roles were given, which was safe only because
+they were given little: a quarter of 256 MiB. They now add up to 100%, of 88% of all but 80 MiB. With 2 GiB storage has about what it had, and with 256 MiB twice as much. We thought of lending
+the shares of roles that a node does not host. But roles arrive within milliseconds, and under one limit for the machine the kernel puts the unused memory to as good a use.
+The rest of this section is the earlier history.
+
 `ledgerline-bench memory` loads eight nodes whose budgets add up to a
 fifth of the data with its copies, and keeps one down for five minutes without replacing it. The figures
 are the kernel's high-water marks, with a budget of about 430 MiB.
