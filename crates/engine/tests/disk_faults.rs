@@ -49,6 +49,13 @@ impl Volume {
         self.shell("mount -o loop image root")
     }
 
+    /// A mount namespace that anybody has made meanwhile keeps the stopped file system alive, and
+    /// mounting the image would then only find that again.
+    fn restore_power(&self) {
+        let detach = r#"umount root && while [ -n "$(losetup -j image)" ]; do sleep 0.1; done"#;
+        assert!(self.shell(detach) && self.mount());
+    }
+
     fn shell(&self, script: &str) -> bool {
         Command::new("sh").args(["-c", script]).current_dir(&self.0).status().unwrap().success()
     }
@@ -144,7 +151,7 @@ fn a_power_cut_leaves_the_end_of_some_write_and_all_that_was_durable() {
         });
         assert!(matches!(error, EngineError::Io(_)), "{error} would have the store set aside");
         drop(engine);
-        assert!(volume.shell("umount root") && volume.mount());
+        volume.restore_power();
     }
 }
 
@@ -236,7 +243,7 @@ fn a_power_cut_while_garbage_is_collected_loses_nothing_durable() {
         });
         assert!(matches!(error, EngineError::Io(_)), "{error} would have the store set aside");
         drop(engine);
-        assert!(volume.shell("umount root") && volume.mount());
+        volume.restore_power();
     }
     assert!(block_on(Churn::open_and_check(&volume.engine())).writes >= durable);
 }
