@@ -11,6 +11,7 @@ mod meter;
 mod server;
 
 use std::path::Path;
+use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
@@ -57,8 +58,8 @@ fn main() {
     let options = Options::parse();
     let folder = tempfile::tempdir().expect("a temporary folder");
     let memory = roles_bytes(options.memory.as_u64());
-    let engine = || RocksEngine::new(folder.path(), Share::Engine.of(memory));
-    let mut server = Server::new(engine(), Share::Cache.of(memory), Share::Window.of(memory));
+    let engine = Rc::new(RocksEngine::new(folder.path(), Share::Engine.of(memory)));
+    let mut server = Server::new(engine.clone(), Share::Cache.of(memory), Share::Window.of(memory));
 
     let folders = options.data.as_u64() as usize / job::FOLDER_BYTES;
     let mut job = Job::new(folders);
@@ -80,8 +81,10 @@ fn main() {
     }
 
     drop(server);
+    // The first time, it also has to end its background work.
+    wait(engine.open());
     meter::drop_from_page_cache(folder.path());
-    let (engine, began) = (engine(), Instant::now());
+    let began = Instant::now();
     wait(engine.open());
     let took = began.elapsed();
     println!("opening again from the disk: {took:.1?}; {:?}", wait(engine.footprint()));

@@ -36,8 +36,8 @@ pub fn wait<T>(pending: Pending<T>) -> T {
 }
 
 impl Server {
-    pub fn new(engine: RocksEngine, cache_bytes: usize, window_bytes: usize) -> Self {
-        let engine = Cache::new(Rc::new(engine), cache_bytes);
+    pub fn new(engine: Rc<RocksEngine>, cache_bytes: usize, window_bytes: usize) -> Self {
+        let engine = Cache::new(engine, cache_bytes);
         let filling = engine.clone().keep_filling().boxed_local();
         wait(engine.open());
         let held = [KeyRange::ALL].into_iter().collect();
