@@ -6,7 +6,7 @@ RocksDB is an **index**: it has every key, the values under 256 bytes, and point
 direct I/O, and take no part in compaction. A **sample** of each file's keys says how much of it is still live. The emptiest files are
 emptied by a **sweep** of the index in key order, which advances with the writes (a9f1d31; `crates/engine/src/rocks/`).
 
-With Quillbox a server then writes about 2.1 bytes for each that it is sent, and its files stay under 1.5 times its data.
+With Quillbox a server then writes about 2.1 bytes for each that it is sent, and below saturation its files stay under 1.5 times its data.
 [cold-reads.md](cold-reads.md) has what clients get from that.
 
 ## The problem
