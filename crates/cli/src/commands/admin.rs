@@ -10,7 +10,7 @@ use ledgerline_protocol::{Machine, messages::control::Configure, status::Status}
 use tokio::time::sleep;
 
 use super::{Cluster, ClusterArgs};
-use crate::console::{Progress, say};
+use crate::terminal::{Progress, say};
 
 const POLL: Duration = Duration::from_millis(500);
 /// How long `init` waits for nodes that are still starting, and then for the first generation.

@@ -20,8 +20,8 @@ use tokio::time::{Instant, sleep};
 
 use super::ClusterArgs;
 use crate::{
-    console::{Progress, note, say},
     object_stores::{Location, RealStores},
+    terminal::{Progress, note, say},
 };
 
 const POLL_EVERY: Duration = Duration::from_millis(100);

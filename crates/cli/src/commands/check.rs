@@ -6,7 +6,7 @@ use clap::Args;
 use ledgerline_client::check::{Findings, Mismatch, check};
 
 use super::ClusterArgs;
-use crate::console::{Progress, say};
+use crate::terminal::{Progress, say};
 
 #[derive(Args)]
 pub struct Check {

@@ -5,7 +5,7 @@ use clap::{Args, CommandFactory};
 use clap_complete::Shell;
 
 use super::Command;
-use crate::console::print;
+use crate::terminal::print;
 
 #[derive(Args)]
 pub struct Completions {

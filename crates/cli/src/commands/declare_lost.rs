@@ -14,7 +14,7 @@ use ledgerline_protocol::{Address, Machine, status::NodeStatus};
 use tokio::{io::AsyncReadExt, net::TcpStream, time::timeout};
 
 use super::{Cluster, ClusterArgs};
-use crate::console::say;
+use crate::terminal::say;
 
 #[derive(Args)]
 pub struct DeclareLost {

@@ -14,8 +14,9 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use super::console::serve_to_operator;
 use crate::{
-    console, files,
+    files,
     local::{Cores, Delay, LocalCluster, Plan, parse_round_trip},
+    terminal,
 };
 
 const SLOW_START: Duration = Duration::from_secs(30);
@@ -117,7 +118,7 @@ async fn host(plan: Plan) -> Result<()> {
             if let Err(error) = cluster.node(index).check_running()
                 && ended.insert(index)
             {
-                console::note(format_args!("{error}. Its argv in nodes.json starts it again."));
+                terminal::note(format_args!("{error}. Its argv in nodes.json starts it again."));
             }
         }
     }
@@ -137,7 +138,7 @@ fn print_welcome(cluster: &LocalCluster, console_link: &str) {
     let (plan, file) = (cluster.plan(), cluster.cluster_file());
     let library = library_folder(&plan.program).display().to_string();
     let (program, file) = (plan.program.display(), file.display());
-    _ = console::print(format_args!(
+    _ = terminal::print(format_args!(
         "Ledgerline is ready: {} nodes, from {} upward. Ctrl-C stops them.
 
   Console: {console_link}

@@ -11,11 +11,11 @@ use ledgerline_runtime::race;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::console::say;
 use crate::local::{
     Drill, Plan,
     forwarder::{Forwarder, loss},
 };
+use crate::terminal::say;
 
 #[derive(Args)]
 #[command(group(ArgGroup::new("trouble").required(true).multiple(true)))]

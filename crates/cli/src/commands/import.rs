@@ -16,8 +16,8 @@ use ledgerline_protocol::{ClusterFile, KeyRange, key_after};
 
 use super::{ClusterArgs, range::RangeArgs};
 use crate::{
-    console::{Progress, say},
     escape::Escaped,
+    terminal::{Progress, say},
 };
 
 /// The keys are cut into about this many parts, but none smaller than the least.

@@ -179,7 +179,7 @@ impl ClusterArgs {
         let cluster = self.connect()?;
         if let Status { available: false, waiting_for, .. } = cluster.status().await? {
             let reason = waiting_for.unwrap_or_else(|| "a recovery".into());
-            crate::console::note(format_args!("The cluster is waiting for {reason}"));
+            crate::terminal::note(format_args!("The cluster is waiting for {reason}"));
         }
         Ok(cluster.database)
     }

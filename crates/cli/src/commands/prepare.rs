@@ -9,8 +9,8 @@ use ledgerline_protocol::{ClusterFile, ClusterId, limits::COPIES};
 use super::parse_address;
 use crate::{
     authority::{Authority, DAY},
-    console::say,
     files,
+    terminal::say,
 };
 
 #[derive(Args)]

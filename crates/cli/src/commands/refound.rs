@@ -12,7 +12,7 @@ use ledgerline_protocol::Address;
 use tokio::time::{sleep, timeout};
 
 use super::{Cluster, ClusterArgs, parse_address};
-use crate::{console::say, escape::Escaped};
+use crate::{escape::Escaped, terminal::say};
 
 const AVAILABLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long storage servers get to come back from their restart, before their shards count as lost.

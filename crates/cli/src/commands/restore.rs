@@ -9,7 +9,7 @@ use ledgerline_backup::restore::{self, Request, Sizes};
 use ledgerline_protocol::Version;
 
 use super::{ClusterArgs, backup, range::RangeArgs};
-use crate::console::{Progress, say};
+use crate::terminal::{Progress, say};
 
 #[derive(Args)]
 #[command(after_help = "If it is interrupted, run the same command again, and it goes on.")]

@@ -28,8 +28,8 @@ use session::Session;
 
 use super::ClusterArgs;
 use crate::{
-    console::{print, say},
     resources,
+    terminal::{print, say},
 };
 
 /// Far more than one process can offer. With yet more, it could not even count the arrivals.

@@ -16,7 +16,7 @@ use ledgerline_workloads::{Burst, Error, Kind, Pace, Plan, Workload};
 use tokio::{signal::ctrl_c, time::sleep};
 
 use super::{Options, cpu::Meter};
-use crate::console::{Progress, note};
+use crate::terminal::{Progress, note};
 
 /// How long a cluster may make no headway before we give up on it.
 const PATIENCE: Duration = Duration::from_secs(60);

@@ -23,8 +23,8 @@ use tokio::net::TcpListener;
 use self::{sampler::Sampler, state::Keys};
 use super::{Cluster, ClusterArgs};
 use crate::{
-    console::say,
     http::{self, Request, Response},
+    terminal::say,
 };
 
 const FILES: [(&str, &str, &str); 9] = [

@@ -15,7 +15,7 @@ use ledgerline_runtime::race;
 
 use self::{prompt::Prompt, session::Session};
 use super::ClusterArgs;
-use crate::console::say;
+use crate::terminal::say;
 
 #[derive(Args)]
 pub struct Shell {

@@ -12,8 +12,8 @@ use ledgerline_client::{Database, Error, Options, Scan, SystemKeys, Transaction}
 use super::statement::{FORMS, Operation, Rows, SYNTAX, Statement};
 use crate::{
     commands::{Cluster, status::Report},
-    console,
     escape::{self, Escaped},
+    terminal,
 };
 
 pub struct Session {
@@ -52,7 +52,7 @@ impl Session {
                     Ok(output) => output,
                     Err(error) => return Err(self.explain(error).await),
                 };
-                console::print(output)?;
+                terminal::print(output)?;
             }
         }
         Ok(())

@@ -17,7 +17,7 @@ use ledgerline_protocol::status::{
 pub use text::Report;
 
 use super::{Cluster, ClusterArgs, is_refusal};
-use crate::console::{Progress, print, say};
+use crate::terminal::{Progress, print, say};
 
 const POLL: Duration = Duration::from_millis(250);
 /// The controller's news can be a second old, so one good answer proves little.

@@ -24,7 +24,7 @@ pub fn print(text: impl Display) -> io::Result<()> {
 /// Like `println!`, by way of [`print()`].
 macro_rules! say {
     ($($line:tt)+) => {
-        $crate::console::print(format_args!("{}\n", format_args!($($line)+)))
+        $crate::terminal::print(format_args!("{}\n", format_args!($($line)+)))
     };
 }
 pub(crate) use say;
