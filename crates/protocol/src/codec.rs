@@ -4,7 +4,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use twox_hash::XxHash3_64;
 
 /// Peers that differ in this refuse each other. Raise it with any change to a message.
-pub const PROTOCOL_VERSION: u32 = 7;
+pub const PROTOCOL_VERSION: u32 = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
