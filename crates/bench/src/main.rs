@@ -68,7 +68,7 @@ enum Scenario {
     Growth(Scale),
     /// How fast a new node is filled, and what clients feel of it
     Moves(Scale),
-    /// Resident memory with five times as much on disk, while a server is down and after [5min]
+    /// Resident memory with five times as much on disk, while a server is down and after [for 5min]
     Memory(Scale),
     /// The pause of a recovery with 160,000 shards, against that with two
     LargeMap,

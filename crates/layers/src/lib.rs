@@ -1,4 +1,4 @@
-//! Data models built on transactions alone: [`tuple`]s and subspaces, a [`records`] store with
+//! Data models built on transactions alone: [`mod@tuple`]s and subspaces, a [`records`] store with
 //! indexes and a change log, and a [`queue`].
 //!
 //! A layer only reads and writes through the transaction that it is given, so any number of

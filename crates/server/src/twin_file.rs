@@ -6,7 +6,7 @@
 //! | bytes | field |
 //! |---|---|
 //! | 4 | the length of the rest |
-//! | … | the [stored](ledgerline_protocol::stored) value, which begins with its version |
+//! | … | the [stored] value, which begins with its version |
 //! | 8 | a sequence number, which is higher in the newer file |
 //! | 8 | checksum of the value and the sequence number |
 

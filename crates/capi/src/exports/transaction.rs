@@ -136,7 +136,7 @@ pub unsafe extern "C" fn fdb_transaction_get_range(
 }
 
 /// Reads one batch of index entries, each with the rows that `mapper` makes of it. `mapper` is a
-/// packed tuple, in which "{K[n]}" and "{V[n]}" stand for elements of an entry's key and value, and
+/// packed tuple, in which `{K[n]}` and `{V[n]}` stand for elements of an entry's key and value, and
 /// a last "{...}" asks for every key with that prefix. It cannot be a snapshot read, nor read what
 /// the transaction has written.
 #[unsafe(no_mangle)]

@@ -1,4 +1,4 @@
-//! Applies the [verdicts](crate::health::verdicts) to the roster, a few times a second.
+//! Applies the [verdicts] to the roster, a few times a second.
 
 use std::{collections::BTreeMap, time::Duration};
 

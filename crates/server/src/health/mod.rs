@@ -10,7 +10,7 @@
 //! | what | between | shows |
 //! |---|---|---|
 //! | heartbeats (`controller/heartbeats.rs`) | each node and the controller | a crash at once, a freeze after a timeout |
-//! | [probes](probes) | nodes that have a role or are suspected | a link that is broken in either direction, or loses packets |
+//! | [probes] | nodes that have a role or are suspected | a link that is broken in either direction, or loses packets |
 //! | self-checks ([`stalls`], [`disk`]) | | a node that is kept from running, a disk that fails or hangs |
 //! | [complaints](complaint) | a pipeline role and the controller | a generation that is stuck, whatever the cause |
 //!

@@ -3,7 +3,7 @@
 //! Clients record each attempt at a transaction in a [`History`]: what it read, what it wrote, and
 //! what it was told. Each attempt that tries to commit also appends its number to the *ledger*,
 //! under a versionstamped key. So once the run is over, the store itself says which attempts took
-//! effect, how often and in what order, even those whose clients never heard. [`check`] replays
+//! effect, how often and in what order, even those whose clients never heard. [`check()`] replays
 //! that order on a `BTreeMap`, and compares:
 //!
 //! - P2: each read with the snapshot at its read version, plus the attempt's own writes;
