@@ -309,7 +309,10 @@ impl Network {
     async fn cross(&self, link: Link) {
         let timeline = self.0.lock().timeline.clone();
         loop {
-            let delay = self.0.lock().links.draw_delay(link);
+            let delay = {
+                let links = &self.0.lock().links;
+                links.draw_delay(link) + links.draw_loss(link, false)
+            };
             timeline.sleep(delay).await;
             let state = || self.0.lock();
             let powered = state().links.is_powered(link.to);

@@ -172,7 +172,9 @@ impl Pipe {
         if self.bytes < before {
             charge(Transfer::Received(before - self.bytes));
             if let Some(writer) = self.writer.take() {
-                timeline.wake_at(now + links.draw_delay(self.link.reversed()), writer);
+                let back = self.link.reversed();
+                let delay = links.draw_delay(back) + links.draw_loss(back, false);
+                timeline.wake_at(now + delay, writer);
             }
             return Poll::Ready(Ok(()));
         }
