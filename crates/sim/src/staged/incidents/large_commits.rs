@@ -5,7 +5,7 @@ use std::cell::{Cell, RefCell};
 use futures::future::join_all;
 use ledgerline_client::{Options, Transaction};
 use ledgerline_protocol::{
-    CommitId, ConflictRange, Mutation, MutationKind,
+    CommitId, ConflictRange, Mutation, MutationKind, Process,
     limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX},
     messages::{
         control::Configure,
@@ -15,13 +15,13 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::race;
 
-use super::{PATIENCE, SECOND, application, seed, stage};
+use super::{PATIENCE, SECOND, application, seed, stage, stage_and_count_probes};
 use crate::{
     cluster::Cluster,
     run::run,
     scenario::Scenario,
     story::Story,
-    world::{DiskTrouble, Latency},
+    world::{Latency, Link},
 };
 
 /// Makes small commits for ever, beside which large ones are spaced out.
@@ -89,17 +89,18 @@ fn large_commits_go_on_although_more_are_waiting_than_can_make_it_in_time() {
 /// Our own client never sends so much, since it counts a transaction's framing against the limit.
 #[test]
 fn freight_and_another_commit_of_the_largest_size_cause_no_recovery() {
-    let mut scenario = Scenario::calm(3);
+    let mut scenario = Scenario::calm(8);
     (scenario.settings.failure_timeout, scenario.settings.freight_bytes_min) = (5 * SECOND, 1);
-    // The slow disks can hold a commit for over five seconds, and it may then be refused as too old.
-    scenario.settings.window_versions *= 2;
-    stage(scenario, async |cluster, story| {
+    let probes = stage_and_count_probes(scenario, async |cluster, story| {
+        // A proxy sends nothing more while a delivery of this size is in flight.
+        assert!(story.operator.configure(Configure::Proxies(Some(2))).await);
+        cluster.sleep(3 * SECOND).await;
         let (database, before) = (&story.operator.database, story.operator.generation());
         let view = database.view().get().unwrap();
-        let proxy = &view.record.generation.as_ref().unwrap().proxies[0].address;
+        let generation = view.record.generation.as_ref().unwrap();
         let read_version = database.run(|tx: Transaction| tx.read_version()).await.unwrap();
         let keys = Vec::from_iter((0..3500u16).map(|n| n.to_be_bytes().repeat(KEY_BYTES_MAX / 2)));
-        let send = |attempt, reads: usize, writes: usize| {
+        let send = |proxy: usize, attempt, reads: usize, writes: usize| {
             let set = Mutation::new(MutationKind::Set, b"key", b"value");
             let commit = Commit {
                 ordinal: before,
@@ -111,29 +112,43 @@ fn freight_and_another_commit_of_the_largest_size_cause_no_recovery() {
                 writes: Default::default(),
                 mutations: std::iter::repeat_n(set, writes).collect(),
             };
-            database.rpc().call(proxy, &commit)
+            database.rpc().call(&generation.proxies[proxy].address, &commit)
         };
         for reads in [1001, 3500] {
-            let outcome = send(4, reads, 0).await;
+            let outcome = send(0, 4, reads, 0).await;
             assert!(matches!(outcome, Ok(CommitOutcome::NotCommitted(Abort::Invalid(_)))));
         }
-        // Slow logs hold up the last parcel. Then 2 fills its batch, and 3 is due with the delivery.
-        let slow =
-            |trouble| cluster.nodes().iter().for_each(|n| n.drive.borrow().set_trouble(trouble));
-        slow(Some(DiskTrouble::Slow(3 * SECOND)));
-        let mut commits = vec![send(0, 0, 0), send(1, 947, 66_000)];
-        cluster.sleep(SECOND).await;
-        commits.extend([send(2, 200, 0), send(3, 1000, 0)]);
-        cluster.sleep(SECOND).await;
-        slow(None);
+        let machine = |process: &Process| cluster.machine_at(&process.address).unwrap().id;
+        let to = machine(&generation.sequencer);
+        let logs = generation.logs.teams.iter().flatten().map(machine);
+        let logs = logs.filter(|&log| generation.proxies.iter().all(|it| machine(it) != log));
+        let links = Vec::from_iter(logs.map(|from| Link { from, to }));
+
+        // 1 and its parcels make about 15 MB of traffic, and its delivery 9 more. The sequencer
+        // then hears at one moment that the logs hold both the delivery and 3.
+        cluster.network.slow_down(&links, SECOND / 50);
+        let delivery_is_on_its_way = cluster.network.bytes_sent() + 18_000_000;
+        let mut commits = vec![send(0, 0, 0, 0), send(0, 1, 947, 66_000)];
+        while cluster.network.bytes_sent() < delivery_is_on_its_way {
+            cluster.sleep(SECOND / 1000).await;
+        }
+        cluster.network.cut(&links);
+        commits.extend([send(0, 2, 200, 0), send(1, 3, 1000, 0)]);
+        cluster.sleep(SECOND / 10).await;
+        cluster.network.speed_up(&links, SECOND / 50);
+        cluster.network.mend(&links);
 
         let outcomes = join_all(commits).await;
-        assert!(
-            outcomes.iter().all(|it| matches!(it, Ok(CommitOutcome::Committed(_)))),
-            "{outcomes:?}"
-        );
+        let versions = Vec::from_iter(outcomes.iter().map(|outcome| match outcome {
+            Ok(CommitOutcome::Committed(stamp)) => stamp.version,
+            _ => panic!("{outcomes:?}"),
+        }));
+        let apart = versions[1].max(versions[3]).since(versions[1].min(versions[3]));
+        assert!(apart < 1000, "1 and 3 were not ready together: {versions:?}");
         assert_eq!(story.operator.generation(), before);
     });
+    assert!(probes.contains_key("proxy: sent a commit's mutations ahead"));
+    assert!(!probes.contains_key("proxy: took too long over freight, and sent it whole"));
 }
 
 #[test]

@@ -16,7 +16,7 @@ use std::{rc::Rc, time::Duration};
 use ledgerline_client::Database;
 use ledgerline_protocol::Trust;
 
-use crate::{cluster::Cluster, run::run, scenario::Scenario, story::Story};
+use crate::{cluster::Cluster, probes::Counts, run::run, scenario::Scenario, story::Story};
 
 pub(super) const SECOND: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -36,6 +36,13 @@ pub(super) fn stage(
     scenario: Scenario,
     incident: impl AsyncFnOnce(&Rc<Cluster>, &Story) + 'static,
 ) {
+    stage_and_count_probes(scenario, incident);
+}
+
+fn stage_and_count_probes(
+    scenario: Scenario,
+    incident: impl AsyncFnOnce(&Rc<Cluster>, &Story) + 'static,
+) -> Counts {
     let report = run(seed(), scenario, async |cluster, history| {
         let story = Story::found(cluster.clone(), history).await?;
         story.heal().await?;
@@ -43,6 +50,7 @@ pub(super) fn stage(
         story.within(PATIENCE, "get through the incident", incident(&cluster, &story)).await
     });
     assert_eq!(report.violation, None);
+    report.probes
 }
 
 fn application(cluster: &Cluster) -> Database {
