@@ -14,6 +14,8 @@ async fn begin(cluster: &FakeCluster, keys: u8, value_bytes: usize) -> Transacti
     (0..keys).for_each(|key| tx.set([b'k', key], vec![key; value_bytes]));
     tx.commit().await.unwrap();
     tx.reset();
+    // Fetches the shard map, so that the tests count only their own requests.
+    tx.get("0").await.unwrap();
     take_requests(cluster);
     tx
 }
@@ -30,7 +32,8 @@ async fn an_attempt_fetches_nothing_twice_and_the_next_starts_afresh() {
     let tx = begin(&cluster, 10, 1).await;
     tx.get("absent").await.unwrap();
     tx.get_range(Scan::prefix("k")).await.unwrap();
-    assert_ne!(take_requests(&cluster), 0);
+    // One get, and three scans, since the fake cluster answers with five rows and "more".
+    assert_eq!(take_requests(&cluster), 4);
 
     assert_eq!(tx.get("absent").await, Ok(None));
     assert_eq!(tx.snapshot().get(b"k\x03").await, Ok(Some(vec![3].into())));
@@ -40,7 +43,7 @@ async fn an_attempt_fetches_nothing_twice_and_the_next_starts_afresh() {
 
     tx.reset();
     tx.get("absent").await.unwrap();
-    assert_ne!(take_requests(&cluster), 0);
+    assert_eq!(take_requests(&cluster), 1);
 }
 
 #[tokio::test(start_paused = true)]
@@ -52,5 +55,5 @@ async fn a_full_cache_keeps_what_came_first() {
     tx.get([b'k', 0]).await.unwrap();
     assert_eq!(take_requests(&cluster), 0);
     tx.get([b'k', 70]).await.unwrap();
-    assert_ne!(take_requests(&cluster), 0);
+    assert_eq!(take_requests(&cluster), 1);
 }
