@@ -11,6 +11,9 @@
 //! ```text
 //! cargo test --release -p ledgerline-server model_check -- --nocapture
 //! ```
+//!
+//! Three models have too many states for the suite with teams of four and bad disks. With
+//! `MODEL_CHECK=full`, as in `scripts/model-check`, they are checked too, on all cores.
 
 mod fence;
 mod generation;
@@ -47,8 +50,13 @@ trait Checkable:
     }
 }
 
+fn is_full() -> bool {
+    std::env::var_os("MODEL_CHECK").is_some_and(|extent| extent == "full")
+}
+
 fn threads() -> usize {
-    std::thread::available_parallelism().map_or(1, |cores| cores.get().min(2))
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    if is_full() { cores } else { cores.min(2) }
 }
 
 fn process(node: usize, boot: BootId) -> Process {

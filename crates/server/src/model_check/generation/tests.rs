@@ -1,5 +1,5 @@
 use super::{DURABLE, FRESH_READS, Flaw, Generations, NEVER_TAKEN_BACK, NO_MISSED_CONFLICT};
-use crate::model_check::Checkable;
+use crate::model_check::{Checkable, is_full};
 
 /// One team of four, one batch and one recovery, with no faults.
 fn calm() -> Generations {
@@ -29,13 +29,16 @@ fn three_empty_disks() -> Generations {
 }
 
 fn assert_safe(model: Generations) {
-    assert_safe_with_three(model);
+    Generations { team_size: 3, ..model }.assert_safe();
     model.assert_safe();
 }
 
-/// For models whose states are too many with teams of four.
-fn assert_safe_with_three(model: Generations) {
+/// For models whose states are so many with teams of four that only the full check visits them.
+fn assert_large_model_safe(model: Generations) {
     Generations { team_size: 3, ..model }.assert_safe();
+    if is_full() {
+        model.assert_safe();
+    }
 }
 
 #[test]
@@ -45,13 +48,13 @@ fn slow_syncs_out_of_order_with_two_bad_disks() {
 
 #[test]
 fn two_controllers_race_or_follow_with_two_bad_disks() {
-    assert_safe_with_three(Generations { batches: [1, 1, 0], controllers: 2, ..bad_disks() });
+    assert_large_model_safe(Generations { batches: [1, 1, 0], controllers: 2, ..bad_disks() });
     two_controllers().assert_safe();
 }
 
 #[test]
 fn two_teams_with_a_bad_disk() {
-    assert_safe_with_three(Generations {
+    assert_large_model_safe(Generations {
         teams: 2,
         batches: [2, 0, 0],
         bad_disks: 1,
@@ -62,7 +65,7 @@ fn two_teams_with_a_bad_disk() {
 
 #[test]
 fn read_versions_with_two_bad_disks() {
-    assert_safe_with_three(Generations { batches: [1, 1, 0], reader: true, ..bad_disks() });
+    assert_large_model_safe(Generations { batches: [1, 1, 0], reader: true, ..bad_disks() });
     Generations { batches: [1, 1, 0], reader: true, old_disks: false, bad_disks: 1, ..bad_disks() }
         .assert_safe();
 }
@@ -78,6 +81,12 @@ fn three_empty_disks_stop_the_cluster_and_never_shorten_its_history() {
 }
 
 fn assert_needed(flaw: Flaw, model: Generations, promise: &'static str) {
+    assert_needed_with_four(flaw, model, promise);
+    Generations { flaw: Some(flaw), team_size: 3, ..model }.assert_breaks(promise);
+}
+
+/// For flaws that do no harm in a team of three.
+fn assert_needed_with_four(flaw: Flaw, model: Generations, promise: &'static str) {
     Generations { flaw: Some(flaw), ..model }.assert_breaks(promise);
 }
 
@@ -159,5 +168,5 @@ fn a_commit_must_wait_for_three_logs() {
 
 #[test]
 fn one_log_of_four_is_no_witness() {
-    assert_needed(Flaw::OneLogIsWitness, calm(), NEVER_TAKEN_BACK);
+    assert_needed_with_four(Flaw::OneLogIsWitness, calm(), NEVER_TAKEN_BACK);
 }
