@@ -12,7 +12,7 @@ use bytesize::ByteSize;
 use clap::Args;
 use ledgerline_protocol::limits::COPIES;
 use ledgerline_runtime::race;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::{
     clients::{Clients, Layout, Work},
@@ -25,6 +25,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 const EVEN_FROM_BYTES: u64 = 1_000_000_000;
 /// Longer than storage keeps writes in memory.
 const WRITTEN_OUT_AFTER: Duration = Duration::from_secs(11);
+/// How long a cluster that has come to rest is watched for further moves.
+const REST: Duration = Duration::from_secs(60);
 
 #[derive(Args)]
 pub struct Arguments {
@@ -76,9 +78,24 @@ pub async fn run(
         unevenness.get(),
         rig.files_over_data().await,
     );
+    println!("moves began {} times in the next {REST:?}, with no load", count_moves(&rig).await);
     clients.audit().await?;
     println!("The audit passed.");
     Ok(())
+}
+
+/// How often shards begin to move, after none was moving, within [`REST`].
+async fn count_moves(rig: &Rig) -> usize {
+    let mut count = 0;
+    let watch = async {
+        loop {
+            rig.wait_for_summary(|it| it.shards_moving > 0).await;
+            count += 1;
+            rig.wait_for_summary(|it| it.shards_moving == 0).await;
+        }
+    };
+    _ = timeout(REST, watch).await;
+    count
 }
 
 /// Keeps in `unevenness` the most that any server has had, as a multiple of the mean. Never ends.
