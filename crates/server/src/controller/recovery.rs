@@ -43,6 +43,8 @@ const ATTEMPT_DELAY: Duration = Duration::from_millis(5);
 enum Setback {
     /// This node failed the attempt.
     Fault(Address, String),
+    /// A new log failed to get a batch of the tail from these, which may be the ones at fault.
+    Tail(Vec<Address>, Address, String),
     /// Nothing can be done until the cluster changes. No log has heard of the attempt.
     Waiting(String),
 }
@@ -90,11 +92,18 @@ impl Controller {
     async fn prepare(&self, record: &Record) -> (Record, Duration) {
         let mut id =
             GenerationId { ordinal: record.ordinal() + 1, attempt: self.host.runtime.random() };
-        let mut patiences = 1;
+        let (mut patiences, mut doubted) = (1, Vec::new());
         loop {
-            match self.attempt(record, id, self.timeouts(patiences as f32)).await {
+            let outcome = self.attempt(record, id, self.timeouts(patiences as f32), &doubted).await;
+            if let Err(Setback::Tail(holders, ..)) = &outcome {
+                // At most two machines are at fault, and to doubt all would be to doubt none.
+                doubted.retain(|log| !holders.contains(log));
+                doubted.extend(holders.iter().filter(|_| holders.len() < COPIES).cloned());
+                doubted.drain(..doubted.len().saturating_sub(COPIES - 1));
+            }
+            match outcome {
                 Ok(prepared) => return prepared,
-                Err(Setback::Fault(node, fault)) => {
+                Err(Setback::Fault(node, fault) | Setback::Tail(_, node, fault)) => {
                     probe("controller: an attempt to recover failed");
                     tracing::warn!(%node, fault, "an attempt to recover has failed");
                     self.waiting_for.replace(Some(format!("a recovery, but {node} {fault}")));
@@ -120,6 +129,7 @@ impl Controller {
         record: &Record,
         id: GenerationId,
         limit: Duration,
+        doubted: &[Address],
     ) -> Result<(Record, Duration), Setback> {
         // Sealing stops the old generation for good, so first make sure that there can be a new
         // one.
@@ -127,7 +137,7 @@ impl Controller {
         let start = self.host.runtime.now();
         let old = record.generation.as_ref().map(|generation| &generation.logs);
         let ending = match old {
-            Some(old) => self.seal(old).await?,
+            Some(old) => self.seal(old, doubted).await?,
             None => Ending { watermark: Mark::ORIGIN, tail: Vec::new() },
         };
         let seal = self.host.runtime.now() - start;
@@ -163,10 +173,11 @@ impl Controller {
         })
     }
 
-    /// Seals every log that can be reached, until each team has a witness.
-    async fn seal(&self, logs: &LogSet) -> Result<Ending, Setback> {
+    /// Seals every log that can be reached, until each team has a witness. The `doubted` are heard
+    /// last, so that a batch which only they hold, and may be unable to hand over, is left out.
+    async fn seal(&self, logs: &LogSet, doubted: &[Address]) -> Result<Ending, Setback> {
         let waited_for = self.waiting_for.borrow().clone();
-        let ending = self.hear_witnesses(logs).await;
+        let ending = self.hear_witnesses(logs, doubted).await;
         self.waiting_for.replace(waited_for);
         ending.ok_or_else(|| {
             Setback::Waiting(
@@ -179,10 +190,14 @@ impl Controller {
 
     /// `None` if all have answered, and some team still has no witness, unless an operator has
     /// accepted that.
-    async fn hear_witnesses(&self, logs: &LogSet) -> Option<Ending> {
+    async fn hear_witnesses(&self, logs: &LogSet, doubted: &[Address]) -> Option<Ending> {
         let ask = async |(team, member): (usize, usize)| {
             let seal = Seal { generation: logs.generation, team };
-            (team, member, self.testimony(&logs.teams[team][member], &seal).await)
+            let log = &logs.teams[team][member];
+            if doubted.contains(&log.address) {
+                self.host.runtime.sleep(self.timeouts(1.0)).await;
+            }
+            (team, member, self.testimony(log, &seal).await)
         };
         let members = logs.teams.iter().enumerate();
         let seats = members.flat_map(|(team, logs)| (0..logs.len()).map(move |at| (team, at)));
@@ -276,7 +291,11 @@ impl Controller {
                 patience: limit / COPIES as u32,
             };
             let team = &new.teams[new.team_of(mark.number)];
-            try_join_all(team.iter().map(|log| self.tell(log, &inherit, limit))).map_ok(drop)
+            let copied = try_join_all(team.iter().map(|log| self.tell(log, &inherit, limit)));
+            copied.map_ok(drop).map_err(move |setback| match setback {
+                Setback::Fault(log, fault) => Setback::Tail(inherit.holders, log, fault),
+                other => other,
+            })
         };
         stream::iter(&ending.tail)
             .map(copy)

@@ -60,6 +60,8 @@ const UPKEEP_INTERVAL: Duration = Duration::from_millis(500);
 /// With more unwritten batches than this, or than its memory holds, the log skips those that its
 /// teammates have committed.
 const UNWRITTEN_BATCHES_MAX: usize = 1 << 10;
+/// How long the log waits for a batch that its teammates have already committed.
+const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(50);
 
 pub struct Log {
     host: Rc<Host>,
@@ -243,6 +245,7 @@ impl Log {
             frame.batch.inspect(|batch| holding.skip(batch.mark.number));
             waiter.answer(&Err(LogError::Skipped));
         }
+        self.shrink_cache();
     }
 
     fn seal(&self, Seal { generation, team }: Seal) -> Testimony {

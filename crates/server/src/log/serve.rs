@@ -1,7 +1,5 @@
 //! Reading committed batches back out: for subscribers, and for clients that lost an answer.
 
-use std::time::Duration;
-
 use ledgerline_protocol::{
     BatchNumber, Mark, RangeList, Version, Versionstamp,
     messages::log::{Entry, FindCommits, FoundCommits, Subscribe, Unserved},
@@ -9,14 +7,12 @@ use ledgerline_protocol::{
 use ledgerline_rpc::{Feed, StreamClosed};
 use ledgerline_runtime::yield_now;
 
-use super::{Log, holding::Holding, sieve::sift_freight};
+use super::{Log, STRAGGLER_TIMEOUT, holding::Holding, sieve::sift_freight};
 
 /// A subscriber that is catching up gives way to commits after scanning this much.
 const SCAN_BYTES_MAX: usize = 256 << 10;
 /// What a batch counts for against that, beyond its mutations.
 const SCAN_OVERHEAD_BYTES: usize = 128;
-/// How long a subscriber is kept waiting for a committed batch that this log may yet get.
-const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(50);
 /// A search for commits may go through all that the log keeps.
 const COMMITS_IN_A_ROW_MAX: usize = 8192;
 

@@ -18,9 +18,9 @@ use ledgerline_protocol::{
     },
 };
 use ledgerline_rpc::{Feed, Responder, StreamClosed};
-use ledgerline_runtime::probe;
+use ledgerline_runtime::{probe, race};
 
-use super::{Log, Waiter, holding::Holding};
+use super::{Log, STRAGGLER_TIMEOUT, Waiter, holding::Holding};
 use crate::memory::Share;
 
 /// What a payload costs beyond its mutations.
@@ -118,7 +118,11 @@ impl Log {
         let this = self.clone();
         self.tasks.spawn(async move {
             let staged = holding.staging.wait_until(|staging| staging.has_all(&append.decision));
-            _ = this.host.runtime.timeout(PAYLOAD_TIMEOUT, staged).await;
+            let needless = async {
+                holding.watermark.wait_until(|it| *it >= append.decision.mark).await;
+                this.host.runtime.sleep(STRAGGLER_TIMEOUT).await;
+            };
+            _ = this.host.runtime.timeout(PAYLOAD_TIMEOUT, race(staged, needless)).await;
             this.append(&holding, &append, reply);
         });
     }

@@ -52,7 +52,8 @@ impl Proxy {
         let versions_planned = (settings.freight_versions_max() / 2).max(1);
         let (mut first, mut elapsed) = (None, 0);
         loop {
-            let due = transaction.mutation_bytes() as u64 * elapsed / versions_planned;
+            let due =
+                (transaction.mutation_bytes() as u64).saturating_mul(elapsed) / versions_planned;
             let (mutations, is_last) =
                 transaction.send_ahead(settings.batch_bytes / PARCEL_DIVISOR, due as usize);
             let ordered = self.send(&[], Some(StagedFreight::Parcel { first, mutations }));

@@ -37,11 +37,12 @@ pub struct Pending<R> {
 
 struct FromProxy<R> {
     settled_below: u64,
-    /// By sequence number.
-    unready: BTreeMap<u64, Unready<R>>,
+    /// By sequence number, until they are settled.
+    staged: BTreeMap<u64, Staged<R>>,
 }
 
-struct Unready<R> {
+struct Staged<R> {
+    /// From when it comes until the payload is ready.
     request: Option<Request<R>>,
     /// A bit for each member of its team that holds it.
     holders: u8,
@@ -50,7 +51,7 @@ struct Unready<R> {
 
 impl<R> Pending<R> {
     pub fn new(proxies: usize, teams: usize, batch_bytes: usize) -> Self {
-        let proxy = |_| FromProxy { settled_below: 0, unready: BTreeMap::new() };
+        let proxy = |_| FromProxy { settled_below: 0, staged: BTreeMap::new() };
         Self {
             proxies: (0..proxies).map(proxy).collect(),
             ready: (0..teams).map(|_| VecDeque::new()).collect(),
@@ -67,24 +68,24 @@ impl<R> Pending<R> {
         let Order { payload, settled_below, team, .. } = request.order;
         let Some(proxy) = self.proxies.get_mut(payload.proxy) else { return };
         proxy.settled_below = proxy.settled_below.max(settled_below);
-        proxy.unready.retain(|&sequence, _| sequence >= settled_below);
+        proxy.staged.retain(|&sequence, _| sequence >= settled_below);
         if team < self.ready.len() {
-            self.change(payload, |unready| unready.request = Some(request));
+            self.change(payload, |staged| staged.request = Some(request));
         }
     }
 
     pub fn on_staged(&mut self, payload: PayloadId, member: usize) {
-        self.change(payload, |unready| unready.holders |= 1 << member);
+        self.change(payload, |staged| staged.holders |= 1 << member);
     }
 
-    fn change(&mut self, payload: PayloadId, change: impl FnOnce(&mut Unready<R>)) {
+    fn change(&mut self, payload: PayloadId, change: impl FnOnce(&mut Staged<R>)) {
         let proxy = self.proxies.get_mut(payload.proxy);
         let Some(proxy) = proxy.filter(|it| payload.sequence >= it.settled_below) else { return };
-        let unheard = Unready { request: None, holders: 0, timeouts: 0 };
-        let unready = proxy.unready.entry(payload.sequence).or_insert(unheard);
-        change(unready);
-        if (self.is_local || unready.holders.count_ones() as usize >= COPIES)
-            && let Some(request) = unready.request.take()
+        let unheard = Staged { request: None, holders: 0, timeouts: 0 };
+        let staged = proxy.staged.entry(payload.sequence).or_insert(unheard);
+        change(staged);
+        if (self.is_local || staged.holders.count_ones() as usize >= COPIES)
+            && let Some(request) = staged.request.take()
         {
             self.ready[request.order.team].push_back(request);
         }
@@ -103,20 +104,32 @@ impl<R> Pending<R> {
         })
     }
 
-    /// The payloads of the team's next batch, in their order there.
+    /// The payloads of the team's next batch, in their order there. A log needs them all, so the
+    /// same three must hold them all. One that would spoil that waits for the batch after.
     pub fn take(&mut self, team: usize) -> Vec<Request<R>> {
-        let mut batch = Vec::<Request<R>>::new();
-        let (mut bytes, mut transactions) = (0, 0u16);
-        while let Some(Request { order, .. }) = self.ready[team].front()
+        let (mut batch, mut place) = (Vec::<Request<R>>::new(), 0);
+        let (mut bytes, mut transactions, mut holders) = (0, 0u16, u8::MAX);
+        while let Some(Request { order, .. }) = self.ready[team].get(place)
             && bytes < self.batch_bytes
             && let Some(with_these) = transactions.checked_add(order.transactions)
             && !(order.has_freight && batch.first().is_some_and(|first| first.order.has_freight))
         {
-            (bytes, transactions) = (bytes.saturating_add(order.bytes), with_these);
-            let place = if order.has_freight { 0 } else { batch.len() };
-            batch.insert(place, self.ready[team].pop_front().expect("it has a front"));
+            let common = holders & self.holders_of(order.payload);
+            if (common.count_ones() as usize) < COPIES {
+                place += 1;
+                continue;
+            }
+            (bytes, transactions, holders) =
+                (bytes.saturating_add(order.bytes), with_these, common);
+            let at = if order.has_freight { 0 } else { batch.len() };
+            batch.insert(at, self.ready[team].remove(place).expect("it was just seen"));
         }
         batch
+    }
+
+    fn holders_of(&self, payload: PayloadId) -> u8 {
+        let heard = self.proxies[payload.proxy].staged.get(&payload.sequence);
+        heard.filter(|_| !self.is_local).map_or(u8::MAX, |it| it.holders)
     }
 
     /// Call it once in each failure timeout. Returns the requests that have waited too long for
@@ -124,7 +137,7 @@ impl<R> Pending<R> {
     /// since the others queue behind it.
     pub fn expire(&mut self) -> Vec<(Request<R>, usize)> {
         let expired = self.proxies.iter_mut().filter_map(|proxy| {
-            let oldest = proxy.unready.values_mut().find(|it| it.request.is_some())?;
+            let oldest = proxy.staged.values_mut().find(|it| it.request.is_some())?;
             oldest.timeouts += 1;
             let allowed = |it: &Request<R>| TIMEOUTS_MAX + it.order.bytes / BYTES_FOR_EACH_TIMEOUT;
             let request = oldest.request.take_if(|request| oldest.timeouts > allowed(request))?;
@@ -179,6 +192,17 @@ mod tests {
         assert!(matches!(pending.expire()[..], [(_, 1)]));
         pending.on_staged(id(0, 0), 1);
         assert!(!pending.has_ready(), "ordered after its proxy was told that it never would be");
+    }
+
+    #[test]
+    fn payloads_share_a_batch_only_if_three_logs_hold_them_all() {
+        let mut pending = Pending::new(3, 1, 1000);
+        for (proxy, holders) in [0..3, 1..4, 0..4].into_iter().enumerate() {
+            pending.on_order(request(id(proxy, 0), false));
+            holders.for_each(|member| pending.on_staged(id(proxy, 0), member));
+        }
+        assert_eq!(taken(&mut pending), [id(0, 0), id(2, 0)]);
+        assert_eq!(taken(&mut pending), [id(1, 0)]);
     }
 
     #[test]

@@ -46,3 +46,25 @@ fn roles_come_back_to_a_pipeline_machine_but_not_across_a_broken_link() {
         assert!(roles().iter().all(|machine| before.contains(machine)));
     });
 }
+
+/// The last batch reaches only that log, which is also the first to answer the controller.
+#[test]
+fn a_tail_that_only_the_controller_can_reach_does_not_stall_the_recovery() {
+    stage(Scenario::calm(8), async |cluster, story| {
+        let view = story.operator.database.view().get().unwrap();
+        let machine = |address| cluster.machine_at(address).unwrap().id;
+        let generation = view.record.generation.as_ref().unwrap();
+        let logs = Vec::from_iter(generation.logs.teams[0].iter().map(|it| machine(&it.address)));
+        let controller = machine(view.controller.as_ref().unwrap());
+        let apart = [machine(&generation.sequencer.address), logs[0]];
+        for &to in &logs[1..] {
+            cluster.network.slow_down(&Link { from: controller, to }.both_ways(), SECOND / 200);
+        }
+        let others = cluster.machines().into_iter().map(|it| it.id);
+        for to in others.filter(|it| *it != controller && !apart.contains(it)) {
+            apart.iter().for_each(|&from| cluster.network.cut(&Link { from, to }.both_ways()));
+        }
+        cluster.sleep(SECOND).await;
+        story.within(10 * SECOND, "commit", story.commit()).await.unwrap();
+    });
+}
