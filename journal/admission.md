@@ -1,5 +1,9 @@
 # Overload, priorities and lag
 
+**As it stands:** a valve in each proxy holds back read versions, those of batch priority first. It keeps the controller's *backlog* near 40 ms and, while some part is saturated,
+the *drag* on commits near 8 ms (`proxy/{valve,drag}.rs`). A client holds back new transactions while it has 512 reads in flight. Large commits are spaced out, and the largest go as [freight](freight.md).
+The runs below are of [the earlier pipeline](commit-pipeline.md), in which every commit waited for the slowest log.
+
 **The times after which "p99 is normal" are lower bounds.** Those measured from 6cae75b until dd71598 counted to the first four good windows, not to the end of the last bad one,
 so a relapse would not have shown. Where one met its target, we withdraw that claim.
 

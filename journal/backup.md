@@ -1,6 +1,6 @@
 # Backup and restore
 
-**Decision.** One worker, beside the distributor, copies the commit stream and fuzzy snapshots to an object store, and lists them in a
+**As it stands:** one worker, beside the distributor, copies the commit stream and fuzzy snapshots to an object store, and lists them in a
 manifest that it rewrites every second under an epoch of its own. A restore is a client: it verifies every file, and then writes range files and
 the sorted log through ordinary transactions that count themselves.
 

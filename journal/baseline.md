@@ -1,5 +1,8 @@
 # The baseline
 
+**As it stands:** 2dd7bac is our fixed point of comparison. The runs below compare it with builds from before [the present pipeline](commit-pipeline.md) and
+[storage layout](storage-layout.md), on loopback. [docs/results.md](../docs/results.md) has newer figures.
+
 The tag `baseline` is 2dd7bac, the first commit that ran Quillbox from end to end. It already had recovery and shards.
 
 Against it, 6fbd05c. Both with `dev --nodes 16` on 16 cores of an idle 32-core VM, and on the other 16:

@@ -1,6 +1,7 @@
 # Data beyond memory
 
-The cache of exactly what was read, and home replicas, stand as described here. The engine under them has [a new layout](storage-layout.md), and [cold-reads.md](cold-reads.md) has newer figures.
+**As it stands:** the cache keeps exactly what reads have asked for, and with data beyond memory each shard is read from one home replica. The engine under them has [a new layout](storage-layout.md),
+which does keep large values apart and does use io_uring. [cold-reads.md](cold-reads.md) has newer figures.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Bugs that the simulator, the fault runs and reviews found
 
+**As it stands:** this is a record, and decides nothing. Each entry describes the code of its day, so some name mechanisms that have since gone.
+
 Each entry gives the symptom, the cause and the fix. A seed replays a bug only at the commit named.
 
 ## `init` reported success for a cluster that a power cut could still erase

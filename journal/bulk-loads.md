@@ -1,6 +1,6 @@
 # Bulk loads
 
-**Decision.** A load is placed by ordinary moves, made while there is almost nothing to move. Writes at random are spread in
+**As it stands:** a load is placed by ordinary moves, made while there is almost nothing to move. Writes at random are spread in
 the first second or two. Writes in key order have their *growing end* cut off and handed to the lightest team. There is no bulk path beside
 transactions, and no ingestion of table files. It works on a dozen machines. **On 120, the first team still ends up with ten times the mean.**
 

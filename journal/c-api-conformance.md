@@ -1,5 +1,8 @@
 # How we know that libfdb_c behaves like FoundationDB's
 
+**As it stands:** the reference is what FoundationDB 7.3.79 answers. Our tests were run against it first, and the suite compares our answers to random transactions with
+digests of its own. We knowingly differ in what a range with offsets in its selectors conflicts on. [docs/c-api.md](../docs/c-api.md) says what is supported now.
+
 ## The problem
 
 FoundationDB's documents leave much unsaid: which error wins, what a read conflicts on, what survives `on_error`.

@@ -1,5 +1,8 @@
 # Which thread does a C call's work
 
+**As it stands:** a C call does its work on the caller's thread, and polls its future once there. Only sending wakes the network thread. A chain of callbacks
+moves to that thread at a depth of 16. The naps are gone, and link-time optimisation is the `dist` profile.
+
 ## The problem
 
 FoundationDB's API lets any thread call, and runs all I/O on one network thread. Our target is at most half of

@@ -1,5 +1,8 @@
 # A transaction does its bookkeeping at the call
 
+**As it stands:** every operation does its bookkeeping at the call, and returns a future for the rest. Writes are appended to the buffer that the commit sends, and are put in a
+persistent map only once a read needs that. Reads still in flight at the commit count as conflicts. `run` never repeats an attempt whose outcome is unknown. Repeated reads come from [a cache](read-cache.md).
+
 ## The problem
 
 The Rust client has two kinds of caller. Programs written for FoundationDB reach it through the C API,

@@ -1,6 +1,6 @@
 # Cold reads, and the tail with data beyond memory
 
-## The decision
+**As it stands:** cold reads go to the disk many at a time, and wait there rather than being asked for twice.
 
 - The values that a group of gets or a scan wants are read together: neighbours on disk as one request, and up to 32 requests at once through io_uring.
 - The commit stream's own reads, for atomic operations, have their own threads, and queue behind no client.

@@ -1,5 +1,8 @@
 # Commit ids live in the logs, not in storage
 
+**As it stands:** a batch lists the ids of its commits, and storage never sees them. To resolve a lost answer, a proxy commits a fence that the attempt would conflict with,
+and then searches the logs, which keep 30 seconds for that (`proxy/resolve.rs`).
+
 ## The problem
 
 A client whose proxy dies does not know whether its commit landed. For the retry loop to be exactly

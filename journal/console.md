@@ -1,6 +1,6 @@
 # The console, and the port that it shares
 
-**Decision.** The console is a client. It asks nodes for their status and metrics over the ordinary protocol, only while somebody
+**As it stands:** the console is a client. It asks nodes for their status and metrics over the ordinary protocol, only while somebody
 looks, and serves plain files with uPlot for the plots. Nodes serve it with keys hidden. `ledgerline console` serves the same page,
 with keys, on the operator's own loopback.
 

@@ -1,6 +1,6 @@
 # Costs for CPU and bandwidth in the simulator
 
-**Decision.** `ledgerline-sim --seed 1 --nodes N --rate R` runs the main job on the shipped code with a fixed price for each wake-up, poll, send, receive and byte
+**As it stands:** `ledgerline-sim --seed 1 --nodes N --rate R` runs the main job on the shipped code with a fixed price for each wake-up, poll, send, receive and byte
 (`crates/sim/src/performance.rs`, `world/cost.rs`). We use it to compare designs and to find the role that fills first. We do not use it to predict tails. Runs that look for bugs pay no prices. Since ea801d2.
 
 ## The problem

@@ -1,6 +1,6 @@
 # Disk formats
 
-**Decision.** Everything stored has a layout type of its own, a version byte and a committed sample
+**As it stands:** everything stored has a layout type of its own, a version byte and a committed sample
 (`crates/server/src/formats/`). Bytes that fail their checksum are damage. Bytes that pass it and do not decode stop the
 node, which says which file it was and leaves it alone.
 

@@ -1,5 +1,8 @@
 # Why a node stops for 7 ms, and which node is full
 
+**As it stands:** a working node keeps the memory that it frees, up to 80% of its budget, and another thread touches fresh memory ahead of it (`cli/src/heap.rs`). The scheduler gets no hints.
+There are now two proxies from 12 nodes up, not 16. Stalls that a request can cause are in [hostile-clients.md](hostile-clients.md).
+
 ## The problem
 
 At 20,000 saves a second the servers used half their cores, and still did not hold a p99 of 25 ms for minutes. One cause was

@@ -1,6 +1,7 @@
 # The pause when a machine fails
 
-*[failure-detection.md](failure-detection.md) has the present design: probes have replaced trials, and the 400 ms of patience are a failure timeout of 250.*
+**As it stands:** any failure in the pipeline costs one recovery, and the machine's roles return by another. The failure timeout is 250 ms, where this entry has 400 ms of patience, and probes have replaced
+trials: see [failure-detection.md](failure-detection.md). The runs below are of [the earlier pipeline](commit-pipeline.md), which stood still for one frozen log or proxy.
 
 The design is in [generations.md](generations.md). The targets: at 70% of the top rate, no gap in commits over
 150 ms after a kill or 1 s after a freeze or a partition, and no save slower than three times that.

@@ -1,6 +1,6 @@
 # Failure detection
 
-**The decision.** The controller judges a node by what its peers observe: they probe each other in both directions, and it blames the fewest machines that
+**As it stands:** the controller judges a node by what its peers observe: they probe each other in both directions, and it blames the fewest machines that
 explain the broken links. It resigns when another coordinator reaches more. Coordinators are replaced, but only an operator makes them fewer. The failure
 timeout follows what most machines do, and keeps no history. Packet loss is read from TCP's own counters.
 [The rules](../docs/failure-detection.md) fit on a page.

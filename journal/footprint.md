@@ -1,5 +1,8 @@
 # What a node costs at rest, and a small budget
 
+**As it stands:** the engine's readers start on demand, an idle node gives memory back and wakes seldom, and a node at rest keeps its caches. With a budget of 256 MiB or less,
+freed memory goes back at once, and less than 128 MiB is refused (`cli/src/heap.rs`). The figures are from before the present pipeline, probes and storage layout.
+
 An idle node should take at most 30 MB and 0.5% of a core. [A thousand](stalls.md#a-thousand-nodes) nearly did, but ten took 1.2% and 145 MB each.
 And nodes with a budget of 128 MiB reached 200 to 450 MB. All figures here are from tmpfs, on 8 cores of a busy machine, and each is one run.
 

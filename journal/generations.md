@@ -1,5 +1,9 @@
 # How one generation hands over to the next
 
+**As it stands:** batch numbers run on across generations. A recovery seals the logs, which answer from memory, and the tail becomes the first batches of the new logs. A team now has
+four logs, of which three commit, so two must be sealed (`controller/ending.rs`, [commit-pipeline](commit-pipeline.md)). Coordinators are named by boot id, and only `init` makes a new cluster.
+The last section has given way to [failure-detection.md](failure-detection.md).
+
 ## The problem
 
 After a failure, the batches above the watermark may be on one, two or three logs. Those that are kept

@@ -1,6 +1,6 @@
 # What one client can cost
 
-**Decision.** Work that a request can make long is counted, and done in steps of a few milliseconds. Work that was quadratic
+**As it stands:** work that a request can make long is counted, and done in steps of a few milliseconds. Work that was quadratic
 remembers what it has been through. What cannot pause is bounded by a limit, and refused with the reason. Memory that clients hold is
 shared by one rule: nobody takes more than they leave free. `scripts/fuzz-cost` searches for what is left.
 

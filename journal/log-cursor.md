@@ -1,6 +1,6 @@
 # One reader of the logs
 
-**Decision.** Storage, backup and change feeds all read the logs through `cursor::Cursor`. It asks a second member of a team
+**As it stands:** storage, backup and change feeds all read the logs through `cursor::Cursor`. It asks a second member of a team
 after 4 ms of silence about an entry that is known to exist, and backs off to 32 ms only when such hedges prove needless. Trimming is held
 back by named holds, which are advice and never a promise.
 

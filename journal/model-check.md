@@ -1,5 +1,8 @@
 # The model check
 
+**As it stands:** stateright goes through every history of small clusters, and calls the shipped code for each decision that is a plain function (`server/src/model_check`). Each rule has a test that
+removes it and expects a counterexample. Generations are now checked with teams of three and, where the states allow, of four. The tables below are from before that, when a read version needed every log of a team.
+
 ## The problem
 
 The rules for old disks and racing controllers fail only in histories of ten to twenty exact steps,

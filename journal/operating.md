@@ -1,5 +1,8 @@
 # Restarts, metrics and a local cluster
 
+**As it stands:** nodes are restarted in turn, each once the cluster is ready again, and certificates [need no restart](security.md). Metrics are plain cells on the node's thread, which a scrape copies.
+`prometheus-client` now writes them out, and [the console](console.md) shows them. [docs/operations.md](../docs/operations.md) is the guide.
+
 ## Restarting in turn
 
 `ledgerline-bench rolling --nodes 5 --rate 3000 --data 100MB` stops

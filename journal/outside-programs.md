@@ -1,6 +1,6 @@
 # Running other people's programs
 
-**Decision.** The reference is what FoundationDB 7.3 does, as programs can see it: texts, schemas and file formats included.
+**As it stands:** the reference is what FoundationDB 7.3 does, as programs can see it: texts, schemas and file formats included.
 Whatever can be done in the client library is done there, and the cluster knows nothing of it. [The table](../docs/c-api.md#programs-tried)
 says what has been run.
 

@@ -1,5 +1,8 @@
 # One Quillbox, for the simulator, the benchmark and FoundationDB
 
+**As it stands:** Quillbox is written once, over a small trait, and runs on the Rust client, on any C library and in the simulator. One shared model checks every answer.
+Latency runs from the intended start, and an editor has one save under way at a time. [test-bed.md](test-bed.md) says where it is run.
+
 All figures here come from a 32-core machine with a load average of 30 to 60 from other work. They
 show that things function, and roughly where time goes. They are not results.
 

@@ -1,6 +1,6 @@
 # Reading a key twice, and writing it twice
 
-**Decision.** An attempt copies the first 4 MiB that it fetches into one buffer, and answers repeated reads from there.
+**As it stands:** an attempt copies the first 4 MiB that it fetches into one buffer, and answers repeated reads from there.
 Its writes stay an unmerged log, which is compacted only if it is over the size limit.
 
 ## The problem

@@ -1,5 +1,8 @@
 # The resolver's history
 
+**As it stands:** the history is a directory of buckets in key order, with the writes of each in version order. A write is an append, and a read looks only at what is newer than its version
+(`resolver/history.rs`). The comparisons of one batch are [bounded](hostile-clients.md).
+
 ## The problem
 
 At Quillbox's peak, 250,000 saves a second of 13 writes each, five seconds of history is 16 million

@@ -1,5 +1,8 @@
 # What a get and a scan cost a server
 
+**As it stands:** all three changes below are kept: the cache's pages are found by the heads of their keys, a forward scan with nothing to merge copies a page's rows in one piece, and a page's tables are fetched at once.
+They gained about a tenth, which is less than the noise.
+
 `bench mix`, through the C API, on a shared VM with data on tmpfs. Figures are transactions for each server CPU-second:
 a scan of 100 rows, or ten gets. FoundationDB's were 25,500 and 7,900, on another day, and the target is twice those.
 

@@ -1,5 +1,8 @@
 # What a port lets in, and what TLS costs
 
+**As it stands:** TLS is mutual, by rustls, and a certificate says only `node`, `operator` or `client`. There is no revocation. Certificate files are replaced without a restart, and refused if others can read them.
+Unfinished handshakes and half-sent frames are bounded, and at the bound one caller is hung up on (`rpc/src/intake.rs`).
+
 ## Certificates name a kind, not a host
 
 Nodes, operators and clients need different rights, and machines come and go. We could have put

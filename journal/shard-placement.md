@@ -1,5 +1,8 @@
 # Where shards go
 
+**As it stands:** a shard is at most a sixteenth of a server's fair share of bytes, and an eighth of its share of traffic. A balancing move must lower one sum of squares. Teams form as they are needed,
+about 12 to a server (`distributor/plan`). [Zones](zones.md), [bulk loads](bulk-loads.md) and [the pace of moves](shard-moves.md) came later.
+
 ## The problem
 
 The same planner has to spread 325 MB evenly over 16 servers within seconds, and look after 160,000

@@ -1,5 +1,8 @@
 # The simulator, and how we know that it can fail
 
+**As it stands:** the shipped nodes and clients run on our own executor, with a simulated clock, network and disk, and a seed repeats a run exactly. What committed is read from a ledger in the store, and replayed on a plain model.
+Staged stories reach what random faults seldom do, and mutants (`scripts/mutate`) show that the tests can fail. [cost-model.md](cost-model.md) is about using it for speed.
+
 ## The problem
 
 The promises are about rare interleavings: a power cut in the middle of a recovery, with two old disks.

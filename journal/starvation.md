@@ -1,7 +1,7 @@
 # Machines that are slow, and not dead
 
-*[failure-detection.md](failure-detection.md) has the present design. Of what follows, a node still measures its own stalls. False alarms, famines
-and sitting still are gone, and seeds 601 and 670 pass.*
+**As it stands:** a node measures its own stalls, and loses its roles if it is starved while most machines are not. [failure-detection.md](failure-detection.md) has the present design. False alarms, famines
+and sitting still are gone, and seeds 601 and 670 pass.
 
 One overload run on a starved machine had 9 recoveries and 21% goodput ([admission.md](admission.md)). The aim: when detection
 misfires it adapts, and the cluster never loops in recovery.

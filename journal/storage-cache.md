@@ -1,5 +1,8 @@
 # Pages in front of the engine
 
+**As it stands:** sorted pages stand in front of the engine, behind its own interface. Each has exactly the engine's rows of its range, so it also knows what is absent (`storage/cache`).
+They get their share of memory from `server/src/memory.rs`. With data beyond memory they hold [only what was read](beyond-memory.md).
+
 ## The problem
 
 For each server CPU-second we did 0.94 times FoundationDB's point reads and 0.67 times its scans, against a target of 2.

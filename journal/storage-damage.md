@@ -1,5 +1,8 @@
 # What to do with a bad block
 
+**As it stands:** a damaged or outdated store is set aside, and goes on answering while a fresh one is filled. It is discarded when the fresh one is complete or, if the disk has no room for both,
+on the word of two intact replicas (`storage/aside.rs`). Data that is intact but not understood [stops the node](disk-formats.md).
+
 ## The problem
 
 One bad checksum made a server wipe its engine. With a different bad block on each replica, a single

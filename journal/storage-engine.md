@@ -1,6 +1,6 @@
 # Feeding RocksDB
 
-This entry is about the engine when RocksDB held whole rows. Large values have since got [files of their own](storage-layout.md). We still feed RocksDB through its memtable,
+**As it stands:** RocksDB is an index, and large values have [files of their own](storage-layout.md). This entry is from when it held whole rows. We still feed it through its memtable,
 turn small clears into deletes, and write back in small steps, for the reasons below.
 
 ## The problem

@@ -1,8 +1,6 @@
 # Large values in files of their own
 
-## The decision
-
-RocksDB is an **index**: it has every key, the values under 256 bytes, and pointers. Larger values are appended to **value files**, with
+**As it stands:** RocksDB is an **index**: it has every key, the values under 256 bytes, and pointers. Larger values are appended to **value files**, with
 direct I/O, and take no part in compaction. A **sample** of each file's keys says how much of it is still live. The emptiest files are
 emptied by a **sweep** of the index in key order, which advances with the writes (a9f1d31; `crates/engine/src/rocks/`).
 

@@ -1,5 +1,8 @@
 # The version window
 
+**As it stands:** the window is a stack of segments, each a tree of our own. One that has aged out goes whole to the engine's thread, and is dropped. Atomic operations become plain writes as they are applied,
+and a window that is short of memory shrinks. A scan that passes many dead keys leaves a *gap*, which later scans skip (`storage/window`).
+
 ## The problem
 
 FoundationDB spends three quarters of its CPU in storage, about 900 µs for each save, and we want a

@@ -1,6 +1,6 @@
 # A real network's round trip, on one machine
 
-**Decision.** A local cluster gets its round trip from TCP forwarders in processes of their own, one in front of every few nodes (`crates/cli/src/local/forwarder`).
+**As it stands:** a local cluster gets its round trip from TCP forwarders in processes of their own, one in front of every few nodes (`crates/cli/src/local/forwarder`).
 Packet loss is real: a socket filter has the kernel drop packets on their way into the forwarder. A cluster is started only through its program's
 command line, and clients use its C library, so any two builds can be measured on the same bed. Since d4723a4 and 981aa59.
 

@@ -1,6 +1,6 @@
 # Zones
 
-**Decision.** A node may name a zone. Shards span as many zones as could take one, up to three. No zone gets a third coordinator or a third
+**As it stands:** a node may name a zone. Shards span as many zones as could take one, up to three. No zone gets a third coordinator or a third
 log of a team while a healthy node elsewhere could be it. These are aims that the usual repair works toward, never conditions for going on,
 and `status` says whether they are met. A client that names its zone reads there unless those replicas are suspect.
 
