@@ -40,7 +40,13 @@ fn lag(rig: &mut Rig, log: usize) -> Result<()> {
 
 /// Two disks lack acknowledged commits, and nothing on an old one says so. A third log missed the last ones.
 pub fn old_logs(rig: &mut Rig, empty_disks: usize) -> Result<()> {
-    let team @ [first, second, knowing, lagging] = only_team(rig)?;
+    let mut team = only_team(rig)?;
+    // After a power cut every coordinator must answer, so the cluster is never tempted to do without one.
+    let coordinators = rig.holders("coordinator");
+    if let Some(plain) = team.iter().position(|machine| !coordinators.contains(machine)) {
+        team.swap(plain, 2);
+    }
+    let [first, second, knowing, lagging] = team;
     rig.back_up(&[first, second])?;
     sleep(Duration::from_millis(rig.rng.random_range(500..4000)));
     rig.await_whole()?;
