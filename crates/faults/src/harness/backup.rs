@@ -69,23 +69,24 @@ fn await_present(rig: &mut Rig) -> Result<Vec<Window>> {
     Ok(Vec::new())
 }
 
-/// A machine dies in the middle of it.
+/// A machine dies in the middle of it, if commits can do without one.
 fn restore_version(rig: &mut Rig, version: Version) -> Result<()> {
     rig.await_whole()?;
     let (url, text) = (rig.cluster.backup_url(), version.to_string());
     let command = ["restore", "--from", &url, "--version", &text, "--overwrite"];
-    let (victim, delay) = (rig.victims(1)[0], rig.rng.random_range(100..1000));
-    rig.note(format!("restore version {version}, and kill {victim} after {delay} ms"));
+    let victims = rig.victims(usize::from(rig.cluster.machines.len() >= 5));
+    let delay = rig.rng.random_range(100..1000);
+    rig.note(format!("restore version {version}, and kill {victims:?} after {delay} ms"));
     let cluster = &*rig.cluster;
     let mut result = scope(|scope| {
         scope.spawn(|| {
             sleep(Duration::from_millis(delay));
-            cluster.machines[victim].signal(Signal::KILL);
+            victims.iter().for_each(|&victim| cluster.machines[victim].signal(Signal::KILL));
         });
         cluster.command(&command)
     });
-    rig.kill(&[victim]);
-    rig.revive(&[victim])?;
+    rig.kill(&victims);
+    rig.revive(&victims)?;
     for _ in 1..RESTORE_ATTEMPTS {
         result = result.or_else(|error| {
             rig.note(format!("{error}"));

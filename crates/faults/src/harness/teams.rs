@@ -53,7 +53,15 @@ pub fn old_logs(rig: &mut Rig, empty_disks: usize) -> Result<()> {
     rig.note(format!("the logs were {team:?}, and now are {:?}", rig.holders("log")));
     lag(rig, lagging)?;
     match Fault::PowerCut.lacks(rig.cluster) {
-        None => rig.cut_power(&rig.all())?,
+        None => {
+            // The third log may still take payloads, but can sync none. Nothing more may be acknowledged.
+            if rig.rng.random() {
+                rig.note(format!("the disk of {knowing} loses power first"));
+                rig.cluster.machines[knowing].disk.cut_power()?;
+                sleep(Duration::from_millis(rig.rng.random_range(5..50)));
+            }
+            rig.cut_power(&rig.all())?
+        }
         Some(_) => rig.kill(&rig.all()),
     }
     rig.restore_backups(&[first, second])?;
