@@ -188,3 +188,27 @@ The last two overlapped for half a minute. At the end `ledgerline check` found a
 Losing three coordinators went as [the guide](../docs/operations.md#three-coordinators-are-gone) says. Commits went on, a new client's too. One machine came back after 25 s, we declared the others lost, and five seconds later the cluster was healthy.
 
 One thing could mislead an operator. With three machines parted from four, `status` mostly called the cluster unavailable, while commits never paused for as long as 0.7 s. Its answer seems to be that of whichever side it asks.
+
+## The fifth time: teams of four, feeds, backups and zones
+
+The pipeline, the engine's layout, failure detection and shard copies had all been replaced, and the check no longer aimed at them:
+
+| what had changed | why the check missed it | what it has now |
+|---|---|---|
+| A team has four logs | `old-logs` waited for exactly three, and gave up | The fourth misses the last commits, so that one log alone has them. `empty-logs` too |
+| A team does without one log | The flood's one frozen log would hold nothing back | It freezes two, and kills one |
+| A log may skip batches; a proxy's payloads go ahead of their order | No fault aimed at either | `lagging-log`, `frozen-proxy` |
+| Commits resume within ten seconds | It allowed a minute, except with hung disks | That limit under every plain fault |
+| Change feeds, backups, zones | They were new | A feed in every recording, `--backup`, `--zones` |
+
+Each then met a server with one of the simulator's mutants:
+
+| mutant | run | verdict |
+|---|---|---|
+| `feed-drops-chunks` and `backup-replays-what-a-file-has`, together | `large-commits --large-clients 1 --backup`, 25 s | `ChangeFeeds` broken 18 times, and `Backups` in all three restores |
+| `recovery-witness-restarted` | `old-logs`, 60 s, on five machines and on nine | 320 and 779 acknowledged commits lost |
+| `commit-three-copies` | `lagging-log,empty-logs`, 90 s | **Missed.** With disks in memory, the third sync follows the second at once |
+| the same | `old-logs,empty-logs`, 90 s, once the third log's disk could stop first | 15 acknowledged commits lost |
+
+We had one false alarm: four frozen nodes "crashed" with SIGHUP, because the shell that had started the harness in the background ended.
+A stopped `sleep` met the same end. Start background runs with `setsid`.
