@@ -45,7 +45,7 @@ groups:
           summary: The backup has mended itself, but a stretch of the past cannot be restored. `ledgerline backup verify` says which.
 
       - alert: LedgerlineStandIns
-        expr: max by (job) (ledgerline_cluster_stand_ins) > 0
+        expr: max by (job) (ledgerline_cluster_fallback_servers) > 0
         for: 30m
         labels: {severity: ticket}
         annotations:

@@ -37,7 +37,7 @@ The price is a fourth copy of the log's bytes, on the network and on disk, where
 | A log may skip a batch, but only whole, and not one that it has acknowledged | the action `Skip`, and batches that never arrive | `commit-without-payload` |
 | A search for a commit does not pass over a skipped batch | | `unknown-gap-searched` |
 | A payload is named by generation, proxy and sequence | | `commit-payload-named-by-proxy` |
-| Only the decision commits a transaction | | `commit-aborted-kept`, `commit-refused-freight` |
+| Only the decision commits a transaction | | `commit-aborted-kept`, `commit-refused-chunks` |
 | A versionstamped key is checked wherever it could fall | | `commit-stamped-key-*` |
 | A commit that was under way when its proxy failed is unknown | the fence's model | `unknown-is-refused` |
 

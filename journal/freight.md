@@ -50,7 +50,7 @@ delivery makes that the top of its window. A transaction that is alone goes whol
 - **The disk format** of a batch gained a field. Old frames are still read, and their files are renamed so that an old build refuses them.
 
 The simulator sets the threshold to 40, 200 or 2,000 bytes in three seeds of four. Of 1,000 seeds, 102 adopted a prepared segment, 114 asked for parcels again,
-25 had prepared keys that they did not hold, and 2 took too long. Two mutants go with it: `commit-refused-freight` and `read-part-of-freight`.
+25 had prepared keys that they did not hold, and 2 took too long. Two mutants go with it: `commit-refused-chunks` and `read-part-of-chunks`.
 
 Freight needs small commits beside it, so most seeds have none. One sweep (not committed) did without that condition, and made storage forget a quarter of its freights.
 Its 3,000 seeds shipped 475,000 and asked for parcels again 615,000 times, with no wrong answer. Four servers found their parcels trimmed, and each was behind the trim point.

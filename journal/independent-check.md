@@ -118,10 +118,10 @@ Each check then met a server that was wrong on purpose, or older than its fix. W
 
 | server | run | verdict |
 |---|---|---|
-| `commit-refused-freight` | `large-commits`, 25 s | **Missed.** Only five large attempts were refused, perhaps all for a recovery. The fault now begins with one that is bound to conflict |
+| `commit-refused-chunks` | `large-commits`, 25 s | **Missed.** Only five large attempts were refused, perhaps all for a recovery. The fault now begins with one that is bound to conflict |
 | the same | `large-commits` with that, 25 s | `Snapshots` broken 161 times, and three more promises |
 | the same | `client-partition --large-clients 2`, 25 s | `Snapshots` broken 6,181 times, and four more promises |
-| `read-part-of-freight` | `large-commits --large-clients 2`, 50 s | `Snapshots` broken 848 times, `AtomicAdds` 38, and replicas differed |
+| `read-part-of-chunks` | `large-commits --large-clients 2`, 50 s | `Snapshots` broken 848 times, `AtomicAdds` 38, and replicas differed |
 | 64cff2b, before rejoining was fixed | `rejoin`, three machines | Stuck at the first, waiting for "three machines to be coordinators" |
 | f74ac9f, before coordinators were replaced | `coordinator-disk` | `Healing` broken |
 | f74ac9f, before hung disks were fixed | `hung-disks`, seven times | **Missed:** the longest gap was 1.6 s. The simulator had needed 130,000 seeds |

@@ -26,9 +26,9 @@ struct Diet {
 
 /// As under a container's quota.
 const THROTTLED: Diet = Diet { stopped: 80..100, running: 8..12 };
-/// As behind many other programs. Half of the stops outlast the patience.
+/// As behind many other programs. Half of the stops outlast the timeout.
 const CROWDED: Diet = Diet { stopped: 100..900, running: 100..400 };
-/// Well for seconds, and then gone for longer than the patience.
+/// Well for seconds, and then gone for longer than the timeout.
 const SPELLS: Diet = Diet { stopped: 500..1500, running: 1000..5000 };
 
 enum Famine {
@@ -53,7 +53,7 @@ const LOOPS_FOR_EACH_CORE: usize = 4;
 const PRIORITY_LOWEST: i32 = 19;
 /// Each case is reported in so many parts, to show whether the recoveries die down.
 const PARTS: u32 = 4;
-/// After a famine, saves have caught up once none in a second has taken this long.
+/// After CPU throttling, saves have caught up once none in a second has taken this long.
 const CAUGHT_UP: Duration = Duration::from_millis(200);
 
 pub async fn run(
@@ -96,7 +96,7 @@ pub async fn run(
 
 /// Unlike the status, this needs no answer from a node.
 fn ordinal(rig: &Rig) -> u64 {
-    rig.database().view().get().map_or(0, |view| view.record.ordinal())
+    rig.database().view().get().map_or(0, |view| view.cluster_state.ordinal())
 }
 
 impl Famine {

@@ -66,7 +66,7 @@ pub async fn json(database: &FDBDatabase) -> Value {
 /// As this client reaches them.
 async fn coordinators(database: &FDBDatabase) -> Value {
     let (rpc, view) = (database.client.rpc(), database.client.view().get());
-    let known = view.map(|view| view.record.coordinators.addresses().cloned().collect());
+    let known = view.map(|view| view.cluster_state.coordinators.addresses().cloned().collect());
     let addresses: Vec<Address> = known.unwrap_or_else(|| database.cluster.seeds.clone());
     let reach = |address| rpc.runtime().timeout(PROBE_TIMEOUT, rpc.call(address, &GetMetrics));
     let answers = join_all(addresses.iter().map(reach)).await;
@@ -136,7 +136,7 @@ impl Survey {
             "recovery_state": {
                 "name": if status.available { "fully_recovered" } else { "reading_coordinated_state" },
                 "description": waiting.clone().next().unwrap_or("Recovery complete.".into()),
-                "active_generations": database.client.view().get().map(|view| view.record.log_sets().count()),
+                "active_generations": database.client.view().get().map(|view| view.cluster_state.log_sets().count()),
             },
             "workload": self.workload(),
         })

@@ -95,7 +95,8 @@ impl Database {
             return Err(Error::Rejected(format!("version {version} is too high")));
         }
         while self.run(|tx| tx.read_version()).await? <= version {
-            let generation = self.view().wait_for(|view| view.as_ref()?.record.generation.clone());
+            let generation =
+                self.view().wait_for(|view| view.as_ref()?.cluster_state.generation.clone());
             let generation = generation.await;
             let request = AdvanceVersion { generation: generation.id(), to: version.plus(1) };
             let pause = self.runtime().sleep(ADVANCE_RETRY_AFTER);

@@ -33,7 +33,7 @@ pub const KEY_END: &[u8] = b"\xff\xff\xff";
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum EngineError {
     /// Some stored data failed its checksum, though the rest may be readable:
-    /// [`Engine::set_aside`] and copy afresh.
+    /// [`Engine::put_in_quarantine`] and copy afresh.
     #[error("stored data is corrupt: {0}")]
     Corrupt(String),
     /// Nothing durable is lost: [`Engine::open`] again once there may be room.
@@ -107,14 +107,14 @@ pub trait Engine {
     /// Durably destroys all contents, and leaves the engine closed.
     fn wipe(&self) -> Pending<()>;
 
-    /// Like [`Self::wipe`], but the contents are kept, beside any that were set aside before.
-    fn set_aside(&self) -> Pending<()>;
+    /// Like [`Self::wipe`], but the contents are kept, beside any that were quarantined before.
+    fn put_in_quarantine(&self) -> Pending<()>;
 
-    /// A closed engine over the first store that was set aside. It takes writes despite bad blocks.
-    fn aside(&self) -> Pending<Option<Rc<dyn Engine>>>;
+    /// A closed engine over the first store that was quarantined. It takes writes despite bad blocks.
+    fn quarantine(&self) -> Pending<Option<Rc<dyn Engine>>>;
 
-    /// Durably destroys all that was set aside.
-    fn discard_aside(&self) -> Pending<()>;
+    /// Durably destroys all that was quarantined.
+    fn discard_quarantined(&self) -> Pending<()>;
 
     /// Appends the value of `key` to `value`, and says whether there was one.
     fn get_cached(&self, key: &[u8], value: &mut Vec<u8>) -> Result<Cached<bool>>;

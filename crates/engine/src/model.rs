@@ -74,8 +74,8 @@ struct Disk {
     write_error: Option<EngineError>,
     /// Counts crashes and openings, so that work begun before one has no effect after it.
     epoch: u64,
-    /// The first store that was set aside. Later ones are only of use to people.
-    aside: Option<ModelDisk>,
+    /// The first store that was quarantined. Later ones are only of use to people.
+    quarantine: Option<ModelDisk>,
 }
 
 #[derive(Clone)]
@@ -100,21 +100,21 @@ impl ModelDisk {
         let mut disk = self.0.borrow_mut();
         let survivors = luck % (disk.unsynced.len() as u64 + 1);
         disk.close(survivors as usize);
-        disk.aside.iter().for_each(|aside| aside.crash(luck));
+        disk.quarantine.iter().for_each(|quarantine| quarantine.crash(luck));
     }
 
     /// An independent disk that holds what is durable on this one now.
     pub fn snapshot(&self) -> Self {
         let mut copy = self.0.borrow().clone();
         copy.close(0);
-        copy.aside = copy.aside.as_ref().map(Self::snapshot);
+        copy.quarantine = copy.quarantine.as_ref().map(Self::snapshot);
         Self(Rc::new(RefCell::new(copy)))
     }
 
     pub fn inject(&self, fault: Fault) {
         let mut disk = self.0.borrow_mut();
-        if let Some(aside) = disk.aside.as_ref().filter(|_| !fault.is_damage()) {
-            aside.inject(fault.clone());
+        if let Some(quarantine) = disk.quarantine.as_ref().filter(|_| !fault.is_damage()) {
+            quarantine.inject(fault.clone());
         }
         disk.faults.push(fault);
     }
@@ -123,13 +123,13 @@ impl ModelDisk {
     pub fn heal(&self) {
         let mut disk = self.0.borrow_mut();
         disk.faults.retain(Fault::is_damage);
-        disk.aside.iter().for_each(Self::heal);
+        disk.quarantine.iter().for_each(Self::heal);
     }
 
     /// Whether injected corruption is still on the disk.
     pub fn is_corrupt(&self) -> bool {
         let disk = self.0.borrow();
-        disk.faults.iter().any(Fault::is_damage) || disk.aside.iter().any(Self::is_corrupt)
+        disk.faults.iter().any(Fault::is_damage) || disk.quarantine.iter().any(Self::is_corrupt)
     }
 }
 
@@ -280,23 +280,24 @@ impl Engine for ModelEngine {
         self.run(Operation::Open, |disk| disk.take_store().map(drop))
     }
 
-    fn set_aside(&self) -> Pending<()> {
+    fn put_in_quarantine(&self) -> Pending<()> {
         self.run(Operation::Open, |disk| {
             let store = disk.take_store()?;
-            disk.aside.get_or_insert_with(|| ModelDisk(Rc::new(RefCell::new(store))));
+            disk.quarantine.get_or_insert_with(|| ModelDisk(Rc::new(RefCell::new(store))));
             Ok(())
         })
     }
 
-    fn aside(&self) -> Pending<Option<Rc<dyn Engine>>> {
+    fn quarantine(&self) -> Pending<Option<Rc<dyn Engine>>> {
         let timing = self.timing.clone();
         self.run(Operation::Open, |disk| {
-            disk.check_device().map(|()| disk.aside.as_ref().map(|aside| aside.engine(timing)))
+            disk.check_device()
+                .map(|()| disk.quarantine.as_ref().map(|quarantine| quarantine.engine(timing)))
         })
     }
 
-    fn discard_aside(&self) -> Pending<()> {
-        self.run(Operation::Open, |disk| disk.check_device().map(|()| disk.aside = None))
+    fn discard_quarantined(&self) -> Pending<()> {
+        self.run(Operation::Open, |disk| disk.check_device().map(|()| disk.quarantine = None))
     }
 
     fn get_cached(&self, key: &[u8], value: &mut Vec<u8>) -> Result<Cached<bool>> {

@@ -149,7 +149,7 @@ fn a_power_cut_leaves_the_end_of_some_write_and_all_that_was_durable() {
             });
             block_on(write_until_failure(&engine, found, &is_off))
         });
-        assert!(matches!(error, EngineError::Io(_)), "{error} would have the store set aside");
+        assert!(matches!(error, EngineError::Io(_)), "{error} would have the store quarantined");
         drop(engine);
         volume.restore_power();
     }
@@ -241,7 +241,7 @@ fn a_power_cut_while_garbage_is_collected_loses_nothing_durable() {
             });
             block_on(churn_until_failure(&engine, &mut churn, &is_off))
         });
-        assert!(matches!(error, EngineError::Io(_)), "{error} would have the store set aside");
+        assert!(matches!(error, EngineError::Io(_)), "{error} would have the store quarantined");
         drop(engine);
         volume.restore_power();
     }

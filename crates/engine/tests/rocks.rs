@@ -132,22 +132,22 @@ async fn filled(folder: &std::path::Path, rows: u32) -> RocksEngine {
 }
 
 #[test]
-fn stores_that_are_set_aside_are_kept_until_discarded() {
+fn quarantined_stores_are_kept_until_discarded() {
     block_on(async {
         let folder = tempfile::tempdir().unwrap();
         let engine = filled(folder.path(), 10).await;
-        assert!(engine.aside().await.unwrap().is_none());
+        assert!(engine.quarantine().await.unwrap().is_none());
         for _ in 0..2 {
-            engine.set_aside().await.unwrap();
+            engine.put_in_quarantine().await.unwrap();
             assert_eq!(engine.open().await, Ok(None));
         }
         engine.wipe().await.unwrap();
-        assert!(folder.path().join("aside-2").exists());
-        let aside = engine.aside().await.unwrap().unwrap();
-        assert_eq!(aside.open().await, Ok(Some(b"filled".into())));
-        assert!(aside.get(vec![numbered_key(3)]).await.unwrap()[0].is_some());
-        engine.discard_aside().await.unwrap();
-        assert!(engine.aside().await.unwrap().is_none());
+        assert!(folder.path().join("quarantine-2").exists());
+        let quarantine = engine.quarantine().await.unwrap().unwrap();
+        assert_eq!(quarantine.open().await, Ok(Some(b"filled".into())));
+        assert!(quarantine.get(vec![numbered_key(3)]).await.unwrap()[0].is_some());
+        engine.discard_quarantined().await.unwrap();
+        assert!(engine.quarantine().await.unwrap().is_none());
     });
 }
 

@@ -136,12 +136,12 @@ impl BatchNumber {
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
-pub struct Mark {
+pub struct BatchId {
     pub number: BatchNumber,
     pub version: Version,
 }
 
-impl Mark {
+impl BatchId {
     /// Before the first batch, when the store was empty.
     pub const ORIGIN: Self = Self { number: BatchNumber(0), version: Version(0) };
 }

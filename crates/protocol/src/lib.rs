@@ -1,8 +1,9 @@
-//! The vocabulary that clients and nodes share: keys, versions, mutations, the cluster's record,
+//! The vocabulary that clients and nodes share: keys, versions, mutations, the cluster state,
 //! and every message. This crate does no I/O and knows no role's insides.
 
 pub mod atomic;
 mod cluster_file;
+mod cluster_state;
 pub mod codec;
 mod conflict;
 mod failure_domain;
@@ -14,22 +15,21 @@ pub mod messages;
 pub mod metrics;
 mod mutation;
 mod range_list;
-mod record;
 pub mod shard_map;
 pub mod status;
 pub mod stored;
 
 pub use cluster_file::{ClusterFile, ClusterFileError};
+pub use cluster_state::{
+    Ballot, ClusterState, Configuration, Coordinators, Founding, Generation, GenerationId, LogSet,
+    LogTeam, ResolverPartition, View,
+};
 pub use conflict::{ConflictRange, ConflictRanges, ConflictRangesBuilder};
 pub use failure_domain::{FailureDomain, spread};
 pub use ids::{
-    Address, BatchNumber, BootId, ClusterId, CommitId, FoundingId, Machine, Mark, NodeId, Process,
-    Trust, Version, Versionstamp, Zone,
+    Address, BatchId, BatchNumber, BootId, ClusterId, CommitId, FoundingId, Machine, NodeId,
+    Process, Trust, Version, Versionstamp, Zone,
 };
 pub use keys::{KEYSPACE_END, Key, KeyRange, METADATA_VERSION_KEY, SYSTEM_BEGIN, Value, key_after};
 pub use mutation::{Mutation, MutationKind, Mutations, MutationsBuilder};
 pub use range_list::RangeList;
-pub use record::{
-    Ballot, Configuration, Coordinators, Founding, Generation, GenerationId, LogSet, LogTeam,
-    Record, ResolverSeat, View,
-};

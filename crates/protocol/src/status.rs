@@ -7,7 +7,7 @@ use std::{fmt, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, BatchNumber, Configuration, Key, KeyRange, Machine, Mark, NodeId, Process, Version,
+    Address, BatchId, BatchNumber, Configuration, Key, KeyRange, Machine, NodeId, Process, Version,
     Zone, shard_map::Replica,
 };
 
@@ -73,7 +73,7 @@ pub struct NodeReport {
     /// If the node is a coordinator that may vote: in which epoch, and what it has promised.
     pub voting: Option<(u64, crate::Ballot)>,
     /// The highest watermark that the node has seen.
-    pub watermark: Mark,
+    pub watermark: BatchId,
     /// How long the oldest commit at the node's proxy has waited for a batch.
     pub commit_wait: Duration,
     pub storage: Option<StorageReport>,
@@ -166,9 +166,9 @@ impl fmt::Display for Problem {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct StorageReport {
     /// The last batch applied.
-    pub applied: Mark,
+    pub applied: BatchId,
     /// The last batch that would survive a power cut.
-    pub durable: Mark,
+    pub durable: BatchId,
     /// Whether it can serve all the system keys.
     pub holds_map: bool,
     /// Whether it holds or is copying any range at all.
@@ -220,7 +220,7 @@ pub struct Distribution {
     /// The sets of them that own some shard together, or soon will.
     pub teams: Vec<Vec<NodeId>>,
     /// The servers in use that are of the pipeline class, for want of anyone better.
-    pub stand_ins: Vec<Replica>,
+    pub fallback_servers: Vec<Replica>,
     /// Those that have failed, and that nobody can replace. The logs keep all that these have
     /// missed.
     pub irreplaceable: Vec<Replica>,
@@ -249,7 +249,7 @@ pub struct Status {
     /// In plain words, what the cluster is waiting for. Commits may go on meanwhile.
     pub waiting_for: Option<String>,
     /// Too many coordinators are silent or have lost their disks for the rest to prove that they
-    /// have the newest record. Unless some come back, only a forced recovery can go on.
+    /// have the newest cluster state. Unless some come back, only a forced recovery can go on.
     pub is_quorum_lost: bool,
     /// In plain words, why transactions are being slowed.
     pub limited_by: Option<String>,
@@ -266,7 +266,7 @@ pub struct Status {
     /// `None` until the distributor has reported to this controller.
     pub distribution: Option<Distribution>,
     pub nodes: Vec<NodeStatus>,
-    /// Nodes that the record or the map names, or that earlier controllers missed, but that the one
+    /// Nodes that the cluster state or the map names, or that earlier controllers missed, but that the one
     /// answering has never heard from.
     pub unheard: Vec<Address>,
     /// One node of each machine that is silent, and has been neither excluded nor declared lost.

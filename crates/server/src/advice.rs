@@ -10,7 +10,7 @@ pub fn start_or_declare_lost(silent: &[&Process]) -> String {
     )
 }
 
-/// The newest record may be on any three coordinators alone, so the rest cannot do without that many.
+/// The newest cluster state may be on any three coordinators alone, so the rest cannot do without that many.
 pub fn on_lost_quorum(silent: &[&Process], blank: &[&Process]) -> String {
     let causes = [(blank, "Back with an empty disk:"), (silent, "No answer from")];
     let causes = causes.iter().filter(|(nodes, _)| !nodes.is_empty());

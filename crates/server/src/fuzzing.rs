@@ -1,7 +1,7 @@
 //! The way in to this crate's decoders for `ledgerline-fuzz`.
 
 use ledgerline_protocol::{
-    Mark, MutationKind, Trust, Versionstamp, atomic, codec, messages::proxy::Commit, stored,
+    BatchId, MutationKind, Trust, Versionstamp, atomic, codec, messages::proxy::Commit, stored,
 };
 
 use crate::{
@@ -17,7 +17,7 @@ pub fn commit(bytes: &[u8]) {
     if proxy::validate(&commit, Trust::Client).is_err() {
         return;
     }
-    let stamp = Versionstamp { version: Mark::ORIGIN.version, index: 0 };
+    let stamp = Versionstamp { version: BatchId::ORIGIN.version, index: 0 };
     for range in commit.reads.iter().chain(commit.writes.iter()) {
         assert!(!range.to_key_range().is_empty());
     }

@@ -1,7 +1,7 @@
 use std::{cell::Cell, sync::Arc, time::Duration};
 
 use ledgerline_protocol::{
-    Address, GenerationId, Machine, Record, View,
+    Address, ClusterState, GenerationId, Machine, View,
     messages::{
         control::Orders,
         coordinator::{Consult, Question},
@@ -25,10 +25,10 @@ pub struct Host {
     pub info: NodeInfo,
     pub settings: Settings,
     pub metrics: Metrics,
-    /// Only ever replaced by a newer one. `None` until the node has heard of any record.
+    /// Only ever replaced by a newer one. `None` until the node has heard of any cluster state.
     pub view: Signal<Option<Arc<View>>>,
     /// A record of a founding that the node has not joined, but might: see `node::founding`.
-    pub offered: Signal<Option<Arc<Record>>>,
+    pub offered: Signal<Option<Arc<ClusterState>>>,
     pub orders: Signal<Orders>,
     /// The controller that is answering this node's heartbeats, if any is.
     pub controller: Signal<Option<Address>>,
@@ -52,19 +52,25 @@ impl Host {
         health::timeouts(count, self.settings.failure_timeout, current)
     }
 
-    /// The newest chosen record that the node knows.
-    pub fn record(&self) -> Option<Arc<Record>> {
-        self.view.read(|view| view.as_ref().map(|view| view.record.clone()))
+    /// The newest chosen cluster state that the node knows.
+    pub fn cluster_state(&self) -> Option<Arc<ClusterState>> {
+        self.view.read(|view| view.as_ref().map(|view| view.cluster_state.clone()))
     }
 
-    /// Waits until `look` finds something in the node's record.
-    pub async fn wait_for_record<T>(&self, mut look: impl FnMut(&Arc<Record>) -> Option<T>) -> T {
-        self.view.wait_for(|view| look(&view.as_ref()?.record)).await
+    /// Waits until `look` finds something in the node's cluster state.
+    pub async fn wait_for_cluster_state<T>(
+        &self,
+        mut look: impl FnMut(&Arc<ClusterState>) -> Option<T>,
+    ) -> T {
+        self.view.wait_for(|view| look(&view.as_ref()?.cluster_state)).await
     }
 
     /// Ends once the node knows that a generation after this one is chosen.
     pub async fn superseded(&self, generation: GenerationId) {
-        self.wait_for_record(|record| (record.ordinal() > generation.ordinal).then_some(())).await;
+        self.wait_for_cluster_state(|cluster_state| {
+            (cluster_state.ordinal() > generation.ordinal).then_some(())
+        })
+        .await;
     }
 
     /// Runs `work`, and records how long it took in one of the node's `metrics.stages`.
@@ -76,37 +82,39 @@ impl Host {
     }
 
     /// The request that puts `question` to a coordinator.
-    pub fn consult(&self, known: Arc<Record>, question: Question) -> Consult {
+    pub fn consult(&self, known: Arc<ClusterState>, question: Question) -> Consult {
         Consult { known, question, asker: self.info.process.machine.clone() }
     }
 
     /// Takes in a view, unless a newer one is known, or it is of another founding.
     pub fn learn_view(&self, new: View) {
-        if self.rpc.founding() != Some(new.record.founding.id) {
-            if self.may_move_to(&new.record) {
-                self.offered.set(Some(new.record));
+        if self.rpc.founding() != Some(new.cluster_state.founding.id) {
+            if self.may_move_to(&new.cluster_state) {
+                self.offered.set(Some(new.cluster_state));
             }
             return;
         }
         match self.view.get() {
             Some(old) if old.recency() >= new.recency() => return,
-            Some(old) => self.lost.update(|lost| lost.on_record(&old.record, &new.record)),
+            Some(old) => self
+                .lost
+                .update(|lost| lost.on_cluster_state(&old.cluster_state, &new.cluster_state)),
             None => self.lost.set(Lost::default()),
         }
         self.view.set(Some(Arc::new(new)));
     }
 
-    /// Whether the node could join the founding of `record`, which is not its own.
-    pub fn may_move_to(&self, record: &Record) -> bool {
-        let revision = self.record().map(|own| own.revision);
-        self.rpc.founding().is_none_or(|own| record.founding.succeeds(own, revision))
+    /// Whether the node could join the founding of `cluster_state`, which is not its own.
+    pub fn may_move_to(&self, cluster_state: &ClusterState) -> bool {
+        let revision = self.cluster_state().map(|own| own.revision);
+        self.rpc.founding().is_none_or(|own| cluster_state.founding.succeeds(own, revision))
     }
 
-    /// Takes in a chosen record, keeping the hints that are known.
-    pub fn learn(&self, record: Arc<Record>) {
+    /// Takes in a chosen cluster state, keeping the hints that are known.
+    pub fn learn(&self, cluster_state: Arc<ClusterState>) {
         self.learn_view(match self.view.get() {
-            Some(view) => View { record, edition: Default::default(), ..View::clone(&view) },
-            None => View::without_hints(record),
+            Some(view) => View { cluster_state, edition: Default::default(), ..View::clone(&view) },
+            None => View::without_hints(cluster_state),
         });
     }
 

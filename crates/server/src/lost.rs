@@ -1,6 +1,6 @@
 //! What becomes of an operator's word that a machine is gone for good.
 //!
-//! It is given when no record can be chosen, so it cannot be kept in one. Instead every node in
+//! It is given when no cluster state can be chosen, so it cannot be kept in one. Instead every node in
 //! reach is told, and remembers it until what was waiting for the machine has moved on. No longer,
 //! because the machine may be erased and join again under the same name.
 //!
@@ -13,7 +13,7 @@
 //! To forget too soon, as a node does that restarts, is always safe: status names the machine
 //! again.
 
-use ledgerline_protocol::{Machine, Record};
+use ledgerline_protocol::{ClusterState, Machine};
 
 #[derive(Clone, Default)]
 pub struct Lost {
@@ -31,7 +31,7 @@ impl Lost {
     }
 
     /// Forgets what was said of the coordinators and logs that `new` replaces.
-    pub fn on_record(&mut self, old: &Record, new: &Record) {
+    pub fn on_cluster_state(&mut self, old: &ClusterState, new: &ClusterState) {
         if new.ordinal() > old.ordinal() {
             *self = Self::default();
         } else if new.coordinators.epoch > old.coordinators.epoch {
@@ -40,12 +40,12 @@ impl Lost {
     }
 
     /// As [`Coordinators::quorum`](ledgerline_protocol::Coordinators::quorum).
-    pub fn quorum(&self, record: &Record) -> (Vec<usize>, usize) {
-        record.coordinators.quorum(&self.coordinators)
+    pub fn quorum(&self, cluster_state: &ClusterState) -> (Vec<usize>, usize) {
+        cluster_state.coordinators.quorum(&self.coordinators)
     }
 
-    /// Whether the record's coordinators are too few without the lost ones.
-    pub fn depletes(&self, record: &Record) -> bool {
-        record.coordinators.are_depleted(&self.coordinators)
+    /// Whether the cluster state's coordinators are too few without the lost ones.
+    pub fn depletes(&self, cluster_state: &ClusterState) -> bool {
+        cluster_state.coordinators.are_depleted(&self.coordinators)
     }
 }

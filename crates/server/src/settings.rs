@@ -22,8 +22,8 @@ pub struct Settings {
     pub log_segment_bytes: u64,
     /// A proxy stops filling a batch here.
     pub batch_bytes: usize,
-    /// While others are about, a transaction with more mutations than this goes as freight.
-    pub freight_bytes_min: usize,
+    /// While others are about, a transaction with more mutations than this goes in chunks.
+    pub chunked_bytes_min: usize,
     /// A resolver keeps this many bytes of one transaction's writes as a list, unfiled.
     pub list_bytes_min: usize,
     /// How much storage does for one request or batch before it lets other work in. A unit takes
@@ -46,8 +46,8 @@ impl Settings {
         share.of(self.memory_bytes)
     }
 
-    /// The most from a freight's first parcel to its delivery.
-    pub fn freight_versions_max(&self) -> u64 {
+    /// The most from a chunked commit's first chunk to its delivery.
+    pub fn chunked_versions_max(&self) -> u64 {
         self.window_versions / 5
     }
 }
@@ -62,7 +62,7 @@ impl Default for Settings {
             hold_limit: Duration::from_hours(1),
             log_segment_bytes: 32 << 20,
             batch_bytes: 1 << 20,
-            freight_bytes_min: 1 << 20,
+            chunked_bytes_min: 1 << 20,
             list_bytes_min: 128 << 10,
             step_work: 4096,
             disk_reserve_bytes: 512 << 20,

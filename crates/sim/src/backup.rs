@@ -19,7 +19,7 @@ use crate::{
     faults::Storm,
     model::{self, History, Row, Snapshots},
     scenario::Scenario,
-    story::{PATIENCE, Story},
+    story::{Story, TIME_LIMIT},
     world::{BucketTrouble, Dice},
 };
 
@@ -56,7 +56,7 @@ impl BackupDrill {
     /// Starts the backup, and meddles with it until it is dropped.
     pub async fn meddle(&self) {
         let Self { cluster, database, dice, .. } = self;
-        let duration = cluster.scenario.weather.duration;
+        let duration = cluster.scenario.fault_mix.duration;
         cluster.sleep(duration.mul_f64(dice.fraction().powi(3))).await;
         self.start().await;
         loop {
@@ -119,7 +119,7 @@ impl BackupDrill {
                 self.cluster.sleep(Duration::from_millis(200)).await;
             }
         };
-        story.within(PATIENCE, "bring its backup up to date", catch_up).await?;
+        story.within(TIME_LIMIT, "bring its backup up to date", catch_up).await?;
         self.cluster.machines().iter().for_each(|machine| self.cluster.cut_power(machine));
         self.cluster.sleep(Duration::from_secs(1)).await;
 
@@ -163,11 +163,11 @@ impl BackupDrill {
             Request { range: KeyRange::USER, version: Some(version), may_overwrite: false, sizes };
         let storm = Storm::new(&cluster, &story.operator, &story.start_clients());
         let stormy = join(storm.rage(), self.restore_by_fits(database, catalog, &all));
-        let allowed = cluster.scenario.weather.duration + 2 * PATIENCE;
+        let allowed = cluster.scenario.fault_mix.duration + 2 * TIME_LIMIT;
         story.within(allowed, "restore a backup", stormy).await?.1.map_err(failed)?;
         let read_all = async || {
             story
-                .within(PATIENCE, "serve a restore", audit::read_all(database, KeyRange::USER))
+                .within(TIME_LIMIT, "serve a restore", audit::read_all(database, KeyRange::USER))
                 .await?
         };
         let restored = read_all().await?;
@@ -193,7 +193,7 @@ impl BackupDrill {
             }
             restore(database, catalog, &Request { may_overwrite: true, ..some }, drop).await
         };
-        story.within(PATIENCE, "restore a range", attempts).await?.map_err(failed)?;
+        story.within(TIME_LIMIT, "restore a range", attempts).await?.map_err(failed)?;
         let kept = restored.into_iter().filter(|(key, _)| !range.contains(key));
         let replaced = contents.iter().filter(|(key, _)| range.contains(key)).cloned();
         let mut expected = Vec::from_iter(kept.chain(replaced));

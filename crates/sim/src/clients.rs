@@ -90,8 +90,9 @@ impl Client {
     pub fn is_stranded(&self) -> bool {
         self.running.borrow().as_ref().is_some_and(|Running { database, file, .. }| {
             let view = database.view().get();
-            let coordinators = view.iter().flat_map(|view| view.record.coordinators.addresses());
-            let generation = view.iter().flat_map(|view| &view.record.generation);
+            let coordinators =
+                view.iter().flat_map(|view| view.cluster_state.coordinators.addresses());
+            let generation = view.iter().flat_map(|view| &view.cluster_state.generation);
             let pipeline = generation.flat_map(|it| it.processes()).map(|it| &it.address);
             let map_holders = view.iter().flat_map(|view| &view.map_holders);
             let mut known = coordinators.chain(pipeline).chain(map_holders).chain(&file.seeds);

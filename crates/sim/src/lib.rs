@@ -5,7 +5,7 @@
 //!
 //! - `world`: time, processes, network and disks.
 //! - `scenario`: the topology, settings, workloads and mix of faults that a seed picks.
-//! - `cluster`, `clients`, `operator`, `ghost`: who lives in that world.
+//! - `cluster`, `clients`, `operator`, `stale_proxy`: who lives in that world.
 //! - `workloads` and `faults`: what is done to the cluster. Neither knows of the other.
 //! - `backup` and `change_feed`: two more readers of the logs, which some seeds have.
 //! - `model` and `audit`: what must hold all the same.
@@ -13,8 +13,8 @@
 //! - `staged`: other stories, each about one situation.
 //! - `performance`: the main job with costs for CPU and bandwidth, to compare designs.
 //!
-//! Some words are its own. A seed's *weather* is its mix of faults, the *storm* inflicts them, and
-//! each lasts a *spell*. A *siege* is one more fault, which stays until the cluster has worked around
+//! Some words are its own. A seed's *fault mix* is the faults that it has, the *storm* inflicts them, and
+//! each lasts a *spell*. A *lasting fault* is one more fault, which stays until the cluster has worked around
 //! it. A *probe* marks a rare path in the code, and an *ambush* is a fault that waits for one.
 
 mod audit;
@@ -23,7 +23,6 @@ mod change_feed;
 mod clients;
 mod cluster;
 mod faults;
-mod ghost;
 mod model;
 mod operator;
 mod performance;
@@ -31,6 +30,7 @@ mod probes;
 mod run;
 mod scenario;
 mod staged;
+mod stale_proxy;
 mod story;
 mod sweep;
 mod trace;
@@ -40,7 +40,7 @@ mod world;
 pub use performance::Experiment;
 pub use run::{Report, run_seed, scenario_of};
 pub use staged::{
-    run_at_scale, run_with_bad_blocks, run_with_dead_owner, run_with_famine,
+    run_at_scale, run_with_bad_blocks, run_with_dead_owner, run_with_throttling,
     run_with_two_bad_machines,
 };
 pub use sweep::{Summary, sweep};

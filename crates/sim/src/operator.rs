@@ -114,7 +114,7 @@ impl Operator {
 
     /// The newest that the operator's client has heard of, or zero.
     pub fn generation(&self) -> u64 {
-        self.database.view().get().map_or(0, |view| view.record.ordinal())
+        self.database.view().get().map_or(0, |view| view.cluster_state.ordinal())
     }
 
     pub fn shards_moving(&self) -> Option<u64> {

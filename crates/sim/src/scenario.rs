@@ -6,7 +6,7 @@ use ledgerline_protocol::{limits::COPIES, status::NodeClass};
 use ledgerline_server::Settings;
 
 use crate::{
-    faults::Weather,
+    faults::FaultMix,
     workloads::{Mix, Workload},
     world::{CpuCosts, Dice, Latency, Temperament},
 };
@@ -27,9 +27,9 @@ pub struct Scenario {
     pub clients: Vec<Vec<Workload>>,
     /// A worker's mean rest between transactions.
     pub pace: Duration,
-    pub weather: Weather,
+    pub fault_mix: FaultMix,
     /// Whether a lasting fault follows the storm, if the cluster is large enough to bear one.
-    pub siege: bool,
+    pub lasting_fault: bool,
     /// Whether a backup runs, and is restored at the end.
     pub backup: bool,
     /// Whether a client follows a change feed.
@@ -76,8 +76,8 @@ impl Scenario {
             },
             clients: Vec::new(),
             pace: Duration::from_millis(10),
-            weather: Weather::default(),
-            siege: false,
+            fault_mix: FaultMix::default(),
+            lasting_fault: false,
             backup: false,
             change_feed: false,
         }
@@ -89,7 +89,7 @@ impl Scenario {
         let client = |_| (0..dice.within(1..=5)).map(|_| dice.pick(&workloads)).collect();
         let mut clients: Vec<Vec<_>> = (0..dice.within(1..=3)).map(client).collect();
         clients[0].extend(dice.chance(0.6).then(|| Workload::Snoop(Mix::draw(dice))));
-        let (weather, settings) = (Weather::draw(dice), draw_settings(dice));
+        let (fault_mix, settings) = (FaultMix::draw(dice), draw_settings(dice));
         let is_cramped = settings.memory_bytes == MEMORY_BYTES_MIN;
         clients[0].extend((is_cramped && dice.chance(0.6)).then_some(Workload::Bulk));
         clients[0].extend(dice.chance(0.25).then_some(Workload::Archive));
@@ -104,9 +104,9 @@ impl Scenario {
             settings,
             hardware: Hardware::draw(dice),
             clients,
-            pace: weather.duration.mul_f64(workers / transactions),
-            weather,
-            siege: dice.chance(0.2),
+            pace: fault_mix.duration.mul_f64(workers / transactions),
+            fault_mix,
+            lasting_fault: dice.chance(0.2),
             backup: false,
             change_feed: false,
         };
@@ -115,8 +115,8 @@ impl Scenario {
             dice.pick(&[0, 0, 1 << 10, 4 << 10, 32 << 10, u64::MAX]);
         let rate = &mut scenario.settings.copy_bytes_per_second;
         *rate = (*rate).min(32 * scenario.settings.shard_bytes_max);
-        let shipped = scenario.settings.freight_bytes_min;
-        scenario.settings.freight_bytes_min = dice.pick(&[40, 200, 2000, shipped]);
+        let shipped = scenario.settings.chunked_bytes_min;
+        scenario.settings.chunked_bytes_min = dice.pick(&[40, 200, 2000, shipped]);
         let shipped = scenario.settings.list_bytes_min;
         scenario.settings.list_bytes_min = dice.pick(&[1, 40, 100, shipped]);
         scenario.zones = dice.pick(&[0, 0, 0, 1, 2, 3, 3, 4]);

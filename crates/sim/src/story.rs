@@ -14,13 +14,13 @@ use crate::{
     clients::Client,
     cluster::Cluster,
     faults::Storm,
-    ghost,
     model::{self, History, Row, Snapshots},
     operator::Operator,
+    stale_proxy,
 };
 
 /// How long the cluster gets for each thing that it owes us once nothing is wrong.
-pub const PATIENCE: Duration = Duration::from_secs(60);
+pub const TIME_LIMIT: Duration = Duration::from_secs(60);
 /// Long enough for a request that has just arrived to commit.
 const LANDING: Duration = Duration::from_millis(500);
 /// What the documents promise, with five machines or more of which at most two are in trouble.
@@ -32,7 +32,7 @@ pub async fn tell(cluster: Rc<Cluster>, history: History) -> Result<(), String> 
     let story = Story::found(cluster.clone(), history).await?;
     let clients = story.start_clients();
     let storm = Storm::new(&cluster, &story.operator, &clients);
-    let allowed = cluster.scenario.weather.duration + PATIENCE;
+    let allowed = cluster.scenario.fault_mix.duration + TIME_LIMIT;
     let backup =
         cluster.scenario.backup.then(|| BackupDrill::new(&cluster, &story.operator.database));
     let follower = cluster.scenario.change_feed.then(|| Follower::new(&cluster));
@@ -45,15 +45,15 @@ pub async fn tell(cluster: Rc<Cluster>, history: History) -> Result<(), String> 
     story.within(allowed, "let the operator finish", race(storm.rage(), readers)).await?;
     cluster.bucket.set_trouble(None);
     tracing::info!("the faults are over");
-    if cluster.scenario.siege {
+    if cluster.scenario.lasting_fault {
         story.eventually("heal", async || Ok(story.fresh_complaint().await)).await?;
         if story.operator.with_status(|status| status.failures_survivable) == Some(2) {
-            story.demand_progress(storm.besiege(story.hold_out())).await??;
+            story.demand_progress(storm.inflict_lasting_fault(story.hold_out())).await??;
         }
     }
     let (contents, snapshots) = story.audit(&clients).await?;
     if let Some(follower) = follower {
-        story.within(PATIENCE, "bring a change feed up to date", follower.catch_up()).await?;
+        story.within(TIME_LIMIT, "bring a change feed up to date", follower.catch_up()).await?;
         follower.check(&snapshots)?;
     }
     match backup {
@@ -73,7 +73,9 @@ impl Story {
         let operator = Operator::new(&cluster);
         operator.found().await?;
         cluster.executor.spawn(&cluster.director, operator.clone().keep_watch());
-        cluster.executor.spawn(&cluster.director, ghost::haunt(cluster.clone(), operator.clone()));
+        cluster
+            .executor
+            .spawn(&cluster.director, stale_proxy::keep_asking(cluster.clone(), operator.clone()));
         Ok(Self { operator, cluster, history })
     }
 
@@ -123,7 +125,7 @@ impl Story {
     /// Demands reads and commits, and then a stretch without a recovery.
     async fn hold_out(&self) -> Result<(), String> {
         let database = &self.operator.database;
-        let generation = || database.view().get().map(|view| view.record.ordinal());
+        let generation = || database.view().get().map(|view| view.cluster_state.ordinal());
         let unsettled = async || {
             self.commit().await;
             let before = generation();
@@ -156,7 +158,7 @@ impl Story {
 
     /// Likewise, and returns the cluster's last contents and the model's earlier ones.
     async fn audit(&self, clients: &[Rc<Client>]) -> Result<(Vec<Row>, Snapshots), String> {
-        self.within(PATIENCE, "commit", self.commit()).await?;
+        self.within(TIME_LIMIT, "commit", self.commit()).await?;
         clients.iter().for_each(|client| client.close());
         let working = || clients.iter().find_map(|client| client.still_working());
         self.eventually("answer its clients", async || Ok(working())).await?;
@@ -170,7 +172,7 @@ impl Story {
 
         let database = &self.operator.database;
         let contents = audit::read_all(database, KeyRange::USER);
-        let contents = self.within(PATIENCE, "serve the audit", contents).await??;
+        let contents = self.within(TIME_LIMIT, "serve the audit", contents).await??;
         let snapshots = model::check(&self.history, &contents)?;
         let replicas = async || audit::check_replicas(&self.cluster, database, &contents).await;
         self.eventually("keep three copies", replicas).await?;
@@ -205,7 +207,7 @@ impl Story {
             }
             Ok(())
         };
-        let cleared = self.within(PATIENCE, duty, cleared).await;
+        let cleared = self.within(TIME_LIMIT, duty, cleared).await;
         let last = last.take();
         cleared
             .map_err(|late| if late.contains(&last) { late } else { format!("{late}: {last}") })?

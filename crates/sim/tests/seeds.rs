@@ -5,7 +5,7 @@ use std::{
 };
 
 use ledgerline_sim::{
-    run_at_scale, run_seed, run_with_bad_blocks, run_with_dead_owner, run_with_famine,
+    run_at_scale, run_seed, run_with_bad_blocks, run_with_dead_owner, run_with_throttling,
     run_with_two_bad_machines, sweep,
 };
 
@@ -63,7 +63,7 @@ fn a_dead_owner_without_a_successor_does_not_pin_the_logs() {
 fn starved_machines_cause_no_loop_of_recoveries() {
     // The last four once had a loop, in the controller or in the client.
     for seed in (0..40).chain([212, 92, 601, 670]) {
-        assert_eq!(run_with_famine(seed).violation, None, "seed {seed}");
+        assert_eq!(run_with_throttling(seed).violation, None, "seed {seed}");
     }
 }
 

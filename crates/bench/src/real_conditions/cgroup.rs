@@ -47,9 +47,9 @@ impl MemoryLimit {
 
     /// Only a cgroup without processes can limit its children, so this process first steps aside.
     fn in_version_2(own: &Path, bytes: u64) -> Result<Self> {
-        let aside = own.join("ledgerline-bench");
-        fs::create_dir_all(&aside)?;
-        fs::write(aside.join("cgroup.procs"), std::process::id().to_string())?;
+        let parking = own.join("ledgerline-bench");
+        fs::create_dir_all(&parking)?;
+        fs::write(parking.join("cgroup.procs"), std::process::id().to_string())?;
         fs::write(own.join("cgroup.subtree_control"), "+memory")?;
         let limit = Self::create(own)?;
         fs::write(limit.path.join("memory.max"), bytes.to_string())?;

@@ -14,7 +14,7 @@ use crate::terminal::{Progress, say};
 
 const POLL: Duration = Duration::from_millis(500);
 /// How long `init` waits for nodes that are still starting, and then for the first generation.
-const INIT_PATIENCE: Duration = Duration::from_secs(15);
+const INIT_TIMEOUT: Duration = Duration::from_secs(15);
 
 #[derive(Args)]
 pub struct Init {
@@ -26,7 +26,7 @@ impl Init {
     pub async fn run(self) -> Result<()> {
         let cluster = self.cluster.connect()?;
         let mut progress = Progress::default();
-        let deadline = Instant::now() + INIT_PATIENCE;
+        let deadline = Instant::now() + INIT_TIMEOUT;
         while let Err(error) = admin::found(cluster.database.rpc(), &cluster.file).await {
             if !matches!(error, AdminError::Unreachable { .. }) || Instant::now() > deadline {
                 return Err(error.into());
@@ -34,7 +34,7 @@ impl Init {
             progress.show(format!("Waiting: {error}"));
             sleep(POLL).await;
         }
-        let deadline = Instant::now() + INIT_PATIENCE;
+        let deadline = Instant::now() + INIT_TIMEOUT;
         while !cluster.status().await.is_ok_and(|status| status.available) {
             ensure!(
                 Instant::now() < deadline,

@@ -66,8 +66,9 @@ async fn sign_of_freeze(cluster: &Cluster, machine: &Machine) -> Option<String> 
         let silence = timeout(LIMIT, stream.read_u8()).await.err();
         silence.map(|_| format!("it takes connections at {address}, although it says nothing"))
     };
-    let record = admin::newest_view(cluster.database.rpc(), &cluster.file).await.ok()?.record;
-    let signs = join_all(record.addresses_on(machine).into_iter().map(is_mute)).await;
+    let cluster_state =
+        admin::newest_view(cluster.database.rpc(), &cluster.file).await.ok()?.cluster_state;
+    let signs = join_all(cluster_state.addresses_on(machine).into_iter().map(is_mute)).await;
     signs.into_iter().flatten().next()
 }
 

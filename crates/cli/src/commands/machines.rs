@@ -7,28 +7,28 @@ use std::{
 
 use anyhow::{Context, Result};
 use ledgerline_client::admin;
-use ledgerline_protocol::{Machine, Record, status::Status};
+use ledgerline_protocol::{ClusterState, Machine, status::Status};
 use tokio::time::sleep;
 
 use super::Cluster;
 
 /// How long a new controller may take to hear from a distributor.
-const MAP_PATIENCE: Duration = Duration::from_secs(10);
+const MAP_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(200);
 
 impl Cluster {
     /// A new controller never hears from a machine that is dead, so that one is known only from its
-    /// predecessor, the record or the shard map. The map may be a few seconds in coming.
+    /// predecessor, the cluster state or the shard map. The map may be a few seconds in coming.
     pub(super) async fn find_machines(&self, names: &[String]) -> Result<Vec<Machine>> {
         let began = Instant::now();
         loop {
             let status = self.status().await?;
             let view = admin::newest_view(self.database.rpc(), &self.file).await.ok();
-            let record = view.as_ref().map(|view| &*view.record);
-            let found = names.iter().map(|name| find(&status, record, name));
+            let cluster_state = view.as_ref().map(|view| &*view.cluster_state);
+            let found = names.iter().map(|name| find(&status, cluster_state, name));
             let found = found.collect::<Result<BTreeSet<_>>>();
             let is_map_due = status.available && status.distribution.is_none();
-            if found.is_ok() || !is_map_due || began.elapsed() > MAP_PATIENCE {
+            if found.is_ok() || !is_map_due || began.elapsed() > MAP_TIMEOUT {
                 return found.map(Vec::from_iter);
             }
             sleep(POLL).await;
@@ -36,10 +36,13 @@ impl Cluster {
     }
 }
 
-fn find(status: &Status, record: Option<&Record>, name: &str) -> Result<Machine> {
-    let coordinators = record.iter().flat_map(|record| &record.coordinators.members);
-    let logs =
-        record.into_iter().flat_map(Record::log_sets).flat_map(|it| it.teams.iter().flatten());
+fn find(status: &Status, cluster_state: Option<&ClusterState>, name: &str) -> Result<Machine> {
+    let coordinators =
+        cluster_state.iter().flat_map(|cluster_state| &cluster_state.coordinators.members);
+    let logs = cluster_state
+        .into_iter()
+        .flat_map(ClusterState::log_sets)
+        .flat_map(|it| it.teams.iter().flatten());
     let heard = status.nodes.iter().map(|node| &node.info.process);
     let processes = heard.chain(&status.missing).chain(coordinators).chain(logs);
     let processes = processes.map(|process| (&process.machine, process.address.as_str()));

@@ -121,7 +121,7 @@ A node that comes back with a copy deletes it. Indexes and counters elsewhere ma
 }
 
 fn describe(plan: &Refounding) -> io::Result<()> {
-    let record = plan.record();
+    let cluster_state = plan.cluster_state();
     say!(
         "The newest state that any node in reach knows is generation {}. If the cluster goes on from it:
 - Every commit of a later generation is lost, although it was acknowledged. Nothing that is left
@@ -130,7 +130,7 @@ fn describe(plan: &Refounding) -> io::Result<()> {
   map is among them, nothing can be served, and only a backup helps.
 - All nodes restart, and applications are refused until they are restarted too.
 - A node that knows a later state is refused for good, and must be erased.",
-        record.ordinal()
+        cluster_state.ordinal()
     )?;
     for machine in &plan.absent_logs {
         say!("- {machine} has a log and does not answer. It is declared lost.")?;

@@ -209,7 +209,7 @@ async fn a_client_certificate_is_good_for_transactions_and_nothing_else() {
 
     // One of these is the proxy, and the others relay to it as nodes.
     for node in 0..plan.nodes {
-        let ordinal = operator.view().get().unwrap().record.ordinal();
+        let ordinal = operator.view().get().unwrap().cluster_state.ordinal();
         let commit = Commit {
             ordinal,
             priority: Priority::System,
@@ -234,8 +234,10 @@ async fn a_client_certificate_is_good_for_transactions_and_nothing_else() {
     let configure = client.rpc().call(&node, &Configure::Proxies(Some(1))).await;
     assert!(matches!(configure, Err(RpcError::Refused(_))), "{configure:?}");
     for database in [&client, &operator] {
-        let as_node =
-            database.rpc().call(&node, &FindController { revision: None, record: None }).await;
+        let as_node = database
+            .rpc()
+            .call(&node, &FindController { revision: None, cluster_state: None })
+            .await;
         assert!(matches!(as_node, Err(RpcError::Refused(_))), "{as_node:?}");
     }
 

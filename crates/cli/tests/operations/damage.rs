@@ -71,6 +71,6 @@ async fn a_different_bad_block_on_each_replica_loses_nothing() {
     fixture.run(&["status", "--wait"]).await.output();
     for (folder, old) in folders.iter().zip(old_files) {
         assert_ne!(fs::read(folder.join("live/IDENTITY")).unwrap(), old, "it kept a bad store");
-        assert!(!folder.join("aside").exists());
+        assert!(!folder.join("quarantine").exists());
     }
 }

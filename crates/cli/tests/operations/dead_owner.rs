@@ -38,15 +38,16 @@ async fn a_pipeline_node_stands_in_and_the_logs_are_trimmed() {
     wait_for_trimming(&fixture).await;
     assert!(fixture.run(&["status"]).await.stdout.contains("holds data until another machine can"));
 
-    // Now the stand-ins must have the count, since no other disk does.
+    // Now the fallback servers must have the count, since no other disk does.
     OWNERS.iter().for_each(|&node| fixture.cluster.node(node).kill());
     for node in OWNERS {
         fs::remove_dir_all(fixture.cluster.plan().data_dir(node).join("storage")).unwrap();
         fixture.cluster.restart(node).await.unwrap();
     }
     assert_eq!(increment(&database).await, 3);
-    let is_relieved =
-        |status: &Status| status.distribution.as_ref().is_some_and(|map| map.stand_ins.is_empty());
+    let is_relieved = |status: &Status| {
+        status.distribution.as_ref().is_some_and(|map| map.fallback_servers.is_empty())
+    };
     eventually(fixture.cluster.wait_for(is_relieved)).await;
     fixture.run(&["status", "--wait"]).await.output();
     fixture.run(&["check"]).await.output();

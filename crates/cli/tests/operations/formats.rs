@@ -58,7 +58,7 @@ async fn check_refuses_store(plan: &Plan, words: &[&str]) {
     let before = engine(&folder).open().await.unwrap().expect("the store has a manifest");
     check_refuses(plan, words).await;
     assert_eq!(engine(&folder).open().await.unwrap(), Some(before));
-    assert!(!folder.join("storage/aside").exists());
+    assert!(!folder.join("storage/quarantine").exists());
 }
 
 fn with_checksum(content: &[u8]) -> Vec<u8> {

@@ -59,10 +59,12 @@ async fn after_three_coordinators_lose_their_disks_only_a_forced_recovery_goes_o
             .iter()
             .any(|it| it.info.process.address == *address && it.roles.contains(&role))
     };
-    let record = fixture.cluster.database().view().get().unwrap().record.clone();
+    let cluster_state = fixture.cluster.database().view().get().unwrap().cluster_state.clone();
     // A copy of the data and a log are spared.
     let mut nodes = [0, 1, 2, 3, 4];
-    nodes.sort_by_key(|&node| fixture.cluster.nodes()[node].address != record.founders[0].address);
+    nodes.sort_by_key(|&node| {
+        fixture.cluster.nodes()[node].address != cluster_state.founders[0].address
+    });
     nodes[1..].sort_by_key(|&node| !has(node, Role::Log));
     nodes.iter().for_each(|&node| fixture.cluster.node(node).kill());
     erase_and_restart(&mut fixture, &nodes[2..]).await;

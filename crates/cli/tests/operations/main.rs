@@ -31,10 +31,10 @@ use tokio::process::Command;
 
 const LEDGERLINE: &str = env!("CARGO_BIN_EXE_ledgerline");
 /// Only there so that a broken build fails instead of hanging.
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIME_LIMIT: Duration = Duration::from_secs(120);
 
 async fn eventually<T>(work: impl Future<Output = T>) -> T {
-    tokio::time::timeout(PATIENCE, work).await.expect("waited too long")
+    tokio::time::timeout(TIME_LIMIT, work).await.expect("waited too long")
 }
 
 /// A running cluster, and after it, so as to be dropped later, its folder.

@@ -11,7 +11,7 @@ use std::{
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use ledgerline_protocol::{
-    Address, ClusterFile, Coordinators, Machine, Record, View,
+    Address, ClusterFile, ClusterState, Coordinators, Machine, View,
     limits::COPIES,
     messages::{
         Call,
@@ -28,10 +28,10 @@ use ledgerline_rpc::{Rpc, RpcError};
 pub use self::{refounding::Refounding, write_off::WriteOff};
 use crate::founding;
 
-const PATIENCE: Duration = Duration::from_secs(4);
+const TIME_LIMIT: Duration = Duration::from_secs(4);
 /// How long a first answer waits for a better one.
 const SECOND_OPINION: Duration = Duration::from_millis(300);
-const CONFIGURE_PATIENCE: Duration = Duration::from_secs(10);
+const CONFIGURE_TIMEOUT: Duration = Duration::from_secs(10);
 const METRICS_TIMEOUT: Duration = Duration::from_millis(700);
 const CONFIGURE_RETRY: Duration = Duration::from_millis(100);
 
@@ -61,12 +61,13 @@ pub async fn found(rpc: &Rpc, cluster: &ClusterFile) -> Result<(), AdminError> {
         return Err(AdminError::AlreadyFounded);
     }
     let identities = identities.into_iter().collect::<Result<Vec<_>, _>>()?;
-    let learn = Learn(Arc::new(Record::first(appoint(0, identities.iter().map(|it| &it.info))?)));
+    let learn =
+        Learn(Arc::new(ClusterState::first(appoint(0, identities.iter().map(|it| &it.info))?)));
     let joined = join_all(cluster.seeds.iter().map(|seed| call(rpc, seed, &learn))).await;
     if joined.contains(&Ok(false)) {
         return Err(AdminError::JoinedAnother);
     }
-    // One node that has learned the record is enough: it tells the others.
+    // One node that has learned the cluster state is enough: it tells the others.
     any_success(joined).map(drop)
 }
 
@@ -130,7 +131,7 @@ pub async fn configure(
             rpc.runtime().sleep(CONFIGURE_RETRY).await;
         }
     };
-    let outcome = rpc.runtime().timeout(CONFIGURE_PATIENCE, persist).await;
+    let outcome = rpc.runtime().timeout(CONFIGURE_TIMEOUT, persist).await;
     outcome.unwrap_or(Err(AdminError::NoController))
 }
 
@@ -166,8 +167,10 @@ pub async fn declare_lost(
 async fn known_nodes(rpc: &Rpc, cluster: &ClusterFile) -> BTreeSet<Address> {
     let mut nodes: BTreeSet<Address> = cluster.seeds.iter().cloned().collect();
     let (view, status) = futures::join!(newest_view(rpc, cluster), status(rpc, cluster));
-    if let Ok(View { record, controller, .. }) = view {
-        nodes.extend(record.processes().map(|process| process.address.clone()).chain(controller));
+    if let Ok(View { cluster_state, controller, .. }) = view {
+        nodes.extend(
+            cluster_state.processes().map(|process| process.address.clone()).chain(controller),
+        );
     }
     nodes.extend(status.into_iter().flat_map(|s| s.nodes).map(|node| node.info.process.address));
     nodes
@@ -191,7 +194,7 @@ async fn answer_of<T>(
     address: &Address,
     reply: impl Future<Output = Result<T, RpcError>>,
 ) -> Result<T, AdminError> {
-    let reply = rpc.runtime().timeout(PATIENCE, reply).await.unwrap_or(Err(RpcError::Lost));
+    let reply = rpc.runtime().timeout(TIME_LIMIT, reply).await.unwrap_or(Err(RpcError::Lost));
     reply.map_err(|reason| AdminError::Unreachable { address: address.clone(), reason })
 }
 

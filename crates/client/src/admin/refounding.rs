@@ -1,10 +1,10 @@
-//! Founding a cluster again on its own data, when its coordinators cannot choose a record.
+//! Founding a cluster again on its own data, when its coordinators cannot choose a cluster state.
 //!
 //! - If they have only changed addresses, all their disks are found, and the newest proposal among
 //!   those is safe to go on from. Nothing is lost.
-//! - If three have lost their disks, the newest record may have been on those alone, and with it a
+//! - If three have lost their disks, the newest cluster state may have been on those alone, and with it a
 //!   generation that acknowledged commits. A *forced* recovery drops all that, and goes on from the
-//!   newest record that is left.
+//!   newest cluster state that is left.
 //!
 //! Nodes and clients of a dropped history may turn up later, and must not mix with the new one. So
 //! the result is a new [`Founding`]. A node moves to it with its data, and restarts, only if it
@@ -14,7 +14,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use ledgerline_protocol::{
-    Address, ClusterFile, Coordinators, Founding, LogSet, Machine, Process, Record,
+    Address, ClusterFile, ClusterState, Coordinators, Founding, LogSet, Machine, Process,
     messages::control::{DiskContents, Learn, Survey},
 };
 use ledgerline_rpc::Rpc;
@@ -26,7 +26,7 @@ const POLL: Duration = Duration::from_millis(250);
 /// A plan, which changes nothing until it is carried out.
 pub struct Refounding {
     /// The first record of the new founding.
-    record: Record,
+    cluster_state: ClusterState,
     nodes: Vec<Address>,
     /// The machines with logs that did not answer, and that a forced recovery does without.
     pub absent_logs: BTreeSet<Machine>,
@@ -41,7 +41,7 @@ impl Refounding {
         others: &[Address],
     ) -> Result<Self, AdminError> {
         let found = Found::survey(rpc, cluster, others).await?;
-        let known = found.newest_record()?;
+        let known = found.newest_cluster_state()?;
         if !found.are_stuck(&known.coordinators) {
             return Err(needless("its addresses changed"));
         }
@@ -50,7 +50,7 @@ impl Refounding {
         found.check_all_of(&known.coordinators)?;
         found.check_all_of(&last.coordinators)?;
         let plan = found.continue_from(last)?;
-        plan.record.generation.iter().try_for_each(|it| found.check_logs(&it.logs))?;
+        plan.cluster_state.generation.iter().try_for_each(|it| found.check_logs(&it.logs))?;
         Ok(plan)
     }
 
@@ -64,9 +64,9 @@ impl Refounding {
             return Err(needless("a forced recovery"));
         }
         let found = Found::survey(rpc, cluster, others).await?;
-        let mut plan = found.continue_from(found.newest_record()?)?;
-        plan.record.founding.forced_generation = Some(plan.record.ordinal());
-        for logs in plan.record.generation.iter().map(|generation| &generation.logs) {
+        let mut plan = found.continue_from(found.newest_cluster_state()?)?;
+        plan.cluster_state.founding.forced_generation = Some(plan.cluster_state.ordinal());
+        for logs in plan.cluster_state.generation.iter().map(|generation| &generation.logs) {
             if (0..logs.teams.len()).any(|team| found.logs_of(logs, team).next().is_none()) {
                 return Err(AdminError::Rejected(
                     "no log of one team was found, and without any the stores cannot be brought to \
@@ -80,14 +80,14 @@ impl Refounding {
         Ok(plan)
     }
 
-    pub fn record(&self) -> &Record {
-        &self.record
+    pub fn cluster_state(&self) -> &ClusterState {
+        &self.cluster_state
     }
 
     /// Returns once the cluster commits and has read its shard map, however long that takes. `rpc`
     /// is refused from now on.
     pub async fn carry_out(&self, rpc: &Rpc, cluster: &ClusterFile) -> Result<(), AdminError> {
-        let learn = Learn(Arc::new(self.record.clone()));
+        let learn = Learn(Arc::new(self.cluster_state.clone()));
         let moved = join_all(self.nodes.iter().map(|node| call(rpc, node, &learn))).await;
         // One is enough: the others ask why it refuses them, and follow.
         if !moved.contains(&Ok(true)) {
@@ -95,16 +95,16 @@ impl Refounding {
             return Err(AdminError::Rejected("the cluster has changed meanwhile".into()));
         }
         let rpc = rpc.unaffiliated();
-        rpc.affiliation().join(self.record.founding.id);
+        rpc.affiliation().join(self.cluster_state.founding.id);
         loop {
             match status(&rpc, cluster).await {
                 Ok(status)
-                    if status.generation > self.record.ordinal()
+                    if status.generation > self.cluster_state.ordinal()
                         && status.distribution.is_some() =>
                 {
                     return Ok(());
                 }
-                Ok(status) if status.generation == self.record.ordinal() => {
+                Ok(status) if status.generation == self.cluster_state.ordinal() => {
                     for machine in &self.absent_logs {
                         _ = declare_lost(&rpc, cluster, machine.clone()).await;
                     }
@@ -149,21 +149,21 @@ impl Found {
         self.0.iter().any(|node| node.info.process.address == *address)
     }
 
-    fn newest_record(&self) -> Result<&Record, AdminError> {
-        let records = self.0.iter().filter_map(|node| node.record.as_deref());
-        let newest = records.max_by_key(|record| record.revision);
+    fn newest_cluster_state(&self) -> Result<&ClusterState, AdminError> {
+        let records = self.0.iter().filter_map(|node| node.cluster_state.as_deref());
+        let newest = records.max_by_key(|cluster_state| cluster_state.revision);
         newest.ok_or(AdminError::Rejected("no node that answers knows the cluster".into()))
     }
 
-    /// The record in the register of `known`, if that is newer. It may have been chosen.
-    fn latest_proposal<'a>(&'a self, known: &Record) -> Option<&'a Record> {
+    /// The cluster state in the register of `known`, if that is newer. It may have been chosen.
+    fn latest_proposal<'a>(&'a self, known: &ClusterState) -> Option<&'a ClusterState> {
         let registers = self.0.iter().filter_map(|node| node.register.as_ref());
         let own = registers.filter(|(epoch, _)| *epoch == known.coordinators.epoch);
         let latest = own.map(|(_, register)| &register.accepted).max_by_key(|it| it.rank())?;
-        Some(&*latest.record).filter(|record| record.revision > known.revision)
+        Some(&*latest.cluster_state).filter(|cluster_state| cluster_state.revision > known.revision)
     }
 
-    /// Whether too few can vote, and no more can catch up, so that the record stays as it is.
+    /// Whether too few can vote, and no more can catch up, so that the cluster state stays as it is.
     fn are_stuck(&self, coordinators: &Coordinators) -> bool {
         let registers = self.0.iter().filter_map(|node| node.register.as_ref());
         let voters = registers.filter(|(epoch, it)| *epoch == coordinators.epoch && it.caught_up);
@@ -222,7 +222,7 @@ impl Found {
         }
     }
 
-    fn continue_from(&self, last: &Record) -> Result<Refounding, AdminError> {
+    fn continue_from(&self, last: &ClusterState) -> Result<Refounding, AdminError> {
         let mut nodes: Vec<_> = self.0.iter().map(|node| &node.info).collect();
         nodes.sort_by_key(|node| last.configuration.excluded.contains(&node.process.machine));
         let coordinators = appoint(last.coordinators.epoch + 1, nodes.iter().copied());
@@ -231,15 +231,15 @@ impl Found {
                           if need be, at the addresses in the cluster file";
             AdminError::Rejected(reason.into())
         })?;
-        let mut record = Record {
+        let mut cluster_state = ClusterState {
             founding: Founding::new(&coordinators, Some((last.founding.id, last.revision))),
             revision: last.revision + 1,
             coordinators,
             ..last.clone()
         };
-        let current = record.generation.iter_mut().map(|generation| &mut generation.logs);
-        record.retired.iter_mut().chain(current).for_each(|logs| self.relocate(logs));
+        let current = cluster_state.generation.iter_mut().map(|generation| &mut generation.logs);
+        cluster_state.retired.iter_mut().chain(current).for_each(|logs| self.relocate(logs));
         let nodes = nodes.iter().map(|node| node.process.address.clone()).collect();
-        Ok(Refounding { record, nodes, absent_logs: BTreeSet::new() })
+        Ok(Refounding { cluster_state, nodes, absent_logs: BTreeSet::new() })
     }
 }

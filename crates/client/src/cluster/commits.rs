@@ -16,7 +16,7 @@ use ledgerline_protocol::{
 use ledgerline_rpc::RpcError;
 use ledgerline_runtime::{Runtime, Signal, probe, race};
 
-use super::{Cluster, proxies::overloaded, server::Errand};
+use super::{Cluster, proxies::overloaded, server::InFlight};
 use crate::{Error, backoff::Backoff, error::Setback};
 
 /// A search of the logs is slow and costly, so a second proxy is not asked soon.
@@ -55,7 +55,7 @@ impl Cluster {
         let mut answer = proxy.peer.call(&commit).map(definite);
         drop(commit);
         // Commits that wait at a proxy steer the next read version, and so the next commits, away.
-        let _errand = Errand::begin(proxy, now);
+        let _in_flight = InFlight::begin(proxy, now);
 
         let superseded = async {
             self.server_lost(proxies.ordinal, proxy).await;

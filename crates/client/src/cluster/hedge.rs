@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 
 use super::{
     Cluster,
-    server::{Errand, Server, Standing},
+    server::{InFlight, Server, Standing},
 };
 
 /// How many times the next server's usual latency the wait for a hedge is.
@@ -39,7 +39,7 @@ pub(super) struct Outcome<T, E> {
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct Patience {
+pub(super) struct Timeouts {
     /// The least wait before a hedge.
     pub hedge: Duration,
     /// How often that wait is renewed for a server that keeps answering other requests. It is only
@@ -56,7 +56,7 @@ impl Cluster {
         servers: &[Arc<Server>],
         home: Option<usize>,
         request: &R,
-        patience: Patience,
+        time_limit: Timeouts,
         judge: impl Fn(R::Reply) -> Reply<T, E>,
     ) -> Outcome<T, E> {
         let runtime = self.runtime();
@@ -66,10 +66,10 @@ impl Cluster {
         let mut excuses = Vec::new();
         loop {
             if let Some((_, index)) = queue.pop() {
-                let errand = Errand::begin(&servers[index], now);
+                let in_flight_entry = InFlight::begin(&servers[index], now);
                 flights.flights.push(Flight {
                     index,
-                    errand,
+                    in_flight_entry,
                     reply: servers[index].peer.call(request),
                 });
             } else if flights.flights.is_empty() {
@@ -78,18 +78,18 @@ impl Cluster {
             let wait = match queue.last() {
                 Some((next, _)) => {
                     let doublings = (flights.flights.len() - 1).min(HEDGE_DOUBLINGS_MAX);
-                    Some(patience.hedge * (1 << doublings) + hedge_delay(next))
+                    Some(time_limit.hedge * (1 << doublings) + hedge_delay(next))
                 }
-                None => (!excuses.is_empty()).then_some(patience.last_hope),
+                None => (!excuses.is_empty()).then_some(time_limit.last_hope),
             };
             let landed = match wait {
-                Some(wait) => flights.next_within(wait, now, patience.renewals).await,
+                Some(wait) => flights.next_within(wait, now, time_limit.renewals).await,
                 None => Some(flights.next().await),
             };
             now = runtime.now();
-            let Some((Flight { index, errand, .. }, reply)) = landed else {
+            let Some((Flight { index, in_flight_entry, .. }, reply)) = landed else {
                 probe("client: a request was overdue");
-                flights.flights.iter_mut().for_each(|flight| flight.errand.mark_overdue());
+                flights.flights.iter_mut().for_each(|flight| flight.in_flight_entry.mark_overdue());
                 if queue.is_empty() {
                     return Outcome { answer: None, excuses };
                 }
@@ -97,13 +97,13 @@ impl Cluster {
             };
             excuses.push(match reply.map(&judge) {
                 Ok(Reply::Answer(answer)) => {
-                    errand.succeed(now);
+                    in_flight_entry.succeed(now);
                     return Outcome { answer: Some((answer, index)), excuses };
                 }
                 Ok(Reply::Excuse(excuse)) => Some(excuse),
                 Err(_) => None,
             });
-            errand.fail(now);
+            in_flight_entry.fail(now);
         }
     }
 }
@@ -128,7 +128,7 @@ fn hedge_delay(next: &Standing) -> Duration {
 
 struct Flight<R: Call> {
     index: usize,
-    errand: Errand,
+    in_flight_entry: InFlight,
     reply: PendingReply<R::Reply>,
 }
 
@@ -150,7 +150,11 @@ impl<R: Call> Flights<'_, R> {
             }
             // Earlier answers may have been on their way before the server fell silent.
             let lately = since + wait / 2;
-            if !self.flights.iter().any(|flight| flight.errand.has_server_answered_since(lately)) {
+            if !self
+                .flights
+                .iter()
+                .any(|flight| flight.in_flight_entry.has_server_answered_since(lately))
+            {
                 break;
             }
             since = self.runtime.now();
@@ -174,13 +178,13 @@ impl<R: Call> Flights<'_, R> {
 impl<R: Call> Drop for Flights<'_, R> {
     /// An overdue request is seen through, since its server is avoided until it ends.
     fn drop(&mut self) {
-        while let Some(Flight { errand, reply, .. }) = self.flights.pop() {
-            if errand.is_overdue() {
+        while let Some(Flight { in_flight_entry, reply, .. }) = self.flights.pop() {
+            if in_flight_entry.is_overdue() {
                 let runtime = self.runtime.clone();
                 self.runtime.spawn(async move {
                     match reply.await {
-                        Ok(_) => errand.succeed(runtime.now()),
-                        Err(_) => errand.fail(runtime.now()),
+                        Ok(_) => in_flight_entry.succeed(runtime.now()),
+                        Err(_) => in_flight_entry.fail(runtime.now()),
                     }
                 });
             }

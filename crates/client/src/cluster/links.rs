@@ -4,7 +4,7 @@
 //! proxy that has been asked something and says nothing at all is pinged, and only if that fails is
 //! it *cut off*. Requests then go to the other proxies or, failing those, through a relay, and its
 //! commits are in doubt. A wrong verdict costs those a retry, and ends with the first sign of life.
-//! It also doubles the patience: otherwise, where all machines are slow, no request would finish.
+//! It also doubles the timeout: otherwise, where all machines are slow, no request would finish.
 //!
 //! Relays, and resolvers that are asked for turns, are watched in the same way.
 
@@ -17,11 +17,11 @@ use super::{Cluster, server::Server};
 
 const SILENCE_BEFORE_PING: Duration = Duration::from_millis(20);
 /// A ping may take this long, and a few of the server's usual latencies.
-const PING_PATIENCE: Duration = Duration::from_millis(40);
+const PING_TIMEOUT: Duration = Duration::from_millis(40);
 const PING_LATENCIES: u32 = 4;
-/// A verdict was wrong if the proxy answers within so many patiences more.
-const WRONG_WITHIN_PATIENCES: u32 = 4;
-const PING_PATIENCE_MAX: Duration = Duration::from_secs(4);
+/// A verdict was wrong if the proxy answers within so many timeouts more.
+const WRONG_WITHIN_TIMEOUTS: u32 = 4;
+const PING_TIMEOUT_MAX: Duration = Duration::from_secs(4);
 const WRONG_VERDICT_LASTS: Duration = Duration::from_secs(60);
 const REDIAL_DELAY: Duration = Duration::from_millis(200);
 
@@ -36,13 +36,13 @@ impl Cluster {
 
     async fn watch_link(&self, server: &Server) {
         let runtime = self.runtime();
-        let (mut patience, mut last_verdict) = (PING_PATIENCE, runtime.now());
+        let (mut time_limit, mut last_verdict) = (PING_TIMEOUT, runtime.now());
         loop {
             server.in_use().await;
             if runtime.now() - last_verdict > WRONG_VERDICT_LASTS {
-                patience = PING_PATIENCE;
+                time_limit = PING_TIMEOUT;
             }
-            if self.is_heard(server, patience).await {
+            if self.is_heard(server, time_limit).await {
                 continue;
             }
             probe("client: was cut off from a part of the pipeline");
@@ -52,21 +52,21 @@ impl Cluster {
             while server.peer.ping().await.is_err() {
                 runtime.sleep(REDIAL_DELAY).await;
             }
-            if runtime.now() - last_verdict < patience * WRONG_WITHIN_PATIENCES {
-                patience = PING_PATIENCE_MAX.min(patience * 2);
+            if runtime.now() - last_verdict < time_limit * WRONG_WITHIN_TIMEOUTS {
+                time_limit = PING_TIMEOUT_MAX.min(time_limit * 2);
             }
             server.set_cut_off(false);
             self.reroute();
         }
     }
 
-    async fn is_heard(&self, server: &Server, patience: Duration) -> bool {
+    async fn is_heard(&self, server: &Server, time_limit: Duration) -> bool {
         let (runtime, peer) = (self.runtime(), &server.peer);
         let before = peer.signs_of_life();
         runtime.sleep(SILENCE_BEFORE_PING).await;
         if peer.signs_of_life() == before {
-            let patience = patience + server.standing(runtime.now()).latency * PING_LATENCIES;
-            _ = runtime.patiently(patience, peer.ping()).await;
+            let time_limit = time_limit + server.standing(runtime.now()).latency * PING_LATENCIES;
+            _ = runtime.patiently(time_limit, peer.ping()).await;
         }
         peer.signs_of_life() != before
     }

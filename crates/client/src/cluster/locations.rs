@@ -205,7 +205,7 @@ impl Cluster {
         let addresses = match (&view.map_holders[..], &known) {
             // A new controller has yet to hear from them. They have probably not changed.
             ([], Some(_)) => return,
-            ([], None) => view.record.founders.iter().map(|f| f.address.clone()).collect(),
+            ([], None) => view.cluster_state.founders.iter().map(|f| f.address.clone()).collect(),
             (holders, _) => holders.to_vec(),
         };
         let locations = [KeyRange::USER, KeyRange::SYSTEM]

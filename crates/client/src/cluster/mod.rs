@@ -2,7 +2,7 @@
 //! do when they fail. It hides every failure that it can, and knows nothing of what a transaction
 //! means.
 //!
-//! - `views` follows the cluster's record, and `locations` its shard map.
+//! - `views` follows the cluster state, and `locations` its shard map.
 //! - `server` keeps what is known of each server, and `hedge` asks a second if the first is slow.
 //! - `proxies` holds the ways into the pipeline, and `links` finds out which of them are cut.
 //! - `read_versions`, with `turns`, begins a transaction, in the order that `waiting` keeps.

@@ -19,7 +19,7 @@ use ledgerline_runtime::{probe, race};
 
 use super::{
     Cluster,
-    hedge::{Patience, Reply},
+    hedge::{Reply, Timeouts},
     server::Server,
 };
 use crate::{Error, Result, backoff::Backoff, error::Setback};
@@ -83,13 +83,14 @@ impl Proxies {
 
 impl Cluster {
     pub(super) fn adopt_generation(&self, view: &View) {
-        let Some(generation) = &view.record.generation else { return };
+        let Some(generation) = &view.cluster_state.generation else { return };
         let ordinal = generation.id().ordinal;
         if self.pipeline.read(|pipeline| pipeline.ordinal() >= ordinal) {
             return;
         }
         let proxies = || generation.proxies.iter().map(|proxy| &proxy.address);
-        let relays = view.record.coordinators.addresses().filter(|a| proxies().all(|p| p != *a));
+        let relays =
+            view.cluster_state.coordinators.addresses().filter(|a| proxies().all(|p| p != *a));
         let ways = Ways {
             proxies: self.servers_at(proxies()),
             relays: self.servers_at(relays),
@@ -158,14 +159,14 @@ impl Cluster {
             Err(Refusal::Overloaded { retry_after }) => Reply::Answer(Err(overloaded(retry_after))),
             Err(Refusal::Unavailable) => Reply::Excuse(()),
         };
-        let patience = Patience { hedge, renewals: 0, last_hope: LAST_HOPE };
+        let time_limit = Timeouts { hedge, renewals: 0, last_hope: LAST_HOPE };
         let mut backoff = RETRY;
         loop {
             let proxies = self.proxies().await?;
             let ask = async {
                 let request = request(proxies.ordinal);
                 let answer =
-                    self.ask(&proxies.servers, None, &request, patience, judge).await.answer;
+                    self.ask(&proxies.servers, None, &request, time_limit, judge).await.answer;
                 if answer.is_none() {
                     backoff.wait(self.runtime()).await;
                 }

@@ -133,14 +133,14 @@ impl Server {
 }
 
 /// One request's entry in its server's books.
-pub(super) struct Errand {
+pub(super) struct InFlight {
     server: Arc<Server>,
     sent: Instant,
     is_overdue: bool,
     answered: Option<Instant>,
 }
 
-impl Errand {
+impl InFlight {
     pub fn begin(server: &Arc<Server>, now: Instant) -> Self {
         let mut health = server.health.lock();
         health.in_flight += 1;
@@ -175,7 +175,7 @@ impl Errand {
     }
 }
 
-impl Drop for Errand {
+impl Drop for InFlight {
     fn drop(&mut self) {
         let mut health = self.server.health.lock();
         health.in_flight -= 1;

@@ -15,7 +15,7 @@ use ledgerline_runtime::{probe, race};
 
 use super::{
     Cluster,
-    hedge::{Patience, Reply, worst_first},
+    hedge::{Reply, Timeouts, worst_first},
     locations::{Spot, Team},
 };
 use crate::{Error, ErrorKind, Result, backoff::Backoff};
@@ -123,13 +123,14 @@ impl Cluster {
     ) -> Result<(T, Arc<Team>)> {
         let judge = |reply| unwrap(reply).map_or_else(Reply::Excuse, Reply::Answer);
         let hedge = if prefer == Prefer::First { HEDGE_FROM_FIRST } else { HEDGE };
-        let mut patience = Patience { hedge, renewals: HEDGE_RENEWALS, last_hope: LAST_HOPE_FIRST };
+        let mut time_limit =
+            Timeouts { hedge, renewals: HEDGE_RENEWALS, last_hope: LAST_HOPE_FIRST };
         let (mut backoff, mut failing_since) = (RETRY, None);
         loop {
             let team = self.locate(spot).await?;
             let home = if prefer == Prefer::First { Some(0) } else { self.home(&team) };
             let in_flight = self.read_versions.begin_read();
-            let outcome = self.ask(&team.servers, home, &request(&team), patience, judge).await;
+            let outcome = self.ask(&team.servers, home, &request(&team), time_limit, judge).await;
             drop(in_flight);
             if !outcome.excuses.is_empty() {
                 self.recheck(spot, &team);
@@ -149,7 +150,7 @@ impl Cluster {
             {
                 return Err(error);
             }
-            patience.last_hope = (patience.last_hope * 2).min(EXCUSES_MAX * 4);
+            time_limit.last_hope = (time_limit.last_hope * 2).min(EXCUSES_MAX * 4);
             let pause = backoff.wait(self.runtime());
             let may_have_moved =
                 outcome.excuses.iter().any(|e| matches!(e, None | Some(ReadError::NotHere)));

@@ -17,7 +17,7 @@ use ledgerline_protocol::{
 use ledgerline_rpc::Replies;
 use ledgerline_runtime::{probe, race};
 
-use super::{Cluster, ReadVersion, server::Errand};
+use super::{Cluster, ReadVersion, server::InFlight};
 
 /// The resolver's stream, which keeps the turn for as long as the attempt has its read version.
 pub(crate) type Turn = Arc<Replies<Version>>;
@@ -60,7 +60,7 @@ impl Cluster {
         let request = AwaitTurn { ordinal: proxies.ordinal, ..claim.request.clone() };
         let mut stream = resolver.peer.stream(&request);
         // A link is watched only while a request is out on it.
-        let _errand = Errand::begin(resolver, self.runtime().now());
+        let _in_flight = InFlight::begin(resolver, self.runtime().now());
         let called = async {
             let turn = stream.next().await.ok();
             if turn.is_none() {

@@ -61,11 +61,13 @@ impl Cluster {
         let mut candidates: BTreeMap<_, _> =
             seeds.iter().map(|seed| (seed.clone(), false)).collect();
         if let Some(view) = self.view.get() {
-            let pipeline = view.record.generation.iter().flat_map(|current| current.processes());
+            let pipeline =
+                view.cluster_state.generation.iter().flat_map(|current| current.processes());
             let others = pipeline.map(|process| &process.address).chain(&view.map_holders);
             candidates.extend(others.map(|node| (node.clone(), false)));
-            candidates
-                .extend(view.record.coordinators.addresses().map(|node| (node.clone(), true)));
+            candidates.extend(
+                view.cluster_state.coordinators.addresses().map(|node| (node.clone(), true)),
+            );
         }
         candidates
     }
@@ -118,8 +120,8 @@ impl Cluster {
                 Err(RpcError::Lost)
             };
             let view = Arc::new(race(views.next(), lagging).await?);
-            founding::join(&self.rpc, seeds, Some(view.record.founding.id)).await;
-            if self.rpc.founding() != Some(view.record.founding.id) {
+            founding::join(&self.rpc, seeds, Some(view.cluster_state.founding.id)).await;
+            if self.rpc.founding() != Some(view.cluster_state.founding.id) {
                 // The next request names our founding, and the node then explains its refusal.
                 return Err(RpcError::Lost);
             }
@@ -162,7 +164,7 @@ impl Cluster {
 }
 
 fn is_coordinator(view: &View, node: &Address) -> bool {
-    view.record.coordinators.addresses().any(|coordinator| coordinator == node)
+    view.cluster_state.coordinators.addresses().any(|coordinator| coordinator == node)
 }
 
 fn is_newer(view: Option<&Arc<View>>, other: Option<&Arc<View>>) -> bool {

@@ -172,7 +172,7 @@ impl FakeCluster {
             loop {
                 let has_news = |w: &World| w.ordinal > told && w.health[node] != Health::Frozen;
                 let view = self.world.wait_for(|world| has_news(world).then(|| world.view())).await;
-                told = view.record.ordinal();
+                told = view.cluster_state.ordinal();
                 _ = feed.send(&view).await;
             }
         };
@@ -297,11 +297,11 @@ impl World {
             generation: GenerationId { ordinal: self.ordinal, attempt: 0 },
             predecessor: None,
             first: BatchNumber(1),
-            opening: Mark::ORIGIN,
+            opening: BatchId::ORIGIN,
             teams: vec![[0, 1, 2].map(process).into()],
         };
         let proxies = self.proxies.iter().copied().map(process).collect();
-        let record = Record {
+        let cluster_state = ClusterState {
             revision: self.ordinal,
             coordinators: Coordinators {
                 epoch: 0,
@@ -316,14 +316,17 @@ impl World {
                 sequencer: process(0),
                 proxies,
                 // Its range has no key, so nobody asks it for a turn.
-                resolvers: vec![ResolverSeat { begin: KeyRange::ALL.end, process: process(0) }],
+                resolvers: vec![ResolverPartition {
+                    begin: KeyRange::ALL.end,
+                    process: process(0),
+                }],
                 logs,
             }),
         };
         View {
             map_holders: [0, 1, 2].map(address).into(),
             is_beyond_memory: self.is_beyond_memory,
-            ..View::without_hints(Arc::new(record))
+            ..View::without_hints(Arc::new(cluster_state))
         }
     }
 }

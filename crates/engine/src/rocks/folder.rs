@@ -1,4 +1,4 @@
-//! The engine's folder, which has the store in `live`, and those set aside in `aside`, `aside-2` and
+//! The engine's folder, which has the store in `live`, and those quarantined in `quarantine`, `quarantine-2` and
 //! so on.
 
 use std::path::{Path, PathBuf};
@@ -10,7 +10,7 @@ use super::store::{Condition, Store};
 use crate::Result;
 
 const LIVE: &str = "live";
-const ASIDE: &str = "aside";
+const QUARANTINE: &str = "quarantine";
 
 /// The place of one store, which may be open.
 pub(super) struct Slot {
@@ -43,9 +43,9 @@ impl Slot {
         Ok(metadata)
     }
 
-    pub fn discard_all_aside(&self) -> Result<()> {
+    pub fn discard_all_quarantined(&self) -> Result<()> {
         *self.store.write() = None;
-        self.all_aside()?.iter().try_for_each(|path| self.destroy(path))
+        self.all_quarantined()?.iter().try_for_each(|path| self.destroy(path))
     }
 
     pub fn wipe(&self) -> Result<()> {
@@ -53,24 +53,25 @@ impl Slot {
         self.destroy(&self.path())
     }
 
-    pub fn set_aside(&self) -> Result<()> {
+    pub fn put_in_quarantine(&self) -> Result<()> {
         *self.store.write() = None;
         if self.path().try_exists()? {
-            let taken = self.all_aside()?;
-            let later = (2..).map(|number| format!("{ASIDE}-{number}"));
-            let mut paths = [ASIDE.into()].into_iter().chain(later).map(|n| self.folder.join(n));
+            let taken = self.all_quarantined()?;
+            let later = (2..).map(|number| format!("{QUARANTINE}-{number}"));
+            let mut paths =
+                [QUARANTINE.into()].into_iter().chain(later).map(|n| self.folder.join(n));
             let free = paths.find(|path| !taken.contains(path)).expect("the names never end");
             std::fs::rename(self.path(), free)?;
         }
         Ok(sync_folder(&self.folder)?)
     }
 
-    pub fn all_aside(&self) -> Result<Vec<PathBuf>> {
+    pub fn all_quarantined(&self) -> Result<Vec<PathBuf>> {
         let mut paths = Vec::new();
         if self.folder.try_exists()? {
             for entry in std::fs::read_dir(&self.folder)? {
                 let name = entry?.file_name();
-                if name.as_encoded_bytes().starts_with(ASIDE.as_bytes()) {
+                if name.as_encoded_bytes().starts_with(QUARANTINE.as_bytes()) {
                     paths.push(self.folder.join(name));
                 }
             }
@@ -89,7 +90,7 @@ impl Slot {
     }
 
     fn path(&self) -> PathBuf {
-        self.folder.join(if self.condition == Condition::Sound { LIVE } else { ASIDE })
+        self.folder.join(if self.condition == Condition::Sound { LIVE } else { QUARANTINE })
     }
 
     fn trash(&self) -> PathBuf {

@@ -45,7 +45,7 @@ use crate::{Batch, Cached, Direction, Engine, EngineError, Limit, Pending, Resul
 
 pub struct RocksEngine {
     own: Arc<Slot>,
-    aside: Arc<Slot>,
+    quarantine: Arc<Slot>,
     readers: Arc<Pool>,
     urgent_readers: Arc<Pool>,
     /// One thread, so that opening waits for a write that its caller has given up on.
@@ -67,7 +67,7 @@ impl RocksEngine {
         let slot = |condition, budget| Arc::new(Slot::new(folder.clone(), condition, budget, tidy));
         Self {
             own: slot(Condition::Sound, budget),
-            aside: slot(Condition::Damaged, Budget(memory_bytes / 4)),
+            quarantine: slot(Condition::Damaged, Budget(memory_bytes / 4)),
             readers: Arc::new(Pool::new("engine-read", budget.reader_threads())),
             urgent_readers: Arc::new(Pool::new("engine-urgent", budget.reader_threads())),
             writer: Arc::new(Pool::new("engine-write", 1)),
@@ -110,29 +110,29 @@ impl Engine for RocksEngine {
         self.writer.run(move || slot.wipe())
     }
 
-    fn set_aside(&self) -> Pending<()> {
+    fn put_in_quarantine(&self) -> Pending<()> {
         let slot = self.own.clone();
-        self.writer.run(move || slot.set_aside())
+        self.writer.run(move || slot.put_in_quarantine())
     }
 
-    fn aside(&self) -> Pending<Option<Rc<dyn Engine>>> {
+    fn quarantine(&self) -> Pending<Option<Rc<dyn Engine>>> {
         let engine: Rc<dyn Engine> = Rc::new(Self {
-            own: self.aside.clone(),
-            aside: self.aside.clone(),
+            own: self.quarantine.clone(),
+            quarantine: self.quarantine.clone(),
             readers: self.readers.clone(),
             urgent_readers: self.urgent_readers.clone(),
             writer: self.writer.clone(),
             cache_only: index::read_options(ReadTier::BlockCache),
             odds: Odds::default(),
         });
-        let aside = self.aside.clone();
-        let exists = self.writer.run(move || Ok(!aside.all_aside()?.is_empty()));
+        let quarantine = self.quarantine.clone();
+        let exists = self.writer.run(move || Ok(!quarantine.all_quarantined()?.is_empty()));
         exists.map_ok(|exists| exists.then_some(engine)).boxed_local()
     }
 
-    fn discard_aside(&self) -> Pending<()> {
-        let aside = self.aside.clone();
-        self.writer.run(move || aside.discard_all_aside())
+    fn discard_quarantined(&self) -> Pending<()> {
+        let quarantine = self.quarantine.clone();
+        self.writer.run(move || quarantine.discard_all_quarantined())
     }
 
     fn get_cached(&self, key: &[u8], value: &mut Vec<u8>) -> Result<Cached<bool>> {

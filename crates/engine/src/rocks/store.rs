@@ -19,7 +19,7 @@ use crate::{Batch, Cached, Direction, EngineError, Limit, Result, Rows, Visitor}
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Condition {
     Sound,
-    /// It was set aside. Nothing reads it unasked, since a bad block would then stop all writes.
+    /// It was quarantined. Nothing reads it unasked, since a bad block would then stop all writes.
     Damaged,
 }
 

@@ -28,7 +28,7 @@ pub struct Status {
     #[serde(default)]
     pub vital_zones: Vec<serde_json::Value>,
     #[serde(default)]
-    pub stand_ins: Vec<serde_json::Value>,
+    pub fallback_servers: Vec<serde_json::Value>,
     #[serde(default)]
     pub waiting_for: serde_json::Value,
     #[serde(default)]

@@ -140,15 +140,16 @@ pub fn replace(rig: &mut Rig) -> Result<()> {
 
     // Commits need three machines.
     let spare = (shape.machines - 4).min(2);
-    let needs_stand_ins = shape.storage_machines() == 3;
+    let needs_fallback_servers = shape.storage_machines() == 3;
     rig.await_status("a dead machine's shards were copied", |_, status| {
-        status.failures_survivable >= spare && !(needs_stand_ins && status.stand_ins.is_empty())
+        status.failures_survivable >= spare
+            && !(needs_fallback_servers && status.fallback_servers.is_empty())
     })?;
     rig.destroy(&victims[1..=spare])?;
     rig.demand_service(Promise::FailuresSurvivable, "after losing all that status allowed")?;
     rig.heal()?;
     rig.await_status("the stand-ins gave their shards back", |_, status| {
-        status.stand_ins.is_empty()
+        status.fallback_servers.is_empty()
     })
 }
 

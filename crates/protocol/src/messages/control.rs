@@ -5,7 +5,8 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Ballot, BatchNumber, BootId, FoundingId, GenerationId, Machine, Process, Record, View,
+    Address, Ballot, BatchNumber, BootId, ClusterState, FoundingId, GenerationId, Machine, Process,
+    View,
     messages::coordinator::Answer,
     status::{Distribution, NodeInfo, NodeReport, NodeStatus},
 };
@@ -37,8 +38,8 @@ pub struct Identify;
 pub struct Identity {
     pub info: NodeInfo,
     pub founding: Option<FoundingId>,
-    /// The newest chosen record that it knows.
-    pub record: Option<Arc<Record>>,
+    /// The newest chosen cluster state that it knows.
+    pub cluster_state: Option<Arc<ClusterState>>,
 }
 
 /// To any node, from an operator who is about to found the cluster again on the data that is left.
@@ -48,24 +49,24 @@ pub struct Survey;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DiskContents {
     pub info: NodeInfo,
-    pub record: Option<Arc<Record>>,
+    pub cluster_state: Option<Arc<ClusterState>>,
     /// Its coordinator's register, and the epoch of that.
     pub register: Option<(u64, Answer)>,
     /// The generations of which it is a log, each with the index of its team.
     pub logs: Vec<(GenerationId, usize)>,
 }
 
-/// To any node: this record is chosen. A cluster is founded by telling its seeds the first.
+/// To any node: this cluster state is chosen. A cluster is founded by telling its seeds the first.
 /// Answered once the node would remember it after a power cut, or with `false` if it has joined
 /// another founding.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Learn(pub Arc<Record>);
+pub struct Learn(pub Arc<ClusterState>);
 
 /// To every node that can be reached: stop waiting for this machine, whose disks are gone.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeclareLost(pub Machine);
 
-/// To any node: whether it can reach a node that the record places on this machine.
+/// To any node: whether it can reach a node that the cluster state places on this machine.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Seek(pub Machine);
 
@@ -83,18 +84,18 @@ pub enum Configure {
 /// or their records differ, and otherwise after a while.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindController {
-    /// Of the asker's record.
+    /// Of the asker's cluster state.
     pub revision: Option<u64>,
     /// Sent only after a [`Sighting`] that `is_behind`: all nodes ask at once, and records can be
     /// large.
-    pub record: Option<Arc<Record>>,
+    pub cluster_state: Option<Arc<ClusterState>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Sighting {
     /// Only if it is newer than the asker's.
-    pub record: Option<Arc<Record>>,
-    /// The asker's record is the newer, and it should send it.
+    pub cluster_state: Option<Arc<ClusterState>>,
+    /// The asker's cluster state is the newer, and it should send it.
     pub is_behind: bool,
     pub is_controller: bool,
 }

@@ -1,17 +1,17 @@
-//! Choosing a record: Paxos, with one request for all of its phases.
+//! Choosing a cluster state: Paxos, with one request for all of its phases.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Ballot, BootId, Machine, Record};
+use crate::{Ballot, BootId, ClusterState, Machine};
 
 /// Any question to a coordinator.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Consult {
-    /// The newest chosen record that the asker knows. It names the register that is meant, and
+    /// The newest chosen cluster state that the asker knows. It names the register that is meant, and
     /// tells a coordinator that lost its disk that it is one.
-    pub known: Arc<Record>,
+    pub known: Arc<ClusterState>,
     pub question: Question,
     pub asker: Machine,
 }
@@ -31,13 +31,13 @@ pub enum Question {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Proposal {
     pub ballot: Ballot,
-    pub record: Arc<Record>,
+    pub cluster_state: Arc<ClusterState>,
 }
 
 impl Proposal {
     /// Greater for the proposal that supersedes the other.
     pub fn rank(&self) -> (Ballot, u64) {
-        (self.ballot, self.record.revision)
+        (self.ballot, self.cluster_state.revision)
     }
 }
 
@@ -58,6 +58,6 @@ pub enum Consulted {
     Answer(Answer),
     /// It follows a live controller, so it will not help to elect another.
     Loyal,
-    /// The asker is behind: this record is chosen, and newer than the one it knows.
-    Superseded(Arc<Record>),
+    /// The asker is behind: this cluster state is chosen, and newer than the one it knows.
+    Superseded(Arc<ClusterState>),
 }

@@ -5,48 +5,48 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, BatchNumber, BootId, CommitId, GenerationId, Mark, Mutations, RangeList, Version,
+    Address, BatchId, BatchNumber, BootId, CommitId, GenerationId, Mutations, RangeList, Version,
     Versionstamp,
 };
 
 /// The transactions that passed the resolvers together.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Batch {
-    pub mark: Mark,
+    pub batch_id: BatchId,
     /// Each with the index in its versionstamp.
     pub commits: Vec<(CommitId, u16)>,
     /// With versionstamps filled in.
     pub mutations: Mutations,
-    pub freight: Option<Freight>,
+    pub chunked_commit: Option<ChunkedCommit>,
 }
 
 impl Batch {
-    /// Of its mutations, a parcel's included.
+    /// Of its mutations, a chunk's included.
     pub fn bytes(&self) -> usize {
-        self.mutations.packed().len() + self.freight.as_ref().map_or(0, Freight::bytes)
+        self.mutations.packed().len() + self.chunked_commit.as_ref().map_or(0, ChunkedCommit::bytes)
     }
 }
 
 /// A batch's part in a large transaction, whose mutations go ahead of its commit. That is named by
-/// the `first` batch to have a parcel of it.
+/// the `first` batch to have a chunk of it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Freight {
+pub enum ChunkedCommit {
     /// Its next mutations, which have no effect yet, and may never have.
-    Parcel { first: Mark, mutations: Mutations },
-    /// It commits: its parcels apply now, in order, and before the batch's own mutations.
-    Delivery { first: Mark },
+    Chunk { first: BatchId, mutations: Mutations },
+    /// It commits: its chunks apply now, in order, and before the batch's own mutations.
+    Delivery { first: BatchId },
 }
 
-impl Freight {
-    pub fn parcel(&self) -> Option<&Mutations> {
+impl ChunkedCommit {
+    pub fn commit_chunk(&self) -> Option<&Mutations> {
         match self {
-            Self::Parcel { mutations, .. } => Some(mutations),
+            Self::Chunk { mutations, .. } => Some(mutations),
             Self::Delivery { .. } => None,
         }
     }
 
     pub fn bytes(&self) -> usize {
-        self.parcel().map_or(0, |mutations| mutations.packed().len())
+        self.commit_chunk().map_or(0, |mutations| mutations.packed().len())
     }
 }
 
@@ -92,28 +92,28 @@ pub struct PayloadId {
 pub struct Payload {
     /// Only a fence has no id.
     pub transactions: Vec<(Option<CommitId>, Mutations)>,
-    pub freight: Option<StagedFreight>,
+    pub chunked_commit: Option<StagedChunk>,
 }
 
 impl Payload {
-    /// Of its mutations, a parcel's included.
+    /// Of its mutations, a chunk's included.
     pub fn bytes(&self) -> usize {
-        let parcel = match &self.freight {
-            Some(StagedFreight::Parcel { mutations, .. }) => Some(mutations),
+        let commit_chunk = match &self.chunked_commit {
+            Some(StagedChunk::Chunk { mutations, .. }) => Some(mutations),
             _ => None,
         };
-        let all = self.transactions.iter().map(|(_, mutations)| mutations).chain(parcel);
+        let all = self.transactions.iter().map(|(_, mutations)| mutations).chain(commit_chunk);
         all.map(|mutations| mutations.packed().len()).sum()
     }
 }
 
-/// What becomes a batch's [`Freight`].
+/// What becomes a batch's [`ChunkedCommit`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum StagedFreight {
-    /// The first parcel has no `first`: that is the batch which it is about to join.
-    Parcel { first: Option<Mark>, mutations: Mutations },
+pub enum StagedChunk {
+    /// The first chunk has no `first`: that is the batch which it is about to join.
+    Chunk { first: Option<BatchId>, mutations: Mutations },
     /// Of the payload's first transaction, if that commits.
-    Delivery { first: Mark },
+    Delivery { first: BatchId },
 }
 
 /// Has a log keep a payload in memory until an [`Append`] names it.
@@ -137,14 +137,14 @@ pub struct FollowStaged {
 pub struct Append {
     pub generation: GenerationId,
     /// Stored with the batch, so that a restarted log knows where its tail begins.
-    pub watermark: Mark,
+    pub watermark: BatchId,
     pub decision: Decision,
 }
 
 /// All that the sequencer adds to payloads to make them a batch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Decision {
-    pub mark: Mark,
+    pub batch_id: BatchId,
     /// Their transactions take the indexes from zero up, in this order.
     pub payloads: Vec<PayloadId>,
     /// The indexes of those that must be left out, in order.
@@ -155,7 +155,7 @@ pub struct Decision {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Advance {
     pub generation: GenerationId,
-    pub watermark: Mark,
+    pub watermark: BatchId,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -185,17 +185,17 @@ pub struct Seal {
 
 /// What a sealed log knows of its generation.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Testimony {
+pub struct SealReply {
     pub memory: Memory,
     /// The highest that it has heard of.
-    pub watermark: Mark,
+    pub watermark: BatchId,
     /// The batches that it holds above `watermark`.
-    pub tail: Vec<Mark>,
+    pub tail: Vec<BatchId>,
 }
 
-impl Testimony {
+impl SealReply {
     pub const BLANK: Self =
-        Self { memory: Memory::Blank, watermark: Mark::ORIGIN, tail: Vec::new() };
+        Self { memory: Memory::Blank, watermark: BatchId::ORIGIN, tail: Vec::new() };
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -218,12 +218,12 @@ pub struct FetchBatch {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Inherit {
     pub generation: GenerationId,
-    pub watermark: Mark,
+    pub watermark: BatchId,
     pub batch: FetchBatch,
     /// The old logs that have it, to be asked in this order.
     pub holders: Vec<Address>,
     /// How long to wait for one before asking the next as well.
-    pub patience: Duration,
+    pub time_limit: Duration,
 }
 
 /// One entry for each committed batch of this log's team, in order. The range set is fixed for
@@ -234,7 +234,7 @@ pub struct Subscribe {
     pub team: usize,
     /// Starts with the team's first batch at or above this.
     pub from: BatchNumber,
-    /// For a retired generation, from [`Record::logs_holding`](crate::Record::logs_holding):
+    /// For a retired generation, from [`ClusterState::logs_holding`](crate::ClusterState::logs_holding):
     /// everything up to here is committed, and the stream ends there.
     pub last: Option<BatchNumber>,
     pub ranges: RangeList,
@@ -242,17 +242,17 @@ pub struct Subscribe {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
-    pub mark: Mark,
+    pub batch_id: BatchId,
     /// Those that touch the ranges. Range clears are not cut to fit.
     pub mutations: Mutations,
-    /// Likewise, in a parcel.
-    pub freight: Option<Freight>,
+    /// Likewise, in a chunk.
+    pub chunked_commit: Option<ChunkedCommit>,
 }
 
 impl Entry {
-    /// Of its mutations, a parcel's included.
+    /// Of its mutations, a chunk's included.
     pub fn bytes(&self) -> usize {
-        self.mutations.packed().len() + self.freight.as_ref().map_or(0, Freight::bytes)
+        self.mutations.packed().len() + self.chunked_commit.as_ref().map_or(0, ChunkedCommit::bytes)
     }
 }
 

@@ -97,8 +97,8 @@ requests! {
     32 Client   Call   proxy::ResolveCommits => Result<Vec<proxy::Resolution>, proxy::Refusal>;
 
     40 Node     Call   sequencer::Order => Result<sequencer::Ordered, sequencer::Dropped>;
-    42 Node     Call   sequencer::GetWatermark => crate::Mark;
-    43 Node     Stream sequencer::FollowWatermark => crate::Mark;
+    42 Node     Call   sequencer::GetWatermark => crate::BatchId;
+    43 Node     Stream sequencer::FollowWatermark => crate::BatchId;
     49 Operator Call   sequencer::AdvanceVersion => ();
 
     50 Node     Call   resolver::CheckBatch => Vec<(u16, proxy::Abort)>;
@@ -110,7 +110,7 @@ requests! {
     60 Node     Call   log::Open => Result<(), log::LogError>;
     61 Node     Call   log::Append => Result<(), log::LogError>;
     62 Node     Call   log::ConfirmUnsealed => Result<(), log::LogError>;
-    63 Node     Call   log::Seal => log::Testimony;
+    63 Node     Call   log::Seal => log::SealReply;
     64 Node     Call   log::FetchBatch => Option<log::Batch>;
     65 Node     Stream log::Subscribe => Result<Vec<log::Entry>, log::Unserved>;
     66 Node     Call   log::FindCommits => Option<log::FoundCommits>;
@@ -121,6 +121,6 @@ requests! {
     72 Client   Stream storage::Watch => Result<crate::Version, storage::ReadError>;
     73 Client   Call   storage::Measure => Vec<storage::Measurement>;
     74 Operator Call   storage::Digest => Result<storage::Digested, storage::ReadError>;
-    75 Node     Call   storage::Inventory => storage::Holdings;
+    75 Node     Call   storage::Inventory => storage::InventoryReport;
     76 Node     Call   storage::Fetch => Result<storage::Chunk, storage::ReadError>;
 }

@@ -3,14 +3,14 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{ConflictRanges, GenerationId, Key, KeyRange, Mark, Version};
+use crate::{BatchId, ConflictRanges, GenerationId, Key, KeyRange, Version};
 
 /// Every resolver gets every batch, in any order, and checks them in number order. It answers with
 /// the transactions that must abort, by the index in their versionstamps.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckBatch {
     pub generation: GenerationId,
-    pub mark: Mark,
+    pub batch_id: BatchId,
     /// For each payload, the index of its first transaction, and this resolver's encoded [`Share`].
     pub shares: Vec<(u16, Bytes)>,
 }

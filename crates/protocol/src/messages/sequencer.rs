@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{log::PayloadId, proxy::Abort};
-use crate::{Address, GenerationId, Mark, Version};
+use crate::{Address, BatchId, GenerationId, Version};
 
 /// Asks for a payload to be put in a batch, once three of its team's logs hold it. Sent once, and
 /// answered when the watermark has reached that batch.
@@ -20,7 +20,7 @@ pub struct Order {
     /// Others wait in line for one of its transactions.
     pub is_urgent: bool,
     /// Such a payload comes first in its batch, and no other like it follows.
-    pub has_freight: bool,
+    pub is_chunked: bool,
     /// The last version at which it may commit.
     pub deadline: Option<Version>,
     /// For each resolver, an encoded [`Share`](super::resolver::Share), which only that one opens.
@@ -29,7 +29,7 @@ pub struct Order {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Ordered {
-    pub mark: Mark,
+    pub batch_id: BatchId,
     /// The index, in its versionstamp, of the payload's first transaction.
     pub first_index: u16,
     /// The transactions that did not commit, by that index and in its order.

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Key, KeyRange, Mark, NodeId, Trust, Value, Version, shard_map::Revision};
+use crate::{BatchId, Key, KeyRange, NodeId, Trust, Value, Version, shard_map::Revision};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReadError {
@@ -156,13 +156,13 @@ pub struct Inventory;
 /// One moment's truth: every range assigned as of `stamp`, except `lacking`, is complete on the
 /// server's disk through `durable`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Holdings {
+pub struct InventoryReport {
     /// Another disk may have taken the address of the one that was asked for.
     pub node: NodeId,
     /// The stamp of the assignments that the server goes by. It will never act on older ones.
     /// Zero for a founder with no map yet, and `None` until it has read them since it started.
     pub stamp: Option<Revision>,
-    pub durable: Mark,
+    pub durable: BatchId,
     /// In order, and disjoint. They need not follow shard bounds.
     pub lacking: Vec<KeyRange>,
 }

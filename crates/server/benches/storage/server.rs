@@ -9,7 +9,7 @@ use futures::future::LocalBoxFuture;
 use ledgerline_engine::{Cached, Engine, Limit, Pending, RocksEngine, Rows};
 use ledgerline_protocol::limits::{VERSIONS_PER_SECOND, WINDOW_VERSIONS};
 use ledgerline_protocol::messages::log::Entry;
-use ledgerline_protocol::{KeyRange, Mark, MutationsBuilder, Version};
+use ledgerline_protocol::{BatchId, KeyRange, MutationsBuilder, Version};
 use ledgerline_server::storage::parts::{
     Bases, Cache, Manifest, Progress, Scan, SizeSample, Store, Unwritten,
 };
@@ -41,7 +41,7 @@ impl Server {
         let filling = engine.clone().keep_filling().boxed_local();
         wait(engine.open());
         let held = [KeyRange::ALL].into_iter().collect();
-        let manifest = Manifest { position: Mark::ORIGIN, held };
+        let manifest = Manifest { position: BatchId::ORIGIN, held };
         let store = Store::new(manifest, SizeSample::new(), WINDOW_VERSIONS, window_bytes);
         let (writing, freeing, synced) = Default::default();
         Self { store, engine, filling, writing, freeing, synced, cold_reads: 0, sent_bytes: 0 }
@@ -53,14 +53,14 @@ impl Server {
     }
 
     pub fn commit(&mut self, build: impl FnOnce(Version, &mut MutationsBuilder)) {
-        let Mark { number, version } = self.store.applied();
-        let mark = Mark {
+        let BatchId { number, version } = self.store.applied();
+        let batch_id = BatchId {
             number: number.next(),
             version: version.plus(VERSIONS_PER_SECOND / BATCHES_PER_SECOND),
         };
         let mut mutations = MutationsBuilder::default();
-        build(mark.version, &mut mutations);
-        let entries = [Entry { freight: None, mark, mutations: mutations.finish() }];
+        build(batch_id.version, &mut mutations);
+        let entries = [Entry { chunked_commit: None, batch_id, mutations: mutations.finish() }];
         self.sent_bytes += entries[0].bytes() as u64;
         let mut bases = Bases::default();
         loop {

@@ -8,7 +8,7 @@
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use ledgerline_protocol::{
-    Address, Machine, NodeId, Record, Version,
+    Address, ClusterState, Machine, NodeId, Version,
     limits::COPIES,
     messages::control::{Admission, Space},
     status::StorageReport,
@@ -61,7 +61,7 @@ type Server<'a> = (NodeId, &'a Machine, Option<Strain<'a>>);
 /// `teams` are unknown while a distributor takes over.
 pub fn assess(
     roster: &Roster,
-    record: &Record,
+    cluster_state: &ClusterState,
     teams: Option<&[Vec<NodeId>]>,
     settings: &Settings,
     now: Instant,
@@ -73,14 +73,15 @@ pub fn assess(
     });
     let storage = decisive(&Vec::from_iter(servers), teams);
 
-    let generation = record.generation.iter();
+    let generation = cluster_state.generation.iter();
     let logs = generation.clone().flat_map(|generation| generation.logs.teams.iter().flatten());
     let full_logs = logs.filter_map(|log| full_disk(roster.get(&log.address)?, settings));
     let pipeline = generation.flat_map(|generation| generation.processes());
     let pipeline = pipeline.filter_map(|process| saturation(roster.get(&process.address)?));
 
-    let beside_sequencer = lag_beside_sequencer(roster, record, watermark, now);
-    let others = [commit_queues(roster, record), storage, beside_sequencer].into_iter().flatten();
+    let beside_sequencer = lag_beside_sequencer(roster, cluster_state, watermark, now);
+    let others =
+        [commit_queues(roster, cluster_state), storage, beside_sequencer].into_iter().flatten();
     let Some(Strain { space, backlog, cause, node }) =
         full_logs.chain(pipeline).chain(others).max()
     else {
@@ -130,8 +131,8 @@ fn saturation(member: &Member) -> Option<Strain<'_>> {
 
 /// What holds commits up makes queues at all proxies, so the middle one decides. Clients leave
 /// a proxy that is alone with its queue.
-fn commit_queues<'a>(roster: &'a Roster, record: &Record) -> Option<Strain<'a>> {
-    let proxies = record.generation.iter().flat_map(|generation| &generation.proxies);
+fn commit_queues<'a>(roster: &'a Roster, cluster_state: &ClusterState) -> Option<Strain<'a>> {
+    let proxies = cluster_state.generation.iter().flat_map(|generation| &generation.proxies);
     let mut proxies: Vec<_> = proxies.filter_map(|proxy| roster.get(&proxy.address)).collect();
     proxies.sort_by_key(|proxy| proxy.report.commit_wait);
     let middle = proxies.get(proxies.len() / 2)?;
@@ -142,11 +143,11 @@ fn commit_queues<'a>(roster: &'a Roster, record: &Record) -> Option<Strain<'a>> 
 
 fn lag_beside_sequencer<'a>(
     roster: &'a Roster,
-    record: &Record,
+    cluster_state: &ClusterState,
     watermark: Version,
     now: Instant,
 ) -> Option<Strain<'a>> {
-    let member = roster.get(&record.generation.as_ref()?.sequencer.address)?;
+    let member = roster.get(&cluster_state.generation.as_ref()?.sequencer.address)?;
     let storage = member.report.storage.as_ref().filter(|storage| storage.holds_shards)?;
     let lag = lag(member, storage, watermark, now);
     let backlog = lag.saturating_sub(LAGS_BESIDE_SEQUENCER.start) / LAG_DIVISOR;

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use ledgerline_protocol::{
-    Address, BatchNumber, Machine, Process, Record, limits::COPIES, status::Problem,
+    Address, BatchNumber, ClusterState, Machine, Process, limits::COPIES, status::Problem,
 };
 use ledgerline_runtime::Instant;
 
@@ -57,19 +57,19 @@ impl Controller {
         health::timeouts(count, self.host.settings.failure_timeout, self.failure_timeout())
     }
 
-    pub(super) fn assess(&self, record: &Record) {
+    pub(super) fn assess(&self, cluster_state: &ClusterState) {
         let now = self.host.runtime.now();
         let has_news = self.roster.update(|roster| {
             let recent = roster.members().filter(|member| now - member.heard < REPORT_LASTS);
             let norm = verdicts::norm(recent.map(Member::as_report));
             if let Some(norm) = norm {
-                self.adapt_timeout(roster, record, norm);
+                self.adapt_timeout(roster, cluster_state, norm);
             }
             let (stall, write) = (self.failure_timeout(), self.timeouts(TIMEOUTS_UNHURRIED));
             let limits = Limits { norm: norm.unwrap_or(stall), stall, write };
-            let problems = problems(roster, record, self.host.address(), &limits);
+            let problems = problems(roster, cluster_state, self.host.address(), &limits);
             let is_given_up = |machine: &Machine| {
-                record.configuration.excluded.contains(machine) || self.is_lost(machine)
+                cluster_state.configuration.excluded.contains(machine) || self.is_lost(machine)
             };
             roster.forget_missing(is_given_up);
             let has_news = roster.set_problems(problems, now);
@@ -84,8 +84,8 @@ impl Controller {
         }
     }
 
-    fn adapt_timeout(&self, roster: &Roster, record: &Record, norm: Duration) {
-        let logs = record.generation.iter().flat_map(|it| it.logs.teams.iter().flatten());
+    fn adapt_timeout(&self, roster: &Roster, cluster_state: &ClusterState, norm: Duration) {
+        let logs = cluster_state.generation.iter().flat_map(|it| it.logs.teams.iter().flatten());
         let writes = logs.filter_map(|log| Some(roster.get(&log.address)?.report.habitual_write));
         let least = self.host.settings.failure_timeout;
         let timeout = verdicts::failure_timeout(least, norm, writes.min().unwrap_or_default());
@@ -97,7 +97,7 @@ impl Controller {
 
 fn problems(
     roster: &Roster,
-    record: &Record,
+    cluster_state: &ClusterState,
     controller: &Address,
     limits: &Limits,
 ) -> BTreeMap<Address, Problem> {
@@ -107,7 +107,7 @@ fn problems(
     let blamed = verdicts::to_blame(&edges, |machine| {
         let is_there = |process: &Process| process.machine == *machine;
         let leads = roster.get(controller).is_some_and(|member| is_there(member.process()));
-        (roster.probations.blame_of(machine), !record.pipeline().any(is_there), !leads)
+        (roster.probations.blame_of(machine), !cluster_state.pipeline().any(is_there), !leads)
     });
     let problem = |member: &Member| {
         let machine = &member.process().machine;

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use ledgerline_protocol::{
-    Address, Generation, Process, Record,
+    Address, ClusterState, Generation, Process,
     messages::control::{Complain, Harm},
     status::NodeClass,
 };
@@ -19,7 +19,9 @@ impl Controller {
     /// Keeps the first of the gravest: it is the likeliest to name the cause, and the rest its
     /// effects.
     pub fn on_complaint(&self, complaint: Complain) {
-        if self.record().generation.as_ref().map(Generation::id) != Some(complaint.generation) {
+        if self.cluster_state().generation.as_ref().map(Generation::id)
+            != Some(complaint.generation)
+        {
             return;
         }
         let first = self.complaint.take().filter(|first| {
@@ -33,7 +35,7 @@ impl Controller {
     pub(super) fn judge(
         &self,
         complaint: Complain,
-        record: &Record,
+        cluster_state: &ClusterState,
         generation: &Generation,
     ) -> Option<String> {
         let Complain { ref accused, ref offence, harm, .. } = complaint;
@@ -51,7 +53,7 @@ impl Controller {
             return None;
         }
         self.lay_charges(&complaint);
-        if harm < Harm::Stopped && self.placement(record)?.has_log_at(accused) {
+        if harm < Harm::Stopped && self.placement(cluster_state)?.has_log_at(accused) {
             return None;
         }
         Some(format!("{accused} {offence}"))

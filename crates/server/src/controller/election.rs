@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use ledgerline_protocol::{
-    Ballot, Process, Record,
+    Ballot, ClusterState, Process,
     messages::coordinator::{Consulted, Question},
 };
 use ledgerline_runtime::{Instant, race};
@@ -51,7 +51,7 @@ impl Contests {
         let runtime = &host.runtime;
         if let Some(doublings) = self.recent(runtime.now()).checked_sub(1) {
             let roles =
-                host.record().and_then(|r| Some(r.generation.as_ref()?.processes().count()));
+                host.cluster_state().and_then(|r| Some(r.generation.as_ref()?.processes().count()));
             let first = RETRY_DELAY.max(HOLD_BACK_FOR_EACH_ROLE * roles.unwrap_or(0) as u32);
             let delay = HOLD_BACK_MAX.min(first * (1 << doublings));
             runtime.sleep(delay.mul_f64(0.5 + runtime.random_fraction())).await;
@@ -59,17 +59,18 @@ impl Contests {
     }
 }
 
-/// Ends when this node has been elected, with its ballot and the chosen record. The ballot is above
+/// Ends when this node has been elected, with its ballot and the chosen cluster state. The ballot is above
 /// `highest`, that of its last term: two proposals must never share a ballot and a revision.
 pub async fn win(
     host: &Host,
     mut highest: Ballot,
     contests: &mut Contests,
-) -> (Ballot, Arc<Record>) {
+) -> (Ballot, Arc<ClusterState>) {
     let mut timeout = TIMEOUT_MIN;
     loop {
         host.controller.wait_until(Option::is_none).await;
-        let place = host.wait_for_record(|record| place_in_line(host, record)).await;
+        let place =
+            host.wait_for_cluster_state(|cluster_state| place_in_line(host, cluster_state)).await;
         let before = own_promise(host).await;
         if !has_support(host).await {
             host.runtime.sleep(RETRY_DELAY).await;
@@ -85,19 +86,19 @@ pub async fn win(
         if after != before {
             contests.note(host.runtime.now());
         } else if let Some(promised) = after
-            && let Some(known) = host.record()
+            && let Some(known) = host.cluster_state()
             && host.controller.read(Option::is_none)
         {
             let round = promised.max(highest).round + 1;
             let ballot = Ballot { round, boot: host.info.process.boot };
             highest = ballot;
             match (Quorum { host, ballot, timeout }).take_over(&known).await {
-                Ok(record) => {
-                    host.learn(record.clone());
-                    // A record that names new coordinators closes the register that it came from.
-                    if record.coordinators.epoch == known.coordinators.epoch {
+                Ok(cluster_state) => {
+                    host.learn(cluster_state.clone());
+                    // A cluster state that names new coordinators closes the register that it came from.
+                    if cluster_state.coordinators.epoch == known.coordinators.epoch {
                         contests.note(host.runtime.now());
-                        return (ballot, record);
+                        return (ballot, cluster_state);
                     }
                 }
                 Err(Deposed::Outbid(higher)) => {
@@ -117,7 +118,7 @@ pub async fn win(
 /// Whether enough coordinators lack a controller too. One that is merely cut off must not stand:
 /// its promise to itself would depose the controller when it came back.
 async fn has_support(host: &Host) -> bool {
-    let Some(known) = host.record() else { return false };
+    let Some(known) = host.cluster_state() else { return false };
     let (voters, mut needed) = host.lost.read(|lost| lost.quorum(&known));
     let canvass = host.consult(known.clone(), Question::Canvass);
     let ask = |voter: usize| host.rpc.call(&known.coordinators.members[voter].address, &canvass);
@@ -153,14 +154,15 @@ fn handicap(host: &Host) -> Duration {
 }
 
 /// `None` if this node is no coordinator.
-fn place_in_line(host: &Host, record: &Record) -> Option<u32> {
-    let place = record.coordinators.addresses().position(|address| address == host.address())?;
+fn place_in_line(host: &Host, cluster_state: &ClusterState) -> Option<u32> {
+    let place =
+        cluster_state.coordinators.addresses().position(|address| address == host.address())?;
     Some(place as u32)
 }
 
 /// `None` unless this node's own coordinator may vote.
 async fn own_promise(host: &Host) -> Option<Ballot> {
-    let inspect = host.consult(host.record()?, Question::Inspect);
+    let inspect = host.consult(host.cluster_state()?, Question::Inspect);
     match host.rpc.call(host.address(), &inspect).await {
         Ok(Consulted::Answer(answer)) if answer.caught_up => Some(answer.promised),
         _ => None,

@@ -14,29 +14,29 @@
 //! they hold only transactions that had passed the resolvers.
 
 use ledgerline_protocol::{
-    LogSet, Mark,
+    BatchId, LogSet,
     limits::COPIES,
-    messages::log::{Memory, Testimony},
+    messages::log::{Memory, SealReply},
 };
 
 /// One team's answers, by member. A machine that is declared lost counts as a blank one.
-pub type Testimonies = Vec<Option<Testimony>>;
+pub type SealReplies = Vec<Option<SealReply>>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Ending {
     /// Everything up to here has three copies in the old logs.
-    pub watermark: Mark,
+    pub watermark: BatchId,
     /// The batches after it, each with the members of its team that hold it.
-    pub tail: Vec<(Mark, Vec<usize>)>,
+    pub tail: Vec<(BatchId, Vec<usize>)>,
 }
 
 impl Ending {
-    pub fn end(&self) -> Mark {
-        self.tail.last().map_or(self.watermark, |(mark, _)| *mark)
+    pub fn end(&self) -> BatchId {
+        self.tail.last().map_or(self.watermark, |(batch_id, _)| *batch_id)
     }
 }
 
-pub fn has_witness(team: &Testimonies) -> bool {
+pub fn has_witness(team: &SealReplies) -> bool {
     let count = |memory| team.iter().flatten().filter(|it| it.memory == memory).count();
     let is_blocking = |members: usize| team.len() - members < COPIES;
     let (unbroken, from_disk) = (count(Memory::Unbroken), count(Memory::FromDisk));
@@ -44,24 +44,25 @@ pub fn has_witness(team: &Testimonies) -> bool {
 }
 
 /// `None` until every team has a witness.
-pub fn decide(logs: &LogSet, teams: &[Testimonies]) -> Option<Ending> {
+pub fn decide(logs: &LogSet, teams: &[SealReplies]) -> Option<Ending> {
     teams.iter().all(has_witness).then(|| of_what_is_held(logs, teams))
 }
 
 /// Without a witness in every team, this may drop batches that were acknowledged.
-pub fn of_what_is_held(logs: &LogSet, teams: &[Testimonies]) -> Ending {
-    let heard = teams.iter().flatten().flatten().map(|testimony| testimony.watermark);
-    let mut ending = Ending { watermark: heard.fold(logs.opening, Mark::max), tail: Vec::new() };
+pub fn of_what_is_held(logs: &LogSet, teams: &[SealReplies]) -> Ending {
+    let heard = teams.iter().flatten().flatten().map(|seal_reply| seal_reply.watermark);
+    let mut ending = Ending { watermark: heard.fold(logs.opening, BatchId::max), tail: Vec::new() };
     loop {
         let number = ending.end().number.next();
-        let held = |(member, testimony): (usize, &Option<Testimony>)| {
-            let mark = testimony.as_ref()?.tail.iter().find(|mark| mark.number == number)?;
-            Some((member, *mark))
+        let held = |(member, seal_reply): (usize, &Option<SealReply>)| {
+            let batch_id =
+                seal_reply.as_ref()?.tail.iter().find(|batch_id| batch_id.number == number)?;
+            Some((member, *batch_id))
         };
-        let (holders, marks): (Vec<_>, Vec<_>) =
+        let (holders, batch_ids): (Vec<_>, Vec<_>) =
             teams[logs.team_of(number)].iter().enumerate().filter_map(held).unzip();
-        match marks.first() {
-            Some(&mark) => ending.tail.push((mark, holders)),
+        match batch_ids.first() {
+            Some(&batch_id) => ending.tail.push((batch_id, holders)),
             None => return ending,
         }
     }

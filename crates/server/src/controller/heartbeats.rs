@@ -8,7 +8,7 @@
 use std::{collections::BTreeSet, rc::Rc, time::Duration};
 
 use ledgerline_protocol::{
-    Address, Ballot, BootId, Machine, Process, Record, View,
+    Address, Ballot, BootId, ClusterState, Machine, Process, View,
     messages::control::{Heartbeat, HeartbeatReply, Identify, Orders},
 };
 use ledgerline_rpc::Responder;
@@ -97,11 +97,12 @@ impl Controller {
 
     /// How long the node's heartbeats are held, and how long it may then be silent.
     fn schedule_for(&self, address: &Address) -> (Duration, Duration) {
-        let (record, unhurried) = (self.record(), self.timeouts(TIMEOUTS_UNHURRIED));
+        let (cluster_state, unhurried) = (self.cluster_state(), self.timeouts(TIMEOUTS_UNHURRIED));
         let is_large = self.roster.read(|roster| roster.members().len()) >= LARGE_CLUSTER_NODES;
-        if is_on_every_path(&record, address) {
+        if is_on_every_path(&cluster_state, address) {
             (HOLD_SHORT, self.failure_timeout())
-        } else if !is_large || record.processes().any(|process| process.address == *address) {
+        } else if !is_large || cluster_state.processes().any(|process| process.address == *address)
+        {
             (HOLD, unhurried)
         } else {
             (HOLD_LONG, unhurried + HOLD_LONG)
@@ -149,7 +150,7 @@ impl Controller {
     pub(super) async fn call_roll(self: Rc<Self>, process: Process, predecessor: Option<Machine>) {
         let (runtime, address) = (&self.host.runtime, &process.address);
         let limit = match Some(&process.machine) == predecessor.as_ref() {
-            true if is_on_every_path(&self.record(), address) => PREDECESSOR_TIMEOUT,
+            true if is_on_every_path(&self.cluster_state(), address) => PREDECESSOR_TIMEOUT,
             _ => self.schedule_for(address).1,
         };
         let identity = runtime.patiently(limit, self.host.rpc.call(address, &Identify)).await;
@@ -163,8 +164,8 @@ impl Controller {
 }
 
 /// Whether every commit waits for the node. Without any other, some go on.
-fn is_on_every_path(record: &Record, address: &Address) -> bool {
-    record.generation.as_ref().is_some_and(|generation| {
+fn is_on_every_path(cluster_state: &ClusterState, address: &Address) -> bool {
+    cluster_state.generation.as_ref().is_some_and(|generation| {
         let resolvers = generation.resolvers.iter().map(|resolver| &resolver.process);
         let only_proxy = generation.proxies.iter().filter(|_| generation.proxies.len() == 1);
         let mut nodes = resolvers.chain(only_proxy).chain([&generation.sequencer]);

@@ -1,13 +1,13 @@
-//! The controller: the one coordinator that watches the nodes and changes the record.
+//! The controller: the one coordinator that watches the nodes and changes the cluster state.
 //!
 //! It is not on the path of any transaction, so losing it alone pauses nothing. Two may believe
-//! that they hold the office at once; only the higher ballot can get a record chosen ([`quorum`]),
-//! and nobody acts on a record that is not chosen.
+//! that they hold the office at once; only the higher ballot can get a cluster state chosen ([`quorum`]),
+//! and nobody acts on a cluster state that is not chosen.
 //!
 //! Once it has won an [`election`], it keeps a [`roster`] from the nodes' heartbeats
 //! ([`heartbeats`]), and runs two tasks:
 //!
-//! - One changes the record. [`upkeep`] and [`complaints`] decide when, [`shape`] and
+//! - One changes the cluster state. [`upkeep`] and [`complaints`] decide when, [`shape`] and
 //!   [`placement`] what the next generation is to be, and [`recovery`] brings that about.
 //!   [`succession`] replaces coordinators.
 //! - The other keeps [`watch`] over the nodes' health ([`assessment`]), the view's hints and the
@@ -29,10 +29,10 @@ mod roster;
 mod shape;
 mod status;
 mod succession;
-pub mod tally;
 #[cfg(test)]
 mod tests;
 mod upkeep;
+pub mod votes;
 mod watch;
 mod zones;
 
@@ -47,7 +47,7 @@ use std::{
 
 use futures::FutureExt;
 use ledgerline_protocol::{
-    Address, Ballot, BatchNumber, Machine, Record, View,
+    Address, Ballot, BatchNumber, ClusterState, Machine, View,
     messages::control::{Complain, Configure, Membership, ReportDistribution},
     status::{Distribution, RecoveryStatus},
 };
@@ -93,7 +93,7 @@ pub struct Controller {
     distribution: RefCell<Option<Distribution>>,
     trim: Cell<BatchNumber>,
     throttle: RefCell<Throttle>,
-    /// For status. `None` while no change to the record is needed.
+    /// For status. `None` while no change to the cluster state is needed.
     waiting_for: RefCell<Option<String>>,
     /// Set while a recovery is under way.
     recovering_since: Cell<Option<Instant>>,
@@ -108,14 +108,14 @@ pub async fn run(host: Rc<Host>, office: Signal<Option<Rc<Controller>>>, leaving
     loop {
         let left = leaving.wait_until(|leaving| *leaving).map(|()| None);
         let won = election::win(&host, last_ballot, &mut contests).map(Some);
-        let Some((ballot, record)) = race(left, won).await else { return };
+        let Some((ballot, cluster_state)) = race(left, won).await else { return };
         last_ballot = ballot;
         probe("controller: elected");
         tracing::info!(round = ballot.round, "elected controller");
         let why = Tasks::run(async |tasks| {
-            let controller = Controller::start(host.clone(), tasks, ballot, record);
+            let controller = Controller::start(host.clone(), tasks, ballot, cluster_state);
             office.set(Some(controller.clone()));
-            race(controller.keep_record(), controller.keep_watch()).await
+            race(controller.keep_cluster_state(), controller.keep_watch()).await
         });
         let why = why.await;
         office.set(None);
@@ -124,10 +124,20 @@ pub async fn run(host: Rc<Host>, office: Signal<Option<Rc<Controller>>>, leaving
 }
 
 impl Controller {
-    fn start(host: Rc<Host>, tasks: Tasks, ballot: Ballot, record: Arc<Record>) -> Rc<Self> {
-        let inherited = host.view.get().expect("the record was learned");
+    fn start(
+        host: Rc<Host>,
+        tasks: Tasks,
+        ballot: Ballot,
+        cluster_state: Arc<ClusterState>,
+    ) -> Rc<Self> {
+        let inherited = host.view.get().expect("the cluster state was learned");
         let (edition, controller) = ((ballot, 0), Some(host.address().clone()));
-        let view = View { record: record.clone(), edition, controller, ..View::clone(&inherited) };
+        let view = View {
+            cluster_state: cluster_state.clone(),
+            edition,
+            controller,
+            ..View::clone(&inherited)
+        };
         let (now, orders) = (host.runtime.now(), host.orders.get());
         let this = Rc::new(Self {
             tasks,
@@ -151,13 +161,13 @@ impl Controller {
             host,
         });
         // The last controller has been given up, so its machine is probably in trouble.
-        let mut coordinators = record.coordinators.members.iter();
+        let mut coordinators = cluster_state.coordinators.members.iter();
         let predecessor =
             coordinators.find(|it| Some(&it.address) == inherited.controller.as_ref());
         let suspect = predecessor.map(|it| it.machine.clone());
         let suspect = suspect.filter(|machine| *machine != this.host.info.process.machine);
         // The suspects include the machines that were missing, which status must not forget.
-        for process in BTreeSet::from_iter(record.processes().chain(&orders.suspects)) {
+        for process in BTreeSet::from_iter(cluster_state.processes().chain(&orders.suspects)) {
             this.tasks.spawn(this.clone().call_roll(process.clone(), suspect.clone()));
         }
         this
@@ -207,21 +217,25 @@ impl Controller {
 
     /// Forgets the lost machines that nothing waits for any more.
     fn forget_replaced(&self, distribution: &Distribution) {
-        let record = self.record();
+        let cluster_state = self.cluster_state();
         self.lost.borrow_mut().retain(|machine| {
             distribution.servers_in_use.iter().any(|server| server.machine == *machine)
-                || record.coordinators.members.iter().any(|member| member.machine == *machine)
+                || cluster_state
+                    .coordinators
+                    .members
+                    .iter()
+                    .any(|member| member.machine == *machine)
         });
     }
 
-    fn record(&self) -> Arc<Record> {
-        self.view.read(|view| view.record.clone())
+    fn cluster_state(&self) -> Arc<ClusterState> {
+        self.view.read(|view| view.cluster_state.clone())
     }
 
-    fn placement(&self, record: &Record) -> Option<Placement> {
+    fn placement(&self, cluster_state: &ClusterState) -> Option<Placement> {
         let (own, timeout, now) =
             (self.host.address(), self.failure_timeout(), self.host.runtime.now());
-        self.roster.read(|roster| Placement::choose(roster, record, own, timeout, now))
+        self.roster.read(|roster| Placement::choose(roster, cluster_state, own, timeout, now))
     }
 
     /// Has both tasks take a fresh look.
@@ -239,11 +253,11 @@ impl Controller {
         *seen = self.news.get();
     }
 
-    /// The only task that changes the record. Ends with the reason to leave office.
-    async fn keep_record(self: &Rc<Self>) -> String {
-        let record = self.record();
+    /// The only task that changes the cluster state. Ends with the reason to leave office.
+    async fn keep_cluster_state(self: &Rc<Self>) -> String {
+        let cluster_state = self.cluster_state();
         let all_heard = self.roster.wait_until(|roster| {
-            record.processes().all(|process| roster.health(process) != Health::Unheard)
+            cluster_state.processes().all(|process| roster.health(process) != Health::Unheard)
         });
         _ = self.host.runtime.timeout(ROLL_CALL_WAIT, all_heard).await;
         self.waiting_for.replace(None);
@@ -255,27 +269,27 @@ impl Controller {
         let deposed = |why: Deposed| format!("the coordinators did not accept a change ({why:?})");
         let mut seen = 0;
         loop {
-            let record = self.record();
+            let cluster_state = self.cluster_state();
             let change = || self.changes.borrow_mut().pop_front();
-            // Survivors start no generation: its record would be on too few disks.
-            let depleted = self.host.lost.read(|lost| lost.depletes(&record));
-            if depleted && self.with_better_coordinators(&record).is_none() {
+            // Survivors start no generation: its cluster state would be on too few disks.
+            let depleted = self.host.lost.read(|lost| lost.depletes(&cluster_state));
+            if depleted && self.with_better_coordinators(&cluster_state).is_none() {
                 self.waiting_for.replace(Some("three machines to be coordinators".into()));
                 self.await_news(&mut seen).await;
-            } else if !depleted && let Some(reason) = self.reason_to_recover(&record) {
+            } else if !depleted && let Some(reason) = self.reason_to_recover(&cluster_state) {
                 self.recovering_since.set(Some(self.host.runtime.now()));
                 self.recover(reason).await.map_err(deposed)?;
                 self.recovering_since.set(None);
             } else if self.is_leaving() {
                 return Err("this node is leaving".into());
             } else if let Some((change, responder)) = change() {
-                responder.send(&self.configure(&record, change).await.map_err(deposed)?);
-            } else if let Some(next) = self.without_trimmed(&record) {
+                responder.send(&self.configure(&cluster_state, change).await.map_err(deposed)?);
+            } else if let Some(next) = self.without_trimmed(&cluster_state) {
                 probe("controller: forgot a retired generation");
-                self.change_record(next).await.map_err(deposed)?;
-            } else if let Some(next) = self.with_better_coordinators(&record) {
+                self.change_cluster_state(next).await.map_err(deposed)?;
+            } else if let Some(next) = self.with_better_coordinators(&cluster_state) {
                 probe("controller: changing the coordinators");
-                self.change_record(next).await.map_err(deposed)?;
+                self.change_cluster_state(next).await.map_err(deposed)?;
                 return Err("there are new coordinators".into());
             } else {
                 self.await_news(&mut seen).await;
@@ -290,24 +304,29 @@ impl Controller {
     /// The inner result is the operator's answer.
     async fn configure(
         &self,
-        record: &Record,
+        cluster_state: &ClusterState,
         change: Configure,
     ) -> Result<Result<(), String>, Deposed> {
-        match self.roster.read(|roster| upkeep::configured(roster, &record.configuration, change)) {
-            Ok(configuration) => {
-                self.change_record(Record { configuration, ..record.clone() }).await.map(Ok)
-            }
+        match self
+            .roster
+            .read(|roster| upkeep::configured(roster, &cluster_state.configuration, change))
+        {
+            Ok(configuration) => self
+                .change_cluster_state(ClusterState { configuration, ..cluster_state.clone() })
+                .await
+                .map(Ok),
             Err(reason) => Ok(Err(reason)),
         }
     }
 
-    async fn change_record(&self, next: Record) -> Result<(), Deposed> {
-        let known = self.record();
+    async fn change_cluster_state(&self, next: ClusterState) -> Result<(), Deposed> {
+        let known = self.cluster_state();
         let quorum =
             Quorum { host: &self.host, ballot: self.ballot, timeout: election::TIMEOUT_MAX };
-        let record = quorum.choose(&known, Record { revision: known.revision + 1, ..next }).await?;
-        let mut view = View { record, ..View::clone(&self.view.get()) };
-        if view.record.coordinators.epoch > known.coordinators.epoch {
+        let cluster_state =
+            quorum.choose(&known, ClusterState { revision: known.revision + 1, ..next }).await?;
+        let mut view = View { cluster_state, ..View::clone(&self.view.get()) };
+        if view.cluster_state.coordinators.epoch > known.coordinators.epoch {
             // Ballots start again in the new register, and its first controller must outrank us.
             view.edition = Default::default();
         }

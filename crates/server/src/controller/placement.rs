@@ -6,7 +6,7 @@ use std::{
 };
 
 use ledgerline_protocol::{
-    Address, Generation, Key, LogTeam, Process, Record, ResolverSeat,
+    Address, ClusterState, Generation, Key, LogTeam, Process, ResolverPartition,
     limits::{COPIES, LOG_TEAM_SIZE},
     shard_map::Replica,
     spread,
@@ -29,7 +29,7 @@ const FRONT_LOAD_HEAVY: f32 = 0.25;
 pub struct Placement {
     pub sequencer: Process,
     pub proxies: Vec<Process>,
-    pub resolvers: Vec<ResolverSeat>,
+    pub resolvers: Vec<ResolverPartition>,
     pub teams: Vec<LogTeam>,
 }
 
@@ -67,19 +67,19 @@ impl Placement {
     /// `None` without three machines that can be logs.
     pub fn choose(
         roster: &Roster,
-        record: &Record,
+        cluster_state: &ClusterState,
         controller: &Address,
-        patience: Duration,
+        time_limit: Duration,
         now: Instant,
     ) -> Option<Self> {
-        let incumbents = record.generation.iter().flat_map(Generation::processes);
+        let incumbents = cluster_state.generation.iter().flat_map(Generation::processes);
         let incumbents: BTreeSet<_> = incumbents.collect();
-        let mut casting = Casting::new(roster, controller, &incumbents);
+        let mut assignment = Assignment::new(roster, controller, &incumbents);
         let doubts = |member: &Member| Doubts {
-            is_unwelcome: member.is_unwelcome(&record.configuration),
+            is_unwelcome: member.is_unwelcome(&cluster_state.configuration),
             // With a margin, so that a log that made way for being full is not soon called back.
             is_cramped: member.report.disk_free_bytes < 2 * roster.disk_reserve_bytes,
-            is_absent: member.is_overdue(patience, now) || member.report.is_loading,
+            is_absent: member.is_overdue(time_limit, now) || member.report.is_loading,
             has_problem: member.problem.is_some(),
             blame: roster.probations.blame_of(&member.process().machine),
         };
@@ -88,15 +88,15 @@ impl Placement {
             (doubts(member), class == NodeClass::Storage, roles, class == NodeClass::Any)
         };
 
-        let shape = Shape::wanted(roster, record);
+        let shape = Shape::wanted(roster, cluster_state);
         // With one proxy, its sequencer and resolver are best on the same node: no hop at all.
         let together = shape.proxies == 1;
         // Logs have the first choice, for their disks, unless that node has much more to do.
-        let early = (together && has_heavy_front(roster, record))
-            .then(|| casting.cast(1, rank, |_| true))
+        let early = (together && has_heavy_front(roster, cluster_state))
+            .then(|| assignment.assign(1, rank, |_| true))
             .flatten();
         // Each node that shares a hung disk would cost an attempt.
-        let stuck = roster.machines_with_stuck_disks(patience);
+        let stuck = roster.machines_with_stuck_disks(time_limit);
         let is_stuck = |member: &Member| stuck.contains(&member.process().machine);
         let rank_as_log = |member: &Member, roles| (is_stuck(member), rank(member, roles));
         // Fewer teams are better than one that cannot work.
@@ -104,7 +104,7 @@ impl Placement {
             !is_stuck(member)
                 && doubts(member) < Doubts { blame: BLAME_OF_A_FAULT, ..Doubts::default() }
         };
-        let mut teams = casting.cast_teams(shape.teams, rank_as_log, is_spare)?;
+        let mut teams = assignment.assign_teams(shape.teams, rank_as_log, is_spare)?;
 
         // A cluster that needs several proxies would be held back by a node with two roles.
         let rank = |member: &Member, roles: usize| {
@@ -112,39 +112,40 @@ impl Placement {
             (doubts, if together { 0 } else { roles }, is_storage, roles, is_any)
         };
         // A proxy sends every byte four times, so two are too many for one machine's network.
-        casting.sort(rank);
-        casting.spread();
+        assignment.sort(rank);
+        assignment.spread();
         let front = match together {
-            true => Some(early.or_else(|| casting.cast(1, rank, |_| true))?.pop()?),
+            true => Some(early.or_else(|| assignment.assign(1, rank, |_| true))?.pop()?),
             false => None,
         };
         // Everybody waits for the sequencer and the resolvers, so they choose before the proxies.
         let resolvers = match &front {
             Some(front) if shape.resolvers == 1 => vec![front.clone()],
-            _ => casting.cast(shape.resolvers, rank, |_| true)?,
+            _ => assignment.assign(shape.resolvers, rank, |_| true)?,
         };
         let sequencer = match (&front, &resolvers[..]) {
             (Some(only), _) | (None, [only]) => only.clone(),
-            _ => casting.cast(1, rank, |_| true)?.pop()?,
+            _ => assignment.assign(1, rank, |_| true)?.pop()?,
         };
         let proxies = match front {
             Some(front) => vec![front],
-            None => casting.cast(shape.proxies, rank, |_| true)?,
+            None => assignment.assign(shape.proxies, rank, |_| true)?,
         };
         // A fourth log lets its team do without any one member, but not without the sequencer.
         let is_vital = |process: &Process| *process == sequencer || resolvers.contains(process);
-        casting
+        assignment
             .add_fourth_logs(&mut teams, rank_as_log, |it| is_spare(it) && !is_vital(it.process()));
-        let begins = resolver_begins(roster, record, resolvers.len());
+        let begins = resolver_begins(roster, cluster_state, resolvers.len());
         let resolvers = begins.into_iter().zip(resolvers);
-        let resolvers = resolvers.map(|(begin, process)| ResolverSeat { begin, process }).collect();
+        let resolvers =
+            resolvers.map(|(begin, process)| ResolverPartition { begin, process }).collect();
         Some(Self { sequencer, proxies, resolvers, teams })
     }
 
-    pub fn flaws(&self, roster: &Roster, record: &Record) -> Flaws {
-        let configuration = &record.configuration;
-        let shape = Shape::wanted(roster, record);
-        let resolvers = self.resolvers.iter().map(|seat| &seat.process);
+    pub fn flaws(&self, roster: &Roster, cluster_state: &ClusterState) -> Flaws {
+        let configuration = &cluster_state.configuration;
+        let shape = Shape::wanted(roster, cluster_state);
+        let resolvers = self.resolvers.iter().map(|partition| &partition.process);
         let front: BTreeSet<_> =
             self.proxies.iter().chain(resolvers).chain([&self.sequencer]).collect();
         let mut roles = BTreeMap::<&Address, usize>::new();
@@ -171,7 +172,7 @@ impl Placement {
 
     /// Every process with a role, once for each role.
     pub fn roles(&self) -> impl Iterator<Item = &Process> {
-        let resolvers = self.resolvers.iter().map(|seat| &seat.process);
+        let resolvers = self.resolvers.iter().map(|partition| &partition.process);
         let logs = self.teams.iter().flatten();
         logs.chain(&self.proxies).chain(resolvers).chain([&self.sequencer])
     }
@@ -186,21 +187,21 @@ impl Placement {
 }
 
 /// Whether the proxy's node, with its sequencer and resolver, has more to do than a log.
-fn has_heavy_front(roster: &Roster, record: &Record) -> bool {
+fn has_heavy_front(roster: &Roster, cluster_state: &ClusterState) -> bool {
     let load = |process: &Process| roster.get(&process.address).map_or(0.0, |m| m.recent_load);
-    record.generation.as_ref().is_some_and(|generation| {
+    cluster_state.generation.as_ref().is_some_and(|generation| {
         let logs = generation.logs.teams.iter().flatten().map(load);
         load(&generation.proxies[0]) > logs.fold(1.0, f32::min).max(FRONT_LOAD_HEAVY)
     })
 }
 
 /// The nodes that are up, each with the number of roles that it has been given so far.
-struct Casting<'a> {
+struct Assignment<'a> {
     candidates: Vec<(&'a Member, usize)>,
     controller: &'a Address,
 }
 
-impl<'a> Casting<'a> {
+impl<'a> Assignment<'a> {
     /// Lines the nodes up in the order that decides among equals.
     fn new(roster: &'a Roster, controller: &'a Address, incumbents: &BTreeSet<&Process>) -> Self {
         let mut members: Vec<_> = roster.up().collect();
@@ -235,7 +236,7 @@ impl<'a> Casting<'a> {
     }
 
     /// Gives one more role to the best `count` nodes that `suits` accepts, asking it in rank order.
-    fn cast<K: Ord>(
+    fn assign<K: Ord>(
         &mut self,
         count: usize,
         rank: impl Fn(&Member, usize) -> K,
@@ -253,7 +254,7 @@ impl<'a> Casting<'a> {
 
     /// From one to `count` teams of logs. All but the first take only nodes that `is_spare`
     /// accepts.
-    fn cast_teams<K: Ord>(
+    fn assign_teams<K: Ord>(
         &mut self,
         count: usize,
         rank: impl Fn(&Member, usize) -> K,
@@ -267,7 +268,7 @@ impl<'a> Casting<'a> {
             };
             // Zones count for more than classes, but not for more than health.
             let mut members = Vec::new();
-            let spread = self.cast(COPIES, &rank, |member| {
+            let spread = self.assign(COPIES, &rank, |member| {
                 let suits =
                     is_free(member) && is_spare(member) && zones::may_join(&members, &member.info);
                 members.extend(suits.then(|| member.info.clone()));
@@ -275,7 +276,7 @@ impl<'a> Casting<'a> {
             });
             let mut machines = BTreeSet::new();
             let team = spread.or_else(|| {
-                self.cast(COPIES, &rank, |member| {
+                self.assign(COPIES, &rank, |member| {
                     is_free(member)
                         && (teams.is_empty() || is_spare(member))
                         && machines.insert(member.process().machine.clone())
@@ -300,7 +301,7 @@ impl<'a> Casting<'a> {
             let nodes = self.candidates.iter().map(|(member, _)| &member.info);
             let members: Vec<_> =
                 nodes.filter(|it| teams[team].contains(&it.process)).cloned().collect();
-            let fourth = self.cast(LOG_TEAM_SIZE - COPIES, &rank, |member| {
+            let fourth = self.assign(LOG_TEAM_SIZE - COPIES, &rank, |member| {
                 member.report.disk_error.is_none()
                     && is_spare(member)
                     && !teams.iter().flatten().any(|log| log == member.process())
@@ -312,10 +313,10 @@ impl<'a> Casting<'a> {
 }
 
 /// Cuts the key space so that each resolver gets an equal part of the recent work.
-fn resolver_begins(roster: &Roster, record: &Record, resolvers: usize) -> Vec<Key> {
-    let seats = record.generation.iter().flat_map(|generation| &generation.resolvers);
+fn resolver_begins(roster: &Roster, cluster_state: &ClusterState, resolvers: usize) -> Vec<Key> {
+    let partitions = cluster_state.generation.iter().flat_map(|generation| &generation.resolvers);
     let reports =
-        seats.clone().filter_map(|s| roster.get(&s.process.address)?.report.resolver.as_ref());
+        partitions.clone().filter_map(|s| roster.get(&s.process.address)?.report.resolver.as_ref());
     let mut samples = Vec::new();
     for report in reports {
         let weight = report.ranges_per_second as f64 / (report.quantiles.len() + 1) as f64;
@@ -336,11 +337,13 @@ fn resolver_begins(roster: &Roster, record: &Record, resolvers: usize) -> Vec<Ke
     if begins.len() == resolvers {
         return begins;
     }
-    if seats.clone().count() == resolvers {
-        return seats.map(|seat| seat.begin.clone()).collect();
+    if partitions.clone().count() == resolvers {
+        return partitions.map(|partition| partition.begin.clone()).collect();
     }
     // With nothing to go by, cut evenly by the first two bytes.
-    let cut = |seat: usize| Key::from(((seat * 0xff00 / resolvers) as u16).to_be_bytes().to_vec());
+    let cut = |partition: usize| {
+        Key::from(((partition * 0xff00 / resolvers) as u16).to_be_bytes().to_vec())
+    };
     [Key::new()].into_iter().chain((1..resolvers).map(cut)).collect()
 }
 

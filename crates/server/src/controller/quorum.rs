@@ -1,16 +1,16 @@
-//! The proposer's side of the coordinators' register. The rules are in [`tally`]; this gives them
+//! The proposer's side of the coordinators' register. The rules are in [`votes`]; this gives them
 //! a network.
 
 use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::LocalBoxFuture, stream::FuturesUnordered};
 use ledgerline_protocol::{
-    Ballot, Record,
+    Ballot, ClusterState,
     messages::coordinator::{Answer, Consulted, Proposal, Question},
 };
 use ledgerline_runtime::probe;
 
-use super::tally::{self, Progress, Tally};
+use super::votes::{self, Progress, Votes};
 use crate::host::Host;
 
 /// Why a ballot is of no further use.
@@ -18,7 +18,7 @@ use crate::host::Host;
 pub enum Deposed {
     /// Some coordinator has promised this higher one.
     Outbid(Ballot),
-    /// Some coordinator follows another controller, or knows a newer record.
+    /// Some coordinator follows another controller, or knows a newer cluster state.
     Rebuffed,
     NoMajority,
     TimedOut,
@@ -31,32 +31,34 @@ pub struct Quorum<'a> {
 }
 
 impl Quorum<'_> {
-    /// Takes over the register that `known` names, and returns a record that is certainly chosen
+    /// Takes over the register that `known` names, and returns a cluster state that is certainly chosen
     /// and that no lower ballot can replace.
-    pub async fn take_over(&self, known: &Arc<Record>) -> Result<Arc<Record>, Deposed> {
+    pub async fn take_over(&self, known: &Arc<ClusterState>) -> Result<Arc<ClusterState>, Deposed> {
         let latest = self.ask_twice(known, Question::Prepare(self.ballot)).await?;
-        let Some(record) = tally::unfinished(known, latest) else { return Ok(known.clone()) };
+        let Some(cluster_state) = votes::unfinished(known, latest) else {
+            return Ok(known.clone());
+        };
         probe("controller: completed another's proposal");
-        self.choose(known, Arc::unwrap_or_clone(record)).await
+        self.choose(known, Arc::unwrap_or_clone(cluster_state)).await
     }
 
-    /// Has `record` chosen in the register that `known` names. After an error it may or may not be.
+    /// Has `cluster_state` chosen in the register that `known` names. After an error it may or may not be.
     pub async fn choose(
         &self,
-        known: &Arc<Record>,
-        record: Record,
-    ) -> Result<Arc<Record>, Deposed> {
-        assert!(record.revision > known.revision, "revisions must rise");
-        let record = Arc::new(record);
-        let proposal = Proposal { ballot: self.ballot, record: record.clone() };
+        known: &Arc<ClusterState>,
+        cluster_state: ClusterState,
+    ) -> Result<Arc<ClusterState>, Deposed> {
+        assert!(cluster_state.revision > known.revision, "revisions must rise");
+        let cluster_state = Arc::new(cluster_state);
+        let proposal = Proposal { ballot: self.ballot, cluster_state: cluster_state.clone() };
         self.ask_twice(known, Question::Accept(proposal)).await?;
-        Ok(record)
+        Ok(cluster_state)
     }
 
     /// Returns the latest proposal that the confirmed voters held.
     async fn ask_twice(
         &self,
-        known: &Arc<Record>,
+        known: &Arc<ClusterState>,
         question: Question,
     ) -> Result<Proposal, Deposed> {
         let members = &known.coordinators.members;
@@ -68,15 +70,15 @@ impl Quorum<'_> {
         let (voters, needed) = self.host.lost.read(|lost| lost.quorum(known));
         let mut replies: FuturesUnordered<_> =
             voters.into_iter().map(|member| ask(member, &question, None)).collect();
-        let mut tally = Tally::new(self.ballot, &known.coordinators, needed);
+        let mut votes = Votes::new(self.ballot, &known.coordinators, needed);
 
         let gather = async {
             while let Some((member, round, reply)) = replies.next().await {
                 let Ok(reply) = reply else { continue };
                 let answer = self.answer_in(reply)?;
                 let progress = match round {
-                    None => tally.on_vote(member, answer),
-                    Some(round) => tally.on_confirmation(round, member, &answer),
+                    None => votes.on_vote(member, answer),
+                    Some(round) => votes.on_confirmation(round, member, &answer),
                 };
                 match progress {
                     Progress::Undecided => {}
@@ -96,8 +98,8 @@ impl Quorum<'_> {
         match reply {
             Consulted::Answer(answer) => Ok(answer),
             Consulted::Loyal => Err(Deposed::Rebuffed),
-            Consulted::Superseded(record) => {
-                self.host.learn(record);
+            Consulted::Superseded(cluster_state) => {
+                self.host.learn(cluster_state);
                 Err(Deposed::Rebuffed)
             }
         }

@@ -1,4 +1,4 @@
-//! Replacing one generation by the next: seal, find the end, copy the tail, swap the record.
+//! Replacing one generation by the next: seal, find the end, copy the tail, swap the cluster state.
 //!
 //! Until the swap is chosen, nothing here can be seen by a client or by storage. So an attempt can
 //! be abandoned at any point, and another, by this controller or a rival, may pick a different end.
@@ -11,11 +11,11 @@ use futures::{
     stream::{self, FuturesUnordered},
 };
 use ledgerline_protocol::{
-    Address, Generation, GenerationId, LogSet, Mark, Process, Record,
+    Address, BatchId, ClusterState, Generation, GenerationId, LogSet, Process,
     limits::COPIES,
     messages::{
         Call,
-        log::{FetchBatch, Inherit, LogError, Memory, Open, Seal, Stripe, Testimony},
+        log::{FetchBatch, Inherit, LogError, Memory, Open, Seal, SealReply, Stripe},
     },
     status::RecoveryStatus,
 };
@@ -23,7 +23,7 @@ use ledgerline_runtime::{probe, race};
 
 use super::{
     Controller,
-    ending::{self, Ending, Testimonies},
+    ending::{self, Ending, SealReplies},
     placement::{self, Placement},
     quorum::Deposed,
 };
@@ -34,9 +34,9 @@ const RESEAL_DELAY: Duration = Duration::from_millis(50);
 /// silent ones could be declared lost.
 const ADVISE_AFTER: Duration = Duration::from_secs(1);
 const TAIL_COPIES_FOR_EACH_TEAM: usize = 16;
-/// A node that is named in an attempt gets this many times the usual patience, at most, as the
+/// A node that is named in an attempt gets this many times the usual timeout, at most, as the
 /// attempts go on: if every disk is slow, one must succeed in the end.
-const ATTEMPT_PATIENCES_MAX: u32 = 32;
+const ATTEMPT_TIMEOUTS_MAX: u32 = 32;
 /// Keeps a fault that fails every attempt at once from taking a whole core.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(5);
 
@@ -50,26 +50,26 @@ enum Setback {
 }
 
 impl Controller {
-    /// Gives up if the coordinators become depleted, since the record would be on too few disks.
+    /// Gives up if the coordinators become depleted, since the cluster state would be on too few disks.
     pub(super) async fn recover(&self, reason: String) -> Result<(), Deposed> {
-        let record = self.record();
-        tracing::warn!(generation = record.ordinal(), reason, "recovery begins");
+        let cluster_state = self.cluster_state();
+        tracing::warn!(generation = cluster_state.ordinal(), reason, "recovery begins");
         self.waiting_for.replace(Some(format!("a recovery, because {reason}")));
         let start = self.host.runtime.now();
         let depleted = async {
-            self.host.lost.wait_until(|lost| lost.depletes(&record)).await;
+            self.host.lost.wait_until(|lost| lost.depletes(&cluster_state)).await;
             None
         };
         // Nothing waits between this and the swap's choice of voters.
-        let prepared = race(depleted, async { Some(self.prepare(&record).await) }).await;
+        let prepared = race(depleted, async { Some(self.prepare(&cluster_state).await) }).await;
         let Some((next, seal)) = prepared else {
             tracing::warn!("recovery is put off until there are new coordinators");
             return Ok(());
         };
         let copied = self.host.runtime.now();
         let generation = next.ordinal();
-        probe("controller: about to swap the record");
-        self.change_record(next).await?;
+        probe("controller: about to swap the cluster state");
+        self.change_cluster_state(next).await?;
 
         let (copy_tail, swap) = (copied - start - seal, self.host.runtime.now() - copied);
         tracing::info!(generation, ?seal, ?copy_tail, ?swap, reason, "recovery is complete");
@@ -89,12 +89,15 @@ impl Controller {
     }
 
     /// Makes attempts until one succeeds.
-    async fn prepare(&self, record: &Record) -> (Record, Duration) {
-        let mut id =
-            GenerationId { ordinal: record.ordinal() + 1, attempt: self.host.runtime.random() };
-        let (mut patiences, mut doubted) = (1, Vec::new());
+    async fn prepare(&self, cluster_state: &ClusterState) -> (ClusterState, Duration) {
+        let mut id = GenerationId {
+            ordinal: cluster_state.ordinal() + 1,
+            attempt: self.host.runtime.random(),
+        };
+        let (mut timeouts, mut doubted) = (1, Vec::new());
         loop {
-            let outcome = self.attempt(record, id, self.timeouts(patiences as f32), &doubted).await;
+            let outcome =
+                self.attempt(cluster_state, id, self.timeouts(timeouts as f32), &doubted).await;
             if let Err(Setback::Tail(holders, ..)) = &outcome {
                 // At most two machines are at fault, and to doubt all would be to doubt none.
                 doubted.retain(|log| !holders.contains(log));
@@ -109,8 +112,8 @@ impl Controller {
                     self.waiting_for.replace(Some(format!("a recovery, but {node} {fault}")));
                     let now = self.host.runtime.now();
                     self.roster.update(|roster| roster.charge(&node, Charge::Stuck, now));
-                    self.host.runtime.sleep(ATTEMPT_DELAY * patiences).await;
-                    patiences = ATTEMPT_PATIENCES_MAX.min(patiences * 2);
+                    self.host.runtime.sleep(ATTEMPT_DELAY * timeouts).await;
+                    timeouts = ATTEMPT_TIMEOUTS_MAX.min(timeouts * 2);
                     id = id.retry();
                 }
                 Err(Setback::Waiting(what)) => {
@@ -123,27 +126,27 @@ impl Controller {
         }
     }
 
-    /// Prepares the next record. Also says how long the sealing took.
+    /// Prepares the next cluster state. Also says how long the sealing took.
     async fn attempt(
         &self,
-        record: &Record,
+        cluster_state: &ClusterState,
         id: GenerationId,
         limit: Duration,
         doubted: &[Address],
-    ) -> Result<(Record, Duration), Setback> {
+    ) -> Result<(ClusterState, Duration), Setback> {
         // Sealing stops the old generation for good, so first make sure that there can be a new
         // one.
-        self.place(record)?;
+        self.place(cluster_state)?;
         let start = self.host.runtime.now();
-        let old = record.generation.as_ref().map(|generation| &generation.logs);
+        let old = cluster_state.generation.as_ref().map(|generation| &generation.logs);
         let ending = match old {
             Some(old) => self.seal(old, doubted).await?,
-            None => Ending { watermark: Mark::ORIGIN, tail: Vec::new() },
+            None => Ending { watermark: BatchId::ORIGIN, tail: Vec::new() },
         };
         let seal = self.host.runtime.now() - start;
         self.check_nothing_lost(ending.end())?;
 
-        let Placement { sequencer, proxies, resolvers, teams } = self.place(record)?;
+        let Placement { sequencer, proxies, resolvers, teams } = self.place(cluster_state)?;
         let logs = LogSet {
             generation: id,
             predecessor: old.map(|old| old.generation),
@@ -151,7 +154,7 @@ impl Controller {
             opening: ending.end(),
             teams,
         };
-        let mut next = record.clone();
+        let mut next = cluster_state.clone();
         next.retired.extend(old.cloned());
         if old.is_none() {
             let founders = self.roster.read(placement::founders);
@@ -164,8 +167,8 @@ impl Controller {
         Ok((next, seal))
     }
 
-    fn place(&self, record: &Record) -> Result<Placement, Setback> {
-        self.placement(record).ok_or_else(|| {
+    fn place(&self, cluster_state: &ClusterState) -> Result<Placement, Setback> {
+        self.placement(cluster_state).ok_or_else(|| {
             let trouble = self.roster.read(|roster| roster.describe_unusable());
             Setback::Waiting(format!(
                 "three machines that are up and can write their disks{trouble}"
@@ -197,7 +200,7 @@ impl Controller {
             if doubted.contains(&log.address) {
                 self.host.runtime.sleep(self.timeouts(1.0)).await;
             }
-            (team, member, self.testimony(log, &seal).await)
+            (team, member, self.seal_reply(log, &seal).await)
         };
         let members = logs.teams.iter().enumerate();
         let seats = members.flat_map(|(team, logs)| (0..logs.len()).map(move |at| (team, at)));
@@ -209,14 +212,14 @@ impl Controller {
                 self.waiting_for.replace(Some(describe_silent(logs, &teams)));
                 continue;
             };
-            let Some((team, member, testimony)) = answer else {
-                let forced = self.record().founding.forced_generation;
+            let Some((team, member, seal_reply)) = answer else {
+                let forced = self.cluster_state().founding.forced_generation;
                 let is_forced = forced == Some(logs.generation.ordinal);
                 return is_forced.then(|| ending::of_what_is_held(logs, &teams));
             };
-            teams[team][member] = Some(testimony);
+            teams[team][member] = Some(seal_reply);
             if let Some(ending) = ending::decide(logs, &teams) {
-                let unbroken = |t: &Testimony| t.memory == Memory::Unbroken;
+                let unbroken = |t: &SealReply| t.memory == Memory::Unbroken;
                 if teams.iter().any(|team| !team.iter().flatten().any(unbroken)) {
                     probe("controller: a team of restarted logs was a witness");
                 }
@@ -225,11 +228,11 @@ impl Controller {
         }
     }
 
-    async fn testimony(&self, log: &Process, seal: &Seal) -> Testimony {
+    async fn seal_reply(&self, log: &Process, seal: &Seal) -> SealReply {
         let answered = async {
             loop {
                 match self.host.rpc.call(&log.address, seal).await {
-                    Ok(testimony) => return testimony,
+                    Ok(seal_reply) => return seal_reply,
                     Err(_) => self.host.runtime.sleep(RESEAL_DELAY).await,
                 }
             }
@@ -239,13 +242,13 @@ impl Controller {
             // If the operator was wrong and it answers, its word is better than none.
             self.host.runtime.sleep(self.failure_timeout()).await;
             probe("controller: did without a lost log");
-            Testimony::BLANK
+            SealReply::BLANK
         };
         race(answered, declared_lost).await
     }
 
     /// Failures beyond what the cluster is built for must stop it, not shorten its history.
-    fn check_nothing_lost(&self, end: Mark) -> Result<(), Setback> {
+    fn check_nothing_lost(&self, end: BatchId) -> Result<(), Setback> {
         let seen = self.roster.read(|roster| roster.highest_watermark());
         if seen.number <= end.number {
             return Ok(());
@@ -276,9 +279,9 @@ impl Controller {
         limit: Duration,
     ) -> Result<(), Setback> {
         let Some(old) = old else { return Ok(()) };
-        let copy = |(mark, holders): &(Mark, Vec<usize>)| {
+        let copy = |(batch_id, holders): &(BatchId, Vec<usize>)| {
             probe("controller: copied a batch of the tail");
-            let old_team = &old.teams[old.team_of(mark.number)];
+            let old_team = &old.teams[old.team_of(batch_id.number)];
             let mut holders: Vec<_> =
                 holders.iter().map(|&i| old_team[i].address.clone()).collect();
             let first = self.host.runtime.random_below(holders.len());
@@ -286,11 +289,11 @@ impl Controller {
             let inherit = Inherit {
                 generation: new.generation,
                 watermark: ending.watermark,
-                batch: FetchBatch { generation: old.generation, number: mark.number },
+                batch: FetchBatch { generation: old.generation, number: batch_id.number },
                 holders,
-                patience: limit / COPIES as u32,
+                time_limit: limit / COPIES as u32,
             };
-            let team = &new.teams[new.team_of(mark.number)];
+            let team = &new.teams[new.team_of(batch_id.number)];
             let copied = try_join_all(team.iter().map(|log| self.tell(log, &inherit, limit)));
             copied.map_ok(drop).map_err(move |setback| match setback {
                 Setback::Fault(log, fault) => Setback::Tail(inherit.holders, log, fault),
@@ -324,7 +327,7 @@ impl Controller {
     }
 }
 
-fn describe_silent(logs: &LogSet, teams: &[Testimonies]) -> String {
+fn describe_silent(logs: &LogSet, teams: &[SealReplies]) -> String {
     let lacking = logs.teams.iter().zip(teams).filter(|(_, team)| !ending::has_witness(team));
     let silent = lacking.flat_map(|(members, team)| members.iter().zip(team));
     let silent: Vec<_> = silent.filter(|(_, said)| said.is_none()).map(|(log, _)| log).collect();

@@ -7,7 +7,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use ledgerline_protocol::{Machine, Record, status::Problem};
+use ledgerline_protocol::{ClusterState, Machine, status::Problem};
 use ledgerline_runtime::{Instant, probe};
 
 use super::{
@@ -25,21 +25,23 @@ impl Controller {
     pub(super) fn reason_to_resign(
         &self,
         roster: &Roster,
-        record: &Record,
+        cluster_state: &ClusterState,
         outdone_since: &mut Option<Instant>,
     ) -> Option<&'static str> {
-        let (coordinators, now) = (&record.coordinators, self.host.runtime.now());
+        let (coordinators, now) = (&cluster_state.coordinators, self.host.runtime.now());
         let members = coordinators.addresses().filter_map(|address| roster.get(address));
         let members: Vec<_> = members.filter(|member| member.is_up()).collect();
         let unheard = coordinators.members.iter().filter(|m| roster.health(m) == Health::Unheard);
-        if self.host.record().is_some_and(|known| known.revision > record.revision) {
-            return Some("another controller has changed the record");
+        if self.host.cluster_state().is_some_and(|known| known.revision > cluster_state.revision) {
+            return Some("another controller has changed the cluster state");
         } else if members
             .iter()
             .any(|it| it.report.voting > Some((coordinators.epoch, self.ballot)))
         {
             return Some("a coordinator has promised a higher ballot");
-        } else if members.len() + unheard.count() < self.host.lost.read(|it| it.quorum(record).1) {
+        } else if members.len() + unheard.count()
+            < self.host.lost.read(|it| it.quorum(cluster_state).1)
+        {
             return Some("it has lost touch with most coordinators");
         }
 

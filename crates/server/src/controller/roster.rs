@@ -6,7 +6,7 @@ use std::{
 };
 
 use ledgerline_protocol::{
-    Address, Configuration, Machine, Mark, Process,
+    Address, BatchId, Configuration, Machine, Process,
     limits::COPIES,
     messages::control::Heartbeat,
     status::{NodeInfo, NodeReport, Problem},
@@ -34,7 +34,7 @@ pub struct Roster {
     missing: BTreeMap<Machine, Process>,
     pub probations: Probations,
     /// The highest watermark that any node has reported, and when one last raised it.
-    committed: Mark,
+    committed: BatchId,
     pub last_commit: Option<Instant>,
     /// When a node last came or went.
     last_change: Instant,
@@ -287,7 +287,7 @@ impl Roster {
         stuck.map(|member| &member.process().machine).collect()
     }
 
-    pub fn highest_watermark(&self) -> Mark {
+    pub fn highest_watermark(&self) -> BatchId {
         self.members().map(|member| member.report.watermark).max().unwrap_or_default()
     }
 

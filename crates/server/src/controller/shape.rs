@@ -6,7 +6,9 @@
 
 use std::collections::BTreeSet;
 
-use ledgerline_protocol::{Generation, Process, Record, limits::LOG_TEAM_SIZE, status::NodeClass};
+use ledgerline_protocol::{
+    ClusterState, Generation, Process, limits::LOG_TEAM_SIZE, status::NodeClass,
+};
 
 use super::roster::{Member, Roster};
 
@@ -45,12 +47,12 @@ impl Shape {
         }
     }
 
-    pub fn wanted(roster: &Roster, record: &Record) -> Self {
-        let configuration = &record.configuration;
+    pub fn wanted(roster: &Roster, cluster_state: &ClusterState) -> Self {
+        let configuration = &cluster_state.configuration;
         let welcome = || roster.up().filter(|member| !member.is_unwelcome(configuration));
         let nodes = welcome().count();
         let mut shape = Self::for_size(nodes);
-        if let Some(generation) = &record.generation {
+        if let Some(generation) = &cluster_state.generation {
             shape = Self::following(generation, nodes);
             let employed: BTreeSet<_> = generation.processes().collect();
             let idle = welcome().filter(|m| is_dedicated(m) && !employed.contains(m.process()));

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use ledgerline_protocol::{
-    Address, LogSet, LogTeam, Machine, Record, View,
+    Address, ClusterState, LogSet, LogTeam, Machine, View,
     limits::COPIES,
     messages::control::Space,
     shard_map::Replica,
@@ -25,18 +25,19 @@ const REPORT_AGE_MAX: Duration = Duration::from_millis(200);
 impl Controller {
     pub fn status(&self) -> Status {
         let (view, distribution) = (self.view.get(), self.distribution.borrow().clone());
-        let record = &view.record;
+        let cluster_state = &view.cluster_state;
         let nodes = self.nodes();
         self.roster.read(|roster| {
-            let outage = self.stoppage(roster, record);
+            let outage = self.stoppage(roster, cluster_state);
             let outage = outage.or_else(|| missing_storage(roster, &view, distribution.as_ref()));
             let available = outage.is_none();
             let waiting_for = self.waiting_for.borrow().clone().or(outage);
             let survivable = distribution.as_ref().filter(|_| waiting_for.is_none());
-            let needed = survivable.into_iter().flat_map(|d| still_needed(record, d));
+            let needed = survivable.into_iter().flat_map(|d| still_needed(cluster_state, d));
             let needed: Vec<_> =
-                needed.chain(record.generation.iter().map(|it| &it.logs)).collect();
-            let named = record.processes().chain(roster.missing()).map(|process| &process.address);
+                needed.chain(cluster_state.generation.iter().map(|it| &it.logs)).collect();
+            let named =
+                cluster_state.processes().chain(roster.missing()).map(|process| &process.address);
             let servers = distribution.iter().flat_map(|d| &d.servers_in_use);
             let unheard: BTreeSet<_> = named.chain(servers.map(|server| &server.address)).collect();
             let removable = |machine: &&Machine| {
@@ -46,16 +47,16 @@ impl Controller {
                 is_quorum_lost: false,
                 available,
                 failures_survivable: survivable
-                    .map_or(0, |d| failures_survivable(roster, record, d)),
-                vital_zones: zones::vital(roster, record, needed.into_iter(), survivable),
+                    .map_or(0, |d| failures_survivable(roster, cluster_state, d)),
+                vital_zones: zones::vital(roster, cluster_state, needed.into_iter(), survivable),
                 waiting_for,
                 limited_by: self.throttle.borrow().reason.clone(),
-                generation: record.ordinal(),
+                generation: cluster_state.ordinal(),
                 version: roster.highest_watermark().version,
-                configuration: record.configuration.clone(),
+                configuration: cluster_state.configuration.clone(),
                 disk_reserve_bytes: roster.disk_reserve_bytes,
                 failure_timeout: self.failure_timeout(),
-                safe_to_remove: record
+                safe_to_remove: cluster_state
                     .configuration
                     .excluded
                     .iter()
@@ -73,7 +74,7 @@ impl Controller {
 
     /// Why nothing commits, if that is so. It goes by the watermark, and not by what the
     /// controller is doing: a recovery that cannot start leaves the old generation running.
-    fn stoppage(&self, roster: &Roster, record: &Record) -> Option<String> {
+    fn stoppage(&self, roster: &Roster, cluster_state: &ClusterState) -> Option<String> {
         let (now, last_commit) = (self.host.runtime.now(), roster.last_commit);
         let last_sign = match (self.recovering_since.get(), &*self.waiting_for.borrow()) {
             (Some(began), _) => last_commit.filter(|&at| at - began > REPORT_AGE_MAX),
@@ -82,7 +83,7 @@ impl Controller {
             (None, None) => last_commit.max(Some(self.last_recovery.get())),
         };
         let limit = IDLE_BATCH_INTERVAL_MAX + self.timeouts(TIMEOUTS_WITHOUT_COMMITS);
-        let sequencer = record.generation.as_ref().map(|it| roster.health(&it.sequencer));
+        let sequencer = cluster_state.generation.as_ref().map(|it| roster.health(&it.sequencer));
         if sequencer != Some(Health::Up) || last_sign.is_none_or(|at| now - at > limit) {
             return Some("the commit pipeline, which is not committing".into());
         }
@@ -111,10 +112,10 @@ impl Controller {
 
 fn roles(view: &View, member: &Member) -> Vec<Role> {
     let process = member.process();
-    let generation = view.record.generation.as_ref();
+    let generation = view.cluster_state.generation.as_ref();
     let is = |address: &Address| *address == process.address;
     let held = [
-        (Role::Coordinator, view.record.coordinators.includes(&process.address)),
+        (Role::Coordinator, view.cluster_state.coordinators.includes(&process.address)),
         (Role::Controller, view.controller.iter().any(is)),
         (Role::Sequencer, generation.is_some_and(|g| g.sequencer == *process)),
         (Role::Proxy, generation.is_some_and(|g| g.proxies.contains(process))),
@@ -161,8 +162,12 @@ fn is_serving(roster: &Roster, server: &Replica) -> bool {
 }
 
 /// The least of the margins in votes, in machines for logs, and in copies of shards and of batches.
-fn failures_survivable(roster: &Roster, record: &Record, distribution: &Distribution) -> u32 {
-    let coordinators = &record.coordinators;
+fn failures_survivable(
+    roster: &Roster,
+    cluster_state: &ClusterState,
+    distribution: &Distribution,
+) -> u32 {
+    let coordinators = &cluster_state.coordinators;
     let votes = |member: &&Member| {
         member.is_connected()
             && member.report.voting.is_some_and(|(epoch, _)| epoch == coordinators.epoch)
@@ -186,8 +191,8 @@ fn failures_survivable(roster: &Roster, record: &Record, distribution: &Distribu
     let copies = (distribution.copies_min as usize).min(COPIES.saturating_sub(down)).min(stores);
 
     // Until storage has a batch on disk, its logs hold the only copies. A restarted one may not.
-    let current = record.generation.iter().map(|generation| &generation.logs);
-    let needed = still_needed(record, distribution).chain(current);
+    let current = cluster_state.generation.iter().map(|generation| &generation.logs);
+    let needed = still_needed(cluster_state, distribution).chain(current);
     let intact = |team: &LogTeam| {
         COPIES.saturating_sub(team.iter().filter(|log| roster.health(log) != Health::Up).count())
     };
@@ -203,20 +208,21 @@ fn failures_survivable(roster: &Roster, record: &Record, distribution: &Distribu
 }
 
 /// The retired logs whose generation storage does not have on disk to its very end. The tail counts,
-/// although it has moved on, since it may deliver parcels that have not.
+/// although it has moved on, since it may deliver chunks that have not.
 fn still_needed<'a>(
-    record: &'a Record,
+    cluster_state: &'a ClusterState,
     distribution: &'a Distribution,
 ) -> impl Iterator<Item = &'a LogSet> {
-    let successions = record.retired.iter().zip(record.log_sets().skip(1));
+    let successions = cluster_state.retired.iter().zip(cluster_state.log_sets().skip(1));
     successions.filter(|(_, next)| next.opening.number > distribution.durable).map(|(logs, _)| logs)
 }
 
 /// Whether the machine has no role, no shard, and no batch that storage may still need.
 fn is_unused(view: &View, distribution: &Distribution, machine: &Machine) -> bool {
-    let record = &view.record;
-    let old_logs = still_needed(record, distribution).flat_map(|logs| logs.teams.iter().flatten());
-    let mut processes = record.processes().chain(old_logs).chain(&view.distributor);
+    let cluster_state = &view.cluster_state;
+    let old_logs =
+        still_needed(cluster_state, distribution).flat_map(|logs| logs.teams.iter().flatten());
+    let mut processes = cluster_state.processes().chain(old_logs).chain(&view.distributor);
     processes.all(|process| process.machine != *machine)
         && distribution.servers_in_use.iter().all(|server| server.machine != *machine)
 }

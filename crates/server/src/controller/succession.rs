@@ -7,13 +7,13 @@
 
 use std::collections::BTreeSet;
 
-use ledgerline_protocol::{Coordinators, NodeId, Process, Record, limits::COPIES};
+use ledgerline_protocol::{ClusterState, Coordinators, NodeId, Process, limits::COPIES};
 use ledgerline_runtime::Instant;
 
 use super::{
     Controller,
     roster::{Member, Roster},
-    zones::Seats,
+    zones::Partitions,
 };
 
 /// Who gets a seat, the first first.
@@ -32,28 +32,31 @@ enum Claim {
 
 impl Controller {
     /// `None` if the coordinators should stay as they are for now.
-    pub(super) fn with_better_coordinators(&self, record: &Record) -> Option<Record> {
-        let old = &record.coordinators;
-        let seats = self.roster.read(|roster| self.best_coordinators(roster, record))?;
+    pub(super) fn with_better_coordinators(
+        &self,
+        cluster_state: &ClusterState,
+    ) -> Option<ClusterState> {
+        let old = &cluster_state.coordinators;
+        let seats = self.roster.read(|roster| self.best_coordinators(roster, cluster_state))?;
         let (members, disks) = seats.into_iter().unzip();
         let coordinators = Coordinators { epoch: old.epoch + 1, members, disks };
         let is_due = BTreeSet::from_iter(coordinators.addresses()) != old.addresses().collect()
-            || self.host.lost.read(|lost| lost.depletes(record));
-        is_due.then(|| Record { coordinators, ..record.clone() })
+            || self.host.lost.read(|lost| lost.depletes(cluster_state));
+        is_due.then(|| ClusterState { coordinators, ..cluster_state.clone() })
     }
 
     /// `None` if this is no time to choose.
     fn best_coordinators(
         &self,
         roster: &Roster,
-        record: &Record,
+        cluster_state: &ClusterState,
     ) -> Option<Vec<(Process, NodeId)>> {
-        let (old, now) = (&record.coordinators.members, self.host.runtime.now());
+        let (old, now) = (&cluster_state.coordinators.members, self.host.runtime.now());
         let mut claims: Vec<_> =
             old.iter().filter_map(|it| self.claim_of(roster, it, now)).collect();
         // A change that cannot be chosen would only depose this controller.
         let sitting = claims.iter().filter(|(claim, _)| *claim == Claim::Sitting).count();
-        if sitting < self.host.lost.read(|lost| lost.quorum(record).1) {
+        if sitting < self.host.lost.read(|lost| lost.quorum(cluster_state).1) {
             return None;
         }
         let unfit = claims.iter().filter(|(claim, _)| *claim == Claim::Unfit);
@@ -69,10 +72,11 @@ impl Controller {
         claims.sort_by_key(|&(claim, it)| (claim, roster.probations.blame_of(&it.machine)));
         let mut machines = BTreeSet::new();
         claims.retain(|(_, it)| {
-            !record.configuration.excluded.contains(&it.machine) && machines.insert(&it.machine)
+            !cluster_state.configuration.excluded.contains(&it.machine)
+                && machines.insert(&it.machine)
         });
         // A third in one zone gives way to a healthy node elsewhere.
-        let mut seats = Seats::default();
+        let mut seats = Partitions::default();
         let mut ranked = Vec::from_iter(claims.iter().map(|&(claim, process)| {
             let is_surplus =
                 roster.get(&process.address).is_some_and(|it| seats.is_surplus(&it.info));
@@ -84,7 +88,7 @@ impl Controller {
         let disk_of = |process: &Process| match roster.get(&process.address) {
             Some(member) => member.info.id,
             None => {
-                record.coordinators.disks
+                cluster_state.coordinators.disks
                     [old.iter().position(|it| it == process).expect("spares are members")]
             }
         };

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    Address, BatchNumber, BootId, Configuration, Coordinators, Generation, GenerationId, Key,
-    LogSet, Machine, Mark, NodeId, Process, Record, ResolverSeat, Version,
+    Address, BatchId, BatchNumber, BootId, ClusterState, Configuration, Coordinators, Generation,
+    GenerationId, Key, LogSet, Machine, NodeId, Process, ResolverPartition, Version,
     messages::{
         control::{Configure, Heartbeat},
-        log::{Memory, Memory::*, Testimony},
+        log::{Memory, Memory::*, SealReply},
     },
     status::{NodeClass, NodeInfo, NodeReport},
 };
@@ -24,15 +24,15 @@ fn process(node: u64, machine: u64) -> Process {
     Process { address: Address::new(address), machine: Machine::new(machine), boot: BootId(node) }
 }
 
-fn mark(number: u64) -> Mark {
-    Mark { number: BatchNumber(number), version: Version(number * 10) }
+fn batch_id(number: u64) -> BatchId {
+    BatchId { number: BatchNumber(number), version: Version(number * 10) }
 }
 
-fn said(memory: Memory, watermark: u64, tail: &[u64]) -> Option<Testimony> {
-    Some(Testimony {
+fn said(memory: Memory, watermark: u64, tail: &[u64]) -> Option<SealReply> {
+    Some(SealReply {
         memory,
-        watermark: mark(watermark),
-        tail: tail.iter().copied().map(mark).collect(),
+        watermark: batch_id(watermark),
+        tail: tail.iter().copied().map(batch_id).collect(),
     })
 }
 
@@ -42,13 +42,13 @@ fn logs(teams: usize) -> LogSet {
         generation: GenerationId { ordinal: 2, attempt: 0 },
         predecessor: None,
         first: BatchNumber(1),
-        opening: mark(2),
+        opening: batch_id(2),
         teams: vec![[0, 1, 2].map(|n| process(n, n)).into(); teams],
     }
 }
 
 /// The watermark and the end that these answers give.
-fn ends<const N: usize>(teams: &[[Option<Testimony>; N]]) -> Option<(u64, u64)> {
+fn ends<const N: usize>(teams: &[[Option<SealReply>; N]]) -> Option<(u64, u64)> {
     let teams = Vec::from_iter(teams.iter().map(Vec::from));
     let ending = ending::decide(&logs(teams.len()), &teams)?;
     Some((ending.watermark.number.0, ending.end().number.0))
@@ -101,16 +101,22 @@ fn roster(nodes: u64, machines: u64) -> Roster {
     roster
 }
 
-fn record(configuration: Configuration) -> Record {
-    Record { configuration, ..Record::first(Coordinators::new(0, [])) }
+fn cluster_state(configuration: Configuration) -> ClusterState {
+    ClusterState { configuration, ..ClusterState::first(Coordinators::new(0, [])) }
 }
 
 fn place(roster: &Roster, configuration: Configuration) -> Option<Placement> {
-    place_at(roster, &record(configuration), Instant::default())
+    place_at(roster, &cluster_state(configuration), Instant::default())
 }
 
-fn place_at(roster: &Roster, record: &Record, now: Instant) -> Option<Placement> {
-    Placement::choose(roster, record, &process(0, 0).address, Duration::from_millis(400), now)
+fn place_at(roster: &Roster, cluster_state: &ClusterState, now: Instant) -> Option<Placement> {
+    Placement::choose(
+        roster,
+        cluster_state,
+        &process(0, 0).address,
+        Duration::from_millis(400),
+        now,
+    )
 }
 
 #[test]
@@ -142,7 +148,7 @@ fn a_node_that_is_falling_silent_is_avoided_before_it_is_given_up() {
     for other in (0..5).map(|node| process(node, node)).filter(|other| *other != log) {
         roster.hear(heartbeat(other, NodeClass::Any), now);
     }
-    let placement = place_at(&roster, &record(Configuration::default()), now).unwrap();
+    let placement = place_at(&roster, &cluster_state(Configuration::default()), now).unwrap();
     assert!(!placement.processes().contains(&log));
 }
 
@@ -161,18 +167,18 @@ fn no_log_goes_to_a_machine_on_which_a_write_hangs() {
 
 #[test]
 fn roles_go_to_the_idlest_storage_node_and_come_back_from_it() {
-    let (mut roster, record) = (Roster::default(), record(Configuration::default()));
+    let (mut roster, cluster_state) = (Roster::default(), cluster_state(Configuration::default()));
     for node in 0..8 {
         let class = if node < 4 { NodeClass::Pipeline } else { NodeClass::Any };
         let mut heartbeat = heartbeat(process(node, node), class);
         heartbeat.report.busy = if node == 6 { 0.3 } else { 0.6 };
         roster.hear(heartbeat, Instant::default());
     }
-    let whole = place_at(&roster, &record, Instant::default()).unwrap();
+    let whole = place_at(&roster, &cluster_state, Instant::default()).unwrap();
     roster.charge(&process(1, 1).address, Charge::Stuck, Instant::default());
-    let makeshift = place_at(&roster, &record, Instant::default()).unwrap();
+    let makeshift = place_at(&roster, &cluster_state, Instant::default()).unwrap();
     assert!(makeshift.processes().contains(&process(6, 6)));
-    assert!(whole.flaws(&roster, &record) < makeshift.flaws(&roster, &record));
+    assert!(whole.flaws(&roster, &cluster_state) < makeshift.flaws(&roster, &cluster_state));
 }
 
 #[test]
@@ -222,12 +228,15 @@ fn proxies_follow_the_load_while_dedicated_nodes_are_idle() {
         let sequencer = process(3, 3);
         let generation = Generation {
             proxies: (3..3 + proxies).map(|node| process(node, node)).collect(),
-            resolvers: vec![ResolverSeat { begin: Key::new(), process: sequencer.clone() }],
+            resolvers: vec![ResolverPartition { begin: Key::new(), process: sequencer.clone() }],
             logs: logs(1),
             sequencer,
         };
-        let record = Record { generation: Some(generation), ..record(Configuration::default()) };
-        Shape::wanted(&roster, &record).proxies
+        let cluster_state = ClusterState {
+            generation: Some(generation),
+            ..cluster_state(Configuration::default())
+        };
+        Shape::wanted(&roster, &cluster_state).proxies
     };
     assert_eq!(proxies_after(1, 8, 0.95), 2);
     assert_eq!(proxies_after(1, 4, 0.95), 1);
@@ -241,8 +250,8 @@ fn a_cluster_that_loses_two_machines_keeps_its_proxies() {
         place(&roster(30, 15), Configuration::default()).unwrap();
     let logs = LogSet { teams, ..logs(1) };
     let generation = Some(Generation { sequencer, proxies, resolvers, logs });
-    let record = Record { generation, ..record(Configuration::default()) };
-    let proxies_with = |nodes| Shape::wanted(&roster(nodes, 15), &record).proxies;
+    let cluster_state = ClusterState { generation, ..cluster_state(Configuration::default()) };
+    let proxies_with = |nodes| Shape::wanted(&roster(nodes, 15), &cluster_state).proxies;
     assert_eq!([30, 26, 10, 8].map(proxies_with), [2, 2, 2, 1]);
 }
 

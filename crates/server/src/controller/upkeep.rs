@@ -1,9 +1,9 @@
-//! What, if anything, should change in the record now.
+//! What, if anything, should change in the cluster state now.
 
 use std::{collections::BTreeSet, time::Duration};
 
 use ledgerline_protocol::{
-    Address, Configuration, Generation, Process, Record,
+    Address, ClusterState, Configuration, Generation, Process,
     limits::COPIES,
     messages::control::Configure,
     status::{NodeClass, Problem},
@@ -25,19 +25,21 @@ const RECUT_INTERVAL: Duration = Duration::from_secs(10);
 const REST_PER_ALLOWANCE: u32 = 20;
 
 impl Controller {
-    pub(super) fn reason_to_recover(&self, record: &Record) -> Option<String> {
-        let Some(generation) = &record.generation else { return Some("the cluster is new".into()) };
+    pub(super) fn reason_to_recover(&self, cluster_state: &ClusterState) -> Option<String> {
+        let Some(generation) = &cluster_state.generation else {
+            return Some("the cluster is new".into());
+        };
         let failure = self.roster.read(|roster| failure(roster, generation));
         // Beside a failure, a complaint most likely names only an effect, and is dropped.
         let complaint = self.complaint.take();
         failure
-            .or_else(|| self.judge(complaint?, record, generation))
-            .or_else(|| self.improvement(record, generation))
+            .or_else(|| self.judge(complaint?, cluster_state, generation))
+            .or_else(|| self.improvement(cluster_state, generation))
     }
 
     /// Why a generation in which nothing has failed is worth replacing, if it is.
-    fn improvement(&self, record: &Record, generation: &Generation) -> Option<String> {
-        let (better, now) = (self.placement(record)?, self.host.runtime.now());
+    fn improvement(&self, cluster_state: &ClusterState, generation: &Generation) -> Option<String> {
+        let (better, now) = (self.placement(cluster_state)?, self.host.runtime.now());
         let allowance = self.failure_timeout().saturating_sub(self.host.settings.failure_timeout);
         let is_rested = now - self.last_recovery.get() >= allowance * REST_PER_ALLOWANCE;
         self.roster.read(|roster| {
@@ -45,7 +47,8 @@ impl Controller {
                 return None;
             }
             let current = Placement::of(generation);
-            let (old, new) = (current.flaws(roster, record), better.flaws(roster, record));
+            let (old, new) =
+                (current.flaws(roster, cluster_state), better.flaws(roster, cluster_state));
             let (before, after) = (current.processes(), better.processes());
             let is_risky = after.difference(&before).any(|process| !roster.is_trusted(process));
             if new.unwelcome < old.unwelcome {
@@ -61,8 +64,8 @@ impl Controller {
                 Some("the roles can be placed better".into())
             } else {
                 let rested = now - self.last_recovery.get() > RECUT_INTERVAL;
-                let mut seats = better.resolvers.iter().zip(&generation.resolvers);
-                let recut = seats.any(|(new, old)| new.begin != old.begin);
+                let mut partitions = better.resolvers.iter().zip(&generation.resolvers);
+                let recut = partitions.any(|(new, old)| new.begin != old.begin);
                 (rested && recut && new == old && resolvers_are_lopsided(roster, generation))
                     .then(|| "one resolver has most of the work".into())
             }
@@ -70,10 +73,13 @@ impl Controller {
     }
 
     /// Forgets the retired logs whose batches are all trimmed.
-    pub(super) fn without_trimmed(&self, record: &Record) -> Option<Record> {
-        let successors = record.log_sets().skip(1);
+    pub(super) fn without_trimmed(&self, cluster_state: &ClusterState) -> Option<ClusterState> {
+        let successors = cluster_state.log_sets().skip(1);
         let spent = successors.take_while(|next| next.first.previous() <= self.trim.get()).count();
-        (spent > 0).then(|| Record { retired: record.retired[spent..].to_vec(), ..record.clone() })
+        (spent > 0).then(|| ClusterState {
+            retired: cluster_state.retired[spent..].to_vec(),
+            ..cluster_state.clone()
+        })
     }
 }
 
@@ -107,7 +113,7 @@ fn problem_avoided<'a>(
 
 fn resolvers_are_lopsided(roster: &Roster, generation: &Generation) -> bool {
     let report = |process: &Process| roster.get(&process.address)?.report.resolver.as_ref();
-    let reports = generation.resolvers.iter().filter_map(|seat| report(&seat.process));
+    let reports = generation.resolvers.iter().filter_map(|partition| report(&partition.process));
     let work: Vec<_> = reports.map(|report| report.ranges_per_second).collect();
     let (busiest, total) = (work.iter().max().copied().unwrap_or(0), work.iter().sum::<u64>());
     let share_max = (2.0 / work.len() as f64).min(0.85);

@@ -1,4 +1,4 @@
-//! What the controller does besides changing the record, and so also in the middle of a recovery:
+//! What the controller does besides changing the cluster state, and so also in the middle of a recovery:
 //! it assesses the nodes, keeps the view's hints and the admission current, and notices when it should
 //! resign.
 
@@ -21,16 +21,23 @@ impl Controller {
         loop {
             self.await_news(&mut seen).await;
             let (view, now) = (self.view.get(), self.host.runtime.now());
-            let record = &view.record;
-            self.assess(record);
-            let why = self.roster.read(|it| self.reason_to_resign(it, record, &mut outdone_since));
+            let cluster_state = &view.cluster_state;
+            self.assess(cluster_state);
+            let why =
+                self.roster.read(|it| self.reason_to_resign(it, cluster_state, &mut outdone_since));
             if let Some(why) = why {
                 return why.into();
             }
             let hinted = self.roster.read(|roster| {
                 let (distribution, settings) = (self.distribution.borrow(), &self.host.settings);
                 let teams = distribution.as_ref().map(|distribution| &distribution.teams[..]);
-                self.throttle.replace(admission::assess(roster, record, teams, settings, now));
+                self.throttle.replace(admission::assess(
+                    roster,
+                    cluster_state,
+                    teams,
+                    settings,
+                    now,
+                ));
                 View {
                     distributor: self.distributor(roster, &view),
                     map_holders: self.map_holders(roster, &view),
@@ -61,7 +68,7 @@ impl Controller {
 
     /// The present one if it will do, or else a node without another role if there is one.
     fn distributor(&self, roster: &Roster, view: &View) -> Option<Process> {
-        let is_welcome = |member: &&Member| !member.is_unwelcome(&view.record.configuration);
+        let is_welcome = |member: &&Member| !member.is_unwelcome(&view.cluster_state.configuration);
         let candidates = || roster.up().filter(is_welcome);
         let is_fit =
             |member: &Member| member.is_connected() || !candidates().any(Member::is_connected);
@@ -71,8 +78,8 @@ impl Controller {
             Health::Gone => false,
         };
         let successor = || {
-            view.record.generation.as_ref()?;
-            let busy: BTreeSet<_> = view.record.processes().collect();
+            view.cluster_state.generation.as_ref()?;
+            let busy: BTreeSet<_> = view.cluster_state.processes().collect();
             let rank = |it: &&Member| {
                 (!it.is_connected(), it.problem.is_some(), busy.contains(it.process()))
             };

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_protocol::{
-    FailureDomain, LogSet, LogTeam, Process, Record, Zone,
+    ClusterState, FailureDomain, LogSet, LogTeam, Process, Zone,
     limits::COPIES,
     status::{Distribution, NodeInfo},
 };
@@ -23,9 +23,9 @@ pub fn may_join(team: &[NodeInfo], newcomer: &NodeInfo) -> bool {
 
 /// Counts would-be coordinators, on different machines, by zone.
 #[derive(Default)]
-pub struct Seats<'a>(BTreeMap<FailureDomain<'a>, usize>);
+pub struct Partitions<'a>(BTreeMap<FailureDomain<'a>, usize>);
 
-impl<'a> Seats<'a> {
+impl<'a> Partitions<'a> {
     /// Whether the candidate would be one too many in its zone. Ask for each, the best first.
     pub fn is_surplus(&mut self, candidate: &'a NodeInfo) -> bool {
         let count = self.0.entry(candidate.domain()).or_default();
@@ -46,14 +46,14 @@ pub fn is_spread(roster: &Roster, team: &[Process]) -> bool {
 /// The zones whose loss, now, might lose data or stop commits. `logs` are those still needed.
 pub fn vital<'a>(
     roster: &Roster,
-    record: &Record,
+    cluster_state: &ClusterState,
     logs: impl Iterator<Item = &'a LogSet> + Clone,
     distribution: Option<&Distribution>,
 ) -> Vec<Zone> {
     let mut zones = BTreeSet::from_iter(roster.up().filter_map(|member| member.info.zone.as_ref()));
     if let Some(distribution) = distribution {
         let teams = logs.flat_map(|logs| &logs.teams);
-        zones.retain(|zone| !can_lose(zone, roster, record, teams.clone(), distribution));
+        zones.retain(|zone| !can_lose(zone, roster, cluster_state, teams.clone(), distribution));
     }
     zones.into_iter().cloned().collect()
 }
@@ -61,13 +61,13 @@ pub fn vital<'a>(
 fn can_lose<'a>(
     zone: &Zone,
     roster: &Roster,
-    record: &Record,
+    cluster_state: &ClusterState,
     mut teams: impl Iterator<Item = &'a LogTeam>,
     distribution: &Distribution,
 ) -> bool {
     let survives =
         |member: &&Member| member.is_connected() && member.info.zone.as_ref() != Some(zone);
-    let coordinators = &record.coordinators;
+    let coordinators = &cluster_state.coordinators;
     let voters = coordinators.addresses().filter_map(|it| roster.get(it)).filter(survives);
     let voters = voters.filter(|it| it.report.voting.is_some_and(|it| it.0 == coordinators.epoch));
 

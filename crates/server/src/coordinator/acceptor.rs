@@ -5,20 +5,20 @@
 //! acceptor trusts its own. It votes again only after it has *caught up*, by hearing from
 //!
 //! - a majority made of caught-up others, which meets every majority that it was ever part of, or
-//! - every other member, if fewer than three of all are *blank* or declared lost. A chosen record
+//! - every other member, if fewer than three of all are *blank* or declared lost. A chosen cluster state
 //!   was on three disks, and at most two go bad. An old disk cannot be told from a good one, but an
 //!   empty one can, and with three of those nothing is proved: see `ledgerline force-recover`.
 //!
 //! That still lets a vote be counted after its voter has forgotten it, if the others had not voted
 //! yet when it caught up. The controller closes that hole by asking twice; see its `quorum`.
 //!
-//! Each epoch has its own register. The last record chosen in it names the next epoch's members by
+//! Each epoch has its own register. The last cluster state chosen in it names the next epoch's members by
 //! boot id. Those boots cannot have forgotten anything of that epoch, so they start caught up.
 
 use std::sync::Arc;
 
 use ledgerline_protocol::{
-    Ballot, BootId, Coordinators, NodeId, Record,
+    Ballot, BootId, ClusterState, Coordinators, NodeId,
     limits::COPIES,
     messages::coordinator::{Answer, Proposal, Question},
 };
@@ -26,8 +26,8 @@ use ledgerline_protocol::{
 /// What must be durable before it shows in an answer.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Register {
-    /// A chosen record that names this epoch's members.
-    pub appointment: Arc<Record>,
+    /// A chosen cluster state that names this epoch's members.
+    pub appointment: Arc<ClusterState>,
     pub promised: Ballot,
     pub accepted: Proposal,
     /// This is not the disk that was appointed, and it has not caught up since. Durable, or an
@@ -43,13 +43,17 @@ pub struct Acceptor {
 }
 
 impl Acceptor {
-    /// For a member that has no register for the epoch of the chosen `record`.
-    pub fn appointed(record: Arc<Record>, boot: BootId, disk: NodeId) -> Self {
-        let caught_up = record.coordinators.members.iter().any(|member| member.boot == boot);
-        let accepted = Proposal { ballot: Ballot::default(), record: record.clone() };
-        let is_blank = !record.coordinators.disks.contains(&disk);
-        let register =
-            Register { appointment: record, promised: Ballot::default(), accepted, is_blank };
+    /// For a member that has no register for the epoch of the chosen `cluster_state`.
+    pub fn appointed(cluster_state: Arc<ClusterState>, boot: BootId, disk: NodeId) -> Self {
+        let caught_up = cluster_state.coordinators.members.iter().any(|member| member.boot == boot);
+        let accepted = Proposal { ballot: Ballot::default(), cluster_state: cluster_state.clone() };
+        let is_blank = !cluster_state.coordinators.disks.contains(&disk);
+        let register = Register {
+            appointment: cluster_state,
+            promised: Ballot::default(),
+            accepted,
+            is_blank,
+        };
         Self { boot, caught_up, register }
     }
 

@@ -1,4 +1,4 @@
-//! The coordinator: keeps one copy of the register in which the cluster's record is chosen.
+//! The coordinator: keeps one copy of the register in which the cluster state is chosen.
 //! The rules are in [`acceptor`]; this gives them a disk and a network.
 
 pub mod acceptor;
@@ -14,7 +14,7 @@ use std::{
 use acceptor::{Acceptor, Register};
 use futures::{StreamExt, lock::Mutex, stream::FuturesUnordered};
 use ledgerline_protocol::{
-    Ballot, Machine, Record,
+    Ballot, ClusterState, Machine,
     limits::COPIES,
     messages::coordinator::{Answer, Consult, Consulted, Question},
 };
@@ -32,7 +32,7 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
 const SAVE_RETRY: Duration = Duration::from_secs(2);
 const CATCH_UP_RETRY: Duration = Duration::from_millis(50);
 
-/// Runs on every node, and does nothing until a record names the node.
+/// Runs on every node, and does nothing until a cluster state names the node.
 pub struct Coordinator {
     host: Rc<Host>,
     tasks: Tasks,
@@ -74,7 +74,7 @@ impl Coordinator {
         Some((acceptor.coordinators().epoch, acceptor.register.promised))
     }
 
-    /// The register and its epoch, even if the record places no coordinator at this address.
+    /// The register and its epoch, even if the cluster state places no coordinator at this address.
     pub fn inspect(&self) -> Option<(u64, Answer)> {
         let mut acceptor = self.acceptor.borrow_mut();
         let acceptor = acceptor.as_mut()?;
@@ -108,16 +108,20 @@ impl Coordinator {
         if let Question::Prepare(_) = question {
             self.note_candidate(&asker);
         }
-        let record = self.host.record().filter(|own| own.founding == known.founding)?;
-        if record.revision > known.revision {
-            return Some(Consulted::Superseded(record));
+        let cluster_state =
+            self.host.cluster_state().filter(|own| own.founding == known.founding)?;
+        if cluster_state.revision > known.revision {
+            return Some(Consulted::Superseded(cluster_state));
         }
         // Were the lost to come back and catch up, they would be a majority beside the survivors.
-        if self.host.lost.read(|lost| lost.coordinators.contains(&asker) && lost.depletes(&record))
+        if self
+            .host
+            .lost
+            .read(|lost| lost.coordinators.contains(&asker) && lost.depletes(&cluster_state))
         {
             return None;
         }
-        let answer = self.with_acceptor(&record, |acceptor| acceptor.answer(&question))?;
+        let answer = self.with_acceptor(&cluster_state, |acceptor| acceptor.answer(&question))?;
         self.save().await.then_some(Consulted::Answer(answer))
     }
 
@@ -129,23 +133,25 @@ impl Coordinator {
         }
     }
 
-    /// Uses the acceptor for the epoch of the chosen `record`, if this node is a member of it.
+    /// Uses the acceptor for the epoch of the chosen `cluster_state`, if this node is a member of it.
     fn with_acceptor<T>(
         &self,
-        record: &Arc<Record>,
+        cluster_state: &Arc<ClusterState>,
         action: impl FnOnce(&mut Acceptor) -> T,
     ) -> Option<T> {
-        let epoch = record.coordinators.epoch;
-        if !record.coordinators.includes(self.host.address()) {
+        let epoch = cluster_state.coordinators.epoch;
+        if !cluster_state.coordinators.includes(self.host.address()) {
             return None;
         }
         let mut acceptor = self.acceptor.borrow_mut();
         let is_outdated = |old: &Acceptor| {
-            old.register.appointment.founding != record.founding || old.coordinators().epoch < epoch
+            old.register.appointment.founding != cluster_state.founding
+                || old.coordinators().epoch < epoch
         };
         if acceptor.as_ref().is_none_or(is_outdated) {
             let info = &self.host.info;
-            *acceptor = Some(Acceptor::appointed(record.clone(), info.process.boot, info.id));
+            *acceptor =
+                Some(Acceptor::appointed(cluster_state.clone(), info.process.boot, info.id));
         }
         acceptor.as_mut().filter(|acceptor| acceptor.coordinators().epoch == epoch).map(action)
     }
@@ -167,24 +173,32 @@ impl Coordinator {
 
     async fn stay_caught_up(self: Rc<Self>) {
         loop {
-            let record = self.host.wait_for_record(|record| Some(record.clone())).await;
-            let behind = self.with_acceptor(&record, |acceptor| !acceptor.caught_up) == Some(true);
+            let cluster_state =
+                self.host.wait_for_cluster_state(|cluster_state| Some(cluster_state.clone())).await;
+            let behind =
+                self.with_acceptor(&cluster_state, |acceptor| !acceptor.caught_up) == Some(true);
             if behind {
-                _ = self.host.runtime.timeout(CATCH_UP_TIMEOUT, self.catch_up(&record)).await;
+                _ = self
+                    .host
+                    .runtime
+                    .timeout(CATCH_UP_TIMEOUT, self.catch_up(&cluster_state))
+                    .await;
             }
             // Also retries a save that failed while answering.
             self.save().await;
-            let newer = self.host.wait_for_record(|r| (r.revision > record.revision).then_some(()));
+            let newer = self
+                .host
+                .wait_for_cluster_state(|r| (r.revision > cluster_state.revision).then_some(()));
             let rest = if behind { CATCH_UP_RETRY } else { SAVE_RETRY };
             _ = self.host.runtime.timeout(rest, newer).await;
         }
     }
 
     /// Asks the other members once.
-    async fn catch_up(&self, record: &Arc<Record>) {
-        let inspect = self.host.consult(record.clone(), Question::Inspect);
+    async fn catch_up(&self, cluster_state: &Arc<ClusterState>) {
+        let inspect = self.host.consult(cluster_state.clone(), Question::Inspect);
         let lost = self.host.lost.get().coordinators;
-        let others = record.coordinators.members.iter();
+        let others = cluster_state.coordinators.members.iter();
         let mut silent: Vec<_> = others.filter(|m| m.address != *self.host.address()).collect();
         let mut replies: FuturesUnordered<_> = (silent.iter().copied())
             .map(|member| {
@@ -195,7 +209,7 @@ impl Coordinator {
         let mut answers = Vec::new();
         loop {
             let lost = silent.iter().filter(|member| lost.contains(&member.machine)).count();
-            let caught_up = self.with_acceptor(record, |acceptor| {
+            let caught_up = self.with_acceptor(cluster_state, |acceptor| {
                 acceptor.catch_up(&answers, lost);
                 acceptor.caught_up
             });

@@ -4,8 +4,8 @@
 //! long as one cursor, and holds a commit from its first chunk on or not at all. For a commit that
 //! it lacks, it reads those batches again.
 
-use ledgerline_protocol::messages::log::{Entry, Freight};
-use ledgerline_protocol::{BatchNumber, Mark, Mutations};
+use ledgerline_protocol::messages::log::{ChunkedCommit, Entry};
+use ledgerline_protocol::{BatchId, BatchNumber, Mutations};
 use ledgerline_runtime::{probe, yield_now};
 
 use super::{Cursor, NoEntry, Reader};
@@ -24,7 +24,7 @@ pub struct Assembler<C> {
     /// The memory that the reader has for all its work.
     budget_bytes: usize,
     /// By the batch with the first chunk of each, oldest first.
-    commits: Vec<(Mark, C)>,
+    commits: Vec<(BatchId, C)>,
 }
 
 impl<C: Chunks> Assembler<C> {
@@ -40,12 +40,13 @@ impl<C: Chunks> Assembler<C> {
         cursor: &Cursor,
         reader: &impl Reader,
     ) -> Result<Option<C>, NoEntry> {
-        let versions_max = cursor.host.settings.freight_versions_max();
-        self.commits.retain(|(first, _)| entry.mark.version.since(first.version) <= versions_max);
-        match &entry.freight {
+        let versions_max = cursor.host.settings.chunked_versions_max();
+        self.commits
+            .retain(|(first, _)| entry.batch_id.version.since(first.version) <= versions_max);
+        match &entry.chunked_commit {
             None => Ok(None),
-            Some(Freight::Parcel { first, mutations }) => {
-                if *first == entry.mark {
+            Some(ChunkedCommit::Chunk { first, mutations }) => {
+                if *first == entry.batch_id {
                     self.commits.push((*first, C::new(self.budget_bytes)));
                 }
                 if let Some(index) = self.index_of(*first) {
@@ -56,15 +57,17 @@ impl<C: Chunks> Assembler<C> {
                 }
                 Ok(None)
             }
-            Some(Freight::Delivery { first }) => Ok(Some(match self.index_of(*first) {
+            Some(ChunkedCommit::Delivery { first }) => Ok(Some(match self.index_of(*first) {
                 Some(index) => self.commits.remove(index).1,
-                None => self.fetch(*first, entry.mark.number.previous(), cursor, reader).await?,
+                None => {
+                    self.fetch(*first, entry.batch_id.number.previous(), cursor, reader).await?
+                }
             })),
         }
     }
 
-    fn index_of(&self, first: Mark) -> Option<usize> {
-        self.commits.iter().position(|(mark, _)| *mark == first)
+    fn index_of(&self, first: BatchId) -> Option<usize> {
+        self.commits.iter().position(|(batch_id, _)| *batch_id == first)
     }
 
     fn bytes(&self) -> usize {
@@ -73,19 +76,19 @@ impl<C: Chunks> Assembler<C> {
 
     async fn fetch(
         &self,
-        wanted: Mark,
+        wanted: BatchId,
         last: BatchNumber,
         cursor: &Cursor,
         reader: &impl Reader,
     ) -> Result<C, NoEntry> {
-        probe("storage: asked for parcels again");
+        probe("storage: asked for chunks again");
         let mut chunks = C::new(self.budget_bytes);
         let mut again = cursor.replay(wanted.number, last);
         while let entries = again.next(reader).await?
             && !entries.is_empty()
         {
             for entry in entries {
-                if let Some(Freight::Parcel { first, mutations }) = entry.freight
+                if let Some(ChunkedCommit::Chunk { first, mutations }) = entry.chunked_commit
                     && first == wanted
                 {
                     chunks.push(mutations);

@@ -49,12 +49,12 @@ impl CommitReader {
             self.entries = self.cursor.next(&self.reader).await?.into();
         }
         let chunks = self.assembler.on_entry(&self.entries[0], &self.cursor, &self.reader).await?;
-        let Entry { mark, mut mutations, .. } = self.entries.pop_front().expect("just seen");
+        let Entry { batch_id, mut mutations, .. } = self.entries.pop_front().expect("just seen");
         if let Some(mut all) = chunks {
             all.extend(&mutations);
             mutations = all.finish();
         }
-        Ok(Committed { version: mark.version, mutations })
+        Ok(Committed { version: batch_id.version, mutations })
     }
 
     /// Whether the next batch has arrived already.

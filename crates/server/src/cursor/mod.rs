@@ -20,7 +20,7 @@ mod subscription;
 use std::{rc::Rc, time::Duration};
 
 use ledgerline_protocol::{
-    BatchNumber, LogSet, Mark, RangeList, Record,
+    BatchId, BatchNumber, ClusterState, LogSet, RangeList,
     messages::{log::Entry, sequencer::GetWatermark},
 };
 use ledgerline_runtime::{Instant, race};
@@ -90,15 +90,15 @@ impl Cursor {
                 None => self.subscription.insert(self.subscribe().await?),
             };
             let (next, last, source) = (self.next, self.last, subscription.source());
-            let moved = self.host.wait_for_record(|record| {
-                let logs = logs_for(record, next, last);
+            let moved = self.host.wait_for_cluster_state(|cluster_state| {
+                let logs = logs_for(cluster_state, next, last);
                 (logs.map(|(logs, last)| (logs.generation, last)) != Some(source))
                     .then(|| Ok(Vec::new()))
             });
             let entries = race(subscription.next(reader), moved).await;
             match entries.as_ref().ok().and_then(|entries| entries.last()) {
                 Some(entry) => {
-                    self.next = entry.mark.number.next();
+                    self.next = entry.batch_id.number.next();
                     return entries;
                 }
                 None => self.subscription = None,
@@ -109,9 +109,11 @@ impl Cursor {
     }
 
     async fn subscribe(&self) -> Result<Subscription, NoEntry> {
-        let founded = self.host.wait_for_record(|it| it.generation.is_some().then(|| it.clone()));
-        let record = founded.await;
-        let (logs, last) = logs_for(&record, self.next, self.last).ok_or(NoEntry::Trimmed)?;
+        let founded =
+            self.host.wait_for_cluster_state(|it| it.generation.is_some().then(|| it.clone()));
+        let cluster_state = founded.await;
+        let (logs, last) =
+            logs_for(&cluster_state, self.next, self.last).ok_or(NoEntry::Trimmed)?;
         let (host, ranges) = (self.host.clone(), self.ranges.clone());
         Ok(Subscription::open(host, logs.clone(), self.next, last, ranges))
     }
@@ -119,18 +121,19 @@ impl Cursor {
 
 /// The logs that hold batch `next`, and the last batch to ask them for, which is not above `last`.
 fn logs_for(
-    record: &Record,
+    cluster_state: &ClusterState,
     next: BatchNumber,
     last: Option<BatchNumber>,
 ) -> Option<(&LogSet, Option<BatchNumber>)> {
-    let (logs, end) = record.logs_holding(next)?;
+    let (logs, end) = cluster_state.logs_holding(next)?;
     Some((logs, end.into_iter().chain(last).min()))
 }
 
 /// A recently committed batch, from which a cursor can follow the present.
-pub async fn watermark(host: &Host) -> Mark {
+pub async fn watermark(host: &Host) -> BatchId {
     loop {
-        let generation = host.wait_for_record(|record| record.generation.clone()).await;
+        let generation =
+            host.wait_for_cluster_state(|cluster_state| cluster_state.generation.clone()).await;
         let request = GetWatermark { generation: generation.id() };
         let reply = host.rpc.call(&generation.sequencer.address, &request);
         match host.runtime.timeout(WATERMARK_TIMEOUT, reply).await {

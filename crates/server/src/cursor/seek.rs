@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use ledgerline_protocol::{BatchNumber, Mark, RangeList, Version};
+use ledgerline_protocol::{BatchId, BatchNumber, RangeList, Version};
 
 use super::{Cursor, NoEntry, Reader, WATERMARK_RETRY_AFTER, watermark};
 use crate::host::Host;
@@ -25,7 +25,7 @@ pub async fn position_at(
     }
     // `high` is above the version. `low` is not, unless it could not be read, for this reason.
     let (mut low, mut high) = (host.orders.read(|orders| orders.trim), present.number);
-    let mut unreadable = (low > Mark::ORIGIN.number).then_some(NoEntry::Trimmed);
+    let mut unreadable = (low > BatchId::ORIGIN.number).then_some(NoEntry::Trimmed);
     let mut step = 1u64;
     while low.next() < high {
         let number = BatchNumber(high.0 - step.min(high.since(low) / 2));
@@ -46,5 +46,5 @@ async fn version_of(
 ) -> Result<Version, NoEntry> {
     let cursor = Cursor::after(host.clone(), number.previous(), RangeList::default());
     let entries = Cursor { last: Some(number), ..cursor }.next(reader).await?;
-    Ok(entries[0].mark.version)
+    Ok(entries[0].batch_id.version)
 }

@@ -289,7 +289,7 @@ impl Lane {
                 Poll::Pending => index += 1,
                 Poll::Ready(Ok(Ok(entries))) => {
                     let Some(first) = entries.first() else { continue };
-                    assert_eq!(first.mark.number, number, "a log skipped or repeated an entry");
+                    assert_eq!(first.batch_id.number, number, "a log skipped or repeated an entry");
                     self.entries = entries.into();
                     return Poll::Ready(Ok(*member));
                 }

@@ -34,9 +34,11 @@ impl Holds {
     }
 
     pub fn on_membership(&self, host: &Host, membership: &Membership) {
-        let (settings, Some(record)) = (&host.settings, host.record()) else { return };
+        let (settings, Some(cluster_state)) = (&host.settings, host.cluster_state()) else {
+            return;
+        };
         let is_log = |address: &Address| {
-            let mut logs = record.log_sets().flat_map(|logs| logs.teams.iter().flatten());
+            let mut logs = cluster_state.log_sets().flat_map(|logs| logs.teams.iter().flatten());
             logs.any(|log| log.address == *address)
         };
         let up = membership.nodes.iter().filter(|node| node.down_for.is_none());

@@ -89,11 +89,11 @@ async fn report(host: &Host, in_office: &RefCell<Option<Rc<Distributor>>>) {
         let interval = runtime.sleep(REPORT_INTERVAL);
         let report = ReportDistribution { from: host.info.process.boot, distribution: summary() };
         let answer = runtime.timeout(ANSWER_TIMEOUT, rpc.call(&controller, &report)).await;
-        if let (Ok(Ok(membership)), Some(record)) = (answer, host.record())
+        if let (Ok(Ok(membership)), Some(cluster_state)) = (answer, host.cluster_state())
             && let Some(distributor) = &*in_office.borrow()
         {
             distributor.holds.on_membership(host, &membership);
-            let excluded = &record.configuration.excluded;
+            let excluded = &cluster_state.configuration.excluded;
             distributor.planner.borrow_mut().on_membership(&membership, excluded, runtime.now());
         }
         interval.await;
@@ -145,7 +145,9 @@ async fn take_over(host: &Host, database: &Database) -> Result<(Store, Planner),
     if trim.is_some() {
         store.load(|shard| planner.restore(shard)).await?;
     } else {
-        let founded = host.wait_for_record(|record| (record.ordinal() > 0).then(|| record.clone()));
+        let founded = host.wait_for_cluster_state(|cluster_state| {
+            (cluster_state.ordinal() > 0).then(|| cluster_state.clone())
+        });
         store.commit(&planner.found(&founded.await.founders)).await?;
     }
     planner.on_committed();
@@ -190,7 +192,7 @@ impl Distributor {
     async fn take_inventory(self: Rc<Self>, server: Replica) {
         let answer = self.host.rpc.call(&server.address, &Inventory);
         let answer = self.host.runtime.patiently(ANSWER_TIMEOUT, answer).await;
-        if self.planner.borrow_mut().on_holdings(server.node, answer.ok().and_then(Result::ok)) {
+        if self.planner.borrow_mut().on_inventory(server.node, answer.ok().and_then(Result::ok)) {
             self.has_news.set(true);
         }
         self.asked.borrow_mut().remove(&server.node);

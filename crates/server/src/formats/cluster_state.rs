@@ -3,8 +3,9 @@
 
 use bytes::Bytes;
 use ledgerline_protocol::{
-    Address, BatchNumber, BootId, Configuration, Coordinators, Founding, FoundingId, Generation,
-    GenerationId, LogSet, Machine, Mark, NodeId, Process, Record, ResolverSeat, Version,
+    Address, BatchId, BatchNumber, BootId, ClusterState, Configuration, Coordinators, Founding,
+    FoundingId, Generation, GenerationId, LogSet, Machine, NodeId, Process, ResolverPartition,
+    Version,
     limits::{COPIES, LOG_TEAM_SIZE},
     shard_map::ReplicaLayout,
 };
@@ -24,9 +25,9 @@ pub struct ClusterStateLayout {
     generation: Option<GenerationLayout>,
 }
 
-impl From<&Record> for ClusterStateLayout {
-    fn from(state: &Record) -> Self {
-        let Record {
+impl From<&ClusterState> for ClusterStateLayout {
+    fn from(state: &ClusterState) -> Self {
+        let ClusterState {
             founding: Founding { id, predecessor, forced_generation },
             revision,
             coordinators,
@@ -51,7 +52,7 @@ impl From<&Record> for ClusterStateLayout {
 
 impl ClusterStateLayout {
     /// `None` if no node could act on it.
-    pub fn load(self) -> Option<Record> {
+    pub fn load(self) -> Option<ClusterState> {
         let Self {
             founding,
             predecessor,
@@ -64,7 +65,7 @@ impl ClusterStateLayout {
             generation,
         } = self;
         let predecessor = predecessor.map(|(id, revision)| (FoundingId(id), revision));
-        Some(Record {
+        Some(ClusterState {
             founding: Founding { id: FoundingId(founding), predecessor, forced_generation },
             revision,
             coordinators: coordinators.into(),
@@ -141,8 +142,9 @@ struct GenerationLayout {
 
 impl From<&Generation> for GenerationLayout {
     fn from(Generation { sequencer, proxies, resolvers, logs }: &Generation) -> Self {
-        let resolver =
-            |ResolverSeat { begin, process }: &ResolverSeat| (begin.clone(), process.into());
+        let resolver = |ResolverPartition { begin, process }: &ResolverPartition| {
+            (begin.clone(), process.into())
+        };
         Self {
             sequencer: sequencer.into(),
             proxies: convert_all(proxies),
@@ -155,8 +157,10 @@ impl From<&Generation> for GenerationLayout {
 impl GenerationLayout {
     fn load(self) -> Option<Generation> {
         let Self { sequencer, proxies, resolvers, logs } = self;
-        let resolver =
-            |(begin, process): (_, ProcessLayout)| ResolverSeat { begin, process: process.into() };
+        let resolver = |(begin, process): (_, ProcessLayout)| ResolverPartition {
+            begin,
+            process: process.into(),
+        };
         Some(Generation {
             sequencer: sequencer.into(),
             proxies: non_empty(convert_all(proxies))?,
@@ -247,13 +251,13 @@ pub struct BatchIdLayout {
     version: u64,
 }
 
-impl From<Mark> for BatchIdLayout {
-    fn from(Mark { number, version }: Mark) -> Self {
+impl From<BatchId> for BatchIdLayout {
+    fn from(BatchId { number, version }: BatchId) -> Self {
         Self { number: number.0, version: version.0 }
     }
 }
 
-impl From<BatchIdLayout> for Mark {
+impl From<BatchIdLayout> for BatchId {
     fn from(BatchIdLayout { number, version }: BatchIdLayout) -> Self {
         Self { number: BatchNumber(number), version: Version(version) }
     }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use ledgerline_protocol::{
     BatchNumber, CommitId,
-    messages::log::{Batch, Freight, Stripe},
+    messages::log::{Batch, ChunkedCommit, Stripe},
     stored::Stored,
 };
 use serde::{Deserialize, Serialize};
@@ -68,21 +68,23 @@ struct ChunkedLayout {
 }
 
 impl From<&Batch> for BatchLayout {
-    fn from(Batch { mark, commits, mutations, freight }: &Batch) -> Self {
+    fn from(Batch { batch_id, commits, mutations, chunked_commit }: &Batch) -> Self {
         let commit = |&(CommitId { client, attempt }, index)| CommitLayout {
             client: client.to_le_bytes(),
             attempt: attempt.to_le_bytes(),
             index,
         };
-        let chunked = freight.as_ref().map(|freight| {
-            let (first, chunk) = match freight {
-                Freight::Parcel { first, mutations } => (first, Some(mutations.packed().clone())),
-                Freight::Delivery { first } => (first, None),
+        let chunked = chunked_commit.as_ref().map(|chunked_commit| {
+            let (first, chunk) = match chunked_commit {
+                ChunkedCommit::Chunk { first, mutations } => {
+                    (first, Some(mutations.packed().clone()))
+                }
+                ChunkedCommit::Delivery { first } => (first, None),
             };
             ChunkedLayout { first: (*first).into(), chunk }
         });
         Self {
-            id: (*mark).into(),
+            id: (*batch_id).into(),
             commits: commits.iter().map(commit).collect(),
             mutations: mutations.packed().clone(),
             chunked,
@@ -97,20 +99,21 @@ impl BatchLayout {
             let (client, attempt) = (u64::from_le_bytes(client), u64::from_le_bytes(attempt));
             (CommitId { client, attempt }, index)
         };
-        let freight = match chunked {
-            Some(ChunkedLayout { first, chunk: Some(chunk) }) => {
-                Some(Freight::Parcel { first: first.into(), mutations: chunk.try_into().ok()? })
-            }
+        let chunked_commit = match chunked {
+            Some(ChunkedLayout { first, chunk: Some(chunk) }) => Some(ChunkedCommit::Chunk {
+                first: first.into(),
+                mutations: chunk.try_into().ok()?,
+            }),
             Some(ChunkedLayout { first, chunk: None }) => {
-                Some(Freight::Delivery { first: first.into() })
+                Some(ChunkedCommit::Delivery { first: first.into() })
             }
             None => None,
         };
         Some(Batch {
-            mark: id.into(),
+            batch_id: id.into(),
             commits: commits.into_iter().map(commit).collect(),
             mutations: mutations.try_into().ok()?,
-            freight,
+            chunked_commit,
         })
     }
 }

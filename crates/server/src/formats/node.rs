@@ -24,23 +24,23 @@ impl Stored for Identity {
     type Layout = IdentityLayout;
 
     fn to_layout(&self) -> IdentityLayout {
-        let Self { cluster, founding, node, record } = self;
+        let Self { cluster, founding, node, cluster_state } = self;
         IdentityLayout {
             cluster: cluster.0,
             founding: founding.map(|id| id.0),
             node: node.0,
-            state: record.as_deref().map(Into::into),
+            state: cluster_state.as_deref().map(Into::into),
         }
     }
 
     fn from_layout(layout: IdentityLayout) -> Option<Self> {
         let IdentityLayout { cluster, founding, node, state } = layout;
-        let record = match state {
+        let cluster_state = match state {
             Some(state) => Some(Arc::new(state.load()?)),
             None => None,
         };
         let founding = founding.map(FoundingId);
-        Some(Self { cluster: ClusterId(cluster), founding, node: NodeId(node), record })
+        Some(Self { cluster: ClusterId(cluster), founding, node: NodeId(node), cluster_state })
     }
 }
 
@@ -59,12 +59,13 @@ impl Stored for Register {
     type Layout = RegisterLayout;
 
     fn to_layout(&self) -> RegisterLayout {
-        let Self { appointment, promised, accepted: Proposal { ballot, record }, is_blank } = self;
+        let Self { appointment, promised, accepted: Proposal { ballot, cluster_state }, is_blank } =
+            self;
         RegisterLayout {
             appointment: (&**appointment).into(),
             promised: (*promised).into(),
             accepted_ballot: (*ballot).into(),
-            accepted_state: (&**record).into(),
+            accepted_state: (&**cluster_state).into(),
             is_blank: *is_blank,
         }
     }
@@ -77,7 +78,7 @@ impl Stored for Register {
             promised: promised.into(),
             accepted: Proposal {
                 ballot: accepted_ballot.into(),
-                record: Arc::new(accepted_state.load()?),
+                cluster_state: Arc::new(accepted_state.load()?),
             },
             is_blank,
         })

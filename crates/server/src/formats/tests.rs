@@ -9,13 +9,13 @@ use ledgerline_backup::{
     restore::{Checkpoint, Goal, Sizes},
 };
 use ledgerline_protocol::{
-    Address, Ballot, BatchNumber, BootId, ClusterId, CommitId, Configuration, Coordinators,
-    Founding, FoundingId, Generation, GenerationId, KeyRange, LogSet, Machine, Mark, Mutation,
-    MutationKind, Mutations, NodeId, Process, Record, ResolverSeat, Version, Zone,
+    Address, Ballot, BatchId, BatchNumber, BootId, ClusterId, ClusterState, CommitId,
+    Configuration, Coordinators, Founding, FoundingId, Generation, GenerationId, KeyRange, LogSet,
+    Machine, Mutation, MutationKind, Mutations, NodeId, Process, ResolverPartition, Version, Zone,
     holds::{self, Hold},
     messages::{
         coordinator::Proposal,
-        log::{Batch, Freight, Stripe},
+        log::{Batch, ChunkedCommit, Stripe},
     },
     shard_map::{self, Move, Replica, Shard, Tenure},
     stored::{self, FormatError, Stored},
@@ -120,8 +120,8 @@ fn replica(n: u64) -> Replica {
     }
 }
 
-fn batch_id(n: u64) -> Mark {
-    Mark { number: BatchNumber(n), version: Version(n * 1_000_000) }
+fn batch_id(n: u64) -> BatchId {
+    BatchId { number: BatchNumber(n), version: Version(n * 1_000_000) }
 }
 
 fn generation_id(ordinal: u64) -> GenerationId {
@@ -138,8 +138,8 @@ fn log_set(ordinal: u64) -> LogSet {
     }
 }
 
-fn cluster_state(revision: u64) -> Arc<Record> {
-    Arc::new(Record {
+fn cluster_state(revision: u64) -> Arc<ClusterState> {
+    Arc::new(ClusterState {
         founding: Founding {
             id: FoundingId(13),
             predecessor: Some((FoundingId(14), 15)),
@@ -162,7 +162,7 @@ fn cluster_state(revision: u64) -> Arc<Record> {
         generation: Some(Generation {
             sequencer: process(9),
             proxies: vec![process(10)],
-            resolvers: vec![ResolverSeat { begin: "k".into(), process: process(11) }],
+            resolvers: vec![ResolverPartition { begin: "k".into(), process: process(11) }],
             logs: log_set(2),
         }),
     })
@@ -174,11 +174,11 @@ fn stripe() -> Stripe {
 
 #[test]
 fn identity() {
-    let identity = |record: Option<Arc<Record>>| Identity {
+    let identity = |cluster_state: Option<Arc<ClusterState>>| Identity {
         cluster: ClusterId(11),
-        founding: record.as_ref().map(|record| record.founding.id),
+        founding: cluster_state.as_ref().map(|cluster_state| cluster_state.founding.id),
         node: NodeId(12),
-        record,
+        cluster_state,
     };
     let file = twin_file::encode(5, &identity(None));
     check(&[identity(None), identity(Some(cluster_state(30)))], &[("twin-file", file)]);
@@ -187,7 +187,7 @@ fn identity() {
 #[test]
 fn register() {
     let ballot = |round| Ballot { round, boot: BootId(round + 100) };
-    let accepted = Proposal { ballot: ballot(5), record: cluster_state(31) };
+    let accepted = Proposal { ballot: ballot(5), cluster_state: cluster_state(31) };
     let register =
         Register { appointment: cluster_state(30), promised: ballot(6), accepted, is_blank: true };
     assert_eq!(stored::decode(&stored::encode(&register)).as_ref(), Ok(&register));
@@ -199,16 +199,16 @@ fn log_frame() {
     let kinds = (0..=u8::MAX).filter_map(MutationKind::from_byte);
     let mutations = Mutations::from_iter(kinds.map(|kind| Mutation::new(kind, b"key", b"operand")));
     let frame = |batch| Frame { stripe: stripe(), watermark: batch_id(9), batch };
-    let with_batch = |freight| {
+    let with_batch = |chunked_commit| {
         let commits = vec![(CommitId { client: 21, attempt: 22 }, 23)];
         let mutations = mutations.clone();
-        frame(Some(Rc::new(Batch { mark: batch_id(10), commits, mutations, freight })))
+        frame(Some(Rc::new(Batch { batch_id: batch_id(10), commits, mutations, chunked_commit })))
     };
     let frames = [
         frame(None),
         with_batch(None),
-        with_batch(Some(Freight::Parcel { first: batch_id(4), mutations: mutations.clone() })),
-        with_batch(Some(Freight::Delivery { first: batch_id(4) })),
+        with_batch(Some(ChunkedCommit::Chunk { first: batch_id(4), mutations: mutations.clone() })),
+        with_batch(Some(ChunkedCommit::Delivery { first: batch_id(4) })),
     ];
     let name = SegmentName { sequence: 3, salt: 4 }.file_name().into_bytes();
     check(&frames, &[("file-name", name), ("header", segment::header(b"body", 4).to_vec())]);

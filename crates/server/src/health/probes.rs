@@ -109,16 +109,16 @@ enum Duty {
 }
 
 fn choose_peers(own: &Process, view: &View, orders: &Orders) -> (BTreeMap<Address, Process>, Duty) {
-    let involved = || view.record.processes().chain(&orders.suspects);
+    let involved = || view.cluster_state.processes().chain(&orders.suspects);
     let is_own = |process: &Process| process.address == own.address;
     let is_remote = |process: &&Process| process.machine != own.machine;
     let entry = |process: &Process| (process.address.clone(), process.clone());
     if !involved().any(is_own) {
-        let coordinators = view.record.coordinators.members.iter().filter(is_remote);
+        let coordinators = view.cluster_state.coordinators.members.iter().filter(is_remote);
         let peer = coordinators.min_by_key(|it| Some(&it.address) != view.controller.as_ref());
         return (peer.into_iter().map(entry).collect(), Duty::Bystander);
     }
-    let is_under_load = orders.is_under_load && view.record.pipeline().any(is_own);
+    let is_under_load = orders.is_under_load && view.cluster_state.pipeline().any(is_own);
     let duty = if is_under_load { Duty::UnderLoad } else { Duty::Involved };
     (involved().filter(is_remote).map(entry).collect(), duty)
 }

@@ -77,7 +77,7 @@ impl Archive {
             self.kept.borrow_mut().retain(|(numbers, _)| !numbers.contains(&number));
             return None;
         };
-        let index = batches.binary_search_by_key(&number, |batch| batch.mark.number).ok()?;
+        let index = batches.binary_search_by_key(&number, |batch| batch.batch_id.number).ok()?;
         Some(batches[index].clone())
     }
 
@@ -108,8 +108,8 @@ async fn read(
     let frames = span.read().await.ok()?.into_iter();
     let own = frames.filter(|frame| frame.stripe.generation == generation);
     let mut batches: Vec<_> = own.filter_map(|frame| frame.batch).collect();
-    batches.sort_by_key(|batch| batch.mark.number);
-    if batches.iter().all(|batch| batch.mark.number != wanted) {
+    batches.sort_by_key(|batch| batch.batch_id.number);
+    if batches.iter().all(|batch| batch.batch_id.number != wanted) {
         probe("log: found a damaged batch");
         tracing::warn!(number = %wanted, "a batch was skipped or is damaged; other logs have it");
     }

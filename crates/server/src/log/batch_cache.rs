@@ -26,13 +26,13 @@ impl BatchCache {
 
     pub fn add(&mut self, generation: GenerationId, batch: &Batch) {
         let bytes = batch.bytes() + size_of_val(&batch.commits[..]) + OVERHEAD_BYTES;
-        self.batches.push_back((generation, batch.mark.number, bytes));
+        self.batches.push_back((generation, batch.batch_id.number, bytes));
         self.bytes += bytes;
     }
 }
 
 impl Log {
-    /// Lets go of the batches that are trimmed or do not fit, unless their holding must keep them.
+    /// Lets go of the batches that are trimmed or do not fit, unless their replica must keep them.
     pub(super) fn shrink_cache(&self) {
         let bytes_max = BYTES_MAX.min(self.host.settings.memory(Share::LogCache));
         let mut cache = self.cache.borrow_mut();
@@ -42,7 +42,7 @@ impl Log {
                 return;
             }
             cache.batches.pop_front();
-            match self.holding(generation).is_none_or(|holding| holding.uncache(number)) {
+            match self.replica(generation).is_none_or(|replica| replica.uncache(number)) {
                 true => cache.bytes -= bytes,
                 false => cache.batches.push_back(oldest),
             }

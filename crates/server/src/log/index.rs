@@ -5,7 +5,7 @@
 //! own. An index only saves time. A segment without one is scanned, and a frame that has been
 //! damaged since is found out when it is read.
 
-use ledgerline_protocol::{BatchNumber, GenerationId, Mark, messages::log::Stripe};
+use ledgerline_protocol::{BatchId, BatchNumber, GenerationId, messages::log::Stripe};
 
 use super::segment::{Frame, Location, SegmentName};
 
@@ -18,9 +18,9 @@ pub struct Index {
 pub struct Listing {
     pub stripe: Stripe,
     /// The highest in any of them.
-    pub watermark: Mark,
+    pub watermark: BatchId,
     /// In order of number, each with its frame's offset and length.
-    pub batches: Vec<(Mark, u64, usize)>,
+    pub batches: Vec<(BatchId, u64, usize)>,
 }
 
 impl Index {
@@ -45,14 +45,15 @@ impl Index {
         let listing = &mut self.listings[place];
         listing.watermark = listing.watermark.max(watermark);
         if let Some(batch) = batch {
-            let before = listing.batches.partition_point(|(mark, ..)| *mark <= batch.mark);
-            listing.batches.insert(before, (batch.mark, at.offset, at.len));
+            let before =
+                listing.batches.partition_point(|(batch_id, ..)| *batch_id <= batch.batch_id);
+            listing.batches.insert(before, (batch.batch_id, at.offset, at.len));
         }
     }
 }
 
 impl Listing {
     pub fn last(&self) -> BatchNumber {
-        self.batches.last().map_or(BatchNumber(0), |(mark, ..)| mark.number)
+        self.batches.last().map_or(BatchNumber(0), |(batch_id, ..)| batch_id.number)
     }
 }

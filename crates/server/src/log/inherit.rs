@@ -25,7 +25,7 @@ impl Log {
 
     /// A generation has only one batch of each number, so any copy is the right one.
     async fn own_copy(&self, wanted: &FetchBatch) -> Option<Batch> {
-        let batch = self.holding(wanted.generation)?.batch(wanted.number).await?;
+        let batch = self.replica(wanted.generation)?.batch(wanted.number).await?;
         Some(Batch::clone(&batch))
     }
 
@@ -35,7 +35,7 @@ impl Log {
         let mut replies = FuturesUnordered::new();
         for holder in &request.holders {
             replies.push(rpc.call(holder, &request.batch));
-            let reply = runtime.patiently(request.patience, replies.next()).await;
+            let reply = runtime.patiently(request.time_limit, replies.next()).await;
             if let Ok(Some(Ok(Some(batch)))) = reply {
                 return Some(batch);
             }

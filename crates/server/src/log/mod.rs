@@ -11,17 +11,17 @@
 //!   even if its disk has failed.
 //! - A disk that cannot be read is never taken for an empty one.
 //!
-//! Each stripe is a [`holding`], whose batches are made in [`staging`]. On disk they share one
+//! Each stripe is a [`replica`], whose batches are made in [`staging`]. On disk they share one
 //! [`store`] of [`segment`]s, and [`serve`] reads them back out.
 
 mod archive;
 mod batch_cache;
-mod holding;
+mod filter;
 pub mod index;
 mod inherit;
+mod replica;
 pub mod segment;
 mod serve;
-mod sieve;
 mod staging;
 mod store;
 
@@ -34,12 +34,12 @@ use std::{
 };
 
 use ledgerline_protocol::{
-    BatchNumber, GenerationId, Mark, Record,
+    BatchId, BatchNumber, ClusterState, GenerationId,
     messages::{
         Request,
         log::{
             Advance, Append, Batch, ConfirmUnsealed, FetchBatch, FindCommits, FollowStaged,
-            Inherit, LogError, Memory, Open, Seal, Stage, Subscribe, Testimony,
+            Inherit, LogError, Memory, Open, Seal, SealReply, Stage, Subscribe,
         },
     },
 };
@@ -48,8 +48,8 @@ use ledgerline_runtime::{Disk, Signal, Tasks, probe, race};
 
 use self::{
     batch_cache::BatchCache,
-    holding::Holding,
     index::{Index, Listing},
+    replica::Replica,
     segment::{Frame, Location, Segment},
     store::{Store, Wanted},
 };
@@ -69,7 +69,7 @@ pub struct Log {
     disk: Arc<dyn Disk>,
     /// Whether the disk has been read. Until then the log cannot say what it lacks.
     loaded: Signal<bool>,
-    holdings: RefCell<BTreeMap<GenerationId, Rc<Holding>>>,
+    replicas: RefCell<BTreeMap<GenerationId, Rc<Replica>>>,
     /// Bounded by the batches in flight, and by [`Self::skip_backlog`].
     unwritten: Signal<Vec<(Frame, Waiter)>>,
     cache: RefCell<BatchCache>,
@@ -101,7 +101,7 @@ impl Log {
             tasks: tasks.clone(),
             disk,
             loaded: Signal::new(false),
-            holdings: RefCell::default(),
+            replicas: RefCell::default(),
             unwritten: Signal::default(),
             cache: RefCell::default(),
             trim: Cell::default(),
@@ -123,12 +123,12 @@ impl Log {
     /// The generations that it holds, each with the index of its team.
     pub async fn memberships(&self) -> Vec<(GenerationId, usize)> {
         self.loaded.wait_until(|loaded| *loaded).await;
-        self.holdings.borrow().iter().map(|(id, holding)| (*id, holding.stripe.team())).collect()
+        self.replicas.borrow().iter().map(|(id, replica)| (*id, replica.stripe.team())).collect()
     }
 
-    pub fn watermark(&self) -> Mark {
-        let holdings = self.holdings.borrow();
-        holdings.values().map(|holding| holding.watermark.get()).max().unwrap_or_default()
+    pub fn watermark(&self) -> BatchId {
+        let replicas = self.replicas.borrow();
+        replicas.values().map(|replica| replica.watermark.get()).max().unwrap_or_default()
     }
 
     pub fn handle(self: &Rc<Self>, incoming: Incoming) {
@@ -150,14 +150,14 @@ impl Log {
             Stage::TAG => incoming.notice().map(|stage| self.on_stage(stage)),
             FollowStaged::TAG => {
                 incoming.stream().and_then(|(FollowStaged { generation }, feed)| {
-                    let holding = self.unsealed(generation).ok()?;
-                    self.tasks.spawn(async move { _ = Self::feed_arrivals(holding, feed).await });
+                    let replica = self.unsealed(generation).ok()?;
+                    self.tasks.spawn(async move { _ = Self::feed_arrivals(replica, feed).await });
                     Some(())
                 })
             }
             Append::TAG => incoming.call().map(|(append, reply)| self.on_append(append, reply)),
             Advance::TAG => incoming.notice().and_then(|Advance { generation, watermark }| {
-                self.holding(generation).map(|holding| holding.raise_watermark(watermark))
+                self.replica(generation).map(|replica| replica.raise_watermark(watermark))
             }),
             Inherit::TAG => {
                 incoming.call().map(|(ask, reply)| self.tasks.spawn(this.inherit(ask, reply)))
@@ -170,8 +170,8 @@ impl Log {
             Seal::TAG => incoming.call::<Seal>().map(|(seal, reply)| reply.send(&self.seal(seal))),
             FetchBatch::TAG => incoming.call().map(|(FetchBatch { generation, number }, reply)| {
                 self.tasks.spawn(async move {
-                    if let Some(holding) = this.holding(generation) {
-                        reply.send_as(&holding.batch(number).await);
+                    if let Some(replica) = this.replica(generation) {
+                        reply.send_as(&replica.batch(number).await);
                     }
                 })
             }),
@@ -185,16 +185,16 @@ impl Log {
         }
     }
 
-    fn holding(&self, generation: GenerationId) -> Option<Rc<Holding>> {
-        self.holdings.borrow().get(&generation).cloned()
+    fn replica(&self, generation: GenerationId) -> Option<Rc<Replica>> {
+        self.replicas.borrow().get(&generation).cloned()
     }
 
-    fn holding_for(&self, generation: GenerationId, team: usize) -> Option<Rc<Holding>> {
-        self.holding(generation).filter(|holding| holding.stripe.team() == team)
+    fn replica_for(&self, generation: GenerationId, team: usize) -> Option<Rc<Replica>> {
+        self.replica(generation).filter(|replica| replica.stripe.team() == team)
     }
 
-    fn unsealed(&self, generation: GenerationId) -> Result<Rc<Holding>, LogError> {
-        self.holding(generation).filter(|holding| !holding.sealed.get()).ok_or(LogError::Sealed)
+    fn unsealed(&self, generation: GenerationId) -> Result<Rc<Replica>, LogError> {
+        self.replica(generation).filter(|replica| !replica.sealed.get()).ok_or(LogError::Sealed)
     }
 
     fn on_open(&self, Open { boot, stripe }: Open, reply: Responder<Open>) {
@@ -202,29 +202,29 @@ impl Log {
         if boot != self.host.info.process.boot {
             return reply.send(&Err(LogError::Sealed));
         }
-        let mut holdings = self.holdings.borrow_mut();
-        holdings.entry(stripe.generation).or_insert_with(|| Holding::new(stripe, Memory::Unbroken));
-        let frame = Frame { stripe, watermark: Mark::ORIGIN, batch: None };
+        let mut replicas = self.replicas.borrow_mut();
+        replicas.entry(stripe.generation).or_insert_with(|| Replica::new(stripe, Memory::Unbroken));
+        let frame = Frame { stripe, watermark: BatchId::ORIGIN, batch: None };
         self.unwritten.update(|unwritten| unwritten.push((frame, Waiter::Open(reply))));
     }
 
-    fn accept(&self, generation: GenerationId, watermark: Mark, batch: Batch, waiter: Waiter) {
-        let holding = match self.unsealed(generation) {
-            Ok(holding) => holding,
+    fn accept(&self, generation: GenerationId, watermark: BatchId, batch: Batch, waiter: Waiter) {
+        let replica = match self.unsealed(generation) {
+            Ok(replica) => replica,
             Err(error) => return waiter.answer(&Err(error)),
         };
         self.cache.borrow_mut().add(generation, &batch);
         let batch = Rc::new(batch);
-        holding.insert_cached(batch.clone());
-        holding.raise_watermark(watermark);
-        let watermark = holding.watermark.get();
-        let frame = Frame { stripe: holding.stripe, watermark, batch: Some(batch) };
+        replica.insert_cached(batch.clone());
+        replica.raise_watermark(watermark);
+        let watermark = replica.watermark.get();
+        let frame = Frame { stripe: replica.stripe, watermark, batch: Some(batch) };
         self.unwritten.update(|unwritten| unwritten.push((frame, waiter)));
-        self.skip_backlog(&holding);
+        self.skip_backlog(&replica);
     }
 
     /// Nobody waits for a log whose disk has stalled, so nothing else would stop its memory filling.
-    fn skip_backlog(&self, holding: &Holding) {
+    fn skip_backlog(&self, replica: &Replica) {
         let bytes_max = self.host.settings.memory(Share::LogCache);
         let is_long = self.unwritten.read(|unwritten| {
             let bytes = unwritten.iter().map(|(frame, _)| frame.bytes_expected());
@@ -233,23 +233,23 @@ impl Log {
         if !is_long {
             return;
         }
-        let committed = holding.watermark.get().number;
+        let committed = replica.watermark.get().number;
         let is_committed = |(frame, waiter): &mut (Frame, Waiter)| {
             matches!(waiter, Waiter::Append(_))
-                && frame.stripe == holding.stripe
-                && frame.batch.as_ref().is_some_and(|batch| batch.mark.number <= committed)
+                && frame.stripe == replica.stripe
+                && frame.batch.as_ref().is_some_and(|batch| batch.batch_id.number <= committed)
         };
         let skipped: Vec<_> = self.unwritten.update(|it| it.extract_if(.., is_committed).collect());
         for (frame, waiter) in skipped {
             probe("log: skipped a batch to catch up with its team");
-            frame.batch.inspect(|batch| holding.skip(batch.mark.number));
+            frame.batch.inspect(|batch| replica.skip(batch.batch_id.number));
             waiter.answer(&Err(LogError::Skipped));
         }
         self.shrink_cache();
     }
 
-    fn seal(&self, Seal { generation, team }: Seal) -> Testimony {
-        self.holding_for(generation, team).map_or(Testimony::BLANK, |holding| holding.seal())
+    fn seal(&self, Seal { generation, team }: Seal) -> SealReply {
+        self.replica_for(generation, team).map_or(SealReply::BLANK, |replica| replica.seal())
     }
 
     /// The only task that touches the store. Whatever arrives during one sync shares the next.
@@ -275,15 +275,15 @@ impl Log {
     async fn load(&self) -> Store {
         let Host { runtime, settings, halt, .. } = &*self.host;
         loop {
-            let mut holdings = BTreeMap::new();
+            let mut replicas = BTreeMap::new();
             let visit = |segment: &Rc<Segment>, index: &Index| {
                 for &Listing { stripe, watermark, ref batches } in index.listings() {
-                    let holding = holdings.entry(stripe.generation);
-                    let holding = holding.or_insert_with(|| Holding::new(stripe, Memory::FromDisk));
-                    holding.raise_watermark(watermark);
-                    for &(mark, offset, len) in batches {
+                    let replica = replicas.entry(stripe.generation);
+                    let replica = replica.or_insert_with(|| Replica::new(stripe, Memory::FromDisk));
+                    replica.raise_watermark(watermark);
+                    for &(batch_id, offset, len) in batches {
                         let segment = segment.clone();
-                        holding.insert_location(mark, Location { segment, offset, len });
+                        replica.insert_location(batch_id, Location { segment, offset, len });
                     }
                 }
             };
@@ -291,7 +291,7 @@ impl Log {
             let opened = Store::open(runtime.clone(), disk, settings, halt.clone(), visit).await;
             self.disk_health.note(opened.as_ref().err());
             if let Ok(store) = opened {
-                self.holdings.replace(holdings);
+                self.replicas.replace(replicas);
                 self.loaded.set(true);
                 return store;
             }
@@ -306,32 +306,32 @@ impl Log {
         let reply = written.as_ref().map(drop).map_err(|error| LogError::Disk(error.to_string()));
         if written.is_err() {
             // Its batches stay in memory, so it must take no more.
-            let holdings = frames.iter().filter_map(|frame| self.holding(frame.stripe.generation));
-            holdings.for_each(|holding| holding.close());
+            let replicas = frames.iter().filter_map(|frame| self.replica(frame.stripe.generation));
+            replicas.for_each(|replica| replica.close());
         }
         for (frame, location) in frames.iter().zip(written.unwrap_or_default()) {
-            if let (Some(holding), Some(batch)) =
-                (self.holding(frame.stripe.generation), &frame.batch)
+            if let (Some(replica), Some(batch)) =
+                (self.replica(frame.stripe.generation), &frame.batch)
             {
-                holding.insert_location(batch.mark, location);
+                replica.insert_location(batch.batch_id, location);
             }
         }
         waiters.into_iter().for_each(|waiter| waiter.answer(&reply));
     }
 
     fn trim(&self, store: &mut Store) {
-        let Some(record) = self.host.record() else { return };
+        let Some(cluster_state) = self.host.cluster_state() else { return };
         let trim = self.trim.get().max(self.host.orders.read(|orders| orders.trim));
         self.trim.set(trim);
-        let unchosen = |generation: &GenerationId| generation.ordinal > record.ordinal();
-        let attempts: Vec<_> = self.holdings.borrow().keys().copied().filter(unchosen).collect();
-        let wanted = |generation| wanted(&record, &attempts, generation, trim);
-        self.holdings.borrow_mut().retain(|&generation, holding| {
+        let unchosen = |generation: &GenerationId| generation.ordinal > cluster_state.ordinal();
+        let attempts: Vec<_> = self.replicas.borrow().keys().copied().filter(unchosen).collect();
+        let wanted = |generation| wanted(&cluster_state, &attempts, generation, trim);
+        self.replicas.borrow_mut().retain(|&generation, replica| {
             match wanted(generation) {
                 Wanted::None => return false,
-                Wanted::Above(trim) => holding.forget_through(trim),
-                Wanted::AboveAndTestimony(trim) => {
-                    holding.forget_through(trim.min(holding.watermark.get().number))
+                Wanted::Above(trim) => replica.forget_through(trim),
+                Wanted::AboveAndTail(trim) => {
+                    replica.forget_through(trim.min(replica.watermark.get().number))
                 }
             }
             true
@@ -353,20 +353,21 @@ impl Log {
     async fn follow_generations(self: Rc<Self>) {
         let mut ordinal = 0;
         loop {
-            let newer = |r: &Arc<Record>| r.generation.clone().filter(|_| r.ordinal() > ordinal);
-            let generation = self.host.wait_for_record(newer).await;
+            let newer =
+                |r: &Arc<ClusterState>| r.generation.clone().filter(|_| r.ordinal() > ordinal);
+            let generation = self.host.wait_for_cluster_state(newer).await;
             ordinal = generation.id().ordinal;
-            let Ok(holding) = self.unsealed(generation.id()) else { continue };
-            holding.raise_watermark(generation.logs.opening);
+            let Ok(replica) = self.unsealed(generation.id()) else { continue };
+            replica.raise_watermark(generation.logs.opening);
             self.host.superseded(generation.id()).await;
-            holding.close();
+            replica.close();
         }
     }
 }
 
 /// Each of the `attempts` to recover has a copy of the tail, and they may fail without end.
 fn wanted(
-    record: &Record,
+    cluster_state: &ClusterState,
     attempts: &[GenerationId],
     generation: GenerationId,
     trim: BatchNumber,
@@ -374,12 +375,12 @@ fn wanted(
     if attempts.iter().any(|attempt| attempt.is_retry_of(generation)) {
         probe("log: dropped the tail of an attempt that failed");
         Wanted::None
-    } else if record.retired.iter().any(|logs| logs.generation == generation) {
+    } else if cluster_state.retired.iter().any(|logs| logs.generation == generation) {
         Wanted::Above(trim)
-    } else if generation.ordinal > record.ordinal()
-        || record.generation.as_ref().is_some_and(|current| current.id() == generation)
+    } else if generation.ordinal > cluster_state.ordinal()
+        || cluster_state.generation.as_ref().is_some_and(|current| current.id() == generation)
     {
-        Wanted::AboveAndTestimony(trim)
+        Wanted::AboveAndTail(trim)
     } else {
         Wanted::None
     }

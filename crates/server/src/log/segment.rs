@@ -25,7 +25,7 @@ use std::{fmt, io, rc::Rc, sync::Arc};
 
 use bytes::{Buf, Bytes};
 use ledgerline_protocol::{
-    Mark, codec,
+    BatchId, codec,
     messages::log::{Batch, Stripe},
     stored::{self, FormatError, Stored},
 };
@@ -44,7 +44,7 @@ const HEADER_BYTES: usize = 20;
 /// Says all that a restarted log needs, so that no frame depends on another.
 pub struct Frame {
     pub stripe: Stripe,
-    pub watermark: Mark,
+    pub watermark: BatchId,
     /// `None` in the frame that opens a stripe.
     pub batch: Option<Rc<Batch>>,
 }

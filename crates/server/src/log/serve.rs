@@ -1,13 +1,13 @@
 //! Reading committed batches back out: for subscribers, and for clients that lost an answer.
 
 use ledgerline_protocol::{
-    BatchNumber, Mark, RangeList, Version, Versionstamp,
+    BatchId, BatchNumber, RangeList, Version, Versionstamp,
     messages::log::{Entry, FindCommits, FoundCommits, Subscribe, Unserved},
 };
 use ledgerline_rpc::{Feed, StreamClosed};
 use ledgerline_runtime::yield_now;
 
-use super::{Log, STRAGGLER_TIMEOUT, holding::Holding, sieve::sift_freight};
+use super::{Log, STRAGGLER_TIMEOUT, filter::filter_chunk, replica::Replica};
 
 /// A subscriber that is catching up gives way to commits after scanning this much.
 const SCAN_BYTES_MAX: usize = 256 << 10;
@@ -22,25 +22,27 @@ impl Log {
         request: Subscribe,
         feed: Feed<Subscribe>,
     ) -> Result<(), StreamClosed> {
-        let Some(holding) = self.holding_for(request.generation, request.team) else {
+        let Some(replica) = self.replica_for(request.generation, request.team) else {
             return feed.send(&Err(self.why_unserved(request.from))).await;
         };
-        let mut next = holding.stripe.number_from(request.from);
+        let mut next = replica.stripe.number_from(request.from);
         loop {
             let committed = match request.last {
                 Some(last) if next > last => return Ok(()),
                 Some(last) => last,
                 None => {
-                    let reached = |mark: &_| Some(*mark).filter(|mark: &Mark| mark.number >= next);
-                    feed.while_open(holding.watermark.wait_for(reached)).await?.number
+                    let reached = |batch_id: &_| {
+                        Some(*batch_id).filter(|batch_id: &BatchId| batch_id.number >= next)
+                    };
+                    feed.while_open(replica.watermark.wait_for(reached)).await?.number
                 }
             };
-            let entries = entries(&holding, &mut next, committed, &request.ranges).await;
+            let entries = entries(&replica, &mut next, committed, &request.ranges).await;
             if entries.is_empty() {
                 // The other three logs can commit a batch a moment before it comes here.
-                let comes = holding.latest.wait_until(|_| holding.has_recent(next));
-                if !holding.sealed.get()
-                    && !holding.has_recent(next)
+                let comes = replica.latest.wait_until(|_| replica.has_recent(next));
+                if !replica.sealed.get()
+                    && !replica.has_recent(next)
                     && next > self.trim.get()
                     && self.host.runtime.timeout(STRAGGLER_TIMEOUT, comes).await.is_ok()
                 {
@@ -60,25 +62,25 @@ impl Log {
     }
 
     pub(super) async fn find_commits(&self, request: FindCommits) -> Option<FoundCommits> {
-        let holding = self.holding_for(request.generation, request.team)?;
+        let replica = self.replica_for(request.generation, request.team)?;
         let mut search = FoundCommits {
             found: Vec::new(),
             searched_above: Version(u64::MAX),
             gap: None,
             trimmed: false,
         };
-        let mut number = holding.stripe.number_from(request.last.next());
+        let mut number = replica.stripe.number_from(request.last.next());
         let mut looked_at = 0;
-        while number > holding.stripe.first {
-            number = BatchNumber(number.0.saturating_sub(holding.stripe.stride.get()));
-            if holding.version_of(number).is_some_and(|version| version <= request.after) {
+        while number > replica.stripe.first {
+            number = BatchNumber(number.0.saturating_sub(replica.stripe.stride.get()));
+            if replica.version_of(number).is_some_and(|version| version <= request.after) {
                 break;
             }
-            let Some(batch) = holding.batch(number).await else {
+            let Some(batch) = replica.batch(number).await else {
                 (search.gap, search.trimmed) = (Some(number), number <= self.trim.get());
                 return Some(search);
             };
-            let version = batch.mark.version;
+            let version = batch.batch_id.version;
             if version <= request.after {
                 break;
             }
@@ -99,7 +101,7 @@ impl Log {
 
 /// The entries from `next` on, up to `committed`, a gap, or a fair share of the event loop.
 async fn entries(
-    holding: &Holding,
+    replica: &Replica,
     next: &mut BatchNumber,
     committed: BatchNumber,
     ranges: &RangeList,
@@ -107,13 +109,16 @@ async fn entries(
     let (mut entries, mut scanned) = (Vec::new(), 0);
     while *next <= committed
         && scanned < SCAN_BYTES_MAX
-        && let Some(batch) = holding.batch(*next).await
+        && let Some(batch) = replica.batch(*next).await
     {
         scanned += batch.bytes() + SCAN_OVERHEAD_BYTES;
-        let mutations = holding.sieve.sift(&batch, ranges);
-        let freight = batch.freight.as_ref().map(|freight| sift_freight(freight, ranges));
-        entries.push(Entry { mark: batch.mark, mutations, freight });
-        *next = next.plus(holding.stripe.stride.get());
+        let mutations = replica.filter.select(&batch, ranges);
+        let chunked_commit = batch
+            .chunked_commit
+            .as_ref()
+            .map(|chunked_commit| filter_chunk(chunked_commit, ranges));
+        entries.push(Entry { batch_id: batch.batch_id, mutations, chunked_commit });
+        *next = next.plus(replica.stripe.stride.get());
     }
     entries
 }

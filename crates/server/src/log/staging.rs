@@ -13,14 +13,14 @@ use std::{
 use ledgerline_protocol::{
     Mutation, MutationKind, MutationsBuilder, Versionstamp,
     messages::log::{
-        Append, Batch, Decision, FollowStaged, Freight, LogError, Payload, PayloadId, Stage,
-        StagedFreight,
+        Append, Batch, ChunkedCommit, Decision, FollowStaged, LogError, Payload, PayloadId, Stage,
+        StagedChunk,
     },
 };
 use ledgerline_rpc::{Feed, Responder, StreamClosed};
 use ledgerline_runtime::{probe, race};
 
-use super::{Log, STRAGGLER_TIMEOUT, Waiter, holding::Holding};
+use super::{Log, STRAGGLER_TIMEOUT, Waiter, replica::Replica};
 use crate::memory::Share;
 
 /// What a payload costs beyond its mutations.
@@ -86,50 +86,50 @@ fn cost(payload: &Payload) -> usize {
 
 impl Log {
     pub(super) fn on_stage(&self, stage: Stage) {
-        if let Ok(holding) = self.unsealed(stage.generation) {
+        if let Ok(replica) = self.unsealed(stage.generation) {
             let bytes_max = self.host.settings.memory(Share::LogCache) / 2;
-            holding.staging.update(|staging| staging.insert(stage, bytes_max));
+            replica.staging.update(|staging| staging.insert(stage, bytes_max));
         }
     }
 
     pub(super) async fn feed_arrivals(
-        holding: Rc<Holding>,
+        replica: Rc<Replica>,
         feed: Feed<FollowStaged>,
     ) -> Result<(), StreamClosed> {
         let mut told = 0;
         loop {
             let arrivals;
-            let news = holding.staging.wait_for(|staging| staging.arrivals_after(told));
+            let news = replica.staging.wait_for(|staging| staging.arrivals_after(told));
             (arrivals, told) = feed.while_open(news).await?;
             feed.send(&arrivals).await?;
         }
     }
 
     pub(super) fn on_append(self: &Rc<Self>, append: Append, reply: Responder<Append>) {
-        let holding = match self.unsealed(append.generation) {
-            Ok(holding) => holding,
+        let replica = match self.unsealed(append.generation) {
+            Ok(replica) => replica,
             Err(error) => return reply.send(&Err(error)),
         };
-        holding.raise_watermark(append.watermark);
-        if holding.staging.read(|staging| staging.has_all(&append.decision)) {
-            return self.append(&holding, &append, reply);
+        replica.raise_watermark(append.watermark);
+        if replica.staging.read(|staging| staging.has_all(&append.decision)) {
+            return self.append(&replica, &append, reply);
         }
         probe("log: had a decision before its payloads");
         let this = self.clone();
         self.tasks.spawn(async move {
-            let staged = holding.staging.wait_until(|staging| staging.has_all(&append.decision));
+            let staged = replica.staging.wait_until(|staging| staging.has_all(&append.decision));
             let needless = async {
-                holding.watermark.wait_until(|it| *it >= append.decision.mark).await;
+                replica.watermark.wait_until(|it| *it >= append.decision.batch_id).await;
                 this.host.runtime.sleep(STRAGGLER_TIMEOUT).await;
             };
             _ = this.host.runtime.timeout(PAYLOAD_TIMEOUT, race(staged, needless)).await;
-            this.append(&holding, &append, reply);
+            this.append(&replica, &append, reply);
         });
     }
 
-    fn append(&self, holding: &Holding, append: &Append, reply: Responder<Append>) {
+    fn append(&self, replica: &Replica, append: &Append, reply: Responder<Append>) {
         let Append { generation, watermark, ref decision } = *append;
-        let payloads = holding.staging.update(|staging| staging.take(decision));
+        let payloads = replica.staging.update(|staging| staging.take(decision));
         match payloads.and_then(|payloads| assemble(decision, payloads)) {
             Some(batch) => self.accept(generation, watermark, batch, Waiter::Append(reply)),
             None => {
@@ -144,18 +144,18 @@ impl Log {
 /// is malformed.
 fn assemble(decision: &Decision, mut payloads: Vec<Payload>) -> Option<Batch> {
     use MutationKind::{Set, SetVersionstampedKey, SetVersionstampedValue};
-    let Decision { mark, ref aborted, .. } = *decision;
+    let Decision { batch_id, ref aborted, .. } = *decision;
     let commits_at = |index: &u16| aborted.binary_search(index).is_err();
-    let freight = match payloads.first_mut().and_then(|first| first.freight.take()) {
-        Some(StagedFreight::Parcel { first, mutations }) => {
-            Some(Freight::Parcel { first: first.unwrap_or(mark), mutations })
+    let chunked_commit = match payloads.first_mut().and_then(|first| first.chunked_commit.take()) {
+        Some(StagedChunk::Chunk { first, mutations }) => {
+            Some(ChunkedCommit::Chunk { first: first.unwrap_or(batch_id), mutations })
         }
-        Some(StagedFreight::Delivery { first }) if commits_at(&0) => {
-            Some(Freight::Delivery { first })
+        Some(StagedChunk::Delivery { first }) if commits_at(&0) => {
+            Some(ChunkedCommit::Delivery { first })
         }
-        Some(StagedFreight::Delivery { .. }) | None => None,
+        Some(StagedChunk::Delivery { .. }) | None => None,
     };
-    if payloads.iter().any(|payload| payload.freight.is_some()) {
+    if payloads.iter().any(|payload| payload.chunked_commit.is_some()) {
         return None;
     }
 
@@ -164,8 +164,9 @@ fn assemble(decision: &Decision, mut payloads: Vec<Payload>) -> Option<Batch> {
     let transactions = (0..=u16::MAX).zip(payloads.iter().flat_map(|it| &it.transactions));
     for (index, (id, mutations)) in transactions.filter(|(index, _)| commits_at(index)) {
         commits.extend(id.map(|id| (id, index)));
-        let stamped =
-            |template| Mutation::stamped(template, Versionstamp { version: mark.version, index });
+        let stamped = |template| {
+            Mutation::stamped(template, Versionstamp { version: batch_id.version, index })
+        };
         for mutation @ Mutation { kind, key, operand } in mutations.iter() {
             match kind {
                 SetVersionstampedKey => out.push(Mutation::new(Set, &stamped(key)?, operand)),
@@ -174,5 +175,5 @@ fn assemble(decision: &Decision, mut payloads: Vec<Payload>) -> Option<Batch> {
             }
         }
     }
-    Some(Batch { mark, commits, mutations: out.finish(), freight })
+    Some(Batch { batch_id, commits, mutations: out.finish(), chunked_commit })
 }

@@ -69,9 +69,9 @@ pub enum Wanted {
     None,
     /// Those above this trim point, of a generation whose end is chosen.
     Above(BatchNumber),
-    /// Likewise, of a generation that a recovery may yet ask about. A testimony must not show a gap
+    /// Likewise, of a generation that a recovery may yet ask about. A seal reply must not show a gap
     /// above its watermark, so a batch goes only once a watermark that covers it is on disk.
-    AboveAndTestimony(BatchNumber),
+    AboveAndTail(BatchNumber),
 }
 
 impl Store {
@@ -197,7 +197,7 @@ impl Store {
             |(&generation, &last): (&GenerationId, &BatchNumber)| match wanted(generation) {
                 Wanted::None => true,
                 Wanted::Above(trim) => last <= trim,
-                Wanted::AboveAndTestimony(trim) => active
+                Wanted::AboveAndTail(trim) => active
                     .and_then(|active| active.index.listing(generation))
                     .is_some_and(|newest| last <= trim.min(newest.watermark.number)),
             };

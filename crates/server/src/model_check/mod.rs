@@ -22,7 +22,7 @@ mod subscription;
 
 use std::{fmt::Debug, hash::Hash};
 
-use ledgerline_protocol::{Address, BootId, Coordinators, Machine, NodeId, Process, Record};
+use ledgerline_protocol::{Address, BootId, ClusterState, Coordinators, Machine, NodeId, Process};
 use stateright::{Checker, HasDiscoveries, Model};
 
 /// All that the checker asks of a model.
@@ -64,7 +64,7 @@ fn process(node: usize, boot: BootId) -> Process {
     Process { address: Address::new(&name), machine: Machine::new(&name), boot }
 }
 
-fn first_record(members: Vec<Process>) -> Record {
+fn first_cluster_state(members: Vec<Process>) -> ClusterState {
     let disks = members.iter().map(|member| NodeId(member.boot.0)).collect();
-    Record::first(Coordinators { epoch: 0, members, disks })
+    ClusterState::first(Coordinators { epoch: 0, members, disks })
 }

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use ledgerline_protocol::{
-    Process, Record,
+    ClusterState, Process,
     limits::COPIES,
     messages::{
         control::{GetStatus, Identify, Seek},
@@ -37,8 +37,8 @@ impl Node {
         let own = NodeStatus { info, down_for: None, problem: None, roles: Vec::new(), report };
         let disk_reserve_bytes = self.host.settings.disk_reserve_bytes;
         let mut status = Status { nodes: vec![own], disk_reserve_bytes, ..Status::default() };
-        match self.host.record() {
-            Some(record) => self.diagnose(record, &mut status).await,
+        match self.host.cluster_state() {
+            Some(cluster_state) => self.diagnose(cluster_state, &mut status).await,
             None => {
                 let advice = "a seed that knows the cluster. If it is new, run `ledgerline init`";
                 status.waiting_for = Some(advice.into());
@@ -48,9 +48,9 @@ impl Node {
     }
 
     /// Asks the coordinators why there is no controller.
-    async fn diagnose(&self, record: Arc<Record>, status: &mut Status) {
-        let inspect = self.host.consult(record.clone(), Question::Inspect);
-        let members = &record.coordinators.members;
+    async fn diagnose(&self, cluster_state: Arc<ClusterState>, status: &mut Status) {
+        let inspect = self.host.consult(cluster_state.clone(), Question::Inspect);
+        let members = &cluster_state.coordinators.members;
         let replies = members.iter().map(|member| {
             self.host.runtime.timeout(TIMEOUT, self.host.rpc.call(&member.address, &inspect))
         });
@@ -70,7 +70,7 @@ impl Node {
                 _ => silent.push(member),
             }
         }
-        let (count, needed) = (members.len(), record.coordinators.votes_needed());
+        let (count, needed) = (members.len(), cluster_state.coordinators.votes_needed());
         status.is_quorum_lost = silent.len() + blank.len() >= COPIES;
         let reason = if status.is_quorum_lost {
             advice::on_lost_quorum(&silent, &blank)
@@ -84,10 +84,10 @@ impl Node {
             )
         };
         status.waiting_for = Some(reason + &refusal.unwrap_or_default());
-        status.generation = record.ordinal();
-        status.configuration = record.configuration.clone();
+        status.generation = cluster_state.ordinal();
+        status.configuration = cluster_state.configuration.clone();
         status.unheard = silent.iter().map(|member| member.address.clone()).collect();
-        if record.coordinators.includes(self.host.address()) {
+        if cluster_state.coordinators.includes(self.host.address()) {
             status.nodes[0].roles.push(Role::Coordinator);
         }
     }
@@ -107,12 +107,14 @@ impl Node {
     /// For an operator who is about to declare a machine lost. It looks only at addresses that the
     /// record names, so that nobody can make a node dial strangers.
     pub(super) async fn on_seek(&self, Seek(machine): Seek) -> bool {
-        let Some(record) = self.host.record() else { return false };
+        let Some(cluster_state) = self.host.cluster_state() else { return false };
         let is_there = async |address| {
             let identity = self.host.rpc.call(address, &Identify);
             let identity = self.host.runtime.timeout(SEEK_TIMEOUT, identity).await;
             matches!(identity, Ok(Ok(it)) if it.info.process.machine == machine)
         };
-        join_all(record.addresses_on(&machine).into_iter().map(is_there)).await.contains(&true)
+        join_all(cluster_state.addresses_on(&machine).into_iter().map(is_there))
+            .await
+            .contains(&true)
     }
 }

@@ -1,7 +1,7 @@
-//! Which founding a node belongs to, and keeping that and the newest record on its disk.
+//! Which founding a node belongs to, and keeping that and the newest cluster state on its disk.
 //!
 //! - A data folder holds data of one founding, and names it durably before it holds any. Until then
-//!   the node learns no record and takes no request for a role.
+//!   the node learns no cluster state and takes no request for a role.
 //! - A node with an empty folder joins the founding of its seeds, whoever spoke to it first.
 //! - A running node never changes its founding. To follow one that takes over its data, it rewrites its folder
 //!   and restarts.
@@ -10,7 +10,7 @@ use std::{sync::Arc, time::Duration};
 
 use ledgerline_client::founding;
 use ledgerline_protocol::{
-    Address, Record,
+    Address, ClusterState,
     messages::control::{DiskContents, Identify},
 };
 use ledgerline_rpc::RpcError;
@@ -20,7 +20,7 @@ use super::{Identity, Node};
 use crate::twin_file::TwinFile;
 
 const SAVE_RETRY_DELAY: Duration = Duration::from_secs(1);
-/// A seed is told the record every few seconds, and its disk may never take it.
+/// A seed is told the cluster state every few seconds, and its disk may never take it.
 const REMEMBER_TIMEOUT: Duration = Duration::from_secs(10);
 const INQUIRY_TIMEOUT: Duration = Duration::from_secs(1);
 const REFUSAL_LOGGED_EVERY: Duration = Duration::from_secs(60);
@@ -38,23 +38,27 @@ impl Node {
             tracing::info!(%founding, "joined the cluster");
             host.rpc.affiliation().join(founding);
             let latest = host.offered.update(Option::take);
-            [offered].into_iter().chain(latest).for_each(|record| host.learn(record));
+            [offered].into_iter().chain(latest).for_each(|cluster_state| host.learn(cluster_state));
         }
         loop {
-            let saved = identity.record.as_ref().map(|record| record.revision);
-            self.remembered.set(identity.record.clone());
-            let newer = |it: &Arc<Record>| (Some(it.revision) > saved).then(|| it.clone());
-            let successor = |it: &Option<Arc<Record>>| it.clone().filter(|it| host.may_move_to(it));
-            let record = race(host.wait_for_record(newer), host.offered.wait_for(successor)).await;
-            identity.record = Some(record.clone());
-            if identity.founding.replace(record.founding.id) != Some(record.founding.id) {
+            let saved = identity.cluster_state.as_ref().map(|cluster_state| cluster_state.revision);
+            self.remembered.set(identity.cluster_state.clone());
+            let newer = |it: &Arc<ClusterState>| (Some(it.revision) > saved).then(|| it.clone());
+            let successor =
+                |it: &Option<Arc<ClusterState>>| it.clone().filter(|it| host.may_move_to(it));
+            let cluster_state =
+                race(host.wait_for_cluster_state(newer), host.offered.wait_for(successor)).await;
+            identity.cluster_state = Some(cluster_state.clone());
+            if identity.founding.replace(cluster_state.founding.id)
+                != Some(cluster_state.founding.id)
+            {
                 self.save_both_copies(&mut file, &identity).await;
                 probe("node: moved to a new founding");
-                tracing::warn!(founding = %record.founding.id, "the cluster goes on as a new founding: restarting");
-                return self.remembered.set(Some(record));
+                tracing::warn!(founding = %cluster_state.founding.id, "the cluster goes on as a new founding: restarting");
+                return self.remembered.set(Some(cluster_state));
             }
             if file.save(&identity).await.is_err() {
-                identity.record = None;
+                identity.cluster_state = None;
                 host.runtime.sleep(SAVE_RETRY_DELAY).await;
             }
         }
@@ -69,16 +73,16 @@ impl Node {
         }
     }
 
-    /// Says whether the node is of the record's founding, once it has the record on its disk.
+    /// Says whether the node is of the cluster state's founding, once it has the cluster state on its disk.
     /// `None` if that takes too long.
-    pub(super) async fn on_learn(&self, record: Arc<Record>) -> Option<bool> {
-        let (host, founding) = (&self.host, record.founding.id);
-        host.learn(record.clone());
+    pub(super) async fn on_learn(&self, cluster_state: Arc<ClusterState>) -> Option<bool> {
+        let (host, founding) = (&self.host, cluster_state.founding.id);
+        host.learn(cluster_state.clone());
         let outcome = self.remembered.wait_for(|saved| match saved {
             Some(saved) if saved.founding.id == founding => {
-                (saved.revision >= record.revision).then_some(true)
+                (saved.revision >= cluster_state.revision).then_some(true)
             }
-            _ => (host.rpc.founding() != Some(founding) && !host.may_move_to(&record))
+            _ => (host.rpc.founding() != Some(founding) && !host.may_move_to(&cluster_state))
                 .then_some(false),
         });
         host.runtime.timeout(REMEMBER_TIMEOUT, outcome).await.ok()
@@ -86,8 +90,8 @@ impl Node {
 
     pub(super) async fn disk_contents(&self) -> DiskContents {
         let logs = self.log.memberships().await;
-        let (info, record) = (self.host.info.clone(), self.host.record());
-        DiskContents { info, record, register: self.coordinator.inspect(), logs }
+        let (info, cluster_state) = (self.host.info.clone(), self.host.cluster_state());
+        DiskContents { info, cluster_state, register: self.coordinator.inspect(), logs }
     }
 
     /// A node that refuses this one may have moved to a founding that this one can follow it to.
@@ -99,7 +103,7 @@ impl Node {
         }
         let inquiry = self.unaffiliated.call(by, &Identify);
         if let Ok(Ok(identity)) = host.runtime.timeout(INQUIRY_TIMEOUT, inquiry).await {
-            identity.record.into_iter().for_each(|record| host.learn(record));
+            identity.cluster_state.into_iter().for_each(|cluster_state| host.learn(cluster_state));
         }
     }
 }

@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, rc::Rc, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use ledgerline_protocol::{
-    Address, Record,
+    Address, ClusterState,
     messages::control::{FindController, Heartbeat, HeartbeatReply, Learn, Sighting},
 };
 use ledgerline_rpc::RpcError;
@@ -40,10 +40,10 @@ impl Node {
     pub(super) async fn keep_seeds_informed(self: Rc<Self>) {
         loop {
             let missing = self.controller.wait_for(|it| Some(it.as_ref()?.missing_nodes())).await;
-            if let Some(record) = self.host.record() {
+            if let Some(cluster_state) = self.host.cluster_state() {
                 let seeds = self.cluster.seeds.iter().take(SEEDS_ASKED_MAX);
                 for node in BTreeSet::from_iter(seeds.chain(missing.iter().take(SEEDS_ASKED_MAX))) {
-                    drop(self.host.rpc.call(node, &Learn(record.clone())));
+                    drop(self.host.rpc.call(node, &Learn(cluster_state.clone())));
                 }
             }
             self.host.runtime.sleep(INFORM_SEEDS_EVERY).await;
@@ -52,11 +52,14 @@ impl Node {
 
     async fn find_controller(&self) -> Address {
         loop {
-            let record = self.host.record();
-            let epoch = record.as_ref().map(|record| record.coordinators.epoch);
-            let coordinators = record.iter().flat_map(|record| record.coordinators.addresses());
+            let cluster_state = self.host.cluster_state();
+            let epoch =
+                cluster_state.as_ref().map(|cluster_state| cluster_state.coordinators.epoch);
+            let coordinators = cluster_state
+                .iter()
+                .flat_map(|cluster_state| cluster_state.coordinators.addresses());
             let coordinators: BTreeSet<_> = coordinators.cloned().collect();
-            let delay = if record.is_some() { WIDER_SEARCH_AFTER } else { Duration::ZERO };
+            let delay = if cluster_state.is_some() { WIDER_SEARCH_AFTER } else { Duration::ZERO };
 
             let near = coordinators.iter().map(|address| self.ask_until_found(address));
             let mut near: FuturesUnordered<_> = near.collect();
@@ -68,19 +71,21 @@ impl Node {
             };
             let far = async {
                 self.host.runtime.sleep(delay).await;
-                self.search_widely(record.as_deref()).await
+                self.search_widely(cluster_state.as_deref()).await
             };
-            let moved =
-                self.host.wait_for_record(|r| (Some(r.coordinators.epoch) > epoch).then_some(None));
+            let moved = self
+                .host
+                .wait_for_cluster_state(|r| (Some(r.coordinators.epoch) > epoch).then_some(None));
             if let Some(controller) = race(moved, async { Some(race(near, far).await) }).await {
                 return controller;
             }
         }
     }
 
-    /// Asks a few seeds and old role holders at a time. Any that is alive knows a newer record.
-    async fn search_widely(&self, record: Option<&Record>) -> Address {
-        let holders = record.into_iter().flat_map(Record::pipeline).map(|it| &it.address);
+    /// Asks a few seeds and old role holders at a time. Any that is alive knows a newer cluster state.
+    async fn search_widely(&self, cluster_state: Option<&ClusterState>) -> Address {
+        let holders =
+            cluster_state.into_iter().flat_map(ClusterState::pipeline).map(|it| &it.address);
         let contacts: BTreeSet<_> = self.cluster.seeds.iter().chain(holders).collect();
         let mut turns = contacts.iter().cycle();
         loop {
@@ -93,19 +98,22 @@ impl Node {
     }
 
     async fn ask_until_found(&self, address: &Address) -> Address {
-        let mut needs_record = false;
+        let mut needs_cluster_state = false;
         loop {
-            let record = self.host.record();
-            let revision = record.as_ref().map(|record| record.revision);
-            let request = FindController { revision, record: record.filter(|_| needs_record) };
+            let cluster_state = self.host.cluster_state();
+            let revision = cluster_state.as_ref().map(|cluster_state| cluster_state.revision);
+            let request = FindController {
+                revision,
+                cluster_state: cluster_state.filter(|_| needs_cluster_state),
+            };
             match self.host.rpc.call(address, &request).await {
-                Ok(Sighting { record, is_behind, is_controller }) => {
-                    needs_record = is_behind;
-                    if let Some(record) = record {
-                        self.host.learn(record.clone());
-                        // It may take a moment to join, or the record may be of another founding.
-                        let joined = self.host.wait_for_record(|own| Some(own.founding.id));
-                        if joined.await != record.founding.id {
+                Ok(Sighting { cluster_state, is_behind, is_controller }) => {
+                    needs_cluster_state = is_behind;
+                    if let Some(cluster_state) = cluster_state {
+                        self.host.learn(cluster_state.clone());
+                        // It may take a moment to join, or the cluster state may be of another founding.
+                        let joined = self.host.wait_for_cluster_state(|own| Some(own.founding.id));
+                        if joined.await != cluster_state.founding.id {
                             continue;
                         }
                     }
@@ -124,18 +132,22 @@ impl Node {
 
     pub(super) async fn on_find_controller(
         &self,
-        FindController { revision: theirs, record }: FindController,
+        FindController { revision: theirs, cluster_state }: FindController,
     ) -> Sighting {
-        let was_given_one = record.map(|record| self.host.learn(record)).is_some();
-        let is_behind = || !was_given_one && self.host.record().map(|own| own.revision) < theirs;
-        let newer = |record: &Arc<Record>| (Some(record.revision) > theirs).then(|| record.clone());
+        let was_given_one =
+            cluster_state.map(|cluster_state| self.host.learn(cluster_state)).is_some();
+        let is_behind =
+            || !was_given_one && self.host.cluster_state().map(|own| own.revision) < theirs;
+        let newer = |cluster_state: &Arc<ClusterState>| {
+            (Some(cluster_state.revision) > theirs).then(|| cluster_state.clone())
+        };
         if !is_behind() {
-            let learned = async { _ = self.host.wait_for_record(newer).await };
+            let learned = async { _ = self.host.wait_for_cluster_state(newer).await };
             let news = race(self.controller.wait_until(Option::is_some), learned);
             _ = self.host.runtime.timeout(SIGHTING_HOLD, news).await;
         }
         Sighting {
-            record: self.host.record().as_ref().and_then(newer),
+            cluster_state: self.host.cluster_state().as_ref().and_then(newer),
             is_behind: is_behind(),
             is_controller: self.controller.read(Option::is_some),
         }

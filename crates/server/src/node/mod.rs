@@ -1,4 +1,4 @@
-//! A node: one process that hosts whatever roles the record gives it.
+//! A node: one process that hosts whatever roles the cluster state gives it.
 //!
 //! Its coordinator, log and storage run for as long as it does, and may have nothing to do. The
 //! [`pipeline`] roles come and go with generations. [`router`] takes each request to its role, and
@@ -20,8 +20,8 @@ use futures::{FutureExt, StreamExt};
 use ledgerline_client::Database;
 use ledgerline_engine::Engine;
 use ledgerline_protocol::{
-    Address, BatchNumber, BootId, ClusterFile, ClusterId, FoundingId, Machine, NodeId, Process,
-    Record, Trust, View, Zone,
+    Address, BatchNumber, BootId, ClusterFile, ClusterId, ClusterState, FoundingId, Machine,
+    NodeId, Process, Trust, View, Zone,
     messages::{
         Request,
         control::{Admission, Orders},
@@ -123,7 +123,7 @@ pub(crate) struct Identity {
     pub founding: Option<FoundingId>,
     pub node: NodeId,
     /// Chosen, but perhaps long ago. It helps to find the cluster when the seeds have left it.
-    pub record: Option<Arc<Record>>,
+    pub cluster_state: Option<Arc<ClusterState>>,
 }
 
 struct Node {
@@ -133,8 +133,8 @@ struct Node {
     disk: Arc<dyn Disk>,
     intake: Intake,
     leaving: Signal<bool>,
-    /// The record that is on disk.
-    remembered: Signal<Option<Arc<Record>>>,
+    /// The cluster state that is on disk.
+    remembered: Signal<Option<Arc<ClusterState>>>,
     /// Reaches nodes of other foundings.
     unaffiliated: Rpc,
     refusal_logged: Cell<Option<Instant>>,
@@ -173,7 +173,7 @@ pub async fn run(
     let info = NodeInfo { id: identity.node, process, class, zone };
     tracing::info!(node = %info.id, boot = %info.process.boot, "starting");
     let host = Rc::new(new_host(rpc, info, settings, handle.storage_lag.clone()));
-    identity.record.iter().for_each(|record| host.learn(record.clone()));
+    identity.cluster_state.iter().for_each(|cluster_state| host.learn(cluster_state.clone()));
 
     Tasks::run(async |tasks| {
         let coordinator = Coordinator::start(host.clone(), tasks.clone(), &*disk).await?;
@@ -240,7 +240,8 @@ async fn load_identity(
         (file, Some(identity)) => Ok((file, identity)),
         (mut file, None) => {
             let node = NodeId(runtime.random());
-            let identity = Identity { cluster: expected, founding: None, node, record: None };
+            let identity =
+                Identity { cluster: expected, founding: None, node, cluster_state: None };
             file.save(&identity).await?;
             Ok((file, identity))
         }
@@ -280,8 +281,11 @@ impl Node {
         let Host { runtime, view, info, .. } = &*self.host;
         let handed_over = async {
             controller::run(self.host.clone(), self.controller.clone(), self.leaving.clone()).await;
-            let has_role = |record: &Record| record.pipeline().any(|it| *it == info.process);
-            view.wait_until(|view| view.as_ref().is_none_or(|view| !has_role(&view.record))).await;
+            let has_role = |cluster_state: &ClusterState| {
+                cluster_state.pipeline().any(|it| *it == info.process)
+            };
+            view.wait_until(|view| view.as_ref().is_none_or(|view| !has_role(&view.cluster_state)))
+                .await;
             runtime.sleep(LEAVE_LINGER).await;
         };
         let out_of_time = async {

@@ -51,7 +51,10 @@ impl Node {
         let report = self.report();
         Observation {
             unready: self.unready(&report),
-            generation: self.host.record().map_or(0, |record| record.ordinal()),
+            generation: self
+                .host
+                .cluster_state()
+                .map_or(0, |cluster_state| cluster_state.ordinal()),
             metrics: self.totals(),
             cluster: self.controller.get().map(|controller| controller.status()),
             report,
@@ -83,10 +86,12 @@ impl Node {
     }
 
     fn unready(&self, report: &NodeReport) -> Option<&'static str> {
-        let Some(record) = self.host.record().filter(|record| record.generation.is_some()) else {
+        let Some(cluster_state) =
+            self.host.cluster_state().filter(|cluster_state| cluster_state.generation.is_some())
+        else {
             return Some("it has not joined a founded cluster");
         };
-        let is_coordinator = record.coordinators.includes(self.host.address());
+        let is_coordinator = cluster_state.coordinators.includes(self.host.address());
         let troubles = [
             (self.leaving.get(), "it is stopping"),
             (self.host.controller.read(Option::is_none), "it is not in touch with a controller"),

@@ -28,13 +28,17 @@ impl Pipeline {
 }
 
 impl Node {
-    /// Roles start only from a chosen record, and only in the boot that it names: a restarted node
+    /// Roles start only from a chosen cluster state, and only in the boot that it names: a restarted node
     /// has forgotten what its sequencer gave out and what its resolver saw.
     pub(super) async fn follow_generations(self: Rc<Self>) {
         loop {
             let ordinal = self.pipeline.read(|pipeline| pipeline.ordinal());
-            let generation = self.host.wait_for_record(|record| {
-                record.generation.as_ref().filter(|_| record.ordinal() > ordinal).cloned()
+            let generation = self.host.wait_for_cluster_state(|cluster_state| {
+                cluster_state
+                    .generation
+                    .as_ref()
+                    .filter(|_| cluster_state.ordinal() > ordinal)
+                    .cloned()
             });
             let pipeline = Rc::new(self.start_roles(&generation.await));
             self.pipeline.set(pipeline);

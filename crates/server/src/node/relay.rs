@@ -74,8 +74,9 @@ impl Node {
     /// Only a client that knows the current generation can have meant this node as a relay. A
     /// proxy that has restarted is none, so no request goes round in a circle.
     fn proxy_to_relay_to(&self, ordinal: u64) -> Option<Peer> {
-        let record = self.host.record().filter(|record| record.ordinal() == ordinal)?;
-        let proxies = &record.generation.as_ref()?.proxies;
+        let cluster_state =
+            self.host.cluster_state().filter(|cluster_state| cluster_state.ordinal() == ordinal)?;
+        let proxies = &cluster_state.generation.as_ref()?.proxies;
         if proxies.iter().any(|proxy| proxy.address == *self.host.address()) {
             return None;
         }

@@ -161,7 +161,7 @@ impl Node {
             }),
             Identify::TAG => incoming.call().map(|(Identify, reply)| {
                 let (info, founding) = (host.info.clone(), host.rpc.founding());
-                reply.send(&Identity { info, founding, record: host.record() })
+                reply.send(&Identity { info, founding, cluster_state: host.cluster_state() })
             }),
             Survey::TAG => incoming.call().map(|(Survey, reply)| {
                 self.tasks.spawn(async move { reply.send(&this.disk_contents().await) })
@@ -169,9 +169,9 @@ impl Node {
             GetFounding::TAG => {
                 incoming.call().map(|(GetFounding, reply)| reply.send(&host.rpc.founding()))
             }
-            Learn::TAG => incoming.call().map(|(Learn(record), reply)| {
+            Learn::TAG => incoming.call().map(|(Learn(cluster_state), reply)| {
                 self.tasks.spawn(async move {
-                    this.on_learn(record).await.inspect(|has_joined| reply.send(has_joined));
+                    this.on_learn(cluster_state).await.inspect(|has_joined| reply.send(has_joined));
                 })
             }),
             DeclareLost::TAG => incoming.call().map(|(DeclareLost(machine), reply)| {

@@ -1,9 +1,9 @@
 //! What a proxy lets in, and when.
 //!
-//! Read versions pass a [`Valve`] for their priority. Commits have done most of their work already,
+//! Read versions pass a [`RateLimiter`] for their priority. Commits have done most of their work already,
 //! so they are refused only when memory or disk runs out. But everything behind a large commit
 //! waits for it, in the proxy, the logs and storage, so while others are about, large ones are
-//! spaced out, and the largest go as [`super::freight`].
+//! spaced out, and the largest go as [`super::chunked_commit`].
 
 use std::{
     cell::{Cell, RefCell},
@@ -25,17 +25,17 @@ use ledgerline_runtime::{Instant, Signal, probe, race};
 
 use super::{
     Proxy,
-    drag::Drag,
     queue::Queue,
+    queueing_delay::QueueingDelay,
+    rate_limiter::{self, RateLimiter},
     refused,
     transaction::{Transaction, validate},
-    valve::{self, Valve},
 };
 use crate::memory::Share;
 
 const OVERLOADED: Refusal = Refusal::Overloaded { retry_after: Duration::from_millis(50) };
-/// How often valves are looked at while somebody waits at them.
-const VALVE_TICK: Duration = Duration::from_millis(2);
+/// How often rate limiters are looked at while somebody waits at them.
+const RATE_LIMITER_TICK: Duration = Duration::from_millis(2);
 /// A commit is large from this share of a full batch.
 const LARGE_DIVISOR: usize = 4;
 /// After a large commit, the others get this many times as long as it took, up to the limit.
@@ -47,28 +47,30 @@ const SLOWNESS_OF_LOAD: Duration = Duration::from_millis(10);
 const COMPANY_LASTS: Duration = Duration::from_millis(200);
 
 /// Those who have not been let in yet.
-pub(super) struct Lobby {
+pub(super) struct AdmissionQueues {
     /// For batch and for normal priority.
-    valves: Signal<[Valve<Responder<GetReadVersion>>; 2]>,
+    rate_limiters: Signal<[RateLimiter<Responder<GetReadVersion>>; 2]>,
     large: Signal<VecDeque<Transaction>>,
     /// Until then, small commits count as being about, and large ones must wait.
     company_until: Cell<Instant>,
-    drag: RefCell<Drag>,
+    queueing_delay: RefCell<QueueingDelay>,
 }
 
-impl Lobby {
+impl AdmissionQueues {
     pub fn new(now: Instant) -> Self {
-        let valves = Signal::new([Priority::Batch, Priority::Normal].map(|p| Valve::new(p, now)));
+        let rate_limiters =
+            Signal::new([Priority::Batch, Priority::Normal].map(|p| RateLimiter::new(p, now)));
         Self {
-            valves,
+            rate_limiters,
             large: Signal::default(),
             company_until: now.into(),
-            drag: Drag::new(now).into(),
+            queueing_delay: QueueingDelay::new(now).into(),
         }
     }
 
     pub fn readers(&self) -> usize {
-        self.valves.read(|valves| valves.iter().map(Valve::waiting).sum())
+        self.rate_limiters
+            .read(|rate_limiters| rate_limiters.iter().map(RateLimiter::waiting).sum())
     }
 }
 
@@ -81,11 +83,14 @@ impl Proxy {
         } else if priority == Priority::System {
             return self.admit_reader(reply);
         }
-        match self.lobby.valves.update(|valves| valves[priority as usize].push(transactions, reply))
+        match self
+            .admission_queues
+            .rate_limiters
+            .update(|rate_limiters| rate_limiters[priority as usize].push(transactions, reply))
         {
-            Ok(()) => self.open_valves(),
+            Ok(()) => self.admit_waiting_readers(),
             Err(reply) => {
-                reply.send(&Err(Refusal::Overloaded { retry_after: valve::WAIT_MAX / 2 }))
+                reply.send(&Err(Refusal::Overloaded { retry_after: rate_limiter::WAIT_MAX / 2 }))
             }
         }
     }
@@ -103,10 +108,12 @@ impl Proxy {
         let now = self.host.runtime.now();
         let is_large = priority < Priority::System
             && (transaction.bytes() > self.host.settings.batch_bytes / LARGE_DIVISOR
-                || self.is_freight(&transaction));
-        let must_wait = is_large && now < self.lobby.company_until.get();
+                || self.needs_chunks(&transaction));
+        let must_wait = is_large && now < self.admission_queues.company_until.get();
         let queued = match must_wait {
-            true => self.lobby.large.read(|large| large.iter().map(Transaction::bytes).sum()),
+            true => {
+                self.admission_queues.large.read(|large| large.iter().map(Transaction::bytes).sum())
+            }
             false => self.queue.read(|queue| queue.bytes),
         };
         let has_room = match priority {
@@ -116,21 +123,21 @@ impl Proxy {
             Priority::Normal | Priority::Batch => queued < bytes_max / 4,
         };
         if !is_large && priority == Priority::Normal {
-            self.lobby.company_until.set(now + COMPANY_LASTS);
+            self.admission_queues.company_until.set(now + COMPANY_LASTS);
         }
         if self.failed.get() {
             transaction.answer(&self.host, refused(Refusal::Unavailable));
         } else if !has_room {
             transaction.answer(&self.host, refused(OVERLOADED));
         } else if must_wait {
-            self.lobby.large.update(|large| large.push_back(transaction));
+            self.admission_queues.large.update(|large| large.push_back(transaction));
         } else {
             self.queue.update(|queue| queue.push(transaction, priority));
         }
     }
 
-    fn is_freight(&self, transaction: &Transaction) -> bool {
-        transaction.mutation_bytes() > self.host.settings.freight_bytes_min
+    fn needs_chunks(&self, transaction: &Transaction) -> bool {
+        transaction.mutation_bytes() > self.host.settings.chunked_bytes_min
     }
 
     fn has_disk_for(&self, transaction: &Transaction) -> bool {
@@ -141,7 +148,7 @@ impl Proxy {
         }
     }
 
-    /// Feeds the [`Drag`]. An age is how far the watermark has moved since the read version, so an
+    /// Feeds the [`QueueingDelay`]. An age is how far the watermark has moved since the read version, so an
     /// idle spell adds nothing. Nor do slow batches: letting in less would not make a slow disk
     /// quicker.
     pub(super) fn observe_ages(&self, batch: &[Transaction]) {
@@ -155,40 +162,51 @@ impl Proxy {
             .filter_map(|t| Some(watermark.time_since(t.attempt?.1).saturating_sub(slowness)))
             .collect();
         let is_natural = !self.host.orders.read(|orders| orders.admission.is_crowded)
-            && !self.lobby.valves.read(|[batch, _]| batch.is_taking_slack());
-        self.lobby.drag.borrow_mut().observe(&mut ages, is_natural, self.host.runtime.now());
+            && !self.admission_queues.rate_limiters.read(|[batch, _]| batch.is_taking_slack());
+        self.admission_queues.queueing_delay.borrow_mut().observe(
+            &mut ages,
+            is_natural,
+            self.host.runtime.now(),
+        );
     }
 
     /// Lets in those who wait, as their time comes.
-    pub(super) async fn tend_lobby(self: &Rc<Self>) -> Infallible {
-        race(self.tend_valves(), self.space_out_large_commits()).await
+    pub(super) async fn tend_admission_queues(self: &Rc<Self>) -> Infallible {
+        race(self.tend_rate_limiters(), self.space_out_large_commits()).await
     }
 
     /// Once the proxy has failed.
-    pub(super) fn clear_lobby(&self) {
-        let readers: Vec<_> =
-            self.lobby.valves.update(|v| v.iter_mut().flat_map(Valve::drain).collect());
+    pub(super) fn clear_admission_queues(&self) {
+        let readers: Vec<_> = self
+            .admission_queues
+            .rate_limiters
+            .update(|v| v.iter_mut().flat_map(RateLimiter::drain).collect());
         readers.into_iter().for_each(|reader| reader.send(&Err(Refusal::Unavailable)));
-        for transaction in self.lobby.large.update(std::mem::take) {
+        for transaction in self.admission_queues.large.update(std::mem::take) {
             transaction.answer(&self.host, refused(Refusal::Unavailable));
         }
     }
 
-    async fn tend_valves(&self) -> Infallible {
+    async fn tend_rate_limiters(&self) -> Infallible {
         loop {
-            self.lobby.valves.wait_until(|valves| valves.iter().any(|v| v.waiting() > 0)).await;
-            self.host.runtime.sleep(VALVE_TICK).await;
-            self.open_valves();
+            self.admission_queues
+                .rate_limiters
+                .wait_until(|rate_limiters| rate_limiters.iter().any(|v| v.waiting() > 0))
+                .await;
+            self.host.runtime.sleep(RATE_LIMITER_TICK).await;
+            self.admit_waiting_readers();
         }
     }
 
-    fn open_valves(&self) {
+    fn admit_waiting_readers(&self) {
         let (now, admission) =
             (self.host.runtime.now(), self.host.orders.read(|o| o.admission.clone()));
-        let drag = self.lobby.drag.borrow().get(now);
-        self.lobby.valves.update(|valves| {
-            for (priority, valve) in valves.iter_mut().enumerate() {
-                while let Some((transactions, reader)) = valve.pop(now, &admission, drag) {
+        let queueing_delay = self.admission_queues.queueing_delay.borrow().get(now);
+        self.admission_queues.rate_limiters.update(|rate_limiters| {
+            for (priority, rate_limiter) in rate_limiters.iter_mut().enumerate() {
+                while let Some((transactions, reader)) =
+                    rate_limiter.pop(now, &admission, queueing_delay)
+                {
                     self.host
                         .metrics
                         .count_started(transactions as usize, priority == Priority::Batch as usize);
@@ -201,17 +219,20 @@ impl Proxy {
     async fn space_out_large_commits(self: &Rc<Self>) -> Infallible {
         let runtime = &self.host.runtime;
         loop {
-            self.lobby.large.wait_until(|large| !large.is_empty()).await;
-            let mut transaction = self.lobby.large.update(VecDeque::pop_front).expect("not empty");
-            if self.is_nearly_too_old(&transaction) && !self.lobby.large.read(VecDeque::is_empty) {
+            self.admission_queues.large.wait_until(|large| !large.is_empty()).await;
+            let mut transaction =
+                self.admission_queues.large.update(VecDeque::pop_front).expect("not empty");
+            if self.is_nearly_too_old(&transaction)
+                && !self.admission_queues.large.read(VecDeque::is_empty)
+            {
                 probe("proxy: passed over a large commit that had grown old");
                 transaction.answer(&self.host, refused(OVERLOADED));
                 continue;
             }
             probe("proxy: spaced out a large commit");
             let (began, answered) = (runtime.now(), transaction.hold_back());
-            match self.is_freight(&transaction) {
-                true => self.tasks.spawn(self.clone().commit_as_freight(transaction)),
+            match self.needs_chunks(&transaction) {
+                true => self.tasks.spawn(self.clone().commit_in_chunks(transaction)),
                 false => self.queue.update(|queue| queue.push(transaction, Priority::Normal)),
             }
             answered.await;
@@ -220,7 +241,7 @@ impl Proxy {
                 false => REST_MAX,
             };
             let end = runtime.now() + rest;
-            while let left = end.min(self.lobby.company_until.get()) - runtime.now()
+            while let left = end.min(self.admission_queues.company_until.get()) - runtime.now()
                 && !left.is_zero()
             {
                 runtime.sleep(left).await;
@@ -232,7 +253,7 @@ impl Proxy {
     /// same. Those behind it would then grow as old, and none would ever commit.
     fn is_nearly_too_old(&self, transaction: &Transaction) -> bool {
         let settings = &self.host.settings;
-        let age_max = settings.window_versions - settings.freight_versions_max();
+        let age_max = settings.window_versions - settings.chunked_versions_max();
         transaction
             .attempt
             .is_some_and(|(_, read)| self.watermark.get().version.since(read) > age_max)

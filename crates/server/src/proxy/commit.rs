@@ -10,7 +10,7 @@ use ledgerline_protocol::{
     Versionstamp, codec,
     limits::COPIES,
     messages::{
-        log::{Payload, PayloadId, Stage, StagedFreight},
+        log::{Payload, PayloadId, Stage, StagedChunk},
         proxy::{CommitOutcome, Refusal},
         sequencer::{Dropped, Order, Ordered},
     },
@@ -46,7 +46,7 @@ impl Proxy {
         transactions: Vec<Transaction>,
         ordered: Result<Ordered, Unordered>,
     ) {
-        let Ordered { mark, first_index, aborts } = match ordered {
+        let Ordered { batch_id, first_index, aborts } = match ordered {
             Ok(ordered) => ordered,
             Err(unordered) => {
                 let outcome = || match unordered {
@@ -62,7 +62,7 @@ impl Proxy {
                 Some((_, abort)) => CommitOutcome::NotCommitted(abort),
                 None => {
                     self.host.metrics.committed_bytes.add(transaction.mutation_bytes());
-                    CommitOutcome::Committed(Versionstamp { version: mark.version, index })
+                    CommitOutcome::Committed(Versionstamp { version: batch_id.version, index })
                 }
             };
             transaction.answer(&self.host, outcome);
@@ -74,28 +74,28 @@ impl Proxy {
     pub(super) fn send(
         self: &Rc<Self>,
         transactions: &[Transaction],
-        freight: Option<StagedFreight>,
+        chunked_commit: Option<StagedChunk>,
     ) -> impl Future<Output = Result<Ordered, Unordered>> + use<> {
         let (generation, began) = (self.id(), self.host.runtime.now());
-        let deadline = match freight {
-            Some(StagedFreight::Delivery { first }) => {
-                Some(first.version.plus(self.host.settings.freight_versions_max()))
+        let deadline = match chunked_commit {
+            Some(StagedChunk::Delivery { first }) => {
+                Some(first.version.plus(self.host.settings.chunked_versions_max()))
             }
             _ => None,
         };
-        let has_freight = freight.is_some();
+        let is_chunked = chunked_commit.is_some();
         let payload = Payload {
             transactions: transactions.iter().map(Transaction::writes).collect(),
-            freight,
+            chunked_commit,
         };
         let bytes = payload.bytes().max(transactions.iter().map(Transaction::bytes).sum());
         let (sequence, settled_below) = self.queue.update(|queue| queue.on_sending(bytes));
-        let id = PayloadId { proxy: self.seat, sequence };
+        let id = PayloadId { proxy: self.index, sequence };
         let team = self.team_in_turn();
         self.stage(team, &Stage { generation, id, settled_below, payload });
 
         let checks = (0..).zip(transactions).map(|(place, transaction)| transaction.check(place));
-        let shares = self.seats.deal(checks).into_iter();
+        let shares = self.partitions.deal(checks).into_iter();
         let reply = self.sequencer.call(&Order {
             generation,
             payload: id,
@@ -104,7 +104,7 @@ impl Proxy {
             transactions: transactions.len().try_into().expect("a payload is within its limit"),
             bytes,
             is_urgent: transactions.iter().any(|transaction| transaction.holds_turn),
-            has_freight,
+            is_chunked,
             deadline,
             shares: shares.map(|share| codec::encode(&share).into()).collect(),
         });
@@ -116,7 +116,7 @@ impl Proxy {
             this.queue.update(|it| it.on_settled(sequence, this.host.runtime.now() - began));
             match reply {
                 Ok(Ok(ordered)) => {
-                    this.raise_watermark(ordered.mark);
+                    this.raise_watermark(ordered.batch_id);
                     Ok(ordered)
                 }
                 Ok(Err(Dropped::PastDeadline)) => Err(Unordered::Never),

@@ -3,33 +3,34 @@
 //! It hands out read versions ([`read_version`]), gathers commits into payloads ([`queue`]) for the
 //! logs and the sequencer ([`commit`]), and finds out what became of commits whose answer was lost
 //! ([`resolve`]). Under load, [`admission`] decides who waits, and very large commits go as
-//! [`freight`].
+//! [`chunked_commit`].
 //!
 //! A proxy never retries. The first thing that goes wrong *fails* it: it complains to the
 //! controller, refuses new work, and answers "unknown" for the commits that are under way.
 
 mod admission;
+mod chunked_commit;
 mod commit;
-mod drag;
-mod freight;
 mod queue;
+mod queueing_delay;
+mod rate_limiter;
 mod read_version;
 mod resolve;
 mod shares;
 mod transaction;
-mod valve;
 
 use std::{cell::Cell, convert::Infallible, fmt::Display, rc::Rc, time::Duration};
 
 use ledgerline_protocol::{
-    Generation, GenerationId, Mark,
+    BatchId, Generation, GenerationId,
     messages::proxy::{Abort, CommitOutcome, Refusal},
 };
 use ledgerline_rpc::Peer;
 use ledgerline_runtime::{Pacer, Signal, Tasks, race};
 
 use self::{
-    admission::Lobby, queue::Queue, read_version::Readers, shares::Seats, transaction::Transaction,
+    admission::AdmissionQueues, queue::Queue, read_version::Readers, shares::Partitions,
+    transaction::Transaction,
 };
 pub use self::{admission::permitted, transaction::validate};
 use crate::{health::Complainer, host::Host};
@@ -45,16 +46,16 @@ pub struct Proxy {
     tasks: Tasks,
     generation: Generation,
     /// Its place among the generation's proxies.
-    seat: usize,
+    index: usize,
     complainer: Complainer,
     sequencer: Peer,
-    seats: Seats,
+    partitions: Partitions,
     log_teams: Vec<Vec<Peer>>,
     rounds: Cell<usize>,
     failed: Signal<bool>,
     /// The highest that the sequencer has told this proxy of.
-    watermark: Cell<Mark>,
-    lobby: Lobby,
+    watermark: Cell<BatchId>,
+    admission_queues: AdmissionQueues,
     resolve_limiter: resolve::ResolveLimiter,
     readers: Signal<Readers>,
     queue: Signal<Queue>,
@@ -65,22 +66,24 @@ pub struct Proxy {
 struct Failed;
 
 impl Proxy {
-    pub fn start(host: Rc<Host>, tasks: Tasks, generation: &Generation, seat: usize) -> Rc<Self> {
+    pub fn start(host: Rc<Host>, tasks: Tasks, generation: &Generation, index: usize) -> Rc<Self> {
         let peer = |process: &ledgerline_protocol::Process| host.rpc.peer(&process.address);
         let teams = generation.logs.teams.iter();
         let this = Rc::new(Self {
             tasks: tasks.clone(),
             generation: generation.clone(),
-            seat,
+            index,
             complainer: Complainer { host: host.clone(), generation: generation.id() },
             sequencer: peer(&generation.sequencer),
-            seats: Seats(generation.resolvers.iter().map(|seat| seat.begin.clone()).collect()),
+            partitions: Partitions(
+                generation.resolvers.iter().map(|index| index.begin.clone()).collect(),
+            ),
             log_teams: teams.map(|team| team.iter().map(peer).collect()).collect(),
             rounds: Cell::default(),
             failed: Signal::new(false),
             watermark: generation.logs.opening.into(),
             resolve_limiter: Default::default(),
-            lobby: Lobby::new(host.runtime.now()),
+            admission_queues: AdmissionQueues::new(host.runtime.now()),
             readers: Signal::default(),
             queue: Signal::default(),
             last_commit_wait: Cell::default(),
@@ -91,11 +94,11 @@ impl Proxy {
     }
 
     async fn run(self: Rc<Self>) {
-        let work = async { match race(self.begin_rounds(), self.tend_lobby()).await {} };
+        let work = async { match race(self.begin_rounds(), self.tend_admission_queues()).await {} };
         let failed = self.failed.wait_until(|failed| *failed);
         race(race(self.host.superseded(self.id()), failed), work).await;
         self.failed.set(true);
-        self.clear_lobby();
+        self.clear_admission_queues();
         for reader in self.readers.update(|readers| std::mem::take(&mut readers.waiting)) {
             reader.send(&Err(Refusal::Unavailable));
         }
@@ -142,7 +145,8 @@ impl Proxy {
     pub fn queues(&self) -> [(&'static str, usize); 3] {
         let (commits, payloads) =
             self.queue.read(|q| (q.transactions.len(), q.payloads_in_flight()));
-        let readers = self.readers.read(|readers| readers.waiting.len()) + self.lobby.readers();
+        let readers =
+            self.readers.read(|readers| readers.waiting.len()) + self.admission_queues.readers();
         [("proxy_commits", commits), ("proxy_payloads", payloads), ("proxy_read_versions", readers)]
     }
 
@@ -152,10 +156,10 @@ impl Proxy {
 
     /// The team that this round's messages go to.
     fn team_in_turn(&self) -> usize {
-        (self.seat + self.rounds.get()) % self.log_teams.len()
+        (self.index + self.rounds.get()) % self.log_teams.len()
     }
 
-    fn raise_watermark(&self, watermark: Mark) {
+    fn raise_watermark(&self, watermark: BatchId) {
         self.watermark.update(|known| known.max(watermark));
     }
 
@@ -175,11 +179,11 @@ impl Proxy {
         &self,
         peer: &Peer,
         role: &'static str,
-        patiences: f32,
+        timeouts: f32,
         reply: impl Future<Output = Result<T, E>>,
     ) -> Result<T, Failed> {
         let late = format_args!("keeps a proxy waiting, as {role}");
-        let reply = self.complainer.watch(peer.address(), late, patiences, reply).await;
+        let reply = self.complainer.watch(peer.address(), late, timeouts, reply).await;
         reply.map_err(|error| self.fail(peer, format!("{error}, as {role}")))
     }
 

@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, rc::Rc};
 
 use futures::{StreamExt, future::try_join_all, lock::Mutex, stream::FuturesUnordered};
 use ledgerline_protocol::{
-    BatchNumber, CommitId, LogTeam, Record, Version,
+    BatchNumber, ClusterState, CommitId, LogTeam, Version,
     messages::{
         log::{FindCommits, FoundCommits},
         proxy::{CommitOutcome, Priority, Refusal, Resolution, ResolveCommits},
@@ -66,12 +66,13 @@ impl Proxy {
         };
         let watermark = self.watermark.get();
         assert!(watermark.version >= fence.version, "a fence was answered before it committed");
-        let record = self.host.record().ok_or(Refusal::Unavailable)?;
+        let cluster_state = self.host.cluster_state().ok_or(Refusal::Unavailable)?;
 
         let after = attempts.iter().map(|&(_, read)| read).min().unwrap_or(fence.version);
-        let searches = self.search(&record, after, watermark.number, &ids).await?;
+        let searches = self.search(&cluster_state, after, watermark.number, &ids).await?;
         let searched_above = searches.iter().map(|search| search.searched_above).max();
-        let searched_above = searched_above.unwrap_or_default().max(forgotten_through(&record));
+        let searched_above =
+            searched_above.unwrap_or_default().max(forgotten_through(&cluster_state));
         let found: BTreeMap<_, _> = searches.into_iter().flat_map(|search| search.found).collect();
         let resolution = |(id, read_version): &(CommitId, Version)| {
             if let Some(&stamp) = found.get(id) {
@@ -91,13 +92,13 @@ impl Proxy {
     /// Asks every team that may hold a batch above `after` and up to `last`.
     async fn search(
         &self,
-        record: &Record,
+        cluster_state: &ClusterState,
         after: Version,
         mut last: BatchNumber,
         ids: &[CommitId],
     ) -> Result<Vec<FoundCommits>, Refusal> {
         let mut searches = Vec::new();
-        for logs in record.log_sets().rev() {
+        for logs in cluster_state.log_sets().rev() {
             if logs.first <= last {
                 let generation = logs.generation;
                 searches.extend(logs.teams.iter().enumerate().map(|(team, members)| {
@@ -156,8 +157,8 @@ impl Proxy {
     }
 }
 
-/// A version at or above every batch that went with a generation that the record no longer lists.
-fn forgotten_through(record: &Record) -> Version {
-    let oldest = record.log_sets().next().filter(|logs| logs.first > BatchNumber(1));
+/// A version at or above every batch that went with a generation that the cluster state no longer lists.
+fn forgotten_through(cluster_state: &ClusterState) -> Version {
+    let oldest = cluster_state.log_sets().next().filter(|logs| logs.first > BatchNumber(1));
     oldest.map_or(Version(0), |logs| logs.opening.version)
 }

@@ -17,10 +17,10 @@ use ledgerline_protocol::{
 };
 
 /// The first key of each resolver, in order, beginning with the empty key.
-pub(super) struct Seats(pub Vec<Key>);
+pub(super) struct Partitions(pub Vec<Key>);
 
-impl Seats {
-    /// One share for each seat.
+impl Partitions {
+    /// One share for each partition.
     pub fn deal(&self, checks: impl Iterator<Item = Check>) -> Vec<Share> {
         let mut shares = vec![Share::new(); self.0.len()];
         for whole in checks {
@@ -30,12 +30,14 @@ impl Seats {
                 continue;
             }
             let Check { place, footprint, stamped_keys } = whole;
-            for (seat, share) in shares.iter_mut().enumerate().take(last + 1).skip(home) {
+            for (partition, share) in shares.iter_mut().enumerate().take(last + 1).skip(home) {
                 let reads = keep(&footprint.reads, |read| {
-                    self.of_read(read).map_or(seat == home, |seats| seats.contains(&seat))
+                    self.of_read(read)
+                        .map_or(partition == home, |partitions| partitions.contains(&partition))
                 });
-                let writes = keep(&footprint.writes, |write| self.of_write(write).contains(&seat));
-                let is_here = |template: &&Key| self.of_template(template).contains(&seat);
+                let writes =
+                    keep(&footprint.writes, |write| self.of_write(write).contains(&partition));
+                let is_here = |template: &&Key| self.of_template(template).contains(&partition);
                 let stamped_keys = Vec::from_iter(stamped_keys.iter().filter(is_here).cloned());
                 if !(reads.is_empty() && writes.is_empty() && stamped_keys.is_empty()) {
                     let footprint = Footprint { reads, writes, ..footprint.clone() };
@@ -46,7 +48,7 @@ impl Seats {
         shares
     }
 
-    /// From the first seat that a transaction needs to the last.
+    /// From the first partition that a transaction needs to the last.
     fn visited_by(&self, Check { footprint, stamped_keys, .. }: &Check) -> RangeInclusive<usize> {
         if self.0.len() == 1 {
             return 0..=0;
@@ -116,12 +118,12 @@ mod tests {
             pair in [(ranges(), ranges()), (ranges(), ranges())],
         ) {
             begins.insert(Vec::new());
-            let seats = Seats(begins.into_iter().map(Key::from).collect());
+            let partitions = Partitions(begins.into_iter().map(Key::from).collect());
             let pair = pair.map(|(reads, writes)| {
                 Footprint { read_version: None, holds_turn: false, reads, writes }
             });
             let checks = (0..).zip(pair.clone());
-            let shares = seats.deal(checks.map(|(place, footprint)| {
+            let shares = partitions.deal(checks.map(|(place, footprint)| {
                 Check { place, footprint, stamped_keys: Vec::new() }
             }));
             let meet =
@@ -135,12 +137,12 @@ mod tests {
 
     #[test]
     fn a_versionstamped_key_goes_wherever_it_could_fall() {
-        let seats = Seats([&b""[..], b"log/", b"log/\x01", b"m"].map(Key::from).into());
+        let partitions = Partitions([&b""[..], b"log/", b"log/\x01", b"m"].map(Key::from).into());
         let template = [&b"log/"[..], &[0; Versionstamp::BYTES], &4u32.to_le_bytes()].concat();
         let (reads, writes) = Default::default();
         let footprint = Footprint { read_version: None, holds_turn: false, reads, writes };
         let check = Check { place: 0, footprint, stamped_keys: vec![template.into()] };
-        let shares = seats.deal([check].into_iter());
+        let shares = partitions.deal([check].into_iter());
         assert_eq!(Vec::from_iter(shares.iter().map(Vec::len)), [0, 1, 1, 0]);
     }
 }

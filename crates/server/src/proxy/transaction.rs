@@ -27,7 +27,7 @@ pub(super) struct Transaction {
     reads: ConflictRanges,
     writes: ConflictRanges,
     mutations: Mutations,
-    /// How many bytes of those have gone ahead in parcels.
+    /// How many bytes of those have gone ahead in chunks.
     sent_bytes: usize,
     asker: Asker,
     /// Of one that was held back: is dropped with its answer.
@@ -85,7 +85,7 @@ impl Transaction {
         self.mutations.packed().len()
     }
 
-    /// The next parcel, of about `bytes` or so that `total` have gone, and whether it is the last.
+    /// The next chunk, of about `bytes` or so that `total` have gone, and whether it is the last.
     /// Mutations from the first versionstamp on must wait for their batch.
     pub fn send_ahead(&mut self, bytes: usize, total: usize) -> (Mutations, bool) {
         use MutationKind::{SetVersionstampedKey, SetVersionstampedValue};
@@ -102,8 +102,8 @@ impl Transaction {
         (unsent.slice(..end), is_last)
     }
 
-    /// Its parcels will not be delivered, so its payload must have it all.
-    pub fn forget_parcels(&mut self) {
+    /// Its chunks will not be delivered, so its payload must have it all.
+    pub fn forget_chunks(&mut self) {
         self.sent_bytes = 0;
     }
 

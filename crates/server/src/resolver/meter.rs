@@ -17,8 +17,8 @@ const HOT_RANGES_COUNTED: usize = 64;
 const KEY_BYTES_MAX: usize = 128;
 
 pub struct Meter {
-    /// The first key of this resolver's seat.
-    seat_begin: Key,
+    /// The first key of this resolver's partition.
+    partition_begin: Key,
     transactions: u64,
     /// Those of them that read their fence key here, which each attempt does at one resolver.
     attempts: u64,
@@ -32,9 +32,9 @@ pub struct Meter {
 }
 
 impl Meter {
-    pub fn new(seat_begin: Key) -> Self {
+    pub fn new(partition_begin: Key) -> Self {
         Self {
-            seat_begin,
+            partition_begin,
             transactions: 0,
             attempts: 0,
             ranges: 0,
@@ -64,7 +64,7 @@ impl Meter {
 
     /// The report for the time since the last one.
     pub fn take_report(&mut self, elapsed: Duration) -> ResolverReport {
-        let mut period = std::mem::replace(self, Self::new(self.seat_begin.clone()));
+        let mut period = std::mem::replace(self, Self::new(self.partition_begin.clone()));
         let rate = |count: u64| (count as f64 / elapsed.as_secs_f64().max(1e-3)).round() as u64;
 
         period.samples.sort_unstable();
@@ -87,9 +87,9 @@ impl Meter {
     }
 
     fn sample(&mut self, transaction: &Footprint) {
-        // Fence keys lie beyond all stored keys, and are no guide to where seats should begin.
+        // Fence keys lie beyond all stored keys, and are no guide to where partitions should begin.
         let keys = (transaction.reads.iter().chain(transaction.writes.iter()))
-            .map(|range| range.begin().max(&self.seat_begin))
+            .map(|range| range.begin().max(&self.partition_begin))
             .filter(|&key| key < KEYSPACE_END);
         let count = keys.clone().count();
         self.ranges += count as u64 * self.stride;

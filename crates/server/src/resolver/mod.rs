@@ -30,7 +30,7 @@ use std::{
 pub use checker::Checker;
 use fairness::Penalties;
 use ledgerline_protocol::{
-    BatchNumber, ConflictRange, ConflictRangesBuilder, Generation, GenerationId, Mark, Mutation,
+    BatchId, BatchNumber, ConflictRange, ConflictRangesBuilder, Generation, GenerationId, Mutation,
     Versionstamp, codec,
     messages::{
         proxy::Abort,
@@ -64,7 +64,7 @@ pub struct Resolver {
 }
 
 struct State {
-    checked: Mark,
+    checked: BatchId,
     /// Batches that overtook the one after `checked`. The sequencer bounds how many are in flight.
     early: BTreeMap<BatchNumber, (CheckBatch, Responder<CheckBatch>)>,
     checker: Checker,
@@ -72,7 +72,12 @@ struct State {
 }
 
 impl Resolver {
-    pub fn start(host: Rc<Host>, tasks: Tasks, generation: &Generation, seat: usize) -> Rc<Self> {
+    pub fn start(
+        host: Rc<Host>,
+        tasks: Tasks,
+        generation: &Generation,
+        partition: usize,
+    ) -> Rc<Self> {
         let opening = generation.logs.opening;
         let history_bytes_max = host.settings.memory(Share::Resolver) as u64;
         let state = State {
@@ -84,7 +89,7 @@ impl Resolver {
                 history_bytes_max,
             )
             .listing_from(host.settings.list_bytes_min),
-            meter: Meter::new(generation.resolvers[seat].begin.clone()),
+            meter: Meter::new(generation.resolvers[partition].begin.clone()),
         };
         let resolver = Rc::new(Self {
             tasks: tasks.clone(),
@@ -105,7 +110,7 @@ impl Resolver {
 
     pub fn on_check(&self, batch: CheckBatch, responder: Responder<CheckBatch>) {
         let state = &mut *self.state.borrow_mut();
-        let number = batch.mark.number;
+        let number = batch.batch_id.number;
         if number <= state.checked.number {
             return;
         }
@@ -115,16 +120,16 @@ impl Resolver {
         state.early.entry(number).or_insert((batch, responder));
         while let Some((batch, responder)) = state.early.remove(&state.checked.number.next()) {
             let Some((indexes, transactions)) = unpack(&batch) else { return };
-            let version = batch.mark.version;
+            let version = batch.batch_id.version;
             let verdicts = state.checker.check_unless(version, &transactions, |t| self.trespass(t));
             let judged = transactions.iter().zip(&verdicts);
             let aborts = indexes.into_iter().zip(judged.clone());
             let aborts = aborts.filter_map(|(index, (transaction, verdict))| {
-                Some((index, abort(batch.mark, transaction, verdict)?))
+                Some((index, abort(batch.batch_id, transaction, verdict)?))
             });
             responder.send(&aborts.collect());
             state.meter.observe(&transactions, &verdicts);
-            state.checked = batch.mark;
+            state.checked = batch.batch_id;
             let passed = judged.filter(|(_, verdict)| **verdict == Verdict::Pass);
             self.lines.on_writes(passed.flat_map(|(transaction, _)| transaction.writes.iter()));
         }
@@ -155,7 +160,7 @@ fn unpack(batch: &CheckBatch) -> Option<(Vec<u16>, Vec<Footprint>)> {
         {
             let index = first_index.checked_add(place)?;
             if !stamped_keys.is_empty() {
-                let stamp = Versionstamp { version: batch.mark.version, index };
+                let stamp = Versionstamp { version: batch.batch_id.version, index };
                 let bytes = footprint.writes.packed().len() + 2 * stamped_keys[0].len();
                 let mut writes = ConflictRangesBuilder::with_capacity(bytes);
                 writes.extend(&footprint.writes);
@@ -173,7 +178,7 @@ fn unpack(batch: &CheckBatch) -> Option<(Vec<u16>, Vec<Footprint>)> {
     Some((indexes, footprints))
 }
 
-fn abort(batch: Mark, transaction: &Footprint, verdict: &Verdict) -> Option<Abort> {
+fn abort(batch: BatchId, transaction: &Footprint, verdict: &Verdict) -> Option<Abort> {
     match verdict {
         Verdict::TooOld => Some(Abort::TooOld),
         _ if transaction.read_version >= Some(batch.version) => Some(Abort::FutureVersion),

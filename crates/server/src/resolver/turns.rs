@@ -118,14 +118,14 @@ impl Resolver {
         let request = FollowWatermark { generation: self.generation };
         loop {
             self.horizon.wait_until(|horizon| !horizon.waiting.is_empty()).await;
-            let mut marks = self.sequencer.stream(&request);
-            while let Ok(mark) = marks.next().await
+            let mut batch_ids = self.sequencer.stream(&request);
+            while let Ok(batch_id) = batch_ids.next().await
                 && !self.lines.is_empty()
             {
                 self.horizon.update(|Horizon { watermark, waiting }| {
-                    *watermark = Some(mark.version);
-                    let reached = waiting.extract_if(.., |(least, _)| *least <= mark.version);
-                    reached.for_each(|(_, waiter)| _ = waiter.send(mark.version));
+                    *watermark = Some(batch_id.version);
+                    let reached = waiting.extract_if(.., |(least, _)| *least <= batch_id.version);
+                    reached.for_each(|(_, waiter)| _ = waiter.send(batch_id.version));
                 });
             }
             self.horizon.set(Horizon::default());

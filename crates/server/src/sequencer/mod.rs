@@ -26,7 +26,7 @@ use std::{
 };
 
 use ledgerline_protocol::{
-    Address, Generation, GenerationId, LogSet, Mark, Process, Version,
+    Address, BatchId, Generation, GenerationId, LogSet, Process, Version,
     messages::{
         log::{Advance, FollowStaged},
         sequencer::{AdvanceVersion, Dropped, FollowWatermark, GetWatermark, Order, Ordered},
@@ -63,7 +63,7 @@ pub struct Sequencer {
     pending: Signal<Pending<Responder<Order>>>,
     /// The rounds above the watermark, oldest first.
     in_flight: Signal<VecDeque<InFlight>>,
-    watermark: Signal<Mark>,
+    watermark: Signal<BatchId>,
     /// The least version to give out, if an operator has asked for a leap.
     version_min: Cell<Version>,
     laggards: RefCell<Laggards>,
@@ -73,7 +73,7 @@ pub struct Sequencer {
 
 struct InFlight {
     /// Its last batch.
-    end: Mark,
+    end: BatchId,
     /// Set once all its batches are durable.
     answers: Option<Vec<(Responder<Order>, Ordered)>>,
 }
@@ -108,7 +108,7 @@ impl Sequencer {
         this
     }
 
-    pub fn watermark(&self) -> Mark {
+    pub fn watermark(&self) -> BatchId {
         self.watermark.get()
     }
 
@@ -133,7 +133,7 @@ impl Sequencer {
         self.tasks.spawn(async move {
             loop {
                 let sent = watermark.get();
-                let advanced = watermark.wait_until(|mark| *mark > sent);
+                let advanced = watermark.wait_until(|batch_id| *batch_id > sent);
                 if feed.send(&sent).await.is_err() || feed.while_open(advanced).await.is_err() {
                     return;
                 }
@@ -172,9 +172,11 @@ impl Sequencer {
             pacer.wait_unless(self.pending.wait_until(Pending::is_urgent)).await;
             self.in_flight.wait_until(|rounds| rounds.len() < ROUNDS_IN_FLIGHT_MAX).await;
             let now = runtime.now();
-            let marks = self.teams.iter().map(|_| clock.next(now, self.version_min.get()));
+            let batch_ids = self.teams.iter().map(|_| clock.next(now, self.version_min.get()));
             let batches = self.pending.update(|pending| {
-                marks.map(|mark| (mark, pending.take(self.logs.team_of(mark.number)))).collect()
+                batch_ids
+                    .map(|batch_id| (batch_id, pending.take(self.logs.team_of(batch_id.number))))
+                    .collect()
             });
             let round = InFlight { end: clock.last, answers: None };
             self.in_flight.update(|rounds| rounds.push_back(round));
@@ -183,7 +185,7 @@ impl Sequencer {
     }
 
     /// Takes the watermark as far as it can go, now that the round which ends at `end` is durable.
-    fn on_durable(&self, end: Mark, answers: Vec<(Responder<Order>, Ordered)>) {
+    fn on_durable(&self, end: BatchId, answers: Vec<(Responder<Order>, Ordered)>) {
         let committed = self.in_flight.update(|rounds| {
             let round = rounds.iter_mut().find(|round| round.end == end);
             round.expect("a round is in flight until it is durable").answers = Some(answers);
@@ -225,18 +227,18 @@ impl Sequencer {
 
 /// Gives out versions at the pace of the clock, which no promise rests on.
 struct VersionClock {
-    last: Mark,
+    last: BatchId,
     read: Instant,
     /// A leap of the clock must not make every transaction too old.
     step_max: u64,
 }
 
 impl VersionClock {
-    fn next(&mut self, now: Instant, version_min: Version) -> Mark {
+    fn next(&mut self, now: Instant, version_min: Version) -> BatchId {
         let elapsed = now - std::mem::replace(&mut self.read, now);
         let step = (elapsed.as_micros() as u64).min(self.step_max).max(1);
         let version = self.last.version.plus(step).max(version_min);
-        self.last = Mark { number: self.last.number.next(), version };
+        self.last = BatchId { number: self.last.number.next(), version };
         self.last
     }
 }

@@ -112,7 +112,7 @@ impl<R> Pending<R> {
         while let Some(Request { order, .. }) = self.ready[team].get(place)
             && bytes < self.batch_bytes
             && let Some(with_these) = transactions.checked_add(order.transactions)
-            && !(order.has_freight && batch.first().is_some_and(|first| first.order.has_freight))
+            && !(order.is_chunked && batch.first().is_some_and(|first| first.order.is_chunked))
         {
             let common = holders & self.holders_of(order.payload);
             if (common.count_ones() as usize) < COPIES {
@@ -121,7 +121,7 @@ impl<R> Pending<R> {
             }
             (bytes, transactions, holders) =
                 (bytes.saturating_add(order.bytes), with_these, common);
-            let at = if order.has_freight { 0 } else { batch.len() };
+            let at = if order.is_chunked { 0 } else { batch.len() };
             batch.insert(at, self.ready[team].remove(place).expect("it was just seen"));
         }
         batch
@@ -157,7 +157,7 @@ mod tests {
         PayloadId { proxy, sequence }
     }
 
-    fn request(payload: PayloadId, has_freight: bool) -> Request<()> {
+    fn request(payload: PayloadId, is_chunked: bool) -> Request<()> {
         let order = Order {
             generation: GenerationId { ordinal: 1, attempt: 0 },
             payload,
@@ -166,7 +166,7 @@ mod tests {
             transactions: 1,
             bytes: 100,
             is_urgent: false,
-            has_freight,
+            is_chunked,
             deadline: None,
             shares: Vec::new(),
         };
@@ -206,10 +206,10 @@ mod tests {
     }
 
     #[test]
-    fn freight_comes_first_and_alone() {
+    fn a_chunked_commit_comes_first_and_alone() {
         let mut pending = Pending::new(3, 1, 1000);
-        for (proxy, has_freight) in [false, true, true].into_iter().enumerate() {
-            pending.on_order(request(id(proxy, 0), has_freight));
+        for (proxy, is_chunked) in [false, true, true].into_iter().enumerate() {
+            pending.on_order(request(id(proxy, 0), is_chunked));
             (0..COPIES).for_each(|member| pending.on_staged(id(proxy, 0), member));
         }
         assert_eq!(taken(&mut pending), [id(1, 0), id(0, 0)]);

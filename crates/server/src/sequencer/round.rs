@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, rc::Rc};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use ledgerline_protocol::{
-    Mark,
+    BatchId,
     limits::COPIES,
     messages::{
         log::{Append, Decision, LogError},
@@ -30,9 +30,10 @@ const WHOLE_TEAM_TIMEOUTS: f32 = 3.0;
 type Request = pending::Request<Responder<Order>>;
 
 impl Sequencer {
-    pub(super) async fn commit_round(self: Rc<Self>, batches: Vec<(Mark, Vec<Request>)>) {
+    pub(super) async fn commit_round(self: Rc<Self>, batches: Vec<(BatchId, Vec<Request>)>) {
         let (end, _) = *batches.last().expect("a batch for each team");
-        let answers = batches.into_iter().map(|(mark, requests)| self.commit_batch(mark, requests));
+        let answers =
+            batches.into_iter().map(|(batch_id, requests)| self.commit_batch(batch_id, requests));
         self.on_durable(end, join_all(answers).await.into_iter().flatten().collect());
     }
 
@@ -40,10 +41,11 @@ impl Sequencer {
     /// too are answered only then, so that their retry sees what beat them.
     async fn commit_batch(
         self: &Rc<Self>,
-        mark: Mark,
+        batch_id: BatchId,
         mut requests: Vec<Request>,
     ) -> Vec<(Responder<Order>, Ordered)> {
-        let is_late = |it: &mut Request| it.order.deadline.is_some_and(|last| mark.version > last);
+        let is_late =
+            |it: &mut Request| it.order.deadline.is_some_and(|last| batch_id.version > last);
         for late in requests.extract_if(.., is_late) {
             probe("sequencer: dropped a payload that was past its deadline");
             late.reply.send(&Err(Dropped::PastDeadline));
@@ -55,16 +57,16 @@ impl Sequencer {
             next_index += request.order.transactions;
             next_index - request.order.transactions
         }));
-        let check = self.check(mark, &requests, &first_indexes);
+        let check = self.check(batch_id, &requests, &first_indexes);
         let mut aborts = self.host.timed(&stages.resolve, check).await;
         let payloads = requests.iter().map(|request| request.order.payload).collect();
-        let decision = Decision { mark, payloads, aborted: aborts.keys().copied().collect() };
+        let decision = Decision { batch_id, payloads, aborted: aborts.keys().copied().collect() };
         self.host.timed(&stages.append, self.append(decision)).await;
 
         let last_first = requests.into_iter().zip(first_indexes).rev();
         let answer = |(request, first_index): (Request, u16)| {
             let aborts = aborts.split_off(&first_index).into_iter().collect();
-            (request.reply, Ordered { mark, first_index, aborts })
+            (request.reply, Ordered { batch_id, first_index, aborts })
         };
         last_first.map(answer).collect()
     }
@@ -72,14 +74,15 @@ impl Sequencer {
     /// A transaction needs every resolver's consent.
     async fn check(
         &self,
-        mark: Mark,
+        batch_id: BatchId,
         requests: &[Request],
         first_indexes: &[u16],
     ) -> BTreeMap<u16, Abort> {
-        let replies = self.resolvers.iter().enumerate().map(|(seat, resolver)| {
-            let shares = requests.iter().map(|request| request.order.shares[seat].clone());
+        let replies = self.resolvers.iter().enumerate().map(|(partition, resolver)| {
+            let shares = requests.iter().map(|request| request.order.shares[partition].clone());
             let shares = first_indexes.iter().copied().zip(shares).collect();
-            let reply = resolver.call(&CheckBatch { generation: self.generation(), mark, shares });
+            let reply =
+                resolver.call(&CheckBatch { generation: self.generation(), batch_id, shares });
             async move {
                 let late = "keeps the sequencer waiting, as resolver";
                 match self.complainer.watch(resolver.address(), late, 1.0, reply).await {
@@ -100,7 +103,7 @@ impl Sequencer {
 
     /// Ends once three logs have the batch on disk.
     async fn append(self: &Rc<Self>, decision: Decision) {
-        let team = self.logs.team_of(decision.mark.number);
+        let team = self.logs.team_of(decision.batch_id.number);
         let (runtime, logs) = (&self.host.runtime, &self.teams[team]);
         let append =
             Append { generation: self.generation(), watermark: self.watermark(), decision };

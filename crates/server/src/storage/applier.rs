@@ -10,7 +10,7 @@ use ledgerline_protocol::messages::log::Entry;
 use ledgerline_runtime::{probe, yield_now};
 
 use super::server::Server;
-use super::store::{Bases, Parcels, SliceKeys};
+use super::store::{Bases, CommitChunks, SliceKeys};
 use super::work::Work;
 
 const READ_RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -47,26 +47,28 @@ impl<'s> Applier<'s> {
         }
     }
 
-    /// Applies `entry` with the parcels that it delivers: if possible, as they were prepared.
-    pub async fn deliver(&mut self, mut parcels: Parcels, entry: &Entry) {
+    /// Applies `entry` with the chunks that it delivers: if possible, as they were prepared.
+    pub async fn deliver(&mut self, mut commit_chunks: CommitChunks, entry: &Entry) {
         let store = &self.server.store;
-        let unprepared = |parcels: &Parcels| {
-            let mutations = parcels.unprepared_and(&entry.mutations);
-            [Entry { mark: entry.mark, mutations, freight: None }]
+        let unprepared = |commit_chunks: &CommitChunks| {
+            let mutations = commit_chunks.unprepared_and(&entry.mutations);
+            [Entry { batch_id: entry.batch_id, mutations, chunked_commit: None }]
         };
         self.wait_for_room().await;
-        let rest = unprepared(&parcels);
+        let rest = unprepared(&commit_chunks);
         let (_, bases) = self.gather_what_fits(&rest).await;
-        if !bases.is_for_a_slice() && store.borrow_mut().adopt(&mut parcels, entry.mark.version) {
-            for mutation in parcels.prepared() {
+        if !bases.is_for_a_slice()
+            && store.borrow_mut().adopt(&mut commit_chunks, entry.batch_id.version)
+        {
+            for mutation in commit_chunks.prepared() {
                 store.borrow_mut().note_adopted(mutation);
                 self.work.spend_on(mutation.key.len());
                 self.pause_if_due().await;
             }
             self.apply(&rest, bases).await;
         } else {
-            parcels.unprepare();
-            self.apply_all(&unprepared(&parcels)).await;
+            commit_chunks.unprepare();
+            self.apply_all(&unprepared(&commit_chunks)).await;
         }
     }
 
@@ -144,7 +146,7 @@ impl<'s> Applier<'s> {
 
     async fn gather<'a>(&mut self, entries: &'a [Entry], bases: &mut Bases<'a>) {
         while let Err(error) = self.try_gather(entries, bases).await {
-            if self.server.is_aside && matches!(error, EngineError::Corrupt(_)) {
+            if self.server.is_quarantined && matches!(error, EngineError::Corrupt(_)) {
                 self.server.drop_unreadable_bases(entries).await;
             }
             self.server.on_read_error(error);

@@ -30,13 +30,14 @@ pub struct Assignment {
 }
 
 pub fn is_founder(host: &Host) -> bool {
-    host.record()
-        .is_some_and(|record| record.founders.iter().any(|founder| founder.node == host.info.id))
+    host.cluster_state().is_some_and(|cluster_state| {
+        cluster_state.founders.iter().any(|founder| founder.node == host.info.id)
+    })
 }
 
 /// Keeps `latest` up to date.
 pub async fn track(host: Rc<Host>, database: Database, latest: Signal<Option<Assignment>>) {
-    host.wait_for_record(|record| record.generation.as_ref().map(drop)).await;
+    host.wait_for_cluster_state(|cluster_state| cluster_state.generation.as_ref().map(drop)).await;
     loop {
         let known = latest.get();
         let reading = database.run(|tx| read(tx, host.info.id, is_founder(&host), known.clone()));

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::poll_immediate;
 use ledgerline_client::Database;
-use ledgerline_protocol::messages::log::{Entry, Freight};
+use ledgerline_protocol::messages::log::{ChunkedCommit, Entry};
 use ledgerline_protocol::{BatchNumber, Mutation, Mutations, Version};
 use ledgerline_runtime::{Signal, probe, race, yield_now};
 
@@ -100,15 +100,15 @@ impl Server {
                 }
             };
             let last = entries.last().expect("the cursor has no end");
-            self.suffer_drill(last.mark.version).await;
+            self.suffer_drill(last.batch_id.version).await;
             let mut applied = 0;
             for (index, entry) in entries.iter().enumerate() {
                 self.count_traffic(entry);
-                if let Some(parcels) = assembler.on_entry(entry, &cursor, &**self).await? {
+                if let Some(commit_chunks) = assembler.on_entry(entry, &cursor, &**self).await? {
                     applier.apply_all(&entries[applied..index]).await;
-                    applier.deliver(parcels, entry).await;
+                    applier.deliver(commit_chunks, entry).await;
                     applied = index + 1;
-                } else if entry.freight.is_some() {
+                } else if entry.chunked_commit.is_some() {
                     yield_now().await;
                 }
             }
@@ -130,12 +130,12 @@ impl Server {
         }
     }
 
-    /// A parcel counts when it comes, which is when most of its work is done.
+    /// A chunk counts when it comes, which is when most of its work is done.
     fn count_traffic(&self, entry: &Entry) {
-        let parcel = entry.freight.iter().flat_map(Freight::parcel);
+        let commit_chunk = entry.chunked_commit.iter().flat_map(ChunkedCommit::commit_chunk);
         let mut traffic = self.traffic.borrow_mut();
         for Mutation { key, operand, .. } in
-            parcel.chain([&entry.mutations]).flat_map(Mutations::iter)
+            commit_chunk.chain([&entry.mutations]).flat_map(Mutations::iter)
         {
             traffic.on_write(key, key.len() + operand.len());
         }

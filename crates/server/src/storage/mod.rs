@@ -10,10 +10,9 @@
 //! [`store`] keeps the rule that makes reads right, and is the place to start. The tasks around it
 //! share one [`Server`]. This module gives each server its life: whatever goes wrong, the cure is
 //! to start another, from what the engine holds or, if that is of no use, from nothing. Even then
-//! the old store is kept, for as long as it may be the last copy of anything: see [`aside`].
+//! the old store is kept, for as long as it may be the last copy of anything: see [`quarantine`].
 
 mod applier;
-mod aside;
 mod assignment;
 mod cache;
 mod copy;
@@ -21,6 +20,7 @@ mod follow;
 mod heads;
 mod hot_prefixes;
 mod persist;
+mod quarantine;
 mod range_map;
 mod reads;
 mod request;
@@ -40,19 +40,19 @@ use ledgerline_client::{Database, Options};
 use ledgerline_engine::{Direction, Engine, EngineError, Limit, Pending};
 use ledgerline_protocol::messages::Request;
 use ledgerline_protocol::messages::storage::{
-    Digest, Fetch, Get, Holdings, Inventory, Measure, ReadError, Scan, Watch,
+    Digest, Fetch, Get, Inventory, InventoryReport, Measure, ReadError, Scan, Watch,
 };
 use ledgerline_protocol::metrics::HotPrefix;
 use ledgerline_protocol::status::StorageReport;
-use ledgerline_protocol::{KeyRange, Mark};
+use ledgerline_protocol::{BatchId, KeyRange};
 use ledgerline_rpc::Incoming;
 use ledgerline_runtime::{Disk, Signal, Tasks, probe, race};
 
-use self::aside::Aside;
 use self::assignment::Assignment;
 use self::cache::Cache;
 use self::copy::CopyLimiter;
 use self::persist::DISK_RETRY_AFTER;
+use self::quarantine::Quarantine;
 use self::request::Read;
 use self::server::{Ending, Server};
 use self::size_sample::SizeSample;
@@ -70,10 +70,10 @@ pub struct Storage {
     disk: Arc<dyn Disk>,
     assignment: Signal<Option<Assignment>>,
     copy_limiter: CopyLimiter,
-    /// Set while the disk has no room for more beside a store that was set aside.
+    /// Set while the disk has no room for more beside a store that was quarantined.
     is_copying_halted: Signal<bool>,
     state: RefCell<State>,
-    aside: RefCell<Aside>,
+    quarantine: RefCell<Quarantine>,
 }
 
 #[derive(Clone)]
@@ -108,7 +108,7 @@ impl Storage {
             copy_limiter: CopyLimiter::default(),
             is_copying_halted: Signal::default(),
             state: RefCell::new(State::Opening(None)),
-            aside: RefCell::new(Aside::None),
+            quarantine: RefCell::new(Quarantine::None),
         });
         tasks.spawn(storage.clone().run());
         storage
@@ -128,7 +128,7 @@ impl Storage {
     }
 
     fn on_read(&self, read: Read) {
-        match (self.offer_aside(read), self.server()) {
+        match (self.offer_quarantined(read), self.server()) {
             (Some(read), Ok(server)) => server.on_read(read),
             (Some(read), Err(error)) => read.refuse(error),
             (None, _) => {}
@@ -137,7 +137,7 @@ impl Storage {
 
     pub fn report(&self) -> StorageReport {
         let report = self.server().ok().map(|server| server.report(&self.engine));
-        self.aside.borrow().add_to(report, &self.engine)
+        self.quarantine.borrow().add_to(report, &self.engine)
     }
 
     pub fn hot_prefixes(&self) -> Vec<HotPrefix> {
@@ -193,7 +193,7 @@ impl Storage {
             }
             Inventory::TAG => {
                 if let Some((Inventory, responder)) = incoming.call() {
-                    responder.send(&self.holdings());
+                    responder.send(&self.inventory_report());
                 }
             }
             _ => {}
@@ -208,19 +208,21 @@ impl Storage {
         }
     }
 
-    fn holdings(&self) -> Holdings {
+    fn inventory_report(&self) -> InventoryReport {
         let (assignment, durable) = match &*self.state.borrow() {
-            _ if matches!(*self.aside.borrow(), Aside::Opening) => (None, Manifest::default()),
+            _ if matches!(*self.quarantine.borrow(), Quarantine::Opening) => {
+                (None, Manifest::default())
+            }
             State::Opening(_) => (None, Manifest::default()),
             State::Blank => (self.assignment.get(), Manifest::default()),
             State::Serving(server) => (server.assignment.borrow().clone(), server.safely_held()),
         };
         let lacking =
             assignment.as_ref().map(|assignment| assignment.ranges.without(durable.held.ranges()));
-        Holdings {
+        InventoryReport {
             node: self.host.info.id,
             stamp: assignment.map(|assignment| assignment.stamp),
-            durable: self.aside.borrow().hold_back(durable.position),
+            durable: self.quarantine.borrow().hold_back(durable.position),
             lacking: lacking.unwrap_or_default().ranges().cloned().collect(),
         }
     }
@@ -228,12 +230,13 @@ impl Storage {
     async fn run(self: Rc<Self>) {
         let mut may_found = true;
         loop {
-            let aside = self.persevere(|| self.engine.aside()).await;
+            let quarantine = self.persevere(|| self.engine.quarantine()).await;
             let ending =
-                race(self.keep_aside(aside), self.serve_until_spoiled(&mut may_found)).await;
-            tracing::warn!(reason = %ending, "storage sets its store aside, and starts afresh");
-            self.aside.replace(Aside::Opening);
-            self.persevere(|| self.engine.set_aside()).await;
+                race(self.keep_quarantined(quarantine), self.serve_until_spoiled(&mut may_found))
+                    .await;
+            tracing::warn!(reason = %ending, "storage quarantines its store, and starts afresh");
+            self.quarantine.replace(Quarantine::Opening);
+            self.persevere(|| self.engine.put_in_quarantine()).await;
         }
     }
 
@@ -306,10 +309,12 @@ impl Storage {
     /// A founder starts with all the keys, as they were before the first commit: absent. Any other
     /// server waits until it is given something, and then follows the stream from the present.
     async fn first_manifest(&self, may_found: bool) -> Manifest {
-        self.host.wait_for_record(|record| record.generation.as_ref().map(drop)).await;
+        self.host
+            .wait_for_cluster_state(|cluster_state| cluster_state.generation.as_ref().map(drop))
+            .await;
         if may_found && assignment::is_founder(&self.host) {
             return Manifest {
-                position: Mark::ORIGIN,
+                position: BatchId::ORIGIN,
                 held: [KeyRange::ALL].into_iter().collect(),
             };
         }

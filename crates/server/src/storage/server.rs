@@ -43,8 +43,8 @@ pub struct Server {
     pub host: Rc<Host>,
     pub tasks: Tasks,
     pub engine: Rc<dyn Engine>,
-    /// Whether the engine is one that was set aside, and is expected to have bad blocks.
-    pub is_aside: bool,
+    /// Whether the engine is one that was quarantined, and is expected to have bad blocks.
+    pub is_quarantined: bool,
     pub store: RefCell<Store>,
     /// What would survive a power cut.
     pub durable: RefCell<Manifest>,
@@ -79,7 +79,7 @@ impl Server {
         engine: Rc<dyn Engine>,
         manifest: Manifest,
         sizes: SizeSample,
-        is_aside: bool,
+        is_quarantined: bool,
     ) -> Rc<Self> {
         let budget_bytes = host.settings.memory(Share::Window);
         let store =
@@ -103,7 +103,7 @@ impl Server {
             host,
             tasks,
             engine,
-            is_aside,
+            is_quarantined,
         })
     }
 
@@ -122,10 +122,10 @@ impl Server {
         if self.is_suspect.get() { Err(EngineError::Closed) } else { Ok(()) }
     }
 
-    /// Corruption is the end, unless the store is aside already. Any other failed read can be tried
+    /// Corruption is the end, unless the store is quarantined already. Any other failed read can be tried
     /// again. Returns what to tell a client.
     pub fn on_read_error(&self, error: EngineError) -> ReadError {
-        if matches!(error, EngineError::Corrupt(_)) && !self.is_aside {
+        if matches!(error, EngineError::Corrupt(_)) && !self.is_quarantined {
             self.is_suspect.set(true);
             self.ending.set(Some(error.into()));
         }
@@ -161,7 +161,7 @@ impl Server {
             durable: self.durable.borrow().position,
             holds_map: store.check_range(&KeyRange::SYSTEM, store.applied().version).is_ok(),
             holds_shards: self.followed.read(|(_, ranges)| !ranges.is_empty()),
-            is_rebuilding: self.is_aside,
+            is_rebuilding: self.is_quarantined,
             bytes: store.sizes.total(),
             is_beyond_memory: cache.is_outgrown_by(store.sizes.total()),
             window_fullness: store.fullness(),

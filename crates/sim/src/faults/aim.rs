@@ -30,12 +30,12 @@ impl Storm {
     }
 
     fn fellows(&self, view: &View) -> Vec<Address> {
-        let Some(generation) = &view.record.generation else { return Vec::new() };
-        let logs = self.dice.pick_any(view.record.log_sets()).unwrap_or(&generation.logs);
+        let Some(generation) = &view.cluster_state.generation else { return Vec::new() };
+        let logs = self.dice.pick_any(view.cluster_state.log_sets()).unwrap_or(&generation.logs);
         let processes = match self.dice.below(9) {
             0 | 1 => self.dice.pick(&generation.logs.teams).to_vec(),
             2 => self.dice.pick(&logs.teams).to_vec(),
-            3 => view.record.coordinators.members.clone(),
+            3 => view.cluster_state.coordinators.members.clone(),
             4 => [&generation.sequencer].into_iter().chain(&generation.proxies).cloned().collect(),
             5 => view.distributor.iter().cloned().collect(),
             6 => return view.controller.iter().cloned().collect(),

@@ -62,7 +62,7 @@ impl Storm {
     /// record may be on three disks alone, so no cluster can bear the loss of three coordinators'.
     fn sparing_a_third_coordinator(&self, mut victims: Victims, damaged: &Victims) -> Victims {
         let Some(view) = self.operator.database.view().get() else { return victims };
-        let members = &view.record.coordinators.members;
+        let members = &view.cluster_state.coordinators.members;
         let votes = |machine: &Machine| members.iter().any(|it| it.machine == machine.name);
         let destroyed = self.cluster.destroyed_machines();
         let mut lost: BTreeSet<_> =
@@ -125,8 +125,8 @@ impl Storm {
     }
 
     pub(super) async fn take_disk_images(&self) {
-        let weather = &self.cluster.scenario.weather;
-        while weather.mix.iter().any(|(fault, _)| *fault == super::Fault::OldDisk) {
+        let fault_mix = &self.cluster.scenario.fault_mix;
+        while fault_mix.mix.iter().any(|(fault, _)| *fault == super::Fault::OldDisk) {
             self.cluster.sleep(self.dice.millis(100.0, 4000.0)).await;
             self.cluster.nodes().iter().for_each(|node| self.take_image(node));
         }

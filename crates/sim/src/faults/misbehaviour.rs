@@ -5,7 +5,7 @@ use std::{rc::Rc, time::Duration};
 
 use ledgerline_runtime::race;
 
-use super::Diet;
+use super::DutyCycle;
 use crate::{
     cluster::{Cluster, Machine},
     world::{Barrier, Dice, DiskTrouble, Link, MachineId},
@@ -19,7 +19,7 @@ pub enum Misbehaviour {
     Crash,
     PowerCut,
     Pause,
-    Starvation(Diet),
+    Starvation(DutyCycle),
     Cut(Vec<Link>),
     /// It can dial others, but they cannot dial it.
     DialOutOnly(Barrier),
@@ -49,7 +49,7 @@ impl Misbehaviour {
             (Self::Crash, 1),
             (Self::PowerCut, 2),
             (Self::Pause, 2),
-            (Self::Starvation(Diet::draw(dice)), 1),
+            (Self::Starvation(DutyCycle::draw(dice)), 1),
             (Self::Cut(links.clone()), 7),
             (Self::DialOutOnly(barrier), 2),
             (Self::DialInOnly(barrier), 1),
@@ -88,9 +88,10 @@ impl Misbehaviour {
                 processes.iter().for_each(|process| process.resume());
                 outcome
             }
-            Self::Starvation(diet) => {
+            Self::Starvation(duty_cycle) => {
                 let dice = cluster.dice.fork();
-                race(ordeal, async { match diet.impose(cluster, &dice, &processes).await {} }).await
+                race(ordeal, async { match duty_cycle.impose(cluster, &dice, &processes).await {} })
+                    .await
             }
             Self::Cut(links) => {
                 network.cut(links);

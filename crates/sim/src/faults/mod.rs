@@ -6,10 +6,10 @@
 
 mod aim;
 mod damage;
-mod diet;
+mod duty_cycle;
+mod lasting_fault;
 mod misbehaviour;
 mod outages;
-mod siege;
 mod upkeep;
 
 use std::{cell::Cell, rc::Rc, time::Duration};
@@ -18,7 +18,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use ledgerline_runtime::race;
 
 use self::{aim::Victims, damage::Damage};
-pub use self::{diet::Diet, misbehaviour::Misbehaviour};
+pub use self::{duty_cycle::DutyCycle, misbehaviour::Misbehaviour};
 use crate::{clients::Client, cluster::Cluster, operator::Operator, probes, world::Dice};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -112,7 +112,7 @@ const FAULTS: [(Fault, usize); 30] = [
 
 /// A seed's mix of faults. Each seed leaves many kinds out, so that the others get to go deep.
 #[derive(Clone, Debug, Default)]
-pub struct Weather {
+pub struct FaultMix {
     /// How long faults keep coming.
     pub duration: Duration,
     mean_gap: Duration,
@@ -125,7 +125,7 @@ pub struct Weather {
     mix: Vec<(Fault, usize)>,
 }
 
-impl Weather {
+impl FaultMix {
     pub fn draw(dice: &Dice) -> Self {
         let kinds = dice.pick_weighted(&[(0, 1), (1, 3), (3, 12), (6, 12), (FAULTS.len(), 12)]);
         let duration = dice.millis(3000.0, dice.pick_weighted(&[(15_000.0, 19), (90_000.0, 1)]));
@@ -140,7 +140,7 @@ impl Weather {
     }
 }
 
-/// Inflicts a seed's [`Weather`] on its cluster.
+/// Inflicts a seed's [`FaultMix`] on its cluster.
 pub struct Storm {
     cluster: Rc<Cluster>,
     operator: Rc<Operator>,
@@ -165,23 +165,23 @@ impl Storm {
 
     /// Ends when the last fault has been undone.
     pub async fn rage(&self) {
-        let weather = &self.cluster.scenario.weather;
+        let fault_mix = &self.cluster.scenario.fault_mix;
         self.choose_role_counts().await;
         let mut raging = FuturesUnordered::new();
         let strikes = async {
-            while !weather.mix.is_empty() {
-                let mut moment = std::pin::pin!(self.next_moment(weather));
+            while !fault_mix.mix.is_empty() {
+                let mut moment = std::pin::pin!(self.next_moment(fault_mix));
                 let victims = race(&mut moment, async {
                     while raging.next().await.is_some() {}
                     std::future::pending().await
                 });
                 let victims = victims.await;
-                raging.push(self.strike(self.dice.pick_weighted(&weather.mix), victims));
+                raging.push(self.strike(self.dice.pick_weighted(&fault_mix.mix), victims));
             }
             std::future::pending().await
         };
         let bookkeeping = race(self.forgive_healed_damage(), self.take_disk_images());
-        race(self.cluster.sleep(weather.duration), race(strikes, bookkeeping)).await;
+        race(self.cluster.sleep(fault_mix.duration), race(strikes, bookkeeping)).await;
         while raging.next().await.is_some() {}
         self.clients
             .iter()
@@ -189,12 +189,12 @@ impl Storm {
             .for_each(|client| client.restart());
     }
 
-    async fn next_moment(&self, weather: &Weather) -> Victims {
-        let gap = match self.dice.chance(weather.follow_up_chance) {
+    async fn next_moment(&self, fault_mix: &FaultMix) -> Victims {
+        let gap = match self.dice.chance(fault_mix.follow_up_chance) {
             true => self.dice.millis(0.2, 700.0),
-            false => weather.mean_gap.mul_f64(2.0 * self.dice.fraction()),
+            false => fault_mix.mean_gap.mul_f64(2.0 * self.dice.fraction()),
         };
-        if self.dice.chance(weather.ambush_chance) {
+        if self.dice.chance(fault_mix.ambush_chance) {
             let ambush = async { Some(probes::next_rare(&self.dice).await) };
             let give_up = async {
                 self.cluster.sleep(gap).await;
@@ -251,7 +251,7 @@ impl Storm {
 
     /// Waits for as long as a fault lasts.
     async fn spell(&self) {
-        let longest = self.cluster.scenario.weather.spell_max;
+        let longest = self.cluster.scenario.fault_mix.spell_max;
         let shortest = self.dice.pick(&[1.0, longest / 10.0]);
         self.cluster.sleep(self.dice.millis(shortest, longest)).await;
         if self.dice.chance(0.2) {

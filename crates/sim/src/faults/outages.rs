@@ -6,7 +6,7 @@ use futures::future::join_all;
 use ledgerline_protocol::Generation;
 use ledgerline_runtime::race;
 
-use super::{Diet, Storm};
+use super::{DutyCycle, Storm};
 use crate::{
     cluster::Machine,
     world::{DiskTrouble, Link, MachineId, Process},
@@ -37,15 +37,15 @@ impl Storm {
     }
 
     pub(super) async fn starve(&self, victims: &[Rc<Machine>]) {
-        let (diet, everybody) = (Diet::draw(&self.dice), self.cluster.machines());
+        let (duty_cycle, everybody) = (DutyCycle::draw(&self.dice), self.cluster.machines());
         let victims = if self.dice.chance(0.3) { &everybody } else { victims };
-        let famines = victims.iter().map(async |machine| {
+        let throttlings = victims.iter().map(async |machine| {
             let processes = machine.processes();
-            let famine =
-                async { match diet.impose(&self.cluster, &self.dice, &processes).await {} };
-            race(self.spell(), famine).await;
+            let throttling =
+                async { match duty_cycle.impose(&self.cluster, &self.dice, &processes).await {} };
+            race(self.spell(), throttling).await;
         });
-        join_all(famines).await;
+        join_all(throttlings).await;
     }
 
     async fn pause_process(&self, process: Process) {
@@ -86,7 +86,7 @@ impl Storm {
     pub(super) async fn exile_proxy(&self) {
         let holder = |role: fn(&Generation) -> &ledgerline_protocol::Process| {
             let view = self.operator.database.view().get()?;
-            self.cluster.machine_at(&role(view.record.generation.as_ref()?).address)
+            self.cluster.machine_at(&role(view.cluster_state.generation.as_ref()?).address)
         };
         let Some(exile) = holder(|generation| &generation.proxies[0]) else { return };
         let others =

@@ -20,7 +20,7 @@ use crate::{
 const ROWS: usize = 200;
 /// Node `n` cannot read the first few of the rows from `n` times this.
 const ROWS_PER_NODE: usize = 10;
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIME_LIMIT: Duration = Duration::from_secs(60);
 
 /// With an even `seed` there is no cache, so the first read meets the damage.
 pub fn run_with_bad_blocks(seed: u64) -> Report {
@@ -43,7 +43,7 @@ async fn tell(cluster: Rc<Cluster>, history: History, dice: Dice) -> Result<(), 
             rows.iter().for_each(|&row| transaction.atomic(MutationKind::Add, key(row), [1]));
             Ok(())
         });
-        story.within(PATIENCE, "commit", add).await?.map_err(|error| error.to_string())
+        story.within(TIME_LIMIT, "commit", add).await?.map_err(|error| error.to_string())
     };
     add_one(&Vec::from_iter(0..ROWS)).await?;
     story.heal().await?;
@@ -76,7 +76,8 @@ async fn tell(cluster: Rc<Cluster>, history: History, dice: Dice) -> Result<(), 
             damaged.iter().for_each(|node| node.drive.borrow().set_trouble(None));
         }
     };
-    let (rows, ()) = futures::join!(story.within(PATIENCE, "serve intact rows", cold()), cut_power);
+    let (rows, ()) =
+        futures::join!(story.within(TIME_LIMIT, "serve intact rows", cold()), cut_power);
     let counts = (0..ROWS).map(|row| vec![1 + u8::from(added_to.contains(&row))]);
     if !rows??.iter().map(|(_, value)| value.to_vec()).eq(counts) {
         return Err("P1: rows near bad blocks were lost or changed".into());

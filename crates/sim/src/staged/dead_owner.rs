@@ -21,7 +21,7 @@ use crate::{
 
 /// Enough to go on committing when all three of the others have died.
 const PIPELINE_MACHINES: usize = 4;
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIME_LIMIT: Duration = Duration::from_secs(120);
 
 pub fn run_with_dead_owner(seed: u64) -> Report {
     let mut scenario = scenario_of(seed);
@@ -40,16 +40,18 @@ async fn tell(cluster: Rc<Cluster>, history: History, dice: Dice) -> Result<(), 
     let owners = dice.sample(cluster.machines().into_iter().take(COPIES), COPIES);
     match dice.chance(0.3) {
         true => without_room(&cluster, &story, &owners[0]).await?,
-        false => with_stand_ins(&cluster, &story, &owners).await?,
+        false => with_fallbacks(&cluster, &story, &owners).await?,
     }
     (0..COPIES).for_each(|_| _ = cluster.add_machine(&[NodeClass::Any]));
     story.conclude(&clients).await?;
-    wait_for(&story, "relieve its stand-ins", |_, map| map.stand_ins.is_empty()).await.map(drop)
+    wait_for(&story, "relieve its fallback servers", |_, map| map.fallback_servers.is_empty())
+        .await
+        .map(drop)
 }
 
-/// Once the logs have been trimmed, the other two owners die too. Then the stand-ins have the only
+/// Once the logs have been trimmed, the other two owners die too. Then the fallback servers have the only
 /// copy.
-async fn with_stand_ins(
+async fn with_fallbacks(
     cluster: &Rc<Cluster>,
     story: &Story,
     owners: &[Rc<Machine>],
@@ -115,5 +117,5 @@ async fn wait_for(
             }
         }
     };
-    story.within(PATIENCE, duty, wait).await
+    story.within(TIME_LIMIT, duty, wait).await
 }

@@ -7,7 +7,7 @@ use ledgerline_client::{
     admin::{Refounding, WriteOff},
 };
 use ledgerline_protocol::{
-    Address, KeyRange, Record, Trust, messages::control::Configure, status::NodeClass,
+    Address, ClusterState, KeyRange, Trust, messages::control::Configure, status::NodeClass,
 };
 use ledgerline_runtime::race;
 
@@ -37,8 +37,8 @@ fn on_every_seed(scenario: Scenario, plot: impl AsyncFn(&Rc<Cluster>, &Story) + 
     }
 }
 
-fn record(database: &Database) -> Arc<Record> {
-    database.view().get().unwrap().record.clone()
+fn cluster_state(database: &Database) -> Arc<ClusterState> {
+    database.view().get().unwrap().cluster_state.clone()
 }
 
 fn application(cluster: &Cluster) -> Database {
@@ -80,7 +80,7 @@ async fn found_again(cluster: &Rc<Cluster>, story: &Story) -> (Story, Rc<Machine
     let (straggler, old) = (rest.remove(0), &story.operator.database);
     set(old, "first").await.unwrap();
     assert!(story.operator.configure(Configure::Exclude(vec![seeds[0].name.clone()])).await);
-    while !record(old).coordinators.includes(&straggler.nodes[0].address) {
+    while !cluster_state(old).coordinators.includes(&straggler.nodes[0].address) {
         cluster.sleep(SECOND).await;
     }
     cluster.sleep(SECOND).await;
@@ -147,10 +147,10 @@ fn newcomers_join_the_founding_of_most_seeds_whoever_speaks_first() {
 /// Stops two of the five coordinators, which have a copy of the data and a log between them.
 /// The rest commit, and then the other three coordinators come back empty from a power cut.
 /// Machines beyond the five are left without power.
-async fn lose_the_newest_record(cluster: &Rc<Cluster>, story: &Story, latecomers: usize) {
+async fn lose_the_newest_cluster_state(cluster: &Rc<Cluster>, story: &Story, latecomers: usize) {
     let database = &story.operator.database;
     set(database, "old").await.unwrap();
-    let (before, mut five) = (record(database), cluster.machines());
+    let (before, mut five) = (cluster_state(database), cluster.machines());
     let logs = &before.generation.as_ref().unwrap().logs.teams[0];
     let has_log = |it: &Machine| logs.iter().any(|log| log.machine == it.name);
     five.sort_by_key(|it| before.founders.iter().all(|founder| founder.machine != it.name));
@@ -186,7 +186,7 @@ fn three_empty_coordinators_stop_the_cluster_until_a_recovery_is_forced() {
     on_every_seed(Scenario::calm(5), async |cluster, story| {
         let rpc = story.operator.database.rpc();
         assert!(Refounding::force(rpc, &cluster.file(), &[]).await.is_err());
-        lose_the_newest_record(cluster, story, 0).await;
+        lose_the_newest_cluster_state(cluster, story, 0).await;
         let reader = application(cluster);
         let read = story.within(10 * SECOND, "answer", get(&reader)).await;
         assert!(read.is_err(), "rolled back in silence, to {read:?}");
@@ -205,7 +205,7 @@ fn three_empty_coordinators_stop_the_cluster_until_a_recovery_is_forced() {
 #[test]
 fn a_node_that_knows_the_dropped_history_stays_out() {
     on_every_seed(Scenario::calm(5), async |cluster, story| {
-        lose_the_newest_record(cluster, story, 1).await;
+        lose_the_newest_cluster_state(cluster, story, 1).await;
         force_recovery(cluster).await;
         let (newcomer, witness) = (application(cluster), cluster.machines().pop().unwrap());
         set(&newcomer, "new").await.unwrap();
@@ -217,7 +217,7 @@ fn a_node_that_knows_the_dropped_history_stays_out() {
     });
 }
 
-/// The power fails in the middle of commits and changes of the record.
+/// The power fails in the middle of commits and changes of the cluster state.
 #[test]
 fn a_cluster_whose_addresses_have_all_changed_goes_on_and_loses_nothing() {
     on_every_seed(Scenario::calm(7), async |cluster, story| {

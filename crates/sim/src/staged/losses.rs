@@ -4,7 +4,7 @@ use std::{rc::Rc, sync::Arc, time::Duration};
 
 use ledgerline_client::{Transaction, admin};
 use ledgerline_protocol::{
-    Record, Trust,
+    ClusterState, Trust,
     messages::control::{Configure, Learn},
     status::NodeClass,
 };
@@ -20,8 +20,8 @@ use crate::{
 
 const HOUR: Duration = Duration::from_secs(3600);
 
-fn record(story: &Story) -> Arc<Record> {
-    story.operator.database.view().get().unwrap().record.clone()
+fn cluster_state(story: &Story) -> Arc<ClusterState> {
+    story.operator.database.view().get().unwrap().cluster_state.clone()
 }
 
 async fn declare_lost(cluster: &Cluster, story: &Story, machine: &Machine) {
@@ -56,7 +56,7 @@ fn a_declaration_reaches_the_distributor_even_if_there_was_no_controller() {
     let mut scenario = Scenario::calm(5);
     scenario.settings.replace_after = HOUR;
     stage(scenario, async |cluster, story| {
-        let lost = cluster.machine_at(&record(story).founders[0].address).unwrap();
+        let lost = cluster.machine_at(&cluster_state(story).founders[0].address).unwrap();
         let machines = cluster.machines();
         machines.iter().for_each(|machine| cluster.cut_power(machine));
         let survivors = machines.iter().filter(|machine| !Rc::ptr_eq(machine, &lost));
@@ -75,11 +75,11 @@ fn coordinators_whose_disks_fail_one_after_another_are_replaced() {
         let report = run(seed(), Scenario::calm(8), async move |cluster, history| {
             let story = Story::found(cluster.clone(), history).await?;
             story.heal().await?;
-            for (member, proxies) in record(&story).coordinators.members.iter().zip(1..=3) {
+            for (member, proxies) in cluster_state(&story).coordinators.members.iter().zip(1..=3) {
                 let node = &cluster.machine_at(&member.address).unwrap().nodes[0];
                 node.drive.borrow().set_trouble(Some(trouble));
                 if !story.operator.configure(Configure::Proxies(Some(proxies))).await {
-                    return Err("the record can no longer be changed".into());
+                    return Err("the cluster state can no longer be changed".into());
                 }
                 cluster.sleep(60 * SECOND).await;
             }
@@ -96,17 +96,17 @@ fn a_coordinator_with_a_hung_disk_is_not_replaced_by_its_neighbour_on_that_disk(
         scenario.machines.fill(vec![NodeClass::Any; 2]);
         scenario.settings.replace_after = 5 * SECOND;
         stage(scenario, async move |cluster, story| {
-            let before = record(story).coordinators.clone();
+            let before = cluster_state(story).coordinators.clone();
             let address = &before.members[place].address;
             let machine = cluster.machine_at(address).unwrap();
             // Its neighbour has had no cause to write, and so to find out.
             let node = machine.nodes.iter().find(|node| node.address == *address).unwrap();
             node.drive.borrow().set_trouble(Some(DiskTrouble::Slow(HOUR)));
             story.operator.configure(Configure::Proxies(Some(1))).await;
-            while record(story).coordinators.epoch == before.epoch {
+            while cluster_state(story).coordinators.epoch == before.epoch {
                 cluster.sleep(SECOND / 10).await;
             }
-            let after = record(story).coordinators.members.clone();
+            let after = cluster_state(story).coordinators.members.clone();
             assert!(after.iter().all(|member| member.machine != machine.name), "{after:?}");
         });
     }
@@ -145,9 +145,9 @@ fn a_generation_outlives_three_coordinators() {
             cluster.add_machine(&[NodeClass::Pipeline]);
         }
         cluster.sleep(10 * SECOND).await;
-        let record = record(story);
-        let members = record.coordinators.members.iter();
-        let spared = &record.founders[0].machine;
+        let cluster_state = cluster_state(story);
+        let members = cluster_state.coordinators.members.iter();
+        let spared = &cluster_state.founders[0].machine;
         for member in members.filter(|member| member.machine != *spared).take(3) {
             cluster.destroy(&cluster.machine_at(&member.address).unwrap());
         }
@@ -185,7 +185,7 @@ fn a_wiped_node_is_found_although_its_cluster_file_names_only_dead_machines() {
     });
 }
 
-/// The controller tells each seed the record every few seconds, for ever.
+/// The controller tells each seed the cluster state every few seconds, for ever.
 #[test]
 fn a_node_that_cannot_save_a_record_does_not_keep_those_who_tell_it_waiting() {
     stage(Scenario::calm(5), async |cluster, story| {
@@ -193,7 +193,7 @@ fn a_node_that_cannot_save_a_record_does_not_keep_those_who_tell_it_waiting() {
         node.drive.borrow().set_trouble(Some(DiskTrouble::Failing(1.0)));
         assert!(story.operator.configure(Configure::Proxies(Some(1))).await);
         cluster.sleep(SECOND).await;
-        let told = story.operator.database.rpc().call(&node.address, &Learn(record(story)));
+        let told = story.operator.database.rpc().call(&node.address, &Learn(cluster_state(story)));
         assert!(told.await.is_err());
     });
 }

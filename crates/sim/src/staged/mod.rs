@@ -2,14 +2,13 @@
 //!
 //! - `bad_blocks`: all replicas are damaged at once.
 //! - `dead_owner`: a storage server dies, and no other can take its place.
-//! - `famine`: machines are starved of processor time for minutes.
+//! - `throttling`: machines are starved of processor time for minutes.
 //! - `scale`: a cluster of up to a thousand nodes forms, works and loses a log.
 //! - `two_bad_machines`: the promise of progress, against anything that two machines can do.
 //! - `foundings`, `incidents`, `losses` and `progress`: many short ones, as tests.
 
 mod bad_blocks;
 mod dead_owner;
-mod famine;
 #[cfg(test)]
 mod foundings;
 #[cfg(test)]
@@ -19,10 +18,11 @@ mod losses;
 #[cfg(test)]
 mod progress;
 mod scale;
+mod throttling;
 mod two_bad_machines;
 
 pub use bad_blocks::run_with_bad_blocks;
 pub use dead_owner::run_with_dead_owner;
-pub use famine::run_with_famine;
 pub use scale::run_at_scale;
+pub use throttling::run_with_throttling;
 pub use two_bad_machines::run_with_two_bad_machines;

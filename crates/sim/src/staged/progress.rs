@@ -32,7 +32,7 @@ fn controller(cluster: &Cluster, story: &Story) -> Rc<Machine> {
 }
 
 fn has_pipeline_role(story: &Story, machine: &Machine) -> bool {
-    view(story).record.pipeline().any(|process| process.machine == machine.name)
+    view(story).cluster_state.pipeline().any(|process| process.machine == machine.name)
 }
 
 fn links_between(machine: &Machine, others: impl IntoIterator<Item = MachineId>) -> Vec<Link> {
@@ -60,7 +60,9 @@ fn a_machine_that_cannot_be_dialled_gets_no_role_and_no_seat() {
                 for machine in &cluster.machines()[..5] {
                     Misbehaviour::Crash.during(cluster, machine, cluster.sleep(4 * SECOND)).await;
                     cluster.sleep(4 * SECOND).await;
-                    assert!(view(story).record.processes().all(|it| it.machine != hidden.name));
+                    assert!(
+                        view(story).cluster_state.processes().all(|it| it.machine != hidden.name)
+                    );
                 }
                 let address = hidden.nodes[0].address.clone();
                 assert_eq!(problems(story).await, [(address, Problem::Unreachable)]);
@@ -76,7 +78,7 @@ fn a_controller_that_loses_links_leaves_five_coordinators_behind() {
     for machines in [5, 7] {
         stage(Scenario::calm(machines), async |cluster, story| {
             let (bad, before) = (controller(cluster, story), view(story));
-            let others = before.record.coordinators.members.iter().map(|it| &it.machine);
+            let others = before.cluster_state.coordinators.members.iter().map(|it| &it.machine);
             let seen: Vec<_> = others.filter(|name| **name != bad.name).take(2).collect();
             let unseen = cluster.machines().into_iter().filter(|it| !seen.contains(&&it.name));
             cluster.network.cut(&links_between(&bad, unseen.map(|machine| machine.id)));
@@ -86,7 +88,7 @@ fn a_controller_that_loses_links_leaves_five_coordinators_behind() {
                 cluster.sleep(15 * SECOND).await;
             };
             story.demand_progress(ordeal).await.unwrap();
-            assert_eq!(view(story).record.coordinators.members.len(), 5);
+            assert_eq!(view(story).cluster_state.coordinators.members.len(), 5);
         });
     }
 }
@@ -101,12 +103,13 @@ fn a_controller_that_cannot_reach_a_team_of_logs_resigns() {
             assert!(story.operator.configure(Configure::LogTeams(Some(teams))).await);
             cluster.sleep(10 * SECOND).await;
             let (bad, before) = (controller(cluster, story), view(story));
-            let logs = &before.record.generation.as_ref().unwrap().logs.teams[0];
+            let logs = &before.cluster_state.generation.as_ref().unwrap().logs.teams[0];
             let logs = logs.iter().map(|log| machine_at(cluster, &log.address).id);
             cluster.network.cut(&links_between(&bad, logs));
             let ordeal = async {
                 cluster.sleep(5 * SECOND).await;
-                let sequencer = view(story).record.generation.as_ref().unwrap().sequencer.clone();
+                let sequencer =
+                    view(story).cluster_state.generation.as_ref().unwrap().sequencer.clone();
                 cluster.cut_power(&machine_at(cluster, &sequencer.address));
                 cluster.sleep(15 * SECOND).await;
             };
@@ -141,9 +144,9 @@ fn status_says_available_while_commits_go_on_without_a_controller() {
     stage(scenario, async |cluster, story| {
         (0..5).for_each(|_| _ = cluster.add_machine(&[NodeClass::Pipeline]));
         cluster.sleep(10 * SECOND).await;
-        let record = view(story).record.clone();
-        let members = record.coordinators.members.iter();
-        for member in members.filter(|it| it.machine != record.founders[0].machine).take(3) {
+        let cluster_state = view(story).cluster_state.clone();
+        let members = cluster_state.coordinators.members.iter();
+        for member in members.filter(|it| it.machine != cluster_state.founders[0].machine).take(3) {
             cluster.cut_power(&machine_at(cluster, &member.address));
         }
         cluster.sleep(10 * SECOND).await;
@@ -159,10 +162,10 @@ fn status_remembers_a_dead_coordinator_that_has_been_replaced() {
     let mut scenario = Scenario::calm(7);
     scenario.settings.replace_after = 2 * SECOND;
     stage(scenario, async |cluster, story| {
-        let dead = view(story).record.coordinators.members[4].clone();
+        let dead = view(story).cluster_state.coordinators.members[4].clone();
         cluster.cut_power(&machine_at(cluster, &dead.address));
         cluster.sleep(20 * SECOND).await;
-        assert!(!view(story).record.coordinators.includes(&dead.address));
+        assert!(!view(story).cluster_state.coordinators.includes(&dead.address));
         cluster.cut_power(&controller(cluster, story));
         cluster.sleep(20 * SECOND).await;
         assert!(status(story).await.unheard.contains(&dead.address));
@@ -184,10 +187,10 @@ fn twelve_machines() -> Scenario {
 #[test]
 fn a_lossy_machine_loses_its_roles_once_and_status_names_it() {
     let sequencer =
-        |view: &View| view.record.generation.as_ref().unwrap().sequencer.address.clone();
-    let log = |view: &View| view.record.pipeline().last().unwrap().address.clone();
+        |view: &View| view.cluster_state.generation.as_ref().unwrap().sequencer.address.clone();
+    let log = |view: &View| view.cluster_state.pipeline().last().unwrap().address.clone();
     let controller = |view: &View| view.controller.clone().unwrap();
-    let storage = |view: &View| view.record.founders[2].address.clone();
+    let storage = |view: &View| view.cluster_state.founders[2].address.clone();
     for victim in [sequencer, log, controller, storage] {
         stage(twelve_machines(), async move |cluster, story| {
             let (address, before) = (victim(&view(story)), story.operator.generation());
@@ -239,7 +242,7 @@ fn a_large_noisy_cluster_has_no_recovery_and_no_election() {
         let noise = async { _ = join_all(cluster.machines().into_iter().map(hiccups)).await };
         race(cluster.sleep(20 * SECOND), race(work, noise)).await;
         let after = view(story);
-        assert_eq!(after.record.ordinal(), before.record.ordinal());
+        assert_eq!(after.cluster_state.ordinal(), before.cluster_state.ordinal());
         assert_eq!(after.edition.0, before.edition.0);
     });
 }

@@ -48,7 +48,7 @@ async fn tell(cluster: Rc<Cluster>, history: History) -> Result<(), String> {
     let clients = story.start_clients();
     cluster.sleep(5 * SECOND).await;
     let view = story.operator.database.view().get().ok_or("the operator has no view")?;
-    let log = &view.record.generation.as_ref().ok_or("no generation")?.logs.teams[0][0];
+    let log = &view.cluster_state.generation.as_ref().ok_or("no generation")?.logs.teams[0][0];
     let node = cluster.machine_at(&log.address).ok_or("the log is nowhere")?.nodes[0].clone();
     let killed = cluster.timeline().now();
     cluster.take_down(&node);

@@ -84,7 +84,7 @@ impl Torment<'_> {
 
     fn take_machine(&self) -> Rc<Machine> {
         let view = self.story.operator.database.view().get().expect("the cluster is founded");
-        let holder = self.dice.pick_any(view.record.pipeline()).map(|it| it.address.clone());
+        let holder = self.dice.pick_any(view.cluster_state.pipeline()).map(|it| it.address.clone());
         let aimed: Option<Address> = self.dice.pick(&[view.controller.clone(), holder, None]);
         let aimed = aimed.and_then(|address| self.cluster.machine_at(&address));
         let mut bad = self.bad.borrow_mut();

@@ -12,7 +12,7 @@ use super::Worker;
 pub async fn commit(worker: &Worker) {
     let Worker { database, history, cluster, dice, .. } = worker;
     let generation =
-        database.view().wait_for(|view| view.as_ref()?.record.generation.clone()).await;
+        database.view().wait_for(|view| view.as_ref()?.cluster_state.generation.clone()).await;
     let send = async |mutations| {
         let commit = Commit {
             ordinal: generation.id().ordinal,

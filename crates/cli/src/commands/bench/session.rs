@@ -19,7 +19,7 @@ use super::{Options, cpu::Meter};
 use crate::terminal::{Progress, note};
 
 /// How long a cluster may make no headway before we give up on it.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIME_LIMIT: Duration = Duration::from_secs(60);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 const CLIENTS_DEFAULT: usize = 200;
 
@@ -138,7 +138,7 @@ impl<'a> Session<'a> {
     /// Returns whether the pace was sustained.
     async fn step(&mut self, pace: Pace) -> Result<bool> {
         let Options { warm_up, seconds, interval, p99_ms, .. } = *self.options;
-        let plan = Plan { pace, length: warm_up + seconds, grace: PATIENCE };
+        let plan = Plan { pace, length: warm_up + seconds, grace: TIME_LIMIT };
         let mut step = Step::new(pace);
         note(step.title(self.report.counted));
 
@@ -189,7 +189,7 @@ impl<'a> Session<'a> {
         let show = async {
             let mut line = Progress::default();
             let (mut done, mut since) = (0, Instant::now());
-            while since.elapsed() < PATIENCE {
+            while since.elapsed() < TIME_LIMIT {
                 sleep(Duration::from_secs(1)).await;
                 let now: usize =
                     self.workers.progress.iter().map(|progress| progress.parts()).sum();
@@ -198,7 +198,7 @@ impl<'a> Session<'a> {
                 }
                 line.show(format!("{doing}: {}%", 100 * done / self.parts.max(1)));
             }
-            bail!("no headway for {PATIENCE:?}; is the cluster available?")
+            bail!("no headway for {TIME_LIMIT:?}; is the cluster available?")
         };
         race(self.workers.order(order), show)
             .await

@@ -120,7 +120,9 @@ async fn status(
         return Ok(status);
     }
     let view = database.view().get();
-    known.extend(view.iter().flat_map(|view| view.record.processes()).map(|it| it.address.clone()));
+    known.extend(
+        view.iter().flat_map(|view| view.cluster_state.processes()).map(|it| it.address.clone()),
+    );
     known.extend(std::mem::take(&mut status.unheard));
     let ask = async |address: &Address| {
         let own = timeout(NODE_TIMEOUT, rpc.call(address, &GetStatus { forwarded: true })).await;

@@ -26,7 +26,7 @@ pub fn status(status: &Status) -> Value {
         "shards_moving": map.map_or(0, |map| map.shards_moving),
         "moved_bytes_per_second": map.map_or(0, |map| map.moved_bytes_per_second),
         "copies_min": map.map(|map| map.copies_min),
-        "stand_ins": map.map_or(Vec::new(), |map| addresses(&map.stand_ins)),
+        "fallback_servers": map.map_or(Vec::new(), |map| addresses(&map.fallback_servers)),
         "irreplaceable": map.map_or(Vec::new(), |map| addresses(&map.irreplaceable)),
         "backup": status.backup().map(|backup| json!({
             "behind": backup.is_behind(),

@@ -266,7 +266,7 @@ impl Report<'_> {
                 Some(format!("Free or repair the disk of {address}: {error}"))
             } else if is_rebuilding(node) {
                 Some(format!(
-                    "{address} set a damaged or outdated store aside, and is copying its shards \
+                    "{address} quarantined a damaged or outdated store, and is copying its shards \
                      afresh. Keep its disk until it has finished, and see that it has room."
                 ))
             } else if is_lagging(self.0, node) {
@@ -298,13 +298,13 @@ fn steps_for_want_of_room(map: &Distribution) -> impl Iterator<Item = String> {
              leaves its data with fewer than three copies."
         )
     });
-    let stand_ins = map.stand_ins.iter().map(|Replica { address, .. }| {
+    let fallback_servers = map.fallback_servers.iter().map(|Replica { address, .. }| {
         format!(
             "{address} is meant for the commit pipeline, but holds data until another machine can \
              take it. If this lasts, add a machine for storage."
         )
     });
-    irreplaceable.chain(stand_ins)
+    irreplaceable.chain(fallback_servers)
 }
 
 fn roles(node: &NodeStatus) -> String {

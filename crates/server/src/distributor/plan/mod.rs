@@ -25,7 +25,7 @@ use std::collections::BTreeSet;
 use ledgerline_protocol::{
     BatchNumber, KeyRange, Machine, NodeId,
     limits::COPIES,
-    messages::{control::Membership, storage::Holdings},
+    messages::{control::Membership, storage::InventoryReport},
     shard_map::{Replica, Revision, Shard},
 };
 use ledgerline_runtime::Instant;
@@ -121,8 +121,12 @@ impl Planner {
     }
 
     /// `None` if the server did not answer. Says whether it has copied anything since it last did.
-    pub fn on_holdings(&mut self, node: NodeId, holdings: Option<Holdings>) -> bool {
-        let shrunk = self.roster.on_holdings(node, holdings, self.retention.version());
+    pub fn on_inventory(
+        &mut self,
+        node: NodeId,
+        inventory_report: Option<InventoryReport>,
+    ) -> bool {
+        let shrunk = self.roster.on_inventory(node, inventory_report, self.retention.version());
         let shards = shrunk.iter().flat_map(|range| self.map.assigned_within(node, range));
         let moving = shards.filter(|entry| entry.shard.moving.is_some());
         for begin in Vec::from_iter(moving.map(|entry| entry.shard.range.begin.clone())) {

@@ -121,11 +121,11 @@ impl Planner {
             && inbound.bytes + bytes < self.spare_bytes(server)
     }
 
-    /// A stand-in is probably a log too, and the logs grow until the last shard has been repaired.
+    /// A fallback server is probably a log too, and the logs grow until the last shard has been repaired.
     /// So it keeps as much room free as its shards take.
     pub(super) fn spare_bytes(&self, server: &Server) -> u64 {
         let shards = self.map.load_of(server.replica.node).bytes;
-        let for_logs = if server.is_stand_in() { shards } else { 0 };
+        let for_logs = if server.is_fallback() { shards } else { 0 };
         server.disk_free_bytes.saturating_sub(self.settings.disk_reserve_bytes + for_logs)
     }
 

@@ -4,8 +4,8 @@
 //! survivors to copy from, and they take turns so that all of those sources are busy at once.
 //!
 //! A failed owner pins the logs until it is replaced, so a shard that no storage server can take
-//! goes to a *stand-in*: a node of the pipeline class. There always is a machine for the third
-//! copy, since nothing commits without logs on three. A team with a stand-in counts as unfit, and
+//! goes to a *fallback server*: a node of the pipeline class. There always is a machine for the third
+//! copy, since nothing commits without logs on three. A team with a fallback server counts as unfit, and
 //! so gives the shard back as soon as it can.
 
 use std::collections::BTreeSet;
@@ -39,7 +39,7 @@ enum Kind {
 
 impl Kind {
     fn fits(self, server: &Server) -> bool {
-        server.is_stand_in() == (self == Self::StandIn)
+        server.is_fallback() == (self == Self::StandIn)
     }
 }
 
@@ -80,7 +80,7 @@ impl Planner {
             && team.iter().enumerate().all(|(index, member)| {
                 let server = self.roster.server(member.node);
                 server.is_staying()
-                    && !server.is_stand_in()
+                    && !server.is_fallback()
                     && server.replica == *member
                     && self.is_apart(&team[..index], member)
             })
@@ -134,7 +134,7 @@ impl Planner {
     }
 
     /// The best of the storage servers that have the shard, made up to three with recruits, or
-    /// failing that with stand-ins, or failing that with the owners that should have gone.
+    /// failing that with fallback servers, or failing that with the owners that should have gone.
     fn best_team(&self, entry: &Entry) -> Vec<Replica> {
         let shard = &entry.shard;
         let mut ranked: Vec<&Replica> = shard.assignees().collect();
@@ -154,7 +154,7 @@ impl Planner {
             }
             while team.len() < COPIES
                 && self.can_leave(entry, Urgency::Repair)
-                && (kind == Kind::Storage || self.needs_stand_in(&team, entry))
+                && (kind == Kind::Storage || self.needs_fallback(&team, entry))
                 && let Some(recruit) = self.recruit(kind, &team, entry)
             {
                 team.push(recruit);
@@ -177,7 +177,7 @@ impl Planner {
         team
     }
 
-    fn needs_stand_in(&self, team: &[Replica], entry: &Entry) -> bool {
+    fn needs_fallback(&self, team: &[Replica], entry: &Entry) -> bool {
         let owners = entry.shard.owners.iter().map(|owner| self.roster.server(owner.node));
         let machines = owners.filter(|owner| !owner.has_failed()).map(|it| &it.replica.machine);
         machines.collect::<BTreeSet<_>>().len() < COPIES
@@ -229,7 +229,7 @@ impl Planner {
             (!has_team && !self.may_join_new_team(node, 1), self.map.load_of(node).bytes, shards)
         });
         if kind == Kind::StandIn && best.is_some() {
-            probe("distributor: called on a stand-in");
+            probe("distributor: called on a fallback server");
         }
         best.map(|server| server.replica.clone())
     }

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, time::Duration};
 use ledgerline_protocol::{
     BatchNumber, Key, KeyRange, Machine, NodeId, Version,
     limits::VERSIONS_PER_SECOND,
-    messages::{control::Membership, storage::Holdings},
+    messages::{control::Membership, storage::InventoryReport},
     shard_map::{Replica, Revision},
     status::{NodeClass, NodeStatus},
 };
@@ -22,7 +22,7 @@ pub struct Server {
     /// Where it was last seen, which the map may not say yet.
     pub replica: Replica,
     /// Its last answer, however old.
-    pub holdings: Option<Holdings>,
+    pub inventory_report: Option<InventoryReport>,
     pub disk_free_bytes: u64,
     /// Up in the controller's eyes, with a disk that works.
     up: bool,
@@ -33,7 +33,7 @@ pub struct Server {
     /// An operator has said that it will never be back.
     lost: bool,
     /// Of the pipeline class, and so given shards only when no other server can take them.
-    is_stand_in: bool,
+    is_fallback: bool,
     excluded: bool,
     /// How many versions its durable mark was behind the cluster's when it last moved.
     lag: u64,
@@ -59,13 +59,13 @@ impl Server {
     fn new(replica: Replica, now: Instant) -> Self {
         Self {
             replica,
-            holdings: None,
+            inventory_report: None,
             disk_free_bytes: 0,
             up: false,
             answering: None,
             gone: false,
             lost: false,
-            is_stand_in: false,
+            is_fallback: false,
             excluded: false,
             lag: u64::MAX,
             progressed_at: Version(0),
@@ -92,11 +92,11 @@ impl Server {
         self.lost
     }
 
-    pub fn is_stand_in(&self) -> bool {
-        self.is_stand_in
+    pub fn is_fallback(&self) -> bool {
+        self.is_fallback
     }
 
-    /// Worth leaving data on, though a stand-in only until there is a better place.
+    /// Worth leaving data on, though a fallback server only until there is a better place.
     pub fn is_staying(&self) -> bool {
         !self.failed && !self.excluded
     }
@@ -108,7 +108,7 @@ impl Server {
 
     /// Due an equal part of the load.
     pub fn takes_a_share(&self) -> bool {
-        self.is_staying() && !self.is_stand_in && self.shunned_until.is_none()
+        self.is_staying() && !self.is_fallback && self.shunned_until.is_none()
     }
 
     pub fn troubled_for(&self, now: Instant) -> Duration {
@@ -116,7 +116,7 @@ impl Server {
     }
 
     pub fn durable(&self) -> Option<BatchNumber> {
-        self.holdings.as_ref().map(|holdings| holdings.durable.number)
+        self.inventory_report.as_ref().map(|inventory_report| inventory_report.durable.number)
     }
 
     /// Whether it works, and the logs still have all that it has not made durable.
@@ -129,16 +129,19 @@ impl Server {
     /// An answer from before that revision proves nothing: the server may have the range left
     /// over from an earlier stay, and be about to drop it.
     pub fn holds(&self, range: &KeyRange, revision: Revision, trim: BatchNumber) -> bool {
-        let Some(holdings) = &self.holdings else { return false };
+        let Some(inventory_report) = &self.inventory_report else { return false };
         self.is_current(trim)
-            && holdings.stamp >= Some(revision)
-            && first_lack(holdings, range).is_none()
+            && inventory_report.stamp >= Some(revision)
+            && first_lack(inventory_report, range).is_none()
     }
 
     /// The key from which it has said that it has all the rest of `range`.
     pub fn holds_from(&self, range: &KeyRange, revision: Revision) -> Key {
-        let holdings = self.holdings.as_ref().filter(|it| it.stamp >= Some(revision));
-        let Some(Holdings { lacking, .. }) = holdings else { return range.end.clone() };
+        let inventory_report =
+            self.inventory_report.as_ref().filter(|it| it.stamp >= Some(revision));
+        let Some(InventoryReport { lacking, .. }) = inventory_report else {
+            return range.end.clone();
+        };
         let last = lacking[..lacking.partition_point(|lack| lack.begin < range.end)].last();
         last.map_or(&range.begin, |lack| (&lack.end).clamp(&range.begin, &range.end)).clone()
     }
@@ -146,7 +149,7 @@ impl Server {
     fn on_status(&mut self, status: &NodeStatus, now: Instant) {
         self.replica = status.info.replica();
         self.gone = false;
-        self.is_stand_in = status.info.class == NodeClass::Pipeline;
+        self.is_fallback = status.info.class == NodeClass::Pipeline;
         self.up = status.down_for.is_none() && status.report.disk_error.is_none();
         self.disk_free_bytes = status.report.disk_free_bytes;
         if let Some(silence) = status.down_for {
@@ -223,26 +226,29 @@ impl Roster {
 
     /// `None` if the server did not answer. Returns the ranges that it used to lack whole, and no
     /// longer does.
-    pub fn on_holdings(
+    pub fn on_inventory(
         &mut self,
         node: NodeId,
-        holdings: Option<Holdings>,
+        inventory_report: Option<InventoryReport>,
         version: Version,
     ) -> Vec<KeyRange> {
         let Some(server) = self.servers.get_mut(&node) else { return Vec::new() };
-        let holdings = holdings.filter(|answer| answer.node == node && answer.stamp.is_some());
-        server.answering = Some(holdings.is_some());
-        let Some(holdings) = holdings else { return Vec::new() };
-        if server.durable() != Some(holdings.durable.number) {
-            let lag = version.since(holdings.durable.version);
+        let inventory_report =
+            inventory_report.filter(|answer| answer.node == node && answer.stamp.is_some());
+        server.answering = Some(inventory_report.is_some());
+        let Some(inventory_report) = inventory_report else { return Vec::new() };
+        if server.durable() != Some(inventory_report.durable.number) {
+            let lag = version.since(inventory_report.durable.version);
             if lag < server.lag.max(self.stuck_after_versions) {
                 server.progressed_at = version;
             }
             server.lag = lag;
         }
-        let mut shrunk = server.holdings.take().map_or(Vec::new(), |before| before.lacking);
-        shrunk.retain(|range| !first_lack(&holdings, range).is_some_and(|lack| lack.covers(range)));
-        server.holdings = Some(holdings);
+        let mut shrunk = server.inventory_report.take().map_or(Vec::new(), |before| before.lacking);
+        shrunk.retain(|range| {
+            !first_lack(&inventory_report, range).is_some_and(|lack| lack.covers(range))
+        });
+        server.inventory_report = Some(inventory_report);
         shrunk
     }
 
@@ -275,7 +281,7 @@ impl Roster {
 }
 
 fn first_lack<'a>(
-    Holdings { lacking, .. }: &'a Holdings,
+    InventoryReport { lacking, .. }: &'a InventoryReport,
     range: &KeyRange,
 ) -> Option<&'a KeyRange> {
     let nearest = lacking.get(lacking.partition_point(|lack| lack.end <= range.begin));

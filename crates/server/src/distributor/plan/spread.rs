@@ -15,7 +15,7 @@ impl Planner {
     pub(super) fn count_domains(&self) -> usize {
         let could_take_a_shard = |server: &&Server| {
             server.is_staying()
-                && !server.is_stand_in()
+                && !server.is_fallback()
                 && self.spare_bytes(server) > self.settings.shard_bytes_max
         };
         let mut domains = BTreeSet::new();

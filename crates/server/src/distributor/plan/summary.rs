@@ -60,7 +60,8 @@ impl Planner {
         let in_use: BTreeSet<NodeId> =
             self.map.shares().keys().chain(&self.committed.servers).copied().collect();
         let in_use = in_use.iter().map(|&node| self.roster.server(node));
-        let stand_ins = in_use.clone().filter(|server| server.is_stand_in() && server.is_staying());
+        let fallback_servers =
+            in_use.clone().filter(|server| server.is_fallback() && server.is_staying());
         Distribution {
             shards: self.map.len() as u64,
             shards_moving: (waiting + others.count()) as u64,
@@ -70,7 +71,7 @@ impl Planner {
             trim: self.forgettable(),
             servers_in_use: in_use.map(|server| server.replica.clone()).collect(),
             teams: self.teams_in_use(),
-            stand_ins: stand_ins.map(|server| server.replica.clone()).collect(),
+            fallback_servers: fallback_servers.map(|server| server.replica.clone()).collect(),
             irreplaceable: self.irreplaceable().into_iter().collect(),
         }
     }
@@ -99,8 +100,9 @@ impl Planner {
 
     /// Those that a server is copying, either as a destination or as an owner that has lost them.
     fn lacking_shards(&self) -> BTreeSet<&Key> {
-        let holdings = self.roster.servers().filter_map(|server| server.holdings.as_ref());
-        let lacks = holdings.flat_map(|of| of.lacking.iter().map(|range| (of.node, range)));
+        let inventory_report =
+            self.roster.servers().filter_map(|server| server.inventory_report.as_ref());
+        let lacks = inventory_report.flat_map(|of| of.lacking.iter().map(|range| (of.node, range)));
         let entries = lacks.flat_map(|(node, range)| self.map.assigned_within(node, range));
         entries.map(|entry| &entry.shard.range.begin).collect()
     }

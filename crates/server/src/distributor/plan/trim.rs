@@ -5,12 +5,12 @@
 //! It stops counting when its shards have been given to others, which repair sees to, or when an
 //! operator has declared it lost.
 //!
-//! A batch above the trim point may deliver parcels from below it. So logs are told of an earlier
-//! batch, from before any such freight can have begun. It is earlier still if a hold asks for that.
+//! A batch above the trim point may deliver chunks from below it. So logs are told of an earlier
+//! batch, from before any such chunked commit can have begun. It is earlier still if a hold asks for that.
 
 use std::collections::VecDeque;
 
-use ledgerline_protocol::{BatchNumber, Mark, Version};
+use ledgerline_protocol::{BatchId, BatchNumber, Version};
 
 use super::Planner;
 
@@ -25,12 +25,12 @@ const MARKS_MAX: usize = 1024;
 /// Finds the newest batch that clients have no more questions about.
 pub struct Retention {
     versions: u64,
-    watermark: Mark,
+    watermark: BatchId,
     /// Spaced by a step, and all still within the retention.
-    samples: VecDeque<Mark>,
+    samples: VecDeque<BatchId>,
     expired: BatchNumber,
     /// The samples that have expired, from the last that logs may forget.
-    marks: VecDeque<Mark>,
+    batch_ids: VecDeque<BatchId>,
     /// The cluster's version when the trim point last moved.
     trimmed_at: Version,
     /// Holds keep every batch above this in the logs.
@@ -39,37 +39,40 @@ pub struct Retention {
 
 impl Retention {
     pub fn new(versions: u64) -> Self {
-        let (watermark, expired, marks, trimmed_at) = Default::default();
+        let (watermark, expired, batch_ids, trimmed_at) = Default::default();
         let (samples, held_above) = (VecDeque::new(), Version(u64::MAX));
-        Self { versions, watermark, samples, expired, marks, trimmed_at, held_above }
+        Self { versions, watermark, samples, expired, batch_ids, trimmed_at, held_above }
     }
 
     pub fn version(&self) -> Version {
         self.watermark.version
     }
 
-    pub fn on_watermark(&mut self, watermark: Mark) {
+    pub fn on_watermark(&mut self, watermark: BatchId) {
         self.watermark = self.watermark.max(watermark);
         if self.samples.back().is_none_or(|last| self.is_steps_past(1, last.version)) {
             self.samples.push_back(self.watermark);
         }
         let oldest_kept = self.version().minus(self.versions);
-        while let Some(mark) = self.samples.pop_front_if(|mark| mark.version <= oldest_kept) {
-            self.expired = mark.number;
-            self.marks.push_back(mark);
+        while let Some(batch_id) =
+            self.samples.pop_front_if(|batch_id| batch_id.version <= oldest_kept)
+        {
+            self.expired = batch_id.number;
+            self.batch_ids.push_back(batch_id);
         }
-        if self.marks.len() > MARKS_MAX {
-            self.marks = self.marks.iter().copied().step_by(2).collect();
+        if self.batch_ids.len() > MARKS_MAX {
+            self.batch_ids = self.batch_ids.iter().copied().step_by(2).collect();
         }
     }
 
     /// A batch that is more than `margin` versions before all that are above `trim`, or held.
     fn well_before(&self, trim: BatchNumber, margin: u64) -> BatchNumber {
-        let is_needed = |mark: &&Mark| mark.number > trim || mark.version > self.held_above;
-        let mut marks = self.marks.iter().rev().skip_while(is_needed).peekable();
-        let Some(&&last) = marks.peek() else { return BatchNumber(0) };
-        let before = marks.find(|mark| last.version.since(mark.version) >= margin);
-        before.map_or(BatchNumber(0), |mark| mark.number)
+        let is_needed =
+            |batch_id: &&BatchId| batch_id.number > trim || batch_id.version > self.held_above;
+        let mut batch_ids = self.batch_ids.iter().rev().skip_while(is_needed).peekable();
+        let Some(&&last) = batch_ids.peek() else { return BatchNumber(0) };
+        let before = batch_ids.find(|batch_id| last.version.since(batch_id.version) >= margin);
+        before.map_or(BatchNumber(0), |batch_id| batch_id.number)
     }
 
     fn is_steps_past(&self, steps: u64, version: Version) -> bool {
@@ -90,13 +93,13 @@ impl Planner {
             self.retention.trimmed_at = self.retention.version();
             self.map.set_trim(trim);
             let forgettable = self.forgettable();
-            self.retention.marks.retain(|mark| mark.number >= forgettable);
+            self.retention.batch_ids.retain(|batch_id| batch_id.number >= forgettable);
         }
     }
 
     /// The last batch that logs may forget.
     pub(super) fn forgettable(&self) -> BatchNumber {
-        self.retention.well_before(self.committed.trim, self.settings.freight_versions_max())
+        self.retention.well_before(self.committed.trim, self.settings.chunked_versions_max())
     }
 
     /// The last batch that every owner and destination is known to have made durable.
@@ -113,10 +116,11 @@ mod tests {
     #[test]
     fn logs_keep_a_margin_before_the_trim_point_however_long_it_is_held_back() {
         let mut retention = Retention::new(300);
-        let mark = |number| Mark { number: BatchNumber(number), version: Version(10 * number) };
+        let batch_id =
+            |number| BatchId { number: BatchNumber(number), version: Version(10 * number) };
         assert_eq!(retention.well_before(BatchNumber(50), 100), BatchNumber(0), "none is known");
         for newest in 1..5000 {
-            retention.on_watermark(mark(newest));
+            retention.on_watermark(batch_id(newest));
             for trim in [newest / 2, newest.saturating_sub(30)] {
                 let forgettable = retention.well_before(BatchNumber(trim), 100).0;
                 assert!(forgettable <= trim.saturating_sub(10), "{forgettable} for {trim}");

@@ -20,7 +20,8 @@ use self::state::{Attempt, Batches, Log, NUMBERS, Reader, Stage, State};
 use super::Checkable;
 
 const NEVER_TAKEN_BACK: &str = "a batch that was visible stays committed";
-const DURABLE: &str = "the logs that the record names have each visible batch, and no impostor";
+const DURABLE: &str =
+    "the logs that the cluster state names have each visible batch, and no impostor";
 const FRESH_READS: &str = "a read version covers all that was visible when it was asked for";
 const NO_MISSED_CONFLICT: &str = "a new resolver passes nothing that missed a write";
 
@@ -49,7 +50,7 @@ enum Flaw {
     TwoLogsCommit,
     JoinsRoundUnderWay,
     CachedWatermark,
-    /// A generation starts before its record is chosen.
+    /// A generation starts before its cluster state is chosen.
     StartsUnchosen,
     /// Two attempts at the same ordinal are one generation to a log.
     IdIsOnlyOrdinal,

@@ -4,17 +4,17 @@ use ledgerline_protocol::{
     ConflictRange, ConflictRanges, Version,
     limits::WINDOW_VERSIONS,
     messages::{
-        log::{Memory, Testimony},
+        log::{Memory, SealReply},
         resolver::{Footprint, Verdict},
     },
 };
 
 use super::{
     Action, Flaw, Generations, NEVER_TAKEN_BACK, NO_MISSED_CONFLICT,
-    state::{Attempt, Batches, Stage, State, Statement, mark},
+    state::{Attempt, Batches, Stage, State, Statement, batch_id},
 };
 use crate::{
-    controller::ending::{self, Testimonies},
+    controller::ending::{self, SealReplies},
     resolver::Checker,
 };
 
@@ -72,26 +72,26 @@ impl Generations {
         let attempt = &mut state.attempts[attempt as usize];
         let Stage::Sealing(statements) = &mut attempt.stage else { unreachable!() };
         statements[machine] = Some(statement);
-        let testimonies = |team: &[Option<Statement>]| -> Testimonies {
+        let seal_replies = |team: &[Option<Statement>]| -> SealReplies {
             let mut said =
-                Vec::from_iter(team.iter().map(|it| it.as_ref().map(Statement::testimony)));
+                Vec::from_iter(team.iter().map(|it| it.as_ref().map(Statement::seal_reply)));
             let has_answered = said.iter().flatten().next().cloned();
-            let is_unbroken = |it: &Testimony| it.memory == Memory::Unbroken;
+            let is_unbroken = |it: &SealReply| it.memory == Memory::Unbroken;
             if let Some(lone) = has_answered.filter(is_unbroken)
                 && self.has(Flaw::OneLogIsWitness)
             {
                 said.iter_mut()
-                    .for_each(|it| _ = it.get_or_insert(Testimony { tail: Vec::new(), ..lone }));
+                    .for_each(|it| _ = it.get_or_insert(SealReply { tail: Vec::new(), ..lone }));
             }
             said
         };
         let teams = statements.chunks(self.team_size).take(self.teams);
-        let teams: Vec<_> = teams.map(testimonies).collect();
+        let teams: Vec<_> = teams.map(seal_replies).collect();
         let Some(ending) = ending::decide(&old, &teams) else { return };
 
-        for (mark, holders) in &ending.tail {
-            let number = mark.number.0 as usize;
-            let holder = statements[old.team_of(mark.number) * self.team_size + holders[0]];
+        for (batch_id, holders) in &ending.tail {
+            let number = batch_id.number.0 as usize;
+            let holder = statements[old.team_of(batch_id.number) * self.team_size + holders[0]];
             attempt.tail[number] = holder.and_then(|statement| statement.held[number]);
         }
         attempt.stage = Stage::Decided;
@@ -121,12 +121,12 @@ impl Generations {
         state.attempts[attempt as usize].stage = Stage::Copied;
     }
 
-    /// Resolvers act on the record alone, so all that they will ever make of it can be
+    /// Resolvers act on the cluster state alone, so all that they will ever make of it can be
     /// checked here.
     pub(super) fn swap(&self, state: &mut State, attempt: u8) {
         state.attempts[attempt as usize].stage = Stage::Chosen;
         state.chosen.push(attempt);
-        let record = state.record(self.teams);
+        let cluster_state = state.cluster_state(self.teams);
         let Attempt { first, opening, tail, .. } = state.attempts[attempt as usize];
 
         let mut taken_back = state.last_visible() > opening;
@@ -135,7 +135,8 @@ impl Generations {
             taken_back |= before.is_some() && before != tail[number];
         }
         for number in 1..=opening {
-            let (logs, _) = record.logs_holding(mark(number).number).expect("nothing is trimmed");
+            let (logs, _) =
+                cluster_state.logs_holding(batch_id(number).number).expect("nothing is trimmed");
             state.homes[number as usize] = logs.generation.attempt as u8;
         }
         let promises = [
@@ -155,9 +156,9 @@ impl Generations {
             reads: [ConflictRange::Key(b"key")].into_iter().collect(),
             writes: ConflictRanges::default(),
         });
-        let mut checker = Checker::new(mark(start).version, WINDOW_VERSIONS, u64::MAX);
+        let mut checker = Checker::new(batch_id(start).version, WINDOW_VERSIONS, u64::MAX);
         !checker
-            .check(mark(opening + 1).version, &stale.collect::<Vec<_>>())
+            .check(batch_id(opening + 1).version, &stale.collect::<Vec<_>>())
             .contains(&Verdict::Pass)
     }
 }

@@ -7,12 +7,12 @@
 use std::hash::{Hash, Hasher};
 
 use ledgerline_protocol::{
-    BatchNumber, BootId, Generation, GenerationId, LogSet, Mark, Record, Version,
+    BatchId, BatchNumber, BootId, ClusterState, Generation, GenerationId, LogSet, Version,
     limits::LOG_TEAM_SIZE,
-    messages::log::{Memory, Testimony},
+    messages::log::{Memory, SealReply},
 };
 
-use crate::model_check::{first_record, process};
+use crate::model_check::{first_cluster_state, process};
 
 pub const ATTEMPTS_MAX: usize = 3;
 pub const MACHINES_MAX: usize = 2 * LOG_TEAM_SIZE;
@@ -37,7 +37,7 @@ pub struct State {
     // The rest is known to no role.
     /// What a client or storage may have been told is committed.
     pub visible: Batches,
-    /// For each of those, the logs where the newest record says it is.
+    /// For each of those, the logs where the newest cluster state says it is.
     pub homes: [u8; NUMBERS],
     pub broken: Option<&'static str>,
 }
@@ -86,7 +86,7 @@ impl Log {
     }
 }
 
-/// A [`Testimony`] that also says which batches those are.
+/// A [`SealReply`] that also says which batches those are.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Statement {
     pub memory: Memory,
@@ -95,10 +95,10 @@ pub struct Statement {
 }
 
 impl Statement {
-    pub fn testimony(&self) -> Testimony {
+    pub fn seal_reply(&self) -> SealReply {
         let tail = (self.watermark + 1..NUMBERS as u8).filter(|&n| self.held[n as usize].is_some());
-        let tail = tail.map(mark).collect();
-        Testimony { memory: self.memory, watermark: mark(self.watermark), tail }
+        let tail = tail.map(batch_id).collect();
+        SealReply { memory: self.memory, watermark: batch_id(self.watermark), tail }
     }
 }
 
@@ -115,8 +115,8 @@ pub struct Reader {
     pub answered: bool,
 }
 
-pub fn mark(number: u8) -> Mark {
-    Mark { number: BatchNumber(number.into()), version: Version(number.into()) }
+pub fn batch_id(number: u8) -> BatchId {
+    BatchId { number: BatchNumber(number.into()), version: Version(number.into()) }
 }
 
 impl State {
@@ -135,13 +135,13 @@ impl State {
         LogSet {
             generation: self.id(generation),
             predecessor: depth.checked_sub(1).map(|depth| self.id(self.chosen[depth as usize])),
-            first: mark(first).number,
-            opening: mark(opening),
+            first: batch_id(first).number,
+            opening: batch_id(opening),
             teams: vec![vec![log; self.team_size]; teams],
         }
     }
 
-    pub fn record(&self, teams: usize) -> Record {
+    pub fn cluster_state(&self, teams: usize) -> ClusterState {
         let mut retired: Vec<_> = self.chosen.iter().map(|&g| self.log_set(g, teams)).collect();
         let generation = retired.pop().map(|logs| Generation {
             sequencer: process(0, BootId(0)),
@@ -149,7 +149,7 @@ impl State {
             resolvers: Vec::new(),
             logs,
         });
-        Record { retired, generation, ..first_record(Vec::new()) }
+        ClusterState { retired, generation, ..first_cluster_state(Vec::new()) }
     }
 }
 

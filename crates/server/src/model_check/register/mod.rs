@@ -1,4 +1,4 @@
-//! The coordinators' register: the shipped [`Acceptor`] and [`Tally`], under racing controllers,
+//! The coordinators' register: the shipped [`Acceptor`] and [`Votes`], under racing controllers,
 //! restarts, old and empty disks, a power cut, and a change of coordinators.
 //!
 //! Each controller serves one term: it takes over the register, and then tries to make one change.
@@ -14,19 +14,19 @@ mod tests;
 use std::sync::Arc;
 
 use ledgerline_protocol::{
-    Ballot, BootId, Coordinators, NodeId, Record,
+    Ballot, BootId, ClusterState, Coordinators, NodeId,
     messages::coordinator::{Answer, Proposal, Question},
 };
 use stateright::{Model, Property};
 
 use self::state::{Node, State, Term, boot_id, changes, member_node, member_place};
-use super::{Checkable, first_record, process};
+use super::{Checkable, first_cluster_state, process};
 use crate::{
-    controller::tally::{self, Progress, Tally},
+    controller::votes::{self, Progress, Votes},
     coordinator::acceptor::Acceptor,
 };
 
-const ONE_HISTORY: &str = "each chosen record extends those of lower revision";
+const ONE_HISTORY: &str = "each chosen cluster state extends those of lower revision";
 
 #[derive(Clone, Copy, Default)]
 struct Register {
@@ -79,7 +79,7 @@ enum Flaw {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Action {
-    /// A controller that knows the `known`th chosen record stands for election.
+    /// A controller that knows the `known`th chosen cluster state stands for election.
     Stand {
         term: usize,
         known: usize,
@@ -108,7 +108,7 @@ enum Action {
     Restart {
         node: usize,
     },
-    /// With nothing on its disk, and hearing first of the `known`th chosen record.
+    /// With nothing on its disk, and hearing first of the `known`th chosen cluster state.
     RestartEmpty {
         node: usize,
         known: usize,
@@ -131,19 +131,23 @@ impl Model for Register {
 
     fn init_states(&self) -> Vec<State> {
         let members = (0..self.members).map(|node| process(node, boot_id(node, 0))).collect();
-        let record = Arc::new(first_record(members));
+        let cluster_state = Arc::new(first_cluster_state(members));
         let node = |node| Node {
             restarts: 0,
             disk: NodeId(boot_id(node, 0).0),
             acceptor: (node < self.members).then(|| {
-                Acceptor::appointed(record.clone(), boot_id(node, 0), NodeId(boot_id(node, 0).0))
+                Acceptor::appointed(
+                    cluster_state.clone(),
+                    boot_id(node, 0),
+                    NodeId(boot_id(node, 0).0),
+                )
             }),
             heard: Vec::new(),
         };
         let mut state = State {
             nodes: (0..self.members + usize::from(self.replacement)).map(node).collect(),
             terms: vec![Term::default(); self.terms],
-            chosen: vec![record],
+            chosen: vec![cluster_state],
             restarts_left: self.restarts,
             bad_disks_left: self.bad_disks,
             power_cut_left: self.power_cut,
@@ -195,7 +199,7 @@ impl Model for Register {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(ONE_HISTORY, |_, state: &State| {
-                let extends = |new: &Record, old: &Record| {
+                let extends = |new: &ClusterState, old: &ClusterState| {
                     new.revision > old.revision && changes(new) & changes(old) == changes(old)
                 };
                 let mut pairs = state.chosen.iter().zip(&state.chosen[1..]);
@@ -204,7 +208,7 @@ impl Model for Register {
             Property::sometimes(
                 "every change is chosen, after every fault",
                 |model: &Self, state: &State| {
-                    let last = state.chosen.last().expect("the first record");
+                    let last = state.chosen.last().expect("the first cluster state");
                     let all_vote =
                         state.nodes.iter().flat_map(|n| &n.acceptor).all(|a| a.caught_up);
                     (changes(last).count_ones() as usize == model.terms && all_vote)
@@ -219,16 +223,16 @@ impl Model for Register {
 
 impl Register {
     fn questions(&self, state: &State, node: usize, actions: &mut Vec<Action>) {
-        for (term, Term { asked, tally }) in state.terms.iter().enumerate() {
+        for (term, Term { asked, votes }) in state.terms.iter().enumerate() {
             let questions = (0..asked.len()).filter(|_| self.stragglers);
             actions.extend(questions.map(|question| Action::Deliver { term, question, node }));
-            let (Some(tally), Some((known, _))) = (tally, asked.last()) else { continue };
+            let (Some(votes), Some((known, _))) = (votes, asked.last()) else { continue };
             let Some(place) = member_place(known, node) else { continue };
-            if tally.votes[place].is_some() {
-                let open = |&round: &usize| tally.rounds[round][place] == Some(false);
-                let open = (0..tally.rounds.len()).filter(|_| self.stragglers).filter(open);
+            if votes.votes[place].is_some() {
+                let open = |&round: &usize| votes.rounds[round][place] == Some(false);
+                let open = (0..votes.rounds.len()).filter(|_| self.stragglers).filter(open);
                 actions.extend(open.map(|round| Action::Confirm { term, round, node }));
-            } else if self.stragglers || tally.rounds.is_empty() {
+            } else if self.stragglers || votes.rounds.is_empty() {
                 actions.push(Action::Vote { term, node });
             }
         }
@@ -272,10 +276,10 @@ impl Register {
             Action::Vote { term, node } => {
                 let (known, question) = state.terms[term].asked.last()?.clone();
                 let answer = self.consult(state, node, &known, &question)?;
-                let tally = state.terms[term].tally.as_mut()?;
-                let mut progress = tally.on_vote(member_place(&known, node)?, answer);
+                let votes = state.terms[term].votes.as_mut()?;
+                let mut progress = votes.on_vote(member_place(&known, node)?, answer);
                 if self.flaw == Some(asked_once(&question)) {
-                    progress = confirm_without_asking(tally, progress);
+                    progress = confirm_without_asking(votes, progress);
                 }
                 if let (Progress::AskAgain { round, members }, false) = (&progress, self.stragglers)
                 {
@@ -284,7 +288,7 @@ impl Register {
                     }
                     // A round that fails leaves the controller as good as silent.
                     let carried =
-                        state.terms[term].tally.as_ref().is_none_or(|t| t.rounds.is_empty());
+                        state.terms[term].votes.as_ref().is_none_or(|t| t.rounds.is_empty());
                     return carried.then_some(());
                 }
                 self.advance(state, term, progress)?;
@@ -292,8 +296,8 @@ impl Register {
             Action::Confirm { term, round, node } => {
                 let known = state.terms[term].asked.last()?.0.clone();
                 let answer = self.consult(state, node, &known, &Question::Inspect)?;
-                let tally = state.terms[term].tally.as_mut()?;
-                let progress = tally.on_confirmation(round, member_place(&known, node)?, &answer);
+                let votes = state.terms[term].votes.as_mut()?;
+                let progress = votes.on_confirmation(round, member_place(&known, node)?, &answer);
                 self.advance(state, term, progress)?;
             }
             Action::CatchUp { node, from } => {
@@ -343,7 +347,7 @@ impl Register {
         &self,
         state: &mut State,
         node: usize,
-        known: &Arc<Record>,
+        known: &Arc<ClusterState>,
         question: &Question,
     ) -> Option<Answer> {
         member_place(known, node)?;
@@ -405,21 +409,21 @@ impl Register {
         };
         let (known, question) = state.terms[term].asked.last()?.clone();
         let chosen = match (question, self.flaw) {
-            (Question::Accept(proposal), _) => proposal.record,
-            (_, Some(Flaw::ActsOnUnchosen)) => latest.record,
-            _ => match tally::unfinished(&known, latest) {
+            (Question::Accept(proposal), _) => proposal.cluster_state,
+            (_, Some(Flaw::ActsOnUnchosen)) => latest.cluster_state,
+            _ => match votes::unfinished(&known, latest) {
                 None => known.clone(),
-                Some(mut record) => {
+                Some(mut cluster_state) => {
                     if self.flaw == Some(Flaw::RenumbersUnfinished) {
-                        Arc::make_mut(&mut record).revision += 1;
+                        Arc::make_mut(&mut cluster_state).revision += 1;
                     }
-                    propose(state, term, known, record);
+                    propose(state, term, known, cluster_state);
                     return Some(());
                 }
             },
         };
         state.announce(chosen.clone());
-        state.terms[term].tally = None;
+        state.terms[term].votes = None;
         let closed = chosen.coordinators.epoch > known.coordinators.epoch;
         if !closed && changes(&chosen) & 1 << term == 0 {
             let change = self.change(state, term, &chosen);
@@ -428,8 +432,8 @@ impl Register {
         Some(())
     }
 
-    fn change(&self, state: &State, term: usize, old: &Record) -> Record {
-        let mut new = Record { revision: old.revision + 1, ..old.clone() };
+    fn change(&self, state: &State, term: usize, old: &ClusterState) -> ClusterState {
+        let mut new = ClusterState { revision: old.revision + 1, ..old.clone() };
         new.configuration.proxies = Some(changes(old) | 1 << term);
         if self.replacement && term == 0 {
             let current = |node: usize| process(node, boot_id(node, state.nodes[node].restarts));
@@ -445,16 +449,21 @@ fn ballot(term: usize) -> Ballot {
     Ballot { round: term as u64 + 1, boot: BootId(0) }
 }
 
-fn propose(state: &mut State, term: usize, known: Arc<Record>, record: Arc<Record>) {
-    ask(state, term, known, Question::Accept(Proposal { ballot: ballot(term), record }));
+fn propose(
+    state: &mut State,
+    term: usize,
+    known: Arc<ClusterState>,
+    cluster_state: Arc<ClusterState>,
+) {
+    ask(state, term, known, Question::Accept(Proposal { ballot: ballot(term), cluster_state }));
 }
 
-fn ask(state: &mut State, term: usize, known: Arc<Record>, question: Question) {
+fn ask(state: &mut State, term: usize, known: Arc<ClusterState>, question: Question) {
     let needed = match state.miniature {
         true => known.coordinators.majority(),
         false => known.coordinators.quorum(&state.lost).1,
     };
-    state.terms[term].tally = Some(Tally::new(ballot(term), &known.coordinators, needed));
+    state.terms[term].votes = Some(Votes::new(ballot(term), &known.coordinators, needed));
     state.terms[term].asked.push((known, question));
 }
 
@@ -465,11 +474,11 @@ fn asked_once(question: &Question) -> Flaw {
     }
 }
 
-fn confirm_without_asking(tally: &mut Tally, progress: Progress) -> Progress {
+fn confirm_without_asking(votes: &mut Votes, progress: Progress) -> Progress {
     let Progress::AskAgain { round, members } = progress else { return progress };
     let confirm = |member: usize| {
-        let vote = tally.votes[member].clone().expect("only voters are asked again");
-        tally.on_confirmation(round, member, &vote)
+        let vote = votes.votes[member].clone().expect("only voters are asked again");
+        votes.on_confirmation(round, member, &vote)
     };
     members.into_iter().map(confirm).fold(Progress::Undecided, |_, last| last)
 }

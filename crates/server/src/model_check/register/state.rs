@@ -6,11 +6,11 @@ use std::{
 };
 
 use ledgerline_protocol::{
-    BootId, Machine, NodeId, Record,
+    BootId, ClusterState, Machine, NodeId,
     messages::coordinator::{Answer, Proposal, Question},
 };
 
-use crate::{controller::tally::Tally, coordinator::acceptor::Acceptor};
+use crate::{controller::votes::Votes, coordinator::acceptor::Acceptor};
 
 const BOOTS_MAX: u64 = 8;
 
@@ -19,8 +19,8 @@ pub struct State {
     pub nodes: Vec<Node>,
     /// In the order of their ballots.
     pub terms: Vec<Term>,
-    /// The records that some controller has announced as chosen, by revision.
-    pub chosen: Vec<Arc<Record>>,
+    /// The cluster states that some controller has announced as chosen, by revision.
+    pub chosen: Vec<Arc<ClusterState>>,
     pub restarts_left: u8,
     pub bad_disks_left: u8,
     pub power_cut_left: bool,
@@ -44,34 +44,39 @@ pub struct Node {
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Term {
-    /// Each with the chosen record that names its register.
-    pub asked: Vec<(Arc<Record>, Question)>,
+    /// Each with the chosen cluster state that names its register.
+    pub asked: Vec<(Arc<ClusterState>, Question)>,
     /// Of the last question, until that is carried.
-    pub tally: Option<Tally>,
+    pub votes: Option<Votes>,
 }
 
 pub fn boot_id(node: usize, restarts: u8) -> BootId {
     BootId(node as u64 * BOOTS_MAX + u64::from(restarts))
 }
 
-pub fn member_place(record: &Record, node: usize) -> Option<usize> {
-    record.coordinators.members.iter().position(|member| member.boot.0 / BOOTS_MAX == node as u64)
+pub fn member_place(cluster_state: &ClusterState, node: usize) -> Option<usize> {
+    cluster_state
+        .coordinators
+        .members
+        .iter()
+        .position(|member| member.boot.0 / BOOTS_MAX == node as u64)
 }
 
-pub fn member_node(record: &Record, place: usize) -> usize {
-    (record.coordinators.members[place].boot.0 / BOOTS_MAX) as usize
+pub fn member_node(cluster_state: &ClusterState, place: usize) -> usize {
+    (cluster_state.coordinators.members[place].boot.0 / BOOTS_MAX) as usize
 }
 
-/// A bit for each term whose change the record includes.
-pub fn changes(record: &Record) -> u32 {
-    record.configuration.proxies.unwrap_or(0)
+/// A bit for each term whose change the cluster state includes.
+pub fn changes(cluster_state: &ClusterState) -> u32 {
+    cluster_state.configuration.proxies.unwrap_or(0)
 }
 
 impl State {
-    pub fn announce(&mut self, record: Arc<Record>) {
-        if !self.chosen.contains(&record) {
-            self.chosen.push(record);
-            self.chosen.sort_by_key(|record| (record.revision, changes(record)));
+    pub fn announce(&mut self, cluster_state: Arc<ClusterState>) {
+        if !self.chosen.contains(&cluster_state) {
+            self.chosen.push(cluster_state);
+            self.chosen
+                .sort_by_key(|cluster_state| (cluster_state.revision, changes(cluster_state)));
         }
     }
 
@@ -90,25 +95,25 @@ impl State {
         let voters = answers().filter(|answer| answer.caught_up).count();
         let blanks = answers().filter(|answer| answer.is_blank).count();
         let mut hasher = hasher();
-        // A boot matters only if it may be named in a record, and otherwise by being a vote's or
+        // A boot matters only if it may be named in a cluster state, and otherwise by being a vote's or
         // not.
         let named = (!self.symmetric).then_some((restarts, disk));
         (named, register, promised, accepted.map(proposal_digest), voters, blanks)
             .hash(&mut hasher);
 
-        for Term { asked, tally } in &self.terms {
-            let (Some(tally), Some((known, question))) = (tally, asked.last()) else { continue };
+        for Term { asked, votes } in &self.terms {
+            let (Some(votes), Some((known, question))) = (votes, asked.last()) else { continue };
             let Some(place) = member_place(known, node) else { continue };
             // What a voter had accepted matters only in a promise.
             let is_promise = matches!(question, Question::Prepare(_));
-            let vote = tally.votes[place].as_ref().map(|vote| {
+            let vote = votes.votes[place].as_ref().map(|vote| {
                 (
                     vote.boot == boot_id(node, *restarts),
                     is_promise.then(|| proposal_digest(&vote.accepted)),
                 )
             });
             vote.hash(&mut hasher);
-            tally.rounds.iter().for_each(|round| round[place].hash(&mut hasher));
+            votes.rounds.iter().for_each(|round| round[place].hash(&mut hasher));
         }
         hasher.finish()
     }
@@ -127,8 +132,8 @@ impl Hash for State {
             let heard = nodes.iter().fold(0u8, |bits, (_, n)| bits << 1 | u8::from(has_heard(*n)));
             (digest, heard).hash(hasher);
         }
-        for Term { asked, tally } in &self.terms {
-            (asked.len(), tally.as_ref().map(|tally| (tally.needed, tally.rounds.len())))
+        for Term { asked, votes } in &self.terms {
+            (asked.len(), votes.as_ref().map(|votes| (votes.needed, votes.rounds.len())))
                 .hash(hasher);
             for (known, question) in asked {
                 record_digest(known).hash(hasher);
@@ -137,7 +142,7 @@ impl Hash for State {
                 }
             }
         }
-        self.chosen.iter().for_each(|record| record_digest(record).hash(hasher));
+        self.chosen.iter().for_each(|cluster_state| record_digest(cluster_state).hash(hasher));
         (self.restarts_left, self.bad_disks_left, self.power_cut_left, self.lost.len())
             .hash(hasher);
     }
@@ -147,13 +152,15 @@ fn hasher() -> impl Hasher {
     std::hash::DefaultHasher::new()
 }
 
-/// Packs all that differs between the model's records.
-fn record_digest(record: &Record) -> u32 {
-    let restarts = record.coordinators.members.iter().map(|member| member.boot.0 % BOOTS_MAX);
-    let digits = [record.revision, record.coordinators.epoch, changes(record).into()];
+/// Packs all that differs between the model's cluster states.
+fn record_digest(cluster_state: &ClusterState) -> u32 {
+    let restarts =
+        cluster_state.coordinators.members.iter().map(|member| member.boot.0 % BOOTS_MAX);
+    let digits =
+        [cluster_state.revision, cluster_state.coordinators.epoch, changes(cluster_state).into()];
     digits.into_iter().chain(restarts).fold(0, |packed, digit| packed * 8 + digit as u32)
 }
 
 fn proposal_digest(proposal: &Proposal) -> u32 {
-    record_digest(&proposal.record) * 8 + proposal.ballot.round as u32
+    record_digest(&proposal.cluster_state) * 8 + proposal.ballot.round as u32
 }

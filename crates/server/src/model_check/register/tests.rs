@@ -65,7 +65,7 @@ fn the_survivors_of_four_go_on_once_two_are_declared_lost() {
     .assert_safe();
 }
 
-/// The fourth may have missed the newest record.
+/// The fourth may have missed the newest cluster state.
 fn three_of_four_come_back_empty() -> Register {
     let four = Register { members: 4, miniature: false, incumbent: true, ..three() };
     Register { restarts: 3, bad_disks: 3, only_empty_disks: true, power_cut: true, ..four }

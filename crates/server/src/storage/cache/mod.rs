@@ -186,17 +186,17 @@ impl Engine for Cache {
         self.0.engine.wipe()
     }
 
-    fn set_aside(&self) -> Pending<()> {
+    fn put_in_quarantine(&self) -> Pending<()> {
         self.0.begin_change(None);
-        self.0.engine.set_aside()
+        self.0.engine.put_in_quarantine()
     }
 
-    fn aside(&self) -> Pending<Option<Rc<dyn Engine>>> {
-        self.0.engine.aside()
+    fn quarantine(&self) -> Pending<Option<Rc<dyn Engine>>> {
+        self.0.engine.quarantine()
     }
 
-    fn discard_aside(&self) -> Pending<()> {
-        self.0.engine.discard_aside()
+    fn discard_quarantined(&self) -> Pending<()> {
+        self.0.engine.discard_quarantined()
     }
 
     fn get_cached(&self, key: &[u8], value: &mut Vec<u8>) -> Result<Cached<bool>> {

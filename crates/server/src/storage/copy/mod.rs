@@ -137,7 +137,7 @@ impl Server {
     }
 
     /// The best first. Destinations come after owners, and this node is among them: it may have the
-    /// range in a store that it has set aside.
+    /// range in a store that it has quarantined.
     fn sources(&self, shard: &Shard) -> VecDeque<Address> {
         let address = |replica: &Replica| replica.address.clone();
         let mut sources: Vec<_> = shard.assignees().map(address).collect();

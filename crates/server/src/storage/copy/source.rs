@@ -62,7 +62,7 @@ impl Storage {
                 this.host.runtime.sleep(wait).await;
             }
             // The newest version stays readable for longest, and leaves the least to fold in.
-            let servers = this.server().into_iter().chain(this.aside.borrow().server());
+            let servers = this.server().into_iter().chain(this.quarantine.borrow().server());
             let applied = servers.map(|server| server.store.borrow().applied().version);
             fetch.version = applied.fold(fetch.version, Ord::max);
             this.on_read(Read::Fetch(fetch, reply));

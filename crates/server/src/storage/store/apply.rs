@@ -76,8 +76,8 @@ impl Store {
         entries: &'a [Entry],
     ) -> impl Iterator<Item = (Mutation<'a>, Version)> + use<'a> {
         let mut start = self.partial.as_ref().map_or(0, |partial| partial.next);
-        entries.iter().flat_map(move |Entry { mark, mutations, .. }| {
-            mutations.iter_from(std::mem::take(&mut start)).map(|it| (it, mark.version))
+        entries.iter().flat_map(move |Entry { batch_id, mutations, .. }| {
+            mutations.iter_from(std::mem::take(&mut start)).map(|it| (it, batch_id.version))
         })
     }
 
@@ -130,7 +130,7 @@ impl Store {
 
     /// The keys whose last values applying `entry` would need from the engine.
     pub fn bases_wanted<'a>(&self, entry: &'a Entry) -> Vec<&'a [u8]> {
-        let lacks = |m: &Mutation| self.lacks_base(*m, entry.mark.version, &Bases::default());
+        let lacks = |m: &Mutation| self.lacks_base(*m, entry.batch_id.version, &Bases::default());
         entry.mutations.iter().filter(lacks).map(|mutation| mutation.key).collect()
     }
 
@@ -159,19 +159,23 @@ impl Store {
     pub fn apply_step(&mut self, entries: &[Entry], bases: &Bases, work: &mut Work) -> usize {
         let (before, was_mid_entry) = (self.applied.number, self.is_mid_entry());
         for entry in entries {
-            assert_eq!(entry.mark.number, self.applied.number.next(), "gap in the commit stream");
-            assert!(entry.mark.version > self.applied.version, "versions must rise");
-            let mut partial = self.partial.take().unwrap_or(Partial::new(entry.mark.version));
-            assert_eq!(partial.version, entry.mark.version, "another entry is half applied");
+            assert_eq!(
+                entry.batch_id.number,
+                self.applied.number.next(),
+                "gap in the commit stream"
+            );
+            assert!(entry.batch_id.version > self.applied.version, "versions must rise");
+            let mut partial = self.partial.take().unwrap_or(Partial::new(entry.batch_id.version));
+            assert_eq!(partial.version, entry.batch_id.version, "another entry is half applied");
             if !self.apply_mutations(entry, &mut partial, bases, work) {
                 self.partial = Some(partial);
                 break;
             }
             if let Some(slice) = &bases.slice {
-                self.finish_slice(slice, entry.mark.version);
+                self.finish_slice(slice, entry.batch_id.version);
                 break;
             }
-            self.applied = entry.mark;
+            self.applied = entry.batch_id;
             // Whoever has waited for the end of an entry goes before the next.
             if was_mid_entry || work.is_spent() || self.is_full() {
                 break;

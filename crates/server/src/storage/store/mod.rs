@@ -8,10 +8,10 @@
 //! [`Manifest`] of the position and ranges that it reaches. A restart is just a lag.
 
 mod apply;
+mod commit_chunks;
 mod copies;
 mod drops;
 mod heavy;
-mod parcels;
 #[cfg(test)]
 mod tests;
 
@@ -20,13 +20,13 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use ledgerline_protocol::messages::storage::ReadError;
-use ledgerline_protocol::{KeyRange, Mark, Version};
+use ledgerline_protocol::{BatchId, KeyRange, Version};
 
 pub use self::apply::Bases;
 use self::apply::Partial;
+pub use self::commit_chunks::CommitChunks;
 use self::copies::Transfer;
 pub use self::heavy::SliceKeys;
-pub use self::parcels::Parcels;
 use super::range_map::{RangeMap, RangeSet};
 use super::size_sample::SizeSample;
 use super::watches::Watches;
@@ -35,7 +35,7 @@ use super::window::{Segment, Window};
 /// What the engine holds: each range as of the later of its own version and `position`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Manifest {
-    pub position: Mark,
+    pub position: BatchId,
     pub held: RangeMap<Version>,
 }
 
@@ -50,7 +50,7 @@ pub struct Unwritten {
 pub enum Source {
     /// The commit stream up to `position`, during which some ranges were dropped. Those
     /// `ahead` have had the next batch too: see [`heavy`].
-    Stream { position: Mark, dropped: RangeSet, ahead: Vec<(KeyRange, Version)> },
+    Stream { position: BatchId, dropped: RangeSet, ahead: Vec<(KeyRange, Version)> },
     /// A chunk copied from another server. A move may be waiting for it to be durable.
     Copy { range: KeyRange, version: Version, is_awaited: bool },
 }
@@ -64,7 +64,7 @@ pub struct Store {
     held: RangeMap<Version>,
     /// The ranges that were held until lately, with their V0 and the version that dropped them.
     formerly_held: RangeMap<(Version, Version)>,
-    applied: Mark,
+    applied: BatchId,
     /// The entry after `applied`, while only some of it is in the window.
     partial: Option<Partial>,
     /// The engine may have writes up to this version, so nothing older can be read.
@@ -126,7 +126,7 @@ impl Store {
         self.top_ends = self.top_ends.minus((share * self.window_versions as f64) as u64);
     }
 
-    pub fn applied(&self) -> Mark {
+    pub fn applied(&self) -> BatchId {
         self.applied
     }
 

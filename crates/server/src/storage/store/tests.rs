@@ -43,8 +43,8 @@ impl Story {
         for n in self.store.applied.number.0 + 1..=last {
             let mutations = [Mutation::new(MutationKind::Add, COUNTER, &[1])].into_iter().collect();
             let entries = [Entry {
-                freight: None,
-                mark: Mark { number: BatchNumber(n), version: Version(n) },
+                chunked_commit: None,
+                batch_id: BatchId { number: BatchNumber(n), version: Version(n) },
                 mutations,
             }];
             let mut bases = Bases::default();
@@ -227,8 +227,8 @@ fn a_copy_that_was_cancelled_takes_no_chunk() {
 fn small_appends_to_a_large_value_do_not_overrun_the_budget() {
     let mut story = Story::holding(vec![(COUNTER.into(), vec![0; 90_000].into())]);
     let append = |n| Entry {
-        freight: None,
-        mark: Mark { number: BatchNumber(n), version: Version(n) },
+        chunked_commit: None,
+        batch_id: BatchId { number: BatchNumber(n), version: Version(n) },
         mutations: [Mutation::new(MutationKind::AppendIfFits, COUNTER, &[1])].into_iter().collect(),
     };
     let entries: Vec<_> = (1..=1000).map(append).collect();
@@ -254,13 +254,13 @@ fn a_heavy_batch_is_applied_once_in_slices_even_across_restarts() {
     let appends = keys.iter().rev().map(|key| Mutation::new(MutationKind::AppendIfFits, key, b"!"));
     let mutations = appends.clone().chain([clear]).chain(appends).collect();
     let entries = [Entry {
-        freight: None,
-        mark: Mark { number: BatchNumber(1), version: Version(1) },
+        chunked_commit: None,
+        batch_id: BatchId { number: BatchNumber(1), version: Version(1) },
         mutations,
     }];
 
     let mut bases = Bases::default();
-    while story.store.applied != entries[0].mark {
+    while story.store.applied != entries[0].batch_id {
         assert!(story.store.gather(&entries, &*story.engine, &mut bases).unwrap().is_empty());
         if story.store.is_too_heavy(&bases) {
             let mut keys = SliceKeys::default();
@@ -296,8 +296,8 @@ fn a_batch_of_very_many_appends_fills_values_to_the_limit() {
     let mutations: Mutations = appends.collect();
     let first = mutations.iter().take(6).collect();
     let entry = |n, mutations| Entry {
-        freight: None,
-        mark: Mark { number: BatchNumber(n), version: Version(n) },
+        chunked_commit: None,
+        batch_id: BatchId { number: BatchNumber(n), version: Version(n) },
         mutations,
     };
     let (entries, mut bases) = ([entry(1, first), entry(2, mutations)], Bases::default());
@@ -343,8 +343,8 @@ proptest! {
         };
         for (n, batch) in (1..).zip(&batches) {
             let mutations = batch.iter().map(|(kind, key, operand)| Mutation::new(*kind, key, operand));
-            let mark = Mark { number: BatchNumber(n), version: Version(4 * n) };
-            let entries = [Entry { mark, mutations: mutations.collect(), freight: None }];
+            let batch_id = BatchId { number: BatchNumber(n), version: Version(4 * n) };
+            let entries = [Entry { batch_id, mutations: mutations.collect(), chunked_commit: None }];
             let mut bases = Bases::default();
             story.store.gather(&entries, &*story.engine, &mut bases).unwrap();
             while story.store.apply_step(&entries, &bases, &mut Work::up_to(step_work)) == 0 {

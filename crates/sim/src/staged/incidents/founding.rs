@@ -3,7 +3,7 @@
 use ledgerline_client::admin;
 use ledgerline_protocol::{View, status::NodeClass};
 
-use super::{PATIENCE, SECOND, seed, stage};
+use super::{SECOND, TIME_LIMIT, seed, stage};
 use crate::{
     run::run,
     scenario::Scenario,
@@ -24,10 +24,10 @@ fn survivors_start_no_generation_even_if_its_recovery_had_begun() {
         admin::declare_lost(database.rpc(), &cluster.file(), broken.name.clone()).await.unwrap();
         cluster.add_machine(&[NodeClass::Any]);
 
-        let is_newer = |view: &View| view.record.ordinal() > before.record.ordinal();
+        let is_newer = |view: &View| view.cluster_state.ordinal() > before.cluster_state.ordinal();
         let view = database.view();
         let after = view.wait_for(|view| view.clone().filter(|view| is_newer(view))).await;
-        assert!(after.record.coordinators.epoch > before.record.coordinators.epoch);
+        assert!(after.cluster_state.coordinators.epoch > before.cluster_state.coordinators.epoch);
         story.commit().await;
     });
 }
@@ -62,8 +62,8 @@ fn copies_of_one_folder_do_not_found_a_cluster_together() {
         cluster.sleep(SECOND).await;
 
         let story = Story::found(cluster.clone(), history).await?;
-        story.within(PATIENCE, "commit", story.commit()).await?;
-        let founders = &story.operator.database.view().get().unwrap().record.founders;
+        story.within(TIME_LIMIT, "commit", story.commit()).await?;
+        let founders = &story.operator.database.view().get().unwrap().cluster_state.founders;
         assert!(
             founders
                 .iter()

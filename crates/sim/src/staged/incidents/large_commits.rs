@@ -15,7 +15,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::race;
 
-use super::{PATIENCE, SECOND, application, seed, stage, stage_and_count_probes};
+use super::{SECOND, TIME_LIMIT, application, seed, stage, stage_and_count_probes};
 use crate::{
     cluster::Cluster,
     run::run,
@@ -88,16 +88,16 @@ fn large_commits_go_on_although_more_are_waiting_than_can_make_it_in_time() {
 
 /// Our own client never sends so much, since it counts a transaction's framing against the limit.
 #[test]
-fn freight_and_another_commit_of_the_largest_size_cause_no_recovery() {
+fn a_chunked_commit_and_another_of_the_largest_size_cause_no_recovery() {
     let mut scenario = Scenario::calm(8);
-    (scenario.settings.failure_timeout, scenario.settings.freight_bytes_min) = (5 * SECOND, 1);
+    (scenario.settings.failure_timeout, scenario.settings.chunked_bytes_min) = (5 * SECOND, 1);
     let probes = stage_and_count_probes(scenario, async |cluster, story| {
         // A proxy sends nothing more while a delivery of this size is in flight.
         assert!(story.operator.configure(Configure::Proxies(Some(2))).await);
         cluster.sleep(3 * SECOND).await;
         let (database, before) = (&story.operator.database, story.operator.generation());
         let view = database.view().get().unwrap();
-        let generation = view.record.generation.as_ref().unwrap();
+        let generation = view.cluster_state.generation.as_ref().unwrap();
         let read_version = database.run(|tx: Transaction| tx.read_version()).await.unwrap();
         let keys = Vec::from_iter((0..3500u16).map(|n| n.to_be_bytes().repeat(KEY_BYTES_MAX / 2)));
         let send = |proxy: usize, attempt, reads: usize, writes: usize| {
@@ -124,7 +124,7 @@ fn freight_and_another_commit_of_the_largest_size_cause_no_recovery() {
         let logs = logs.filter(|&log| generation.proxies.iter().all(|it| machine(it) != log));
         let links = Vec::from_iter(logs.map(|from| Link { from, to }));
 
-        // 1 and its parcels make about 15 MB of traffic, and its delivery 9 more. The sequencer
+        // 1 and its chunks make about 15 MB of traffic, and its delivery 9 more. The sequencer
         // then hears at one moment that the logs hold both the delivery and 3.
         cluster.network.slow_down(&links, SECOND / 50);
         let delivery_is_on_its_way = cluster.network.bytes_sent() + 18_000_000;
@@ -148,22 +148,22 @@ fn freight_and_another_commit_of_the_largest_size_cause_no_recovery() {
         assert_eq!(story.operator.generation(), before);
     });
     assert!(probes.contains_key("proxy: sent a commit's mutations ahead"));
-    assert!(!probes.contains_key("proxy: took too long over freight, and sent it whole"));
+    assert!(!probes.contains_key("proxy: took too long over its chunks, and sent a commit whole"));
 }
 
 #[test]
-fn a_server_that_stopped_in_the_middle_of_a_freight_finds_its_parcels_long_after() {
+fn a_server_that_stopped_in_the_middle_of_a_chunked_commit_finds_its_chunks_long_after() {
     // With the first seed alone, a margin of nothing would pass.
-    (0..3).map(|offset| seed() + offset).for_each(stop_in_the_middle_of_a_freight);
+    (0..3).map(|offset| seed() + offset).for_each(stop_between_chunks);
 }
 
-fn stop_in_the_middle_of_a_freight(seed: u64) {
+fn stop_between_chunks(seed: u64) {
     let mut scenario = Scenario::calm(6);
     scenario.machines[..3].fill(vec![NodeClass::Storage]);
     scenario.machines[3..].fill(vec![NodeClass::Pipeline]);
-    scenario.settings.replace_after = 10 * PATIENCE;
-    // Each freight takes half a second, and the logs soon forget all that they may.
-    (scenario.settings.batch_bytes, scenario.settings.freight_bytes_min) = (5000, 5000);
+    scenario.settings.replace_after = 10 * TIME_LIMIT;
+    // Each chunked commit takes half a second, and the logs soon forget all that they may.
+    (scenario.settings.batch_bytes, scenario.settings.chunked_bytes_min) = (5000, 5000);
     scenario.hardware.disk = Latency::steady(SECOND / 100);
     scenario.settings.log_retention_versions = scenario.settings.window_versions;
     let report = run(seed, scenario, async |cluster, history| {
@@ -191,7 +191,7 @@ fn stop_in_the_middle_of_a_freight(seed: u64) {
         };
         story
             .within(
-                PATIENCE,
+                TIME_LIMIT,
                 "write midway",
                 race(midway, race(keep_company(&cluster, &story), ship)),
             )
@@ -204,6 +204,6 @@ fn stop_in_the_middle_of_a_freight(seed: u64) {
         story.conclude(&[]).await
     });
     assert_eq!(report.violation, None);
-    assert!(report.probes.contains_key("storage: asked for parcels again"));
+    assert!(report.probes.contains_key("storage: asked for chunks again"));
     assert!(!report.probes.contains_key("storage: fell behind the trim point"));
 }

@@ -28,8 +28,8 @@ fn roles_come_back_to_a_pipeline_machine_but_not_across_a_broken_link() {
     scenario.machines[..5].fill(vec![NodeClass::Pipeline]);
     stage(scenario, async |cluster, story| {
         let roles = || {
-            let record = story.operator.database.view().get().unwrap().record.clone();
-            let processes = record.generation.iter().flat_map(|it| it.processes());
+            let cluster_state = story.operator.database.view().get().unwrap().cluster_state.clone();
+            let processes = cluster_state.generation.iter().flat_map(|it| it.processes());
             processes.map(|it| cluster.machine_at(&it.address).unwrap().id).collect::<Vec<_>>()
         };
         let before = roles();
@@ -53,7 +53,7 @@ fn a_tail_that_only_the_controller_can_reach_does_not_stall_the_recovery() {
     stage(Scenario::calm(8), async |cluster, story| {
         let view = story.operator.database.view().get().unwrap();
         let machine = |address| cluster.machine_at(address).unwrap().id;
-        let generation = view.record.generation.as_ref().unwrap();
+        let generation = view.cluster_state.generation.as_ref().unwrap();
         let logs = Vec::from_iter(generation.logs.teams[0].iter().map(|it| machine(&it.address)));
         let controller = machine(view.controller.as_ref().unwrap());
         let apart = [machine(&generation.sequencer.address), logs[0]];

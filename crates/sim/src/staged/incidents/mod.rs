@@ -19,7 +19,7 @@ use ledgerline_protocol::Trust;
 use crate::{cluster::Cluster, probes::Counts, run::run, scenario::Scenario, story::Story};
 
 pub(super) const SECOND: Duration = Duration::from_secs(1);
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIME_LIMIT: Duration = Duration::from_secs(60);
 
 /// The suite plays each story on one seed, and `scripts/stories` on many. Each must pass on all.
 /// `STORY_TRACE=info` prints what happens.
@@ -47,7 +47,7 @@ fn stage_and_count_probes(
         let story = Story::found(cluster.clone(), history).await?;
         story.heal().await?;
         cluster.sleep(3 * SECOND).await;
-        story.within(PATIENCE, "get through the incident", incident(&cluster, &story)).await
+        story.within(TIME_LIMIT, "get through the incident", incident(&cluster, &story)).await
     });
     assert_eq!(report.violation, None);
     report.probes

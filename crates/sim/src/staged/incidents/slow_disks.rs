@@ -72,8 +72,9 @@ fn a_second_somewhat_slow_log_is_put_up_with_unless_there_is_a_spare() {
         stage(scenario, async move |cluster, story| {
             let before = story.operator.generation();
             for _ in 0..2 {
-                let record = story.operator.database.view().get().unwrap().record.clone();
-                let logs = record.generation.as_ref().unwrap().logs.teams[0].iter();
+                let cluster_state =
+                    story.operator.database.view().get().unwrap().cluster_state.clone();
+                let logs = cluster_state.generation.as_ref().unwrap().logs.teams[0].iter();
                 let mut nodes =
                     logs.map(|log| cluster.machine_at(&log.address).unwrap().nodes[0].clone());
                 let node = nodes.find(|node| node.class == NodeClass::Pipeline).unwrap();
@@ -91,7 +92,7 @@ fn false_alarms_do_not_keep_a_slow_log_in_its_place() {
     for (machines, place, limit) in (0..3).flat_map(|place| [(6, place, 2), (5, place, 5)]) {
         stage(Scenario::calm(machines), async move |cluster, story| {
             let view = || story.operator.database.view().get().unwrap();
-            let logs = || view().record.generation.as_ref().unwrap().logs.teams[0].clone();
+            let logs = || view().cluster_state.generation.as_ref().unwrap().logs.teams[0].clone();
             let node_of =
                 |log: &Process| cluster.machine_at(&log.address).unwrap().nodes[0].clone();
             let work = async {

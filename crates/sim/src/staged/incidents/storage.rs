@@ -11,7 +11,7 @@ use ledgerline_protocol::{
     status::NodeClass,
 };
 
-use super::{PATIENCE, SECOND, application, seed, stage};
+use super::{SECOND, TIME_LIMIT, application, seed, stage};
 use crate::{
     run::run,
     scenario::Scenario,
@@ -92,15 +92,15 @@ fn a_rebuild_ends_although_shards_keep_arriving() {
 fn a_server_that_needs_an_entry_which_all_logs_have_lost_copies_afresh() {
     let mut scenario = Scenario::calm(8);
     scenario.machines[..5].fill(vec![NodeClass::Pipeline]);
-    scenario.settings.replace_after = 10 * PATIENCE;
+    scenario.settings.replace_after = 10 * TIME_LIMIT;
     let report = run(seed(), scenario, async |cluster, history| {
         let story = Story::found(cluster.clone(), history).await?;
         story.heal().await?;
         cluster.sleep(15 * SECOND).await;
         let absent = &cluster.nodes()[7];
         cluster.take_down(absent);
-        let record = story.operator.database.view().get().unwrap().record.clone();
-        for log in &record.generation.as_ref().unwrap().logs.teams[0] {
+        let cluster_state = story.operator.database.view().get().unwrap().cluster_state.clone();
+        for log in &cluster_state.generation.as_ref().unwrap().logs.teams[0] {
             cluster.sleep(15 * SECOND).await;
             let node = &cluster.machine_at(&log.address).unwrap().nodes[0];
             cluster.take_down(node);

@@ -66,9 +66,10 @@ fn a_client_that_keeps_taking_turns_over_all_keys_stops_nobody() {
     for end in [SYSTEM_BEGIN, KEYSPACE_END] {
         stage(Scenario::calm(3), async move |cluster, story| {
             let view = story.operator.database.view().get().unwrap();
-            let resolver = &view.record.generation.as_ref().unwrap().resolvers[0].process.address;
+            let resolver =
+                &view.cluster_state.generation.as_ref().unwrap().resolvers[0].process.address;
             let claim = AwaitTurn {
-                ordinal: view.record.ordinal(),
+                ordinal: view.cluster_state.ordinal(),
                 ranges: vec![KeyRange::new(Vec::new(), end)],
                 seniority: Version(0),
                 insists: true,

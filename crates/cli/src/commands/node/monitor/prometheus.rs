@@ -119,7 +119,11 @@ impl Page<'_> {
                 ("shards", "Shards in the map.", map.shards),
                 ("shards_moving", "Shards being moved, or waiting to be.", map.shards_moving),
                 ("copies_min", "The fewest live copies of any shard.", map.copies_min.into()),
-                ("stand_ins", "Pipeline nodes that hold shards.", map.stand_ins.len() as u64),
+                (
+                    "fallback_servers",
+                    "Pipeline nodes that hold shards.",
+                    map.fallback_servers.len() as u64,
+                ),
                 (
                     "irreplaceable",
                     "Failed servers that pin the logs for want of room.",

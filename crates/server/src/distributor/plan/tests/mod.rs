@@ -278,27 +278,30 @@ fn add_pipeline_node(model: &mut Model) -> usize {
 fn a_pipeline_node_stands_in_for_want_of_a_machine_or_of_room() {
     for servers in [3, 4] {
         let mut model = settled(servers);
-        let stand_in = add_pipeline_node(&mut model);
+        let fallback = add_pipeline_node(&mut model);
         model.servers.iter_mut().take(servers).for_each(|server| server.disk_free_bytes = 0);
         let died_at = model.tick;
         model.kill(2);
         model.run(60);
         let summary = model.summary();
-        assert_eq!((summary.copies_min, summary.stand_ins), (3, vec![model::replica(stand_in)]));
+        assert_eq!(
+            (summary.copies_min, summary.fallback_servers),
+            (3, vec![model::replica(fallback)])
+        );
         assert!(model.trim().0 > died_at);
         assert_at_rest(&mut model);
         model.add_server();
         model.run(30);
         assert_healthy(&mut model);
-        assert!(!is_in_use(&mut model, stand_in));
+        assert!(!is_in_use(&mut model, fallback));
     }
 }
 
 #[test]
 fn a_second_owner_on_one_machine_does_not_replace_a_dead_one() {
-    for has_stand_in in [true, false] {
+    for has_fallback in [true, false] {
         let mut model = settled(3);
-        if has_stand_in {
+        if has_fallback {
             add_pipeline_node(&mut model);
         }
         model.add_server();
@@ -310,8 +313,8 @@ fn a_second_owner_on_one_machine_does_not_replace_a_dead_one() {
         let died_at = model.tick;
         model.kill(0);
         model.run(60);
-        assert_eq!(model.summary().copies_min, if has_stand_in { 3 } else { 2 });
-        assert_eq!(model.trim().0 > died_at, has_stand_in);
+        assert_eq!(model.summary().copies_min, if has_fallback { 3 } else { 2 });
+        assert_eq!(model.trim().0 > died_at, has_fallback);
     }
 }
 
@@ -329,13 +332,13 @@ fn no_pipeline_node_stands_in_for_storage_that_is_only_busy() {
 }
 
 #[test]
-fn a_stand_in_keeps_room_for_its_log() {
+fn a_fallback_server_keeps_room_for_its_log() {
     let mut model = settled(3);
-    let stand_in = add_pipeline_node(&mut model);
-    model.servers[stand_in].disk_free_bytes = Settings::default().disk_reserve_bytes + 100 * MB;
+    let fallback = add_pipeline_node(&mut model);
+    model.servers[fallback].disk_free_bytes = Settings::default().disk_reserve_bytes + 100 * MB;
     model.kill(2);
     model.run(60);
-    assert!(model.totals(|cell| cell.bytes)[stand_in] <= 100 * MB);
+    assert!(model.totals(|cell| cell.bytes)[fallback] <= 100 * MB);
     assert_eq!(model.summary().irreplaceable, [model::replica(2)]);
 }
 
@@ -500,14 +503,18 @@ fn a_large_map_is_managed_in_small_edits() {
         let range = KeyRange::new(pair[0].clone(), pair[1].clone());
         planner.restore(Shard { range, owners, moving: None });
     }
-    let mut nodes: Vec<_> =
-        (0..SERVERS).map(|index| model::status(&model::replica(index), model::mark(1))).collect();
+    let mut nodes: Vec<_> = (0..SERVERS)
+        .map(|index| model::status(&model::replica(index), model::batch_id(1)))
+        .collect();
     nodes[500].info.id = NodeId(5000);
     let membership = Membership { nodes, listening_for: Default::default(), lost: Vec::new() };
     planner.on_membership(&membership, &[], now);
     for node in membership.nodes.iter().map(|status| status.info.id) {
-        let (stamp, durable) = (Some(1), model::mark(1));
-        planner.on_holdings(node, Some(Holdings { node, stamp, durable, lacking: Vec::new() }));
+        let (stamp, durable) = (Some(1), model::batch_id(1));
+        planner.on_inventory(
+            node,
+            Some(InventoryReport { node, stamp, durable, lacking: Vec::new() }),
+        );
     }
     assert_eq!(planner.summary(now).unwrap().copies_min, 2);
     while !planner.surveyor.has_seen_all() {

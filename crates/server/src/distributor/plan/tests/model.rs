@@ -8,11 +8,11 @@ use std::{
 };
 
 use ledgerline_protocol::{
-    Address, BatchNumber, BootId, Key, KeyRange, Machine, Mark, NodeId, Process, SYSTEM_BEGIN,
+    Address, BatchId, BatchNumber, BootId, Key, KeyRange, Machine, NodeId, Process, SYSTEM_BEGIN,
     Value, Version,
     messages::{
         control::Membership,
-        storage::{Cut, Holdings, Measurement},
+        storage::{Cut, InventoryReport, Measurement},
     },
     shard_map::{self, Replica, SHARDS, Shard},
     status::{Distribution, NodeClass, NodeInfo, NodeReport, NodeStatus},
@@ -155,8 +155,8 @@ impl Model {
         self.tick += 1;
         self.planner.on_membership(&self.membership(), &self.excluded, self.now());
         for index in 0..self.servers.len() {
-            let holdings = self.serve(index);
-            self.planner.on_holdings(self.servers[index].replica.node, holdings);
+            let inventory_report = self.serve(index);
+            self.planner.on_inventory(self.servers[index].replica.node, inventory_report);
         }
         if self.tick.is_multiple_of(5) {
             self.survey();
@@ -205,7 +205,7 @@ impl Model {
     fn membership(&self) -> Membership {
         let status = |server: &Server| {
             let down_for = server.down_since.map(|since| TICK * (self.tick - since) as u32);
-            let mut status = status(&server.replica, mark(self.tick));
+            let mut status = status(&server.replica, batch_id(self.tick));
             status.info.class = server.class;
             status.report.disk_free_bytes = server.disk_free_bytes;
             NodeStatus { down_for, ..status }
@@ -214,7 +214,7 @@ impl Model {
         Membership { nodes, listening_for: self.now().0, lost: self.lost.clone() }
     }
 
-    fn serve(&mut self, index: usize) -> Option<Holdings> {
+    fn serve(&mut self, index: usize) -> Option<InventoryReport> {
         let (node, tick) = (self.servers[index].replica.node, self.tick);
         let (stamp, assigned) = (self.number(&shard_map::stamp_key(node)), self.assignments(node));
         let server = &mut self.servers[index];
@@ -239,8 +239,8 @@ impl Model {
                 if first == 0 { range.begin.clone() } else { key(cells_of(&range).start + first) };
             Some(KeyRange::new(begin, range.end))
         });
-        let (stamp, durable) = (server.stamp, mark(server.durable));
-        Some(Holdings { node, stamp, durable, lacking: lacking.collect() })
+        let (stamp, durable) = (server.stamp, batch_id(server.durable));
+        Some(InventoryReport { node, stamp, durable, lacking: lacking.collect() })
     }
 
     fn survey(&mut self) {
@@ -345,7 +345,7 @@ pub fn replica(index: usize) -> Replica {
     Replica { node: NodeId(index as u64), address, machine: Machine::new(machine), zone: None }
 }
 
-pub fn status(replica: &Replica, watermark: Mark) -> NodeStatus {
+pub fn status(replica: &Replica, watermark: BatchId) -> NodeStatus {
     let Replica { node: id, address, machine, zone } = replica.clone();
     let process = Process { address, machine, boot: BootId(0) };
     let report = NodeReport { disk_free_bytes: 1 << 50, watermark, ..NodeReport::default() };
@@ -353,8 +353,8 @@ pub fn status(replica: &Replica, watermark: Mark) -> NodeStatus {
     NodeStatus { info, down_for: None, problem: None, roles: Vec::new(), report }
 }
 
-pub fn mark(tick: u64) -> Mark {
-    Mark { number: BatchNumber(tick), version: Version(tick * 100_000) }
+pub fn batch_id(tick: u64) -> BatchId {
+    BatchId { number: BatchNumber(tick), version: Version(tick * 100_000) }
 }
 
 pub fn key(cell: usize) -> Key {

@@ -1,19 +1,19 @@
 //! Keeping a damaged or outdated store for as long as it may be the last copy of anything.
 //!
 //! One bad block says little about the rest of a store, and the other replicas may be down, or have
-//! bad blocks of their own. So the store is not wiped but set aside, and a blank one is filled by
+//! bad blocks of their own. So the store is not wiped but quarantined, and a blank one is filled by
 //! ordinary copying, from whichever replica can read each row. Meanwhile a second [`Server`] keeps
 //! the old store up with the stream, and answers for what is intact: to clients, to other servers'
 //! copiers, and to this one's.
 //!
-//! - What was set aside is discarded when **this server itself** holds, durably and up to date, all
+//! - What was quarantined is discarded when **this server itself** holds, durably and up to date, all
 //!   that has been assigned to it throughout. That relies on no other server. What is assigned later
 //!   does not count: the old store never had it, or was free to drop it, as any server would have.
 //! - If the disk has no room for both, copying halts, and it is discarded once **two other
 //!   servers** have read without fault all that is assigned. They never answer that from a store
-//!   that is aside, and only such a store is discarded, so two damaged servers cannot rely on each
+//!   that is quarantined, and only such a store is discarded, so two damaged servers cannot rely on each
 //!   other.
-//! - It never counts as a copy: [`Holdings`](super::Holdings) tells only of the new store.
+//! - It never counts as a copy: [`InventoryReport`](super::InventoryReport) tells only of the new store.
 //! - It holds back the trim point while it follows the stream, or it could not go on answering.
 
 use std::collections::BTreeSet;
@@ -27,7 +27,7 @@ use ledgerline_protocol::limits::COPIES;
 use ledgerline_protocol::messages::log::Entry;
 use ledgerline_protocol::messages::storage::{Digest, Fetch, ReadError, Scan};
 use ledgerline_protocol::status::StorageReport;
-use ledgerline_protocol::{Key, KeyRange, Mark, key_after};
+use ledgerline_protocol::{BatchId, Key, KeyRange, key_after};
 use ledgerline_runtime::{Tasks, probe, race};
 
 use super::cache::Cache;
@@ -46,7 +46,7 @@ const DIGEST_TIMEOUT: Duration = Duration::from_secs(2);
 const ATTEMPTS: u32 = 10;
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(10);
 
-pub enum Aside {
+pub enum Quarantine {
     None,
     Opening,
     Serving(Rc<Server>),
@@ -54,12 +54,12 @@ pub enum Aside {
     Mute,
 }
 
-impl Aside {
+impl Quarantine {
     pub fn server(&self) -> Option<Rc<Server>> {
         if let Self::Serving(server) = self { Some(server.clone()) } else { None }
     }
 
-    pub fn hold_back(&self, durable: Mark) -> Mark {
+    pub fn hold_back(&self, durable: BatchId) -> BatchId {
         match self {
             Self::Serving(server) => durable.min(server.durable.borrow().position),
             _ => durable,
@@ -77,24 +77,24 @@ impl Aside {
 
 impl Storage {
     /// Serves from `engine` until it is no longer needed, and then discards it. Never ends.
-    pub(super) async fn keep_aside<T>(&self, engine: Option<Rc<dyn Engine>>) -> T {
+    pub(super) async fn keep_quarantined<T>(&self, engine: Option<Rc<dyn Engine>>) -> T {
         if let Some(engine) = engine {
-            self.aside.replace(Aside::Opening);
+            self.quarantine.replace(Quarantine::Opening);
             // A store that is not understood must stop the node before it can be discarded.
             if let Ok(Some(metadata)) = engine.open().await {
                 _ = load_manifest(&self.host.halt, &metadata).await;
             }
             let needless = race(self.rebuilt(), self.vouched_for());
-            race(needless, race(self.watch_free_space(), self.serve_aside(&engine))).await;
-            self.aside.replace(Aside::Mute);
-            while self.engine.discard_aside().await.is_err() {
+            race(needless, race(self.watch_free_space(), self.serve_quarantined(&engine))).await;
+            self.quarantine.replace(Quarantine::Mute);
+            while self.engine.discard_quarantined().await.is_err() {
                 self.host.runtime.sleep(DISK_RETRY_AFTER).await;
             }
             self.is_copying_halted.set(false);
-            probe("storage: discarded what it had set aside");
-            tracing::info!("storage no longer needs the store that it had set aside");
+            probe("storage: discarded what it had quarantined");
+            tracing::info!("storage no longer needs the store that it had quarantined");
         }
-        self.aside.replace(Aside::None);
+        self.quarantine.replace(Quarantine::None);
         pending().await
     }
 
@@ -136,7 +136,7 @@ impl Storage {
     async fn vouched_for(&self) {
         loop {
             self.is_copying_halted.wait_until(|is_halted| *is_halted).await;
-            // All of it, since the new store may itself be set aside meanwhile.
+            // All of it, since the new store may itself be quarantined meanwhile.
             let assignment = self.assignment.wait_for(Clone::clone).await;
             let ranges = futures::stream::iter(assignment.ranges.ranges());
             if ranges.all(|range| self.others_can_read(range.clone())).await {
@@ -175,13 +175,14 @@ impl Storage {
         (ends.len() >= COPIES - 1).then(|| ends.into_iter().min())?
     }
 
-    async fn serve_aside(&self, engine: &Rc<dyn Engine>) {
+    async fn serve_quarantined(&self, engine: &Rc<dyn Engine>) {
         let mut last = None;
         loop {
-            let (Ok(ending) | Err(ending)) = self.live_aside(engine).await;
-            let has_served = matches!(self.aside.replace(Aside::Mute), Aside::Serving(_));
+            let (Ok(ending) | Err(ending)) = self.live_quarantined(engine).await;
+            let has_served =
+                matches!(self.quarantine.replace(Quarantine::Mute), Quarantine::Serving(_));
             if last.replace(ending.to_string()) != last {
-                tracing::warn!(reason = %ending, "storage cannot serve what it has set aside");
+                tracing::warn!(reason = %ending, "storage cannot serve what it has quarantined");
             }
             match ending {
                 Ending::Engine(EngineError::Corrupt(_)) if !has_served => return pending().await,
@@ -192,21 +193,21 @@ impl Storage {
     }
 
     /// It takes no notice of assignments, and so neither copies nor sheds.
-    async fn live_aside(&self, engine: &Rc<dyn Engine>) -> Result<Ending, Ending> {
+    async fn live_quarantined(&self, engine: &Rc<dyn Engine>) -> Result<Ending, Ending> {
         let metadata = engine.open().await?.ok_or(Ending::Emptied)?;
         let manifest = load_manifest(&self.host.halt, &metadata).await?;
         Ok(Tasks::run(async |tasks| {
             let (host, sizes) = (self.host.clone(), SizeSample::new());
             let server = Server::new(host, tasks.clone(), engine.clone(), manifest, sizes, true);
-            self.aside.replace(Aside::Serving(server.clone()));
+            self.quarantine.replace(Quarantine::Serving(server.clone()));
             race(server.follow(&self.database), server.persist(Some(metadata))).await
         })
         .await)
     }
 
     /// Hands the read back, unless only the old store can answer it.
-    pub(super) fn offer_aside(&self, read: Read) -> Option<Read> {
-        let Aside::Serving(old) = &*self.aside.borrow() else { return Some(read) };
+    pub(super) fn offer_quarantined(&self, read: Read) -> Option<Read> {
+        let Quarantine::Serving(old) = &*self.quarantine.borrow() else { return Some(read) };
         // A digest is to tell whether this is a whole replica.
         if matches!(read, Read::Digest(..))
             || self.server().is_ok_and(|new| new.admit(&read).is_ok())
@@ -217,7 +218,7 @@ impl Storage {
         if !matches!(old.admit(&read), Ok(()) | Err(ReadError::Behind(_))) {
             return Some(read);
         }
-        probe("storage: gave a read to what it had set aside");
+        probe("storage: gave a read to what it had quarantined");
         old.on_read(read);
         None
     }

@@ -8,13 +8,13 @@
 use std::sync::Arc;
 
 use ledgerline_protocol::{
-    Ballot, Coordinators, Record,
+    Ballot, ClusterState, Coordinators,
     messages::coordinator::{Answer, Proposal},
 };
 
-/// Coordinators are named by their place in the record's list.
+/// Coordinators are named by their place in the cluster state's list.
 #[derive(Clone, Debug, PartialEq)]
-pub struct Tally {
+pub struct Votes {
     ballot: Ballot,
     pub needed: usize,
     pub votes: Vec<Option<Answer>>,
@@ -26,7 +26,7 @@ pub struct Tally {
 #[derive(Debug)]
 pub enum Progress {
     Undecided,
-    /// Send `Inspect` to each of these, and hand their answers to [`Tally::on_confirmation`].
+    /// Send `Inspect` to each of these, and hand their answers to [`Votes::on_confirmation`].
     AskAgain {
         round: usize,
         members: Vec<usize>,
@@ -37,7 +37,7 @@ pub enum Progress {
     Outbid(Ballot),
 }
 
-impl Tally {
+impl Votes {
     /// `needed` is from [`Coordinators::quorum`].
     pub fn new(ballot: Ballot, coordinators: &Coordinators, needed: usize) -> Self {
         let votes = vec![None; coordinators.members.len()];
@@ -79,6 +79,6 @@ impl Tally {
 ///
 /// It is proposed again unchanged. If it names new coordinators and was in fact chosen, every later
 /// revision is theirs to choose.
-pub fn unfinished(known: &Record, latest: Proposal) -> Option<Arc<Record>> {
-    (latest.record.revision > known.revision).then_some(latest.record)
+pub fn unfinished(known: &ClusterState, latest: Proposal) -> Option<Arc<ClusterState>> {
+    (latest.cluster_state.revision > known.revision).then_some(latest.cluster_state)
 }

@@ -1,11 +1,11 @@
-//! The one small record that the coordinators keep, and the view of it that everybody follows.
+//! The small cluster state that the coordinators keep, and the view of it that everybody follows.
 
 use std::{collections::BTreeSet, fmt, sync::Arc};
 
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
 
 use crate::{
-    Address, BatchNumber, BootId, FoundingId, Key, Machine, Mark, NodeId, Process, codec,
+    Address, BatchId, BatchNumber, BootId, FoundingId, Key, Machine, NodeId, Process, codec,
     limits::{COPIES, LOG_TEAM_SIZE},
     shard_map::Replica,
     status::NodeInfo,
@@ -21,10 +21,10 @@ pub struct Ballot {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Record {
+pub struct ClusterState {
     /// Records of different foundings cannot be compared.
     pub founding: Founding,
-    /// Rises with every change, so the newer of two chosen records has the higher one.
+    /// Rises with every change, so the newer of two chosen cluster states has the higher one.
     pub revision: u64,
     pub coordinators: Coordinators,
     pub configuration: Configuration,
@@ -37,8 +37,8 @@ pub struct Record {
     pub generation: Option<Generation>,
 }
 
-impl Record {
-    /// The record that founds an empty cluster.
+impl ClusterState {
+    /// The cluster state that founds an empty cluster.
     pub fn first(coordinators: Coordinators) -> Self {
         Self {
             founding: Founding::new(&coordinators, None),
@@ -121,7 +121,7 @@ impl Founding {
     }
 }
 
-/// The nodes that keep the record. Each new set has a new epoch, and a register of its own.
+/// The nodes that keep the cluster state. Each new set has a new epoch, and a register of its own.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Coordinators {
     pub epoch: u64,
@@ -144,7 +144,7 @@ impl Coordinators {
         self.members.len() / 2 + 1
     }
 
-    /// A majority, and never fewer than three: a record that only two disks hold could be lost with
+    /// A majority, and never fewer than three: a cluster state that only two disks hold could be lost with
     /// them, and with it every commit of the generation that it starts.
     pub fn votes_needed(&self) -> usize {
         self.majority().max(COPIES)
@@ -154,7 +154,7 @@ impl Coordinators {
     ///
     /// A set of three or four that loses machines for good may have too few left. Once an
     /// operator has declared those `lost`, it takes all the survivors instead. They are enough,
-    /// because every record that they did not choose alone is on three disks.
+    /// because every cluster state that they did not choose alone is on three disks.
     pub fn quorum(&self, lost: &[Machine]) -> (Vec<usize>, usize) {
         let places = 0..self.members.len();
         let survives = |&place: &usize| !lost.contains(&self.members[place].machine);
@@ -230,7 +230,7 @@ pub struct Generation {
     pub proxies: Vec<Process>,
     /// In key order. The first begins at the empty key and the last has no end.
     #[serde(deserialize_with = "at_least_one")]
-    pub resolvers: Vec<ResolverSeat>,
+    pub resolvers: Vec<ResolverPartition>,
     pub logs: LogSet,
 }
 
@@ -248,8 +248,8 @@ impl Generation {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct ResolverSeat {
-    /// It checks the keys from here to the next seat's `begin`.
+pub struct ResolverPartition {
+    /// It checks the keys from here to the next partition's `begin`.
     pub begin: Key,
     pub process: Process,
 }
@@ -266,7 +266,7 @@ pub struct LogSet {
     /// The first batch held. Those from here to `opening` are the predecessor's copied tail.
     pub first: BatchNumber,
     /// The predecessor's end, and this generation's first watermark.
-    pub opening: Mark,
+    pub opening: BatchId,
     #[serde(deserialize_with = "whole_teams")]
     pub teams: Vec<LogTeam>,
 }
@@ -278,7 +278,7 @@ impl LogSet {
     }
 }
 
-/// Every node saves the newest record and passes it on, so one that none can act on must not get in.
+/// Every node saves the newest cluster state and passes it on, so one that none can act on must not get in.
 fn at_least_one<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
     deserializer: D,
 ) -> Result<Vec<T>, D::Error> {
@@ -292,11 +292,11 @@ fn whole_teams<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<LogTeam
     are_whole.then_some(teams).ok_or_else(|| D::Error::custom("a team of logs has the wrong size"))
 }
 
-/// A chosen record, and the controller's hints on where to find things. Only the record is a
+/// A chosen cluster state, and the controller's hints on where to find things. Only the cluster state is a
 /// fact: a stale hint costs a retry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct View {
-    pub record: Arc<Record>,
+    pub cluster_state: Arc<ClusterState>,
     /// The ballot of the controller that made this view, and how many it had made before.
     pub edition: (Ballot, u64),
     pub controller: Option<Address>,
@@ -309,14 +309,14 @@ pub struct View {
 }
 
 impl View {
-    pub fn without_hints(record: Arc<Record>) -> Self {
+    pub fn without_hints(cluster_state: Arc<ClusterState>) -> Self {
         let (edition, controller, distributor, map_holders, is_beyond_memory) = Default::default();
-        Self { record, edition, controller, distributor, map_holders, is_beyond_memory }
+        Self { cluster_state, edition, controller, distributor, map_holders, is_beyond_memory }
     }
 
     /// Greater for a newer view.
     pub fn recency(&self) -> (u64, (Ballot, u64)) {
-        (self.record.revision, self.edition)
+        (self.cluster_state.revision, self.edition)
     }
 }
 
@@ -332,12 +332,12 @@ mod tests {
         let whole = Generation {
             sequencer: process.clone(),
             proxies: vec![process.clone()],
-            resolvers: vec![ResolverSeat { begin: Key::new(), process: process.clone() }],
+            resolvers: vec![ResolverPartition { begin: Key::new(), process: process.clone() }],
             logs: LogSet {
                 generation: GenerationId { ordinal: 1, attempt: 0 },
                 predecessor: None,
                 first: BatchNumber(1),
-                opening: Mark::ORIGIN,
+                opening: BatchId::ORIGIN,
                 teams: vec![vec![process.clone(); COPIES]],
             },
         };

@@ -3,7 +3,7 @@
 //! Slowing a transaction before it has its read version wastes no work and ages no snapshot. Nobody
 //! knows the cluster's capacity, which changes with the work, so the limit is steered by the
 //! controller's [`Admission`]. That news is about 0.3 s old, so every step is a small one. Between
-//! steps, the proxy's own measure of [`super::drag`] adjusts the limit, which keeps queues short
+//! steps, the proxy's own measure of [`super::queueing_delay`] adjusts the limit, which keeps queues short
 //! and steady. Long ones would cost no throughput, but a hot range gets one commit for each pass
 //! through them, and would fall behind for as long as an overload lasts.
 
@@ -13,7 +13,7 @@ use ledgerline_protocol::messages::{control::Admission, proxy::Priority};
 use ledgerline_runtime::{Instant, probe};
 
 const STEER_INTERVAL: Duration = Duration::from_millis(100);
-/// A valve that nobody has come to for this long has had no queue either.
+/// A rate limiter that nobody has come to for this long has had no queue either.
 const LULL: Duration = Duration::from_millis(300);
 /// Transactions a second that start however bad things are.
 const RATE_MIN: f64 = 50.0;
@@ -21,14 +21,14 @@ const RATE_MIN: f64 = 50.0;
 const BACKLOG_WANTED: Duration = Duration::from_millis(40);
 /// Any more is worked off in about this time. Much less, and the limit would oscillate.
 const DRAIN_TIME: Duration = Duration::from_millis(800);
-/// The same two for drag, which is known at once.
-const DRAG_WANTED: Duration = Duration::from_millis(8);
-const DRAG_DRAIN_TIME: Duration = Duration::from_millis(100);
-/// Batch work eases off at the first drag, and gives way for longer once normal work would feel it.
-const BATCH_DRAG_WANTED: Duration = Duration::from_micros(700);
-const BATCH_DRAG_DRAIN_TIME: Duration = Duration::from_millis(3);
-const DRAG_FELT: Duration = Duration::from_millis(2);
-/// The least share of the limit that any backlog or drag leaves.
+/// The same two for queueing delay, which is known at once.
+const DELAY_WANTED: Duration = Duration::from_millis(8);
+const DELAY_DRAIN_TIME: Duration = Duration::from_millis(100);
+/// Batch work eases off at the first queueing delay, and gives way for longer once normal work would feel it.
+const BATCH_DELAY_WANTED: Duration = Duration::from_micros(700);
+const BATCH_DELAY_DRAIN_TIME: Duration = Duration::from_millis(3);
+const DELAY_FELT: Duration = Duration::from_millis(2);
+/// The least share of the limit that any backlog or queueing delay leaves.
 const EASING_MIN: f64 = 0.1;
 /// How much of its way to the rate just seen the estimate of capacity goes in one step.
 const SMOOTHING: f64 = 0.1;
@@ -45,14 +45,14 @@ const BURST: Duration = Duration::from_millis(20);
 pub const WAIT_MAX: Duration = Duration::from_secs(1);
 const REQUESTS_MAX: usize = 10_000;
 
-pub struct Valve<T> {
+pub struct RateLimiter<T> {
     priority: Priority,
-    /// Transactions a second. `None` while the valve is wide open, which for batch work it never
+    /// Transactions a second. `None` while the rate limiter is wide open, which for batch work it never
     /// is.
     limit: Option<f64>,
     /// The rate that the cluster is thought to bear.
     capacity: f64,
-    /// What it bore when the valve was last open. After a stall, the estimate starts from half of
+    /// What it bore when the rate limiter was last open. After a stall, the estimate starts from half of
     /// that.
     capacity_when_open: f64,
     raises_in_a_row: i32,
@@ -71,17 +71,23 @@ struct Period {
     began: Instant,
     started: f64,
     any_waited: bool,
-    drag_min: Duration,
-    drag_max: Duration,
+    delay_min: Duration,
+    delay_max: Duration,
 }
 
 impl Period {
-    fn new(began: Instant, drag: Duration) -> Self {
-        Self { began, started: 0.0, any_waited: false, drag_min: drag, drag_max: drag }
+    fn new(began: Instant, queueing_delay: Duration) -> Self {
+        Self {
+            began,
+            started: 0.0,
+            any_waited: false,
+            delay_min: queueing_delay,
+            delay_max: queueing_delay,
+        }
     }
 }
 
-impl<T> Valve<T> {
+impl<T> RateLimiter<T> {
     pub fn new(priority: Priority, now: Instant) -> Self {
         let limit = (priority == Priority::Batch).then_some(BATCH_RATE_FIRST);
         Self {
@@ -120,17 +126,24 @@ impl<T> Valve<T> {
     }
 
     /// The next request that may go now.
-    pub fn pop(&mut self, now: Instant, admission: &Admission, drag: Duration) -> Option<(u32, T)> {
-        let heeds_drag = admission.is_crowded || self.priority == Priority::Batch;
-        let drag = if heeds_drag { drag } else { Duration::ZERO };
-        self.period.drag_min = self.period.drag_min.min(drag);
-        self.period.drag_max = self.period.drag_max.max(drag);
+    pub fn pop(
+        &mut self,
+        now: Instant,
+        admission: &Admission,
+        queueing_delay: Duration,
+    ) -> Option<(u32, T)> {
+        let heeds_delay = admission.is_crowded || self.priority == Priority::Batch;
+        let queueing_delay = if heeds_delay { queueing_delay } else { Duration::ZERO };
+        self.period.delay_min = self.period.delay_min.min(queueing_delay);
+        self.period.delay_max = self.period.delay_max.max(queueing_delay);
         if now - self.period.began >= STEER_INTERVAL {
-            self.steer(now, admission, drag);
+            self.steer(now, admission, queueing_delay);
         }
         let share = match self.priority {
-            Priority::Batch => easing(drag, BATCH_DRAG_WANTED, BATCH_DRAG_DRAIN_TIME).min(1.0),
-            _ => easing(drag, DRAG_WANTED, DRAG_DRAIN_TIME),
+            Priority::Batch => {
+                easing(queueing_delay, BATCH_DELAY_WANTED, BATCH_DELAY_DRAIN_TIME).min(1.0)
+            }
+            _ => easing(queueing_delay, DELAY_WANTED, DELAY_DRAIN_TIME),
         };
         let elapsed = now - std::mem::replace(&mut self.credited, now);
         self.credit = self.limit.map_or(0.0, |limit| {
@@ -153,14 +166,14 @@ impl<T> Valve<T> {
         self.waiting.drain(..).map(|(_, request)| request)
     }
 
-    fn steer(&mut self, now: Instant, admission: &Admission, drag: Duration) {
-        let mut period = std::mem::replace(&mut self.period, Period::new(now, drag));
+    fn steer(&mut self, now: Instant, admission: &Admission, queueing_delay: Duration) {
+        let mut period = std::mem::replace(&mut self.period, Period::new(now, queueing_delay));
         // Only requests make it steer, so after a lull the period tells of a load that is gone.
         if now - period.began > LULL && self.waiting.len() <= 1 {
-            period = Period::new(period.began, drag);
+            period = Period::new(period.began, queueing_delay);
         }
         let rate = period.started / (now - period.began).as_secs_f64();
-        let is_felt = admission.is_crowded || drag > DRAG_FELT;
+        let is_felt = admission.is_crowded || queueing_delay > DELAY_FELT;
         let limit = match self.priority {
             Priority::Batch => Some(self.steer_batch(rate, period.any_waited, is_felt)),
             _ => self.steer_normal(rate, &period, admission.backlog),
@@ -172,14 +185,14 @@ impl<T> Valve<T> {
     /// The backlog sets how far the limit is from the capacity, and the capacity follows the rate.
     fn steer_normal(&mut self, rate: f64, period: &Period, backlog: Duration) -> Option<f64> {
         let raises_before = std::mem::take(&mut self.raises_in_a_row);
-        // A new generation's valve often meets a backlog at once, and must not start from nothing.
+        // A new generation's rate limiter often meets a backlog at once, and must not start from nothing.
         self.steps += 1.0;
         let first_steps = self.steps.recip();
-        if backlog.max(period.drag_min) < BACKLOG_WANTED && !period.any_waited {
+        if backlog.max(period.delay_min) < BACKLOG_WANTED && !period.any_waited {
             self.capacity += (rate - self.capacity) * SMOOTHING_WHILE_OPEN.max(first_steps);
             self.capacity_when_open = self.capacity;
             return None;
-        } else if backlog < BACKLOG_WANTED / 3 && period.drag_max < DRAG_WANTED {
+        } else if backlog < BACKLOG_WANTED / 3 && period.delay_max < DELAY_WANTED {
             self.raises_in_a_row = raises_before + 1;
             // The first few are made before the news of the very first has come back.
             self.capacity *= RAISE.powi((raises_before - 3).clamp(1, RAISES_COMPOUNDED_MAX));
@@ -217,26 +230,27 @@ mod tests {
 
     const CAPACITY: f64 = 20_000.0;
 
-    /// A server with a fixed capacity, whose news reaches the valves 0.3 s late.
+    /// A server with a fixed capacity, whose news reaches the rate limiters 0.3 s late.
     struct Plant {
-        valves: [Valve<u32>; 2],
+        rate_limiters: [RateLimiter<u32>; 2],
         now: Instant,
         backlog: f64,
         news: VecDeque<Admission>,
-        /// Whether there are commits, whose drag shows the backlog at once.
-        has_drag: bool,
+        /// Whether there are commits, whose queueing delay shows the backlog at once.
+        has_delay: bool,
     }
 
     impl Plant {
-        fn new(has_drag: bool) -> Self {
+        fn new(has_delay: bool) -> Self {
             let now = Instant::default();
-            let valves = [Priority::Batch, Priority::Normal].map(|p| Valve::new(p, now));
+            let rate_limiters =
+                [Priority::Batch, Priority::Normal].map(|p| RateLimiter::new(p, now));
             Self {
-                valves,
+                rate_limiters,
                 now,
                 backlog: 0.0,
                 news: vec![Admission::default(); 300].into(),
-                has_drag,
+                has_delay,
             }
         }
 
@@ -247,12 +261,13 @@ mod tests {
             for _ in 0..seconds * 1000 {
                 self.now = self.now + Duration::from_millis(1);
                 let admission = self.news.pop_front().unwrap();
-                let drag = Duration::from_secs_f64(self.backlog) * u32::from(self.has_drag);
-                for (index, valve) in self.valves.iter_mut().enumerate() {
+                let queueing_delay =
+                    Duration::from_secs_f64(self.backlog) * u32::from(self.has_delay);
+                for (index, rate_limiter) in self.rate_limiters.iter_mut().enumerate() {
                     for _ in 0..(offered[index] * CAPACITY / 1000.0) as u32 {
-                        _ = valve.push(1, 1);
+                        _ = rate_limiter.push(1, 1);
                     }
-                    while valve.pop(self.now, &admission, drag).is_some() {
+                    while rate_limiter.pop(self.now, &admission, queueing_delay).is_some() {
                         self.backlog += 1.0 / CAPACITY;
                         shares[index] += 1.0 / CAPACITY / f64::from(seconds);
                     }
@@ -275,28 +290,29 @@ mod tests {
         let ([_, share], backlog) = plant.run(30, [0.0, 3.0]);
         assert!(first_backlog < 1.5 && share > 0.97 && backlog < 0.2, "{share} {backlog}");
         plant.run(2, [0.0, 0.5]);
-        assert_eq!((plant.valves[1].limit, plant.valves[1].waiting()), (None, 0));
+        assert_eq!((plant.rate_limiters[1].limit, plant.rate_limiters[1].waiting()), (None, 0));
     }
 
     #[test]
     fn a_load_that_ends_abruptly_does_not_slow_the_next() {
-        let (mut valve, at) = (Valve::new(Priority::Normal, Instant::default()), |millis| {
-            Instant(Duration::from_millis(millis))
-        });
+        let (mut rate_limiter, at) =
+            (RateLimiter::new(Priority::Normal, Instant::default()), |millis| {
+                Instant(Duration::from_millis(millis))
+            });
         let behind = Admission { backlog: Duration::from_secs(1), ..Admission::default() };
-        (0..2).for_each(|_| valve.push(2, ()).unwrap());
+        (0..2).for_each(|_| rate_limiter.push(2, ()).unwrap());
         for now in [100, 199] {
-            while valve.pop(at(now), &behind, Duration::ZERO).is_some() {}
+            while rate_limiter.pop(at(now), &behind, Duration::ZERO).is_some() {}
         }
-        assert_eq!((valve.waiting(), valve.period.any_waited), (0, true));
+        assert_eq!((rate_limiter.waiting(), rate_limiter.period.any_waited), (0, true));
         for _ in 0..100 {
-            valve.push(100, ()).unwrap();
-            assert!(valve.pop(at(10_000), &Admission::default(), Duration::ZERO).is_some());
+            rate_limiter.push(100, ()).unwrap();
+            assert!(rate_limiter.pop(at(10_000), &Admission::default(), Duration::ZERO).is_some());
         }
     }
 
     #[test]
-    fn drag_keeps_the_backlog_shorter_still() {
+    fn queueing_delay_keeps_the_backlog_shorter_still() {
         let mut plant = Plant::new(true);
         plant.run(5, [0.0, 0.5]);
         plant.run(10, [0.0, 3.0]);

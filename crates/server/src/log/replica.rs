@@ -7,23 +7,23 @@ use std::{
 };
 
 use ledgerline_protocol::{
-    BatchNumber, Mark, Version,
-    messages::log::{Batch, Memory, Stripe, Testimony},
+    BatchId, BatchNumber, Version,
+    messages::log::{Batch, Memory, SealReply, Stripe},
 };
 use ledgerline_runtime::Signal;
 
-use super::{archive::Archive, segment::Location, sieve::Sieve, staging::Staging};
+use super::{archive::Archive, filter::MutationFilter, segment::Location, staging::Staging};
 
-pub struct Holding {
+pub struct Replica {
     pub stripe: Stripe,
     pub memory: Memory,
     pub sealed: Cell<bool>,
     /// The highest heard of.
-    pub watermark: Signal<Mark>,
+    pub watermark: Signal<BatchId>,
     pub staging: Signal<Staging>,
     /// The batch that it took last.
     pub latest: Signal<BatchNumber>,
-    pub sieve: Sieve,
+    pub filter: MutationFilter,
     batches: RefCell<BTreeMap<BatchNumber, Held>>,
     /// Takes over the oldest of `batches`, once they are committed and only on disk.
     archive: Archive,
@@ -36,7 +36,7 @@ struct Held {
     location: Option<Location>,
 }
 
-impl Holding {
+impl Replica {
     pub fn new(stripe: Stripe, memory: Memory) -> Rc<Self> {
         Rc::new(Self {
             stripe,
@@ -45,20 +45,20 @@ impl Holding {
             watermark: Signal::default(),
             staging: Signal::default(),
             latest: Signal::default(),
-            sieve: Sieve::default(),
+            filter: MutationFilter::default(),
             batches: RefCell::default(),
             archive: Archive::new(stripe.generation),
         })
     }
 
-    pub fn raise_watermark(&self, watermark: Mark) {
+    pub fn raise_watermark(&self, watermark: BatchId) {
         if watermark > self.watermark.get() {
             self.watermark.set(watermark);
         }
     }
 
     pub fn insert_cached(&self, batch: Rc<Batch>) {
-        let Mark { number, version } = batch.mark;
+        let BatchId { number, version } = batch.batch_id;
         let held = Held { version, cached: Some(batch), location: None };
         self.batches.borrow_mut().insert(number, held);
         self.latest.set(number);
@@ -75,7 +75,7 @@ impl Holding {
         self.batches.borrow().contains_key(&number)
     }
 
-    pub fn insert_location(&self, Mark { number, version }: Mark, location: Location) {
+    pub fn insert_location(&self, BatchId { number, version }: BatchId, location: Location) {
         let mut batches = self.batches.borrow_mut();
         let held = batches.entry(number).or_insert(Held { version, cached: None, location: None });
         held.location = Some(location);
@@ -137,12 +137,12 @@ impl Holding {
 
     /// Covers batches whose write is still under way, so it holds all that will ever be
     /// acknowledged.
-    pub fn seal(&self) -> Testimony {
+    pub fn seal(&self) -> SealReply {
         self.close();
         let watermark = self.watermark.get();
         let batches = self.batches.borrow();
         let tail = batches.range(watermark.number.next()..);
-        let tail = tail.map(|(&number, held)| Mark { number, version: held.version }).collect();
-        Testimony { memory: self.memory, watermark, tail }
+        let tail = tail.map(|(&number, held)| BatchId { number, version: held.version }).collect();
+        SealReply { memory: self.memory, watermark, tail }
     }
 }

@@ -9,12 +9,12 @@ use crate::{
 
 /// A process is stopped and let run by turns, for about so long each.
 #[derive(Clone, Copy, Debug)]
-pub struct Diet {
+pub struct DutyCycle {
     stopped: Duration,
     running: Duration,
 }
 
-impl Diet {
+impl DutyCycle {
     pub fn draw(dice: &Dice) -> Self {
         let stopped = dice.millis(30.0, 2000.0);
         Self { stopped, running: stopped.mul_f64(dice.magnitude(0.1, 10.0)) }

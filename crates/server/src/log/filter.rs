@@ -13,7 +13,7 @@ use std::{
 
 use ledgerline_protocol::{
     BatchNumber, Mutation, MutationKind, Mutations, RangeList,
-    messages::log::{Batch, Freight},
+    messages::log::{Batch, ChunkedCommit},
 };
 use ledgerline_runtime::probe;
 
@@ -23,7 +23,7 @@ const READERS_WORTH_A_SORT: u32 = 8;
 const BATCHES_REMEMBERED: usize = 8;
 
 #[derive(Default)]
-pub struct Sieve {
+pub struct MutationFilter {
     recent: RefCell<BTreeMap<BatchNumber, Recent>>,
     /// How many read the last batch to be forgotten, which is the best guess for the next.
     readers_expected: Cell<u32>,
@@ -43,24 +43,24 @@ struct Index {
     clears: Vec<(Mutations, Range<usize>)>,
 }
 
-impl Sieve {
+impl MutationFilter {
     /// The mutations that touch `ranges`, in their order.
-    pub fn sift(&self, batch: &Batch, ranges: &RangeList) -> Mutations {
-        let Batch { mark, mutations, .. } = batch;
+    pub fn select(&self, batch: &Batch, ranges: &RangeList) -> Mutations {
+        let Batch { batch_id, mutations, .. } = batch;
         let mut recent = self.recent.borrow_mut();
-        if recent.len() == BATCHES_REMEMBERED && !recent.contains_key(&mark.number) {
+        if recent.len() == BATCHES_REMEMBERED && !recent.contains_key(&batch_id.number) {
             let oldest = recent.first_entry().expect("there are several");
-            if mark.number < *oldest.key() {
+            if batch_id.number < *oldest.key() {
                 return read_through(mutations, ranges);
             }
             self.readers_expected.set(oldest.remove().readers);
         }
-        let Recent { readers, index } = recent.entry(mark.number).or_default();
+        let Recent { readers, index } = recent.entry(batch_id.number).or_default();
         *readers += 1;
         if self.readers_expected.get().max(*readers) < READERS_WORTH_A_SORT {
             return read_through(mutations, ranges);
         }
-        index.get_or_insert_with(|| Index::of(mutations)).sift(mutations, ranges)
+        index.get_or_insert_with(|| Index::of(mutations)).select(mutations, ranges)
     }
 }
 
@@ -80,7 +80,7 @@ impl Index {
         Self { points, clears }
     }
 
-    fn sift(&self, mutations: &Mutations, ranges: &RangeList) -> Mutations {
+    fn select(&self, mutations: &Mutations, ranges: &RangeList) -> Mutations {
         let packed = &mutations.packed()[..];
         let (mut points, mut at, mut places) = (&self.points[..], 0, Vec::new());
         while let Some((first, _)) = points.first() {
@@ -101,12 +101,12 @@ impl Index {
     }
 }
 
-pub fn sift_freight(freight: &Freight, ranges: &RangeList) -> Freight {
-    match *freight {
-        Freight::Parcel { first, ref mutations } => {
-            Freight::Parcel { first, mutations: read_through(mutations, ranges) }
+pub fn filter_chunk(chunked_commit: &ChunkedCommit, ranges: &RangeList) -> ChunkedCommit {
+    match *chunked_commit {
+        ChunkedCommit::Chunk { first, ref mutations } => {
+            ChunkedCommit::Chunk { first, mutations: read_through(mutations, ranges) }
         }
-        Freight::Delivery { first } => Freight::Delivery { first },
+        ChunkedCommit::Delivery { first } => ChunkedCommit::Delivery { first },
     }
 }
 
@@ -150,7 +150,7 @@ mod tests {
                 let kind = if *dice == 0 { MutationKind::ClearRange } else { MutationKind::Set };
                 Mutation::new(kind, key, operand)
             }));
-            let indexed = Index::of(&mutations).sift(&mutations, &ranges);
+            let indexed = Index::of(&mutations).select(&mutations, &ranges);
             prop_assert_eq!(indexed, read_through(&mutations, &ranges));
         }
     }

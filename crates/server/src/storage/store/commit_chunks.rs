@@ -1,7 +1,7 @@
 //! Applying a large transaction before it has committed.
 //!
 //! Putting a hundred thousand keys into the window takes 50 ms, for which every later read would
-//! wait. But sets and clears of single keys depend on nothing. So as parcels come, those are put
+//! wait. But sets and clears of single keys depend on nothing. So as chunks come, those are put
 //! into a segment that nobody reads, and on delivery it becomes the top of the window.
 
 use ledgerline_engine::{Direction, KEY_END};
@@ -19,22 +19,22 @@ const SEGMENT_BUDGET_DIVISOR: usize = 256;
 /// Preparing cannot pause. What is not prepared is applied on delivery, which can.
 const PREPARED_AT_ONCE_MAX: usize = 16 << 10;
 
-/// One freight's mutations so far.
-pub struct Parcels {
-    parcels: Vec<Mutations>,
+/// One chunked commit's mutations so far.
+pub struct CommitChunks {
+    commit_chunks: Vec<Mutations>,
     bytes: usize,
     segment_bytes_min: usize,
-    /// Has the first `prepared` parcels.
+    /// Has the first `prepared` chunks.
     segment: Segment,
     prepared: usize,
-    /// No parcel after those can be prepared.
+    /// No chunk after those can be prepared.
     is_blocked: bool,
 }
 
-impl Chunks for Parcels {
+impl Chunks for CommitChunks {
     fn new(budget_bytes: usize) -> Self {
         Self {
-            parcels: Vec::new(),
+            commit_chunks: Vec::new(),
             bytes: 0,
             segment_bytes_min: budget_bytes / SEGMENT_BUDGET_DIVISOR,
             segment: Segment::default(),
@@ -47,13 +47,13 @@ impl Chunks for Parcels {
         self.bytes + self.segment.bytes()
     }
 
-    fn push(&mut self, parcel: Mutations) {
-        self.bytes += parcel.packed().len();
-        self.parcels.push(parcel);
+    fn push(&mut self, commit_chunk: Mutations) {
+        self.bytes += commit_chunk.packed().len();
+        self.commit_chunks.push(commit_chunk);
         let mut writes_left = PREPARED_AT_ONCE_MAX;
         while self.bytes >= self.segment_bytes_min
             && !self.is_blocked
-            && let Some(next) = self.parcels.get(self.prepared)
+            && let Some(next) = self.commit_chunks.get(self.prepared)
         {
             let count = next.iter().count();
             self.is_blocked =
@@ -68,16 +68,19 @@ impl Chunks for Parcels {
     }
 }
 
-impl Parcels {
+impl CommitChunks {
     /// The mutations that [`Store::adopt`] applies.
     pub fn prepared(&self) -> impl Iterator<Item = Mutation<'_>> {
-        self.parcels[..self.prepared].iter().flat_map(Mutations::iter)
+        self.commit_chunks[..self.prepared].iter().flat_map(Mutations::iter)
     }
 
     /// All the others, and then `last`.
     pub fn unprepared_and(&self, last: &Mutations) -> Mutations {
         let mut joined = MutationsBuilder::default();
-        self.parcels[self.prepared..].iter().chain([last]).for_each(|part| joined.extend(part));
+        self.commit_chunks[self.prepared..]
+            .iter()
+            .chain([last])
+            .for_each(|part| joined.extend(part));
         joined.finish()
     }
 
@@ -95,26 +98,26 @@ fn written(Mutation { kind, key, operand }: Mutation<'_>) -> Option<(&[u8], Opti
 }
 
 impl Store {
-    /// Applies the prepared parcels as the start of the next entry, and is then mid-entry:
+    /// Applies the prepared chunks as the start of the next entry, and is then mid-entry:
     /// [`Self::note_adopted`] and the rest of the entry must follow. Does nothing, and says so, if
     /// some are of keys that must not have them.
-    pub fn adopt(&mut self, parcels: &mut Parcels, version: Version) -> bool {
-        if parcels.prepared == 0 {
+    pub fn adopt(&mut self, commit_chunks: &mut CommitChunks, version: Version) -> bool {
+        if commit_chunks.prepared == 0 {
             return true;
         }
-        if !self.holds_all_before(&parcels.segment, version) {
+        if !self.holds_all_before(&commit_chunks.segment, version) {
             probe("storage: prepared keys that it does not hold");
             return false;
         }
         probe("storage: adopted a prepared segment");
         // No backlog needs these mutations, since copies are of ranges that are not held.
         self.freeze(Vec::new());
-        self.window.begin_top(std::mem::take(&mut parcels.segment), version);
+        self.window.begin_top(std::mem::take(&mut commit_chunks.segment), version);
         self.partial = Some(Partial::new(version));
         true
     }
 
-    /// For each of [`Parcels::prepared`].
+    /// For each of [`CommitChunks::prepared`].
     pub fn note_adopted(&mut self, mutation: Mutation) {
         let (key, value) = written(mutation).expect("it was prepared");
         let version = self.newest_written();

@@ -13,13 +13,14 @@ const ANSWER_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// # Panics
 /// If three logs of a team vouch for a generation after its successor was chosen.
-pub async fn haunt(cluster: Rc<Cluster>, operator: Rc<Operator>) {
+pub async fn keep_asking(cluster: Rc<Cluster>, operator: Rc<Operator>) {
     let runtime = cluster.director.runtime(&cluster.network, operator.machine, Trust::Node);
     let (rpc, dice) = (Rpc::new(runtime.clone(), cluster.file().id), cluster.dice.fork());
     loop {
         cluster.sleep(dice.millis(20.0, 1000.0)).await;
         let Some(view) = operator.database.view().get() else { continue };
-        let Some(LogSet { generation, teams, .. }) = dice.pick_any(&view.record.retired) else {
+        let Some(LogSet { generation, teams, .. }) = dice.pick_any(&view.cluster_state.retired)
+        else {
             continue;
         };
         let request = ConfirmUnsealed { generation: *generation };

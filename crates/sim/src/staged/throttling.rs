@@ -8,7 +8,7 @@ use ledgerline_protocol::status::NodeClass;
 use ledgerline_runtime::race;
 
 use crate::{
-    Report, cluster::Cluster, faults::Diet, model::History, run::run, scenario::Scenario,
+    Report, cluster::Cluster, faults::DutyCycle, model::History, run::run, scenario::Scenario,
     story::Story, world::Dice,
 };
 
@@ -19,7 +19,7 @@ const RECOVERIES_MAX: u64 = 9;
 const COMMITS_MIN: u32 = 5;
 const COMMIT_EVERY: Duration = Duration::from_millis(100);
 
-pub fn run_with_famine(seed: u64) -> Report {
+pub fn run_with_throttling(seed: u64) -> Report {
     let dice = Dice::new(seed);
     let mut scenario = Scenario::calm(dice.pick(&[3, 5, 5, 8]));
     if scenario.machines.len() == 8 {
@@ -33,11 +33,12 @@ async fn tell(cluster: Rc<Cluster>, history: History, dice: Dice) -> Result<(), 
     story.heal().await?;
     let victims = dice.sample(cluster.machines(), dice.pick(&[1, 2, usize::MAX, usize::MAX]));
     let victims: Vec<_> = victims.iter().map(|machine| machine.processes()).collect();
-    let diet = Diet::draw(&dice);
-    tracing::info!(?diet, victims = victims.len(), "FAMINE");
-    let famine = async {
-        let diets = victims.iter().map(|victim| Box::pin(diet.impose(&cluster, &dice, victim)));
-        match select_all(diets).await.0 {}
+    let duty_cycle = DutyCycle::draw(&dice);
+    tracing::info!(?duty_cycle, victims = victims.len(), "FAMINE");
+    let throttling = async {
+        let duty_cycles =
+            victims.iter().map(|victim| Box::pin(duty_cycle.impose(&cluster, &dice, victim)));
+        match select_all(duty_cycles).await.0 {}
     };
     let commits = Cell::new(0);
     let work = async {
@@ -54,12 +55,12 @@ async fn tell(cluster: Rc<Cluster>, history: History, dice: Dice) -> Result<(), 
         cluster.sleep(TIME_WATCHED).await;
         story.operator.generation() - before
     };
-    let (recoveries, commits) = (race(watch, race(famine, work)).await, commits.get());
+    let (recoveries, commits) = (race(watch, race(throttling, work)).await, commits.get());
     tracing::info!(recoveries, commits, "FAMINE over");
     if recoveries > RECOVERIES_MAX || commits < COMMITS_MIN {
         return Err(format!(
             "progress: {recoveries} recoveries and {commits} commits in {TIME_WATCHED:?}, \
-             with {} machines on {diet:?}",
+             with {} machines on {duty_cycle:?}",
             victims.len()
         ));
     }

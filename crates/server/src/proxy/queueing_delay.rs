@@ -23,14 +23,14 @@ const LEARNED_FACTOR_MAX: f64 = 2.0;
 const LEARNED_MARGIN: Duration = Duration::from_millis(2);
 
 /// Ages are in seconds.
-pub struct Drag {
+pub struct QueueingDelay {
     recent: f64,
     usual: f64,
     commits: f64,
     observed: Instant,
 }
 
-impl Drag {
+impl QueueingDelay {
     pub fn new(now: Instant) -> Self {
         Self { recent: 0.0, usual: USUAL_FIRST.as_secs_f64(), commits: 0.0, observed: now }
     }
@@ -74,14 +74,15 @@ mod tests {
 
     #[test]
     fn only_a_recent_rise_of_most_commits_counts() {
-        let (mut now, mut drag) = (Instant::default(), Drag::new(Instant::default()));
+        let (mut now, mut queueing_delay) =
+            (Instant::default(), QueueingDelay::new(Instant::default()));
         let mut run = |batches, gap, ages: &[u64], is_natural| {
             for _ in 0..batches {
                 now = now + Duration::from_millis(gap);
                 let mut ages: Vec<_> = ages.iter().copied().map(Duration::from_millis).collect();
-                drag.observe(&mut ages, is_natural, now);
+                queueing_delay.observe(&mut ages, is_natural, now);
             }
-            drag.get(now).as_secs_f64().mul_add(1e3, 0.5) as u64
+            queueing_delay.get(now).as_secs_f64().mul_add(1e3, 0.5) as u64
         };
         assert_eq!(run(5000, 2, &[3, 3, 4000], true), 0);
         assert_eq!(run(5000, 2, &[23, 23, 4000], false), 20);

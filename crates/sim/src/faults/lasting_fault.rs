@@ -16,7 +16,7 @@ const LONG_WHILE: Duration = Duration::from_secs(20);
 
 impl Storm {
     /// Keeps up a fault for as long as `ordeal` takes.
-    pub async fn besiege<T>(&self, ordeal: impl Future<Output = T>) -> T {
+    pub async fn inflict_lasting_fault<T>(&self, ordeal: impl Future<Output = T>) -> T {
         let (cluster, dice) = (&self.cluster, &self.dice);
         let victims = self.within_two_failures(self.choose_victims(None));
         let mut misbehaviours = Vec::from_iter(victims.iter().map(|it| self.draw_lasting(it)));
@@ -33,17 +33,17 @@ impl Storm {
             }
             _ => {}
         }
-        let mut siege = async {
+        let mut lasting_fault = async {
             // Some defences start only after a long while.
             cluster.sleep(dice.pick_weighted(&[(Duration::ZERO, 9), (LONG_WHILE, 1)])).await;
             ordeal.await
         }
         .boxed_local();
         for (victim, misbehaviour) in victims.iter().zip(&misbehaviours) {
-            siege = misbehaviour.during(cluster, victim, siege).boxed_local();
+            lasting_fault = misbehaviour.during(cluster, victim, lasting_fault).boxed_local();
         }
-        let outcome = siege.await;
-        probe("faults: a siege ended");
+        let outcome = lasting_fault.await;
+        probe("faults: a lasting fault ended");
         outcome
     }
 
