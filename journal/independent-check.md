@@ -207,8 +207,11 @@ Each then met a server with one of the simulator's mutants:
 |---|---|---|
 | `feed-drops-chunks` and `backup-replays-what-a-file-has`, together | `large-commits --large-clients 1 --backup`, 25 s | `ChangeFeeds` broken 18 times, and `Backups` in all three restores |
 | `recovery-witness-restarted` | `old-logs`, 60 s, on five machines and on nine | 320 and 779 acknowledged commits lost |
-| `commit-three-copies` | `lagging-log,empty-logs`, 90 s | **Missed.** With disks in memory, the third sync follows the second at once |
+| `commit-three-copies` | `lagging-log,empty-logs`, 90 s | **Missed.** Probably because, with disks in memory, the third sync follows the second at once |
 | the same | `old-logs,empty-logs`, 90 s, once the third log's disk could stop first | 15 acknowledged commits lost |
 
 We had one false alarm: four frozen nodes "crashed" with SIGHUP, because the shell that had started the harness in the background ended.
 A stopped `sleep` met the same end. Start background runs with `setsid`.
+
+The harness also failed once, at seed 2100055: a disk was still busy just after its nodes had been killed. We suspect the engine's io_uring,
+which the kernel takes down after the process has gone. The harness now waits for the disk.

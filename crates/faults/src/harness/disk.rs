@@ -6,6 +6,8 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use rand::Rng;
@@ -17,6 +19,7 @@ use super::sandbox::run;
 
 /// Images are sparse.
 const IMAGE_BYTES: u64 = 2 << 30;
+const UNMOUNT_PATIENCE: Duration = Duration::from_secs(10);
 
 pub struct Disk {
     root: PathBuf,
@@ -83,7 +86,12 @@ impl Disk {
     }
 
     pub fn remount(&self) -> Result<()> {
-        run(Command::new("umount").arg(&self.root))?;
+        // The kernel may hold a killed node's files for a moment longer, as when it takes an io_uring down.
+        let began = Instant::now();
+        while let Err(error) = run(Command::new("umount").arg(&self.root)) {
+            ensure!(began.elapsed() < UNMOUNT_PATIENCE, error);
+            sleep(Duration::from_millis(20));
+        }
         self.mount()
     }
 
