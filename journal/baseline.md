@@ -1,7 +1,7 @@
 # The baseline
 
 **As it stands:** 2dd7bac is our fixed point of comparison. The runs below compare it with builds from before [the present pipeline](commit-pipeline.md) and
-[storage layout](storage-layout.md), on loopback. [docs/results.md](../docs/results.md) has newer figures.
+[storage layout](storage-layout.md), on loopback. [loopback.md](loopback.md) has newer figures.
 
 The tag `baseline` is 2dd7bac, the first commit that ran Quillbox from end to end. It already had recovery and shards.
 

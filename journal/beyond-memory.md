@@ -88,7 +88,7 @@ These were RocksDB's options, set through a temporary override.
 ## The result
 
 In three alternating runs with 600 clients we did 4,917, 5,502 and 4,454 saves a second, against FoundationDB's 1,779, 1,911 and 2,028.
-[docs/results.md](../docs/results.md#data-beyond-memory) has the caveats. A storage commit every 2 s, which had saved FoundationDB CPU elsewhere, had one of its
+[loopback.md](loopback.md#data-beyond-memory) has the caveats. A storage commit every 2 s, which had saved FoundationDB CPU elsewhere, had one of its
 processes killed at 3 GiB.
 
 Data in memory did not pay for it. Five nodes with 150 MB on a memory-backed disk did 19,150 and 19,170 saves a second (5,440 and 5,490 for each CPU-second), in turn with

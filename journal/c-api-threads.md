@@ -72,7 +72,7 @@ against one cluster, each with one thread and its own data. They share the noise
 What was wrong with the first nap was that everybody paid for it. This one is taken only while eight futures or more
 are waiting, and is a share of what futures have lately waited anyway. So a program that reads one key after another
 never meets it. It does cost a millisecond of median under load. Link-time optimisation costs only build time, which is
-why `--release` goes without it. [docs/results.md](../docs/results.md) has the comparison on a quiet machine.
+why `--release` goes without it. [loopback.md](loopback.md) has the comparison on a quiet machine.
 
 ## What working on the caller's thread cost
 

@@ -73,10 +73,13 @@ That is why a proxy in the sequencer's process does not wait for the logs' word.
 
 With 3% packet loss for 6 s on a storage machine, a log or a proxy, p99 could not be told from the noise (80-140 ms). On the sequencer it rose to 600 ms, until a recovery moved it.
 
+**On 120 machines it gained nothing:** 78 and 190 ms at 100,000 saves a second, against 75 and 166. [scale.md](scale.md#a-fourth-attempt) has the stages.
+So what this design has earned is the tail on a quiet network, and failures of a log that nobody notices. It has not earned the median at scale, and it costs 10 to 20% more CPU.
+
 ## Wrong guesses and mistakes
 
 - **The sequencer left out a log whose connection had a megabyte unsent.** Where a proxy shares its node, that is also the proxy's connection, and a crowd of large commits caused recoveries.
   The sequencer's messages are small, so it now leaves out nobody. A proxy leaves out at most the fourth log.
 - **A large commit whose delivery came late was refused as too old.** One stalled sync did that. The sequencer now drops the delivery, and the proxy sends the commit whole.
 - **BBR.** The test machines use it, and we suspected its pacing. With Cubic, 13.08 and 18.4 ms; with BBR, 13.05 and 17.7. Nothing was kept.
-- **A shorter retransmission timeout** is a socket option since Linux 6.15. We did not take it: loss now matters only at the sequencer, and the probes that find it there go by that very timeout.
+- **A shorter retransmission timeout** is a socket option since Linux 6.15. We did not take it, since the probes for loss then went by that very timeout. They no longer do, so it is worth a try.

@@ -1,5 +1,8 @@
 # Scale
 
+**As it stands:** roles grow in number with the cluster, and nothing relays between them. That has carried 210,000 saves a second on 120 storage machines, and not the 250,000 that we want.
+[The fourth attempt](#a-fourth-attempt) is the only one with the present pipeline.
+
 [docs/capacity.md](../docs/capacity.md) has the final figures, and describes the machines. They were noisy:
 the same build on two sets of twelve saturated at 35,000 and at 50,000 saves a second. Each figure below is one run.
 
@@ -178,8 +181,35 @@ No function stands out. Nearly all cost a fifth more, as five processes now shar
 messages, and a message is far dearer in those machines' tunnel than on loopback. So we found nothing in our own code to remove. What would cut the messages is a relay
 between logs and storage, and one in front of the clients, and each adds a hop to every transaction.
 
+## A fourth attempt
+
+With [the new pipeline](commit-pipeline.md), and 1aea678 after it on the same 120 storage machines. [The capacity page](../docs/capacity.md#on-120-machines) has the table.
+
+**We expected half the latency, and got none of it.** At 100,000 saves a second, the median node of each role measured, in ms:
+
+| | 1aea678 | new |
+|---|---|---|
+| getting a number; new: waiting at the sequencer for three logs to hold the payload, and for a round | 4.0 | 5.1 |
+| resolving | 10.0 | 12.3 |
+| appending | 12.3 | 12.8 |
+| waiting for the watermark | 17.3 | |
+| the rest: batching, and now the way to the sequencer and back | 2.7 | 17.6 |
+| the commit, at its proxy | 46.3 | 47.8 |
+
+The wait for other proxies' batches is gone, as designed. But the hops between proxy and sequencer, which no stage times, took all of it back. A step that is one round trip of 2.7 ms on an idle network took 10 to 13 here, in both builds:
+the hosts withheld up to a core from a machine, and each step ends with its slowest member. So on these machines the number of hops decides, and we saved too few.
+
+- **[The cost model](cost-model.md) had warned us:** with this round trip and stalls, it put the median at 30 ms against 33. We hoped that real stalls would favour three logs of four more than its stalls did.
+- **More resolvers cost latency.** With eight for three, resolving took 50 ms at 100,000 a second in one step, and 20 at 210,000 in another. A round waits for all of them, so one starved host shows in every commit.
+  They did raise the top rate, from 173,000 to 210,000.
+- **Recoveries without a fault remain.** The second run had eleven in 150 s: six for slow logs, three to cut the resolvers' ranges anew, one for packet loss and one to place roles better.
+  A slow fourth log no longer delays commits, so replacing it at once does more harm than good under load.
+
+What we would try next: a second resolver for each range, with the first answer counting; moving resolver boundaries without a recovery; and leaving a slow log alone while its team has three good ones.
+
 ## Left as it is
 
-- 250,000 saves a second was not shown, and the present build has run on 120 storage servers, but not on 120 separate machines.
+- 250,000 saves a second was not held, and no rate on 120 machines ran for longer than 40 s.
+- A thousand nodes have not been run again as processes with the new pipeline.
 - Roles return from a fault in several steps, and each is a recovery that makes the transactions in flight begin again.
 - A light load on a very large cluster still costs every storage node a message for each batch.

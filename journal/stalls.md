@@ -3,7 +3,7 @@
 **As it stands:** a lull of 0.3 s lets a valve open again. Hedges back off, subscribers that are behind share their reads of a log's disk, and an accuser does not count time that it lost itself.
 The hedges of storage are now [the cursor's](log-cursor.md), and elections are in [failure-detection.md](failure-detection.md). The runs are of [the earlier pipeline](commit-pipeline.md).
 
-[The comparison](../docs/results.md) left three: the first load after a rest, a thousand nodes at 1,500 saves a second, and the worst
+[The comparison](loopback.md) left three: the first load after a rest, a thousand nodes at 1,500 saves a second, and the worst
 spans of a long run. We used one method for all. A temporary build printed, with the time, the count of every `probe`, each step of a shut
 valve, each backlog, and every late timer, slow sync and slow batch, in nodes and in clients. Other work shared the machine throughout.
 

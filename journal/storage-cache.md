@@ -39,7 +39,7 @@ One server without a network (`benches/storage`, 100 MB), side by side, in µs o
 On five nodes, on a busy machine and with data on tmpfs, Quillbox gained only 6 to 12% for each CPU-second, since its reads mostly
 hit the window, and scans gained 78%. With fewer copies of a scan's rows (`9eececb`) and the client's changes, twelve nodes did
 21,900 transactions of ten reads for each CPU-second, and 33,000 scans, where they had done about 7,400 and 17,000.
-[docs/results.md](../docs/results.md) has the final figures.
+[loopback.md](loopback.md) has the final figures.
 
 ## Data beyond memory
 

@@ -1,9 +1,12 @@
-# Results
+# The first design beside FoundationDB, on loopback
+
+**As it stands:** we no longer judge the store on loopback with its data in memory, since no user has either. [docs/results.md](../docs/results.md) has the present figures.
+This was the results page up to 1aea678, before the pipeline and the storage layout were replaced. It is still our only comparison with FoundationDB's speed, and has its configuration.
 
 Ledgerline beside FoundationDB 7.3.79: sixteen processes each, in turn on the same 16 cores of one VM, both through
 the C API, with three synced copies. Every answer was checked, and every run passed its audit. Ledgerline is at 6c4bda1, with
-default settings; FoundationDB is [tuned](#foundationdbs-configuration). [benchmarks.md](benchmarks.md) describes the
-workloads, and [results/steps.csv](results/steps.csv) has the steps of the comparisons. It lacks the ten minutes at cb17b8f, of which only the figures on this page were kept. Ratios are of medians.
+default settings; FoundationDB is [tuned](#foundationdbs-configuration). [benchmarks.md](../docs/benchmarks.md) describes the
+workloads, and [loopback/steps.csv](loopback/steps.csv) has the steps of the comparisons. It lacks the ten minutes at cb17b8f, of which only the figures on this page were kept. Ratios are of medians.
 
 | | Ledgerline, three runs | FoundationDB, three runs | ratio | target | |
 |---|---|---|---|---|---|
@@ -25,14 +28,14 @@ workloads, and [results/steps.csv](results/steps.csv) has the steps of the compa
 | 45 writes of 7 KB in all | 1,274 / 2,073 / 2,065 | 586 / 422 / 430 | 4.8 | 2 | met |
 
 One resolver core checks 353,000 saves a second, against a target of 250,000
-([journal/resolver-history.md](../journal/resolver-history.md)).
+([journal/resolver-history.md](resolver-history.md)).
 
 At saturation we do 1.79 times the saves of the `baseline` tag, and 1.55 times as many for each CPU-second. That was on another VM,
-with each version's own benchmark, which flatters the gain somewhat ([journal/baseline.md](../journal/baseline.md)).
+with each version's own benchmark, which flatters the gain somewhat ([journal/baseline.md](baseline.md)).
 
 ## Again, at cb17b8f
 
-The present code, on another VM of the same size, in the `dist` build. The runs strictly alternated, with steps of 12 s, and every audit passed. This machine is slower for both stores.
+On another VM of the same size, in the `dist` build. The runs strictly alternated, with steps of 12 s, and every audit passed. This machine is slower for both stores.
 
 | | Ledgerline, three runs | FoundationDB, three runs | ratio | target | |
 |---|---|---|---|---|---|
@@ -52,7 +55,7 @@ beyond memory, or ten minutes at saturation. The rest of this page, up to [Under
 
 ## Latency against load
 
-![Latency of a save against the rate offered, for three runs of each store](results/latency.svg)
+![Latency of a save against the rate offered, for three runs of each store](loopback/latency.svg)
 
 Save p99 in ms, in steps of 12 s (ours at 4,000 took 7), with 325 MB of fresh data for each run. Bold is each run's highest step within 25 ms.
 
@@ -70,7 +73,7 @@ We did not find our limit, which lies between 38,000 and saturation. FoundationD
 In run 2 at 32,000, our p99.9 was 108 ms. That came in one of Quillbox's storms of reconnections, in which the load generator's own threads
 fall behind. And the warm-ups, which the table leaves out, had a p99.9 of 498, 86 and 8 ms, where FoundationDB's had about 10; the first of the
 `mix` runs had 901 ms, against 128. We have since found a bug that does this: admission stayed throttled after the bulk load, however long
-the rest. In a test that provokes it, the fix took the worst p99.9 of five runs from 1,050 ms to 43 ([journal/stalls.md](../journal/stalls.md)).
+the rest. In a test that provokes it, the fix took the worst p99.9 of five runs from 1,050 ms to 43 ([journal/stalls.md](stalls.md)).
 
 ## Ten minutes
 
@@ -89,23 +92,23 @@ on its machine. It had no link-time optimisation either, so the two do not show 
 | saves per server CPU-second | 3,072 | 3,847 | |
 
 The later run had no error and no recovery, and passed its audit. Its first span, which includes the warm-up, was its worst, and it did not slow down with time.
-But its median and p99 are higher than the earlier run's, and each save cost the servers a quarter more. In [alternating runs](../journal/baseline.md#what-the-later-work-cost-the-main-job) on one machine, the later code seemed a few percent slower, but a profile showed no new cost.
+But its median and p99 are higher than the earlier run's, and each save cost the servers a quarter more. In [alternating runs](baseline.md#what-the-later-work-cost-the-main-job) on one machine, the later code seemed a few percent slower, but a profile showed no new cost.
 
-![Latency of a save over the ten minutes at 6c4bda1, in spans of 20 s](results/ten-minutes.svg)
+![Latency of a save over the ten minutes at 6c4bda1, in spans of 20 s](loopback/ten-minutes.svg)
 
 The plot is of the earlier run. We put its late spikes down to a load generator with too few threads, and with twelve there were none
-([journal/stalls.md](../journal/stalls.md#with-twelve-client-threads) has every span).
+([journal/stalls.md](stalls.md#with-twelve-client-threads) has every span).
 
 FoundationDB had no such run, since its files would outgrow this disk, so the ratio sets our ten minutes against its 12 seconds. Earlier, on the same
 machine, it held 3,000 a second for two minutes (p99 20 ms), and did not hold 4,000 for three, straight after saturation (31 to 206 ms).
 
 Our steps at saturation in the first table took only 7 s, and flatter us. After the later run, its cluster did 51,600 saves a second for 12 s, and 4,173 for each server CPU-second.
-At 6c4bda1, on another VM with fewer cores for the clients, ten minutes at saturation gave 46,500 and 4,292 ([journal/failover.md](../journal/failover.md#on-an-idle-machine)).
+At 6c4bda1, on another VM with fewer cores for the clients, ten minutes at saturation gave 46,500 and 4,292 ([journal/failover.md](failover.md#on-an-idle-machine)).
 Those are 4.6 and 4.7 times FoundationDB's figure here, against a target of 2.5.
 
 ## Throughput through a failure
 
-![Saves a second, in tenths of a second, as a log is killed](results/failure.svg)
+![Saves a second, in tenths of a second, as a log is killed](loopback/failure.svg)
 
 One log's process gets `SIGKILL`, at 70% of our ten-minute rate and of FoundationDB's top rate. Our longest gap in commits was 11 ms and our slowest
 save 45 ms; FoundationDB's were 4.7 s and 6.6 s. Each is one run, and we have had gaps of [up to 68 ms](#under-strain).
@@ -115,7 +118,7 @@ Our two tries at lowering its timeouts gave 5.7 and 4.7 s, so we missed a settin
 
 ## Data beyond memory
 
-This section is of the old engine. [journal/cold-reads.md](../journal/cold-reads.md#the-result) has the present one on 16 cores, at a real round trip.
+This section is of the old engine. [journal/cold-reads.md](cold-reads.md#the-result) has the present one on 16 cores, at a real round trip.
 
 Three processes on three cores, scaled down to fit our disk. The data is 2.7 GB, so its three copies are five times our memory cgroup of 1.5 GiB, which
 counts the page cache. Our nodes had `--memory 480MiB` and the changes up to ec1d206, and peaked at 407 MiB. FoundationDB's had 160 MiB of cache, the longer batches,
@@ -129,7 +132,7 @@ restart and 15 or 20 s of warm-up, on data that earlier runs had aged. Compactio
 | FoundationDB | 1,779 (603) | 1,911 (644) | 2,028 (685) |
 | save p99, ms: Ledgerline, FoundationDB | 112, 300 | 99, 277 | 136, 294 |
 
-With 200 clients we did 4,814, with a p99 of 42 ms, where we used to do 2,770 ([journal/beyond-memory.md](../journal/beyond-memory.md)).
+With 200 clients we did 4,814, with a p99 of 42 ms, where we used to do 2,770 ([journal/beyond-memory.md](beyond-memory.md)).
 
 - **FoundationDB is uneven.** It did 2,790 in the 25 s with which its first run began, warm-up included, and our median is only 1.8 times that. In its other two runs it was still
   recovering from the restart for the first few measured seconds. Its best whole runs were 2,179 with the default cleanup window (which also gave 1,806), and
@@ -143,7 +146,7 @@ We once reported 3.8 times here, and withdraw it. To save memory we had shortene
 ## Light load
 
 500 transactions a second, for 4 s a run, alternating. These rows are newer than the rest: Ledgerline is at 6e11f37, and other work ran on
-the machine's last eight cores. At 6c4bda1 the ratios were 0.54, 0.62 and 0.57. [The journal](../journal/round-trips.md) says what changed.
+the machine's last eight cores. At 6c4bda1 the ratios were 0.54, 0.62 and 0.57. [The journal](round-trips.md) says what changed.
 
 **The get still misses**, with 0.52, 0.58 and 0.46 in the three pairs. Even that owes something to the benchmark's small data. It asks for the read version before
 it names a key, and the client then wakes the right storage server in advance only if all the keys are in one shard. A program that simply
@@ -163,7 +166,7 @@ cores beside the rows from the lagging replica down to the stalled client.
 
 | | | measured | target | |
 |---|---|---|---|---|
-| [overload](../journal/overload.md#the-full-five-minutes), five minutes of Quillbox | goodput on five nodes; on ten | **83%**; 89% | 85% | **missed** on five |
+| [overload](overload.md#the-full-five-minutes), five minutes of Quillbox | goodput on five nodes; on ten | **83%**; 89% | 85% | **missed** on five |
 | | p99 of new saves is normal after | at least **4.2 s**; at least 1.4 s | 2 s | **missed** on five, and not shown on ten |
 | | p99 of all saves, with those left from the overload | at least **8.6 s**; at least **9.6 s** | 2 s | **missed** |
 | | recoveries; peak memory | none; 0.75 of the budget | none; 1 | met |
@@ -174,21 +177,21 @@ cores beside the rows from the lagging replica down to the stalled client.
 | a hot range, 5 s, Rust client | commits a second: counter; page | 1,510; 1,286 | 750 | met |
 | | attempts; p99 over p50 | 2.00; 1.16 | 2.5; 3 | met |
 | | others' throughput; their p99 | 100%; at most 0.89 times | 95%; 1.25 | met |
-| [atomic add](../journal/round-trips.md#atomic-add) | all throughput; the others' alone | 95.3%; **92.4%**, each with a standard error of 2.8 | 95% | at the edge |
+| [atomic add](round-trips.md#atomic-add) | all throughput; the others' alone | 95.3%; **92.4%**, each with a standard error of 2.8 | 95% | at the edge |
 | batch work beside Quillbox | throughput; p99 | 100%; 1.23 times | yields | met |
-| [10 MB transactions](../journal/freight.md) beside it | throughput; p99; slowest save | 100%; at most 1.25 times; 62 ms | no stall | met |
+| [10 MB transactions](freight.md) beside it | throughput; p99; slowest save | 100%; at most 1.25 times; 62 ms | no stall | met |
 | a client that stops reading | the same | 100%; 0.81 times; 36 ms | no stall | met |
 | queues, tenth minute against first | reading the head; polling; the largest node's memory | 1.01; 1.00; 1.04 times | 2; 2; flat | met |
-| [all 50 failures](../journal/failover.md#at-cb17b8f), at 27,400 saves a second | a kill: longest gap; slowest save | 55 ms; 130 ms | 150; 450 | met |
+| [all 50 failures](failover.md#at-cb17b8f), at 27,400 saves a second | a kill: longest gap; slowest save | 55 ms; 130 ms | 150; 450 | met |
 | | a freeze or a partition | 629 ms; 808 ms | 1,000; 3,000 | met |
 | 1,000 nodes, at 1,500 saves a second | formed in; gap after a log is killed | 2.4 s; 147 ms | 30 s; 1 s | met |
-| | the median idle node, with data | 0.19% of a core; 23 MB | 0.5%; 30 MB | met, but [not among 10 or 100](capacity.md#at-rest) |
+| | the median idle node, with data | 0.19% of a core; 23 MB | 0.5%; 30 MB | met, but [not among 10 or 100](../docs/capacity.md#at-rest) |
 
 Quillbox's goodput was 66% while clients kept to the order of arrival, because syncs that have waited have more to fetch. A client whose queue stands now serves the newest first, and works off
 the others slowly: some wait for the whole overload. In order, they were gone in 2 to 4 s. The 90/10 mix kept 99% in a run of 20 s.
-The times until p99 was normal are lower bounds, since they were taken with [a definition that hides a relapse](../journal/failover.md).
+The times until p99 was normal are lower bounds, since they were taken with [a definition that hides a relapse](failover.md).
 
-At 99d2e1e, on another VM, the hot page got 843 a second, the others kept 97.0% beside atomic adds, and a [bulk load](../journal/trimming-and-memory.md#memory) of five times the memory peaked at 0.94 of the budget.
+At 99d2e1e, on another VM, the hot page got 843 a second, the others kept 97.0% beside atomic adds, and a [bulk load](trimming-and-memory.md#memory) of five times the memory peaked at 0.94 of the budget.
 In the simulator, a slow log takes 3.5 s to replace on five machines whose two spares are both on probation.
 
 ## Caveats
@@ -196,7 +199,7 @@ In the simulator, a slow log takes 3.5 s to replace on five machines whose two s
 - **FoundationDB may be capable of more.** A separate implementation of Quillbox, on another VM, got 6,500 saves a
   second within p99 from it, with the same saturation as here. Against that figure our 38,000 is 5.8 times, and our ten minutes 4.6 times.
 - One VM of 32 cores, one disk and loopback. Logs and storage get in each other's way at the disk, for both stores, but we have tuned
-  ours on this kind of disk for much longer. [capacity.md](capacity.md) has figures from separate machines.
+  ours on this kind of disk for much longer. [capacity.md](../docs/capacity.md) has figures from separate machines.
 - Steps are short, and a p99 of 12 s turns on one or two stalls. Data that fits in memory gives compaction little to do.
 - A slip in our script spoiled the alternation of the Quillbox runs: the order was FoundationDB twice, ours, FoundationDB, ours twice.
 - Clusters that awaited their turn idled on four of the clients' cores, and took 1.6 cores at first. FoundationDB's first run had two more of them beside it than
