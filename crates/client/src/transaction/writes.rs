@@ -190,3 +190,18 @@ pub(super) fn admit_range<'a>(
 pub(super) fn shorten(bound: &[u8]) -> &[u8] {
     &bound[..bound.len().min(key_bytes_max(bound) + 1)]
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_write_that_was_compacted_before_any_read_is_still_read() {
+        let mut writes = Writes::default();
+        writes.push(Mutation::new(MutationKind::Set, b"key", b"old"));
+        writes.push(Mutation::new(MutationKind::Set, b"key", b"new"));
+        writes.compact(Version(0));
+        let overlay = writes.overlay(ConflictRange::Key(b"key"), Version(0)).unwrap();
+        assert_eq!(overlay.effect_on(b"key").unwrap().over(None).as_deref(), Some(&b"new"[..]));
+    }
+}

@@ -103,7 +103,7 @@ impl Proxy {
                 let generation = logs.generation;
                 searches.extend(logs.teams.iter().enumerate().map(|(team, members)| {
                     let request = FindCommits { generation, team, after, last, ids: ids.into() };
-                    self.search_team(members, request)
+                    search_past_gaps(request, |request| self.search_members(members, request))
                 }));
             }
             if logs.opening.version <= after {
@@ -114,34 +114,14 @@ impl Proxy {
         try_join_all(searches).await
     }
 
-    /// Each member may lack some batches, so where one stops, the others are asked to go on.
-    async fn search_team(
-        &self,
-        team: &LogTeam,
-        mut request: FindCommits,
-    ) -> Result<FoundCommits, Refusal> {
-        let (mut found, mut searched_above) = (Vec::new(), Version(u64::MAX));
-        loop {
-            let search = self.search_members(team, &request).await?;
-            let has_advanced = search.searched_above < searched_above;
-            searched_above = searched_above.min(search.searched_above);
-            found.extend(search.found);
-            match search.gap.filter(|_| has_advanced && !search.trimmed) {
-                Some(gap) => request.last = gap,
-                None => return Ok(FoundCommits { found, searched_above, ..search }),
-            }
-            probe("proxy: went on with a search where a log had a gap");
-        }
-    }
-
     /// The first answer that has searched anything, or else the word of all that they cannot.
     async fn search_members(
         &self,
         team: &LogTeam,
-        request: &FindCommits,
+        request: FindCommits,
     ) -> Result<FoundCommits, Refusal> {
         let mut replies: FuturesUnordered<_> =
-            team.iter().map(|log| self.host.rpc.call(&log.address, request)).collect();
+            team.iter().map(|log| self.host.rpc.call(&log.address, &request)).collect();
         let mut fruitless = Vec::new();
         while let Some(reply) = replies.next().await {
             match reply {
@@ -157,8 +137,60 @@ impl Proxy {
     }
 }
 
+/// Each member of a team may lack some batches, so where one stops, the others are asked to go on.
+async fn search_past_gaps<F: Future<Output = Result<FoundCommits, Refusal>>>(
+    mut request: FindCommits,
+    ask_team: impl Fn(FindCommits) -> F,
+) -> Result<FoundCommits, Refusal> {
+    let (mut found, mut searched_above) = (Vec::new(), Version(u64::MAX));
+    loop {
+        let search = ask_team(request.clone()).await?;
+        let has_advanced = search.searched_above < searched_above;
+        searched_above = searched_above.min(search.searched_above);
+        found.extend(search.found);
+        match search.gap.filter(|_| has_advanced && !search.trimmed) {
+            Some(gap) => request.last = gap,
+            None => return Ok(FoundCommits { found, searched_above, ..search }),
+        }
+        probe("proxy: went on with a search where a log had a gap");
+    }
+}
+
 /// A version at or above every batch that went with a generation that the cluster state no longer lists.
 fn forgotten_through(cluster_state: &ClusterState) -> Version {
     let oldest = cluster_state.log_sets().next().filter(|logs| logs.first > BatchNumber(1));
     oldest.map_or(Version(0), |logs| logs.opening.version)
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::executor::block_on;
+    use ledgerline_protocol::{GenerationId, Versionstamp};
+
+    use super::*;
+
+    #[test]
+    fn a_search_keeps_what_it_found_on_both_sides_of_a_gap() {
+        let commit = |attempt: u64| {
+            (CommitId { client: 1, attempt }, Versionstamp { version: Version(attempt), index: 0 })
+        };
+        let ask_team = |request: FindCommits| {
+            let (found, above, gap) = match request.last {
+                BatchNumber(9) => (commit(80), 50, Some(BatchNumber(5))),
+                _ => (commit(20), 0, None),
+            };
+            let (found, searched_above) = (vec![found], Version(above));
+            std::future::ready(Ok(FoundCommits { found, searched_above, gap, trimmed: false }))
+        };
+        let request = FindCommits {
+            generation: GenerationId { ordinal: 1, attempt: 0 },
+            team: 0,
+            after: Version(0),
+            last: BatchNumber(9),
+            ids: vec![commit(20).0, commit(80).0],
+        };
+        let search = block_on(search_past_gaps(request, ask_team)).unwrap();
+        assert_eq!(search.found, [commit(80), commit(20)]);
+        assert_eq!(search.searched_above, Version(0));
+    }
 }

@@ -9,6 +9,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use ledgerline_protocol::{
+    Version,
     limits::COPIES,
     messages::{log::PayloadId, sequencer::Order},
 };
@@ -147,6 +148,19 @@ impl<R> Pending<R> {
     }
 }
 
+/// Takes out the payloads that may not commit at `version`. Returns them, and for each of the others
+/// the index in the batch of its first transaction.
+pub fn number<R>(requests: &mut Vec<Request<R>>, version: Version) -> (Vec<Request<R>>, Vec<u16>) {
+    let is_late = |it: &mut Request<R>| it.order.deadline.is_some_and(|last| version > last);
+    let late = requests.extract_if(.., is_late).collect();
+    let mut next_index = 0;
+    let first_indexes = Vec::from_iter(requests.iter().map(|request| {
+        next_index += request.order.transactions;
+        next_index - request.order.transactions
+    }));
+    (late, first_indexes)
+}
+
 #[cfg(test)]
 mod tests {
     use ledgerline_protocol::GenerationId;
@@ -175,6 +189,16 @@ mod tests {
 
     fn taken(pending: &mut Pending<()>) -> Vec<PayloadId> {
         pending.take(0).iter().map(|request| request.order.payload).collect()
+    }
+
+    #[test]
+    fn a_late_payload_takes_no_indexes() {
+        let mut requests = Vec::from_iter((0..3).map(|proxy| request(id(proxy, 0), false)));
+        requests[0].order.deadline = Some(Version(9));
+        requests[1].order.deadline = Some(Version(10));
+        let (late, first_indexes) = number(&mut requests, Version(10));
+        assert_eq!(Vec::from_iter(late.iter().map(|it| it.order.payload)), [id(0, 0)]);
+        assert_eq!(first_indexes, [0, 1]);
     }
 
     #[test]

@@ -44,19 +44,14 @@ impl Sequencer {
         batch_id: BatchId,
         mut requests: Vec<Request>,
     ) -> Vec<(Responder<Order>, Ordered)> {
-        let is_late =
-            |it: &mut Request| it.order.deadline.is_some_and(|last| batch_id.version > last);
-        for late in requests.extract_if(.., is_late) {
+        let (late, first_indexes) = pending::number(&mut requests, batch_id.version);
+        for late in late {
             probe("sequencer: dropped a payload that was past its deadline");
             late.reply.send(&Err(Dropped::PastDeadline));
         }
+        assert_eq!(requests.len(), first_indexes.len(), "logs would count transactions otherwise");
         let (stages, now) = (&self.host.metrics.stages, self.host.runtime.now());
-        let mut next_index = 0;
-        let first_indexes = Vec::from_iter(requests.iter().map(|request| {
-            stages.sequence.record(now - request.arrival);
-            next_index += request.order.transactions;
-            next_index - request.order.transactions
-        }));
+        requests.iter().for_each(|request| stages.sequence.record(now - request.arrival));
         let check = self.check(batch_id, &requests, &first_indexes);
         let mut aborts = self.host.timed(&stages.resolve, check).await;
         let payloads = requests.iter().map(|request| request.order.payload).collect();

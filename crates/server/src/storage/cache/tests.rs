@@ -186,3 +186,17 @@ fn a_queue_leaves_no_trail_of_pages() {
     }
     assert!(fixture.cache.0.pages.borrow().run(&[]..KEY_END, Direction::Forward).count() < 20);
 }
+
+#[test]
+fn a_scan_of_more_rows_than_a_fill_takes_is_whole_each_time() {
+    for direction in [Direction::Forward, Direction::Reverse] {
+        let mut fixture = Fixture::new(usize::MAX);
+        let rows = (0..100).map(|key| (vec![key], Some(vec![key]))).collect();
+        fixture.take(Step::BeginWrite(SimpleBatch { clears: vec![], rows }));
+        fixture.take(Step::PollWrite(usize::MAX));
+        fixture.take(Step::Reopen);
+        // Only a cache that its data has outgrown keeps what a scan saw, and not from every scan.
+        fixture.cache.0.is_outgrown.set(true);
+        (0..50).for_each(|_| fixture.take(Step::Read(vec![]..vec![200], direction)));
+    }
+}

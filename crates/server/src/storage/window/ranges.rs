@@ -185,3 +185,22 @@ fn stretch<'a>(
     }
     if hidden.hidden_by == 0 { Stretch { until: to, hidden_by: 0 } } else { hidden }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn joining_hides_nothing_sooner() {
+        for (left, right) in [(10, 20), (20, 10)] {
+            let mut ranges = HidingRanges::default();
+            ranges.insert(b"a"..b"b", Version(left), &mut Work::unlimited());
+            ranges.insert(b"b"..b"c", Version(right), &mut Work::unlimited());
+            ranges.join(|_, _| true);
+            assert_eq!(ranges.len(), 1);
+            for key in [b"a", b"b"] {
+                assert!(!ranges.hides(key, Version(19)) && ranges.hides(key, Version(20)));
+            }
+        }
+    }
+}
