@@ -456,3 +456,10 @@ large ones wait in line, and each is followed by a rest. The line was bounded in
 came, was sent and rested for all the same, and joined the line again. In the simulator, 40 writers of 1.1 MB made no commit in ten seconds, while small commits went on.
 Now one that is over four seconds old is refused as overloaded, at no cost to the line, unless nobody waits behind it.
 Two of the nine seeds still miss their limit, but their lines move: they are full of small commits, which only that sweep puts there, and few of those succeed.
+
+## A configured count of roles forced them onto bad machines
+
+Twenty of 113,000 seeds broke the promise of progress, 1763 among them. In those that we traced, the operator had asked for four resolvers or four proxies on five or six machines, and
+then one machine became unreachable, or lost a link. The controller knew which. But a node takes one role of a kind, and the count was capped only by the nodes that were *up*,
+so each recovery recruited the bad machine again, dozens of times a second. The count is now capped by the nodes that have no problem and room on their disks, and grows again with them.
+No answer was ever wrong. A sweep of 1,000 seeds had passed: it took a lasting fault and that setting together.

@@ -77,8 +77,7 @@ impl Placement {
         let mut assignment = Assignment::new(roster, controller, &incumbents);
         let doubts = |member: &Member| Doubts {
             is_unwelcome: member.is_unwelcome(&cluster_state.configuration),
-            // With a margin, so that a log that made way for being full is not soon called back.
-            is_cramped: member.report.disk_free_bytes < 2 * roster.disk_reserve_bytes,
+            is_cramped: roster.is_cramped(member),
             is_absent: member.is_overdue(time_limit, now) || member.report.is_loading,
             has_problem: member.problem.is_some(),
             blame: roster.probations.blame_of(&member.process().machine),

@@ -281,6 +281,11 @@ impl Roster {
             && self.get(&process.address).is_some_and(|member| member.report.links.are_tested)
     }
 
+    /// With a margin, so that a log that made way for being full is not soon called back.
+    pub fn is_cramped(&self, member: &Member) -> bool {
+        member.report.disk_free_bytes < 2 * self.disk_reserve_bytes
+    }
+
     /// Those on which a write has taken longer than `limit`, and is still not done.
     pub fn machines_with_stuck_disks(&self, limit: Duration) -> BTreeSet<&Machine> {
         let stuck = self.up().filter(|member| member.report.write_wait > limit);

@@ -67,8 +67,10 @@ impl Shape {
                 shape.resolvers = shape.resolvers.max(load.calls_for(&resolvers, 1));
             }
         }
+        // A node has at most one role of a kind, so any more would have to go to unfit nodes.
+        let fit = welcome().filter(|it| it.problem.is_none() && !roster.is_cramped(it)).count();
         let count = |configured: Option<u32>, automatic| {
-            configured.map_or(automatic, |count| count as usize).min(nodes).max(1)
+            configured.map_or(automatic, |count| count as usize).min(fit).max(1)
         };
         Self {
             proxies: count(configuration.proxies, shape.proxies),

@@ -9,7 +9,7 @@ use ledgerline_protocol::{
         control::{Configure, Heartbeat},
         log::{Memory, Memory::*, SealReply},
     },
-    status::{NodeClass, NodeInfo, NodeReport},
+    status::{NodeClass, NodeInfo, NodeReport, Problem},
 };
 use ledgerline_runtime::Instant;
 
@@ -268,4 +268,16 @@ fn a_large_cluster_short_of_pipeline_nodes_borrows_storage_nodes() {
         assert_ne!(placement.proxies[0].machine, placement.proxies[1].machine);
         assert_eq!(placement.processes().len(), 7, "four logs, two proxies and a resolver");
     }
+}
+
+#[test]
+fn configured_counts_of_roles_force_none_onto_an_unreachable_node() {
+    let mut roster = roster(5, 5);
+    let cut_off = roster.members().next().unwrap().process().clone();
+    let problems = [(cut_off.address.clone(), Problem::Unreachable)];
+    roster.set_problems(problems.into(), Instant::default());
+    let five = Configuration { proxies: Some(5), resolvers: Some(5), ..Configuration::default() };
+    let placement = place(&roster, five).unwrap();
+    assert_eq!((placement.proxies.len(), placement.resolvers.len()), (4, 4));
+    assert!(!placement.processes().contains(&cut_off));
 }
