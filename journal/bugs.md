@@ -459,7 +459,13 @@ Two of the nine seeds still miss their limit, but their lines move: they are ful
 
 ## A configured count of roles forced them onto bad machines
 
-Twenty of 113,000 seeds broke the promise of progress, 1763 among them. In those that we traced, the operator had asked for four resolvers or four proxies on five or six machines, and
+Nineteen of 115,000 seeds broke the promise of progress, 1763 among them. In those that we traced, the operator had asked for four resolvers or four proxies on five or six machines, and
 then one machine became unreachable, or lost a link. The controller knew which. But a node takes one role of a kind, and the count was capped only by the nodes that were *up*,
 so each recovery recruited the bad machine again, dozens of times a second. The count is now capped by the nodes that have no problem and room on their disks, and grows again with them.
 No answer was ever wrong. A sweep of 1,000 seeds had passed: it took a lasting fault and that setting together.
+
+## A controller that recovered in vain stayed in office
+
+The twentieth failure of that sweep was seed 9063255. The controller's machine could not be dialled, but two coordinators still had their old connections to it. So it heard from three machines, its own included,
+and made generation after generation that could not work. No recovery was slow, and every rival missed as many machines as it did, so neither rule made it resign.
+Now four recoveries in three seconds count as a stuck one, if the controller's own machine has a broken link.

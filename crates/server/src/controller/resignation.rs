@@ -19,6 +19,8 @@ use super::{
 const RECOVERY_TIME_MAX: Duration = Duration::from_secs(1);
 /// Otherwise another must have done better for this long: probes notice changes at different times.
 const OUTDONE_TIME_MAX: Duration = Duration::from_secs(3);
+/// A controller with a broken link is as good as stuck after more recoveries than this in that time.
+const RECOVERIES_IN_VAIN: usize = 3;
 
 impl Controller {
     /// `outdone_since` is kept from one call to the next.
@@ -49,6 +51,9 @@ impl Controller {
         let can_lead = |it: &&Member| it.report.voting.is_some() && it.report.links.are_tested;
         let rivals: Vec<_> = members.into_iter().filter(can_lead).collect();
         let is_stuck = self.recovering_since.get().is_some_and(|it| now - it > RECOVERY_TIME_MAX);
+        let earlier = self.recoveries.borrow().iter().rev().nth(RECOVERIES_IN_VAIN).map(|it| it.0);
+        let is_stuck = is_stuck
+            || (!own.is_connected() && earlier.is_some_and(|at| now - at < OUTDONE_TIME_MAX));
         if is_stuck && rivals.iter().any(|rival| !unreached(own).is_subset(&unreached(rival))) {
             probe("controller: left a recovery to another");
             return Some("its recovery is stuck, and others reach nodes that it cannot");
