@@ -215,3 +215,10 @@ A stopped `sleep` met the same end. Start background runs with `setsid`.
 
 The harness also failed once, at seed 2100055: a disk was still busy just after its nodes had been killed. We suspect the engine's io_uring,
 which the kernel takes down after the process has gone. The harness now waits for the disk.
+
+### What it found
+
+**No promise was broken** in the other 38 runs, between 63d4490 and 69716d1, on one busy machine and with disk images in memory. Fourteen were at the last two
+commits checked, c34245b and 69716d1. They had 3 to 14 nodes, and 705 faults of all 32 kinds, among them 90 power cuts with two old or empty logs and 31 floods of at least 75,000 commits.
+There were 8.3 million acknowledged commits and 314,000 unknown ones. It compared 18.6 million reads, 8.1 million commits with the feed, and 63 restores.
+Where it demands ten seconds, the longest pause was 0.7 s.
