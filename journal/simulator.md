@@ -200,6 +200,17 @@ All our mutants had been written by those who wrote the tests. When a reviewer p
 
 The last was too rare to rely on, so it also got a story, in which shards full of totals move to a server that lags. With copies as they are now, that caught it on eight seeds of eight.
 
+### Ten more
+
+Then somebody who had not read the tests planted ten more, in the new code. They are the mutants named `planted-`. **Five were caught:** four by the simulator, within seeds 16, 143, 303 and 570, and one by a unit test.
+
+The other five got through 1,700 seeds, and no test was aimed at them. Their paths are rare: a payload is dropped for its deadline in one seed of 2,000, and a search crosses a log's gap in one of 300.
+Each now has a unit test that fails with the bug. For two, the rule first had to become a function of its own. That closes these five, and says nothing good of the next ten.
+
+The same run found that one of our own mutants, `commit-stamped-key-unchecked`, had never been caught. No workload reads where a versionstamped key will fall and depends on it. It has a unit test now too.
+
+**A mistake to avoid:** `scripts/mutate NAME` does not check the unchanged tree. Seed 1763 [failed by itself](bugs.md#a-configured-count-of-roles-forced-them-onto-bad-machines), and so "caught" 23 mutants. We ran those again after its fix.
+
 ## Stories on forty seeds
 
 The staged stories had run on seed 1 alone, and of 39 other seeds, 9 failed one. `scripts/stories` now plays each on forty. The suite still plays one, since forty take over an hour of one core.

@@ -1,8 +1,9 @@
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    CommitId, ConflictRange, ConflictRanges, Key, KeyRange, Version,
-    messages::resolver::{Footprint, Verdict},
+    BatchId, BatchNumber, CommitId, ConflictRange, ConflictRanges, GenerationId, Key, KeyRange,
+    Mutation, Version, Versionstamp,
+    messages::resolver::{Check, CheckBatch, Footprint, Verdict},
 };
 use proptest::{collection::vec, prelude::*};
 
@@ -182,4 +183,19 @@ fn the_report_has_rates_quantiles_and_the_hottest_range() {
     let median =
         u64::from_be_bytes(report.quantiles[report.quantiles.len() / 2][..].try_into().unwrap());
     assert!((3500..4700).contains(&median), "{median}");
+}
+
+#[test]
+fn a_versionstamped_key_counts_as_a_write_where_it_falls() {
+    let template = [&b"log/"[..], &[0; Versionstamp::BYTES], &4u32.to_le_bytes()].concat();
+    let stamped_keys = vec![template.clone().into()];
+    let share = vec![Check { place: 2, footprint: footprint(1, &[], &[]), stamped_keys }];
+    let batch = CheckBatch {
+        generation: GenerationId { ordinal: 1, attempt: 0 },
+        batch_id: BatchId { number: BatchNumber(1), version: Version(7) },
+        shares: vec![(3, super::codec::encode(&share).into())],
+    };
+    let (_, footprints) = super::unpack(&batch).unwrap();
+    let key = Mutation::stamped(&template, Versionstamp { version: Version(7), index: 5 }).unwrap();
+    assert_eq!(Vec::from_iter(footprints[0].writes.iter()), [ConflictRange::Key(&key)]);
 }

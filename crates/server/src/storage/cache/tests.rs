@@ -194,7 +194,9 @@ fn a_scan_of_more_rows_than_a_fill_takes_is_whole_each_time() {
         let rows = (0..100).map(|key| (vec![key], Some(vec![key]))).collect();
         fixture.take(Step::BeginWrite(SimpleBatch { clears: vec![], rows }));
         fixture.take(Step::PollWrite(usize::MAX));
+        block_on(fixture.cache.make_durable()).unwrap();
         fixture.take(Step::Reopen);
+        assert_eq!(fixture.rows.len(), 100);
         // Only a cache that its data has outgrown keeps what a scan saw, and not from every scan.
         fixture.cache.0.is_outgrown.set(true);
         (0..50).for_each(|_| fixture.take(Step::Read(vec![]..vec![200], direction)));
