@@ -462,6 +462,7 @@ Two of the nine seeds still miss their limit, but their lines move: they are ful
 Nineteen of about 114,000 seeds broke the promise of progress, 1763 among them. In those that we traced, the operator had asked for four resolvers or four proxies on five or six machines, and
 then one machine became unreachable, or lost a link. The controller knew which. But a node takes one role of a kind, and the count was capped only by the nodes that were *up*,
 so each recovery recruited the bad machine again, dozens of times a second. The count is now capped by the nodes that have no problem and room on their disks, and grows again with them.
+Slowness that many machines share does not count, or overload would cost the cluster its proxies.
 No answer was ever wrong. A sweep of 1,000 seeds had passed: it took a lasting fault and that setting together.
 
 ## A controller that recovered in vain stayed in office

@@ -202,10 +202,10 @@ The last was too rare to rely on, so it also got a story, in which shards full o
 
 ### Ten more
 
-Then somebody who had not read the tests planted ten more, in the new code. They are the mutants named `planted-`. **Five were caught:** four by the simulator, within seeds 16, 143, 303 and 570, and one by a unit test.
+Then somebody who had not read the tests planted ten more, in the new code. They are the mutants named `planted-`. **Six were caught:** four by the simulator, at seeds 16, 143, 303 and 570, and two by property tests.
 
-The other five got through 1,700 seeds, and no test was aimed at them. Their paths are rare: a payload is dropped for its deadline in one seed of 2,000, and a search crosses a log's gap in one of 300.
-Each now has a unit test that fails with the bug. For two, the rule first had to become a function of its own. That closes these five, and says nothing good of the next ten.
+The other four got through 1,700 seeds and every test. Their paths are rare: a payload is dropped for its deadline in one seed of 2,000, and a search crosses a log's gap in one of 300.
+Each now has a unit test that fails with the bug. For two, the rule first had to become a function of its own. That closes these four, and says nothing good of the next ten.
 
 The same run found that one of our own mutants, `commit-stamped-key-unchecked`, had never been caught. No workload reads where a versionstamped key will fall and depends on it. It has a unit test now too.
 

@@ -68,7 +68,12 @@ impl Shape {
             }
         }
         // A node has at most one role of a kind, so any more would have to go to unfit nodes.
-        let fit = welcome().filter(|it| it.problem.is_none() && !roster.is_cramped(it)).count();
+        let is_slowness_common = roster.is_slowness_common();
+        let is_fit = |member: &&Member| {
+            member.problem.is_none_or(|problem| problem.is_slowness() && is_slowness_common)
+                && !roster.is_cramped(member)
+        };
+        let fit = welcome().filter(is_fit).count();
         let count = |configured: Option<u32>, automatic| {
             configured.map_or(automatic, |count| count as usize).min(fit).max(1)
         };
