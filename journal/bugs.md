@@ -470,3 +470,11 @@ No answer was ever wrong. A sweep of 1,000 seeds had passed: it took a lasting f
 The twentieth failure of that sweep was seed 9063255. The controller's machine could not be dialled, but two coordinators still had their old connections to it. So it heard from three machines, its own included,
 and made generation after generation that could not work. No recovery was slow, and every rival missed as many machines as it did, so neither rule made it resign.
 Now four recoveries in three seconds count as a stuck one, if the controller's own machine has a broken link.
+
+## The blame for a broken link went back and forth
+
+Seed 29074996, one of two failures in the next 87,000. Of a link's two ends, the controller blamed the one with no role. The other end was starved, so it lost its roles to the first, and became the one with no role.
+That made 490 recoveries in ten seconds. An end that has a problem of its own is now blamed first.
+
+**The other, seed 29124201, is not fixed.** A cluster of four machines had two declared lost and a third excluded. The survivors rightly write no cluster state to fewer than three machines,
+but so they cannot accept the `include` that would give them a third. Adding a machine ends it. Nothing is lost.

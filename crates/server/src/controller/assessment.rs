@@ -1,6 +1,9 @@
 //! Applies the [verdicts] to the roster, a few times a second.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use ledgerline_protocol::{
     Address, BatchNumber, ClusterState, Machine, Process, limits::COPIES, status::Problem,
@@ -103,11 +106,14 @@ fn problems(
 ) -> BTreeMap<Address, Problem> {
     let is_up = |address: &Address| roster.get(address).is_some_and(Member::is_up);
     let edges = verdicts::broken_links(roster.up().map(Member::as_report), is_up);
-    // Among equals, it is cheapest to do without a machine that has no role.
+    let unfit = roster.up().filter(|it| verdicts::own_problem(&it.report, limits).is_some());
+    let unfit = BTreeSet::from_iter(unfit.map(|member| &member.process().machine));
+    // It is cheapest to do without a machine that is unfit anyway, or else one that has no role.
     let blamed = verdicts::to_blame(&edges, |machine| {
         let is_there = |process: &Process| process.machine == *machine;
         let leads = roster.get(controller).is_some_and(|member| is_there(member.process()));
-        (roster.probations.blame_of(machine), !cluster_state.pipeline().any(is_there), !leads)
+        let is_idle = !cluster_state.pipeline().any(is_there);
+        (unfit.contains(machine), roster.probations.blame_of(machine), is_idle, !leads)
     });
     let problem = |member: &Member| {
         let machine = &member.process().machine;
