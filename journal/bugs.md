@@ -476,5 +476,5 @@ Now four recoveries in three seconds count as a stuck one, if the controller's o
 Seed 29074996, one of two failures in the next 87,000. Of a link's two ends, the controller blamed the one with no role. The other end was starved, so it lost its roles to the first, and became the one with no role.
 That made 490 recoveries in ten seconds. An end that has a problem of its own is now blamed first.
 
-**The other, seed 29124201, is not fixed.** A cluster of four machines had two declared lost and a third excluded. The survivors rightly write no cluster state to fewer than three machines,
+**The other, seed 29124201, is not fixed.** A cluster of five machines had two declared lost and a third excluded. The survivors rightly write no cluster state to fewer than three machines,
 but so they cannot accept the `include` that would give them a third. Adding a machine ends it. Nothing is lost.

@@ -74,7 +74,7 @@ That is why a proxy in the sequencer's process does not wait for the logs' word.
 With 3% packet loss for 6 s on a storage machine, a log or a proxy, p99 could not be told from the noise (80-140 ms). On the sequencer it rose to 600 ms, until a recovery moved it.
 
 **On 120 machines it gained nothing:** 78 and 190 ms at 100,000 saves a second, against 75 and 166. [scale.md](scale.md#a-fourth-attempt) has the stages.
-So what this design has earned is the tail on a quiet network, and failures of a log that nobody notices. It has not earned the median at scale, and it costs 10 to 20% more CPU.
+So what this design has earned is the tail on a quiet network, and failures of a log that nobody notices. It has not earned the median at scale, and a CPU-second does 8% fewer saves there, and a quarter fewer on sixteen nodes.
 
 ## Wrong guesses and mistakes
 
