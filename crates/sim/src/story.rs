@@ -97,10 +97,12 @@ impl Story {
     /// reads and writes never waits longer than [`PAUSE_MAX`]. Faults may strike its links too.
     pub async fn demand_progress<T>(&self, ordeal: impl Future<Output = T>) -> Result<T, String> {
         let cluster = &self.cluster;
-        let database =
-            cluster.connect(&cluster.director, cluster.network.add_machine(), Trust::Client);
-        // The ordeal may take down every node that the cluster file names.
-        self.within(PAUSE_MAX, "give a view", database.view().wait_until(Option::is_some)).await?;
+        // The promise is for a client whose file names a live node, and any two machines may fail.
+        let mut file = cluster.file();
+        file.seeds = cluster.nodes().iter().map(|node| node.address.clone()).collect();
+        let machine = cluster.network.add_machine();
+        let runtime = cluster.director.runtime(&cluster.network, machine, Trust::Client);
+        let database = ledgerline_client::Database::connect(runtime, &file);
         let update = async |transaction: Transaction| {
             transaction.get("progress").await?;
             transaction.set("progress", "");
