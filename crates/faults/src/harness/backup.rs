@@ -74,7 +74,7 @@ fn restore_version(rig: &mut Rig, version: Version) -> Result<()> {
     rig.await_whole()?;
     let (url, text) = (rig.cluster.backup_url(), version.to_string());
     let command = ["restore", "--from", &url, "--version", &text, "--overwrite"];
-    let victims = rig.victims(usize::from(rig.cluster.machines.len() >= 5));
+    let victims = rig.victims(usize::from(rig.cluster.machines.len() > 3));
     let delay = rig.rng.random_range(100..1000);
     rig.note(format!("restore version {version}, and kill {victims:?} after {delay} ms"));
     let cluster = &*rig.cluster;
