@@ -1,15 +1,15 @@
-use std::{
-    panic::{AssertUnwindSafe, resume_unwind},
-    sync::Arc,
-    time::Duration,
+use std::{sync::Arc, time::Duration};
+
+use ledgerline_protocol::{
+    Address, ClusterFile, Version, View, Zone, messages::sequencer::AdvanceVersion,
 };
-
-use futures::{FutureExt, channel::oneshot};
-use ledgerline_protocol::{ClusterFile, Version, View, Zone, messages::sequencer::AdvanceVersion};
 use ledgerline_rpc::{Rpc, RpcError};
-use ledgerline_runtime::{Runtime, Signal, race};
+use ledgerline_runtime::{Runtime, Signal};
 
-use crate::{BodyError, Error, ErrorKind, Options, Result, Transaction, cluster::Cluster};
+use crate::{
+    BodyError, Error, ErrorKind, Options, Result, Transaction, cluster::Cluster,
+    connection::Connection,
+};
 
 const ADVANCE_RETRY_AFTER: Duration = Duration::from_millis(50);
 const ADVANCE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -20,12 +20,6 @@ const ADVANCE_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct Database {
     connection: Arc<Connection>,
     options: Options,
-}
-
-struct Connection {
-    cluster: Arc<Cluster>,
-    /// Dropped with the last handle, which ends the background work.
-    _in_use: oneshot::Sender<()>,
 }
 
 impl Database {
@@ -40,19 +34,11 @@ impl Database {
         Self::start(Cluster::new(rpc, view), Vec::new())
     }
 
-    fn start(cluster: Cluster, seeds: Vec<crate::Address>) -> Self {
-        let (in_use, mut unused) = oneshot::channel();
-        let connection = Connection { cluster: Arc::new(cluster), _in_use: in_use };
-        let cluster = connection.cluster.clone();
-        connection.cluster.runtime().spawn(async move {
-            let work = AssertUnwindSafe(cluster.run(&seeds)).catch_unwind();
-            if let Err(panic) = race((&mut unused).map(|_| Ok(())), work).await {
-                let runtime = cluster.runtime().clone();
-                runtime.spawn(async move { race(unused.map(drop), cluster.fail_requests()).await });
-                resume_unwind(panic);
-            }
-        });
-        Self { connection: Arc::new(connection), options: Options::default() }
+    fn start(cluster: Cluster, seeds: Vec<Address>) -> Self {
+        Self {
+            connection: Arc::new(Connection::start(cluster, seeds)),
+            options: Options::default(),
+        }
     }
 
     /// The same connection, with other defaults for its transactions.
@@ -63,7 +49,7 @@ impl Database {
     /// Has reads go to the replicas in `zone`, for as long as those answer promptly. It holds for
     /// every handle on this connection.
     pub fn set_zone(&self, zone: Option<Zone>) {
-        self.cluster().set_zone(zone);
+        self.cluster().locations.set_zone(zone);
     }
 
     pub fn options(&self) -> &Options {
@@ -83,7 +69,7 @@ impl Database {
         &self.cluster().view
     }
 
-    pub(crate) fn cluster(&self) -> &Arc<Cluster> {
+    fn cluster(&self) -> &Cluster {
         &self.connection.cluster
     }
 
@@ -113,7 +99,7 @@ impl Database {
 
     /// A transaction to commit and retry by hand. Most callers want [`Self::run`].
     pub fn begin(&self) -> Transaction {
-        Transaction::new(self.clone())
+        Transaction::new(self.connection.clone(), self.options)
     }
 
     /// Runs `body` in a transaction and commits it, again and again until it commits.

@@ -31,6 +31,7 @@ mod backoff;
 mod change_feed;
 pub mod check;
 mod cluster;
+mod connection;
 mod database;
 mod error;
 pub mod founding;

@@ -20,14 +20,23 @@ unsafe fn deferring(tr: *mut FDBTransaction, call: impl FnOnce(&mut Session) -> 
     status(|| unsafe { handle(tr) }.map(|tr| tr.lock().deferring(call)));
 }
 
-unsafe fn selector(
-    key: *const u8,
-    length: c_int,
-    or_equal: fdb_bool_t,
-    offset: c_int,
-) -> Result<KeySelector> {
+/// A key, its length, whether it counts itself, and an offset.
+type SelectorArguments = (*const u8, c_int, fdb_bool_t, c_int);
+
+unsafe fn selector((key, length, or_equal, offset): SelectorArguments) -> Result<KeySelector> {
     let key = Key::copy_from_slice(unsafe { bytes(key, length) }?);
     Ok(KeySelector { key, or_equal: or_equal != 0, offset })
+}
+
+unsafe fn range_read(
+    begin: SelectorArguments,
+    end: SelectorArguments,
+    [rows, bytes, mode, iteration]: [c_int; 4],
+    reverse: fdb_bool_t,
+) -> Result<RangeRead> {
+    let (begin, end) = unsafe { (selector(begin)?, selector(end)?) };
+    let limits = Limits::new(rows, bytes, mode, iteration)?;
+    Ok(RangeRead { begin, end, limits, reverse: reverse != 0 })
 }
 
 fn range(begin: &[u8], end: &[u8]) -> Result<KeyRange> {
@@ -101,7 +110,7 @@ pub unsafe extern "C" fn fdb_transaction_get_key(
     snapshot: fdb_bool_t,
 ) -> *mut FDBFuture {
     future(|| unsafe {
-        handle(tr)?.lock().get_key(selector(key, key_length, or_equal, offset)?, snapshot != 0)
+        handle(tr)?.lock().get_key(selector((key, key_length, or_equal, offset))?, snapshot != 0)
     })
 }
 
@@ -125,12 +134,9 @@ pub unsafe extern "C" fn fdb_transaction_get_range(
     reverse: fdb_bool_t,
 ) -> *mut FDBFuture {
     future(|| unsafe {
-        let read = RangeRead {
-            begin: selector(begin, begin_length, begin_or_equal, begin_offset)?,
-            end: selector(end, end_length, end_or_equal, end_offset)?,
-            limits: Limits::new(limit, target_bytes, mode, iteration)?,
-            reverse: reverse != 0,
-        };
+        let begin = (begin, begin_length, begin_or_equal, begin_offset);
+        let end = (end, end_length, end_or_equal, end_offset);
+        let read = range_read(begin, end, [limit, target_bytes, mode, iteration], reverse)?;
         handle(tr)?.lock().get_range(read, snapshot != 0)
     })
 }
@@ -160,12 +166,9 @@ pub unsafe extern "C" fn fdb_transaction_get_mapped_range(
     reverse: fdb_bool_t,
 ) -> *mut FDBFuture {
     future(|| unsafe {
-        let read = RangeRead {
-            begin: selector(begin, begin_length, begin_or_equal, begin_offset)?,
-            end: selector(end, end_length, end_or_equal, end_offset)?,
-            limits: Limits::new(limit, target_bytes, mode, iteration)?,
-            reverse: reverse != 0,
-        };
+        let begin = (begin, begin_length, begin_or_equal, begin_offset);
+        let end = (end, end_length, end_or_equal, end_offset);
+        let read = range_read(begin, end, [limit, target_bytes, mode, iteration], reverse)?;
         handle(tr)?.lock().get_mapped_range(read, bytes(mapper, mapper_length)?, snapshot != 0)
     })
 }

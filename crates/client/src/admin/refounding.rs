@@ -19,7 +19,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_rpc::Rpc;
 
-use super::{AdminError, any_success, appoint, call, declare_lost, known_nodes, status};
+use super::requests::{AdminError, any_success, appoint, call, declare_lost, known_nodes, status};
 
 const POLL: Duration = Duration::from_millis(250);
 

@@ -16,7 +16,7 @@ use ledgerline_protocol::{
     status::{NodeClass, NodeStatus, Status},
 };
 
-use super::{AdminError, status};
+use super::requests::{AdminError, status};
 use crate::{Database, Error, Options, Transaction};
 
 const POLL: Duration = Duration::from_millis(250);

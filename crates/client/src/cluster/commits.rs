@@ -16,7 +16,10 @@ use ledgerline_protocol::{
 use ledgerline_rpc::RpcError;
 use ledgerline_runtime::{Runtime, Signal, probe, race};
 
-use super::{Cluster, proxies::overloaded, server::InFlight};
+use super::{
+    pipeline::{Pipeline, overloaded},
+    server::InFlight,
+};
 use crate::{Error, backoff::Backoff, error::Setback};
 
 /// A search of the logs is slow and costly, so a second proxy is not asked soon.
@@ -25,9 +28,11 @@ const RESOLVE_RETRY: Backoff = Backoff::from_millis(10, 500);
 
 type Outcome = Result<Versionstamp, Setback>;
 
-pub(super) struct Doubts {
+pub(crate) struct Commits {
+    pipeline: Pipeline,
     client: u64,
     next_attempt: AtomicU64,
+    /// The doubts that no proxy has been asked about yet.
     unasked: Signal<Vec<Doubt>>,
 }
 
@@ -36,20 +41,23 @@ struct Doubt {
     resolution: oneshot::Sender<Resolution>,
 }
 
-impl Doubts {
-    pub fn new(runtime: &Runtime) -> Self {
-        let next_attempt = AtomicU64::new(runtime.random());
-        Self { client: runtime.random(), next_attempt, unasked: Signal::default() }
+impl Commits {
+    pub(super) fn new(pipeline: Pipeline) -> Self {
+        let next_attempt = AtomicU64::new(pipeline.runtime().random());
+        let client = pipeline.runtime().random();
+        Self { pipeline, client, next_attempt, unasked: Signal::default() }
     }
-}
 
-impl Cluster {
+    fn runtime(&self) -> &Runtime {
+        self.pipeline.runtime()
+    }
+
     /// Sends the attempt that `build` makes from an ordinal and an id, and waits for as long as it
     /// takes to learn its outcome. Until `build` is called, nothing has been sent.
     pub async fn commit(&self, build: impl FnOnce(u64, CommitId) -> Commit) -> Outcome {
-        let proxies = self.proxies().await?;
-        let attempt = self.doubts.next_attempt.fetch_add(1, Relaxed);
-        let commit = build(proxies.ordinal, CommitId { client: self.doubts.client, attempt });
+        let proxies = self.pipeline.proxies().await?;
+        let attempt = self.next_attempt.fetch_add(1, Relaxed);
+        let commit = build(proxies.ordinal, CommitId { client: self.client, attempt });
         let now = self.runtime().now();
         let (attempt, proxy) = ((commit.id, commit.read_version), proxies.last_to_answer());
         let mut answer = proxy.peer.call(&commit).map(definite);
@@ -58,7 +66,7 @@ impl Cluster {
         let _in_flight = InFlight::begin(proxy, now);
 
         let superseded = async {
-            self.server_lost(proxies.ordinal, proxy).await;
+            self.pipeline.server_lost(proxies.ordinal, proxy).await;
             probe("client: a commit's proxy stayed silent");
             None
         };
@@ -83,7 +91,7 @@ impl Cluster {
 
     async fn resolve(&self, attempt: (CommitId, Version)) -> Outcome {
         let (resolution, resolved) = oneshot::channel();
-        self.doubts.unasked.update(|doubts| {
+        self.unasked.update(|doubts| {
             if doubts.len() == doubts.capacity() {
                 doubts.retain(|doubt| !doubt.resolution.is_canceled());
             }
@@ -106,28 +114,28 @@ impl Cluster {
 
     pub(super) async fn abandon_doubts(&self) {
         loop {
-            self.doubts.unasked.wait_until(|doubts| !doubts.is_empty()).await;
-            drop(self.doubts.unasked.update(std::mem::take));
+            self.unasked.wait_until(|doubts| !doubts.is_empty()).await;
+            drop(self.unasked.update(std::mem::take));
         }
     }
 
     pub(super) async fn resolve_doubts(&self) {
         let mut backoff = RESOLVE_RETRY;
         loop {
-            self.doubts.unasked.wait_until(|doubts| !doubts.is_empty()).await;
+            self.unasked.wait_until(|doubts| !doubts.is_empty()).await;
             // A failure usually puts many in doubt at once. Those that come while there is no
             // generation to ask share one request too, as it is made anew for each try.
             let asked = parking_lot::Mutex::new(Vec::new());
             let request = |ordinal| {
                 let mut asked = asked.lock();
                 asked.retain(|doubt: &Doubt| !doubt.resolution.is_canceled());
-                self.doubts.unasked.update(|doubts| {
+                self.unasked.update(|doubts| {
                     let room = ResolveCommits::ATTEMPTS_MAX - asked.len();
                     asked.extend(doubts.drain(..room.min(doubts.len())));
                 });
                 ResolveCommits { ordinal, attempts: asked.iter().map(|d| d.attempt).collect() }
             };
-            let answer = self.ask_proxies(RESOLVE_HEDGE, request).await;
+            let answer = self.pipeline.ask_proxies(RESOLVE_HEDGE, request).await;
             let asked = asked.into_inner();
             match answer {
                 Ok(resolutions) if resolutions.len() == asked.len() => {
@@ -137,7 +145,7 @@ impl Cluster {
                     }
                 }
                 _ => {
-                    self.doubts.unasked.update(|doubts| doubts.extend(asked));
+                    self.unasked.update(|doubts| doubts.extend(asked));
                     backoff.wait(self.runtime()).await;
                 }
             }

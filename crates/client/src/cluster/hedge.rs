@@ -13,10 +13,7 @@ use ledgerline_rpc::{PendingReply, RpcError};
 use ledgerline_runtime::{Instant, Runtime, probe};
 use smallvec::SmallVec;
 
-use super::{
-    Cluster,
-    server::{InFlight, Server, Standing},
-};
+use super::server::{InFlight, Server, Standing};
 
 /// How many times the next server's usual latency the wait for a hedge is.
 const LATENCIES_BEFORE_HEDGE: u32 = 4;
@@ -50,61 +47,58 @@ pub(super) struct Timeouts {
     pub last_hope: Duration,
 }
 
-impl Cluster {
-    pub(super) async fn ask<R: Call, T, E>(
-        &self,
-        servers: &[Arc<Server>],
-        home: Option<usize>,
-        request: &R,
-        time_limit: Timeouts,
-        judge: impl Fn(R::Reply) -> Reply<T, E>,
-    ) -> Outcome<T, E> {
-        let runtime = self.runtime();
-        let mut now = runtime.now();
-        let mut queue = worst_first(servers, home, now);
-        let mut flights = Flights::<R> { runtime, flights: SmallVec::new() };
-        let mut excuses = Vec::new();
-        loop {
-            if let Some((_, index)) = queue.pop() {
-                let in_flight_entry = InFlight::begin(&servers[index], now);
-                flights.flights.push(Flight {
-                    index,
-                    in_flight_entry,
-                    reply: servers[index].peer.call(request),
-                });
-            } else if flights.flights.is_empty() {
+pub(super) async fn ask<R: Call, T, E>(
+    runtime: &Runtime,
+    servers: &[Arc<Server>],
+    home: Option<usize>,
+    request: &R,
+    time_limit: Timeouts,
+    judge: impl Fn(R::Reply) -> Reply<T, E>,
+) -> Outcome<T, E> {
+    let mut now = runtime.now();
+    let mut queue = worst_first(servers, home, now);
+    let mut flights = Flights::<R> { runtime, flights: SmallVec::new() };
+    let mut excuses = Vec::new();
+    loop {
+        if let Some((_, index)) = queue.pop() {
+            let in_flight_entry = InFlight::begin(&servers[index], now);
+            flights.flights.push(Flight {
+                index,
+                in_flight_entry,
+                reply: servers[index].peer.call(request),
+            });
+        } else if flights.flights.is_empty() {
+            return Outcome { answer: None, excuses };
+        }
+        let wait = match queue.last() {
+            Some((next, _)) => {
+                let doublings = (flights.flights.len() - 1).min(HEDGE_DOUBLINGS_MAX);
+                Some(time_limit.hedge * (1 << doublings) + hedge_delay(next))
+            }
+            None => (!excuses.is_empty()).then_some(time_limit.last_hope),
+        };
+        let landed = match wait {
+            Some(wait) => flights.next_within(wait, now, time_limit.renewals).await,
+            None => Some(flights.next().await),
+        };
+        now = runtime.now();
+        let Some((Flight { index, in_flight_entry, .. }, reply)) = landed else {
+            probe("client: a request was overdue");
+            flights.flights.iter_mut().for_each(|flight| flight.in_flight_entry.mark_overdue());
+            if queue.is_empty() {
                 return Outcome { answer: None, excuses };
             }
-            let wait = match queue.last() {
-                Some((next, _)) => {
-                    let doublings = (flights.flights.len() - 1).min(HEDGE_DOUBLINGS_MAX);
-                    Some(time_limit.hedge * (1 << doublings) + hedge_delay(next))
-                }
-                None => (!excuses.is_empty()).then_some(time_limit.last_hope),
-            };
-            let landed = match wait {
-                Some(wait) => flights.next_within(wait, now, time_limit.renewals).await,
-                None => Some(flights.next().await),
-            };
-            now = runtime.now();
-            let Some((Flight { index, in_flight_entry, .. }, reply)) = landed else {
-                probe("client: a request was overdue");
-                flights.flights.iter_mut().for_each(|flight| flight.in_flight_entry.mark_overdue());
-                if queue.is_empty() {
-                    return Outcome { answer: None, excuses };
-                }
-                continue;
-            };
-            excuses.push(match reply.map(&judge) {
-                Ok(Reply::Answer(answer)) => {
-                    in_flight_entry.succeed(now);
-                    return Outcome { answer: Some((answer, index)), excuses };
-                }
-                Ok(Reply::Excuse(excuse)) => Some(excuse),
-                Err(_) => None,
-            });
-            in_flight_entry.fail(now);
-        }
+            continue;
+        };
+        excuses.push(match reply.map(&judge) {
+            Ok(Reply::Answer(answer)) => {
+                in_flight_entry.succeed(now);
+                return Outcome { answer: Some((answer, index)), excuses };
+            }
+            Ok(Reply::Excuse(excuse)) => Some(excuse),
+            Err(_) => None,
+        });
+        in_flight_entry.fail(now);
     }
 }
 

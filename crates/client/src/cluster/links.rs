@@ -11,9 +11,9 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use ledgerline_runtime::{probe, race};
+use ledgerline_runtime::{Runtime, probe, race};
 
-use super::{Cluster, server::Server};
+use super::{pipeline::Pipeline, server::Server};
 
 const SILENCE_BEFORE_PING: Duration = Duration::from_millis(20);
 /// A ping may take this long, and a few of the server's usual latencies.
@@ -25,49 +25,47 @@ const PING_TIMEOUT_MAX: Duration = Duration::from_secs(4);
 const WRONG_VERDICT_LASTS: Duration = Duration::from_secs(60);
 const REDIAL_DELAY: Duration = Duration::from_millis(200);
 
-impl Cluster {
-    pub(super) async fn watch_links(&self) {
-        loop {
-            let proxies = self.pipeline.wait_for(|pipeline| pipeline.proxies.clone()).await;
-            let watches = join_all(proxies.watched().map(|server| self.watch_link(server)));
-            race(self.generation_after(proxies.ordinal), async { _ = watches.await }).await;
-        }
+pub(super) async fn watch_links(pipeline: &Pipeline) {
+    loop {
+        let proxies = pipeline.last_known_proxies().await;
+        let watches = join_all(proxies.watched().map(|server| watch_link(pipeline, server)));
+        race(pipeline.generation_after(proxies.ordinal), async { _ = watches.await }).await;
     }
+}
 
-    async fn watch_link(&self, server: &Server) {
-        let runtime = self.runtime();
-        let (mut time_limit, mut last_verdict) = (PING_TIMEOUT, runtime.now());
-        loop {
-            server.in_use().await;
-            if runtime.now() - last_verdict > WRONG_VERDICT_LASTS {
-                time_limit = PING_TIMEOUT;
-            }
-            if self.is_heard(server, time_limit).await {
-                continue;
-            }
-            probe("client: was cut off from a part of the pipeline");
-            last_verdict = runtime.now();
-            server.set_cut_off(true);
-            self.reroute();
-            while server.peer.ping().await.is_err() {
-                runtime.sleep(REDIAL_DELAY).await;
-            }
-            if runtime.now() - last_verdict < time_limit * WRONG_WITHIN_TIMEOUTS {
-                time_limit = PING_TIMEOUT_MAX.min(time_limit * 2);
-            }
-            server.set_cut_off(false);
-            self.reroute();
+async fn watch_link(pipeline: &Pipeline, server: &Server) {
+    let runtime = pipeline.runtime();
+    let (mut time_limit, mut last_verdict) = (PING_TIMEOUT, runtime.now());
+    loop {
+        server.in_use().await;
+        if runtime.now() - last_verdict > WRONG_VERDICT_LASTS {
+            time_limit = PING_TIMEOUT;
         }
+        if is_heard(runtime, server, time_limit).await {
+            continue;
+        }
+        probe("client: was cut off from a part of the pipeline");
+        last_verdict = runtime.now();
+        server.set_cut_off(true);
+        pipeline.reroute();
+        while server.peer.ping().await.is_err() {
+            runtime.sleep(REDIAL_DELAY).await;
+        }
+        if runtime.now() - last_verdict < time_limit * WRONG_WITHIN_TIMEOUTS {
+            time_limit = PING_TIMEOUT_MAX.min(time_limit * 2);
+        }
+        server.set_cut_off(false);
+        pipeline.reroute();
     }
+}
 
-    async fn is_heard(&self, server: &Server, time_limit: Duration) -> bool {
-        let (runtime, peer) = (self.runtime(), &server.peer);
-        let before = peer.signs_of_life();
-        runtime.sleep(SILENCE_BEFORE_PING).await;
-        if peer.signs_of_life() == before {
-            let time_limit = time_limit + server.standing(runtime.now()).latency * PING_LATENCIES;
-            _ = runtime.patiently(time_limit, peer.ping()).await;
-        }
-        peer.signs_of_life() != before
+async fn is_heard(runtime: &Runtime, server: &Server, time_limit: Duration) -> bool {
+    let peer = &server.peer;
+    let before = peer.signs_of_life();
+    runtime.sleep(SILENCE_BEFORE_PING).await;
+    if peer.signs_of_life() == before {
+        let time_limit = time_limit + server.standing(runtime.now()).latency * PING_LATENCIES;
+        _ = runtime.patiently(time_limit, peer.ping()).await;
     }
+    peer.signs_of_life() != before
 }

@@ -1,8 +1,8 @@
 //! The cache of the shard map.
 //!
 //! A stale entry can only cost time, because a storage server refuses what it cannot answer
-//! rightly. So entries never expire: they are looked up again when a replica fails a read. One
-//! background loop does all lookups, so a thousand transactions that miss together cause one.
+//! rightly. So entries never expire: they are looked up again when a replica fails a read. The
+//! cache only lists the keys that are wanted, and [`super::shard_map`] looks them up.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,29 +14,23 @@ use std::{
     time::Duration,
 };
 
-use futures::future::{try_join, try_join_all};
 use ledgerline_protocol::{
-    Address, Key, KeyRange, SYSTEM_BEGIN, Value, Version, View, Zone, codec, key_after,
-    messages::proxy::Priority,
-    shard_map::{SHARDS, Shard, shard_key},
+    Address, Key, KeyRange, SYSTEM_BEGIN, Value, View, Zone, codec, shard_map::Shard,
 };
-use ledgerline_runtime::{Instant, Signal, probe};
+use ledgerline_rpc::Rpc;
+use ledgerline_runtime::{Instant, Runtime, Signal, probe};
 use parking_lot::Mutex;
 
-use super::{Cluster, Wanted, server::Server};
-use crate::{Error, ErrorKind, Result, backoff::Backoff};
+use super::server::Server;
+use crate::{Error, Result};
 
 /// Holds the map of a 40 TB cluster, in about 50 MB.
 const TEAMS_MAX: usize = 200_000;
-/// How many shards on each side of a wanted key come along with it.
-const NEIGHBOURS: usize = 64;
-const LOOKUPS_AT_ONCE: usize = 8;
 /// Whoever is left out asks again after the next round of lookups.
 const WANTED_MAX: usize = 1024;
 /// How often a shard that is still readable is looked up for one failing replica, and how often
 /// a cluster with no map is checked for one.
 const RECHECK_INTERVAL: Duration = Duration::from_millis(500);
-const RETRY: Backoff = Backoff::from_millis(5, 500);
 
 /// A shard, and the storage servers that own it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -56,7 +50,7 @@ pub(super) struct Team {
 }
 
 impl Team {
-    fn addresses(&self) -> impl Iterator<Item = &Address> {
+    pub fn addresses(&self) -> impl Iterator<Item = &Address> {
         self.servers.iter().map(|server| server.peer.address())
     }
 
@@ -90,8 +84,8 @@ impl<'a> Spot<'a> {
     }
 }
 
-#[derive(Default)]
-pub(super) struct Locations {
+pub(crate) struct Locations {
+    rpc: Rpc,
     cache: Signal<Cache>,
     wanted: Signal<BTreeSet<Key>>,
     servers: Mutex<BTreeMap<Address, Arc<Server>>>,
@@ -146,7 +140,22 @@ impl Cache {
     }
 }
 
-impl Cluster {
+impl Locations {
+    pub(super) fn new(rpc: Rpc) -> Self {
+        Self {
+            rpc,
+            cache: Signal::default(),
+            wanted: Signal::default(),
+            servers: Mutex::default(),
+            uses_homes: false.into(),
+            zone: Mutex::default(),
+        }
+    }
+
+    fn runtime(&self) -> &Runtime {
+        self.rpc.runtime()
+    }
+
     pub(super) async fn locate(&self, spot: Spot<'_>) -> Result<Arc<Team>> {
         let mut first_round = None;
         let look = |cache: &Cache| {
@@ -159,7 +168,7 @@ impl Cluster {
             self.want(spot);
             None
         };
-        self.locations.cache.wait_for(look).await
+        self.cache.wait_for(look).await
     }
 
     /// Has the map checked again, and ends when the cache names another team for `spot`.
@@ -168,7 +177,7 @@ impl Cluster {
             self.want(spot);
         }
         let moved = |cache: &Cache| cache.find(spot).is_none_or(|team| !Arc::ptr_eq(team, stale));
-        self.locations.cache.wait_until(moved).await;
+        self.cache.wait_until(moved).await;
         probe("client: followed a shard that had moved");
     }
 
@@ -186,22 +195,23 @@ impl Cluster {
     fn want(&self, spot: Spot<'_>) {
         let is_news =
             |wanted: &BTreeSet<Key>| wanted.len() < WANTED_MAX && !wanted.contains(spot.key());
-        if self.locations.wanted.read(is_news) {
-            self.locations.wanted.update(|wanted| wanted.insert(Key::copy_from_slice(spot.key())));
+        if self.wanted.read(is_news) {
+            self.wanted.update(|wanted| wanted.insert(Key::copy_from_slice(spot.key())));
         }
     }
 
     /// While everything is cached anyway, it is better for requests to travel together.
     pub(super) fn home(&self, team: &Team) -> Option<usize> {
-        team.home.filter(|_| self.locations.uses_homes.load(Relaxed))
+        team.home.filter(|_| self.uses_homes.load(Relaxed))
     }
 
-    pub(super) fn adopt_homes(&self, view: &View) {
-        self.locations.uses_homes.store(view.is_beyond_memory, Relaxed);
+    pub(super) fn adopt(&self, view: &View) {
+        self.adopt_map_holders(view);
+        self.uses_homes.store(view.is_beyond_memory, Relaxed);
     }
 
-    pub(super) fn adopt_map_holders(&self, view: &View) {
-        let known = self.locations.cache.read(|cache| cache.map_holders.clone());
+    fn adopt_map_holders(&self, view: &View) {
+        let known = self.cache.read(|cache| cache.map_holders.clone());
         let addresses = match (&view.map_holders[..], &known) {
             // A new controller has yet to hear from them. They have probably not changed.
             ([], Some(_)) => return,
@@ -212,29 +222,29 @@ impl Cluster {
             .map(|range| Location { range, addresses: addresses.clone() });
         if !addresses.is_empty() && known.is_none_or(|[user, _]| !user.is_at(&locations[0])) {
             let teams = locations.map(|location| Arc::new(self.team_at(location)));
-            self.locations.cache.update(|cache| cache.map_holders = Some(teams));
+            self.cache.update(|cache| cache.map_holders = Some(teams));
         }
     }
 
     pub fn set_zone(&self, zone: Option<Zone>) {
-        let mut own = self.locations.zone.lock();
+        let mut own = self.zone.lock();
         *own = zone;
-        self.locations.servers.lock().values().for_each(|server| server.rank_for(own.as_ref()));
+        self.servers.lock().values().for_each(|server| server.rank_for(own.as_ref()));
     }
 
     fn server_at(&self, address: Address) -> Arc<Server> {
-        let mut known = self.locations.servers.lock();
+        let mut known = self.servers.lock();
         known.entry(address).or_insert_with_key(|to| Server::new(self.rpc.peer(to))).clone()
     }
 
     /// Reads a row of the shard map, and notes its owners' zones.
-    fn decode(&self, (_, value): &(Key, Value)) -> Result<Location> {
+    pub(super) fn decode(&self, (_, value): &(Key, Value)) -> Result<Location> {
         let Shard { range, owners, .. } =
             Shard::decode(value).map_err(|_| Error::CorruptShardMap)?;
         if range.is_empty() || owners.is_empty() {
             return Err(Error::CorruptShardMap);
         }
-        let own = self.locations.zone.lock();
+        let own = self.zone.lock();
         for owner in &owners {
             let server = self.server_at(owner.address.clone());
             server.set_zone(owner.zone.clone());
@@ -255,66 +265,32 @@ impl Cluster {
         Team { range, servers, home, checked: Mutex::new(self.runtime().now()) }
     }
 
-    pub(super) fn fail_lookups_under_way(&self) {
-        self.locations.cache.update(|cache| {
+    /// Waits until some key is wanted. A cluster with no map is checked for one now and then.
+    pub(super) async fn lookup_due(&self) {
+        let any_wanted = self.wanted.wait_until(|wanted| !wanted.is_empty());
+        if !self.cache.read(|cache| cache.is_unmapped) {
+            any_wanted.await;
+        } else if self.runtime().timeout(RECHECK_INTERVAL, any_wanted).await.is_err() {
+            self.want(Spot::At(b""));
+        }
+    }
+
+    pub(super) fn take_wanted(&self) -> BTreeSet<Key> {
+        self.wanted.update(std::mem::take)
+    }
+
+    /// Ends a round of lookups. Those who still wait fail with `failure`, or else ask again.
+    pub(super) fn end_round(&self, failure: Option<Error>) {
+        self.cache.update(|cache| {
             cache.rounds += 1;
-            cache.failure = Some(Error::Broken);
+            cache.failure = failure;
         });
     }
 
-    pub(super) async fn look_up_locations(&self) {
-        let Locations { cache, wanted, .. } = &self.locations;
-        let mut backoff = RETRY;
-        loop {
-            let any_wanted = wanted.wait_until(|wanted| !wanted.is_empty());
-            if !cache.read(|cache| cache.is_unmapped) {
-                any_wanted.await;
-            } else if self.runtime().timeout(RECHECK_INTERVAL, any_wanted).await.is_err() {
-                self.want(Spot::At(b""));
-            }
-            let failure = self.look_up_wanted().await.err();
-            let has_failed = failure.is_some();
-            cache.update(|cache| {
-                cache.rounds += 1;
-                cache.failure = failure.filter(|error| error.kind() == ErrorKind::Fatal);
-            });
-            if has_failed {
-                backoff.wait(self.runtime()).await;
-            } else {
-                backoff = RETRY;
-            }
-        }
-    }
-
-    /// Looks up a few of the wanted keys, spread out so that their neighbours cover many others.
-    async fn look_up_wanted(&self) -> Result<()> {
-        let version = self.read_version(Priority::System).get().await?;
-        let wanted = self.locations.wanted.update(std::mem::take);
-        let keys = wanted.iter().step_by(wanted.len().div_ceil(LOOKUPS_AT_ONCE).max(1));
-        for shards in try_join_all(keys.map(|key| self.shards_around(version, key))).await? {
-            self.remember(&shards);
-        }
-        Ok(())
-    }
-
-    async fn shards_around(&self, version: Version, key: &[u8]) -> Result<Vec<Location>> {
-        let pivot = key_after(&shard_key(key));
-        let before = KeyRange::new(SHARDS.begin, pivot.clone());
-        let after = KeyRange::new(pivot, SHARDS.end);
-        let wanted =
-            |reverse| Wanted { reverse, rows: NEIGHBOURS, bytes: usize::MAX, is_bulk: false };
-        let (before, after) = try_join(
-            self.scan(version, &before, wanted(true)),
-            self.scan(version, &after, wanted(false)),
-        )
-        .await?;
-        before.rows.iter().chain(&after.rows).map(|row| self.decode(row)).collect()
-    }
-
     /// No shards at all means that there is no map.
-    fn remember(&self, shards: &[Location]) {
+    pub(super) fn remember(&self, shards: &[Location]) {
         let now = self.runtime().now();
-        self.locations.cache.update(|cache| {
+        self.cache.update(|cache| {
             cache.is_unmapped = shards.is_empty();
             for shard in shards.iter().filter(|shard| shard.range.begin < SYSTEM_BEGIN) {
                 match cache.teams.get(&shard.range.begin) {
@@ -323,26 +299,5 @@ impl Cluster {
                 }
             }
         });
-    }
-
-    /// The shards that touch `range`, from the map as it is now.
-    pub async fn locations(&self, range: &KeyRange) -> Result<Vec<Location>> {
-        let version = self.read_version(Priority::System).get().await?;
-        let mut shards: Vec<Location> = Vec::new();
-        let mut next = range.begin.clone();
-        while next < range.end {
-            let mut found = self.shards_around(version, &next).await?;
-            self.remember(&found);
-            if found.is_empty() {
-                let holders = self.locate(Spot::At(SYSTEM_BEGIN)).await?;
-                let addresses = holders.addresses().cloned().collect();
-                found.push(Location { range: KeyRange::ALL, addresses });
-            }
-            found.retain(|shard| shard.range.end > next && shard.range.begin < range.end);
-            found.sort_by(|a, b| a.range.cmp(&b.range));
-            next = found.last().ok_or(Error::CorruptShardMap)?.range.end.clone();
-            shards.extend(found);
-        }
-        Ok(shards)
     }
 }

@@ -2,19 +2,26 @@
 //! do when they fail. It hides every failure that it can, and knows nothing of what a transaction
 //! means.
 //!
-//! - `views` follows the cluster state, and `locations` its shard map.
-//! - `server` keeps what is known of each server, and `hedge` asks a second if the first is slow.
-//! - `proxies` holds the ways into the pipeline, and `links` finds out which of them are cut.
-//! - `read_versions`, with `turns`, begins a transaction, in the order that `waiting` keeps.
-//!   `storage` serves its reads, and `commits` ends it.
+//! Each part owns its state, and uses only the parts above it here.
+//!
+//! | part | owns |
+//! |---|---|
+//! | `server` | what is known of one server. `hedge` asks a second if the first is slow |
+//! | `pipeline` | the routes into the current generation. `links` finds out which are cut |
+//! | `views` | the nodes from which the cluster state is followed |
+//! | `read_versions` | the transactions that wait to begin, in `waiting`'s order or for `turns` |
+//! | `commits` | the commits in doubt |
+//! | `locations` | the cache of the shard map |
+//! | `storage` | nothing: it routes reads. `shard_map` uses it to fill `locations` |
 
 mod commits;
 mod hedge;
 mod links;
 mod locations;
-mod proxies;
+mod pipeline;
 mod read_versions;
 mod server;
+mod shard_map;
 mod storage;
 mod turns;
 mod views;
@@ -31,27 +38,32 @@ pub(crate) use read_versions::ReadVersion;
 pub(crate) use storage::{Stretch, Wanted};
 pub(crate) use turns::Claim;
 
-use self::{commits::Doubts, locations::Locations, proxies::Pipeline, read_versions::ReadVersions};
+use self::{
+    commits::Commits, locations::Locations, pipeline::Pipeline, read_versions::ReadVersions,
+    shard_map::ShardMap, storage::Storage, views::ViewFollower,
+};
 
+/// Wires the parts together, and runs their background work.
 pub(crate) struct Cluster {
     pub rpc: Rpc,
     pub view: Signal<Option<Arc<View>>>,
-    pipeline: Signal<Pipeline>,
-    read_versions: ReadVersions,
-    doubts: Doubts,
-    locations: Locations,
+    pub read_versions: Arc<ReadVersions>,
+    pub commits: Commits,
+    pub locations: Arc<Locations>,
+    pub storage: Storage,
+    pub shard_map: ShardMap,
+    pipeline: Pipeline,
 }
 
 impl Cluster {
     pub fn new(rpc: Rpc, view: Signal<Option<Arc<View>>>) -> Self {
-        Self {
-            doubts: Doubts::new(rpc.runtime()),
-            rpc,
-            view,
-            pipeline: Signal::default(),
-            read_versions: ReadVersions::new(),
-            locations: Locations::default(),
-        }
+        let pipeline = Pipeline::new(rpc.clone());
+        let commits = Commits::new(pipeline.clone());
+        let read_versions = Arc::new(ReadVersions::new(pipeline.clone()));
+        let locations = Arc::new(Locations::new(rpc.clone()));
+        let storage = Storage::new(pipeline.clone(), read_versions.clone(), locations.clone());
+        let shard_map = ShardMap::new(read_versions.clone(), locations.clone(), storage.clone());
+        Self { rpc, view, read_versions, commits, locations, storage, shard_map, pipeline }
     }
 
     pub fn runtime(&self) -> &Runtime {
@@ -60,11 +72,12 @@ impl Cluster {
 
     /// The background work, which never ends. Without `seeds`, someone else keeps the view fresh.
     pub async fn run(&self, seeds: &[Address]) {
+        let views = ViewFollower::new(&self.rpc, seeds, &self.view, &self.pipeline);
         let loops = [
-            self.follow_views(seeds).boxed(),
+            views.run().boxed(),
             self.adopt_views().boxed(),
-            self.resolve_doubts().boxed(),
-            self.watch_links().boxed(),
+            self.commits.resolve_doubts().boxed(),
+            links::watch_links(&self.pipeline).boxed(),
         ];
         self.serve_requests_and(loops).await;
     }
@@ -72,17 +85,17 @@ impl Cluster {
     /// Takes the place of [`Self::run`] after a panic, so that nobody waits for ever. With the
     /// pipeline broken, requests fail as they do for a client that the cluster refuses.
     pub async fn fail_requests(&self) {
-        self.mark_broken();
-        self.fail_lookups_under_way();
-        self.serve_requests_and([self.abandon_doubts().boxed()]).await;
+        self.pipeline.mark_broken();
+        self.locations.end_round(Some(crate::Error::Broken));
+        self.serve_requests_and([self.commits.abandon_doubts().boxed()]).await;
     }
 
     async fn serve_requests_and<'a>(&'a self, others: impl IntoIterator<Item = BoxFuture<'a, ()>>) {
         let loops = [
-            self.serve_rounds(Priority::Batch).boxed(),
-            self.serve_rounds(Priority::Normal).boxed(),
-            self.serve_rounds(Priority::System).boxed(),
-            self.look_up_locations().boxed(),
+            self.read_versions.serve_rounds(Priority::Batch).boxed(),
+            self.read_versions.serve_rounds(Priority::Normal).boxed(),
+            self.read_versions.serve_rounds(Priority::System).boxed(),
+            self.shard_map.serve_lookups().boxed(),
         ];
         // Unlike a join, this polls only the loop that was woken.
         FuturesUnordered::from_iter(others.into_iter().chain(loops)).count().await;
@@ -94,9 +107,8 @@ impl Cluster {
             let is_new =
                 |view: &Arc<View>| adopted.as_ref().is_none_or(|old| !Arc::ptr_eq(old, view));
             let view = self.view.wait_for(|view| view.clone().filter(is_new)).await;
-            self.adopt_generation(&view);
-            self.adopt_map_holders(&view);
-            self.adopt_homes(&view);
+            self.pipeline.adopt(&view);
+            self.locations.adopt(&view);
             adopted = Some(view);
         }
     }

@@ -8,12 +8,15 @@
 //! they share their wake-ups and system calls, here and on the storage servers.
 
 use std::{
-    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
 use futures::{
-    StreamExt,
+    FutureExt, StreamExt,
     future::{BoxFuture, Shared, pending},
     stream::FuturesUnordered,
 };
@@ -21,14 +24,14 @@ use ledgerline_protocol::{
     Version,
     messages::proxy::{GetReadVersion, Priority},
 };
-use ledgerline_runtime::{Pacer, Signal, race};
+use ledgerline_runtime::{Pacer, Runtime, Signal, probe, race};
 
 use super::{
-    Cluster,
-    turns::Turn,
-    waiting::{Answer, Round, Waiting},
+    pipeline::Pipeline,
+    turns::{Claim, Turn, await_turn},
+    waiting::{Answer, Outcome, Round, Waiting},
 };
-use crate::{Error, Result, error::Setback};
+use crate::{Error, Result};
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(1);
 const ROUNDS_IN_FLIGHT_MAX: usize = 64;
@@ -38,8 +41,6 @@ const READS_IN_FLIGHT_MAX: usize = 512;
 const HOLD_BACK_MAX: Duration = Duration::from_millis(100);
 const HOLD_BACK_TICK: Duration = Duration::from_millis(1);
 const HEDGE: Duration = Duration::from_millis(20);
-
-pub(super) type Outcome = Result<Version, Setback>;
 
 /// A transaction's read version, or its place in the round that will bring it.
 #[derive(Clone)]
@@ -54,7 +55,7 @@ impl ReadVersion {
         self.outcome().await.map_err(|setback| setback.error)
     }
 
-    pub(super) async fn outcome(self) -> Outcome {
+    async fn outcome(self) -> Outcome {
         match self {
             Self::Given(version) => Ok(version),
             Self::Asked(round) => round.await.map_err(|_| Error::Cancelled)?,
@@ -76,7 +77,8 @@ impl ReadVersion {
     }
 }
 
-pub(super) struct ReadVersions {
+pub(crate) struct ReadVersions {
+    pipeline: Pipeline,
     /// For each priority.
     waiting: [Signal<Waiting>; 3],
     reads_in_flight: AtomicUsize,
@@ -85,38 +87,59 @@ pub(super) struct ReadVersions {
 /// Counts a read as in flight until it is dropped.
 pub(super) struct ReadInFlight<'a>(&'a AtomicUsize);
 
-impl ReadVersions {
-    pub fn new() -> Self {
-        let priorities = [Priority::Batch, Priority::Normal, Priority::System];
-        let waiting = priorities.map(|priority| Signal::new(Waiting::new(priority)));
-        Self { waiting, reads_in_flight: 0.into() }
-    }
-
-    pub fn begin_read(&self) -> ReadInFlight<'_> {
-        self.reads_in_flight.fetch_add(1, Relaxed);
-        ReadInFlight(&self.reads_in_flight)
-    }
-}
-
 impl Drop for ReadInFlight<'_> {
     fn drop(&mut self) {
         self.0.fetch_sub(1, Relaxed);
     }
 }
 
-impl Cluster {
+impl ReadVersions {
+    pub(super) fn new(pipeline: Pipeline) -> Self {
+        let priorities = [Priority::Batch, Priority::Normal, Priority::System];
+        let waiting = priorities.map(|priority| Signal::new(Waiting::new(priority)));
+        Self { pipeline, waiting, reads_in_flight: 0.into() }
+    }
+
+    pub fn runtime(&self) -> &Runtime {
+        self.pipeline.runtime()
+    }
+
+    pub(super) fn begin_read(&self) -> ReadInFlight<'_> {
+        self.reads_in_flight.fetch_add(1, Relaxed);
+        ReadInFlight(&self.reads_in_flight)
+    }
+
     /// A version at or above that of every commit acknowledged before this call.
-    pub fn read_version(&self, priority: Priority) -> ReadVersion {
+    pub fn ask(&self, priority: Priority) -> ReadVersion {
         ReadVersion::Asked(self.waiting(priority).update(Waiting::join))
     }
 
     /// Likewise, for a transaction that has waited behind all the others once already.
-    pub fn read_version_for_retry(&self, priority: Priority) -> ReadVersion {
+    pub fn ask_again(&self, priority: Priority) -> ReadVersion {
         ReadVersion::Asked(self.waiting(priority).update(Waiting::join_again))
     }
 
+    /// Likewise, and no earlier than the version that comes with its turn at a hot range.
+    pub fn ask_in_turn(self: &Arc<Self>, claim: Claim, priority: Priority) -> ReadVersion {
+        let (this, ordinary) = (self.clone(), self.ask_again(priority));
+        let version = async move {
+            let ordinary = match ordinary.outcome().await {
+                Ok(ordinary) => ordinary,
+                refused => return (refused, None),
+            };
+            match this.runtime().timeout(claim.wait_max, await_turn(&this.pipeline, &claim)).await {
+                Ok(Some((version, turn))) => (Ok(ordinary.max(version)), Some(turn)),
+                _ => {
+                    probe("client: went without a turn");
+                    (this.ask_again(priority).outcome().await, None)
+                }
+            }
+        };
+        ReadVersion::InTurn(version.boxed().shared())
+    }
+
     fn waiting(&self, priority: Priority) -> &Signal<Waiting> {
-        &self.read_versions.waiting[priority as usize]
+        &self.waiting[priority as usize]
     }
 
     pub(super) async fn serve_rounds(&self, priority: Priority) {
@@ -148,7 +171,7 @@ impl Cluster {
             Priority::System => return,
         };
         let room = async {
-            while self.read_versions.reads_in_flight.load(Relaxed) >= reads_max {
+            while self.reads_in_flight.load(Relaxed) >= reads_max {
                 self.runtime().sleep(HOLD_BACK_TICK).await;
             }
         };
@@ -158,7 +181,7 @@ impl Cluster {
     async fn serve(&self, priority: Priority, round: Round) {
         let transactions = round.transactions;
         let request = |ordinal| GetReadVersion { ordinal, priority, transactions };
-        round.answer(&self.ask_proxies(HEDGE, request).await);
+        round.answer(&self.pipeline.ask_proxies(HEDGE, request).await);
     }
 }
 

@@ -11,12 +11,13 @@ use ledgerline_protocol::{
         storage::{Cut, Get, Measure, Measurement, ReadError, Scan, Watch},
     },
 };
-use ledgerline_runtime::{probe, race};
+use ledgerline_runtime::{Runtime, probe, race};
 
 use super::{
-    Cluster,
-    hedge::{Reply, Timeouts, worst_first},
-    locations::{Spot, Team},
+    hedge::{self, Reply, Timeouts, worst_first},
+    locations::{Location, Locations, Spot, Team},
+    pipeline::Pipeline,
+    read_versions::ReadVersions,
 };
 use crate::{Error, ErrorKind, Result, backoff::Backoff};
 
@@ -61,7 +62,26 @@ pub(crate) struct Stretch {
     pub reached: Key,
 }
 
-impl Cluster {
+#[derive(Clone)]
+pub(crate) struct Storage {
+    pipeline: Pipeline,
+    read_versions: Arc<ReadVersions>,
+    locations: Arc<Locations>,
+}
+
+impl Storage {
+    pub(super) fn new(
+        pipeline: Pipeline,
+        read_versions: Arc<ReadVersions>,
+        locations: Arc<Locations>,
+    ) -> Self {
+        Self { pipeline, read_versions, locations }
+    }
+
+    fn runtime(&self) -> &Runtime {
+        self.pipeline.runtime()
+    }
+
     pub async fn get(&self, version: Version, key: Key) -> Result<Option<Value>> {
         let request = |_: &Team| Get { version, key: key.clone() };
         Ok(self.read(Spot::At(&key), Prefer::Quickest, request, |reply| reply).await?.0)
@@ -95,14 +115,14 @@ impl Cluster {
         Ok(Stretch { rows: found.rows, reached })
     }
 
-    /// Estimates for each shard's part of `range`, in order.
+    /// Estimates for each shard's part of `range`, in order. A server measures what it has without
+    /// complaint, so `shards` must be fresh.
     pub async fn measure(
         &self,
+        shards: &[Location],
         range: &KeyRange,
         cut: Option<Cut>,
     ) -> Result<Vec<(KeyRange, Measurement)>> {
-        // A server measures what it has without complaint, so the cache must be fresh.
-        let shards = self.locations(range).await?;
         let parts: Vec<_> = shards.iter().filter_map(|s| s.range.intersection(range)).collect();
         let measure = |part: KeyRange| async move {
             let request = |_: &Team| Measure { ranges: vec![part.clone()], cut };
@@ -127,13 +147,15 @@ impl Cluster {
             Timeouts { hedge, renewals: HEDGE_RENEWALS, last_hope: LAST_HOPE_FIRST };
         let (mut backoff, mut failing_since) = (RETRY, None);
         loop {
-            let team = self.locate(spot).await?;
-            let home = if prefer == Prefer::First { Some(0) } else { self.home(&team) };
+            let team = self.locations.locate(spot).await?;
+            let home = if prefer == Prefer::First { Some(0) } else { self.locations.home(&team) };
             let in_flight = self.read_versions.begin_read();
-            let outcome = self.ask(&team.servers, home, &request(&team), time_limit, judge).await;
+            let outcome =
+                hedge::ask(self.runtime(), &team.servers, home, &request(&team), time_limit, judge)
+                    .await;
             drop(in_flight);
             if !outcome.excuses.is_empty() {
-                self.recheck(spot, &team);
+                self.locations.recheck(spot, &team);
             }
             if let Some((answer, _)) = outcome.answer {
                 return Ok((answer, team));
@@ -143,7 +165,7 @@ impl Cluster {
                 return Err(Error::TooOld);
             }
             probe("client: no replica could serve a read");
-            self.check_welcome()?;
+            self.pipeline.check_welcome()?;
             let now = self.runtime().now();
             if now - *failing_since.get_or_insert(now) >= EXCUSES_MAX
                 && let Some(error) = explain(&outcome.excuses)
@@ -154,7 +176,11 @@ impl Cluster {
             let pause = backoff.wait(self.runtime());
             let may_have_moved =
                 outcome.excuses.iter().any(|e| matches!(e, None | Some(ReadError::NotHere)));
-            if may_have_moved { race(self.relocate(spot, &team), pause).await } else { pause.await }
+            if may_have_moved {
+                race(self.locations.relocate(spot, &team), pause).await
+            } else {
+                pause.await
+            }
         }
     }
 
@@ -164,7 +190,7 @@ impl Cluster {
         let mut backoff = WATCH_RETRY;
         loop {
             let spot = Spot::At(&request.key);
-            let team = self.locate(spot).await?;
+            let team = self.locations.locate(spot).await?;
             let best = worst_first(&team.servers, None, self.runtime().now()).pop();
             let server = &team.servers[best.ok_or(Error::CorruptShardMap)?.1];
             let mut replies = server.peer.stream(&request);
@@ -174,11 +200,11 @@ impl Cluster {
                 Ok(_) => {
                     probe("client: a watch lost its replica");
                     server.shun(self.runtime().now());
-                    race(self.relocate(spot, &team), backoff.wait(self.runtime())).await;
+                    race(self.locations.relocate(spot, &team), backoff.wait(self.runtime())).await;
                 }
             }
             drop(replies);
-            match self.read_version_for_retry(Priority::Normal).get().await {
+            match self.read_versions.ask_again(Priority::Normal).get().await {
                 Ok(version) => request.version = version,
                 Err(error) if error.kind() == ErrorKind::Fatal => return Err(error),
                 Err(_) => self.runtime().sleep(EXCUSES_MAX).await,

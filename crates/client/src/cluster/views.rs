@@ -4,17 +4,17 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use ledgerline_protocol::{Address, View, limits::COPIES, messages::control::FollowView};
-use ledgerline_rpc::RpcError;
-use ledgerline_runtime::{Instant, race};
+use ledgerline_rpc::{Rpc, RpcError};
+use ledgerline_runtime::{Instant, Runtime, Signal, race};
 use parking_lot::Mutex;
 
-use super::Cluster;
+use super::pipeline::Pipeline;
 use crate::{backoff::Backoff, founding};
 
 /// How long a node may lag behind the others, or give no view at all, before another is tried.
 const LAG_MAX: Duration = Duration::from_secs(1);
 /// How long a node that failed stays at the back of the line.
-const GRUDGE: Duration = Duration::from_secs(5);
+const FAILURE_REMEMBERED: Duration = Duration::from_secs(5);
 const RETRY: Backoff = Backoff::from_millis(10, 250);
 
 #[derive(Default)]
@@ -24,30 +24,51 @@ struct Sources {
     failures: BTreeMap<Address, (Instant, RpcError)>,
 }
 
-impl Cluster {
-    pub(super) async fn follow_views(&self, seeds: &[Address]) {
-        if !seeds.is_empty() {
-            let sources = Mutex::default();
-            join_all((0..COPIES).map(|_| self.keep_following(seeds, &sources))).await;
+pub(super) struct ViewFollower<'a> {
+    rpc: &'a Rpc,
+    seeds: &'a [Address],
+    view: &'a Signal<Option<Arc<View>>>,
+    /// Is told when the cluster refuses this client.
+    pipeline: &'a Pipeline,
+    sources: Mutex<Sources>,
+}
+
+impl<'a> ViewFollower<'a> {
+    pub fn new(
+        rpc: &'a Rpc,
+        seeds: &'a [Address],
+        view: &'a Signal<Option<Arc<View>>>,
+        pipeline: &'a Pipeline,
+    ) -> Self {
+        Self { rpc, seeds, view, pipeline, sources: Mutex::default() }
+    }
+
+    fn runtime(&self) -> &Runtime {
+        self.rpc.runtime()
+    }
+
+    pub async fn run(&self) {
+        if !self.seeds.is_empty() {
+            join_all((0..COPIES).map(|_| self.keep_following())).await;
         }
     }
 
-    async fn keep_following(&self, seeds: &[Address], sources: &Mutex<Sources>) {
+    async fn keep_following(&self) {
         let mut backoff = RETRY;
         loop {
-            let Some(node) = self.choose_source(seeds, sources) else {
+            let Some(node) = self.choose_source() else {
                 // The other followers have taken all the candidates that there are so far.
                 _ = self.runtime().timeout(LAG_MAX, self.view_newer_than(self.view.get())).await;
                 continue;
             };
             let began = self.runtime().now();
-            let ended = self.follow(&node, seeds, sources).await;
+            let ended = self.follow(&node).await;
             let now = self.runtime().now();
-            sources.lock().followed.retain(|followed| *followed != node);
+            self.sources.lock().followed.retain(|followed| *followed != node);
             if let Err(error) = ended {
-                sources.lock().failures.insert(node, (now, error));
-                self.note_refusal(seeds, sources);
-                if now - began > GRUDGE {
+                self.sources.lock().failures.insert(node, (now, error));
+                self.note_refusal();
+                if now - began > FAILURE_REMEMBERED {
                     backoff = RETRY;
                 }
                 backoff.wait(self.runtime()).await;
@@ -57,9 +78,9 @@ impl Cluster {
 
     /// Each node that might give a view, and whether it is a coordinator. Those are preferred,
     /// because they are on different machines and are replaced when they fail.
-    fn candidates(&self, seeds: &[Address]) -> BTreeMap<Address, bool> {
+    fn candidates(&self) -> BTreeMap<Address, bool> {
         let mut candidates: BTreeMap<_, _> =
-            seeds.iter().map(|seed| (seed.clone(), false)).collect();
+            self.seeds.iter().map(|seed| (seed.clone(), false)).collect();
         if let Some(view) = self.view.get() {
             let pipeline =
                 view.cluster_state.generation.iter().flat_map(|current| current.processes());
@@ -72,42 +93,36 @@ impl Cluster {
         candidates
     }
 
-    fn choose_source(&self, seeds: &[Address], sources: &Mutex<Sources>) -> Option<Address> {
-        let (candidates, now) = (self.candidates(seeds), self.runtime().now());
-        let mut sources = sources.lock();
+    fn choose_source(&self) -> Option<Address> {
+        let (candidates, now) = (self.candidates(), self.runtime().now());
+        let mut sources = self.sources.lock();
         sources.failures.retain(|node, _| candidates.contains_key(node));
         let free = candidates.into_iter().filter(|(node, _)| !sources.followed.contains(node));
         let (node, _) = free.min_by_key(|(node, is_coordinator)| {
             let failed = sources.failures.get(node).map(|(at, _)| *at);
-            (failed.filter(|at| now - *at < GRUDGE), !is_coordinator, self.runtime().random())
+            (
+                failed.filter(|at| now - *at < FAILURE_REMEMBERED),
+                !is_coordinator,
+                self.runtime().random(),
+            )
         })?;
         sources.followed.push(node.clone());
         Some(node)
     }
 
     /// Ends well if the node is no coordinator, and should make way for one.
-    async fn follow(
-        &self,
-        node: &Address,
-        seeds: &[Address],
-        sources: &Mutex<Sources>,
-    ) -> Result<(), RpcError> {
+    async fn follow(&self, node: &Address) -> Result<(), RpcError> {
         // Other nodes may share a machine, and so all be cut off by one or two failures.
         let make_way = async {
             let is_outsider = |view: &Arc<View>| !is_coordinator(view, node);
             self.view.wait_until(|view| view.as_ref().is_some_and(is_outsider)).await;
-            self.runtime().sleep(GRUDGE).await;
+            self.runtime().sleep(FAILURE_REMEMBERED).await;
             Ok(())
         };
-        race(make_way, self.take_views(node, seeds, sources)).await
+        race(make_way, self.take_views(node)).await
     }
 
-    async fn take_views(
-        &self,
-        node: &Address,
-        seeds: &[Address],
-        sources: &Mutex<Sources>,
-    ) -> Result<(), RpcError> {
+    async fn take_views(&self, node: &Address) -> Result<(), RpcError> {
         let is_first_contact = self.view.read(Option::is_none);
         let mut views = self.rpc.stream(node, &FollowView);
         let mut last = None;
@@ -120,13 +135,13 @@ impl Cluster {
                 Err(RpcError::Lost)
             };
             let view = Arc::new(race(views.next(), lagging).await?);
-            founding::join(&self.rpc, seeds, Some(view.cluster_state.founding.id)).await;
+            founding::join(self.rpc, self.seeds, Some(view.cluster_state.founding.id)).await;
             if self.rpc.founding() != Some(view.cluster_state.founding.id) {
                 // The next request names our founding, and the node then explains its refusal.
                 return Err(RpcError::Lost);
             }
-            sources.lock().failures.remove(node);
-            self.set_refusal(None);
+            self.sources.lock().failures.remove(node);
+            self.pipeline.set_refusal(None);
             if self.view.read(|newest| is_newer(Some(&view), newest.as_ref())) {
                 self.view.set(Some(view.clone()));
             }
@@ -144,9 +159,9 @@ impl Cluster {
     /// Transactions fail, instead of waiting, once every candidate has failed and some have
     /// refused us. One refusal among nodes that are down may be a reused address, so
     /// after first contact it takes a majority of all, or of the seeds.
-    fn note_refusal(&self, seeds: &[Address], sources: &Mutex<Sources>) {
-        let candidates = self.candidates(seeds);
-        let sources = sources.lock();
+    fn note_refusal(&self) {
+        let candidates = self.candidates();
+        let sources = self.sources.lock();
         let failures = candidates.keys().map(|node| Some((node, &sources.failures.get(node)?.1)));
         let Some(failures) = failures.collect::<Option<Vec<_>>>() else { return };
         let refusals = failures.iter().filter_map(|(node, error)| match error {
@@ -154,12 +169,12 @@ impl Cluster {
             _ => None,
         });
         let refusals: Vec<_> = refusals.collect();
-        let from_seeds = refusals.iter().filter(|(node, _)| seeds.contains(node)).count();
+        let from_seeds = refusals.iter().filter(|(node, _)| self.seeds.contains(node)).count();
         let is_refused = self.view.read(Option::is_none)
             || refusals.len() > candidates.len() / 2
-            || from_seeds > seeds.len() / 2;
+            || from_seeds > self.seeds.len() / 2;
         let refusal = refusals.first().filter(|_| is_refused);
-        self.set_refusal(refusal.map(|(node, reason)| format!("{node}: {reason}")));
+        self.pipeline.set_refusal(refusal.map(|(node, reason)| format!("{node}: {reason}")));
     }
 }
 

@@ -5,14 +5,18 @@
 use std::collections::VecDeque;
 
 use futures::{FutureExt, channel::oneshot, future::Shared};
-use ledgerline_protocol::messages::proxy::{GetReadVersion, Priority};
+use ledgerline_protocol::{
+    Version,
+    messages::proxy::{GetReadVersion, Priority},
+};
 
-use super::read_versions::Outcome;
+use crate::error::Setback;
 
 /// A round's transactions all read at once, and others queue behind them, so rounds of batch
 /// priority are small.
 const BATCH_TRANSACTIONS_MAX: u32 = 8;
 
+pub(super) type Outcome = Result<Version, Setback>;
 pub(super) type Answer = Shared<oneshot::Receiver<Outcome>>;
 
 pub(super) struct Waiting {
@@ -104,8 +108,6 @@ impl Round {
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_protocol::Version;
-
     use super::*;
 
     const FULL: usize = GetReadVersion::TRANSACTIONS_MAX as usize;

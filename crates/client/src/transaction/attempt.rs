@@ -1,7 +1,5 @@
 //! The state of one attempt at a transaction. A retry starts with a new one.
 
-use std::sync::Arc;
-
 use futures::channel::oneshot;
 use ledgerline_protocol::{
     ConflictRange, ConflictRanges, ConflictRangesBuilder,
@@ -76,11 +74,11 @@ impl Attempt {
         self.spoiled_by.get_or_insert(error);
     }
 
-    pub fn read_version(&mut self, cluster: &Arc<Cluster>, options: &Options) -> ReadVersion {
+    pub fn read_version(&mut self, cluster: &Cluster, options: &Options) -> ReadVersion {
         let ask = || match self.claim.clone() {
-            Some(claim) => cluster.read_version_in_turn(claim, options.priority),
-            None if self.is_retry => cluster.read_version_for_retry(options.priority),
-            None => cluster.read_version(options.priority),
+            Some(claim) => cluster.read_versions.ask_in_turn(claim, options.priority),
+            None if self.is_retry => cluster.read_versions.ask_again(options.priority),
+            None => cluster.read_versions.ask(options.priority),
         };
         self.read_version.get_or_insert_with(ask).clone()
     }

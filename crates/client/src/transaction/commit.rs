@@ -9,9 +9,10 @@ use futures::{
 use ledgerline_protocol::{ConflictRanges, Mutations, messages::proxy::Commit};
 
 use super::{
-    Ticket, Transaction,
+    Transaction,
     attempt::{Attempt, Phase, UnarmedWatch},
     reads::value_of,
+    state::Ticket,
     writes::check_key,
 };
 use crate::{
@@ -93,10 +94,10 @@ impl Transaction {
             let effect = self.read_key(&key, attempt, options)?;
             let (arm, armed) = oneshot::channel();
             attempt.watches.push(UnarmedWatch { key: key.clone(), effect, arm });
-            let database = self.database().clone();
+            let connection = self.shared.connection.clone();
             Ok(async move {
                 let (version, value) = armed.await.unwrap_or(Err(Error::Cancelled))?;
-                database.cluster().watch(version, key, value).await
+                connection.cluster.storage.watch(version, key, value).await
             })
         })
     }
@@ -162,7 +163,7 @@ impl Sealed {
                         mutations,
                     }
                 };
-                Ok(ticket.cluster().commit(build).await.map(Some))
+                Ok(ticket.cluster().commits.commit(build).await.map(Some))
             }))
             .await;
         let outcome = match outcome {

@@ -3,8 +3,8 @@
 use std::iter::Peekable;
 
 use super::{
-    Ticket,
     overlay::{Effect, Overlay},
+    state::Ticket,
     writes::shorten,
 };
 use crate::{

@@ -11,23 +11,24 @@ mod overlay;
 mod read_cache;
 mod reads;
 mod retry;
+mod retry_delay;
 mod spans;
+mod state;
 mod writes;
 
 use std::sync::Arc;
 
 use ledgerline_protocol::{ConflictRange, METADATA_VERSION_KEY, Mutation};
-use ledgerline_runtime::Instant;
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::MutexGuard;
 
 use self::{
     attempt::Attempt,
-    retry::Retries,
     spans::coalesce,
+    state::{Shared, State, Ticket},
     writes::{admit, admit_range, written_by},
 };
 use crate::{
-    Database, Error, KeyRange, MutationKind, Options, Pending, Result, cluster::Cluster, key_after,
+    Error, KeyRange, MutationKind, Options, Pending, Result, connection::Connection, key_after,
 };
 
 /// Reads from one snapshot, and writes that take effect together or not at all.
@@ -41,35 +42,10 @@ pub struct Transaction {
     adds_write_conflicts: bool,
 }
 
-struct Shared {
-    database: Database,
-    state: Mutex<State>,
-}
-
-struct State {
-    options: Options,
-    begun: Instant,
-    retries: Retries,
-    /// Tells the futures of earlier attempts that they are too late.
-    attempt_number: u64,
-    attempt: Attempt,
-}
-
-/// What an operation keeps from the moment of its call.
-#[derive(Clone)]
-struct Ticket {
-    shared: Arc<Shared>,
-    attempt_number: u64,
-    deadline: Option<Instant>,
-    /// As in FoundationDB, turning off read-your-writes turns off the read cache too.
-    caches_reads: bool,
-    bulk_scans: bool,
-}
-
 impl Transaction {
-    pub(crate) fn new(database: Database) -> Self {
-        let state = Mutex::new(State::new(&database, 0));
-        let shared = Arc::new(Shared { database, state });
+    pub(crate) fn new(connection: Arc<Connection>, defaults: Options) -> Self {
+        let state = State::new(connection.cluster.runtime(), defaults, 0).into();
+        let shared = Arc::new(Shared { connection, defaults, state });
         Self { shared, is_snapshot: false, adds_write_conflicts: true }
     }
 
@@ -83,10 +59,6 @@ impl Transaction {
     /// versionstamped key is the exception, as in FoundationDB, since the proxy adds its range.
     pub fn without_write_conflicts(&self) -> Self {
         Self { adds_write_conflicts: false, ..self.clone() }
-    }
-
-    pub fn database(&self) -> &Database {
-        &self.shared.database
     }
 
     pub fn options(&self) -> Options {
@@ -255,7 +227,7 @@ impl Transaction {
 
     fn ticket(&self, state: &State) -> Result<Ticket> {
         let deadline = state.options.timeout.map(|timeout| state.begun + timeout);
-        if deadline.is_some_and(|deadline| self.database().runtime().now() >= deadline) {
+        if deadline.is_some_and(|deadline| self.shared.runtime().now() >= deadline) {
             return Err(Error::TimedOut);
         }
         let (attempt_number, caches_reads) = (state.attempt_number, state.options.read_your_writes);
@@ -265,33 +237,5 @@ impl Transaction {
 
     fn state(&self) -> MutexGuard<'_, State> {
         self.shared.state.lock()
-    }
-}
-
-impl State {
-    fn new(database: &Database, attempt_number: u64) -> Self {
-        let (options, begun) = (*database.options(), database.runtime().now());
-        Self { options, begun, retries: Retries::NONE, attempt_number, attempt: Attempt::default() }
-    }
-}
-
-impl Ticket {
-    fn cluster(&self) -> &Arc<Cluster> {
-        self.shared.database.cluster()
-    }
-
-    /// Gives up on `work` at the transaction's deadline. It comes pinned, so that it is not
-    /// copied into this future, which would double the size of every operation.
-    async fn in_time<T>(&self, work: impl Future<Output = Result<T>> + Unpin) -> Result<T> {
-        let Some(deadline) = self.deadline else { return work.await };
-        let runtime = self.cluster().runtime();
-        runtime.timeout(deadline - runtime.now(), work).await.unwrap_or(Err(Error::TimedOut))
-    }
-
-    /// Fails if the operation's attempt is over.
-    fn with_attempt<T>(&self, change: impl FnOnce(&mut Attempt) -> T) -> Result<T> {
-        let mut state = self.shared.state.lock();
-        let is_current = state.attempt_number == self.attempt_number;
-        is_current.then(|| change(&mut state.attempt)).ok_or(Error::Cancelled)
     }
 }

@@ -13,16 +13,16 @@ use ledgerline_protocol::{ConflictRange, METADATA_VERSION_KEY, messages::storage
 use smallvec::SmallVec;
 
 use super::{
-    Ticket, Transaction,
-    attempt::{Attempt, Phase},
+    Transaction,
+    attempt::Attempt,
     cursor::{Cursor, Lens, pivot},
     overlay::{Effect, Overlay},
+    state::Ticket,
     writes::{admit_range, check_key},
 };
 use crate::{
     Error, Key, KeyRange, KeySelector, Location, Options, Page, Pending, Result, Scan, Value,
-    Version,
-    cluster::{ReadVersion, Stretch, Wanted},
+    Version, cluster::ReadVersion,
 };
 
 /// A stream's pages grow from the first size to the last, so that a caller who stops early has
@@ -126,7 +126,7 @@ impl Transaction {
     pub fn read_version(&self) -> Pending<Version> {
         let state = &mut *self.state();
         let ticket = self.ticket(state);
-        let version = state.attempt.read_version(self.database().cluster(), &state.options);
+        let version = state.attempt.read_version(self.shared.cluster(), &state.options);
         Box::pin(async move { ticket?.in_time(pin!(version.get())).await })
     }
 
@@ -144,7 +144,7 @@ impl Transaction {
     /// Roughly how many bytes `range` holds now. Like the next two, it is no part of the snapshot.
     pub fn estimated_size(&self, range: KeyRange) -> Pending<u64> {
         self.survey(range, |ticket, range| async move {
-            let parts = ticket.cluster().measure(&range, None).await?;
+            let parts = ticket.measure(&range, None).await?;
             Ok(parts.iter().map(|(_, part)| part.bytes).sum())
         })
     }
@@ -155,7 +155,7 @@ impl Transaction {
         self.survey(range, move |ticket, range| async move {
             let cut = Some(Cut::EveryBytes(chunk_bytes.max(1)));
             let mut points = vec![begin];
-            for (part, measurement) in ticket.cluster().measure(&range, cut).await? {
+            for (part, measurement) in ticket.measure(&range, cut).await? {
                 points.extend(measurement.cuts);
                 points.extend((part.end < range.end).then_some(part.end));
             }
@@ -166,7 +166,9 @@ impl Transaction {
 
     /// The shards that touch `range`, in order.
     pub fn locations(&self, range: KeyRange) -> Pending<Vec<Location>> {
-        self.survey(range, |ticket, range| async move { ticket.cluster().locations(&range).await })
+        self.survey(range, |ticket, range| async move {
+            ticket.cluster().shard_map.shards(&range).await
+        })
     }
 
     fn survey<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
@@ -284,49 +286,6 @@ impl RangeRead {
         for range in self.seen.drain(..).filter(|_| self.conflicts) {
             attempt.note_range_read(&range, self.lens.overlay.as_ref());
         }
-    }
-}
-
-impl Ticket {
-    /// From the read cache, or else from storage.
-    async fn stored_value(&self, version: &ReadVersion, key: Key) -> Result<Option<Value>> {
-        if let Some(value) = self.with_attempt(|attempt| attempt.cache.get(&key))? {
-            return Ok(value);
-        }
-        let version = version.clone().get().await?;
-        // Boxed only now, and so by the thread that will use it, which keeps its memory warm.
-        let value = Box::pin(self.cluster().get(version, key.clone())).await?;
-        if self.caches_reads {
-            self.with_attempt(|attempt| attempt.cache.insert_key(&key, value.as_deref()))?;
-        }
-        Ok(value)
-    }
-
-    /// The first part of `range`, from the read cache or else from storage.
-    pub(super) async fn stored_rows(
-        &self,
-        version: &ReadVersion,
-        range: &KeyRange,
-        wanted: Wanted,
-    ) -> Result<Stretch> {
-        if let Some(found) = self.with_attempt(|attempt| attempt.cache.scan(range, wanted))? {
-            return Ok(found);
-        }
-        let version = version.clone().get().await?;
-        let found = Box::pin(self.cluster().scan(version, range, wanted)).await?;
-        if self.caches_reads {
-            self.with_attempt(|attempt| attempt.cache.insert_scan(range, &found, wanted.reverse))?;
-        }
-        Ok(found)
-    }
-
-    fn end_read<T>(&self, result: Result<T>, note: impl FnOnce(&mut Attempt)) -> Result<T> {
-        self.with_attempt(|attempt| match (&attempt.phase, &result) {
-            (Phase::Sealed { .. }, _) | (_, Err(Error::Unreadable)) => {}
-            (Phase::Open, Ok(_)) => note(attempt),
-            (Phase::Open, Err(error)) => attempt.spoil(error.clone()),
-        })?;
-        result
     }
 }
 

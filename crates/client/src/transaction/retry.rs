@@ -4,43 +4,12 @@ use std::{pin::pin, time::Duration};
 
 use futures::FutureExt;
 use ledgerline_protocol::messages::resolver::AwaitTurn;
-use ledgerline_runtime::Runtime;
 
-use super::{State, Transaction};
-use crate::{Error, ErrorKind, Pending, Result, backoff::Backoff, cluster::Claim, error::Setback};
-
-/// A recovery fails all transactions in flight, through no fault of theirs. Getting the next read
-/// version takes until it is over, so more waiting would only lengthen the pause. This bounds the
-/// harm where that reasoning is wrong.
-const PROMPT_RETRIES_MAX: u32 = 3;
+use super::{Transaction, state::State};
+use crate::{Error, ErrorKind, Pending, Result, cluster::Claim};
 
 /// After this long in a line, a transaction tries without a turn, and then takes its place again.
 const TURN_WAIT_MAX: Duration = Duration::from_secs(4);
-
-pub(super) struct Retries {
-    count: u32,
-    prompt: u32,
-    backoff: Backoff,
-}
-
-impl Retries {
-    pub const NONE: Self = Self { count: 0, prompt: 0, backoff: Backoff::from_millis(4, 1000) };
-
-    fn next_delay(&mut self, setback: &Setback, runtime: &Runtime) -> Duration {
-        self.count = self.count.saturating_add(1);
-        match (&setback.error, setback.retry_after) {
-            // Most conflicts are chance, and the loser is told only once the winner can be read.
-            (Error::Conflict(_), _) if self.count == 1 => Duration::ZERO,
-            // Many were told the same time, and must not all come back at it.
-            (_, Some(least)) => least + self.backoff.draw(runtime),
-            (Error::Interrupted | Error::TooOld, None) if self.prompt < PROMPT_RETRIES_MAX => {
-                self.prompt += 1;
-                Duration::ZERO
-            }
-            _ => self.backoff.draw(runtime),
-        }
-    }
-}
 
 impl Transaction {
     /// The step between two attempts of a hand-written retry loop. If another attempt is allowed
@@ -60,7 +29,7 @@ impl Transaction {
             if delay.is_zero() {
                 return Ok(());
             }
-            ticket.in_time(pin!(ticket.cluster().runtime().sleep(delay).map(Ok))).await
+            ticket.in_time(pin!(ticket.shared.runtime().sleep(delay).map(Ok))).await
         })
     }
 
@@ -72,7 +41,7 @@ impl Transaction {
         // The caller may have rebuilt the error from its code, and lost the details.
         let known = state.attempt.setback().filter(|known| known.error.code() == error.code());
         let setback = known.unwrap_or_else(|| error.into());
-        let delay = state.retries.next_delay(&setback, self.database().runtime());
+        let delay = state.retries.next_delay(&setback, self.shared.runtime());
         let delay_max = state.options.retry_delay_max.unwrap_or(Duration::MAX);
         let (failed, delay) = (std::mem::take(&mut state.attempt), delay.min(delay_max));
         state.attempt.is_retry = true;
@@ -97,7 +66,7 @@ impl Transaction {
     /// Makes this like a transaction that has just begun, with the database's options.
     pub fn reset(&self) {
         let mut state = self.state();
-        *state = State::new(self.database(), state.attempt_number + 1);
+        *state = State::new(self.shared.runtime(), self.shared.defaults, state.attempt_number + 1);
     }
 
     /// How many attempts came before this one.

@@ -1,4 +1,4 @@
-//! The ways into the current generation's pipeline, and questions that may be asked twice.
+//! The routes into the current generation's pipeline, and questions that may be asked twice.
 //!
 //! Requests go to the proxies that are within reach or, if [`super::links`] finds none, to
 //! *relays*: coordinators that pass them on.
@@ -15,11 +15,11 @@ use ledgerline_protocol::{
     Address, Key, View,
     messages::{Call, proxy::Refusal},
 };
-use ledgerline_runtime::{probe, race};
+use ledgerline_rpc::Rpc;
+use ledgerline_runtime::{Runtime, Signal, probe, race};
 
 use super::{
-    Cluster,
-    hedge::{Reply, Timeouts},
+    hedge::{self, Reply, Timeouts},
     server::Server,
 };
 use crate::{Error, Result, backoff::Backoff, error::Setback};
@@ -28,9 +28,16 @@ use crate::{Error, Result, backoff::Backoff, error::Setback};
 const RETRY: Backoff = Backoff::from_millis(10, 200);
 const LAST_HOPE: Duration = Duration::from_secs(2);
 
-#[derive(Default)]
+/// Clones share their state.
+#[derive(Clone)]
 pub(super) struct Pipeline {
-    pub proxies: Option<Arc<Proxies>>,
+    rpc: Rpc,
+    state: Signal<State>,
+}
+
+#[derive(Default)]
+struct State {
+    proxies: Option<Arc<Proxies>>,
     /// Why the cluster will not talk to this client, if it will not.
     refusal: Option<String>,
     is_broken: bool,
@@ -39,14 +46,14 @@ pub(super) struct Pipeline {
 /// One generation's proxies, as long as the same ones are within reach.
 pub(super) struct Proxies {
     pub ordinal: u64,
-    ways: Arc<Ways>,
+    routes: Arc<Routes>,
     /// Those to ask: proxies, or else relays.
     servers: Vec<Arc<Server>>,
     last_to_answer: AtomicUsize,
 }
 
-/// The ways into one generation's pipeline.
-struct Ways {
+/// The routes into one generation's pipeline.
+struct Routes {
     proxies: Vec<Arc<Server>>,
     /// Other nodes, which pass requests on.
     relays: Vec<Arc<Server>>,
@@ -55,14 +62,14 @@ struct Ways {
 }
 
 impl Proxies {
-    fn new(ordinal: u64, ways: Arc<Ways>) -> Arc<Self> {
+    fn new(ordinal: u64, routes: Arc<Routes>) -> Arc<Self> {
         let within_reach = |servers: &Vec<Arc<Server>>| {
             let servers: Vec<_> = servers.iter().filter(|s| !s.is_cut_off()).cloned().collect();
             (!servers.is_empty()).then_some(servers)
         };
-        let servers = within_reach(&ways.proxies).or_else(|| within_reach(&ways.relays));
-        let servers = servers.unwrap_or_else(|| ways.proxies.clone());
-        Arc::new(Self { ordinal, ways, servers, last_to_answer: AtomicUsize::new(0) })
+        let servers = within_reach(&routes.proxies).or_else(|| within_reach(&routes.relays));
+        let servers = servers.unwrap_or_else(|| routes.proxies.clone());
+        Arc::new(Self { ordinal, routes, servers, last_to_answer: AtomicUsize::new(0) })
     }
 
     /// A commit cannot be hedged, so it goes to the proxy that was last seen to be well.
@@ -72,34 +79,41 @@ impl Proxies {
 
     /// Every server whose link is watched.
     pub fn watched(&self) -> impl Iterator<Item = &Arc<Server>> {
-        let Ways { proxies, relays, resolvers, .. } = &*self.ways;
+        let Routes { proxies, relays, resolvers, .. } = &*self.routes;
         proxies.iter().chain(relays).chain(resolvers.iter().map(|(_, it)| it))
     }
 
     pub fn resolver_for(&self, key: &Key) -> Option<&Arc<Server>> {
-        self.ways.resolvers.iter().rfind(|(begin, _)| begin <= key).map(|(_, resolver)| resolver)
+        self.routes.resolvers.iter().rfind(|(begin, _)| begin <= key).map(|(_, resolver)| resolver)
     }
 }
 
-impl Cluster {
-    pub(super) fn adopt_generation(&self, view: &View) {
+impl Pipeline {
+    pub fn new(rpc: Rpc) -> Self {
+        Self { rpc, state: Signal::default() }
+    }
+
+    pub fn runtime(&self) -> &Runtime {
+        self.rpc.runtime()
+    }
+
+    pub fn adopt(&self, view: &View) {
         let Some(generation) = &view.cluster_state.generation else { return };
         let ordinal = generation.id().ordinal;
-        if self.pipeline.read(|pipeline| pipeline.ordinal() >= ordinal) {
+        if self.state.read(|state| state.ordinal() >= ordinal) {
             return;
         }
         let proxies = || generation.proxies.iter().map(|proxy| &proxy.address);
         let relays =
             view.cluster_state.coordinators.addresses().filter(|a| proxies().all(|p| p != *a));
-        let ways = Ways {
+        let routes = Routes {
             proxies: self.servers_at(proxies()),
             relays: self.servers_at(relays),
             resolvers: (generation.resolvers.iter())
-                .map(|seat| (seat.begin.clone(), Server::new(self.rpc.peer(&seat.process.address))))
+                .map(|it| (it.begin.clone(), Server::new(self.rpc.peer(&it.process.address))))
                 .collect(),
         };
-        self.pipeline
-            .update(|pipeline| pipeline.proxies = Some(Proxies::new(ordinal, ways.into())));
+        self.state.update(|state| state.proxies = Some(Proxies::new(ordinal, routes.into())));
     }
 
     fn servers_at<'a>(&self, addresses: impl Iterator<Item = &'a Address>) -> Vec<Arc<Server>> {
@@ -111,45 +125,49 @@ impl Cluster {
     }
 
     /// Call it when a server has been cut off, or has come back.
-    pub(super) fn reroute(&self) {
-        self.pipeline.update(|Pipeline { proxies, .. }| {
-            *proxies = proxies.take().map(|old| Proxies::new(old.ordinal, old.ways.clone()));
+    pub fn reroute(&self) {
+        self.state.update(|State { proxies, .. }| {
+            *proxies = proxies.take().map(|old| Proxies::new(old.ordinal, old.routes.clone()));
         });
     }
 
-    pub(super) fn set_refusal(&self, refusal: Option<String>) {
-        if self.pipeline.read(|pipeline| pipeline.refusal != refusal) {
-            self.pipeline.update(|pipeline| pipeline.refusal = refusal);
+    pub fn set_refusal(&self, refusal: Option<String>) {
+        if self.state.read(|state| state.refusal != refusal) {
+            self.state.update(|state| state.refusal = refusal);
         }
     }
 
-    pub(super) fn mark_broken(&self) {
-        self.pipeline.update(|pipeline| pipeline.is_broken = true);
+    pub fn mark_broken(&self) {
+        self.state.update(|state| state.is_broken = true);
     }
 
-    pub(super) fn check_welcome(&self) -> Result<()> {
-        self.pipeline.read(Pipeline::check_welcome)
+    pub fn check_welcome(&self) -> Result<()> {
+        self.state.read(State::check_welcome)
     }
 
-    pub(super) async fn proxies(&self) -> Result<Arc<Proxies>> {
-        let look = |pipeline: &Pipeline| {
-            pipeline.check_welcome().map(|()| pipeline.proxies.clone()).transpose()
-        };
-        self.pipeline.wait_for(look).await
+    pub async fn proxies(&self) -> Result<Arc<Proxies>> {
+        let look =
+            |state: &State| state.check_welcome().map(|()| state.proxies.clone()).transpose();
+        self.state.wait_for(look).await
+    }
+
+    /// Like [`Self::proxies`], but also for a client that is refused.
+    pub async fn last_known_proxies(&self) -> Arc<Proxies> {
+        self.state.wait_for(|state| state.proxies.clone()).await
     }
 
     /// Also ends if the client is broken, since it would then never hear of one.
-    pub(super) async fn generation_after(&self, ordinal: u64) {
-        self.pipeline.wait_until(|pipeline| pipeline.is_past(ordinal)).await;
+    pub async fn generation_after(&self, ordinal: u64) {
+        self.state.wait_until(|state| state.is_past(ordinal)).await;
     }
 
     /// Ends when an answer from `server`, of generation `ordinal`, can no longer be counted on.
-    pub(super) async fn server_lost(&self, ordinal: u64, server: &Server) {
-        self.pipeline.wait_until(|pipeline| pipeline.is_past(ordinal) || server.is_cut_off()).await;
+    pub async fn server_lost(&self, ordinal: u64, server: &Server) {
+        self.state.wait_until(|state| state.is_past(ordinal) || server.is_cut_off()).await;
     }
 
     /// Asks until some proxy of some generation answers, or says that it is overloaded.
-    pub(super) async fn ask_proxies<T, R: Call<Reply = Result<T, Refusal>>>(
+    pub async fn ask_proxies<T, R: Call<Reply = Result<T, Refusal>>>(
         &self,
         hedge: Duration,
         request: impl Fn(u64) -> R,
@@ -166,7 +184,9 @@ impl Cluster {
             let ask = async {
                 let request = request(proxies.ordinal);
                 let answer =
-                    self.ask(&proxies.servers, None, &request, time_limit, judge).await.answer;
+                    hedge::ask(self.runtime(), &proxies.servers, None, &request, time_limit, judge)
+                        .await
+                        .answer;
                 if answer.is_none() {
                     backoff.wait(self.runtime()).await;
                 }
@@ -174,8 +194,8 @@ impl Cluster {
             };
             let superseded = async {
                 let is_current = |current: &Arc<Proxies>| Arc::ptr_eq(current, &proxies);
-                let has_changed = |p: &Pipeline| p.is_broken || !p.proxies.iter().any(is_current);
-                self.pipeline.wait_until(has_changed).await;
+                let has_changed = |p: &State| p.is_broken || !p.proxies.iter().any(is_current);
+                self.state.wait_until(has_changed).await;
                 probe("client: asked again in a new generation, or by another way");
                 None
             };
@@ -187,7 +207,7 @@ impl Cluster {
     }
 }
 
-impl Pipeline {
+impl State {
     fn ordinal(&self) -> u64 {
         self.proxies.as_ref().map_or(0, |proxies| proxies.ordinal)
     }

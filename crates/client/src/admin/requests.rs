@@ -1,0 +1,243 @@
+//! An operator's requests to the nodes.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use ledgerline_protocol::{
+    Address, ClusterFile, ClusterState, Coordinators, Machine, View,
+    limits::COPIES,
+    messages::{
+        Call,
+        control::{
+            Configure, DeclareLost, FollowView, GetMetrics, GetStatus, Identify, Learn, Seek,
+        },
+    },
+    metrics::NodeMetrics,
+    spread,
+    status::{NodeInfo, Status},
+};
+use ledgerline_rpc::{Rpc, RpcError};
+
+use crate::founding;
+
+const TIME_LIMIT: Duration = Duration::from_secs(4);
+/// How long a first answer waits for a better one.
+const SECOND_OPINION: Duration = Duration::from_millis(300);
+const CONFIGURE_TIMEOUT: Duration = Duration::from_secs(10);
+const METRICS_TIMEOUT: Duration = Duration::from_millis(700);
+const CONFIGURE_RETRY: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AdminError {
+    #[error("the cluster has been founded already")]
+    AlreadyFounded,
+    #[error(
+        "meanwhile a seed has joined an earlier founding, some of whose nodes still run. To start \
+         afresh, stop all nodes and erase their data folders"
+    )]
+    JoinedAnother,
+    #[error("the cluster file's nodes span {0} machines, and a cluster needs at least {COPIES}")]
+    TooFewMachines(usize),
+    #[error("{address} {reason}")]
+    Unreachable { address: Address, reason: RpcError },
+    #[error("no controller answered, so the change may not have been made: see `status`")]
+    NoController,
+    #[error("{0}")]
+    Rejected(String),
+}
+
+/// Makes a cluster of the nodes that the file names. All must be up, and none may be part of one.
+pub async fn found(rpc: &Rpc, cluster: &ClusterFile) -> Result<(), AdminError> {
+    let identities = join_all(cluster.seeds.iter().map(|seed| call(rpc, seed, &Identify))).await;
+    if identities.iter().flatten().any(|identity| identity.founding.is_some()) {
+        return Err(AdminError::AlreadyFounded);
+    }
+    let identities = identities.into_iter().collect::<Result<Vec<_>, _>>()?;
+    let learn =
+        Learn(Arc::new(ClusterState::first(appoint(0, identities.iter().map(|it| &it.info))?)));
+    let joined = join_all(cluster.seeds.iter().map(|seed| call(rpc, seed, &learn))).await;
+    if joined.contains(&Ok(false)) {
+        return Err(AdminError::JoinedAnother);
+    }
+    // One node that has learned the cluster state is enough: it tells the others.
+    any_success(joined).map(drop)
+}
+
+/// The first of `nodes` that are on different machines, as coordinators, spread over the zones.
+pub(super) fn appoint<'a>(
+    epoch: u64,
+    nodes: impl Iterator<Item = &'a NodeInfo>,
+) -> Result<Coordinators, AdminError> {
+    let mut machines = BTreeSet::new();
+    let nodes = nodes.filter(|info| machines.insert(&info.process.machine));
+    let coordinators =
+        Coordinators::new(epoch, spread(nodes).into_iter().take(Coordinators::WANTED));
+    match coordinators.members.len() {
+        count if count < COPIES => Err(AdminError::TooFewMachines(count)),
+        _ => Ok(coordinators),
+    }
+}
+
+/// The controller's account, or if there is none, that of the best-informed node that answers.
+pub async fn status(rpc: &Rpc, cluster: &ClusterFile) -> Result<Status, AdminError> {
+    founding::join(rpc, &cluster.seeds, None).await;
+    let request = GetStatus { forwarded: false };
+    // The first request finds out that its connection led to a node that has since restarted.
+    let ask = async |seed| match rpc.call(seed, &request).await {
+        Err(RpcError::Lost) => rpc.call(seed, &request).await,
+        answer => answer,
+    };
+    let answers = cluster.seeds.iter().map(|seed| answer_of(rpc, seed, ask(seed)));
+    let rank = |status: &Status| (status.available, status.generation, status.nodes.len());
+    best_answer(rpc, answers, |status| status.available && status.waiting_for.is_none(), rank).await
+}
+
+/// What each node that is up has counted. Those that do not answer promptly are left out.
+pub async fn metrics(rpc: &Rpc, status: &Status) -> BTreeMap<Address, NodeMetrics> {
+    let up = status.nodes.iter().filter(|node| node.down_for.is_none());
+    let answers = up.map(|node| async {
+        let address = &node.info.process.address;
+        let answer = rpc.runtime().timeout(METRICS_TIMEOUT, rpc.call(address, &GetMetrics)).await;
+        Some((address.clone(), answer.ok()?.ok()?))
+    });
+    join_all(answers).await.into_iter().flatten().collect()
+}
+
+/// Returns once the change is chosen. Every change is safe to repeat.
+pub async fn configure(
+    rpc: &Rpc,
+    cluster: &ClusterFile,
+    change: Configure,
+) -> Result<(), AdminError> {
+    let persist = async {
+        loop {
+            if let Some(controller) = newest_view(rpc, cluster).await?.controller {
+                match call(rpc, &controller, &change).await {
+                    Ok(verdict) => return verdict.map_err(AdminError::Rejected),
+                    Err(error @ AdminError::Unreachable { reason: RpcError::Refused(_), .. }) => {
+                        return Err(error);
+                    }
+                    Err(_) => {}
+                }
+            }
+            rpc.runtime().sleep(CONFIGURE_RETRY).await;
+        }
+    };
+    let outcome = rpc.runtime().timeout(CONFIGURE_TIMEOUT, persist).await;
+    outcome.unwrap_or(Err(AdminError::NoController))
+}
+
+/// Any sign that `machine` still runs, in words. One that is cut off from the controller may well
+/// be in touch with us, or with some other node.
+pub async fn sign_of_life(rpc: &Rpc, cluster: &ClusterFile, machine: &Machine) -> Option<String> {
+    let seek = Seek(machine.clone());
+    let ask = async |node: Address| {
+        let (identity, sees) = futures::join!(call(rpc, &node, &Identify), call(rpc, &node, &seek));
+        match identity.is_ok_and(|identity| identity.info.process.machine == *machine) {
+            true => Some(format!("it answers at {node}")),
+            false => (sees == Ok(true)).then(|| format!("{node} can reach it")),
+        }
+    };
+    join_all(known_nodes(rpc, cluster).await.into_iter().map(ask))
+        .await
+        .into_iter()
+        .flatten()
+        .next()
+}
+
+/// Tells every node that can be reached to stop waiting for `machine`. Returns how many were told.
+/// They take the caller's word, so look for a [`sign_of_life`] first.
+pub async fn declare_lost(
+    rpc: &Rpc,
+    cluster: &ClusterFile,
+    machine: Machine,
+) -> Result<usize, AdminError> {
+    let (nodes, request) = (known_nodes(rpc, cluster).await, DeclareLost(machine));
+    any_success(join_all(nodes.iter().map(|node| call(rpc, node, &request))).await)
+}
+
+pub(super) async fn known_nodes(rpc: &Rpc, cluster: &ClusterFile) -> BTreeSet<Address> {
+    let mut nodes: BTreeSet<Address> = cluster.seeds.iter().cloned().collect();
+    let (view, status) = futures::join!(newest_view(rpc, cluster), status(rpc, cluster));
+    if let Ok(View { cluster_state, controller, .. }) = view {
+        nodes.extend(
+            cluster_state.processes().map(|process| process.address.clone()).chain(controller),
+        );
+    }
+    nodes.extend(status.into_iter().flat_map(|s| s.nodes).map(|node| node.info.process.address));
+    nodes
+}
+
+/// The newest view that any node in the cluster file has.
+pub async fn newest_view(rpc: &Rpc, cluster: &ClusterFile) -> Result<View, AdminError> {
+    founding::join(rpc, &cluster.seeds, None).await;
+    let views = cluster.seeds.iter().map(|seed| async move {
+        answer_of(rpc, seed, rpc.stream(seed, &FollowView).next()).await
+    });
+    best_answer(rpc, views, |_| false, View::recency).await
+}
+
+pub(super) async fn call<R: Call>(
+    rpc: &Rpc,
+    to: &Address,
+    request: &R,
+) -> Result<R::Reply, AdminError> {
+    answer_of(rpc, to, rpc.call(to, request)).await
+}
+
+async fn answer_of<T>(
+    rpc: &Rpc,
+    address: &Address,
+    reply: impl Future<Output = Result<T, RpcError>>,
+) -> Result<T, AdminError> {
+    let reply = rpc.runtime().timeout(TIME_LIMIT, reply).await.unwrap_or(Err(RpcError::Lost));
+    reply.map_err(|reason| AdminError::Unreachable { address: address.clone(), reason })
+}
+
+/// The first answer that `suffices`, or else the highest in `rank` of those that come promptly.
+async fn best_answer<T, K: Ord>(
+    rpc: &Rpc,
+    answers: impl Iterator<Item = impl Future<Output = Result<T, AdminError>>>,
+    suffices: impl Fn(&T) -> bool,
+    rank: impl Fn(&T) -> K,
+) -> Result<T, AdminError> {
+    let mut answers: FuturesUnordered<_> = answers.collect();
+    let mut errors = Vec::new();
+    let mut best = loop {
+        match answers.next().await {
+            Some(Ok(answer)) => break answer,
+            Some(Err(error)) => errors.push(error),
+            None => return Err(most_telling(errors)),
+        }
+    };
+    let improve = async {
+        while !suffices(&best) {
+            match answers.next().await {
+                Some(Ok(answer)) if rank(&answer) > rank(&best) => best = answer,
+                Some(_) => {}
+                None => break,
+            }
+        }
+    };
+    _ = rpc.runtime().timeout(SECOND_OPINION, improve).await;
+    Ok(best)
+}
+
+pub(super) fn any_success<T>(results: Vec<Result<T, AdminError>>) -> Result<usize, AdminError> {
+    match results.iter().flatten().count() {
+        0 => Err(most_telling(results.into_iter().filter_map(Result::err).collect())),
+        successes => Ok(successes),
+    }
+}
+
+/// A refusal gives a reason, which silence does not.
+fn most_telling(errors: Vec<AdminError>) -> AdminError {
+    let is_silence = |error: &AdminError| {
+        !matches!(error, AdminError::Unreachable { reason: RpcError::Refused(_), .. })
+    };
+    errors.into_iter().min_by_key(is_silence).unwrap_or(AdminError::TooFewMachines(0))
+}

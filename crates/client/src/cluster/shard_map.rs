@@ -1,0 +1,101 @@
+//! Reading the shard map, which is ordinary data among the system keys.
+//!
+//! One background loop does all lookups, so a thousand transactions that miss together cause one.
+
+use std::sync::Arc;
+
+use futures::future::{try_join, try_join_all};
+use ledgerline_protocol::{
+    KeyRange, SYSTEM_BEGIN, Version, key_after,
+    messages::proxy::Priority,
+    shard_map::{SHARDS, shard_key},
+};
+
+use super::{
+    locations::{Location, Locations, Spot},
+    read_versions::ReadVersions,
+    storage::{Storage, Wanted},
+};
+use crate::{Error, ErrorKind, Result, backoff::Backoff};
+
+/// How many shards on each side of a wanted key come along with it.
+const NEIGHBOURS: usize = 64;
+const LOOKUPS_AT_ONCE: usize = 8;
+const RETRY: Backoff = Backoff::from_millis(5, 500);
+
+pub(crate) struct ShardMap {
+    read_versions: Arc<ReadVersions>,
+    locations: Arc<Locations>,
+    storage: Storage,
+}
+
+impl ShardMap {
+    pub(super) fn new(
+        read_versions: Arc<ReadVersions>,
+        locations: Arc<Locations>,
+        storage: Storage,
+    ) -> Self {
+        Self { read_versions, locations, storage }
+    }
+
+    pub(super) async fn serve_lookups(&self) {
+        let mut backoff = RETRY;
+        loop {
+            self.locations.lookup_due().await;
+            let failure = self.look_up_wanted().await.err();
+            let has_failed = failure.is_some();
+            self.locations.end_round(failure.filter(|error| error.kind() == ErrorKind::Fatal));
+            if has_failed {
+                backoff.wait(self.read_versions.runtime()).await;
+            } else {
+                backoff = RETRY;
+            }
+        }
+    }
+
+    /// Looks up a few of the wanted keys, spread out so that their neighbours cover many others.
+    async fn look_up_wanted(&self) -> Result<()> {
+        let version = self.read_versions.ask(Priority::System).get().await?;
+        let wanted = self.locations.take_wanted();
+        let keys = wanted.iter().step_by(wanted.len().div_ceil(LOOKUPS_AT_ONCE).max(1));
+        for shards in try_join_all(keys.map(|key| self.shards_around(version, key))).await? {
+            self.locations.remember(&shards);
+        }
+        Ok(())
+    }
+
+    async fn shards_around(&self, version: Version, key: &[u8]) -> Result<Vec<Location>> {
+        let pivot = key_after(&shard_key(key));
+        let before = KeyRange::new(SHARDS.begin, pivot.clone());
+        let after = KeyRange::new(pivot, SHARDS.end);
+        let wanted =
+            |reverse| Wanted { reverse, rows: NEIGHBOURS, bytes: usize::MAX, is_bulk: false };
+        let (before, after) = try_join(
+            self.storage.scan(version, &before, wanted(true)),
+            self.storage.scan(version, &after, wanted(false)),
+        )
+        .await?;
+        before.rows.iter().chain(&after.rows).map(|row| self.locations.decode(row)).collect()
+    }
+
+    /// The shards that touch `range`, from the map as it is now.
+    pub async fn shards(&self, range: &KeyRange) -> Result<Vec<Location>> {
+        let version = self.read_versions.ask(Priority::System).get().await?;
+        let mut shards: Vec<Location> = Vec::new();
+        let mut next = range.begin.clone();
+        while next < range.end {
+            let mut found = self.shards_around(version, &next).await?;
+            self.locations.remember(&found);
+            if found.is_empty() {
+                let holders = self.locations.locate(Spot::At(SYSTEM_BEGIN)).await?;
+                let addresses = holders.addresses().cloned().collect();
+                found.push(Location { range: KeyRange::ALL, addresses });
+            }
+            found.retain(|shard| shard.range.end > next && shard.range.begin < range.end);
+            found.sort_by(|a, b| a.range.cmp(&b.range));
+            next = found.last().ok_or(Error::CorruptShardMap)?.range.end.clone();
+            shards.extend(found);
+        }
+        Ok(shards)
+    }
+}

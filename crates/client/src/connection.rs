@@ -1,0 +1,35 @@
+//! A cluster's background work, which lasts as long as a database or a transaction uses it.
+
+use std::{
+    panic::{AssertUnwindSafe, resume_unwind},
+    sync::Arc,
+};
+
+use futures::{FutureExt, channel::oneshot};
+use ledgerline_protocol::Address;
+use ledgerline_runtime::race;
+
+use crate::cluster::Cluster;
+
+pub(crate) struct Connection {
+    pub cluster: Arc<Cluster>,
+    /// Dropped with the last handle, which ends the background work.
+    _in_use: oneshot::Sender<()>,
+}
+
+impl Connection {
+    pub fn start(cluster: Cluster, seeds: Vec<Address>) -> Self {
+        let (in_use, mut unused) = oneshot::channel();
+        let connection = Self { cluster: Arc::new(cluster), _in_use: in_use };
+        let cluster = connection.cluster.clone();
+        connection.cluster.runtime().spawn(async move {
+            let work = AssertUnwindSafe(cluster.run(&seeds)).catch_unwind();
+            if let Err(panic) = race((&mut unused).map(|_| Ok(())), work).await {
+                let runtime = cluster.runtime().clone();
+                runtime.spawn(async move { race(unused.map(drop), cluster.fail_requests()).await });
+                resume_unwind(panic);
+            }
+        });
+        connection
+    }
+}

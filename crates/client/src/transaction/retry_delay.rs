@@ -1,0 +1,37 @@
+//! How long a transaction waits between attempts.
+
+use std::time::Duration;
+
+use ledgerline_runtime::Runtime;
+
+use crate::{Error, backoff::Backoff, error::Setback};
+
+/// A recovery fails all transactions in flight, through no fault of theirs. Getting the next read
+/// version takes until it is over, so more waiting would only lengthen the pause. This bounds the
+/// harm where that reasoning is wrong.
+const PROMPT_RETRIES_MAX: u32 = 3;
+
+pub(super) struct Retries {
+    pub count: u32,
+    prompt: u32,
+    backoff: Backoff,
+}
+
+impl Retries {
+    pub const NONE: Self = Self { count: 0, prompt: 0, backoff: Backoff::from_millis(4, 1000) };
+
+    pub fn next_delay(&mut self, setback: &Setback, runtime: &Runtime) -> Duration {
+        self.count = self.count.saturating_add(1);
+        match (&setback.error, setback.retry_after) {
+            // Most conflicts are chance, and the loser is told only once the winner can be read.
+            (Error::Conflict(_), _) if self.count == 1 => Duration::ZERO,
+            // Many were told the same time, and must not all come back at it.
+            (_, Some(least)) => least + self.backoff.draw(runtime),
+            (Error::Interrupted | Error::TooOld, None) if self.prompt < PROMPT_RETRIES_MAX => {
+                self.prompt += 1;
+                Duration::ZERO
+            }
+            _ => self.backoff.draw(runtime),
+        }
+    }
+}

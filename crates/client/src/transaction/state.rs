@@ -1,0 +1,133 @@
+//! What the handles and the futures of one transaction share.
+
+use std::sync::Arc;
+
+use ledgerline_protocol::messages::storage::{Cut, Measurement};
+use ledgerline_runtime::{Instant, Runtime};
+use parking_lot::Mutex;
+
+use super::{
+    attempt::{Attempt, Phase},
+    retry_delay::Retries,
+};
+use crate::{
+    Error, Key, KeyRange, Options, Result, Value,
+    cluster::{Cluster, ReadVersion, Stretch, Wanted},
+    connection::Connection,
+};
+
+pub(super) struct Shared {
+    pub connection: Arc<Connection>,
+    /// The database's options, to which a reset returns.
+    pub defaults: Options,
+    pub state: Mutex<State>,
+}
+
+pub(super) struct State {
+    pub options: Options,
+    pub begun: Instant,
+    pub retries: Retries,
+    /// Tells the futures of earlier attempts that they are too late.
+    pub attempt_number: u64,
+    pub attempt: Attempt,
+}
+
+/// What an operation keeps from the moment of its call.
+#[derive(Clone)]
+pub(super) struct Ticket {
+    pub shared: Arc<Shared>,
+    pub attempt_number: u64,
+    pub deadline: Option<Instant>,
+    /// As in FoundationDB, turning off read-your-writes turns off the read cache too.
+    pub caches_reads: bool,
+    pub bulk_scans: bool,
+}
+
+impl Shared {
+    pub fn cluster(&self) -> &Cluster {
+        &self.connection.cluster
+    }
+
+    pub fn runtime(&self) -> &Runtime {
+        self.cluster().runtime()
+    }
+}
+
+impl State {
+    pub fn new(runtime: &Runtime, options: Options, attempt_number: u64) -> Self {
+        let begun = runtime.now();
+        Self { options, begun, retries: Retries::NONE, attempt_number, attempt: Attempt::default() }
+    }
+}
+
+impl Ticket {
+    pub fn cluster(&self) -> &Cluster {
+        self.shared.cluster()
+    }
+
+    /// Gives up on `work` at the transaction's deadline. It comes pinned, so that it is not
+    /// copied into this future, which would double the size of every operation.
+    pub async fn in_time<T>(&self, work: impl Future<Output = Result<T>> + Unpin) -> Result<T> {
+        let Some(deadline) = self.deadline else { return work.await };
+        let runtime = self.cluster().runtime();
+        runtime.timeout(deadline - runtime.now(), work).await.unwrap_or(Err(Error::TimedOut))
+    }
+
+    /// Fails if the operation's attempt is over.
+    pub fn with_attempt<T>(&self, change: impl FnOnce(&mut Attempt) -> T) -> Result<T> {
+        let mut state = self.shared.state.lock();
+        let is_current = state.attempt_number == self.attempt_number;
+        is_current.then(|| change(&mut state.attempt)).ok_or(Error::Cancelled)
+    }
+
+    /// From the read cache, or else from storage.
+    pub async fn stored_value(&self, version: &ReadVersion, key: Key) -> Result<Option<Value>> {
+        if let Some(value) = self.with_attempt(|attempt| attempt.cache.get(&key))? {
+            return Ok(value);
+        }
+        let version = version.clone().get().await?;
+        // Boxed only now, and so by the thread that will use it, which keeps its memory warm.
+        let value = Box::pin(self.cluster().storage.get(version, key.clone())).await?;
+        if self.caches_reads {
+            self.with_attempt(|attempt| attempt.cache.insert_key(&key, value.as_deref()))?;
+        }
+        Ok(value)
+    }
+
+    /// The first part of `range`, from the read cache or else from storage.
+    pub async fn stored_rows(
+        &self,
+        version: &ReadVersion,
+        range: &KeyRange,
+        wanted: Wanted,
+    ) -> Result<Stretch> {
+        if let Some(found) = self.with_attempt(|attempt| attempt.cache.scan(range, wanted))? {
+            return Ok(found);
+        }
+        let version = version.clone().get().await?;
+        let found = Box::pin(self.cluster().storage.scan(version, range, wanted)).await?;
+        if self.caches_reads {
+            self.with_attempt(|attempt| attempt.cache.insert_scan(range, &found, wanted.reverse))?;
+        }
+        Ok(found)
+    }
+
+    pub fn end_read<T>(&self, result: Result<T>, note: impl FnOnce(&mut Attempt)) -> Result<T> {
+        self.with_attempt(|attempt| match (&attempt.phase, &result) {
+            (Phase::Sealed { .. }, _) | (_, Err(Error::Unreadable)) => {}
+            (Phase::Open, Ok(_)) => note(attempt),
+            (Phase::Open, Err(error)) => attempt.spoil(error.clone()),
+        })?;
+        result
+    }
+
+    /// Estimates for each shard's part of `range`, in order.
+    pub async fn measure(
+        &self,
+        range: &KeyRange,
+        cut: Option<Cut>,
+    ) -> Result<Vec<(KeyRange, Measurement)>> {
+        let Cluster { shard_map, storage, .. } = self.cluster();
+        storage.measure(&shard_map.shards(range).await?, range, cut).await
+    }
+}
