@@ -1,6 +1,6 @@
 # The model check
 
-**As it stands:** stateright goes through every history of small clusters, and calls the shipped code for each decision that is a plain function (`server/src/model_check`). Each rule has a test that
+**As it stands:** stateright goes through every history of small clusters, and calls the shipped code for each decision that is a plain function (`crates/models`). Each rule has a test that
 removes it and expects a counterexample. Generations are now checked with teams of three and, where the states allow, of four. The tables below are from before that, when a read version needed every log of a team.
 
 ## The problem

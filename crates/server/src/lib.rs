@@ -20,8 +20,6 @@ mod log;
 mod lost;
 pub mod memory;
 mod metrics;
-#[cfg(test)]
-mod model_check;
 mod node;
 mod proxy;
 pub mod resolver;
@@ -35,3 +33,12 @@ pub use metrics::COMMIT_STEPS;
 use metrics::{Histogram, Metrics};
 pub use node::{Exit, Hardware, NodeError, NodeHandle, NodeOptions, Observation, run};
 pub use settings::Settings;
+
+/// The decisions that are plain functions, which `ledgerline-models` drives through every history.
+#[doc(hidden)]
+pub mod modelled {
+    pub use crate::{
+        controller::{ending, votes},
+        coordinator::acceptor,
+    };
+}

@@ -124,7 +124,7 @@ async fn a_forced_recovery_names_the_keys_without_a_copy_and_serves_the_rest() {
 }
 
 #[tokio::test]
-async fn a_cluster_starts_again_at_other_addresses() {
+async fn a_readdressed_cluster_keeps_its_data() {
     let mut fixture = Fixture::start(|_| {}).await;
     fixture.shell("set kept yes").await.output();
     let old = fixture.cluster.plan().clone();

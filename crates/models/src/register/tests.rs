@@ -1,5 +1,5 @@
 use super::{Flaw, ONE_HISTORY, Register};
-use crate::model_check::Checkable;
+use crate::Checkable;
 
 /// In miniature, three coordinators survive one bad disk.
 fn three() -> Register {

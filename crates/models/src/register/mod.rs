@@ -17,14 +17,14 @@ use ledgerline_protocol::{
     Ballot, BootId, ClusterState, Coordinators, NodeId,
     messages::coordinator::{Answer, Proposal, Question},
 };
+use ledgerline_server::modelled::{
+    acceptor::Acceptor,
+    votes::{self, Progress, Votes},
+};
 use stateright::{Model, Property};
 
 use self::state::{Node, State, Term, boot_id, changes, member_node, member_place};
 use super::{Checkable, first_cluster_state, process};
-use crate::{
-    controller::votes::{self, Progress, Votes},
-    coordinator::acceptor::Acceptor,
-};
 
 const ONE_HISTORY: &str = "each chosen cluster state extends those of lower revision";
 

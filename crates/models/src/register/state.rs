@@ -9,8 +9,7 @@ use ledgerline_protocol::{
     BootId, ClusterState, Machine, NodeId,
     messages::coordinator::{Answer, Proposal, Question},
 };
-
-use crate::{controller::votes::Votes, coordinator::acceptor::Acceptor};
+use ledgerline_server::modelled::{acceptor::Acceptor, votes::Votes};
 
 const BOOTS_MAX: u64 = 8;
 

@@ -12,7 +12,7 @@ use ledgerline_protocol::{
     messages::log::{Memory, SealReply},
 };
 
-use crate::model_check::{first_cluster_state, process};
+use crate::{first_cluster_state, process};
 
 pub const ATTEMPTS_MAX: usize = 3;
 pub const MACHINES_MAX: usize = 2 * LOG_TEAM_SIZE;

@@ -9,11 +9,13 @@
 //! counterexamples:
 //!
 //! ```text
-//! cargo test --release -p ledgerline-server model_check -- --nocapture
+//! cargo test --release -p ledgerline-models -- --nocapture
 //! ```
 //!
 //! Three models have too many states for the suite with teams of four and bad disks. With
 //! `MODEL_CHECK=full`, as in `scripts/model-check`, they are checked too, on all cores.
+
+#![cfg(test)]
 
 mod fence;
 mod generation;

@@ -7,10 +7,10 @@ use ledgerline_protocol::{
     CommitId, ConflictRange, ConflictRanges, Version,
     messages::resolver::{Footprint, Verdict},
 };
+use ledgerline_server::resolver::Checker;
 use stateright::{Model, Property};
 
 use super::Checkable;
-use crate::resolver::Checker;
 
 const FINAL: &str = "an attempt that was found not to have committed never does";
 const WINDOW: u64 = 3;

@@ -1,5 +1,5 @@
 use super::{DURABLE, FRESH_READS, Flaw, Generations, NEVER_TAKEN_BACK, NO_MISSED_CONFLICT};
-use crate::model_check::{Checkable, is_full};
+use crate::{Checkable, is_full};
 
 /// One team of four, one batch and one recovery, with no faults.
 fn calm() -> Generations {

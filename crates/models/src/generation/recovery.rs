@@ -8,14 +8,14 @@ use ledgerline_protocol::{
         resolver::{Footprint, Verdict},
     },
 };
+use ledgerline_server::{
+    modelled::ending::{self, SealReplies},
+    resolver::Checker,
+};
 
 use super::{
     Action, Flaw, Generations, NEVER_TAKEN_BACK, NO_MISSED_CONFLICT,
     state::{Attempt, Batches, Stage, State, Statement, batch_id},
-};
-use crate::{
-    controller::ending::{self, SealReplies},
-    resolver::Checker,
 };
 
 impl Generations {
