@@ -1,7 +1,7 @@
 # Overload, priorities and lag
 
 **As it stands:** a valve in each proxy holds back read versions, those of batch priority first. It keeps the controller's *backlog* near 40 ms and, while some part is saturated,
-the *drag* on commits near 8 ms (`proxy/{valve,drag}.rs`). A client holds back new transactions while it has 512 reads in flight. Large commits are spaced out, and the largest go as [freight](freight.md).
+the *drag* on commits near 8 ms (`proxy/{valve,drag}.rs`). A client holds back new transactions while it has 512 reads in flight. Large commits are spaced out, and the largest go as [large-commits](large-commits.md).
 The runs below are of [the earlier pipeline](commit-pipeline.md), in which every commit waited for the slowest log.
 
 **The times after which "p99 is normal" are lower bounds.** Those measured from 6cae75b until dd71598 counted to the first four good windows, not to the end of the last bad one,
@@ -150,7 +150,7 @@ Quillbox at half its top rate, 8 cores, tmpfs, beside 5,000 clients of batch pri
 **A 10 MB transaction still holds everybody up for 60 to 280 ms.** On an idle cluster it takes 40 ms to commit, and about 200 ms of
 processor in all: copies, checksums and fresh pages, in the event loops of the proxy, the logs and storage, one after another. No one
 of them is worth much. The cure is to send it ahead in pieces and commit it by reference, which touches recovery, trimming and shard
-copies, and was not built then ([it is now](freight.md)). We only made it rarer: beyond 2 MB, each megabyte earns the others half a second of rest. That took p99
+copies, and was not built then ([it is now](large-commits.md)). We only made it rarer: beyond 2 MB, each megabyte earns the others half a second of rest. That took p99
 from 15 and 14 times to **4.5 and 6.1**, with 99% of the throughput, and the large writer from three commits a second to one in four. A p99
 that does not show it at all would need about 13 s between them.
 
@@ -196,7 +196,7 @@ status said why; the waiting work was done 2 s after they had caught up. The slo
 
 ## Looking again at those misses
 
-The 10 MB transactions have an entry of their own: [freight.md](freight.md). All runs below shared their machine with builds and other clusters.
+The 10 MB transactions have an entry of their own: [large-commits.md](large-commits.md). All runs below shared their machine with builds and other clusters.
 
 ### The overload scenario flattered us twice
 
@@ -300,4 +300,4 @@ With all replicas frozen for 3 s, saves waited for those 3 s. With all 3 s behin
 had caught up. The slow log was replaced in 0.91 s (target 2 s), and the slowest save meanwhile took 134 ms.
 
 **`neighbours --data 100MB`.** Beside a client that stops reading, Quillbox kept 100% of its throughput, with a p99 of 0.89 times and a slowest save of 38 ms.
-The 10 MB cases are in [freight.md](freight.md#at-99d2e1e).
+The 10 MB cases are in [large-commits.md](large-commits.md#at-99d2e1e).

@@ -179,7 +179,7 @@ cores beside the rows from the lagging replica down to the stalled client.
 | | others' throughput; their p99 | 100%; at most 0.89 times | 95%; 1.25 | met |
 | [atomic add](round-trips.md#atomic-add) | all throughput; the others' alone | 95.3%; **92.4%**, each with a standard error of 2.8 | 95% | at the edge |
 | batch work beside Quillbox | throughput; p99 | 100%; 1.23 times | yields | met |
-| [10 MB transactions](freight.md) beside it | throughput; p99; slowest save | 100%; at most 1.25 times; 62 ms | no stall | met |
+| [10 MB transactions](large-commits.md) beside it | throughput; p99; slowest save | 100%; at most 1.25 times; 62 ms | no stall | met |
 | a client that stops reading | the same | 100%; 0.81 times; 36 ms | no stall | met |
 | queues, tenth minute against first | reading the head; polling; the largest node's memory | 1.01; 1.00; 1.04 times | 2; 2; flat | met |
 | [all 50 failures](failover.md#at-cb17b8f), at 27,400 saves a second | a kill: longest gap; slowest save | 55 ms; 130 ms | 150; 450 | met |

@@ -10,7 +10,7 @@ use ledgerline_client::{Database, Options, Transaction};
 use ledgerline_protocol::{
     Key, KeyRange,
     limits::COPIES,
-    shard_map::{self, Move, Replica, Shard, TENURE_KEY, Tenure},
+    shard_map::{self, DISTRIBUTOR_LOCK_KEY, DistributorLock, Move, Replica, Shard},
     status::{NodeClass, Role},
 };
 use ledgerline_runtime::race;
@@ -134,8 +134,11 @@ async fn replace(
     pieces: impl Fn(Shard, u64) -> Vec<Shard>,
 ) -> Result<()> {
     let change = async |tx: Transaction| {
-        let revision = Tenure::decode(&tx.get(TENURE_KEY).await?.unwrap_or_default())?.revision + 1;
-        tx.set(TENURE_KEY, Tenure { holder: 0, revision }.encode());
+        let revision =
+            DistributorLock::decode(&tx.get(DISTRIBUTOR_LOCK_KEY).await?.unwrap_or_default())?
+                .revision
+                + 1;
+        tx.set(DISTRIBUTOR_LOCK_KEY, DistributorLock { holder: 0, revision }.encode());
         let reads = shards.iter().map(|&index| tx.get(shard_map::shard_key(&key(index))));
         for value in try_join_all(reads).await? {
             for shard in pieces(Shard::decode(&value.unwrap_or_default())?, revision) {

@@ -37,6 +37,6 @@ pub(crate) async fn join(rpc: &Rpc, seeds: &[Address], offered: Option<FoundingI
     if rpc.founding().is_none()
         && let Some(founding) = of_seeds(rpc, seeds).await.or(offered)
     {
-        rpc.affiliation().join(founding);
+        rpc.cluster_identity().join(founding);
     }
 }

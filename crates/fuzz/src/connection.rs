@@ -19,7 +19,7 @@ use ledgerline_protocol::{
         storage::Watch,
     },
 };
-use ledgerline_rpc::{Affiliation, Incoming, Intake, Rpc};
+use ledgerline_rpc::{ClusterIdentity, Incoming, Intake, Rpc};
 use ledgerline_runtime::{Accepted, Environment, Instant, Runtime, Socket, Usage};
 use parking_lot::Mutex;
 
@@ -43,7 +43,7 @@ pub fn callee(input: &[u8]) {
         };
         run_to_end(ledgerline_rpc::serve(
             &runtime,
-            &Affiliation::new(CLUSTER),
+            &ClusterIdentity::new(CLUSTER),
             &intake,
             accepted,
             handle,

@@ -7,7 +7,7 @@ mod connection;
 
 use ledgerline_protocol::{
     ClusterFile, codec, messages,
-    shard_map::{self, Shard, Tenure},
+    shard_map::{self, DistributorLock, Shard},
 };
 use ledgerline_server::fuzzing;
 
@@ -46,7 +46,7 @@ fn files(input: &[u8]) {
     for bytes in [input, &checked] {
         fuzzing::small_files(bytes);
         _ = Shard::decode(bytes).map(|shard| shard.assignees().count());
-        _ = Tenure::decode(bytes);
+        _ = DistributorLock::decode(bytes);
         _ = shard_map::decode_number(bytes);
     }
     let text = String::from_utf8_lossy(input);

@@ -69,7 +69,7 @@ pub struct NodeReport {
     /// How long its log or its coordinator has been waiting for a write that is under way.
     pub write_wait: Duration,
     /// Its log's second longest write of the last minute.
-    pub habitual_write: Duration,
+    pub recurring_write: Duration,
     /// If the node is a coordinator that may vote: in which epoch, and what it has promised.
     pub voting: Option<(u64, crate::Ballot)>,
     /// The highest watermark that the node has seen.
@@ -105,7 +105,7 @@ pub struct Stalls {
     /// Of the last second or two, from 0 to 1. Time in which it worked does not count.
     pub share: f32,
     /// The second longest of the last minute.
-    pub habitual: Duration,
+    pub recurring: Duration,
 }
 
 /// What a node's probes have shown.

@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use tokio::io::AsyncRead;
 
 use crate::{
-    Affiliation,
+    ClusterIdentity,
     frame::{self, FRAME_BYTES_MAX, FrameReader, Header, Hello, Kind},
     intake::{Allowance, Claim, Intake},
     outbox::Outbox,
@@ -61,7 +61,7 @@ pub(crate) fn stream_cost(body_bytes: usize) -> usize {
 /// Hands each request on one connection to `handle`, until the connection ends.
 pub async fn serve(
     runtime: &Runtime,
-    affiliation: &Affiliation,
+    cluster_identity: &ClusterIdentity,
     intake: &Intake,
     accepted: Accepted,
     handle: impl FnMut(Incoming),
@@ -79,8 +79,9 @@ pub async fn serve(
         closed: Signal::new(false),
     }));
     let session = &session.0;
-    let read =
-        async { session.read(runtime, affiliation, intake, reader, handle).await.unwrap_err() };
+    let read = async {
+        session.read(runtime, cluster_identity, intake, reader, handle).await.unwrap_err()
+    };
     let io = race(read, session.outbox.drain_into(runtime, writer));
     let evicted = async {
         session.evicted.wait_until(|evicted| *evicted).await;
@@ -126,13 +127,13 @@ impl Session {
     async fn read(
         self: &Arc<Self>,
         runtime: &Runtime,
-        affiliation: &Affiliation,
+        cluster_identity: &ClusterIdentity,
         intake: &Intake,
         socket: impl AsyncRead + Unpin,
         mut handle: impl FnMut(Incoming),
     ) -> io::Result<Infallible> {
         let mut reader = FrameReader::new(socket);
-        if let Some(reason) = Self::greet(runtime, &mut reader, affiliation.cluster).await? {
+        if let Some(reason) = Self::greet(runtime, &mut reader, cluster_identity.cluster).await? {
             return Err(self.refuse(runtime, reason).await);
         }
         let (mut in_a_row, mut unread, mut founding) = (0, None, None);
@@ -147,7 +148,7 @@ impl Session {
                 Some((Header { kind: Kind::Founding, .. }, body)) => {
                     founding = Some(codec::decode(&body).map_err(io::Error::other)?);
                 }
-                Some((header, body)) => match affiliation.objection_to(founding) {
+                Some((header, body)) => match cluster_identity.reason_to_refuse(founding) {
                     Some(reason) => return Err(self.refuse(runtime, reason).await),
                     None => self.on_frame(header, body, &mut handle)?,
                 },

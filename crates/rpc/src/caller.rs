@@ -24,7 +24,7 @@ use rustc_hash::FxHashMap;
 use tokio::io::AsyncRead;
 
 use crate::{
-    Affiliation, PendingReply, Replies, RpcError,
+    ClusterIdentity, PendingReply, Replies, RpcError,
     frame::{self, FRAME_BYTES_MAX, FrameReader, Header, Hello, Kind},
     outbox::Outbox,
 };
@@ -49,7 +49,7 @@ pub struct Rpc {
 
 struct Dialer {
     runtime: Runtime,
-    affiliation: Affiliation,
+    cluster_identity: ClusterIdentity,
     loopback: Option<Loopback>,
 }
 
@@ -60,7 +60,11 @@ struct Loopback {
 
 impl Rpc {
     pub fn new(runtime: Runtime, cluster: ClusterId) -> Self {
-        Self::with(Dialer { runtime, affiliation: Affiliation::new(cluster), loopback: None })
+        Self::with(Dialer {
+            runtime,
+            cluster_identity: ClusterIdentity::new(cluster),
+            loopback: None,
+        })
     }
 
     /// For a node, whose calls to its own `address` need no kernel. It must serve the sockets that
@@ -72,7 +76,14 @@ impl Rpc {
     ) -> (Self, impl Stream<Item = Box<dyn Socket>> + Unpin) {
         let (sender, sockets) = mpsc::channel(1);
         let loopback = Some(Loopback { address, sockets: Mutex::new(sender) });
-        (Self::with(Dialer { runtime, affiliation: Affiliation::new(cluster), loopback }), sockets)
+        (
+            Self::with(Dialer {
+                runtime,
+                cluster_identity: ClusterIdentity::new(cluster),
+                loopback,
+            }),
+            sockets,
+        )
     }
 
     fn with(dialer: Dialer) -> Self {
@@ -83,18 +94,18 @@ impl Rpc {
         &self.dialer.runtime
     }
 
-    pub fn affiliation(&self) -> &Affiliation {
-        &self.dialer.affiliation
+    pub fn cluster_identity(&self) -> &ClusterIdentity {
+        &self.dialer.cluster_identity
     }
 
     /// The founding that this process has joined, if any.
     pub fn founding(&self) -> Option<FoundingId> {
-        self.affiliation().founding()
+        self.cluster_identity().founding()
     }
 
     /// Separate connections, which belong to no founding yet and so may reach any.
     pub fn unaffiliated(&self) -> Self {
-        Self::new(self.runtime().clone(), self.affiliation().cluster)
+        Self::new(self.runtime().clone(), self.cluster_identity().cluster)
     }
 
     /// Keep the result to spare a hot path the lookup.
@@ -184,19 +195,19 @@ impl Peer {
     }
 
     fn open_slot(&self) -> (Arc<Connection>, u64) {
-        let affiliation = &self.0.dialer.affiliation;
+        let cluster_identity = &self.0.dialer.cluster_identity;
         let mut current = self.0.connection.lock();
         if let Some(connection) = &*current
             && let Some(id) = connection.open_slot()
         {
-            connection.name_founding(affiliation);
+            connection.name_founding(cluster_identity);
             return (connection.clone(), id);
         }
         let connection = current.insert(Arc::default()).clone();
         let id = connection.open_slot().expect("a new connection is open");
-        let hello = Hello { protocol: codec::PROTOCOL_VERSION, cluster: affiliation.cluster };
+        let hello = Hello { protocol: codec::PROTOCOL_VERSION, cluster: cluster_identity.cluster };
         connection.outbox.push(Header::new(Kind::Hello, 0), &hello);
-        connection.name_founding(affiliation);
+        connection.name_founding(cluster_identity);
         drop(current);
         self.0.dialer.runtime.spawn(connection.clone().run(self.0.clone()));
         (connection, id)
@@ -274,9 +285,9 @@ impl Slot {
 
 impl Connection {
     /// Call it under the peer's lock, so that no request overtakes it.
-    fn name_founding(&self, affiliation: &Affiliation) {
+    fn name_founding(&self, cluster_identity: &ClusterIdentity) {
         if !self.has_named_founding.load(Relaxed)
-            && let Some(founding) = affiliation.founding()
+            && let Some(founding) = cluster_identity.founding()
         {
             self.has_named_founding.store(true, Relaxed);
             self.outbox.push(Header::new(Kind::Founding, 0), &founding);

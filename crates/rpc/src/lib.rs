@@ -11,18 +11,18 @@
 //! stops reading from a caller that does not read its replies, [`Intake`] bounds what callers have
 //! half sent or left open, and a stream sends only what its receiver has room for.
 
-mod affiliation;
 mod callee;
 mod caller;
+mod cluster_identity;
 mod frame;
 mod intake;
 mod lease;
 mod outbox;
 mod replies;
 
-pub use affiliation::Affiliation;
 pub use callee::{Caller, CallerId, Feed, Incoming, Responder, StreamClosed, serve};
 pub use caller::{Peer, Rpc};
+pub use cluster_identity::ClusterIdentity;
 pub use frame::count_frames;
 pub use intake::Intake;
 pub use replies::{PendingReply, Replies};

@@ -3,8 +3,8 @@ use std::{cell::Cell, sync::Arc, time::Duration};
 use ledgerline_protocol::{
     Address, ClusterState, GenerationId, Machine, View,
     messages::{
-        control::Orders,
-        coordinator::{Consult, Question},
+        control::Directives,
+        coordinator::{AskCoordinator, Question},
     },
     status::{NodeInfo, Stalls},
 };
@@ -29,7 +29,7 @@ pub struct Host {
     pub view: Signal<Option<Arc<View>>>,
     /// A record of a founding that the node has not joined, but might: see `node::founding`.
     pub offered: Signal<Option<Arc<ClusterState>>>,
-    pub orders: Signal<Orders>,
+    pub directives: Signal<Directives>,
     /// The controller that is answering this node's heartbeats, if any is.
     pub controller: Signal<Option<Address>>,
     /// What an operator has declared about the machines in `view`'s record.
@@ -48,7 +48,7 @@ impl Host {
 
     /// The length of `count` failure timeouts.
     pub fn timeouts(&self, count: f32) -> Duration {
-        let current = self.orders.read(|orders| orders.failure_timeout);
+        let current = self.directives.read(|directives| directives.failure_timeout);
         health::timeouts(count, self.settings.failure_timeout, current)
     }
 
@@ -82,8 +82,8 @@ impl Host {
     }
 
     /// The request that puts `question` to a coordinator.
-    pub fn consult(&self, known: Arc<ClusterState>, question: Question) -> Consult {
-        Consult { known, question, asker: self.info.process.machine.clone() }
+    pub fn ask_coordinator(&self, known: Arc<ClusterState>, question: Question) -> AskCoordinator {
+        AskCoordinator { known, question, asker: self.info.process.machine.clone() }
     }
 
     /// Takes in a view, unless a newer one is known, or it is of another founding.
@@ -122,6 +122,6 @@ impl Host {
         tracing::warn!(%machine, "an operator has declared a machine lost");
         self.lost.update(|lost| lost.declare(machine));
         // In case there is no controller, and this node is the next.
-        self.orders.update(|orders| orders.lost.insert(machine.clone()));
+        self.directives.update(|directives| directives.lost.insert(machine.clone()));
     }
 }

@@ -8,7 +8,7 @@
 //! |---|---|---|
 //! | coordinators, and whoever counts their votes | [`Lost::coordinators`] | the next epoch or generation |
 //! | a recovery, for a log | [`Lost::logs`] | the next generation |
-//! | the distributor | `Orders::lost` | the machine is heard from, or nothing names it |
+//! | the distributor | `Directives::lost` | the machine is heard from, or nothing names it |
 //!
 //! To forget too soon, as a node does that restarts, is always safe: status names the machine
 //! again.

@@ -95,7 +95,7 @@ impl Refounding {
             return Err(AdminError::Rejected("the cluster has changed meanwhile".into()));
         }
         let rpc = rpc.unaffiliated();
-        rpc.affiliation().join(self.cluster_state.founding.id);
+        rpc.cluster_identity().join(self.cluster_state.founding.id);
         loop {
             match status(&rpc, cluster).await {
                 Ok(status)

@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use ledgerline_protocol::{
     ClusterFile, KeyRange,
-    shard_map::{self, Replica, SHARDS, Shard, TENURE_KEY, Tenure, WRITTEN_OFF},
+    shard_map::{self, DISTRIBUTOR_LOCK_KEY, DistributorLock, Replica, SHARDS, Shard, WRITTEN_OFF},
     status::{NodeClass, NodeStatus, Status},
 };
 
@@ -84,9 +84,10 @@ impl WriteOff {
 
 /// Skips a shard that has changed since the plan was made.
 async fn hand_over(tx: Transaction, shards: &[(Shard, Replica)]) -> crate::Result<()> {
-    let tenure = tx.get(TENURE_KEY).await?.and_then(|value| Tenure::decode(&value).ok());
-    let revision = tenure.ok_or(Error::CorruptShardMap)?.revision + 1;
-    tx.set(TENURE_KEY, Tenure { holder: 0, revision }.encode());
+    let distributor_lock =
+        tx.get(DISTRIBUTOR_LOCK_KEY).await?.and_then(|value| DistributorLock::decode(&value).ok());
+    let revision = distributor_lock.ok_or(Error::CorruptShardMap)?.revision + 1;
+    tx.set(DISTRIBUTOR_LOCK_KEY, DistributorLock { holder: 0, revision }.encode());
     for (old, heir) in shards {
         let (range, key) = (&old.range, shard_map::shard_key(&old.range.begin));
         if tx.get(&key).await?.and_then(|value| Shard::decode(&value).ok()).as_ref() != Some(old) {

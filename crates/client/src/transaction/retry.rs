@@ -51,13 +51,13 @@ impl Transaction {
                 failed.claim.filter(|_| !matches!(setback.error, Error::Conflict(_)));
             return Ok(delay);
         };
-        let insists = failed.claim.is_some();
+        let is_exclusive = failed.claim.is_some();
         // Some, such as a queue's consumers, want another range each time. No line holds those apart.
         let has_moved_on = failed.claim.as_ref().is_some_and(|claim| {
             !claim.request.ranges.iter().any(|old| old.intersects(&ranges[0]))
         });
         let seniority = failed.claim.map_or(version, |claim| claim.request.seniority);
-        let request = AwaitTurn { ordinal: 0, ranges, seniority, insists, lost_with: version };
+        let request = AwaitTurn { ordinal: 0, ranges, seniority, is_exclusive, lost_with: version };
         let wait_max = TURN_WAIT_MAX.min(delay_max);
         state.attempt.claim = Some(Claim { request, backoff: delay, wait_max });
         Ok(if has_moved_on { delay } else { Duration::ZERO })

@@ -394,8 +394,8 @@ impl Environment for FakeCluster {
             let handle = |incoming| _ = tokio::spawn(this.clone().handle(node, incoming));
             this.world.update(|world| world.connections += 1);
             let intake = ledgerline_rpc::Intake::new(usize::MAX);
-            let affiliation = ledgerline_rpc::Affiliation::new(CLUSTER);
-            let serving = serve(&runtime, &affiliation, &intake, accepted, handle);
+            let cluster_identity = ledgerline_rpc::ClusterIdentity::new(CLUSTER);
+            let serving = serve(&runtime, &cluster_identity, &intake, accepted, handle);
             let mut serving = std::pin::pin!(race(this.world.wait_until(is_dead), serving));
             let is_cut_off = |world: &World| world.health[node] == Health::CutOff;
             while race(

@@ -81,18 +81,18 @@ pub enum Configure {
 }
 
 /// To any node, from one that has no controller. Answered as soon as it is the controller itself
-/// or their records differ, and otherwise after a while.
+/// or their cluster states differ, and otherwise after a while.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindController {
     /// Of the asker's cluster state.
     pub revision: Option<u64>,
-    /// Sent only after a [`Sighting`] that `is_behind`: all nodes ask at once, and records can be
+    /// Sent only after a [`FindControllerReply`] that `is_behind`: all nodes ask at once, and a cluster state can be
     /// large.
     pub cluster_state: Option<Arc<ClusterState>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Sighting {
+pub struct FindControllerReply {
     /// Only if it is newer than the asker's.
     pub cluster_state: Option<Arc<ClusterState>>,
     /// The asker's cluster state is the newer, and it should send it.
@@ -110,7 +110,7 @@ pub struct Heartbeat {
     pub report: NodeReport,
     /// The edition of the last view that this node got from a controller.
     pub edition: (Ballot, u64),
-    /// The longest that this may be held, from the last orders.
+    /// The longest that this may be held, from the last directives.
     pub hold: Duration,
     /// The node is about to stop, and wants its roles moved first.
     pub leaving: bool,
@@ -120,12 +120,12 @@ pub struct Heartbeat {
 pub struct HeartbeatReply {
     /// `None` if it has not changed.
     pub view: Option<View>,
-    pub orders: Orders,
+    pub directives: Directives,
 }
 
 /// What the controller tells nodes that changes too often to belong in the view.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Orders {
+pub struct Directives {
     /// The longest that the next heartbeat will be held.
     pub hold: Duration,
     /// How much silence beyond what is expected counts as a failure.
@@ -169,11 +169,11 @@ pub struct Complain {
     pub accuser: Address,
     pub accused: Address,
     /// What the accused did, as in "did not make a batch durable".
-    pub offence: String,
+    pub symptom: String,
     pub harm: Harm,
 }
 
-/// What an offence does to commits. The graver compares greater.
+/// What a symptom does to commits. The graver compares greater.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Harm {
     /// They take a few times as long. Near saturation, some node or other always does that.

@@ -8,7 +8,7 @@ use crate::{Ballot, BootId, ClusterState, Machine};
 
 /// Any question to a coordinator.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Consult {
+pub struct AskCoordinator {
     /// The newest chosen cluster state that the asker knows. It names the register that is meant, and
     /// tells a coordinator that lost its disk that it is one.
     pub known: Arc<ClusterState>,
@@ -25,7 +25,7 @@ pub enum Question {
     /// coordinator catch up.
     Inspect,
     /// The same, from one that thinks of standing for controller.
-    Canvass,
+    PreVote,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -54,10 +54,10 @@ pub struct Answer {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Consulted {
+pub enum CoordinatorReply {
     Answer(Answer),
     /// It follows a live controller, so it will not help to elect another.
-    Loyal,
+    HasController,
     /// The asker is behind: this cluster state is chosen, and newer than the one it knows.
     Superseded(Arc<ClusterState>),
 }

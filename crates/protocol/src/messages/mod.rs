@@ -77,7 +77,7 @@ requests! {
     4  Operator Call   control::Learn => bool;
     5  Operator Call   control::DeclareLost => ();
     6  Operator Call   control::Configure => Result<(), String>;
-    7  Node     Call   control::FindController => control::Sighting;
+    7  Node     Call   control::FindController => control::FindControllerReply;
     8  Node     Call   control::Heartbeat => control::HeartbeatReply;
     9  Node     Call   control::Complain => ();
     10 Node     Call   control::ReportDistribution => control::Membership;
@@ -87,7 +87,7 @@ requests! {
     18 Client   Call   control::GetFounding => Option<crate::FoundingId>;
     19 Client   Call   control::GetMetrics => crate::metrics::NodeMetrics;
 
-    20 Node     Call   coordinator::Consult => coordinator::Consulted;
+    20 Node     Call   coordinator::AskCoordinator => coordinator::CoordinatorReply;
 
     25 Client   Stream changes::FollowChanges => Result<changes::Changes, changes::TooFarBehind>;
     26 Client   Call   changes::HoldChanges => Result<(), changes::HoldError>;

@@ -32,7 +32,7 @@ pub struct Check {
 pub struct Footprint {
     /// `None` only for a fence, which reads nothing and so always passes.
     pub read_version: Option<Version>,
-    /// It goes ahead even where a range is reserved; see [`AwaitTurn::insists`].
+    /// It goes ahead even where a range is reserved; see [`AwaitTurn::is_exclusive`].
     pub holds_turn: bool,
     pub reads: ConflictRanges,
     pub writes: ConflictRanges,
@@ -59,7 +59,7 @@ pub struct AwaitTurn {
     pub seniority: Version,
     /// It has lost with a turn too. So during this one, transactions that have no turn and would
     /// read and write any of the ranges conflict, and must join the line.
-    pub insists: bool,
+    pub is_exclusive: bool,
     /// The read version with which it lost last. Its age tells how long an attempt takes.
     pub lost_with: Version,
 }

@@ -4,28 +4,30 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Move, Replica, Shard, Tenure};
+use super::{DistributorLock, Move, Replica, Shard};
 use crate::{Address, KeyRange, Machine, NodeId, Zone, stored::Stored};
 
 #[derive(Serialize, Deserialize)]
-pub struct TenureLayout {
+pub struct DistributorLockLayout {
     holder: u64,
     revision: u64,
 }
 
 /// A distributor reads the tenure before all else. So its version also covers what has no room for
 /// one: the map's keys, the assignments, the stamps and the trim point.
-impl Stored for Tenure {
+impl Stored for DistributorLock {
     const NAME: &'static str = "shard-map";
     const VERSION: u8 = 2;
-    type Layout = TenureLayout;
+    type Layout = DistributorLockLayout;
 
-    fn to_layout(&self) -> TenureLayout {
+    fn to_layout(&self) -> DistributorLockLayout {
         let Self { holder, revision } = *self;
-        TenureLayout { holder, revision }
+        DistributorLockLayout { holder, revision }
     }
 
-    fn from_layout(TenureLayout { holder, revision }: TenureLayout) -> Option<Self> {
+    fn from_layout(
+        DistributorLockLayout { holder, revision }: DistributorLockLayout,
+    ) -> Option<Self> {
         Some(Self { holder, revision })
     }
 }

@@ -12,7 +12,7 @@
 //! | `\xff/stamp/` node | the last [`Revision`] that changed which keys are assigned to that node |
 //! | `\xff/written-off/` begin | a node: the shard has lost every copy, and this new owner starts it empty |
 //! | `\xff/trim` | the trim point, a batch number |
-//! | `\xff/distributor` | the [`Tenure`], which every change reads and writes |
+//! | `\xff/distributor` | the [`DistributorLock`], which every change reads and writes |
 //!
 //! One transaction changes a shard, its assignments and their stamps together. So a storage server
 //! need only watch its stamp, and read its assignments when that changes. Splits and merges rewrite
@@ -32,7 +32,7 @@ pub const SHARDS: KeyRange = KeyRange::of_static(b"\xff/shards/", b"\xff/shards0
 
 /// Absent until the first map is written. Until then the founders own every key.
 pub const TRIM_KEY: &[u8] = b"\xff/trim";
-pub const TENURE_KEY: &[u8] = b"\xff/distributor";
+pub const DISTRIBUTOR_LOCK_KEY: &[u8] = b"\xff/distributor";
 
 const ASSIGNED: &[u8] = b"\xff/assigned/";
 /// Empty except while an operator writes off shards.
@@ -44,7 +44,7 @@ pub type Revision = u64;
 
 /// Who may change the map.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Tenure {
+pub struct DistributorLock {
     /// Drawn by a distributor when it takes over.
     pub holder: u64,
     pub revision: Revision,
@@ -109,10 +109,13 @@ pub fn encode_number(number: u64) -> [u8; 8] {
 }
 
 pub fn decode_number(value: &[u8]) -> Result<u64, FormatError> {
-    value.try_into().map(u64::from_be_bytes).map_err(|_| FormatError::malformed::<Tenure>())
+    value
+        .try_into()
+        .map(u64::from_be_bytes)
+        .map_err(|_| FormatError::malformed::<DistributorLock>())
 }
 
-impl Tenure {
+impl DistributorLock {
     pub fn encode(&self) -> Vec<u8> {
         stored::encode(self)
     }

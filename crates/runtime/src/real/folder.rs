@@ -21,8 +21,8 @@ use rustix::{
 
 use crate::{BLOCK_BYTES, Disk, File};
 
-const SHRED_BYTES: u64 = 1 << 20;
-const SHRED_REST_FACTOR: u32 = 3;
+const DELETE_STEP_BYTES: u64 = 1 << 20;
+const DELETE_REST_FACTOR: u32 = 3;
 
 /// A folder that no other process has open in this way.
 pub struct Folder(Arc<Locked>);
@@ -74,13 +74,13 @@ fn create_durably(path: &Path) -> io::Result<()> {
 
 /// A file system that discards what it frees can keep the device from all other work meanwhile. So
 /// this frees a deleted file in steps, and rests in proportion to how long each took.
-fn shred(file: fs::File) -> io::Result<()> {
+fn delete_in_steps(file: fs::File) -> io::Result<()> {
     let metadata = file.metadata()?;
-    let steps = if metadata.nlink() == 0 { metadata.len().div_ceil(SHRED_BYTES) } else { 0 };
+    let steps = if metadata.nlink() == 0 { metadata.len().div_ceil(DELETE_STEP_BYTES) } else { 0 };
     for step in (0..steps).rev() {
         let began = Instant::now();
-        file.set_len(step * SHRED_BYTES)?;
-        std::thread::sleep(began.elapsed() * SHRED_REST_FACTOR);
+        file.set_len(step * DELETE_STEP_BYTES)?;
+        std::thread::sleep(began.elapsed() * DELETE_REST_FACTOR);
     }
     Ok(())
 }
@@ -129,7 +129,7 @@ impl Disk for Folder {
             fs::remove_file(path)?;
             folder.handle.sync_all()?;
             // Whatever goes wrong, closing the file frees the rest.
-            _ = file.and_then(shred);
+            _ = file.and_then(delete_in_steps);
             Ok(())
         })
     }

@@ -53,7 +53,7 @@ enum Admitted {
 }
 
 #[derive(Default)]
-struct Strangers {
+struct Unidentified {
     lines: BTreeMap<IpAddr, Line>,
     count: usize,
 }
@@ -130,8 +130,8 @@ async fn admit(
     tls: Option<Tls>,
     admitted: &mpsc::Sender<Admitted>,
 ) -> io::Result<()> {
-    let (socket, mut strangers) =
-        (tokio::net::TcpListener::from_std(socket)?, Strangers::default());
+    let (socket, mut unidentified) =
+        (tokio::net::TcpListener::from_std(socket)?, Unidentified::default());
     loop {
         let (stream, peer) = match socket.accept().await {
             Ok(accepted) => accepted,
@@ -141,7 +141,7 @@ async fn admit(
                 continue;
             }
         };
-        let (line, admitted) = (strangers.make_room(peer.ip()), admitted.clone());
+        let (line, admitted) = (unidentified.make_room(peer.ip()), admitted.clone());
         let handshake = handshake(stream, tls.clone(), line.turn.clone());
         let task = tokio::spawn(async move {
             let outcome = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await;
@@ -170,7 +170,7 @@ async fn handshake(
     Ok(Admitted::Tls(Box::new(stream), trust))
 }
 
-impl Strangers {
+impl Unidentified {
     /// Counts one more, and returns the line for it to join.
     fn make_room(&mut self, address: IpAddr) -> &mut Line {
         // A handle keeps all its task's memory.

@@ -89,7 +89,7 @@ impl Controller {
 
     fn adapt_timeout(&self, roster: &Roster, cluster_state: &ClusterState, norm: Duration) {
         let logs = cluster_state.generation.iter().flat_map(|it| it.logs.teams.iter().flatten());
-        let writes = logs.filter_map(|log| Some(roster.get(&log.address)?.report.habitual_write));
+        let writes = logs.filter_map(|log| Some(roster.get(&log.address)?.report.recurring_write));
         let least = self.host.settings.failure_timeout;
         let timeout = verdicts::failure_timeout(least, norm, writes.min().unwrap_or_default());
         let current = &mut self.assessment.borrow_mut().failure_timeout;

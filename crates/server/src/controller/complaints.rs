@@ -38,7 +38,7 @@ impl Controller {
         cluster_state: &ClusterState,
         generation: &Generation,
     ) -> Option<String> {
-        let Complain { ref accused, ref offence, harm, .. } = complaint;
+        let Complain { ref accused, ref symptom, harm, .. } = complaint;
         if complaint.generation != generation.id() {
             return None;
         }
@@ -56,7 +56,7 @@ impl Controller {
         if harm < Harm::Stopped && self.placement(cluster_state)?.has_log_at(accused) {
             return None;
         }
-        Some(format!("{accused} {offence}"))
+        Some(format!("{accused} {symptom}"))
     }
 
     /// If only one of the two is late with its heartbeat too, the fault is its own.

@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 use futures::{StreamExt, stream::FuturesUnordered};
 use ledgerline_protocol::{
     Ballot, ClusterState, Process,
-    messages::coordinator::{Consulted, Question},
+    messages::coordinator::{CoordinatorReply, Question},
 };
 use ledgerline_runtime::{Instant, race};
 
@@ -120,18 +120,18 @@ pub async fn win(
 async fn has_support(host: &Host) -> bool {
     let Some(known) = host.cluster_state() else { return false };
     let (voters, mut needed) = host.lost.read(|lost| lost.quorum(&known));
-    let canvass = host.consult(known.clone(), Question::Canvass);
+    let canvass = host.ask_coordinator(known.clone(), Question::PreVote);
     let ask = |voter: usize| host.rpc.call(&known.coordinators.members[voter].address, &canvass);
     let mut replies: FuturesUnordered<_> = voters.into_iter().map(ask).collect();
     let count = async {
         while needed > 0 {
             match replies.next().await {
-                Some(Ok(Consulted::Answer(_))) => needed -= 1,
-                Some(Ok(Consulted::Superseded(newer))) => {
+                Some(Ok(CoordinatorReply::Answer(_))) => needed -= 1,
+                Some(Ok(CoordinatorReply::Superseded(newer))) => {
                     host.learn(newer);
                     return false;
                 }
-                Some(Ok(Consulted::Loyal)) | None => return false,
+                Some(Ok(CoordinatorReply::HasController)) | None => return false,
                 Some(Err(_)) => {}
             }
         }
@@ -145,7 +145,7 @@ async fn has_support(host: &Host) -> bool {
 }
 
 fn handicap(host: &Host) -> Duration {
-    let suspects = host.orders.read(|orders| orders.suspects.clone());
+    let suspects = host.directives.read(|directives| directives.suspects.clone());
     let is_suspect = |node: &Process| suspects.iter().any(|it| it.machine == node.machine);
     // Nobody reaches a machine that is missing, and its loss must not delay every election.
     let broken = host.prober.report(host.runtime.now()).broken;
@@ -162,9 +162,9 @@ fn place_in_line(host: &Host, cluster_state: &ClusterState) -> Option<u32> {
 
 /// `None` unless this node's own coordinator may vote.
 async fn own_promise(host: &Host) -> Option<Ballot> {
-    let inspect = host.consult(host.cluster_state()?, Question::Inspect);
+    let inspect = host.ask_coordinator(host.cluster_state()?, Question::Inspect);
     match host.rpc.call(host.address(), &inspect).await {
-        Ok(Consulted::Answer(answer)) if answer.caught_up => Some(answer.promised),
+        Ok(CoordinatorReply::Answer(answer)) if answer.caught_up => Some(answer.promised),
         _ => None,
     }
 }

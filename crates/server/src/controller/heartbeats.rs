@@ -9,7 +9,7 @@ use std::{collections::BTreeSet, rc::Rc, time::Duration};
 
 use ledgerline_protocol::{
     Address, Ballot, BootId, ClusterState, Machine, Process, View,
-    messages::control::{Heartbeat, HeartbeatReply, Identify, Orders},
+    messages::control::{Directives, Heartbeat, HeartbeatReply, Identify},
 };
 use ledgerline_rpc::Responder;
 use ledgerline_runtime::{probe, race};
@@ -70,7 +70,7 @@ impl Controller {
             let newer = |view: &Rc<View>| (view.edition != edition).then(|| View::clone(view));
             let view = self.host.runtime.timeout(hold, self.view.wait_for(newer)).await;
             let (hold, timeout) = self.schedule_for(&process.address);
-            responder.send(&HeartbeatReply { view: view.ok(), orders: self.orders(hold) });
+            responder.send(&HeartbeatReply { view: view.ok(), directives: self.directives(hold) });
             self.host.runtime.sleep_patiently(timeout).await;
             if hold == HOLD_SHORT {
                 self.wait_while_commits_go_on().await;
@@ -109,9 +109,9 @@ impl Controller {
         }
     }
 
-    fn orders(&self, hold: Duration) -> Orders {
+    fn directives(&self, hold: Duration) -> Directives {
         let assessment = self.assessment.borrow();
-        Orders {
+        Directives {
             hold,
             failure_timeout: assessment.failure_timeout,
             suspects: assessment.suspects.clone(),

@@ -138,7 +138,7 @@ impl Controller {
             controller,
             ..View::clone(&inherited)
         };
-        let (now, orders) = (host.runtime.now(), host.orders.get());
+        let (now, directives) = (host.runtime.now(), host.directives.get());
         let this = Rc::new(Self {
             tasks,
             ballot,
@@ -149,10 +149,10 @@ impl Controller {
             news: Signal::default(),
             complaint: Cell::default(),
             changes: RefCell::default(),
-            lost: orders.lost.clone().into(),
-            assessment: Assessment::inherit(orders.failure_timeout).into(),
+            lost: directives.lost.clone().into(),
+            assessment: Assessment::inherit(directives.failure_timeout).into(),
             distribution: RefCell::default(),
-            trim: Cell::new(orders.trim),
+            trim: Cell::new(directives.trim),
             throttle: RefCell::default(),
             waiting_for: RefCell::new(Some("a new controller to hear from the nodes".into())),
             recovering_since: Cell::default(),
@@ -167,7 +167,7 @@ impl Controller {
         let suspect = predecessor.map(|it| it.machine.clone());
         let suspect = suspect.filter(|machine| *machine != this.host.info.process.machine);
         // The suspects include the machines that were missing, which status must not forget.
-        for process in BTreeSet::from_iter(cluster_state.processes().chain(&orders.suspects)) {
+        for process in BTreeSet::from_iter(cluster_state.processes().chain(&directives.suspects)) {
             this.tasks.spawn(this.clone().call_roll(process.clone(), suspect.clone()));
         }
         this

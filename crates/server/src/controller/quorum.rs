@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 use futures::{FutureExt, StreamExt, future::LocalBoxFuture, stream::FuturesUnordered};
 use ledgerline_protocol::{
     Ballot, ClusterState,
-    messages::coordinator::{Answer, Consulted, Proposal, Question},
+    messages::coordinator::{Answer, CoordinatorReply, Proposal, Question},
 };
 use ledgerline_runtime::probe;
 
@@ -63,8 +63,8 @@ impl Quorum<'_> {
     ) -> Result<Proposal, Deposed> {
         let members = &known.coordinators.members;
         let ask = |member: usize, question: &Question, round| -> LocalBoxFuture<'_, _> {
-            let consult = self.host.consult(known.clone(), question.clone());
-            let reply = self.host.rpc.call(&members[member].address, &consult);
+            let ask_coordinator = self.host.ask_coordinator(known.clone(), question.clone());
+            let reply = self.host.rpc.call(&members[member].address, &ask_coordinator);
             reply.map(move |reply| (member, round, reply)).boxed_local()
         };
         let (voters, needed) = self.host.lost.read(|lost| lost.quorum(known));
@@ -94,11 +94,11 @@ impl Quorum<'_> {
         latest.unwrap_or(Err(Deposed::TimedOut))
     }
 
-    fn answer_in(&self, reply: Consulted) -> Result<Answer, Deposed> {
+    fn answer_in(&self, reply: CoordinatorReply) -> Result<Answer, Deposed> {
         match reply {
-            Consulted::Answer(answer) => Ok(answer),
-            Consulted::Loyal => Err(Deposed::Rebuffed),
-            Consulted::Superseded(cluster_state) => {
+            CoordinatorReply::Answer(answer) => Ok(answer),
+            CoordinatorReply::HasController => Err(Deposed::Rebuffed),
+            CoordinatorReply::Superseded(cluster_state) => {
                 self.host.learn(cluster_state);
                 Err(Deposed::Rebuffed)
             }

@@ -76,7 +76,7 @@ impl Acceptor {
                     *accepted = proposal.clone();
                 }
             }
-            Question::Accept(_) | Question::Inspect | Question::Canvass => {}
+            Question::Accept(_) | Question::Inspect | Question::PreVote => {}
         }
         let (promised, accepted) = (*promised, accepted.clone());
         Answer {

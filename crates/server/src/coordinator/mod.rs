@@ -16,7 +16,7 @@ use futures::{StreamExt, lock::Mutex, stream::FuturesUnordered};
 use ledgerline_protocol::{
     Ballot, ClusterState, Machine,
     limits::COPIES,
-    messages::coordinator::{Answer, Consult, Consulted, Question},
+    messages::coordinator::{Answer, AskCoordinator, CoordinatorReply, Question},
 };
 use ledgerline_rpc::Responder;
 use ledgerline_runtime::{Disk, Tasks, probe};
@@ -82,27 +82,34 @@ impl Coordinator {
         is_own.then(|| (acceptor.coordinators().epoch, acceptor.answer(&Question::Inspect)))
     }
 
-    pub fn on_consult(self: &Rc<Self>, consult: Consult, responder: Responder<Consult>) {
+    pub fn on_ask(
+        self: &Rc<Self>,
+        ask_coordinator: AskCoordinator,
+        responder: Responder<AskCoordinator>,
+    ) {
         let this = self.clone();
         self.tasks.spawn(async move {
-            if let Some(reply) = this.consult(consult).await {
+            if let Some(reply) = this.ask_coordinator(ask_coordinator).await {
                 responder.send(&reply);
             }
         });
     }
 
     /// `None` if this node is no member, cannot save its answer, or must not help the asker.
-    async fn consult(&self, Consult { known, question, asker }: Consult) -> Option<Consulted> {
+    async fn ask_coordinator(
+        &self,
+        AskCoordinator { known, question, asker }: AskCoordinator,
+    ) -> Option<CoordinatorReply> {
         self.host.learn(known.clone());
-        if question == Question::Canvass
+        if question == Question::PreVote
             && self.last_candidates.borrow().contains(&Some(asker.clone()))
         {
             self.host.runtime.sleep(ROTATION_WAIT).await;
         }
-        if let Question::Prepare(_) | Question::Canvass = question {
+        if let Question::Prepare(_) | Question::PreVote = question {
             let leaderless = self.host.controller.wait_until(Option::is_none);
             if self.host.runtime.timeout(LOYALTY_WAIT, leaderless).await.is_err() {
-                return Some(Consulted::Loyal);
+                return Some(CoordinatorReply::HasController);
             }
         }
         if let Question::Prepare(_) = question {
@@ -111,7 +118,7 @@ impl Coordinator {
         let cluster_state =
             self.host.cluster_state().filter(|own| own.founding == known.founding)?;
         if cluster_state.revision > known.revision {
-            return Some(Consulted::Superseded(cluster_state));
+            return Some(CoordinatorReply::Superseded(cluster_state));
         }
         // Were the lost to come back and catch up, they would be a majority beside the survivors.
         if self
@@ -122,7 +129,7 @@ impl Coordinator {
             return None;
         }
         let answer = self.with_acceptor(&cluster_state, |acceptor| acceptor.answer(&question))?;
-        self.save().await.then_some(Consulted::Answer(answer))
+        self.save().await.then_some(CoordinatorReply::Answer(answer))
     }
 
     fn note_candidate(&self, machine: &Machine) {
@@ -196,7 +203,7 @@ impl Coordinator {
 
     /// Asks the other members once.
     async fn catch_up(&self, cluster_state: &Arc<ClusterState>) {
-        let inspect = self.host.consult(cluster_state.clone(), Question::Inspect);
+        let inspect = self.host.ask_coordinator(cluster_state.clone(), Question::Inspect);
         let lost = self.host.lost.get().coordinators;
         let others = cluster_state.coordinators.members.iter();
         let mut silent: Vec<_> = others.filter(|m| m.address != *self.host.address()).collect();
@@ -218,12 +225,14 @@ impl Coordinator {
                 return tracing::info!("coordinator has caught up, and votes again");
             }
             match replies.next().await {
-                Some((member, Ok(Consulted::Answer(answer)))) => {
+                Some((member, Ok(CoordinatorReply::Answer(answer)))) => {
                     answers.push(answer);
                     silent.retain(|other| *other != member);
                 }
-                Some((_, Ok(Consulted::Superseded(newer)))) => return self.host.learn(newer),
-                Some((_, Ok(Consulted::Loyal) | Err(_))) => {}
+                Some((_, Ok(CoordinatorReply::Superseded(newer)))) => {
+                    return self.host.learn(newer);
+                }
+                Some((_, Ok(CoordinatorReply::HasController) | Err(_))) => {}
                 None => return,
             }
         }

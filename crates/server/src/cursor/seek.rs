@@ -24,7 +24,7 @@ pub async fn position_at(
         return Ok(present.number);
     }
     // `high` is above the version. `low` is not, unless it could not be read, for this reason.
-    let (mut low, mut high) = (host.orders.read(|orders| orders.trim), present.number);
+    let (mut low, mut high) = (host.directives.read(|directives| directives.trim), present.number);
     let mut unreadable = (low > BatchId::ORIGIN.number).then_some(NoEntry::Trimmed);
     let mut step = 1u64;
     while low.next() < high {

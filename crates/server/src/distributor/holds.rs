@@ -46,7 +46,7 @@ impl Holds {
         let crowded = up.clone().filter(|node| node.report.disk_free_bytes < free_min);
         let crowded = crowded.map(|node| &node.info.process.address).find(|it| is_log(it));
         let newest = up.map(|node| node.report.watermark.number).max().unwrap_or_default();
-        let batches = newest.since(host.orders.read(|orders| orders.trim));
+        let batches = newest.since(host.directives.read(|directives| directives.trim));
         self.shortage.replace(match crowded {
             Some(log) => Some(format!("the log on {log} was short of disk")),
             None => (batches > settings.memory_bytes / MEMORY_BYTES_PER_BATCH)

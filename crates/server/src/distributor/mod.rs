@@ -126,7 +126,7 @@ async fn serve(
             distributor.planner.borrow_mut().on_committed();
             confirmed = host.runtime.now();
         } else if host.runtime.now() - confirmed >= CONFIRM_INTERVAL {
-            store.confirm_tenure().await?;
+            store.confirm_distributor_lock().await?;
             confirmed = host.runtime.now();
         }
         let hurried = async {
@@ -140,7 +140,7 @@ async fn serve(
 /// Loads the map, or writes the first one.
 async fn take_over(host: &Host, database: &Database) -> Result<(Store, Planner), StoreError> {
     let (mut store, trim) = Store::take_over(database).await?;
-    let (revision, now) = (store.tenure().revision, host.runtime.now());
+    let (revision, now) = (store.distributor_lock().revision, host.runtime.now());
     let mut planner = Planner::new(&host.settings, revision, trim.unwrap_or(BatchNumber(0)), now);
     if trim.is_some() {
         store.load(|shard| planner.restore(shard)).await?;

@@ -1,6 +1,6 @@
 //! Reads and changes the stored map, by ordinary transactions.
 //!
-//! A distributor takes over by writing its own [`Tenure`], and each of its later transactions reads
+//! A distributor takes over by writing its own [`DistributorLock`], and each of its later transactions reads
 //! that key and goes on only if it is unchanged. So at most one distributor can commit, and it has
 //! seen every change before its own: to have read the tenure is to have read the whole map.
 
@@ -9,7 +9,7 @@ use std::time::Duration;
 use ledgerline_client::{Database, Options, Scan, Transaction};
 use ledgerline_protocol::{
     BatchNumber, Key, key_after,
-    shard_map::{self, SHARDS, Shard, TENURE_KEY, TRIM_KEY, Tenure},
+    shard_map::{self, DISTRIBUTOR_LOCK_KEY, DistributorLock, SHARDS, Shard, TRIM_KEY},
     stored::FormatError,
 };
 
@@ -40,7 +40,7 @@ impl ledgerline_client::BodyError for StoreError {
 
 pub struct Store {
     database: Database,
-    tenure: Tenure,
+    distributor_lock: DistributorLock,
 }
 
 impl Store {
@@ -49,20 +49,21 @@ impl Store {
         let options = Options { retry_delay_max: Some(RETRY_DELAY_MAX), ..Options::system() };
         let database = database.with_options(options);
         let holder = database.runtime().random();
-        let (tenure, trim) = database
+        let (distributor_lock, trim) = database
             .try_run(async |tx| {
-                let tenure = Tenure { holder, ..read_tenure(&tx).await? };
-                tx.set(TENURE_KEY, tenure.encode());
+                let distributor_lock =
+                    DistributorLock { holder, ..read_distributor_lock(&tx).await? };
+                tx.set(DISTRIBUTOR_LOCK_KEY, distributor_lock.encode());
                 let trim = tx.get(TRIM_KEY).await?;
                 let trim = trim.map(|trim| shard_map::decode_number(&trim)).transpose()?;
-                Ok::<_, StoreError>((tenure, trim.map(BatchNumber)))
+                Ok::<_, StoreError>((distributor_lock, trim.map(BatchNumber)))
             })
             .await?;
-        Ok((Self { database, tenure }, trim))
+        Ok((Self { database, distributor_lock }, trim))
     }
 
-    pub fn tenure(&self) -> Tenure {
-        self.tenure
+    pub fn distributor_lock(&self) -> DistributorLock {
+        self.distributor_lock
     }
 
     /// Hands over every shard in order, reading a page in each transaction.
@@ -80,12 +81,12 @@ impl Store {
 
     /// After an error the edit may or may not have been made, and the store is of no more use.
     pub async fn commit(&mut self, edit: &Edit) -> Result<(), StoreError> {
-        assert_eq!(edit.revision, self.tenure.revision + 1, "an edit was skipped");
-        let next = Tenure { revision: edit.revision, ..self.tenure };
+        assert_eq!(edit.revision, self.distributor_lock.revision + 1, "an edit was skipped");
+        let next = DistributorLock { revision: edit.revision, ..self.distributor_lock };
         self.database
             .try_run(async |tx| {
-                self.check_tenure(&tx).await?;
-                tx.set(TENURE_KEY, next.encode());
+                self.check_distributor_lock(&tx).await?;
+                tx.set(DISTRIBUTOR_LOCK_KEY, next.encode());
                 for (key, value) in &edit.writes {
                     match value {
                         Some(value) => tx.set(key, value),
@@ -95,13 +96,13 @@ impl Store {
                 Ok::<_, StoreError>(())
             })
             .await?;
-        self.tenure = next;
+        self.distributor_lock = next;
         Ok(())
     }
 
     /// Fails if somebody else has changed the map.
-    pub async fn confirm_tenure(&self) -> Result<(), StoreError> {
-        self.database.try_run(async |tx| self.check_tenure(&tx).await).await
+    pub async fn confirm_distributor_lock(&self) -> Result<(), StoreError> {
+        self.database.try_run(async |tx| self.check_distributor_lock(&tx).await).await
     }
 
     async fn read_page(
@@ -109,16 +110,20 @@ impl Store {
         tx: &Transaction,
         begin: &Key,
     ) -> Result<ledgerline_client::Page, StoreError> {
-        self.check_tenure(tx).await?;
+        self.check_distributor_lock(tx).await?;
         Ok(tx.get_range(Scan::new(begin.clone(), SHARDS.end).bytes_target(PAGE_BYTES)).await?)
     }
 
-    async fn check_tenure(&self, tx: &Transaction) -> Result<(), StoreError> {
-        if read_tenure(tx).await? == self.tenure { Ok(()) } else { Err(StoreError::Deposed) }
+    async fn check_distributor_lock(&self, tx: &Transaction) -> Result<(), StoreError> {
+        if read_distributor_lock(tx).await? == self.distributor_lock {
+            Ok(())
+        } else {
+            Err(StoreError::Deposed)
+        }
     }
 }
 
-async fn read_tenure(tx: &Transaction) -> Result<Tenure, StoreError> {
-    let value = tx.get(TENURE_KEY).await?;
-    Ok(value.map(|value| Tenure::decode(&value)).transpose()?.unwrap_or_default())
+async fn read_distributor_lock(tx: &Transaction) -> Result<DistributorLock, StoreError> {
+    let value = tx.get(DISTRIBUTOR_LOCK_KEY).await?;
+    Ok(value.map(|value| DistributorLock::decode(&value)).transpose()?.unwrap_or_default())
 }

@@ -17,7 +17,7 @@ use ledgerline_protocol::{
         coordinator::Proposal,
         log::{Batch, ChunkedCommit, Stripe},
     },
-    shard_map::{self, Move, Replica, Shard, Tenure},
+    shard_map::{self, DistributorLock, Move, Replica, Shard},
     stored::{self, FormatError, Stored},
 };
 use serde_reflection::{ContainerFormat, Format, Tracer, TracerConfig};
@@ -248,10 +248,10 @@ fn shard_map() {
         ("assignment-key", shard_map::assignment_key(NodeId(1), b"begin").to_vec()),
         ("stamp-key", shard_map::stamp_key(NodeId(1)).to_vec()),
         ("trim-key", shard_map::TRIM_KEY.to_vec()),
-        ("tenure-key", shard_map::TENURE_KEY.to_vec()),
+        ("distributor-lock-key", shard_map::DISTRIBUTOR_LOCK_KEY.to_vec()),
         ("number", shard_map::encode_number(258).to_vec()),
     ];
-    check(&[Tenure { holder: 1, revision: 2 }], &context);
+    check(&[DistributorLock { holder: 1, revision: 2 }], &context);
 }
 
 #[test]

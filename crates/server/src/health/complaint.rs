@@ -26,42 +26,42 @@ impl Complainer {
     pub async fn watch<T>(
         &self,
         accused: &Address,
-        offence: impl std::fmt::Display,
+        symptom: impl std::fmt::Display,
         timeouts: f32,
         work: impl Future<Output = T>,
     ) -> T {
         race(work, async {
             self.host.runtime.sleep_patiently(self.host.timeouts(timeouts)).await;
-            match self.insist(accused, &offence.to_string()).await {}
+            match self.repeat(accused, &symptom.to_string()).await {}
         })
         .await
     }
 
     /// Repeats the complaint, to whichever controller there is, until dropped.
-    pub async fn insist(&self, accused: &Address, offence: &str) -> Infallible {
+    pub async fn repeat(&self, accused: &Address, symptom: &str) -> Infallible {
         let Host { controller, runtime, rpc, .. } = &*self.host;
         loop {
             let told = controller.wait_for(Option::clone).await;
-            drop(rpc.call(&told, &self.complaint(accused, offence)));
+            drop(rpc.call(&told, &self.complaint(accused, symptom)));
             let replaced = controller.wait_until(|now| now.as_ref() != Some(&told));
             _ = runtime.timeout(REPEAT_EVERY, replaced).await;
         }
     }
 
     /// Says once that `accused` works, but holds the others back.
-    pub fn grumble(&self, accused: &Address, offence: &str, harm: Harm) {
+    pub fn report_slowness(&self, accused: &Address, symptom: &str, harm: Harm) {
         if let Some(controller) = self.host.controller.get() {
-            let complaint = Complain { harm, ..self.complaint(accused, offence) };
+            let complaint = Complain { harm, ..self.complaint(accused, symptom) };
             drop(self.host.rpc.call(&controller, &complaint));
         }
     }
 
-    fn complaint(&self, accused: &Address, offence: &str) -> Complain {
+    fn complaint(&self, accused: &Address, symptom: &str) -> Complain {
         Complain {
             generation: self.generation,
             accuser: self.host.address().clone(),
             accused: accused.clone(),
-            offence: offence.into(),
+            symptom: symptom.into(),
             harm: Harm::Stopped,
         }
     }

@@ -39,8 +39,8 @@ impl DiskHealth {
         self.writing_since.get().map(|since| self.runtime.now() - since).unwrap_or_default()
     }
 
-    pub fn habitual_write(&self) -> Duration {
-        self.writes.borrow().habitual(self.runtime.now())
+    pub fn recurring_write(&self) -> Duration {
+        self.writes.borrow().recurring(self.runtime.now())
     }
 
     /// Waits for `write`, however long it takes, and notes how it goes.

@@ -15,7 +15,7 @@ use std::{cell::RefCell, collections::BTreeMap, pin::pin, rc::Rc, time::Duration
 
 use ledgerline_protocol::{
     Address, Process, View,
-    messages::control::{Orders, Probe},
+    messages::control::{Directives, Probe},
     status::{Links, Packets},
 };
 use ledgerline_runtime::{Instant, Tasks, probe};
@@ -65,8 +65,9 @@ impl Prober {
             if now >= next_choice {
                 let view = host.view.get().expect("a view is never forgotten");
                 let peers;
-                (peers, duty) =
-                    host.orders.read(|orders| choose_peers(&host.info.process, &view, orders));
+                (peers, duty) = host
+                    .directives
+                    .read(|directives| choose_peers(&host.info.process, &view, directives));
                 state.borrow_mut().set_peers(peers);
                 next_choice = now + PEERS_CHOSEN_EVERY;
             }
@@ -108,8 +109,12 @@ enum Duty {
     UnderLoad,
 }
 
-fn choose_peers(own: &Process, view: &View, orders: &Orders) -> (BTreeMap<Address, Process>, Duty) {
-    let involved = || view.cluster_state.processes().chain(&orders.suspects);
+fn choose_peers(
+    own: &Process,
+    view: &View,
+    directives: &Directives,
+) -> (BTreeMap<Address, Process>, Duty) {
+    let involved = || view.cluster_state.processes().chain(&directives.suspects);
     let is_own = |process: &Process| process.address == own.address;
     let is_remote = |process: &&Process| process.machine != own.machine;
     let entry = |process: &Process| (process.address.clone(), process.clone());
@@ -118,7 +123,7 @@ fn choose_peers(own: &Process, view: &View, orders: &Orders) -> (BTreeMap<Addres
         let peer = coordinators.min_by_key(|it| Some(&it.address) != view.controller.as_ref());
         return (peer.into_iter().map(entry).collect(), Duty::Bystander);
     }
-    let is_under_load = orders.is_under_load && view.cluster_state.pipeline().any(is_own);
+    let is_under_load = directives.is_under_load && view.cluster_state.pipeline().any(is_own);
     let duty = if is_under_load { Duty::UnderLoad } else { Duty::Involved };
     (involved().filter(is_remote).map(entry).collect(), duty)
 }

@@ -21,7 +21,7 @@ impl RecentDelays {
     }
 
     /// The second longest, since one delay alone, however long, is no habit.
-    pub fn habitual(&self, now: Instant) -> Duration {
+    pub fn recurring(&self, now: Instant) -> Duration {
         let recent =
             self.periods.iter().filter(|(number, _)| period_of(now) - number < PERIODS as u64);
         let (mut first, mut second) = (Duration::ZERO, Duration::ZERO);
@@ -44,10 +44,10 @@ mod tests {
     fn it_takes_two_delays_within_a_minute_to_make_a_habit() {
         let (mut delays, seconds) = (RecentDelays::default(), Duration::from_secs);
         delays.add(seconds(9), Instant(seconds(1)));
-        assert_eq!(delays.habitual(Instant(seconds(2))), Duration::ZERO);
+        assert_eq!(delays.recurring(Instant(seconds(2))), Duration::ZERO);
         delays.add(seconds(3), Instant(seconds(35)));
         delays.add(seconds(2), Instant(seconds(36)));
-        let habitual = [40, 70, 100].map(|at| delays.habitual(Instant(seconds(at))).as_secs());
-        assert_eq!(habitual, [3, 2, 0]);
+        let recurring = [40, 70, 100].map(|at| delays.recurring(Instant(seconds(at))).as_secs());
+        assert_eq!(recurring, [3, 2, 0]);
     }
 }

@@ -35,7 +35,7 @@ pub async fn watch(host: Rc<Host>) {
         // A node that is late because it works is saturated, and its role would be as heavy anywhere.
         sleeps.add(SLEEP_MAX.mul_f64(fraction), late.saturating_sub(worked));
         is_idle = worked < SLEEP_MAX.max(sleep).mul_f32(IDLE) && sleeps.longest_stall().is_zero();
-        host.stalls.set(Stalls { share: sleeps.share_stalled(), habitual: delays.habitual(now) });
+        host.stalls.set(Stalls { share: sleeps.share_stalled(), recurring: delays.recurring(now) });
     }
 }
 

@@ -29,7 +29,7 @@ pub fn norm<'a>(reports: impl Iterator<Item = Report<'a>>) -> Option<Duration> {
     let mut by_machine = BTreeMap::<_, Duration>::new();
     for (process, report) in reports {
         let worst = by_machine.entry(&process.machine).or_default();
-        *worst = report.stalls.habitual.max(report.links.round_trip).max(*worst);
+        *worst = report.stalls.recurring.max(report.links.round_trip).max(*worst);
     }
     let mut delays: Vec<_> = by_machine.into_values().collect();
     delays.sort_unstable();
@@ -50,8 +50,8 @@ pub struct Limits {
 /// The problem that a node's own report shows.
 pub fn own_problem(report: &NodeReport, limits: &Limits) -> Option<Problem> {
     let stalls = report.stalls;
-    let is_harmful = stalls.share > STALLED_SHARE_MAX || stalls.habitual > limits.stall;
-    if is_harmful && stalls.habitual > limits.norm * NORM_MARGIN {
+    let is_harmful = stalls.share > STALLED_SHARE_MAX || stalls.recurring > limits.stall;
+    if is_harmful && stalls.recurring > limits.norm * NORM_MARGIN {
         Some(Problem::Stalls)
     } else if report.write_wait > limits.write {
         Some(Problem::HungDisk)
@@ -143,7 +143,7 @@ mod tests {
         let timeout = |stalls: &[u64]| {
             let node = |(index, &millis): (usize, &u64)| {
                 let (address, machine) = (Address::new("a:1"), Machine::new(index.to_string()));
-                let stalls = Stalls { share: 0.0, habitual: Duration::from_millis(millis) };
+                let stalls = Stalls { share: 0.0, recurring: Duration::from_millis(millis) };
                 (
                     Process { address, machine, boot: BootId(0) },
                     NodeReport { stalls, ..Default::default() },

@@ -321,7 +321,7 @@ impl Log {
 
     fn trim(&self, store: &mut Store) {
         let Some(cluster_state) = self.host.cluster_state() else { return };
-        let trim = self.trim.get().max(self.host.orders.read(|orders| orders.trim));
+        let trim = self.trim.get().max(self.host.directives.read(|directives| directives.trim));
         self.trim.set(trim);
         let unchosen = |generation: &GenerationId| generation.ordinal > cluster_state.ordinal();
         let attempts: Vec<_> = self.replicas.borrow().keys().copied().filter(unchosen).collect();

@@ -8,7 +8,7 @@ use ledgerline_protocol::{
     limits::COPIES,
     messages::{
         control::{GetStatus, Identify, Seek},
-        coordinator::{Consulted, Question},
+        coordinator::{CoordinatorReply, Question},
     },
     status::{NodeStatus, Role, Status},
 };
@@ -49,7 +49,7 @@ impl Node {
 
     /// Asks the coordinators why there is no controller.
     async fn diagnose(&self, cluster_state: Arc<ClusterState>, status: &mut Status) {
-        let inspect = self.host.consult(cluster_state.clone(), Question::Inspect);
+        let inspect = self.host.ask_coordinator(cluster_state.clone(), Question::Inspect);
         let members = &cluster_state.coordinators.members;
         let replies = members.iter().map(|member| {
             self.host.runtime.timeout(TIMEOUT, self.host.rpc.call(&member.address, &inspect))
@@ -60,8 +60,8 @@ impl Node {
         let (mut silent, mut blank) = (Vec::<&Process>::new(), Vec::new());
         for (member, reply) in members.iter().zip(replies) {
             match reply {
-                Ok(Ok(Consulted::Answer(answer))) if answer.is_blank => blank.push(member),
-                Ok(Ok(Consulted::Answer(answer))) => voters += usize::from(answer.caught_up),
+                Ok(Ok(CoordinatorReply::Answer(answer))) if answer.is_blank => blank.push(member),
+                Ok(Ok(CoordinatorReply::Answer(answer))) => voters += usize::from(answer.caught_up),
                 Ok(Ok(_)) => voters += 1,
                 Ok(Err(error @ RpcError::Refused(_))) => {
                     refusal = Some(format!(". {} {error}", member.address));

@@ -36,7 +36,7 @@ impl Node {
             identity.founding = Some(founding);
             self.save_both_copies(&mut file, &identity).await;
             tracing::info!(%founding, "joined the cluster");
-            host.rpc.affiliation().join(founding);
+            host.rpc.cluster_identity().join(founding);
             let latest = host.offered.update(Option::take);
             [offered].into_iter().chain(latest).for_each(|cluster_state| host.learn(cluster_state));
         }

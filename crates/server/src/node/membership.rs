@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, rc::Rc, sync::Arc, time::Duration};
 use futures::{StreamExt, stream::FuturesUnordered};
 use ledgerline_protocol::{
     Address, ClusterState,
-    messages::control::{FindController, Heartbeat, HeartbeatReply, Learn, Sighting},
+    messages::control::{FindController, FindControllerReply, Heartbeat, HeartbeatReply, Learn},
 };
 use ledgerline_rpc::RpcError;
 use ledgerline_runtime::race;
@@ -107,7 +107,7 @@ impl Node {
                 cluster_state: cluster_state.filter(|_| needs_cluster_state),
             };
             match self.host.rpc.call(address, &request).await {
-                Ok(Sighting { cluster_state, is_behind, is_controller }) => {
+                Ok(FindControllerReply { cluster_state, is_behind, is_controller }) => {
                     needs_cluster_state = is_behind;
                     if let Some(cluster_state) = cluster_state {
                         self.host.learn(cluster_state.clone());
@@ -133,7 +133,7 @@ impl Node {
     pub(super) async fn on_find_controller(
         &self,
         FindController { revision: theirs, cluster_state }: FindController,
-    ) -> Sighting {
+    ) -> FindControllerReply {
         let was_given_one =
             cluster_state.map(|cluster_state| self.host.learn(cluster_state)).is_some();
         let is_behind =
@@ -146,7 +146,7 @@ impl Node {
             let news = race(self.controller.wait_until(Option::is_some), learned);
             _ = self.host.runtime.timeout(SIGHTING_HOLD, news).await;
         }
-        Sighting {
+        FindControllerReply {
             cluster_state: self.host.cluster_state().as_ref().and_then(newer),
             is_behind: is_behind(),
             is_controller: self.controller.read(Option::is_some),
@@ -160,7 +160,7 @@ impl Node {
         loop {
             let leaving = self.leaving.get();
             let (info, report) = (host.info.clone(), self.report());
-            let hold = host.orders.read(|orders| orders.hold);
+            let hold = host.directives.read(|directives| directives.hold);
             let reply = peer.call(&Heartbeat {
                 sent: host.runtime.now().0,
                 info,
@@ -170,13 +170,13 @@ impl Node {
                 leaving,
             });
             let limit = hold + host.timeouts(1.0).max(hold);
-            let Ok(Ok(HeartbeatReply { view, orders })) =
+            let Ok(Ok(HeartbeatReply { view, directives })) =
                 host.runtime.patiently(limit, reply).await
             else {
                 return;
             };
-            if host.orders.read(|old| *old != orders) {
-                host.orders.set(orders);
+            if host.directives.read(|old| *old != directives) {
+                host.directives.set(directives);
             }
             if let Some(view) = view {
                 edition = view.edition;

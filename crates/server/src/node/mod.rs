@@ -24,7 +24,7 @@ use ledgerline_protocol::{
     NodeId, Process, Trust, View, Zone,
     messages::{
         Request,
-        control::{Admission, Orders},
+        control::{Admission, Directives},
         log::Stage,
         resolver::CheckBatch,
         sequencer::Order,
@@ -168,7 +168,7 @@ pub async fn run(
     let Hardware { runtime, listener, disk, engine, object_stores } = hardware;
     let (file, identity) = load_identity(&runtime, &*disk, cluster.id).await?;
     let (rpc, mut loopback) = Rpc::with_loopback(runtime.clone(), cluster.id, address.clone());
-    identity.founding.inspect(|&founding| rpc.affiliation().join(founding));
+    identity.founding.inspect(|&founding| rpc.cluster_identity().join(founding));
     let process = Process { address, machine, boot: BootId(runtime.random()) };
     let info = NodeInfo { id: identity.node, process, class, zone };
     tracing::info!(node = %info.id, boot = %info.process.boot, "starting");
@@ -249,7 +249,7 @@ async fn load_identity(
 }
 
 fn new_host(rpc: Rpc, info: NodeInfo, settings: Settings, storage_lag: Signal<Duration>) -> Host {
-    let orders = Orders {
+    let directives = Directives {
         hold: Duration::ZERO,
         failure_timeout: settings.failure_timeout,
         suspects: Vec::new(),
@@ -266,7 +266,7 @@ fn new_host(rpc: Rpc, info: NodeInfo, settings: Settings, storage_lag: Signal<Du
         metrics: Default::default(),
         view: Signal::default(),
         offered: Signal::default(),
-        orders: Signal::new(orders),
+        directives: Signal::new(directives),
         controller: Signal::default(),
         lost: Signal::default(),
         halt: Default::default(),
@@ -314,7 +314,7 @@ impl Node {
             let route = |incoming| _ = this.route(incoming);
             ledgerline_rpc::serve(
                 &this.host.runtime,
-                this.host.rpc.affiliation(),
+                this.host.rpc.cluster_identity(),
                 &this.intake,
                 accepted,
                 route,

@@ -48,15 +48,15 @@ impl Node {
     fn start_roles(&self, generation: &Generation) -> Pipeline {
         let (host, own) = (&self.host, &self.host.info.process);
         let scope = self.tasks.scope();
-        let seat = generation.resolvers.iter().position(|seat| seat.process == *own);
+        let slot = generation.resolvers.iter().position(|slot| slot.process == *own);
         Pipeline {
             generation: Some(generation.id()),
             sequencer: (generation.sequencer == *own)
                 .then(|| Sequencer::start(host.clone(), scope.clone(), generation)),
             proxy: (generation.proxies.iter().position(|proxy| proxy == own))
-                .map(|seat| Proxy::start(host.clone(), self.tasks.clone(), generation, seat)),
-            resolver: seat
-                .map(|seat| Resolver::start(host.clone(), scope.clone(), generation, seat)),
+                .map(|slot| Proxy::start(host.clone(), self.tasks.clone(), generation, slot)),
+            resolver: slot
+                .map(|slot| Resolver::start(host.clone(), scope.clone(), generation, slot)),
             _tasks: Some(scope),
         }
     }

@@ -21,13 +21,13 @@ pub(super) trait Relayable: Call {
     const UNAVAILABLE: Self::Reply;
 
     /// The request as a node may send it on behalf of this caller, or the answer if it may not.
-    fn vetted(self, caller: &Responder<Self>) -> Result<Self, Self::Reply>;
+    fn authorized(self, caller: &Responder<Self>) -> Result<Self, Self::Reply>;
 }
 
 impl Relayable for GetReadVersion {
     const UNAVAILABLE: Self::Reply = Err(Refusal::Unavailable);
 
-    fn vetted(self, caller: &Responder<Self>) -> Result<Self, Self::Reply> {
+    fn authorized(self, caller: &Responder<Self>) -> Result<Self, Self::Reply> {
         Ok(Self { priority: permitted(self.priority, caller.trust()), ..self })
     }
 }
@@ -36,7 +36,7 @@ impl Relayable for Commit {
     const UNAVAILABLE: Self::Reply =
         CommitOutcome::NotCommitted(Abort::Refused(Refusal::Unavailable));
 
-    fn vetted(self, caller: &Responder<Self>) -> Result<Self, Self::Reply> {
+    fn authorized(self, caller: &Responder<Self>) -> Result<Self, Self::Reply> {
         validate(&self, caller.trust())
             .map_err(|reason| CommitOutcome::NotCommitted(Abort::Invalid(reason)))?;
         Ok(Self { priority: permitted(self.priority, caller.trust()), ..self })
@@ -46,7 +46,7 @@ impl Relayable for Commit {
 impl Relayable for ResolveCommits {
     const UNAVAILABLE: Self::Reply = Err(Refusal::Unavailable);
 
-    fn vetted(self, _: &Responder<Self>) -> Result<Self, Self::Reply> {
+    fn authorized(self, _: &Responder<Self>) -> Result<Self, Self::Reply> {
         Ok(self)
     }
 }
@@ -57,7 +57,7 @@ impl Node {
         let Some(proxy) = self.proxy_to_relay_to(ordinal) else {
             return reply.send(&R::UNAVAILABLE);
         };
-        let answer = match request.vetted(&reply) {
+        let answer = match request.authorized(&reply) {
             Ok(request) => proxy.call(&request),
             Err(refusal) => return reply.send(&refusal),
         };

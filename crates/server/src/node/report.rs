@@ -45,7 +45,7 @@ impl Node {
             disk_error: log.error().or(self.storage.disk_error()).or(coordinator.error()),
             is_loading: self.log.is_loading(),
             write_wait: log.write_wait().max(coordinator.write_wait()),
-            habitual_write: log.habitual_write(),
+            recurring_write: log.recurring_write(),
             voting: self.coordinator.voting(),
             watermark: self.log.watermark().max(sequenced.max(applied).unwrap_or_default()),
             commit_wait: pipeline

@@ -13,7 +13,7 @@ use ledgerline_protocol::{
             GetStatus, Heartbeat, Identify, Identity, Learn, Probe, ReportDistribution, Seek,
             Survey,
         },
-        coordinator::Consult,
+        coordinator::AskCoordinator,
         proxy::{Commit, GetReadVersion, ResolveCommits},
         resolver::{AwaitTurn, CheckBatch},
         sequencer::{AdvanceVersion, FollowWatermark, GetWatermark, Order},
@@ -53,8 +53,8 @@ impl Node {
                 self.change_feeds.handle(incoming);
                 Some(())
             }
-            Consult::TAG => {
-                incoming.call().map(|(ask, reply)| self.coordinator.on_consult(ask, reply))
+            AskCoordinator::TAG => {
+                incoming.call().map(|(ask, reply)| self.coordinator.on_ask(ask, reply))
             }
             Heartbeat::TAG | Complain::TAG | Configure::TAG | ReportDistribution::TAG => {
                 self.route_to_controller(incoming)

@@ -44,7 +44,7 @@ const REST_MAX: Duration = Duration::from_secs(1);
 /// Saturated event loops alone can make batches this much too slow.
 const SLOWNESS_OF_LOAD: Duration = Duration::from_millis(10);
 /// Others are about for this long after the last small commit.
-const COMPANY_LASTS: Duration = Duration::from_millis(200);
+const SMALL_COMMITS_RECENT: Duration = Duration::from_millis(200);
 
 /// Those who have not been let in yet.
 pub(super) struct AdmissionQueues {
@@ -52,7 +52,7 @@ pub(super) struct AdmissionQueues {
     rate_limiters: Signal<[RateLimiter<Responder<GetReadVersion>>; 2]>,
     large: Signal<VecDeque<Transaction>>,
     /// Until then, small commits count as being about, and large ones must wait.
-    company_until: Cell<Instant>,
+    small_commits_until: Cell<Instant>,
     queueing_delay: RefCell<QueueingDelay>,
 }
 
@@ -63,7 +63,7 @@ impl AdmissionQueues {
         Self {
             rate_limiters,
             large: Signal::default(),
-            company_until: now.into(),
+            small_commits_until: now.into(),
             queueing_delay: QueueingDelay::new(now).into(),
         }
     }
@@ -109,7 +109,7 @@ impl Proxy {
         let is_large = priority < Priority::System
             && (transaction.bytes() > self.host.settings.batch_bytes / LARGE_DIVISOR
                 || self.needs_chunks(&transaction));
-        let must_wait = is_large && now < self.admission_queues.company_until.get();
+        let must_wait = is_large && now < self.admission_queues.small_commits_until.get();
         let queued = match must_wait {
             true => {
                 self.admission_queues.large.read(|large| large.iter().map(Transaction::bytes).sum())
@@ -123,7 +123,7 @@ impl Proxy {
             Priority::Normal | Priority::Batch => queued < bytes_max / 4,
         };
         if !is_large && priority == Priority::Normal {
-            self.admission_queues.company_until.set(now + COMPANY_LASTS);
+            self.admission_queues.small_commits_until.set(now + SMALL_COMMITS_RECENT);
         }
         if self.failed.get() {
             transaction.answer(&self.host, refused(Refusal::Unavailable));
@@ -141,7 +141,7 @@ impl Proxy {
     }
 
     fn has_disk_for(&self, transaction: &Transaction) -> bool {
-        match self.host.orders.read(|orders| orders.admission.space) {
+        match self.host.directives.read(|directives| directives.admission.space) {
             Space::Enough => true,
             Space::Low => transaction.only_clears(),
             Space::Spent => false,
@@ -161,7 +161,7 @@ impl Proxy {
         let mut ages: Vec<_> = normal
             .filter_map(|t| Some(watermark.time_since(t.attempt?.1).saturating_sub(slowness)))
             .collect();
-        let is_natural = !self.host.orders.read(|orders| orders.admission.is_crowded)
+        let is_natural = !self.host.directives.read(|directives| directives.admission.is_crowded)
             && !self.admission_queues.rate_limiters.read(|[batch, _]| batch.is_taking_slack());
         self.admission_queues.queueing_delay.borrow_mut().observe(
             &mut ages,
@@ -171,8 +171,8 @@ impl Proxy {
     }
 
     /// Lets in those who wait, as their time comes.
-    pub(super) async fn tend_admission_queues(self: &Rc<Self>) -> Infallible {
-        race(self.tend_rate_limiters(), self.space_out_large_commits()).await
+    pub(super) async fn drive_admission_queues(self: &Rc<Self>) -> Infallible {
+        race(self.drive_rate_limiters(), self.space_out_large_commits()).await
     }
 
     /// Once the proxy has failed.
@@ -187,7 +187,7 @@ impl Proxy {
         }
     }
 
-    async fn tend_rate_limiters(&self) -> Infallible {
+    async fn drive_rate_limiters(&self) -> Infallible {
         loop {
             self.admission_queues
                 .rate_limiters
@@ -200,7 +200,7 @@ impl Proxy {
 
     fn admit_waiting_readers(&self) {
         let (now, admission) =
-            (self.host.runtime.now(), self.host.orders.read(|o| o.admission.clone()));
+            (self.host.runtime.now(), self.host.directives.read(|o| o.admission.clone()));
         let queueing_delay = self.admission_queues.queueing_delay.borrow().get(now);
         self.admission_queues.rate_limiters.update(|rate_limiters| {
             for (priority, rate_limiter) in rate_limiters.iter_mut().enumerate() {
@@ -236,12 +236,17 @@ impl Proxy {
                 false => self.queue.update(|queue| queue.push(transaction, Priority::Normal)),
             }
             answered.await;
-            let rest = match self.host.orders.read(|orders| orders.admission.backlog.is_zero()) {
+            let rest = match self
+                .host
+                .directives
+                .read(|directives| directives.admission.backlog.is_zero())
+            {
                 true => ((runtime.now() - began) * REST_FACTOR).min(REST_MAX),
                 false => REST_MAX,
             };
             let end = runtime.now() + rest;
-            while let left = end.min(self.admission_queues.company_until.get()) - runtime.now()
+            while let left =
+                end.min(self.admission_queues.small_commits_until.get()) - runtime.now()
                 && !left.is_zero()
             {
                 runtime.sleep(left).await;

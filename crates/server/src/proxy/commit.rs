@@ -95,7 +95,7 @@ impl Proxy {
         self.stage(team, &Stage { generation, id, settled_below, payload });
 
         let checks = (0..).zip(transactions).map(|(place, transaction)| transaction.check(place));
-        let shares = self.partitions.deal(checks).into_iter();
+        let shares = self.partitions.partition(checks).into_iter();
         let reply = self.sequencer.call(&Order {
             generation,
             payload: id,

@@ -94,7 +94,8 @@ impl Proxy {
     }
 
     async fn run(self: Rc<Self>) {
-        let work = async { match race(self.begin_rounds(), self.tend_admission_queues()).await {} };
+        let work =
+            async { match race(self.begin_rounds(), self.drive_admission_queues()).await {} };
         let failed = self.failed.wait_until(|failed| *failed);
         race(race(self.host.superseded(self.id()), failed), work).await;
         self.failed.set(true);
@@ -187,13 +188,13 @@ impl Proxy {
         reply.map_err(|error| self.fail(peer, format!("{error}, as {role}")))
     }
 
-    fn fail(&self, accused: &Peer, offence: String) -> Failed {
+    fn fail(&self, accused: &Peer, symptom: String) -> Failed {
         if !self.failed.update(|failed| std::mem::replace(failed, true)) {
             let (complainer, accused) = (self.complainer.clone(), accused.address().clone());
-            tracing::debug!(generation = %self.id(), %accused, offence, "proxy has failed");
+            tracing::debug!(generation = %self.id(), %accused, symptom, "proxy has failed");
             self.tasks.spawn(async move {
                 let over = complainer.host.superseded(complainer.generation);
-                race(over, async { match complainer.insist(&accused, &offence).await {} }).await;
+                race(over, async { match complainer.repeat(&accused, &symptom).await {} }).await;
             });
         }
         Failed

@@ -14,7 +14,7 @@ use ledgerline_runtime::{Instant, probe};
 
 const STEER_INTERVAL: Duration = Duration::from_millis(100);
 /// A rate limiter that nobody has come to for this long has had no queue either.
-const LULL: Duration = Duration::from_millis(300);
+const IDLE_AFTER: Duration = Duration::from_millis(300);
 /// Transactions a second that start however bad things are.
 const RATE_MIN: f64 = 50.0;
 /// Normal work is steered to this backlog: enough to keep every server busy.
@@ -169,7 +169,7 @@ impl<T> RateLimiter<T> {
     fn steer(&mut self, now: Instant, admission: &Admission, queueing_delay: Duration) {
         let mut period = std::mem::replace(&mut self.period, Period::new(now, queueing_delay));
         // Only requests make it steer, so after a lull the period tells of a load that is gone.
-        if now - period.began > LULL && self.waiting.len() <= 1 {
+        if now - period.began > IDLE_AFTER && self.waiting.len() <= 1 {
             period = Period::new(period.began, queueing_delay);
         }
         let rate = period.started / (now - period.began).as_secs_f64();

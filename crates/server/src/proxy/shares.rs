@@ -21,7 +21,7 @@ pub(super) struct Partitions(pub Vec<Key>);
 
 impl Partitions {
     /// One share for each partition.
-    pub fn deal(&self, checks: impl Iterator<Item = Check>) -> Vec<Share> {
+    pub fn partition(&self, checks: impl Iterator<Item = Check>) -> Vec<Share> {
         let mut shares = vec![Share::new(); self.0.len()];
         for whole in checks {
             let (home, last) = self.visited_by(&whole).into_inner();
@@ -70,14 +70,14 @@ impl Partitions {
 
     /// `None` if any one will do.
     fn of_read(&self, read: ConflictRange<'_>) -> Option<RangeInclusive<usize>> {
-        (read.begin() < KEYSPACE_END).then(|| self.holding(read))
+        (read.begin() < KEYSPACE_END).then(|| self.index_of(read))
     }
 
     fn of_write(&self, write: ConflictRange<'_>) -> RangeInclusive<usize> {
-        if write.reaches(KEYSPACE_END) { 0..=self.0.len() - 1 } else { self.holding(write) }
+        if write.reaches(KEYSPACE_END) { 0..=self.0.len() - 1 } else { self.index_of(write) }
     }
 
-    fn holding(&self, range: ConflictRange<'_>) -> RangeInclusive<usize> {
+    fn index_of(&self, range: ConflictRange<'_>) -> RangeInclusive<usize> {
         let first = self.0.partition_point(|begin| **begin <= *range.begin()) - 1;
         let more = self.0[first + 1..].iter().take_while(|begin| range.reaches(begin));
         first..=first + more.count()
@@ -123,7 +123,7 @@ mod tests {
                 Footprint { read_version: None, holds_turn: false, reads, writes }
             });
             let checks = (0..).zip(pair.clone());
-            let shares = partitions.deal(checks.map(|(place, footprint)| {
+            let shares = partitions.partition(checks.map(|(place, footprint)| {
                 Check { place, footprint, stamped_keys: Vec::new() }
             }));
             let meet =
@@ -142,7 +142,7 @@ mod tests {
         let (reads, writes) = Default::default();
         let footprint = Footprint { read_version: None, holds_turn: false, reads, writes };
         let check = Check { place: 0, footprint, stamped_keys: vec![template.into()] };
-        let shares = partitions.deal([check].into_iter());
+        let shares = partitions.partition([check].into_iter());
         assert_eq!(Vec::from_iter(shares.iter().map(Vec::len)), [0, 1, 1, 0]);
     }
 }

@@ -51,12 +51,12 @@ impl Checker {
         self.check_unless(version, transactions, |_| None)
     }
 
-    /// Likewise, but a transaction also conflicts over any range that `objection` names.
+    /// Likewise, but a transaction also conflicts over any range that `reserved_range` names.
     pub fn check_unless(
         &mut self,
         version: Version,
         transactions: &[Footprint],
-        objection: impl Fn(&Footprint) -> Option<KeyRange>,
+        reserved_range: impl Fn(&Footprint) -> Option<KeyRange>,
     ) -> Vec<Verdict> {
         self.window.advance(version);
         self.history.forget_through(self.window.floor);
@@ -65,7 +65,9 @@ impl Checker {
         let mut verdicts = Vec::with_capacity(transactions.len());
         for transaction in transactions {
             let verdict = match self.judge(version, transaction, &mut cost) {
-                Verdict::Pass => objection(transaction).map_or(Verdict::Pass, Verdict::Conflict),
+                Verdict::Pass => {
+                    reserved_range(transaction).map_or(Verdict::Pass, Verdict::Conflict)
+                }
                 refusal => refusal,
             };
             if verdict == Verdict::Pass {

@@ -39,10 +39,10 @@ impl Directory {
 
     /// The first and the last.
     pub fn touching(&mut self, range: ConflictRange<'_>) -> (usize, usize) {
-        let first = self.holding(range.begin());
+        let first = self.index_of(range.begin());
         match range {
             ConflictRange::Span { end, .. } if self.end(first).is_some_and(|own| own < end) => {
-                let last = self.holding(end);
+                let last = self.index_of(end);
                 (first, last - usize::from(self.begin(last) == end))
             }
             _ => (first, first),
@@ -60,7 +60,7 @@ impl Directory {
         self.finger = 0;
     }
 
-    fn holding(&mut self, key: &[u8]) -> usize {
+    fn index_of(&mut self, key: &[u8]) -> usize {
         let key_head = head(key);
         let begun = |index: usize| {
             self.heads.get(index).is_some_and(|head| match head.cmp(&key_head) {

@@ -33,12 +33,17 @@ pub struct History {
     /// Writes up to this version no longer matter.
     floor: Version,
     /// The bucket to tidy next.
-    broom: usize,
+    prune_cursor: usize,
 }
 
 impl History {
     pub fn new(floor: Version) -> Self {
-        Self { directory: Directory::new(), buckets: vec![Writes::default()], floor, broom: 0 }
+        Self {
+            directory: Directory::new(),
+            buckets: vec![Writes::default()],
+            floor,
+            prune_cursor: 0,
+        }
     }
 
     /// One of `reads`, which are in order, that was written after `version`. Writes at or below the
@@ -60,7 +65,7 @@ impl History {
                 // Earlier reads lie wholly in earlier buckets.
                 let conflict = bucket.after(version).find_map(|write| {
                     *cost += write_cost;
-                    first_meeting(&reads[index..], write.range)
+                    first_overlap(&reads[index..], write.range)
                 });
                 if conflict.is_some() || *cost > cost_max {
                     return conflict;
@@ -91,8 +96,8 @@ impl History {
         let share = floor.since(self.floor).saturating_mul(self.buckets.len() as u64);
         self.floor = floor;
         for _ in 0..(share.div_ceil(SWEEP_VERSIONS) as usize).min(SWEEP_STEP_BUCKETS_MAX) {
-            self.broom = (self.broom + 1) % self.buckets.len();
-            self.tidy(self.broom);
+            self.prune_cursor = (self.prune_cursor + 1) % self.buckets.len();
+            self.tidy(self.prune_cursor);
         }
     }
 
@@ -170,7 +175,7 @@ impl History {
             pair.iter().flat_map(|bucket| bucket.after(self.floor)).collect();
         writes.sort_by_key(|write| write.version);
         writes.into_iter().for_each(|write| self.push(before, write));
-        self.broom = before;
+        self.prune_cursor = before;
     }
 }
 
@@ -180,7 +185,7 @@ pub fn search_cost(count: usize) -> usize {
 }
 
 #[inline]
-fn first_meeting<'r>(
+fn first_overlap<'r>(
     reads: &[ConflictRange<'r>],
     write: ConflictRange<'_>,
 ) -> Option<ConflictRange<'r>> {

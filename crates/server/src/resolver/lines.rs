@@ -33,8 +33,8 @@ struct State {
     claims: BTreeMap<Rank, Claim>,
     bytes: usize,
     arrivals: u64,
-    /// How many of those who have been called insist.
-    insisting: usize,
+    /// How many of the turns under way are exclusive.
+    exclusive_turns: usize,
 }
 
 struct Line {
@@ -48,7 +48,7 @@ struct Line {
 struct Claim {
     lines: Vec<Key>,
     bytes: usize,
-    insists: bool,
+    is_exclusive: bool,
     is_called: bool,
     /// Taken when it is called, or sent away.
     call: Option<oneshot::Sender<()>>,
@@ -67,7 +67,12 @@ pub struct Place {
 }
 
 impl Lines {
-    pub fn join(&self, ranges: &[KeyRange], seniority: Version, insists: bool) -> Option<Place> {
+    pub fn join(
+        &self,
+        ranges: &[KeyRange],
+        seniority: Version,
+        is_exclusive: bool,
+    ) -> Option<Place> {
         let state = &mut *self.0.borrow_mut();
         let bytes = ranges
             .iter()
@@ -83,7 +88,7 @@ impl Lines {
         let (call, called) = oneshot::channel();
         state.claims.insert(
             rank,
-            Claim { lines, bytes, insists, is_called: false, call: Some(call), watcher: None },
+            Claim { lines, bytes, is_exclusive, is_called: false, call: Some(call), watcher: None },
         );
         state.call_if_first(rank);
         Some(Place { lines: self.clone(), rank, called })
@@ -105,13 +110,13 @@ impl Lines {
     }
 
     pub fn any_reserved(&self) -> bool {
-        self.0.borrow().insisting > 0
+        self.0.borrow().exclusive_turns > 0
     }
 
-    /// Whether it is the turn of somebody who insists on having `range` to themselves.
+    /// Whether an exclusive turn under way covers `range`.
     pub fn is_reserved(&self, range: ConflictRange<'_>) -> bool {
         let state = self.0.borrow();
-        holder_at(&state.lines, range).is_some_and(|holder| state.claims[&holder].insists)
+        holder_at(&state.lines, range).is_some_and(|holder| state.claims[&holder].is_exclusive)
     }
 }
 
@@ -154,15 +159,15 @@ impl State {
             line.bystanders.remove(&rank);
         }
         claim.is_called = true;
-        self.insisting += usize::from(claim.insists);
+        self.exclusive_turns += usize::from(claim.is_exclusive);
         _ = claim.call.take().map(|call| call.send(()));
     }
 
     fn leave(&mut self, rank: Rank) {
-        let Claim { lines, bytes, insists, is_called, .. } =
+        let Claim { lines, bytes, is_exclusive, is_called, .. } =
             self.claims.remove(&rank).expect("one claim a place");
         self.bytes -= bytes;
-        self.insisting -= usize::from(insists && is_called);
+        self.exclusive_turns -= usize::from(is_exclusive && is_called);
         let mut next = Vec::new();
         for begin in lines {
             let line = self.lines.get_mut(&begin).expect("a line outlives its places");

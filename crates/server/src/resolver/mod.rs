@@ -121,7 +121,8 @@ impl Resolver {
         while let Some((batch, responder)) = state.early.remove(&state.checked.number.next()) {
             let Some((indexes, transactions)) = unpack(&batch) else { return };
             let version = batch.batch_id.version;
-            let verdicts = state.checker.check_unless(version, &transactions, |t| self.trespass(t));
+            let verdicts =
+                state.checker.check_unless(version, &transactions, |t| self.reserved_range(t));
             let judged = transactions.iter().zip(&verdicts);
             let aborts = indexes.into_iter().zip(judged.clone());
             let aborts = aborts.filter_map(|(index, (transaction, verdict))| {

@@ -6,7 +6,7 @@
 //! sync earlier, so the next in line is ready by then.
 //!
 //! A wide or slow transaction can lose even with a turn, to newcomers that have never had to wait.
-//! The next time it *insists*, and those newcomers are refused instead. [`super::fairness`] bounds
+//! Its next turn is *exclusive*, and those newcomers are refused instead. [`super::fairness`] bounds
 //! what that may cost them.
 //!
 //! A slow cluster has thousands of short lines. So a batch or a watermark wakes only those whom it
@@ -56,7 +56,7 @@ impl Resolver {
     }
 
     async fn serve_turn(&self, request: AwaitTurn, feed: &Feed<AwaitTurn>) -> Option<()> {
-        let AwaitTurn { ranges, seniority, insists, lost_with, .. } = &request;
+        let AwaitTurn { ranges, seniority, is_exclusive, lost_with, .. } = &request;
         let end = if feed.trust() == Trust::Client { SYSTEM_BEGIN } else { KEYSPACE_END };
         let is_odd = |range: &KeyRange| {
             range.is_empty()
@@ -70,7 +70,7 @@ impl Resolver {
         }
         may_have_turn()?;
         let last_took = self.state.borrow().checked.version.time_since(*lost_with);
-        let mut place = self.lines.join(ranges, *seniority, *insists)?;
+        let mut place = self.lines.join(ranges, *seniority, *is_exclusive)?;
         feed.while_open(&mut place.called).await.ok()?.ok()?;
         may_have_turn()?;
         let version = feed.while_open(self.version_at_rest(ranges)).await.ok()??;
@@ -132,8 +132,8 @@ impl Resolver {
         }
     }
 
-    /// A range that `transaction` would take from under somebody who insists on their turn.
-    pub(super) fn trespass(&self, transaction: &Footprint) -> Option<KeyRange> {
+    /// A range that `transaction` would take from an exclusive turn.
+    pub(super) fn reserved_range(&self, transaction: &Footprint) -> Option<KeyRange> {
         if transaction.holds_turn || !self.lines.any_reserved() {
             return None;
         }

@@ -88,7 +88,7 @@ impl Sequencer {
         let this = Rc::new(Self {
             tasks: tasks.clone(),
             complainer: Complainer { host: host.clone(), generation: generation.id() },
-            resolvers: generation.resolvers.iter().map(|seat| peer(&seat.process)).collect(),
+            resolvers: generation.resolvers.iter().map(|slot| peer(&slot.process)).collect(),
             teams: logs.teams.iter().map(|team| team.iter().map(peer).collect()).collect(),
             pending: Signal::new(pending.with_local_proxy(is_local)),
             in_flight: Signal::default(),
@@ -205,7 +205,7 @@ impl Sequencer {
     /// The proxy then complains. It may be the one at fault, and if it is frozen, no log is blamed.
     async fn expire_unstaged(self: Rc<Self>) {
         loop {
-            let timeout = self.host.orders.read(|orders| orders.failure_timeout);
+            let timeout = self.host.directives.read(|directives| directives.failure_timeout);
             self.host.runtime.sleep_patiently(timeout).await;
             for (request, member) in self.pending.update(Pending::expire) {
                 probe("sequencer: gave up on a payload that too few logs had");
@@ -215,13 +215,13 @@ impl Sequencer {
         }
     }
 
-    fn on_fault(&self, node: &Peer, offence: String) {
-        self.fault.update(|first| _ = first.get_or_insert((node.address().clone(), offence)));
+    fn on_fault(&self, node: &Peer, symptom: String) {
+        self.fault.update(|first| _ = first.get_or_insert((node.address().clone(), symptom)));
     }
 
     async fn report_fault(self: Rc<Self>) {
-        let (node, offence) = self.fault.wait_for(Option::clone).await;
-        match self.complainer.insist(&node, &offence).await {}
+        let (node, symptom) = self.fault.wait_for(Option::clone).await;
+        match self.complainer.repeat(&node, &symptom).await {}
     }
 }
 

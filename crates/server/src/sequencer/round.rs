@@ -124,8 +124,8 @@ impl Sequencer {
         let mut times = Vec::with_capacity(logs.len());
         while times.len() < COPIES {
             let timeouts = if times.is_empty() { WHOLE_TEAM_TIMEOUTS } else { LOG_TIMEOUTS };
-            let (suspect, offence) = (logs[lacking[0]].address(), "is stuck, as log");
-            match self.complainer.watch(suspect, offence, timeouts, replies.next()).await {
+            let (suspect, symptom) = (logs[lacking[0]].address(), "is stuck, as log");
+            match self.complainer.watch(suspect, symptom, timeouts, replies.next()).await {
                 Some(Ok(member)) => {
                     lacking.retain(|&other| other != member);
                     times.push((member, runtime.now() - began));
@@ -143,7 +143,7 @@ impl Sequencer {
         let this = self.clone();
         self.tasks.spawn(async move {
             if let Some(&member) = lacking.first() {
-                let limit = this.host.orders.read(|orders| orders.failure_timeout);
+                let limit = this.host.directives.read(|directives| directives.failure_timeout);
                 let reply = this.host.runtime.timeout(limit, replies.next()).await;
                 let has_it = matches!(reply, Ok(Some(Ok(_))));
                 if !has_it {
@@ -154,7 +154,7 @@ impl Sequencer {
             let address = |&(member, time): &(usize, _)| (this.teams[team][member].address(), time);
             let (times, now) = (Vec::from_iter(times.iter().map(address)), this.host.runtime.now());
             if let Some((log, harm)) = this.laggards.borrow_mut().observe(&times, now) {
-                this.complainer.grumble(log, "is far slower than its team, as log", harm);
+                this.complainer.report_slowness(log, "is far slower than its team, as log", harm);
             }
         });
     }

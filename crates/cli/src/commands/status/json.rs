@@ -82,7 +82,7 @@ fn node(status: &Status, node: &NodeStatus) -> Value {
         "roles": node.roles,
         "cpu_seconds": report.cpu.as_secs_f64(),
         "busy": report.busy,
-        "habitual_stall_seconds": report.stalls.habitual.as_secs_f64(),
+        "recurring_stall_seconds": report.stalls.recurring.as_secs_f64(),
         "disk_free_bytes": report.disk_free_bytes,
         "disk_error": report.disk_error,
         "rebuilding": super::is_rebuilding(node),

@@ -72,7 +72,7 @@ fn a_client_that_keeps_taking_turns_over_all_keys_stops_nobody() {
                 ordinal: view.cluster_state.ordinal(),
                 ranges: vec![KeyRange::new(Vec::new(), end)],
                 seniority: Version(0),
-                insists: true,
+                is_exclusive: true,
                 lost_with: Version(0),
             };
             let database = application(cluster);

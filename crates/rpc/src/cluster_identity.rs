@@ -9,12 +9,12 @@ use std::sync::OnceLock;
 
 use ledgerline_protocol::{ClusterId, FoundingId};
 
-pub struct Affiliation {
+pub struct ClusterIdentity {
     pub cluster: ClusterId,
     founding: OnceLock<FoundingId>,
 }
 
-impl Affiliation {
+impl ClusterIdentity {
     pub fn new(cluster: ClusterId) -> Self {
         Self { cluster, founding: OnceLock::new() }
     }
@@ -29,7 +29,7 @@ impl Affiliation {
     }
 
     /// The reason to refuse a caller of founding `theirs`, if there is one.
-    pub(crate) fn objection_to(&self, theirs: Option<FoundingId>) -> Option<String> {
+    pub(crate) fn reason_to_refuse(&self, theirs: Option<FoundingId>) -> Option<String> {
         let (ours, theirs) = self.founding().zip(theirs).filter(|(ours, theirs)| ours != theirs)?;
         Some(format!(
             "the node is of founding {ours}, not {theirs}: the cluster was founded again, by \
