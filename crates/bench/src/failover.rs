@@ -241,18 +241,18 @@ impl Stage {
             sleep(RETURN.saturating_sub(undone.elapsed()).max(2 * MARGIN)).await;
             anyhow::Ok((back, self.summary().await.generation - before.generation))
         };
-        let (felt, outcome) = clients.felt_during(outage).await;
-        let (saves, (roles_back, recoveries)) = (felt.saves(), outcome?);
+        let (latencies, outcome) = clients.felt_during(outage).await;
+        let (saves, (roles_back, recoveries)) = (latencies.saves(), outcome?);
         println!(
             "{:31} {:>4} ms {:>5} ms {:>9} {:>11} {:>11} {:>8.0} {:>12}  {their_roles}",
             case.name,
             saves.gap.as_millis(),
             saves.slowest.as_millis(),
-            seconds(felt.unsettled_for(p99_limit, P99_WINDOW).saturating_sub(MARGIN)),
+            seconds(latencies.unsettled_for(p99_limit, P99_WINDOW).saturating_sub(MARGIN)),
             roles_back,
             recoveries,
             saves.per_second,
-            felt.saves_slower_than(NOTICEABLE),
+            latencies.saves_slower_than(NOTICEABLE),
         );
         ensure!(saves.failed == 0, "errors reached the application");
         Ok((saves.gap, saves.slowest))

@@ -12,8 +12,8 @@ use ledgerline_workloads::{
 
 use crate::{
     clients::{Clients, Layout, Work},
-    felt::Saves,
     job::Job,
+    latencies::Saves,
     quillbox::open_loop,
     rig::Rig,
     testbed::Testbed,
@@ -57,9 +57,9 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             clients.felt_for(WARM_UP).await;
             Ok(clients.felt_for(*length).await)
         };
-        let (_, felt) = clients.drive(pace, watch).await?;
+        let (_, latencies) = clients.drive(pace, watch).await?;
         clients.audit().await?;
-        Ok([felt.of_kind("bystander"), felt.of_kind("hot")])
+        Ok([latencies.of_kind("bystander"), latencies.of_kind("hot")])
     };
 
     let open = (format!("{rate:.0} bystanders a second"), open_loop(rate));

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::{runtime::Builder, task};
 
 use crate::{
-    felt::{Felt, Saves},
+    latencies::{Latencies, Saves},
     rig::Rig,
 };
 
@@ -104,7 +104,7 @@ impl<W: Workload + 'static> Job<W> {
     }
 
     /// What clients felt while `work` went on.
-    pub async fn felt_during<T>(&self, work: impl Future<Output = T>) -> (Felt, T) {
+    pub async fn felt_during<T>(&self, work: impl Future<Output = T>) -> (Latencies, T) {
         let take = || -> Vec<_> {
             self.driving.lock().iter().flat_map(|progress| progress.take_samples()).collect()
         };
@@ -112,12 +112,12 @@ impl<W: Workload + 'static> Job<W> {
         let began = Instant::now();
         let outcome = work.await;
         let (kinds, counted) = (self.workload.kinds(), self.workload.counted().map(|(k, _)| k));
-        (Felt::new(kinds, counted, take(), began.elapsed()), outcome)
+        (Latencies::new(kinds, counted, take(), began.elapsed()), outcome)
     }
 
     pub async fn saves_during<T>(&self, work: impl Future<Output = T>) -> (Saves, T) {
-        let (felt, outcome) = self.felt_during(work).await;
-        (felt.saves(), outcome)
+        let (latencies, outcome) = self.felt_during(work).await;
+        (latencies.saves(), outcome)
     }
 
     pub async fn saves_for(&self, seconds: u64) -> Saves {

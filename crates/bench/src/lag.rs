@@ -11,8 +11,8 @@ use ledgerline_protocol::status::{NodeStatus, Role, Status};
 use tokio::time::sleep;
 
 use crate::{
-    felt::{Felt, Saves},
     job::Job,
+    latencies::{Latencies, Saves},
     rig::Rig,
 };
 
@@ -92,19 +92,19 @@ async fn one_replica(
             }
             anyhow::Ok(catch_up(rig).await)
         };
-        let (felt, took) = job.felt_during(suffer).await;
-        let (all, saves) = (felt.of_all(), felt.of_kind("save"));
+        let (latencies, took) = job.felt_during(suffer).await;
+        let (all, saves) = (latencies.of_all(), latencies.of_kind("save"));
         println!(
             "  {trouble}: {} (saves: {:.2}), slowest {:.0?} (syncs: {:.0?}; before: {:.0?}); \
              caught up in {:.1?}",
             all.against(&calm.of_all()),
             saves.p99.div_duration_f64(calm.of_kind("save").p99),
             all.slowest,
-            felt.of_kind("sync").slowest,
+            latencies.of_kind("sync").slowest,
             calm.of_all().slowest,
             took?,
         );
-        check_for_errors(&felt)?;
+        check_for_errors(&latencies)?;
         let afterwards = job.felt_during(sleep(2 * SECOND)).await.0;
         println!("    the next 2 s: slowest {:.0?}", afterwards.of_all().slowest);
         check_for_errors(&afterwards)?;
@@ -159,12 +159,12 @@ async fn slow_log(rig: &Rig, job: &Job) -> Result<()> {
 }
 
 async fn without_errors<T>(job: &Job, work: impl Future<Output = T>) -> Result<(Saves, T)> {
-    let (felt, outcome) = job.felt_during(work).await;
-    check_for_errors(&felt).map(|()| (felt.of_kind("save"), outcome))
+    let (latencies, outcome) = job.felt_during(work).await;
+    check_for_errors(&latencies).map(|()| (latencies.of_kind("save"), outcome))
 }
 
-fn check_for_errors(felt: &Felt) -> Result<()> {
-    ensure!(felt.of_all().failed == 0, "errors reached the application");
+fn check_for_errors(latencies: &Latencies) -> Result<()> {
+    ensure!(latencies.of_all().failed == 0, "errors reached the application");
     Ok(())
 }
 

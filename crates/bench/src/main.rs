@@ -11,14 +11,13 @@
 
 mod clients;
 mod crowd;
-mod effort;
 mod failover;
-mod felt;
 mod growth;
 mod hot;
 mod job;
 mod lag;
 mod large_map;
+mod latencies;
 mod load;
 mod memory;
 mod moves;
@@ -29,6 +28,7 @@ mod real_conditions;
 mod repair;
 mod rig;
 mod rolling;
+mod sampler;
 mod starvation;
 mod testbed;
 

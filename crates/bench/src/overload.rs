@@ -15,18 +15,18 @@ use ledgerline_workloads::{
 use tokio::{task, time::sleep};
 
 use crate::{
-    effort::Effort,
-    felt::{Felt, Saves},
     job::Job,
+    latencies::{Latencies, Saves},
     memory::print_memory,
     rig::Rig,
+    sampler::StatusSampler,
 };
 
 const SECOND: Duration = Duration::from_secs(1);
 const CALM: Duration = Duration::from_secs(4);
 const TROUBLE: Duration = Duration::from_secs(8);
 /// Long enough for several large transactions, however far apart they are let in.
-const GLUT: Duration = Duration::from_secs(20);
+const LARGE_COMMITS_FOR: Duration = Duration::from_secs(20);
 const LARGE_BYTES: usize = 10_000_000;
 /// The p99 is normal again when it stays under this many times what it was, window after window.
 const NORMAL_FACTOR: f64 = 1.5;
@@ -39,12 +39,12 @@ const MIX_ROWS: usize = 100_000;
 async fn saturate(rig: &Rig, job: &Job<impl Workload + 'static>, clients: usize) -> Result<f64> {
     let measure = async {
         job.saves_for(3).await;
-        let (saves, vitals) = job.saves_during(watch_vitals(rig, 6 * SECOND)).await;
-        Ok((saves, vitals?.effort))
+        let (saves, gauges) = job.saves_during(watch_vitals(rig, 6 * SECOND)).await;
+        Ok((saves, gauges?.sampler))
     };
-    let (saves, effort) = job.drive(Pace::Closed { clients }, measure).await?;
-    let effort = effort.per_save(saves.per_second);
-    println!("at saturation, with {clients} clients: {saves}\n  {effort}");
+    let (saves, sampler) = job.drive(Pace::Closed { clients }, measure).await?;
+    let sampler = sampler.per_save(saves.per_second);
+    println!("at saturation, with {clients} clients: {saves}\n  {sampler}");
     Ok(saves.per_second)
 }
 
@@ -96,18 +96,18 @@ async fn flood(
     // Summing up takes seconds, so it must wait until all is over.
     let scenario = job.felt_during(async {
         sleep(from).await;
-        let vitals = watch_vitals(rig, length).await;
+        let gauges = watch_vitals(rig, length).await;
         sleep(afterwards + CALM).await;
-        vitals
+        gauges
     });
     let pace = Pace::Open { rate: usual, in_flight_max, burst };
-    let (felt, vitals) = job.audited(pace, scenario.map(Ok)).await?;
-    let Vitals { effort, status_max, commit_max, limit } = vitals?;
+    let (latencies, gauges) = job.audited(pace, scenario.map(Ok)).await?;
+    let Gauges { sampler, status_max, commit_max, limit } = gauges?;
 
-    let before = felt.within(SECOND..from).saves();
-    let later = felt.within(until + afterwards..until + afterwards + CALM).saves();
+    let before = latencies.within(SECOND..from).saves();
+    let later = latencies.within(until + afterwards..until + afterwards + CALM).saves();
     println!("at the usual load, before: {before}\n  and long after: {later}");
-    let flood = felt.within(from..until).saves();
+    let flood = latencies.within(from..until).saves();
     ensure!(flood.failed == 0, "errors reached the application");
     println!(
         "at three times {top:.0}, with {in_flight_max} in flight: {flood}, {:.2} attempts\n  \
@@ -115,49 +115,50 @@ async fn flood(
          slowest system transaction {commit_max:.0?}; limited by: {}",
         flood.attempts,
         100.0 * flood.per_second / top,
-        effort.per_save(flood.per_second),
+        sampler.per_save(flood.per_second),
         limit.as_deref().unwrap_or("nothing"),
     );
     // Either may have been disturbed, which must not make the target easier.
     let normal = before.p99.min(later.p99).mul_f64(NORMAL_FACTOR).min(NORMAL_MAX);
-    print_aftermath(&felt, until, afterwards, normal);
+    print_aftermath(&latencies, until, afterwards, normal);
     println!("{} recoveries (target 0)", rig.status().await.generation - generation);
     print_memory("at the end", rig)
 }
 
 /// What applications kept waiting is slow by the time the load ends, and takes time to work off. So
 /// the saves that begin afterwards are also reported by themselves.
-fn print_aftermath(felt: &Felt, end: Duration, length: Duration, normal: Duration) {
-    let all = felt.within(end..end + length);
+fn print_aftermath(latencies: &Latencies, end: Duration, length: Duration, normal: Duration) {
+    let all = latencies.within(end..end + length);
     let new = all.begun_after(end);
     for start in (0..4).map(|seconds| end + seconds * SECOND) {
-        let [all, new] = [&all, &new].map(|felt| felt.within(start..start + SECOND).saves());
+        let [all, new] =
+            [&all, &new].map(|latencies| latencies.within(start..start + SECOND).saves());
         let (after, p50, p99) = (start - end, new.p50, new.p99);
         println!("  from {after:?} after: {all}; of new ones, p50 {p50:.1?} and p99 {p99:.1?}");
     }
-    let [all, new] = [all, new].map(|felt| felt.unsettled_from(end, normal, P99_WINDOW));
+    let [all, new] = [all, new].map(|latencies| latencies.unsettled_from(end, normal, P99_WINDOW));
     println!(
         "p99 is back under {normal:.0?} after {all:.1?}, and that of new saves after {new:.1?} \
          (target 2 s)"
     );
 }
 
-struct Vitals {
-    effort: Effort,
+struct Gauges {
+    sampler: StatusSampler,
     status_max: Duration,
     commit_max: Duration,
     limit: Option<String>,
 }
 
 /// Asks for the status and commits a system transaction, over and over.
-async fn watch_vitals(rig: &Rig, length: Duration) -> Result<Vitals> {
+async fn watch_vitals(rig: &Rig, length: Duration) -> Result<Gauges> {
     let (end, system) = (Instant::now() + length, rig.database().with_options(Options::system()));
-    let mut effort = Effort::begin(&rig.status().await);
+    let mut sampler = StatusSampler::begin(&rig.status().await);
     let (mut status_max, mut commit_max, mut limit) = (Duration::ZERO, Duration::ZERO, None);
     while Instant::now() < end {
         let began = Instant::now();
         let status = rig.status().await;
-        effort.observe(&status);
+        sampler.observe(&status);
         limit = status.limited_by.or(limit);
         status_max = status_max.max(began.elapsed());
         let began = Instant::now();
@@ -170,7 +171,7 @@ async fn watch_vitals(rig: &Rig, length: Duration) -> Result<Vitals> {
         commit_max = commit_max.max(began.elapsed());
         sleep((end - Instant::now()).min(SECOND / 2)).await;
     }
-    Ok(Vitals { effort, status_max, commit_max, limit })
+    Ok(Gauges { sampler, status_max, commit_max, limit })
 }
 
 /// What normal work at half the top rate feels of others.
@@ -211,7 +212,7 @@ pub async fn neighbours(nodes: usize, bytes: u64, is_wanted: impl Fn(&str) -> bo
         for (seed, value_bytes) in [(1, 100_000), (0, 100)] {
             let large = Job::of(&rig, Large::new(seed, LARGE_BYTES, value_bytes));
             let glut = async {
-                let watch = async { Ok(large.saves_during(sleep(GLUT)).await.0) };
+                let watch = async { Ok(large.saves_during(sleep(LARGE_COMMITS_FOR)).await.0) };
                 let done = large.drive(Pace::Closed { clients: 1 }, watch).await?;
                 ensure!(done.failed == 0 && done.per_second > 0.0, "large transactions failed");
                 Ok(format!("one committed every {:.1} s", done.per_second.recip()))

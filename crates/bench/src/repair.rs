@@ -48,21 +48,21 @@ pub async fn run(Arguments { data, rate, length, replace, testbed }: Arguments) 
             rig.wait_for_summary(|it| it.copies_min == Some(COPIES)).await;
             began.elapsed()
         };
-        let (felt, took) = clients.felt_during(repaired).await;
-        println!("repairing: {}", felt.saves());
+        let (latencies, took) = clients.felt_during(repaired).await;
+        println!("repairing: {}", latencies.saves());
         println!("after:     {}", clients.felt_for(*length).await.saves());
         println!(
             "{} had three copies again {took:.1?} after a wait of {waited:.0?}: {:.0} MB/s (target 200), \
              with p99 at {:.2} times its calm value (target 2)",
             ByteSize(lost_bytes).display().si(),
             lost_bytes as f64 / 1e6 / took.as_secs_f64(),
-            felt.saves().p99.div_duration_f64(before.p99),
+            latencies.saves().p99.div_duration_f64(before.p99),
         );
         if let Some(wait) = replace {
             let files_before = rig.files_over_data().await;
             rig.add_node().await?;
-            let (felt, took) = clients.felt_during(rig.settle()).await;
-            println!("filling a new node, for {took:.1?}: {}", felt.saves());
+            let (latencies, took) = clients.felt_during(rig.settle()).await;
+            println!("filling a new node, for {took:.1?}: {}", latencies.saves());
             sleep(*wait).await;
             let files = rig.files_over_data().await;
             println!(

@@ -19,35 +19,35 @@ use crate::{job::Job, rig::Rig};
 
 /// A node is stopped and let run by turns, for so many milliseconds each.
 #[derive(Clone)]
-struct Diet {
+struct DutyCycle {
     stopped: Range<u64>,
     running: Range<u64>,
 }
 
 /// As under a container's quota.
-const THROTTLED: Diet = Diet { stopped: 80..100, running: 8..12 };
+const THROTTLED: DutyCycle = DutyCycle { stopped: 80..100, running: 8..12 };
 /// As behind many other programs. Half of the stops outlast the timeout.
-const CROWDED: Diet = Diet { stopped: 100..900, running: 100..400 };
+const CROWDED: DutyCycle = DutyCycle { stopped: 100..900, running: 100..400 };
 /// Well for seconds, and then gone for longer than the timeout.
-const SPELLS: Diet = Diet { stopped: 500..1500, running: 1000..5000 };
+const LONG_PAUSES: DutyCycle = DutyCycle { stopped: 500..1500, running: 1000..5000 };
 
-enum Famine {
+enum Throttling {
     /// For the node that has this role at first, or for all.
-    Stops(Option<Role>, Diet),
+    Stops(Option<Role>, DutyCycle),
     /// All nodes at the lowest priority, beside busy loops.
     BusyLoops,
 }
 
-const CASES: [(&str, Famine); 9] = [
-    ("throttled-proxy", Famine::Stops(Some(Role::Proxy), THROTTLED)),
-    ("throttled-log", Famine::Stops(Some(Role::Log), THROTTLED)),
-    ("crowded-proxy", Famine::Stops(Some(Role::Proxy), CROWDED)),
-    ("crowded-controller", Famine::Stops(Some(Role::Controller), CROWDED)),
-    ("spells-log", Famine::Stops(Some(Role::Log), SPELLS)),
-    ("throttled-all", Famine::Stops(None, THROTTLED)),
-    ("spells-all", Famine::Stops(None, SPELLS)),
-    ("crowded-all", Famine::Stops(None, CROWDED)),
-    ("loops-all", Famine::BusyLoops),
+const CASES: [(&str, Throttling); 9] = [
+    ("throttled-proxy", Throttling::Stops(Some(Role::Proxy), THROTTLED)),
+    ("throttled-log", Throttling::Stops(Some(Role::Log), THROTTLED)),
+    ("crowded-proxy", Throttling::Stops(Some(Role::Proxy), CROWDED)),
+    ("crowded-controller", Throttling::Stops(Some(Role::Controller), CROWDED)),
+    ("spells-log", Throttling::Stops(Some(Role::Log), LONG_PAUSES)),
+    ("throttled-all", Throttling::Stops(None, THROTTLED)),
+    ("spells-all", Throttling::Stops(None, LONG_PAUSES)),
+    ("crowded-all", Throttling::Stops(None, CROWDED)),
+    ("loops-all", Throttling::BusyLoops),
 ];
 const LOOPS_FOR_EACH_CORE: usize = 4;
 const PRIORITY_LOWEST: i32 = 19;
@@ -64,7 +64,7 @@ pub async fn run(
     is_wanted: impl Fn(&str) -> bool,
 ) -> Result<()> {
     let pipeline_nodes = ledgerline_server::pipeline_nodes_wanted(nodes);
-    for (name, famine) in CASES.into_iter().filter(|(name, _)| is_wanted(name)) {
+    for (name, throttling) in CASES.into_iter().filter(|(name, _)| is_wanted(name)) {
         // A new cluster, which has not yet learned from the last case.
         let mut rig = Rig::start(|plan| Plan { nodes, pipeline_nodes, ..plan }).await?;
         let job = Job::load(&rig, bytes).await?;
@@ -72,10 +72,10 @@ pub async fn run(
             job.saves_for(2).await;
             print!("{name:18} recoveries, and share of the saves offered, in each quarter:");
             let mut generation = ordinal(&rig);
-            let victims = famine.victims(&rig).await;
+            let victims = throttling.victims(&rig).await;
             let mut slowest = Duration::ZERO;
             for _ in 0..PARTS {
-                let part = famine.inflict(&mut rig, &victims, length / PARTS);
+                let part = throttling.inflict(&mut rig, &victims, length / PARTS);
                 let (saves, outcome) = job.saves_during(part).await;
                 outcome?;
                 ensure!(saves.failed == 0, "errors reached the application");
@@ -99,7 +99,7 @@ fn ordinal(rig: &Rig) -> u64 {
     rig.database().view().get().map_or(0, |view| view.cluster_state.ordinal())
 }
 
-impl Famine {
+impl Throttling {
     async fn victims(&self, rig: &Rig) -> Vec<usize> {
         let Self::Stops(Some(role), _) = self else { return (0..rig.nodes().len()).collect() };
         let status = rig.status().await;
@@ -109,9 +109,9 @@ impl Famine {
 
     async fn inflict(&self, rig: &mut Rig, victims: &[usize], length: Duration) -> Result<()> {
         match self {
-            Self::Stops(_, diet) => diet.impose(rig, victims, length).await,
+            Self::Stops(_, duty_cycle) => duty_cycle.impose(rig, victims, length).await,
             Self::BusyLoops => {
-                victims.iter().try_for_each(|&victim| make_meek(rig.nodes()[victim].pid))?;
+                victims.iter().try_for_each(|&victim| lower_priority(rig.nodes()[victim].pid))?;
                 spin(length).await?;
             }
         }
@@ -119,7 +119,7 @@ impl Famine {
     }
 }
 
-impl Diet {
+impl DutyCycle {
     async fn impose(&self, rig: &mut Rig, victims: &[usize], length: Duration) {
         let draw = |range: &Range<u64>| Duration::from_millis(rand::random_range(range.clone()));
         let start = Instant::now();
@@ -139,7 +139,7 @@ impl Diet {
 }
 
 /// Each thread has a priority of its own.
-fn make_meek(pid: u32) -> Result<()> {
+fn lower_priority(pid: u32) -> Result<()> {
     for thread in fs::read_dir(format!("/proc/{pid}/task"))? {
         let id = thread?.file_name().to_string_lossy().parse()?;
         // It may just have ended.

@@ -46,7 +46,7 @@ struct Recording {
     out: PathBuf,
     /// How many seconds to wait for a cluster that is down at the start or the end
     #[arg(long, default_value_t = 600)]
-    patience: u64,
+    time_limit: u64,
     #[command(flatten)]
     load: record::Settings,
 }
@@ -85,9 +85,9 @@ fn runtime() -> Result<tokio::runtime::Runtime> {
 }
 
 async fn record(recording: Recording) -> Result<()> {
-    let Recording { cluster, seconds, out, patience, load } = recording;
+    let Recording { cluster, seconds, out, time_limit, load } = recording;
     let recorder =
-        Recorder::start(&cluster, &out, load, rand::random(), Duration::from_secs(patience))
+        Recorder::start(&cluster, &out, load, rand::random(), Duration::from_secs(time_limit))
             .await?;
     println!("Recording for {seconds} s.");
     tokio::time::sleep(Duration::from_secs(seconds)).await;

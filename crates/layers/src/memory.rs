@@ -19,7 +19,7 @@ pub struct MemoryStore(Arc<Mutex<History>>);
 
 /// What a commit can suffer. The first three are within a store's rights, and the rest are bugs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Mishap {
+pub enum CommitFault {
     Nothing,
     UnknownAndCommitted,
     UnknownAndNotCommitted,
@@ -34,7 +34,7 @@ pub enum Mishap {
 struct History {
     values: BTreeMap<Bytes, Vec<(Version, Option<Bytes>)>>,
     version: Version,
-    mishaps: VecDeque<Mishap>,
+    faults: VecDeque<CommitFault>,
     stale_version: Option<Version>,
     written: Written,
 }
@@ -64,8 +64,8 @@ type Write = (MutationKind, Bytes, Bytes);
 
 impl MemoryStore {
     /// Has the next commit that writes, and that has no mishap coming yet, suffer this one.
-    pub fn inflict(&self, mishap: Mishap) {
-        self.0.lock().mishaps.push_back(mishap);
+    pub fn inflict(&self, fault: CommitFault) {
+        self.0.lock().faults.push_back(fault);
     }
 
     pub fn written(&self) -> Written {
@@ -224,7 +224,7 @@ impl Transaction for MemoryTransaction {
     }
 
     async fn commit(&self) -> Result<Version> {
-        use Mishap::*;
+        use CommitFault::*;
         let failure = |code, message: &str, not_committed| {
             Err(Error::Foreign { code, message: message.into(), not_committed })
         };
@@ -235,20 +235,20 @@ impl Transaction for MemoryTransaction {
         }
         attempt.writes.iter().try_for_each(|write| check_order(&extent(write)))?;
         let mut history = self.store.0.lock();
-        let mishap = history.mishaps.pop_front();
+        let fault = history.faults.pop_front();
         let conflict = attempt.reads.iter().any(|read| history.changed_since(read, read_version));
-        if conflict && mishap != Some(ConflictsIgnored) {
+        if conflict && fault != Some(ConflictsIgnored) {
             return failure(1020, "conflict", true);
         }
-        if mishap == Some(SeenLate) {
+        if fault == Some(SeenLate) {
             history.stale_version = Some(history.version);
         }
         history.version.0 += 1;
-        if !matches!(mishap, Some(UnknownAndNotCommitted | AcknowledgedButLost)) {
+        if !matches!(fault, Some(UnknownAndNotCommitted | AcknowledgedButLost)) {
             history.written.commits += 1;
             attempt.writes.iter().for_each(|write| history.apply(write));
         }
-        match mishap {
+        match fault {
             Some(UnknownAndCommitted | UnknownAndNotCommitted) => failure(1021, "unknown", false),
             Some(RefusedButCommitted) => failure(1020, "conflict", true),
             _ => Ok(history.version),

@@ -16,11 +16,11 @@ use ledgerline_runtime::{Signal, probe, race};
 use crate::{
     audit,
     cluster::Cluster,
-    faults::Storm,
+    faults::FaultInjector,
     model::{self, History, Row, Snapshots},
     scenario::Scenario,
     story::{Story, TIME_LIMIT},
-    world::{BucketTrouble, Dice},
+    world::{BucketTrouble, SimRng},
 };
 
 pub const URL: &str = "sim://bucket";
@@ -28,15 +28,15 @@ pub const URL: &str = "sim://bucket";
 pub struct BackupDrill {
     cluster: Rc<Cluster>,
     database: Database,
-    dice: Dice,
+    rng: SimRng,
     /// What status has called restorable, and the version before which that has been given up.
     promised: RefCell<(Vec<RangeInclusive<Version>>, Version)>,
 }
 
 impl BackupDrill {
     pub fn new(cluster: &Rc<Cluster>, database: &Database) -> Self {
-        let (cluster, database, dice) = (cluster.clone(), database.clone(), cluster.dice.fork());
-        Self { cluster, database, dice, promised: RefCell::default() }
+        let (cluster, database, rng) = (cluster.clone(), database.clone(), cluster.rng.fork());
+        Self { cluster, database, rng, promised: RefCell::default() }
     }
 
     fn repository(&self) -> Repository {
@@ -45,8 +45,8 @@ impl BackupDrill {
 
     pub async fn start(&self) {
         let schedule = Schedule {
-            snapshot_interval: self.dice.millis(300.0, 30_000.0),
-            snapshot_bytes_per_second: self.dice.pick(&[200_000, 50_000_000]).try_into().unwrap(),
+            snapshot_interval: self.rng.millis(300.0, 30_000.0),
+            snapshot_bytes_per_second: self.rng.pick(&[200_000, 50_000_000]).try_into().unwrap(),
         };
         while job::start(&self.database, &self.repository(), URL, schedule).await.is_err() {
             self.cluster.sleep(Duration::from_millis(100)).await;
@@ -54,26 +54,26 @@ impl BackupDrill {
     }
 
     /// Starts the backup, and meddles with it until it is dropped.
-    pub async fn meddle(&self) {
-        let Self { cluster, database, dice, .. } = self;
+    pub async fn disturb(&self) {
+        let Self { cluster, database, rng, .. } = self;
         let duration = cluster.scenario.fault_mix.duration;
-        cluster.sleep(duration.mul_f64(dice.fraction().powi(3))).await;
+        cluster.sleep(duration.mul_f64(rng.fraction().powi(3))).await;
         self.start().await;
         loop {
-            cluster.sleep(duration.mul_f64(dice.fraction() / 3.0)).await;
+            cluster.sleep(duration.mul_f64(rng.fraction() / 3.0)).await;
             if let Ok(Some(status)) = job::status(database).await {
                 self.promised.borrow_mut().0.extend(status.progress.windows);
             }
-            match dice.below(6) {
+            match rng.below(6) {
                 0..3 => {
                     use BucketTrouble::*;
-                    cluster.bucket.set_trouble(Some(dice.pick(&[Refusing, Hanging, Flaky])));
-                    cluster.sleep(dice.millis(500.0, 10_000.0)).await;
+                    cluster.bucket.set_trouble(Some(rng.pick(&[Refusing, Hanging, Flaky])));
+                    cluster.sleep(rng.millis(500.0, 10_000.0)).await;
                     cluster.bucket.set_trouble(None);
                 }
                 3 => {
                     _ = job::stop(database).await;
-                    cluster.sleep(dice.millis(1.0, 3000.0)).await;
+                    cluster.sleep(rng.millis(1.0, 3000.0)).await;
                     self.start().await;
                 }
                 4 => self.expire().await,
@@ -94,9 +94,9 @@ impl BackupDrill {
 
     /// The ends of a window are the likeliest places for a mistake.
     fn pick_version(&self, catalog: &Catalog) -> Option<Version> {
-        let (from, to) = self.dice.pick_any(catalog.windows())?.into_inner();
-        let within = from.plus(self.dice.below(to.since(from) as usize + 1) as u64);
-        Some(self.dice.pick(&[from, to, within, within]))
+        let (from, to) = self.rng.pick_any(catalog.windows())?.into_inner();
+        let within = from.plus(self.rng.below(to.since(from) as usize + 1) as u64);
+        Some(self.rng.pick(&[from, to, within, within]))
     }
 
     /// For when nothing more can commit, and the cluster has these `contents`. Switches it off.
@@ -108,7 +108,7 @@ impl BackupDrill {
     ) -> Result<(), String> {
         let catch_up = async {
             // As after years of service, so that the restore makes the new cluster's versions leap.
-            if self.dice.chance(0.5) {
+            if self.rng.chance(0.5) {
                 let leap = self.database.advance_version_past(Version(1 << 48));
                 leap.await.expect("an operator may");
             }
@@ -146,23 +146,23 @@ impl BackupDrill {
         snapshots: &Snapshots,
         contents: &[Row],
     ) -> Result<(), String> {
-        let Self { cluster: old, dice, .. } = self;
+        let Self { cluster: old, rng, .. } = self;
         // Its one client is idle, and only there for faults to strike.
-        let scenario = Scenario { clients: vec![Vec::new()], ..Scenario::draw(dice) };
-        let cluster = Cluster::new(scenario, old.executor.clone(), dice.fork());
+        let scenario = Scenario { clients: vec![Vec::new()], ..Scenario::draw(rng) };
+        let cluster = Cluster::new(scenario, old.executor.clone(), rng.fork());
         let story = Story::found(cluster.clone(), History::default()).await?;
         let database = &story.operator.database;
         let bytes = catalog.files().map(|file| file.bytes).sum::<u64>() as usize;
         let sizes = Sizes {
-            transaction_bytes: (bytes / dice.pick(&[3, 30, 200])).clamp(1, 100_000),
-            log_stage_bytes: (bytes / dice.pick(&[1, 4, 20])) as u64,
+            transaction_bytes: (bytes / rng.pick(&[3, 30, 200])).clamp(1, 100_000),
+            log_stage_bytes: (bytes / rng.pick(&[1, 4, 20])) as u64,
         };
 
         let version = self.pick_version(catalog).expect("it is up to date");
         let all =
             Request { range: KeyRange::USER, version: Some(version), may_overwrite: false, sizes };
-        let storm = Storm::new(&cluster, &story.operator, &story.start_clients());
-        let stormy = join(storm.rage(), self.restore_by_fits(database, catalog, &all));
+        let injector = FaultInjector::new(&cluster, &story.operator, &story.start_clients());
+        let stormy = join(injector.run_faults(), self.restore_by_fits(database, catalog, &all));
         let allowed = cluster.scenario.fault_mix.duration + 2 * TIME_LIMIT;
         story.within(allowed, "restore a backup", stormy).await?.1.map_err(failed)?;
         let read_all = async || {
@@ -181,7 +181,7 @@ impl BackupDrill {
 
         // Then some keys at the newest version, where even those outside the model are known.
         let keys = contents.iter().map(|(key, _)| key.clone());
-        let mut bounds = dice.sample(keys.chain([KeyRange::USER.begin, KeyRange::USER.end]), 2);
+        let mut bounds = rng.sample(keys.chain([KeyRange::USER.begin, KeyRange::USER.end]), 2);
         bounds.sort();
         let range = KeyRange::new(bounds[0].clone(), bounds[1].clone());
         let some = Request { range: range.clone(), version: None, may_overwrite: false, sizes };
@@ -220,17 +220,17 @@ impl BackupDrill {
             }
             Ok(())
         };
-        let mut kills = self.dice.below(6);
+        let mut kills = self.rng.below(6);
         loop {
             let rival = async {
-                if self.dice.chance(0.5) {
+                if self.rng.chance(0.5) {
                     _ = attempt().await;
                 }
                 pending().await
             };
             let kill = async {
                 has_written.wait_until(|has| *has && kills > 0).await;
-                race(self.cluster.sleep(self.dice.millis(0.1, 300.0)), rival).await;
+                race(self.cluster.sleep(self.rng.millis(0.1, 300.0)), rival).await;
                 Err(Error::RestoreTakenOver)
             };
             match race(attempt(), kill).await {
@@ -243,14 +243,14 @@ impl BackupDrill {
     }
 
     async fn check_damage_is_named(&self, catalog: &Catalog) -> Result<(), String> {
-        let name = &self.dice.pick_any(catalog.files()).expect("a snapshot has a file").name;
+        let name = &self.rng.pick_any(catalog.files()).expect("a snapshot has a file").name;
         self.cluster.bucket.tamper(|objects| {
             let mut bytes = objects.remove(name).expect("it was verified").to_vec();
-            let at = self.dice.below(bytes.len());
-            match self.dice.below(3) {
+            let at = self.rng.below(bytes.len());
+            match self.rng.below(3) {
                 0 => return,
                 1 => bytes.truncate(at),
-                _ => bytes[at] ^= 1 << self.dice.below(8),
+                _ => bytes[at] ^= 1 << self.rng.below(8),
             }
             objects.insert(name.clone(), bytes.into());
         });

@@ -10,7 +10,7 @@ use ledgerline_runtime::probe;
 use crate::{
     cluster::Cluster,
     model::{self, Row, Snapshots},
-    world::Dice,
+    world::SimRng,
 };
 
 const HOLD: &str = "follower";
@@ -20,7 +20,7 @@ const COMPARISONS: f64 = 5.0;
 pub struct Follower {
     cluster: Rc<Cluster>,
     database: Database,
-    dice: Dice,
+    rng: SimRng,
     range: KeyRange,
     /// A new one begins whenever the follower is told that it is too far behind.
     stretches: RefCell<Vec<Stretch>>,
@@ -34,21 +34,21 @@ struct Stretch {
 
 impl Follower {
     pub fn new(cluster: &Rc<Cluster>) -> Self {
-        let dice = cluster.dice.fork();
+        let rng = cluster.rng.fork();
         let database =
             cluster.connect(&cluster.director, cluster.network.add_machine(), Trust::Client);
-        let range = dice.pick(&[
+        let range = rng.pick(&[
             KeyRange::USER,
             KeyRange::new("ledger/", "model/key/0500"),
             KeyRange::new("model/key/0200", "model/key/0700"),
         ]);
-        Self { cluster: cluster.clone(), database, dice, range, stretches: RefCell::default() }
+        Self { cluster: cluster.clone(), database, rng, range, stretches: RefCell::default() }
     }
 
     /// Follows until it has passed `end`. It may be dropped at any moment, and called again.
     pub async fn follow(&self, end: Version) {
-        let Self { database, dice, stretches, .. } = self;
-        let uses_hold = dice.chance(0.5);
+        let Self { database, rng, stretches, .. } = self;
+        let uses_hold = rng.chance(0.5);
         let through = || stretches.borrow().last().map(|stretch| stretch.through);
         let mut is_lost = through().is_none();
         while is_lost || through() < Some(end) {
@@ -60,11 +60,11 @@ impl Follower {
             if uses_hold && database.hold_changes(HOLD, saved).await.is_err() {
                 probe("follower: its hold was broken");
             }
-            if end == Version(u64::MAX) && dice.chance(0.3) {
-                self.cluster.sleep(dice.millis(10.0, 4000.0)).await;
+            if end == Version(u64::MAX) && rng.chance(0.3) {
+                self.cluster.sleep(rng.millis(10.0, 4000.0)).await;
             }
             let mut feed = database.changes(self.range.clone(), saved);
-            for _ in 0..dice.within(1..=100) {
+            for _ in 0..rng.within(1..=100) {
                 let changes = match feed.next().await {
                     Ok(changes) => changes,
                     Err(ChangeFeedError::TooFarBehind(_)) => {
@@ -117,7 +117,7 @@ impl Follower {
                         rows.insert(key, new.into());
                     }
                 }
-                if self.dice.chance(COMPARISONS / commits.len() as f64) {
+                if self.rng.chance(COMPARISONS / commits.len() as f64) {
                     compare(&rows, *version)?;
                 }
             }

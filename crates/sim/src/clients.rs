@@ -20,7 +20,7 @@ pub struct Client {
     cluster: Rc<Cluster>,
     history: History,
     closing: Signal<bool>,
-    rushes: Signal<u64>,
+    bursts: Signal<u64>,
     running: RefCell<Option<Running>>,
 }
 
@@ -42,7 +42,7 @@ impl Client {
                 cluster: cluster.clone(),
                 history: history.clone(),
                 closing: Signal::new(false),
-                rushes: Signal::new(0),
+                bursts: Signal::new(0),
                 running: RefCell::new(None),
             };
             client.restart();
@@ -57,9 +57,9 @@ impl Client {
 
     /// Kills the process, whatever it is in the middle of, and starts another.
     pub fn restart(&self) {
-        let Cluster { executor, scenario, dice, .. } = &*self.cluster;
+        let Cluster { executor, scenario, rng, .. } = &*self.cluster;
         self.process().inspect(|process| executor.kill(process));
-        let process = executor.start_process(&self.name, scenario.hardware.temperament);
+        let process = executor.start_process(&self.name, scenario.hardware.scheduling);
         let database = self.cluster.connect(&process, self.machine, Trust::Client);
         let working = Signal::new(vec![true; self.workloads.len()]);
         for (index, workload) in self.workloads.iter().cloned().enumerate() {
@@ -67,9 +67,9 @@ impl Client {
                 database: database.clone(),
                 history: self.history.clone(),
                 cluster: self.cluster.clone(),
-                dice: dice.fork(),
+                rng: rng.fork(),
                 closing: self.closing.clone(),
-                rushes: self.rushes.clone(),
+                bursts: self.bursts.clone(),
             };
             let working = working.clone();
             executor.spawn(&process, async move {
@@ -101,8 +101,8 @@ impl Client {
     }
 
     /// Has the workers start a few transactions now.
-    pub fn rush(&self) {
-        self.rushes.update(|rushes| *rushes += 1);
+    pub fn burst(&self) {
+        self.bursts.update(|bursts| *bursts += 1);
     }
 
     /// Tells the workers to finish what they are doing.

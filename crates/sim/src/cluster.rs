@@ -17,7 +17,7 @@ use ledgerline_server::{Hardware, NodeHandle, NodeOptions};
 
 use crate::{
     scenario::Scenario,
-    world::{Bucket, Dice, Drive, Executor, MachineId, Network, Process, Temperament, Timeline},
+    world::{Bucket, Drive, Executor, MachineId, Network, Process, Scheduling, SimRng, Timeline},
 };
 
 const FIRST_PORT: usize = 4500;
@@ -28,7 +28,7 @@ pub struct Cluster {
     pub scenario: Scenario,
     pub executor: Executor,
     pub network: Network,
-    pub dice: Dice,
+    pub rng: SimRng,
     /// Runs what nothing can stop: disks, faults and the operator.
     pub director: Process,
     /// Where backups go.
@@ -59,31 +59,31 @@ pub struct Node {
 }
 
 impl Cluster {
-    pub fn new(scenario: Scenario, executor: Executor, dice: Dice) -> Rc<Self> {
+    pub fn new(scenario: Scenario, executor: Executor, rng: SimRng) -> Rc<Self> {
         let (timeline, hardware) = (executor.timeline().clone(), &scenario.hardware);
-        let director = executor.start_process("director", Temperament::PERFECT);
-        let (network_dice, id) = (dice.fork(), dice.u64());
+        let director = executor.start_process("director", Scheduling::PERFECT);
+        let (network_rng, id) = (rng.fork(), rng.u64());
         let cluster = Rc::new(Self {
             network: Network::new(
                 timeline,
-                network_dice,
+                network_rng,
                 hardware.network,
                 hardware.socket_buffer_bytes,
             ),
-            bucket: Bucket::new(director.clone(), Dice::new(id)),
+            bucket: Bucket::new(director.clone(), SimRng::new(id)),
             director,
             file: RefCell::new(ClusterFile { id: ClusterId(id), seeds: Vec::new() }),
             machines: RefCell::default(),
             scenario,
             executor,
-            dice,
+            rng,
         });
         if let Some(costs) = cluster.scenario.hardware.costs {
             cluster.network.limit_bandwidth(costs.bytes_per_second);
         }
         let machines: Vec<_> =
             cluster.scenario.machines.iter().map(|m| cluster.install(m)).collect();
-        let seeds = cluster.dice.sample(&machines, cluster.scenario.seeds);
+        let seeds = cluster.rng.sample(&machines, cluster.scenario.seeds);
         cluster.file.borrow_mut().seeds =
             seeds.iter().map(|m| m.nodes[0].address.clone()).collect();
         machines.iter().flat_map(|machine| &machine.nodes).for_each(|node| cluster.start(node));
@@ -168,8 +168,8 @@ impl Cluster {
 
     fn start(self: &Rc<Self>, node: &Rc<Node>) {
         let (machine, id) = node.machine.clone();
-        let temperament = self.scenario.hardware.temperament;
-        let process = self.executor.start_process(node.address.as_str(), temperament);
+        let scheduling = self.scenario.hardware.scheduling;
+        let process = self.executor.start_process(node.address.as_str(), scheduling);
         if let Some(costs) = self.scenario.hardware.costs {
             process.charge_for_cpu(costs.cpu);
         }

@@ -68,8 +68,8 @@ fn run_one(seed: u64, nodes: Option<u16>, experiment: Experiment, trace: Option<
         Some(nodes) if experiment.rate.is_empty() => run_at_scale(seed, nodes),
         Some(nodes) => experiment.run(seed, nodes),
     };
-    let Report { simulated, polls, tally, hash, .. } = &report;
-    println!("seed {seed}: {simulated:.1?} simulated in {polls} polls; {tally}");
+    let Report { simulated, polls, attempt_counts, hash, .. } = &report;
+    println!("seed {seed}: {simulated:.1?} simulated in {polls} polls; {attempt_counts}");
     print_violation(&report);
     println!("{hash:016x}");
     report.violation.is_none()

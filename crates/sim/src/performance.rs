@@ -35,7 +35,7 @@ use crate::{
     run::run,
     scenario::{Costs, Scenario},
     story::Story,
-    world::{CpuCosts, Effort, Latency, Process},
+    world::{CpuCosts, CpuUsage, Latency, Process},
 };
 
 /// Fitted to real nodes and clients: see `journal/cost-model.md`.
@@ -127,8 +127,8 @@ impl Experiment {
         hardware.network = Latency::steady(Duration::from_micros(self.round_trip) / 2);
         hardware.disk = Latency::steady(Duration::from_micros(self.sync));
         (hardware.socket_buffer_bytes, hardware.cold_chance) = (4 << 20, 0.0);
-        hardware.temperament.stall_chance = f64::from(self.stalls) / 1e6;
-        hardware.temperament.stall_max = STALL_MAX;
+        hardware.scheduling.stall_chance = f64::from(self.stalls) / 1e6;
+        hardware.scheduling.stall_max = STALL_MAX;
         let bytes_per_second = self.bandwidth * 1_000_000_000 / 8;
         hardware.costs = Some(Costs { cpu: CPU, bytes_per_second });
         run(seed, scenario, async |cluster, history| {
@@ -164,12 +164,12 @@ impl Bench {
         }
 
         let bytes = experiment.data * 1_000_000;
-        let job = Arc::new(Quillbox::new(cluster.dice.u64(), Shape::with_bytes(bytes)));
+        let job = Arc::new(Quillbox::new(cluster.rng.u64(), Shape::with_bytes(bytes)));
         let top_rate = experiment.rate.iter().max().copied().unwrap_or(0);
         let count = experiment.clients.unwrap_or((top_rate / CLIENT_RATE_MAX).max(6)) as usize;
         let client = |index| {
-            let temperament = cluster.scenario.hardware.temperament;
-            let process = cluster.executor.start_process(format!("client{index}"), temperament);
+            let scheduling = cluster.scenario.hardware.scheduling;
+            let process = cluster.executor.start_process(format!("client{index}"), scheduling);
             process.charge_for_cpu(CLIENT_CPU);
             let database = cluster.connect(&process, cluster.network.add_machine(), Trust::Client);
             let runtime = database.runtime().clone();
@@ -231,9 +231,9 @@ impl Bench {
         let samples = self.clients.iter().flat_map(|it| it.worker.progress().take_samples());
         samples.for_each(|sample| tally.record(sample));
         tally.finish(plan.length, &mut step);
-        let mut by_roles = BTreeMap::<String, Vec<Effort>>::new();
-        for (roles, effort) in self.roles().into_iter().zip(efforts) {
-            by_roles.entry(roles).or_default().push(effort);
+        let mut by_roles = BTreeMap::<String, Vec<CpuUsage>>::new();
+        for (roles, cpu_usage) in self.roles().into_iter().zip(efforts) {
+            by_roles.entry(roles).or_default().push(cpu_usage);
         }
         let (counted, ending) = (self.job.counted(), endings.into_iter().sum::<Ending>());
         step.conclude(
@@ -269,11 +269,11 @@ impl Bench {
     }
 
     /// Of the nodes, and then the clients.
-    fn efforts(&self) -> Vec<Effort> {
+    fn efforts(&self) -> Vec<CpuUsage> {
         let nodes =
             self.cluster.nodes().into_iter().map(|it| it.process().expect("none is killed"));
         let clients = self.clients.iter().map(|client| client.process.clone());
-        nodes.chain(clients).map(|process| process.effort().unwrap_or_default()).collect()
+        nodes.chain(clients).map(|process| process.cpu_usage().unwrap_or_default()).collect()
     }
 
     /// In the order of [`Self::efforts`].
@@ -287,8 +287,8 @@ impl Bench {
     }
 }
 
-fn cpu(by_roles: &BTreeMap<String, Vec<Effort>>, length: Duration) -> Cpu {
-    let cores = |effort: &Effort| effort.busy.div_duration_f64(length);
+fn cpu(by_roles: &BTreeMap<String, Vec<CpuUsage>>, length: Duration) -> Cpu {
+    let cores = |cpu_usage: &CpuUsage| cpu_usage.busy.div_duration_f64(length);
     let servers = by_roles.iter().filter(|(roles, _)| *roles != CLIENT).flat_map(|(roles, all)| {
         all.iter().map(|it| ServerCpu {
             name: String::new(),
@@ -299,11 +299,11 @@ fn cpu(by_roles: &BTreeMap<String, Vec<Effort>>, length: Duration) -> Cpu {
     Cpu::new(by_roles[CLIENT].iter().map(cores).sum(), servers.collect())
 }
 
-fn print_traffic(by_roles: &BTreeMap<String, Vec<Effort>>, length: Duration) {
+fn print_traffic(by_roles: &BTreeMap<String, Vec<CpuUsage>>, length: Duration) {
     println!("  the mean process, each second:");
     println!("     wake-ups     polls     sends  receives    MB out     MB in");
     for (roles, efforts) in by_roles {
-        let mean = |count: fn(&Effort) -> u64| {
+        let mean = |count: fn(&CpuUsage) -> u64| {
             efforts.iter().map(count).sum::<u64>() as f64
                 / efforts.len() as f64
                 / length.as_secs_f64()

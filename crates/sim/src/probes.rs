@@ -4,7 +4,7 @@ use std::{cell::RefCell, collections::BTreeMap};
 
 use futures::channel::oneshot;
 
-use crate::world::{Dice, Process, current_process};
+use crate::world::{Process, SimRng, current_process};
 
 /// Every probe in the source of the crates that the simulator runs, found by `build.rs`.
 pub const DECLARED: &[&str] = &include!(concat!(env!("OUT_DIR"), "/probes.rs"));
@@ -13,7 +13,7 @@ pub type Counts = BTreeMap<&'static str, u64>;
 
 thread_local! {
     static COUNTS: RefCell<Counts> = const { RefCell::new(Counts::new()) };
-    static AMBUSH: RefCell<Option<(Dice, oneshot::Sender<Process>)>> = const { RefCell::new(None) };
+    static AMBUSH: RefCell<Option<(SimRng, oneshot::Sender<Process>)>> = const { RefCell::new(None) };
 }
 
 /// Starts counting this thread's probes from zero.
@@ -29,9 +29,9 @@ pub fn finish() -> Counts {
 }
 
 /// Waits for a probe, the rarer the likelier, and returns the process that reached it.
-pub async fn next_rare(dice: &Dice) -> Process {
+pub async fn next_rare(rng: &SimRng) -> Process {
     let (sender, sprung) = oneshot::channel();
-    AMBUSH.set(Some((dice.clone(), sender)));
+    AMBUSH.set(Some((rng.clone(), sender)));
     sprung.await.expect("there is one ambush at a time")
 }
 
@@ -39,7 +39,7 @@ fn on_probe(name: &'static str) {
     tracing::debug!("probe: {name}");
     let count = COUNTS
         .with_borrow_mut(|counts| *counts.entry(name).and_modify(|count| *count += 1).or_insert(1));
-    let sprung = AMBUSH.with_borrow_mut(|a| a.take_if(|(dice, _)| dice.chance(0.5 / count as f64)));
+    let sprung = AMBUSH.with_borrow_mut(|a| a.take_if(|(rng, _)| rng.chance(0.5 / count as f64)));
     if let Some(((_, sender), process)) = sprung.zip(current_process()) {
         _ = sender.send(process);
     }

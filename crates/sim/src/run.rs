@@ -10,11 +10,11 @@ use std::{
 
 use crate::{
     cluster::Cluster,
-    model::{History, Tally},
+    model::{AttemptCounts, History},
     probes::{self, Counts},
     scenario::Scenario,
     story,
-    world::{Dice, Executor, current_process},
+    world::{Executor, SimRng, current_process},
 };
 
 /// Many times what the busiest sound run needs, so a run that gets here has a loop that spins.
@@ -28,13 +28,13 @@ pub struct Report {
     pub hash: u64,
     pub simulated: Duration,
     pub polls: u64,
-    pub tally: Tally,
+    pub attempt_counts: AttemptCounts,
     pub probes: Counts,
 }
 
 /// What `seed` decides before its run starts.
 pub fn scenario_of(seed: u64) -> Scenario {
-    Scenario::draw(&Dice::new(seed).fork())
+    Scenario::draw(&SimRng::new(seed).fork())
 }
 
 pub fn run_seed(seed: u64) -> Report {
@@ -46,11 +46,11 @@ pub(crate) fn run(
     scenario: Scenario,
     story: impl AsyncFnOnce(Rc<Cluster>, History) -> Result<(), String> + 'static,
 ) -> Report {
-    let dice = Dice::new(!seed);
-    let (executor, history) = (Executor::new(dice.fork()), History::default());
+    let rng = SimRng::new(!seed);
+    let (executor, history) = (Executor::new(rng.fork()), History::default());
     probes::start();
     let verdict = catch_panic(|| {
-        let cluster = Cluster::new(scenario, executor.clone(), dice);
+        let cluster = Cluster::new(scenario, executor.clone(), rng);
         let verdict = drive(&cluster, story(cluster.clone(), history.clone()));
         executor.shut_down();
         verdict
@@ -61,7 +61,7 @@ pub(crate) fn run(
         hash: executor.timeline().fingerprint(),
         simulated: executor.timeline().now(),
         polls: executor.polls(),
-        tally: history.tally(),
+        attempt_counts: history.attempt_counts(),
         probes: probes::finish(),
     }
 }

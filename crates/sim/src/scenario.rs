@@ -8,7 +8,7 @@ use ledgerline_server::Settings;
 use crate::{
     faults::FaultMix,
     workloads::{Mix, Workload},
-    world::{CpuCosts, Dice, Latency, Temperament},
+    world::{CpuCosts, Latency, Scheduling, SimRng},
 };
 
 const MEMORY_BYTES_MIN: u64 = 1 << 20;
@@ -43,7 +43,7 @@ pub struct Hardware {
     pub disk: Latency,
     /// The chance that a read of the storage engine has to wait for the disk.
     pub cold_chance: f64,
-    pub temperament: Temperament,
+    pub scheduling: Scheduling,
     /// Without them, work takes no time and bandwidth has no limit.
     pub costs: Option<Costs>,
 }
@@ -69,9 +69,9 @@ impl Scenario {
                 disk: Latency::steady(Duration::from_micros(500)),
                 cold_chance: 0.05,
                 costs: None,
-                temperament: Temperament {
+                scheduling: Scheduling {
                     timer_tick: Duration::from_millis(1),
-                    ..Temperament::PERFECT
+                    ..Scheduling::PERFECT
                 },
             },
             clients: Vec::new(),
@@ -83,100 +83,99 @@ impl Scenario {
         }
     }
 
-    pub fn draw(dice: &Dice) -> Self {
-        let machines = draw_machines(dice);
-        let workloads: Vec<_> = (0..dice.within(1..=4)).map(|_| Workload::draw(dice)).collect();
-        let client = |_| (0..dice.within(1..=5)).map(|_| dice.pick(&workloads)).collect();
-        let mut clients: Vec<Vec<_>> = (0..dice.within(1..=3)).map(client).collect();
-        clients[0].extend(dice.chance(0.6).then(|| Workload::Snoop(Mix::draw(dice))));
-        let (fault_mix, settings) = (FaultMix::draw(dice), draw_settings(dice));
+    pub fn draw(rng: &SimRng) -> Self {
+        let machines = draw_machines(rng);
+        let workloads: Vec<_> = (0..rng.within(1..=4)).map(|_| Workload::draw(rng)).collect();
+        let client = |_| (0..rng.within(1..=5)).map(|_| rng.pick(&workloads)).collect();
+        let mut clients: Vec<Vec<_>> = (0..rng.within(1..=3)).map(client).collect();
+        clients[0].extend(rng.chance(0.6).then(|| Workload::Snoop(Mix::draw(rng))));
+        let (fault_mix, settings) = (FaultMix::draw(rng), draw_settings(rng));
         let is_cramped = settings.memory_bytes == MEMORY_BYTES_MIN;
-        clients[0].extend((is_cramped && dice.chance(0.6)).then_some(Workload::Bulk));
-        clients[0].extend(dice.chance(0.25).then_some(Workload::Archive));
-        clients[0].extend(dice.chance(0.25).then_some(Workload::Totals));
+        clients[0].extend((is_cramped && rng.chance(0.6)).then_some(Workload::Bulk));
+        clients[0].extend(rng.chance(0.25).then_some(Workload::Archive));
+        clients[0].extend(rng.chance(0.25).then_some(Workload::Totals));
         // Short runs get to be busy, and long ones still end soon.
-        let transactions = dice.magnitude(100.0, 1500.0);
+        let transactions = rng.magnitude(100.0, 1500.0);
         let workers = clients.iter().map(Vec::len).sum::<usize>() as f64;
         let mut scenario = Self {
-            seeds: dice.within(COPIES..=machines.len()),
+            seeds: rng.within(COPIES..=machines.len()),
             machines,
             zones: 0,
             settings,
-            hardware: Hardware::draw(dice),
+            hardware: Hardware::draw(rng),
             clients,
             pace: fault_mix.duration.mul_f64(workers / transactions),
             fault_mix,
-            lasting_fault: dice.chance(0.2),
+            lasting_fault: rng.chance(0.2),
             backup: false,
             change_feed: false,
         };
         // A run's data is small, and a cache that holds it all hides the engine.
-        scenario.settings.cache_bytes_max =
-            dice.pick(&[0, 0, 1 << 10, 4 << 10, 32 << 10, u64::MAX]);
+        scenario.settings.cache_bytes_max = rng.pick(&[0, 0, 1 << 10, 4 << 10, 32 << 10, u64::MAX]);
         let rate = &mut scenario.settings.copy_bytes_per_second;
         *rate = (*rate).min(32 * scenario.settings.shard_bytes_max);
         let shipped = scenario.settings.chunked_bytes_min;
-        scenario.settings.chunked_bytes_min = dice.pick(&[40, 200, 2000, shipped]);
+        scenario.settings.chunked_bytes_min = rng.pick(&[40, 200, 2000, shipped]);
         let shipped = scenario.settings.list_bytes_min;
-        scenario.settings.list_bytes_min = dice.pick(&[1, 40, 100, shipped]);
-        scenario.zones = dice.pick(&[0, 0, 0, 1, 2, 3, 3, 4]);
-        (scenario.backup, scenario.change_feed) = (dice.chance(0.12), dice.chance(0.2));
-        scenario.settings.hold_limit = dice.millis(300.0, 20_000.0);
+        scenario.settings.list_bytes_min = rng.pick(&[1, 40, 100, shipped]);
+        scenario.zones = rng.pick(&[0, 0, 0, 1, 2, 3, 3, 4]);
+        (scenario.backup, scenario.change_feed) = (rng.chance(0.12), rng.chance(0.2));
+        scenario.settings.hold_limit = rng.millis(300.0, 20_000.0);
         let shipped = scenario.settings.step_work;
-        scenario.settings.step_work = dice.pick(&[3, 50, shipped]);
+        scenario.settings.step_work = rng.pick(&[3, 50, shipped]);
         scenario
     }
 }
 
-fn draw_machines(dice: &Dice) -> Vec<Vec<NodeClass>> {
+fn draw_machines(rng: &SimRng) -> Vec<Vec<NodeClass>> {
     use NodeClass::*;
-    let count = dice.pick_weighted(&[(3, 3), (4, 2), (5, 8), (6, 4), (7, 2), (9, 1), (12, 1)]);
-    let nodes_max = dice.pick(&[1, 1, 1, 2, 3]).min(16 / count);
-    let classed = dice.chance(0.3);
+    let count = rng.pick_weighted(&[(3, 3), (4, 2), (5, 8), (6, 4), (7, 2), (9, 1), (12, 1)]);
+    let nodes_max = rng.pick(&[1, 1, 1, 2, 3]).min(16 / count);
+    let classed = rng.chance(0.3);
     let class = |machine: usize, node: usize| match classed {
         false => Any,
-        true if machine < COPIES && node == 0 => dice.pick(&[Any, Storage]),
-        true => dice.pick(&[Any, Storage, Pipeline, Pipeline]),
+        true if machine < COPIES && node == 0 => rng.pick(&[Any, Storage]),
+        true => rng.pick(&[Any, Storage, Pipeline, Pipeline]),
     };
-    let machine = |machine| (0..dice.within(1..=nodes_max)).map(|n| class(machine, n)).collect();
+    let machine = |machine| (0..rng.within(1..=nodes_max)).map(|n| class(machine, n)).collect();
     (0..count).map(machine).collect()
 }
 
-fn draw_settings(dice: &Dice) -> Settings {
+fn draw_settings(rng: &SimRng) -> Settings {
     let shipped = Settings::default();
-    let window_versions = dice.pick(&[300_000, 1_000_000, 1_000_000, shipped.window_versions]);
+    let window_versions = rng.pick(&[300_000, 1_000_000, 1_000_000, shipped.window_versions]);
     Settings {
-        memory_bytes: dice.pick(&[MEMORY_BYTES_MIN, 8 << 20, shipped.memory_bytes]),
+        memory_bytes: rng.pick(&[MEMORY_BYTES_MIN, 8 << 20, shipped.memory_bytes]),
         window_versions,
-        log_retention_versions: window_versions * dice.pick(&[1, 2, 6]),
-        log_segment_bytes: dice.pick(&[4 << 10, 32 << 10, 256 << 10]),
-        batch_bytes: dice.pick(&[200, 10 << 10, shipped.batch_bytes]),
+        log_retention_versions: window_versions * rng.pick(&[1, 2, 6]),
+        log_segment_bytes: rng.pick(&[4 << 10, 32 << 10, 256 << 10]),
+        batch_bytes: rng.pick(&[200, 10 << 10, shipped.batch_bytes]),
         disk_reserve_bytes: 1 << 20,
-        failure_timeout: dice.pick(&[Duration::from_millis(100), shipped.failure_timeout]),
-        shard_bytes_max: dice.pick(&[4 << 10, 16 << 10, 64 << 10, shipped.shard_bytes_max]),
-        replace_after: dice.millis(500.0, 8000.0),
+        failure_timeout: rng.pick(&[Duration::from_millis(100), shipped.failure_timeout]),
+        shard_bytes_max: rng.pick(&[4 << 10, 16 << 10, 64 << 10, shipped.shard_bytes_max]),
+        replace_after: rng.millis(500.0, 8000.0),
         ..shipped
     }
 }
 
 impl Hardware {
-    fn draw(dice: &Dice) -> Self {
+    fn draw(rng: &SimRng) -> Self {
         let latency = |typical| Latency {
             typical,
-            spike_chance: dice.pick(&[0.0, 0.002, 0.05]),
-            spike_max: dice.millis(1.0, 40.0),
+            spike_chance: rng.pick(&[0.0, 0.002, 0.05]),
+            spike_max: rng.millis(1.0, 40.0),
         };
         Self {
-            network: latency(dice.millis(0.03, 2.0)),
-            socket_buffer_bytes: dice.pick(&[8 << 10, 128 << 10, 4 << 20]),
-            disk: latency(dice.millis(0.1, 5.0)),
+            network: latency(rng.millis(0.03, 2.0)),
+            socket_buffer_bytes: rng.pick(&[8 << 10, 128 << 10, 4 << 20]),
+            disk: latency(rng.millis(0.1, 5.0)),
             costs: None,
-            cold_chance: dice.pick(&[0.0, 0.05, 0.5]),
-            temperament: Temperament {
-                drift: dice.pick(&[0.0, 0.001, 0.1]),
-                timer_tick: dice.pick(&[Duration::from_micros(1), Duration::from_millis(1)]),
-                stall_chance: dice.pick(&[0.0, 0.01, 0.1]),
-                stall_max: dice.millis(0.1, 10.0),
+            cold_chance: rng.pick(&[0.0, 0.05, 0.5]),
+            scheduling: Scheduling {
+                drift: rng.pick(&[0.0, 0.001, 0.1]),
+                timer_tick: rng.pick(&[Duration::from_micros(1), Duration::from_millis(1)]),
+                stall_chance: rng.pick(&[0.0, 0.01, 0.1]),
+                stall_max: rng.millis(0.1, 10.0),
             },
         }
     }

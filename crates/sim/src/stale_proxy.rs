@@ -15,17 +15,17 @@ const ANSWER_TIMEOUT: Duration = Duration::from_millis(200);
 /// If three logs of a team vouch for a generation after its successor was chosen.
 pub async fn keep_asking(cluster: Rc<Cluster>, operator: Rc<Operator>) {
     let runtime = cluster.director.runtime(&cluster.network, operator.machine, Trust::Node);
-    let (rpc, dice) = (Rpc::new(runtime.clone(), cluster.file().id), cluster.dice.fork());
+    let (rpc, rng) = (Rpc::new(runtime.clone(), cluster.file().id), cluster.rng.fork());
     loop {
-        cluster.sleep(dice.millis(20.0, 1000.0)).await;
+        cluster.sleep(rng.millis(20.0, 1000.0)).await;
         let Some(view) = operator.database.view().get() else { continue };
-        let Some(LogSet { generation, teams, .. }) = dice.pick_any(&view.cluster_state.retired)
+        let Some(LogSet { generation, teams, .. }) = rng.pick_any(&view.cluster_state.retired)
         else {
             continue;
         };
         let request = ConfirmUnsealed { generation: *generation };
         let ask = |log: Process| runtime.timeout(ANSWER_TIMEOUT, rpc.call(&log.address, &request));
-        let answers = join_all(dice.pick(teams).into_iter().map(ask)).await;
+        let answers = join_all(rng.pick(teams).into_iter().map(ask)).await;
         let vouching = answers.iter().filter(|answer| matches!(answer, Ok(Ok(Ok(()))))).count();
         assert!(
             vouching < COPIES,

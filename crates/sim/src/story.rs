@@ -13,7 +13,7 @@ use crate::{
     change_feed::Follower,
     clients::Client,
     cluster::Cluster,
-    faults::Storm,
+    faults::FaultInjector,
     model::{self, History, Row, Snapshots},
     operator::Operator,
     stale_proxy,
@@ -31,24 +31,24 @@ const SETTLED: Duration = Duration::from_secs(2);
 pub async fn tell(cluster: Rc<Cluster>, history: History) -> Result<(), String> {
     let story = Story::found(cluster.clone(), history).await?;
     let clients = story.start_clients();
-    let storm = Storm::new(&cluster, &story.operator, &clients);
+    let injector = FaultInjector::new(&cluster, &story.operator, &clients);
     let allowed = cluster.scenario.fault_mix.duration + TIME_LIMIT;
     let backup =
         cluster.scenario.backup.then(|| BackupDrill::new(&cluster, &story.operator.database));
     let follower = cluster.scenario.change_feed.then(|| Follower::new(&cluster));
     let readers = async {
-        let backup = OptionFuture::from(backup.as_ref().map(BackupDrill::meddle));
+        let backup = OptionFuture::from(backup.as_ref().map(BackupDrill::disturb));
         let follower = follower.as_ref().map(|follower| follower.follow(Version(u64::MAX)));
         futures::join!(backup, OptionFuture::from(follower));
         std::future::pending().await
     };
-    story.within(allowed, "let the operator finish", race(storm.rage(), readers)).await?;
+    story.within(allowed, "let the operator finish", race(injector.run_faults(), readers)).await?;
     cluster.bucket.set_trouble(None);
     tracing::info!("the faults are over");
     if cluster.scenario.lasting_fault {
         story.eventually("heal", async || Ok(story.fresh_complaint().await)).await?;
         if story.operator.with_status(|status| status.failures_survivable) == Some(2) {
-            story.demand_progress(storm.inflict_lasting_fault(story.hold_out())).await??;
+            story.demand_progress(injector.inflict_lasting_fault(story.hold_out())).await??;
         }
     }
     let (contents, snapshots) = story.audit(&clients).await?;
@@ -93,9 +93,9 @@ impl Story {
         }
     }
 
-    /// Holds the cluster to its promise of progress for as long as `ordeal` takes: a client that
+    /// Holds the cluster to its promise of progress for as long as `body` takes: a client that
     /// reads and writes never waits longer than [`PAUSE_MAX`]. Faults may strike its links too.
-    pub async fn demand_progress<T>(&self, ordeal: impl Future<Output = T>) -> Result<T, String> {
+    pub async fn demand_progress<T>(&self, body: impl Future<Output = T>) -> Result<T, String> {
         let cluster = &self.cluster;
         // The promise is for a client whose file names a live node, and any two machines may fail.
         let mut file = cluster.file();
@@ -121,7 +121,7 @@ impl Story {
                 self.cluster.sleep(COMMIT_EVERY).await;
             }
         };
-        race(async { Ok(ordeal.await) }, work).await
+        race(async { Ok(body.await) }, work).await
     }
 
     /// Demands reads and commits, and then a stretch without a recovery.

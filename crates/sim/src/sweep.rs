@@ -34,8 +34,8 @@ impl Summary {
         self.seeds += 1;
         self.failed.extend(report.violation.as_ref().map(|_| report.seed));
         self.simulated += report.simulated;
-        self.reads += report.tally.reads;
-        self.commits += report.tally.committed;
+        self.reads += report.attempt_counts.reads;
+        self.commits += report.attempt_counts.committed;
         for (name, count) in &report.probes {
             let (times, seeds) = self.probes.entry(name).or_default();
             (*times, *seeds) = (*times + count, *seeds + 1);

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use futures::future::{join_all, try_join_all};
 use ledgerline_layers::{
     Scan, Store, Transaction,
-    memory::{MemoryStore, Mishap},
+    memory::{CommitFault, MemoryStore},
     range_of,
 };
 use ledgerline_runtime::{race, real, yield_now};
@@ -27,11 +27,11 @@ struct Run<W: Workload> {
 }
 
 impl<W: Workload> Run<W> {
-    async fn load(workload: W, loading: &[Mishap]) -> Self {
+    async fn load(workload: W, loading: &[CommitFault]) -> Self {
         let (store, workload) = (MemoryStore::default(), Arc::new(workload));
         let worker = |n| Worker::new(workload.clone(), store.clone(), real::runtime(None), n, 2);
         let workers: Vec<_> = (0..2).map(worker).collect();
-        loading.iter().for_each(|mishap| store.inflict(*mishap));
+        loading.iter().for_each(|fault| store.inflict(*fault));
         try_join_all(workers.iter().map(Worker::load)).await.unwrap();
         Self { store, workload, workers }
     }
@@ -58,31 +58,31 @@ impl<W: Workload> Run<W> {
     }
 }
 
-/// Runs a workload with its first commits suffering `mishaps` in turn.
-async fn verdict(workload: impl Workload, mishaps: &[Mishap]) -> Result<()> {
+/// Runs a workload with its first commits suffering `faults` in turn.
+async fn verdict(workload: impl Workload, faults: &[CommitFault]) -> Result<()> {
     let run = Run::load(workload, &[]).await;
-    mishaps.iter().cycle().take(500).for_each(|mishap| run.store.inflict(*mishap));
+    faults.iter().cycle().take(500).for_each(|fault| run.store.inflict(*fault));
     run.drive(CLOSED, 1000).await?;
     run.audit().await
 }
 
-async fn check<W: Workload>(workload: impl Fn() -> W, bugs: &[Mishap]) {
+async fn check<W: Workload>(workload: impl Fn() -> W, bugs: &[CommitFault]) {
     verdict(workload(), &[]).await.unwrap();
-    let unknowns = [Mishap::UnknownAndCommitted, Mishap::UnknownAndNotCommitted];
+    let unknowns = [CommitFault::UnknownAndCommitted, CommitFault::UnknownAndNotCommitted];
     verdict(workload(), &unknowns).await.unwrap();
     Run::load(workload(), &unknowns).await.audit().await.unwrap();
     // If every commit were refused, all clients could end up retrying, with none left to read.
     for &bug in bugs {
-        let verdict = verdict(workload(), &[bug, Mishap::Nothing]).await;
+        let verdict = verdict(workload(), &[bug, CommitFault::Nothing]).await;
         assert!(matches!(verdict, Err(Error::Inconsistent(_))), "{bug:?} went unnoticed");
     }
 }
 
-const ALL_BUGS: [Mishap; 4] = [
-    Mishap::AcknowledgedButLost,
-    Mishap::RefusedButCommitted,
-    Mishap::ConflictsIgnored,
-    Mishap::SeenLate,
+const ALL_BUGS: [CommitFault; 4] = [
+    CommitFault::AcknowledgedButLost,
+    CommitFault::RefusedButCommitted,
+    CommitFault::ConflictsIgnored,
+    CommitFault::SeenLate,
 ];
 
 #[tokio::test]
@@ -110,10 +110,11 @@ async fn large_tells_a_good_store_from_a_bad_one() {
 /// Its writes do not depend on its reads, so it cannot see conflicts being ignored.
 #[tokio::test]
 async fn mix_tells_a_good_store_from_a_bad_one() {
-    let bugs = [Mishap::AcknowledgedButLost, Mishap::RefusedButCommitted, Mishap::SeenLate];
+    let bugs =
+        [CommitFault::AcknowledgedButLost, CommitFault::RefusedButCommitted, CommitFault::SeenLate];
     for style in [mix::Style::NinetyTen, mix::Style::Saves, mix::Style::Steps] {
         check(|| Mix::new(1, style, 300), &bugs).await;
-        let unbroken = verdict(Mix::new(1, style, 300), &[Mishap::RefusedButCommitted]).await;
+        let unbroken = verdict(Mix::new(1, style, 300), &[CommitFault::RefusedButCommitted]).await;
         assert!(matches!(unbroken, Err(Error::Inconsistent(_))), "{style:?}: {unbroken:?}");
     }
 }
@@ -136,7 +137,7 @@ async fn an_unbroken_run_of_bad_commits_is_noticed_too() {
 
 #[tokio::test]
 async fn quillbox_notices_one_bad_commit_among_many() {
-    for bug in [Mishap::AcknowledgedButLost, Mishap::RefusedButCommitted] {
+    for bug in [CommitFault::AcknowledgedButLost, CommitFault::RefusedButCommitted] {
         let run = Run::load(Quillbox::new(2, Shape::small(20)), &[]).await;
         run.store.inflict(bug);
         let verdict = run.drive(CLOSED, 300).await.and(run.audit().await);

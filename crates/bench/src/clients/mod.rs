@@ -21,7 +21,7 @@ use tokio::{
     time::sleep,
 };
 
-use crate::{felt::Felt, rig::Rig};
+use crate::{latencies::Latencies, rig::Rig};
 
 /// How long a sample may take to reach us.
 pub const SAMPLE_DELAY: Duration = Duration::from_millis(150);
@@ -170,19 +170,20 @@ impl Clients {
     }
 
     /// What clients felt while `work` went on.
-    pub async fn felt_during<T>(&self, work: impl Future<Output = T>) -> (Felt, T) {
+    pub async fn felt_during<T>(&self, work: impl Future<Output = T>) -> (Latencies, T) {
         self.samples.take();
         let began = unix_time();
         let outcome = work.await;
         let span = began..unix_time();
         sleep(SAMPLE_DELAY).await;
         (
-            Felt::new(self.kinds, self.counted, self.samples.take(), Duration::ZERO).within(span),
+            Latencies::new(self.kinds, self.counted, self.samples.take(), Duration::ZERO)
+                .within(span),
             outcome,
         )
     }
 
-    pub async fn felt_for(&self, length: Duration) -> Felt {
+    pub async fn felt_for(&self, length: Duration) -> Latencies {
         self.felt_during(sleep(length)).await.0
     }
 

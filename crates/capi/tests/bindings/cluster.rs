@@ -14,7 +14,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tempfile::TempDir;
 
 /// Only there to turn a hang into a failure.
-const PATIENCE_SECONDS: u64 = 600;
+const TIME_LIMIT_SECONDS: u64 = 600;
 
 /// One cluster at a time, so that a small machine can cope.
 static TURN: Mutex<()> = Mutex::new(());
@@ -50,10 +50,10 @@ impl Cluster {
     pub fn start() -> Self {
         let (_turn, _folder) = (TURN.lock(), TempDir::new().unwrap());
         let plan = Plan::for_test(library_folder().join("ledgerline"), _folder.path());
-        let patience = Duration::from_secs(PATIENCE_SECONDS);
+        let time_limit = Duration::from_secs(TIME_LIMIT_SECONDS);
         let tokio = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         let nodes = tokio
-            .block_on(async { tokio::time::timeout(patience, LocalCluster::start(plan)).await });
+            .block_on(async { tokio::time::timeout(time_limit, LocalCluster::start(plan)).await });
         Self { nodes: nodes.expect("the cluster starts").unwrap(), tokio, _folder, _turn }
     }
 
@@ -73,14 +73,14 @@ impl Cluster {
             nodes.restart(index).await.unwrap();
             nodes.wait_for_full_strength().await;
         };
-        let patience = Duration::from_secs(PATIENCE_SECONDS);
-        self.tokio.block_on(async { tokio::time::timeout(patience, crash).await }).unwrap();
+        let time_limit = Duration::from_secs(TIME_LIMIT_SECONDS);
+        self.tokio.block_on(async { tokio::time::timeout(time_limit, crash).await }).unwrap();
     }
 
     /// A program that will find our library and this cluster.
     pub fn client(&self, program: impl AsRef<OsStr>) -> Command {
         let mut command = Command::new("timeout");
-        command.arg(PATIENCE_SECONDS.to_string()).arg(program);
+        command.arg(TIME_LIMIT_SECONDS.to_string()).arg(program);
         command.env("LD_LIBRARY_PATH", library_folder()).env("FDB_CLUSTER_FILE", self.file());
         command
     }

@@ -26,9 +26,9 @@ use crate::{Fixture, LEDGERLINE, command, eventually, fill, finish, run, snapsho
 const OPERATIONS_GUIDE: &str = include_str!("../../../../docs/operations.md");
 
 /// A folder for a backup.
-struct Vault(TempDir);
+struct BackupFolder(TempDir);
 
-impl Vault {
+impl BackupFolder {
     fn new() -> Self {
         Self(TempDir::new().unwrap())
     }
@@ -75,7 +75,8 @@ async fn present(database: &Database) -> Version {
 
 #[tokio::test]
 async fn a_backup_under_load_survives_two_deaths_and_restores_exact_snapshots() {
-    let (mut source, vault) = (Fixture::start(|plan| plan.nodes = 5).await, Vault::new());
+    let (mut source, destination) =
+        (Fixture::start(|plan| plan.nodes = 5).await, BackupFolder::new());
     source.cluster.wait_for_full_strength().await;
     let database = source.cluster.database().clone();
     let mut bench = command(&["bench", "quillbox", "--size", "2MB", "--rate", "200", "--keep"]);
@@ -86,7 +87,10 @@ async fn a_backup_under_load_survives_two_deaths_and_restores_exact_snapshots() 
     while progress.next_line().await.unwrap().is_some_and(|line| !line.starts_with("loaded")) {}
 
     // So slow that the snapshot's files have different versions, with atomic adds between them.
-    source.run(&["backup", "start", "--to", &vault.url(), "--snapshot-rate", "1MB"]).await.output();
+    source
+        .run(&["backup", "start", "--to", &destination.url(), "--snapshot-rate", "1MB"])
+        .await
+        .output();
     let status = source.cluster.wait_for(|status| status.backup().is_some()).await;
     let role = |role| status.nodes.iter().filter(move |node| node.roles.contains(&role));
     let mut victims = Vec::from_iter(role(Role::Distributor).chain(role(Role::Log)));
@@ -105,7 +109,7 @@ async fn a_backup_under_load_survives_two_deaths_and_restores_exact_snapshots() 
     source.run(&["backup", "stop"]).await.output();
     drop(source);
 
-    let (target, from) = (Fixture::start(|_| {}).await, &vault.url());
+    let (target, from) = (Fixture::start(|_| {}).await, &destination.url());
     target.run(&["restore", "--from", from, "--version", &middle.to_string()]).await.output();
     let (restored_at, restored) = snapshot(target.cluster.database()).await;
     assert!(restored == middle_rows && restored_at > end);
@@ -120,8 +124,8 @@ async fn a_backup_under_load_survives_two_deaths_and_restores_exact_snapshots() 
 
 #[tokio::test]
 async fn a_mistaken_clear_is_undone_in_the_live_cluster_by_its_time() {
-    let (fixture, vault) = (Fixture::start(|_| {}).await, Vault::new());
-    let (database, from) = (fixture.cluster.database(), &vault.url());
+    let (fixture, destination) = (Fixture::start(|_| {}).await, BackupFolder::new());
+    let (database, from) = (fixture.cluster.database(), &destination.url());
     fixture.run(&["backup", "start", "--to", from]).await.output();
     fixture.shell("set a/1 one; set a/2 two; set b/1 old").await.output();
     // The estimate of a time's version errs early, by as long as a commit takes.
@@ -142,14 +146,14 @@ async fn a_mistaken_clear_is_undone_in_the_live_cluster_by_its_time() {
     fixture.run(&late).await.fails_with(&["ends earlier"]);
     let early = ["restore", "--from", from, "--version", "1"];
     fixture.run(&early).await.fails_with(&["cannot restore version 1", "it has versions"]);
-    let elsewhere = Vault::new().url();
+    let elsewhere = BackupFolder::new().url();
     fixture.run(&["backup", "start", "--to", &elsewhere]).await.fails_with(&["stop it first"]);
 }
 
 #[tokio::test]
 async fn damage_is_named_before_anything_is_written_and_a_killed_restore_goes_on() {
-    let (source, vault) = (Fixture::start(|_| {}).await, Vault::new());
-    let from = &vault.url();
+    let (source, destination) = (Fixture::start(|_| {}).await, BackupFolder::new());
+    let from = &destination.url();
     fill(source.cluster.database(), "old/", 30).await;
     source.run(&["backup", "start", "--to", from]).await.output();
     source.backed_up().await;
@@ -169,7 +173,7 @@ async fn damage_is_named_before_anything_is_written_and_a_killed_restore_goes_on
         ("manifests", "checksum", |file, bytes| fs::write(file, &bytes[1..]).unwrap()),
     ];
     for (folder, fault, damage) in damages {
-        let file = vault.first_file_in(folder);
+        let file = destination.first_file_in(folder);
         let (name, bytes) = (file.file_name().unwrap().to_str().unwrap(), fs::read(&file).unwrap());
         damage(&file, &bytes);
         let restore = target.run(&["restore", "--from", from]).await;
@@ -196,25 +200,25 @@ async fn damage_is_named_before_anything_is_written_and_a_killed_restore_goes_on
 
 #[tokio::test]
 async fn a_store_that_is_down_shows_in_status_and_leaves_no_gap() {
-    let (fixture, vault) = (Fixture::start(|_| {}).await, Vault::new());
-    let start = ["backup", "start", "--to", &vault.url(), "--snapshot-every", "1s"];
+    let (fixture, destination) = (Fixture::start(|_| {}).await, BackupFolder::new());
+    let start = ["backup", "start", "--to", &destination.url(), "--snapshot-every", "1s"];
     fixture.run(&start).await.output();
     let first = fixture.backed_up().await;
-    let away = vault.0.path().join("away");
-    fs::rename(vault.path(), &away).unwrap();
+    let away = destination.0.path().join("away");
+    fs::rename(destination.path(), &away).unwrap();
     fixture.shell("set during outage").await.output();
     fixture.backup_status_until(|status| status["trouble"].is_string()).await;
     fixture.cluster.wait_for(|status| status.backup().is_some_and(|it| it.is_behind())).await;
     let status = fixture.run(&["status"]).await.stdout;
     assert!(status.contains("BEHIND") && status.contains("See to the backup"), "{status}");
 
-    fs::rename(away, vault.path()).unwrap();
+    fs::rename(away, destination.path()).unwrap();
     fixture.backed_up().await;
     let status = fixture.backup_status_until(|status| status["trouble"].is_null()).await;
     assert!(status["gaps"] == 0 && status["restorable_from"].as_u64() <= Some(first.0), "{status}");
 
     fixture.backed_up().await;
-    let oldest = vault.first_file_in("ranges");
+    let oldest = destination.first_file_in("ranges");
     fixture.run(&["backup", "expire", "--keep", "0s"]).await.output();
     assert!(!oldest.exists());
     fixture.run(&["backup", "verify"]).await.output();

@@ -7,7 +7,7 @@ use super::{Commit, History, Report};
 use crate::history::{AttemptId, Micros, Outcome, Promise, Stamp};
 
 #[derive(Clone, Copy)]
-struct Sighting {
+struct Observation {
     at: Micros,
     /// Everything up to here has happened.
     stamp: Stamp,
@@ -15,23 +15,23 @@ struct Sighting {
 }
 
 /// The sightings that went further than all before them, in order of time.
-pub(super) struct Frontier(Vec<Sighting>);
+pub(super) struct Frontier(Vec<Observation>);
 
 impl Frontier {
     pub(super) fn new(history: &History, commits: &[Commit]) -> Frontier {
         let mut sightings = sightings(history, commits);
-        sightings.sort_by_key(|sighting| sighting.at);
+        sightings.sort_by_key(|observation| observation.at);
         sightings.dedup_by(|later, kept| later.stamp <= kept.stamp);
         Frontier(sightings)
     }
 
-    fn before(&self, time: Micros) -> Option<Sighting> {
-        self.0[..self.0.partition_point(|sighting| sighting.at < time)].last().copied()
+    fn before(&self, time: Micros) -> Option<Observation> {
+        self.0[..self.0.partition_point(|observation| observation.at < time)].last().copied()
     }
 
     /// The last commit that a transaction must see, if it begins at this time.
     pub(super) fn owed_at(&self, time: Micros) -> Option<Stamp> {
-        self.before(time).map(|sighting| sighting.stamp)
+        self.before(time).map(|observation| observation.stamp)
     }
 }
 
@@ -70,18 +70,18 @@ pub(super) fn check(
     }
 }
 
-fn sightings(history: &History, commits: &[Commit]) -> Vec<Sighting> {
+fn sightings(history: &History, commits: &[Commit]) -> Vec<Observation> {
     let mut sightings = Vec::new();
     for attempt in &history.attempts {
         if let Outcome::Committed(stamp) = attempt.outcome {
-            sightings.push(Sighting { at: attempt.ended, stamp, by: attempt.id });
+            sightings.push(Observation { at: attempt.ended, stamp, by: attempt.id });
         }
         // A read version shows the last commit within it. Versions with no commit between them are alike.
         if let Some(read) = attempt.read_version
             && let Some(last) =
                 commits[..commits.partition_point(|commit| commit.stamp.0 <= read.version)].last()
         {
-            sightings.push(Sighting { at: read.received, stamp: last.stamp, by: attempt.id });
+            sightings.push(Observation { at: read.received, stamp: last.stamp, by: attempt.id });
         }
     }
     sightings

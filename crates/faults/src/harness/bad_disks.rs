@@ -54,7 +54,7 @@ pub fn hang_two(rig: &mut Rig) -> Result<()> {
     victims.sort_by_key(|machine| logs.first() != Some(machine));
     victims.truncate(2);
 
-    let from = rig.recorder.tape.now();
+    let from = rig.recorder.history_writer.now();
     with_hung_disks(rig, &victims, |rig| {
         rig.demand_service(Promise::Progress, "with two hung disks")?;
         sleep(PROBATION.mul_f64(rig.rng.random_range(0.7..1.5)));

@@ -61,7 +61,7 @@ impl Shape {
     }
 
     /// One more host on the network, which runs no node: for clients that see another part of it than the rest.
-    pub fn outpost(self) -> usize {
+    pub fn client_host(self) -> usize {
         self.machines
     }
 }

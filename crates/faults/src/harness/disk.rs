@@ -19,7 +19,7 @@ use super::sandbox::run;
 
 /// Images are sparse.
 const IMAGE_BYTES: u64 = 2 << 30;
-const UNMOUNT_PATIENCE: Duration = Duration::from_secs(10);
+const UNMOUNT_TIME_LIMIT: Duration = Duration::from_secs(10);
 
 pub struct Disk {
     root: PathBuf,
@@ -89,7 +89,7 @@ impl Disk {
         // The kernel may hold a killed node's files for a moment longer, as when it takes an io_uring down.
         let began = Instant::now();
         while let Err(error) = run(Command::new("umount").arg(&self.root)) {
-            ensure!(began.elapsed() < UNMOUNT_PATIENCE, error);
+            ensure!(began.elapsed() < UNMOUNT_TIME_LIMIT, error);
             sleep(Duration::from_millis(20));
         }
         self.mount()

@@ -161,7 +161,7 @@ impl Fault {
             rig.wait_up_to(1000);
             return Ok(());
         }
-        let (occasion, from) = (format!("during {self:?}"), rig.recorder.tape.now());
+        let (occasion, from) = (format!("during {self:?}"), rig.recorder.history_writer.now());
         rig.demand_service(Promise::Progress, &occasion)?;
         // Sometimes long enough for the cluster to start replacing the victims.
         sleep(Duration::from_millis(rig.rng.random_range(0..6000)));

@@ -36,7 +36,7 @@ use crate::history::{self, Promise};
 use crate::record::{self, Recorder};
 
 /// How long a cluster may go without service when it has promised some. Speed is the benchmarks' business.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIME_LIMIT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct Settings {
@@ -120,14 +120,14 @@ pub fn run(settings: &Settings, runtime: &Handle) -> Result<Report> {
         &history,
         settings.load,
         seed,
-        PATIENCE,
+        TIME_LIMIT,
     ))?;
 
     let mut rig = Rig { cluster: &mut cluster, recorder: &recorder, runtime, rng, status: None };
     if settings.backup {
         backup::start(&mut rig)?;
     }
-    let result = torment(&mut rig, faults, settings.seconds.map(Duration::from_secs));
+    let result = inject_faults(&mut rig, faults, settings.seconds.map(Duration::from_secs));
     if let Err(error) = &result {
         // Audit what we can: a stuck cluster may have given wrong answers first.
         rig.note(format!("giving up: {error:#}"));
@@ -157,7 +157,7 @@ fn possible(settings: &Settings, cluster: &Cluster) -> Vec<Fault> {
     faults
 }
 
-fn torment(rig: &mut Rig, mut faults: Vec<Fault>, length: Option<Duration>) -> Result<()> {
+fn inject_faults(rig: &mut Rig, mut faults: Vec<Fault>, length: Option<Duration>) -> Result<()> {
     ensure!(!faults.is_empty(), "none of these faults is possible here");
     rig.await_whole()?;
     let began = Instant::now();

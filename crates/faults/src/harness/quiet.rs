@@ -18,7 +18,7 @@ use super::faults::{between, hosts};
 use super::network::{Host, Network};
 use super::rig::Rig;
 use crate::history::Promise;
-use crate::record::{Lone, Tape};
+use crate::record::{HistoryWriter, Lone};
 
 /// Keeps all the lone clients together well under a thousand transactions a second.
 const REST: Duration = Duration::from_millis(15);
@@ -42,14 +42,15 @@ enum Part {
 }
 
 pub fn deposal(rig: &mut Rig) -> Result<()> {
-    let (file, outpost) = (rig.cluster.file.clone(), rig.cluster.shape.outpost());
+    let (file, client_host) = (rig.cluster.file.clone(), rig.cluster.shape.client_host());
     let stage = Mutex::new(Stage::Settling);
-    rig.recorder.hush(true);
+    rig.recorder.pause_load(true);
     let result = scope(|scope| {
         let parts = [Part::Reader, Part::Reader, Part::Sleeper, Part::Sleeper, Part::Writer];
         let players = parts.map(|part| {
-            let (file, tape, stage) = (&file, rig.recorder.tape.clone(), &stage);
-            scope.spawn(move || play(part, outpost, file, tape, stage))
+            let (file, history_writer, stage) =
+                (&file, rig.recorder.history_writer.clone(), &stage);
+            scope.spawn(move || play(part, client_host, file, history_writer, stage))
         });
         let deposed = depose(rig, &stage);
         *stage.lock() = Stage::Over;
@@ -58,7 +59,7 @@ pub fn deposal(rig: &mut Rig) -> Result<()> {
         rig.note(format!("lone clients were served {served:?} times"));
         deposed
     });
-    rig.recorder.hush(false);
+    rig.recorder.pause_load(false);
     result?;
     rig.demand_service(Promise::Progress, "without the old pipeline")
 }
@@ -76,11 +77,11 @@ fn depose(rig: &mut Rig, stage: &Mutex<Stage>) -> Result<()> {
     victims.truncate(2);
 
     // The outpost sees the rest of the cluster wholly, in part, or not at all.
-    let outpost = Host::Machine(rig.cluster.shape.outpost());
+    let client_host = Host::Machine(rig.cluster.shape.client_host());
     let (others, share) = (rig.hosts_except(&victims), rig.rng.random_range(0..=2));
     let mut hidden = others.clone();
     hidden.retain(|_| rig.rng.random_ratio(share, 2));
-    let cuts = [between(&hosts(&victims), &others), between(&[outpost], &hidden)].concat();
+    let cuts = [between(&hosts(&victims), &others), between(&[client_host], &hidden)].concat();
 
     *stage.lock() = Stage::Deposing;
     sleep(REST * 3);
@@ -102,16 +103,16 @@ fn depose(rig: &mut Rig, stage: &Mutex<Stage>) -> Result<()> {
 /// Returns how many of its transactions succeeded.
 fn play(
     part: Part,
-    outpost: usize,
+    client_host: usize,
     cluster: &Path,
-    tape: Arc<Tape>,
+    history_writer: Arc<HistoryWriter>,
     stage: &Mutex<Stage>,
 ) -> Result<u64> {
     if part != Part::Writer {
-        Network::move_to(outpost)?;
+        Network::move_to(client_host)?;
     }
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-        let (client, mut served) = (Lone::connect(cluster, tape)?, 0);
+        let (client, mut served) = (Lone::connect(cluster, history_writer)?, 0);
         loop {
             let stage = *stage.lock();
             match (part, stage) {

@@ -18,7 +18,7 @@ use crate::history::{Event, Micros, Promise, Steady};
 use crate::record::Recorder;
 
 /// How long a cluster may take to get all its copies back.
-const HEALING_PATIENCE: Duration = Duration::from_secs(180);
+const HEALING_TIME_LIMIT: Duration = Duration::from_secs(180);
 /// How long commits may pause, whatever two machines do.
 const GAP_MAX: Duration = Duration::from_secs(10);
 const ROLES: [&str; 9] = [
@@ -57,17 +57,17 @@ pub struct Rig<'a> {
 impl Rig<'_> {
     /// Prints the time of day too, which is what the nodes' logs go by.
     pub fn note(&self, text: String) {
-        let at = self.recorder.tape.now();
+        let at = self.recorder.history_writer.now();
         let millis = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() % 86_400_000;
         let (hours, minutes, seconds) =
             (millis / 3_600_000, millis / 60_000 % 60, (millis % 60_000) as f64 / 1e3);
         println!("{hours:02}:{minutes:02}:{seconds:06.3} {:8.3} s  {text}", at as f64 / 1e6);
-        self.recorder.tape.write(&Event::Fault(at, text));
+        self.recorder.history_writer.write(&Event::Fault(at, text));
     }
 
     pub fn complain(&self, promise: Promise, text: String) {
         self.note(format!("BROKEN: {text}"));
-        self.recorder.tape.write(&Event::Complaint(promise, text));
+        self.recorder.history_writer.write(&Event::Complaint(promise, text));
     }
 
     pub fn all(&self) -> Vec<usize> {
@@ -193,9 +193,9 @@ impl Rig<'_> {
 
     /// Records that commits must not have paused for long, from that time until now.
     pub fn demand_steadiness(&self, occasion: &str, from: Micros) {
-        self.recorder.tape.write(&Event::Steady(Steady {
+        self.recorder.history_writer.write(&Event::Steady(Steady {
             occasion: occasion.into(),
-            during: from..self.recorder.tape.now(),
+            during: from..self.recorder.history_writer.now(),
             gap_max: GAP_MAX.as_micros() as u64,
         }));
     }
@@ -222,7 +222,7 @@ impl Rig<'_> {
 
     pub fn await_whole(&mut self) -> Result<()> {
         let began = Instant::now();
-        while began.elapsed() < HEALING_PATIENCE {
+        while began.elapsed() < HEALING_TIME_LIMIT {
             self.restart_exited()?;
             self.status = self.cluster.status().filter(|status| self.is_whole(status));
             if self.status.is_some() {
@@ -233,7 +233,7 @@ impl Rig<'_> {
         let status = self.cluster.status_text();
         self.complain(
             Promise::Healing,
-            format!("not whole {HEALING_PATIENCE:?} after a fault: {status}"),
+            format!("not whole {HEALING_TIME_LIMIT:?} after a fault: {status}"),
         );
         Err(Stuck.into())
     }
@@ -245,7 +245,7 @@ impl Rig<'_> {
         is_so: impl Fn(&Cluster, &Status) -> bool,
     ) -> Result<()> {
         let began = Instant::now();
-        while began.elapsed() < HEALING_PATIENCE {
+        while began.elapsed() < HEALING_TIME_LIMIT {
             if self
                 .cluster
                 .status()

@@ -15,7 +15,7 @@ use crate::record::Large;
 const IN_FLIGHT_MIN: u64 = 50_000;
 const FLOOD_COMMITS: usize = 100_000;
 /// How fast a large transaction's mutations go ahead of it.
-const PARCEL_BYTES_PER_SECOND: f64 = 32e6;
+const CHUNK_BYTES_PER_SECOND: f64 = 32e6;
 
 /// The log and one more freeze first, since a team does without one, and commits pile up behind them.
 pub fn flood(rig: &mut Rig) -> Result<()> {
@@ -74,7 +74,7 @@ pub fn large_commits(rig: &mut Rig, doomed: usize) -> Result<()> {
         rig.note(format!("commit {bytes:?} bytes"));
         let commits: Vec<_> =
             larges.into_iter().map(|large| rig.recorder.start_large(large)).collect();
-        let travel = f64::from(bytes.iter().sum::<u32>()) / PARCEL_BYTES_PER_SECOND;
+        let travel = f64::from(bytes.iter().sum::<u32>()) / CHUNK_BYTES_PER_SECOND;
         sleep(Duration::from_secs_f64(rig.rng.random_range(0.0..0.05 + 1.5 * travel)));
 
         match rig.rng.random_range(0..5) {

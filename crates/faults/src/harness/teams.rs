@@ -79,7 +79,7 @@ pub fn old_logs(rig: &mut Rig, empty_disks: usize) -> Result<()> {
 /// The fourth log misses commits, and then the team loses some of those who have them.
 pub fn lagging_log(rig: &mut Rig) -> Result<()> {
     let [first, second, _, lagging] = only_team(rig)?;
-    let from = rig.recorder.tape.now();
+    let from = rig.recorder.history_writer.now();
     if rig.cluster.network.is_some() && rig.rng.random_ratio(1, 3) {
         // It hears decisions about payloads that it never got, or the reverse.
         let role = if rig.rng.random() { "proxy" } else { "sequencer" };

@@ -12,7 +12,7 @@ use ledgerline_client::{Database, Error, ErrorKind, Scan, Transaction, Versionst
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use super::Tape;
+use super::HistoryWriter;
 use super::codec::{parse_stamp, parse_value, value_bytes, with_stamp};
 use super::plan::Plan;
 use crate::history::{
@@ -25,7 +25,7 @@ const HUNG_AFTER: Duration = Duration::from_secs(60);
 #[derive(Clone)]
 pub struct Client {
     pub database: Database,
-    pub tape: Arc<Tape>,
+    pub history_writer: Arc<HistoryWriter>,
 }
 
 /// An attempt that is ready to commit, or has failed on the way there.
@@ -51,7 +51,10 @@ impl Client {
     }
 
     pub async fn prepare(&self, plan: &Plan) -> Prepared {
-        let attempt = Mutex::new(blank(AttemptId(self.tape.next_number(), 0), self.tape.now()));
+        let attempt = Mutex::new(blank(
+            AttemptId(self.history_writer.next_number(), 0),
+            self.history_writer.now(),
+        ));
         let transaction = self.with_timeout(plan).begin();
         let body = self.body(&transaction, plan, &attempt);
         let result = self.unless_hung(plan.timeout, body).await;
@@ -62,7 +65,7 @@ impl Client {
         let Prepared { transaction, mut attempt, result } = prepared;
         let result = match result {
             Ok(()) => {
-                attempt.sent = Some(self.tape.now());
+                attempt.sent = Some(self.history_writer.now());
                 let timeout = transaction.options().timeout.unwrap_or_default();
                 self.unless_hung(timeout, transaction.commit()).await
             }
@@ -73,7 +76,7 @@ impl Client {
 
     /// Leaves retries to the client's own loop, which promises to apply the plan exactly once.
     pub async fn in_retry_loop(&self, plan: &Plan) -> Outcome {
-        let (number, began) = (self.tape.next_number(), self.tape.now());
+        let (number, began) = (self.history_writer.next_number(), self.history_writer.now());
         let current = Mutex::new(blank(AttemptId(number, 0), began));
         let mut attempts = 0;
         let database = self.with_timeout(plan);
@@ -105,9 +108,11 @@ impl Client {
         call: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
         tokio::time::timeout(timeout + HUNG_AFTER, call).await.unwrap_or_else(|_| {
-            let text =
-                format!("a call ignored its timeout of {timeout:?}, at {} µs", self.tape.now());
-            self.tape.write(&Event::Complaint(Promise::Progress, text));
+            let text = format!(
+                "a call ignored its timeout of {timeout:?}, at {} µs",
+                self.history_writer.now()
+            );
+            self.history_writer.write(&Event::Complaint(Promise::Progress, text));
             Err(Error::CommitTimedOut)
         })
     }
@@ -136,10 +141,11 @@ impl Client {
         let mut attempt = attempt.lock();
         plan.writes.iter().for_each(|write| self.write(transaction, write));
         if !plan.writes.is_empty() {
-            transaction.set_versionstamped_key(self.tape.space.receipt(attempt.id), Vec::new());
+            transaction
+                .set_versionstamped_key(self.history_writer.space.receipt(attempt.id), Vec::new());
         }
         attempt.writes = plan.writes.clone();
-        attempt.sent = Some(self.tape.now());
+        attempt.sent = Some(self.history_writer.now());
         Ok(())
     }
 
@@ -149,7 +155,8 @@ impl Client {
         attempt: &Mutex<Attempt>,
     ) -> Result<(), Error> {
         let version = transaction.read_version().await?.0;
-        attempt.lock().read_version = Some(ReadVersion { version, received: self.tape.now() });
+        attempt.lock().read_version =
+            Some(ReadVersion { version, received: self.history_writer.now() });
         Ok(())
     }
 
@@ -159,7 +166,7 @@ impl Client {
         query: Query,
         snapshot: bool,
     ) -> Result<Read, Error> {
-        let (space, asked) = (&self.tape.space, self.tape.now());
+        let (space, asked) = (&self.history_writer.space, self.history_writer.now());
         let reader = if snapshot { transaction.snapshot() } else { transaction.clone() };
         let rows = match query {
             Query::Get(key) => reader
@@ -184,7 +191,7 @@ impl Client {
     }
 
     fn write(&self, transaction: &Transaction, write: &Write) {
-        let space = &self.tape.space;
+        let space = &self.history_writer.space;
         match *write {
             Write::Set(key, value) => transaction.set(space.key(key), value_bytes(value)),
             Write::SetToStamp(key) => {
@@ -199,7 +206,11 @@ impl Client {
     }
 
     fn finish(&self, attempt: Attempt, outcome: Outcome) -> Outcome {
-        self.tape.write(&Event::Attempt(Attempt { ended: self.tape.now(), outcome, ..attempt }));
+        self.history_writer.write(&Event::Attempt(Attempt {
+            ended: self.history_writer.now(),
+            outcome,
+            ..attempt
+        }));
         outcome
     }
 }

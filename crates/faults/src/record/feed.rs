@@ -15,31 +15,32 @@ const VERSIONS_PER_SECOND: u64 = 1_000_000;
 
 /// Never returns unless the feed fails. It publishes how far it has got.
 pub async fn follow(client: Client, reached: watch::Sender<Version>) {
-    let Client { database, tape } = &client;
-    let (begin, end) = tape.space.everything();
+    let Client { database, history_writer } = &client;
+    let (begin, end) = history_writer.space.everything();
     let open = |after| {
         database
             .changes(KeyRange::new(begin.clone(), end.clone()), ledgerline_client::Version(after))
     };
-    let complain = |text| tape.write(&Event::Complaint(Promise::ChangeFeeds, text));
+    let complain = |text| history_writer.write(&Event::Complaint(Promise::ChangeFeeds, text));
     let mut after = *reached.borrow();
     let (mut feed, mut served) = (open(after), Instant::now());
     loop {
         match feed.next().await {
             Ok(changes) => {
-                let commits = changes.commits.iter().map(|commit| parse(&tape.space, commit));
+                let commits =
+                    changes.commits.iter().map(|commit| parse(&history_writer.space, commit));
                 let (through, commits) = (changes.through.0, commits.collect());
-                tape.write(&Event::Changes(Changes { after, through, commits }));
+                history_writer.write(&Event::Changes(Changes { after, through, commits }));
                 after = through;
             }
             Err(error @ ChangeFeedError::TooFarBehind(_)) => {
                 let Ok(present) = client.version().await else { return };
                 let is_owed = served.elapsed() < KEPT
                     && present < after + KEPT.as_secs() * VERSIONS_PER_SECOND;
-                let text = format!("at {} µs and version {present}: {error}", tape.now());
+                let text = format!("at {} µs and version {present}: {error}", history_writer.now());
                 match is_owed {
                     true => complain(text),
-                    false => tape.write(&Event::Fault(tape.now(), text)),
+                    false => history_writer.write(&Event::Fault(history_writer.now(), text)),
                 }
                 (after, feed) = (present, open(present));
             }

@@ -25,7 +25,7 @@ const VALUE_BYTES_MAX: u32 = 100_000;
 const BULKY_PLACES: Key = 160;
 /// About what the cluster admits. More would only wait at its door.
 const BYTES_PER_SECOND: f64 = 2.5e6;
-const READ_BACK_PATIENCE: Duration = Duration::from_secs(10);
+const READ_BACK_TIME_LIMIT: Duration = Duration::from_secs(10);
 
 pub struct Large {
     plan: Plan,
@@ -71,9 +71,9 @@ impl Large {
             false => client.once(&self.plan).await,
         };
         let read_back = read_back(&self.plan.writes);
-        insist(&client, read_back.clone(), READ_BACK_PATIENCE).await;
+        insist(&client, read_back.clone(), READ_BACK_TIME_LIMIT).await;
         sleep(Duration::from_secs_f64(f64::from(self.bytes) / BYTES_PER_SECOND)).await;
-        insist(&client, read_back, READ_BACK_PATIENCE).await;
+        insist(&client, read_back, READ_BACK_TIME_LIMIT).await;
     }
 }
 

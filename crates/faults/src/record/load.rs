@@ -32,27 +32,27 @@ const WATCH_GRACE: Duration = Duration::from_secs(60);
 pub struct Load {
     stopping: Arc<AtomicBool>,
     /// While this is set, no client begins a transaction.
-    pub hushed: Arc<AtomicBool>,
+    pub is_paused: Arc<AtomicBool>,
     tasks: Mutex<JoinSet<()>>,
 }
 
 impl Load {
     pub fn start(clients: &[Client], settings: Settings, seed: u64) -> Load {
         let (stopping, mut tasks) = (Arc::new(AtomicBool::new(false)), JoinSet::new());
-        let hushed = Arc::new(AtomicBool::new(false));
+        let is_paused = Arc::new(AtomicBool::new(false));
         let mut seeds = SmallRng::seed_from_u64(seed);
         let mut user = |index: u64| User {
             client: clients[index as usize % clients.len()].clone(),
             rng: SmallRng::from_rng(&mut seeds),
             settings,
             stopping: stopping.clone(),
-            hushed: hushed.clone(),
+            is_paused: is_paused.clone(),
         };
         for index in 0..settings.clients {
             tasks.spawn(user(index).transact());
         }
         for index in 0..SLOW_CLIENTS {
-            tasks.spawn(user(index).dawdle());
+            tasks.spawn(user(index).run_slowly());
         }
         let unused_key = Arc::new(AtomicU32::new(settings.keys));
         for index in 0..WATCHERS {
@@ -64,7 +64,7 @@ impl Load {
         for index in 0..settings.large_clients {
             tasks.spawn(user(index).transact_in_bulk());
         }
-        Load { stopping, hushed, tasks: Mutex::new(tasks) }
+        Load { stopping, is_paused, tasks: Mutex::new(tasks) }
     }
 
     pub async fn stop(&self) {
@@ -79,13 +79,13 @@ struct User {
     rng: SmallRng,
     settings: Settings,
     stopping: Arc<AtomicBool>,
-    hushed: Arc<AtomicBool>,
+    is_paused: Arc<AtomicBool>,
 }
 
 impl User {
     /// Waits out a hush.
     async fn may_go_on(&self) -> bool {
-        while self.hushed.load(Ordering::Relaxed) {
+        while self.is_paused.load(Ordering::Relaxed) {
             sleep(Duration::from_millis(50)).await;
         }
         !self.stopping.load(Ordering::Relaxed)
@@ -117,7 +117,7 @@ impl User {
     async fn contend(mut self) {
         let period = CONTEST_PERIOD.as_micros() as u64;
         while self.may_go_on().await {
-            sleep(Duration::from_micros(period - self.client.tape.now() % period)).await;
+            sleep(Duration::from_micros(period - self.client.history_writer.now() % period)).await;
             for _ in 0..COMMITS_PER_CONTEST {
                 self.client
                     .in_retry_loop(&Plan::contended(&mut self.rng, self.settings.keys))
@@ -126,7 +126,7 @@ impl User {
         }
     }
 
-    async fn dawdle(mut self) {
+    async fn run_slowly(mut self) {
         while self.may_go_on().await {
             self.client.once(&Plan::slow(&mut self.rng, self.settings.keys)).await;
             sleep(Duration::from_millis(10)).await;
@@ -161,7 +161,7 @@ impl User {
 
     async fn arm(&self, key: Key) -> Result<Pending<()>, Error> {
         let transaction = self.client.database.begin();
-        let key = self.client.tape.space.key(key);
+        let key = self.client.history_writer.space.key(key);
         let arming = async {
             transaction.get(&key).await?;
             let watch = transaction.watch(&key);
@@ -179,7 +179,7 @@ async fn follow(
     written: oneshot::Receiver<()>,
     stopping: Arc<AtomicBool>,
 ) {
-    let patience = async {
+    let time_limit = async {
         if written.await.is_ok() {
             while !stopping.load(Ordering::Relaxed) {
                 sleep(Duration::from_secs(1)).await;
@@ -190,10 +190,10 @@ async fn follow(
     let end = tokio::select! {
         biased;
         result = watch => match result {
-            Ok(()) => WatchEnd::Fired(client.tape.now()),
+            Ok(()) => WatchEnd::Fired(client.history_writer.now()),
             Err(error) => WatchEnd::Failed(error.code()),
         },
-        () = patience => WatchEnd::Waiting,
+        () = time_limit => WatchEnd::Waiting,
     };
-    client.tape.write(&Event::Watch(Watch { key, end }));
+    client.history_writer.write(&Event::Watch(Watch { key, end }));
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use ledgerline_client::Database;
 
-use super::Tape;
+use super::HistoryWriter;
 use super::client::Client;
 use super::plan::Plan;
 use crate::history::{Outcome, Query, Write};
@@ -19,8 +19,8 @@ pub struct Lone(Client);
 
 impl Lone {
     /// It connects from wherever this thread and its runtime are.
-    pub fn connect(cluster: &Path, tape: Arc<Tape>) -> Result<Lone> {
-        Ok(Lone(Client { database: Database::open(cluster)?, tape }))
+    pub fn connect(cluster: &Path, history_writer: Arc<HistoryWriter>) -> Result<Lone> {
+        Ok(Lone(Client { database: Database::open(cluster)?, history_writer }))
     }
 
     /// Reads a counter, or adds to it. Returns whether that succeeded.

@@ -63,7 +63,7 @@ pub struct Settings {
 }
 
 /// The history file, with the clock and the names that its events share.
-pub struct Tape {
+pub struct HistoryWriter {
     space: Space,
     began: Instant,
     numbers: AtomicU64,
@@ -71,7 +71,7 @@ pub struct Tape {
     file: Mutex<io::Result<BufWriter<File>>>,
 }
 
-impl Tape {
+impl HistoryWriter {
     pub fn now(&self) -> Micros {
         self.began.elapsed().as_micros() as Micros
     }
@@ -98,11 +98,11 @@ impl Tape {
 }
 
 pub struct Recorder {
-    pub tape: Arc<Tape>,
+    pub history_writer: Arc<HistoryWriter>,
     clients: Vec<Client>,
     settings: Settings,
     /// How long the cluster may take over something that it must do.
-    patience: Duration,
+    time_limit: Duration,
     load: Load,
     feed: JoinHandle<()>,
     /// The version through which the feed is complete.
@@ -116,29 +116,34 @@ impl Recorder {
         out: &Path,
         settings: Settings,
         seed: u64,
-        patience: Duration,
+        time_limit: Duration,
     ) -> Result<Self> {
         let file = File::create(out).with_context(|| format!("cannot create {}", out.display()))?;
-        let tape = Arc::new(Tape {
+        let history_writer = Arc::new(HistoryWriter {
             space: Space::fresh(),
             began: Instant::now(),
             numbers: AtomicU64::new(0),
             file: Mutex::new(Ok(BufWriter::new(file))),
         });
-        let connect = |_| Ok(Client { database: Database::open(cluster)?, tape: tape.clone() });
+        let connect = |_| {
+            Ok(Client {
+                database: Database::open(cluster)?,
+                history_writer: history_writer.clone(),
+            })
+        };
         let clients = (0..CONNECTIONS).map(connect).collect::<Result<Vec<_>>>()?;
 
-        let first = timeout(patience, clients[0].version()).await;
+        let first = timeout(time_limit, clients[0].version()).await;
         let (reached, followed) = watch::channel(first.context("the cluster does not answer")??);
         let feed = tokio::spawn(feed::follow(clients[1].clone(), reached));
 
         let mut rng = SmallRng::seed_from_u64(seed);
         for page in pages(settings.keys) {
-            let filled = insist(&clients[0], Plan::fill(&mut rng, page), patience).await;
-            ensure!(filled, "the cluster took no commit for {patience:?}");
+            let filled = insist(&clients[0], Plan::fill(&mut rng, page), time_limit).await;
+            ensure!(filled, "the cluster took no commit for {time_limit:?}");
         }
         let load = Load::start(&clients, settings, rng.random());
-        Ok(Recorder { tape, clients, settings, patience, load, feed, followed })
+        Ok(Recorder { history_writer, clients, settings, time_limit, load, feed, followed })
     }
 
     /// Reads every key and commits, and records that the cluster had to allow it. Returns whether it did.
@@ -152,15 +157,15 @@ impl Recorder {
     }
 
     async fn demand(&self, promise: Promise, occasion: &str, needs_commit: bool) -> bool {
-        let (from, began, keys) = (self.tape.now(), Instant::now(), self.settings.keys);
+        let (from, began, keys) = (self.history_writer.now(), Instant::now(), self.settings.keys);
         let commit = needs_commit.then(|| Plan::new(Vec::new(), vec![Write::Add(0, 1)]));
         let plans = commit.into_iter().chain(pages(keys).map(Plan::scan));
         let calls = plans.zip(self.clients.iter().cycle()).map(|(plan, client)| async move {
-            insist(client, plan, self.patience.saturating_sub(began.elapsed())).await
+            insist(client, plan, self.time_limit.saturating_sub(began.elapsed())).await
         });
         let served: Vec<bool> = stream::iter(calls).buffer_unordered(CONNECTIONS).collect().await;
-        let during = from..self.tape.now();
-        self.tape.write(&Event::Demand(Demand {
+        let during = from..self.history_writer.now();
+        self.history_writer.write(&Event::Demand(Demand {
             promise,
             occasion: occasion.into(),
             during,
@@ -171,13 +176,13 @@ impl Recorder {
     }
 
     /// Holds the load back, or lets it go on.
-    pub fn hush(&self, hushed: bool) {
-        self.load.hushed.store(hushed, Ordering::Relaxed);
+    pub fn pause_load(&self, is_paused: bool) {
+        self.load.is_paused.store(is_paused, Ordering::Relaxed);
     }
 
     /// Returns once a commit has succeeded, or patience has run out.
     pub async fn await_commit(&self) {
-        insist(&self.clients[0], Plan::new(Vec::new(), vec![Write::Add(0, 1)]), self.patience)
+        insist(&self.clients[0], Plan::new(Vec::new(), vec![Write::Add(0, 1)]), self.time_limit)
             .await;
     }
 
@@ -215,23 +220,23 @@ impl Recorder {
     /// Waits for the cluster to work, stops the load, and audits.
     pub async fn audit(&self) {
         self.demand_service(Promise::Progress, "after the last fault").await;
-        let Recorder { tape, clients, settings, patience, load, .. } = self;
+        let Recorder { history_writer, clients, settings, time_limit, load, .. } = self;
         load.stop().await;
         for page in pages(settings.keys) {
-            if !insist(&clients[0], Plan::scan(page), *patience).await {
+            if !insist(&clients[0], Plan::scan(page), *time_limit).await {
                 return;
             }
         }
         let note = |key: &[u8], _: &[u8]| {
-            tape.write(&match tape.space.parse_receipt(key) {
+            history_writer.write(&match history_writer.space.parse_receipt(key) {
                 Some((id, stamp)) => Event::Receipt(id, stamp),
                 None => {
                     Event::Complaint(Promise::NoPhantoms, format!("nobody wrote the key {key:?}"))
                 }
             });
         };
-        if read_all(&clients[0], tape.space.receipts(), *patience, note).await {
-            tape.write(&Event::Audited);
+        if read_all(&clients[0], history_writer.space.receipts(), *time_limit, note).await {
+            history_writer.write(&Event::Audited);
             self.await_feed().await;
         }
         self.feed.abort();
@@ -240,33 +245,33 @@ impl Recorder {
     async fn await_feed(&self) {
         let Ok(present) = self.version().await else { return };
         let mut followed = self.followed.clone();
-        let waited = timeout(self.patience, followed.wait_for(|&through| through >= present));
+        let waited = timeout(self.time_limit, followed.wait_for(|&through| through >= present));
         if !matches!(waited.await, Ok(Ok(_))) {
             let text = format!("the feed never reached version {present}");
-            self.tape.write(&Event::Complaint(Promise::ChangeFeeds, text));
+            self.history_writer.write(&Event::Complaint(Promise::ChangeFeeds, text));
         }
     }
 
     pub async fn version(&self) -> Result<Version> {
-        Ok(timeout(self.patience, self.clients[0].version()).await??)
+        Ok(timeout(self.time_limit, self.clients[0].version()).await??)
     }
 
     /// After the audit, records what a restore to `version` has left.
     pub async fn read_restored(&self, version: Version) {
-        let (space, mut rows, mut receipts) = (&self.tape.space, Vec::new(), Vec::new());
+        let (space, mut rows, mut receipts) = (&self.history_writer.space, Vec::new(), Vec::new());
         let note = |key: &[u8], value: &[u8]| match space.parse_receipt(key) {
             Some(receipt) => receipts.push(receipt),
             None => rows.push((space.parse_key(key), parse_value(value))),
         };
-        let is_read = read_all(&self.clients[0], space.everything(), self.patience, note).await;
-        self.tape.write(&match is_read {
+        let is_read = read_all(&self.clients[0], space.everything(), self.time_limit, note).await;
+        self.history_writer.write(&match is_read {
             true => Event::Restored(Restored { version, rows, receipts }),
             false => Event::Complaint(Promise::Backups, "a restore could not be read".into()),
         });
     }
 
     pub fn close(self) -> Result<()> {
-        self.tape.close()
+        self.history_writer.close()
     }
 }
 
@@ -295,9 +300,9 @@ fn pages(keys: Key) -> impl Iterator<Item = std::ops::Range<Key>> {
 }
 
 /// Repeats a plan until it succeeds. It never drops an attempt, which would go unrecorded.
-async fn insist(client: &Client, plan: Plan, patience: Duration) -> bool {
+async fn insist(client: &Client, plan: Plan, time_limit: Duration) -> bool {
     let began = Instant::now();
-    while began.elapsed() < patience {
+    while began.elapsed() < time_limit {
         if let Outcome::Committed(_) | Outcome::ReadOnly = client.once(&plan).await {
             return true;
         }
@@ -310,13 +315,13 @@ async fn insist(client: &Client, plan: Plan, patience: Duration) -> bool {
 async fn read_all(
     client: &Client,
     (mut begin, end): (Vec<u8>, Vec<u8>),
-    patience: Duration,
+    time_limit: Duration,
     mut on_row: impl FnMut(&[u8], &[u8]),
 ) -> bool {
     loop {
         let scan = || Scan::new(begin.clone(), end.clone()).limit(5000);
         let read = client.database.run(|transaction| transaction.get_range(scan()));
-        let Ok(Ok(page)) = timeout(patience, read).await else { return false };
+        let Ok(Ok(page)) = timeout(time_limit, read).await else { return false };
         let Some((last, _)) = page.rows.last() else { return true };
         page.rows.iter().for_each(|(key, value)| on_row(key, value));
         begin = key_after(last).to_vec();

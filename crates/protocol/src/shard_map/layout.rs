@@ -13,7 +13,7 @@ pub struct DistributorLockLayout {
     revision: u64,
 }
 
-/// A distributor reads the tenure before all else. So its version also covers what has no room for
+/// A distributor reads the lock before all else. So its version also covers what has no room for
 /// one: the map's keys, the assignments, the stamps and the trim point.
 impl Stored for DistributorLock {
     const NAME: &'static str = "shard-map";

@@ -2,7 +2,7 @@
 //!
 //! A distributor takes over by writing its own [`DistributorLock`], and each of its later transactions reads
 //! that key and goes on only if it is unchanged. So at most one distributor can commit, and it has
-//! seen every change before its own: to have read the tenure is to have read the whole map.
+//! seen every change before its own: to have read the lock is to have read the whole map.
 
 use std::time::Duration;
 

@@ -14,7 +14,7 @@ use ledgerline_engine::Fault;
 use ledgerline_protocol::{Address, BatchNumber, limits::COPIES, status::Status};
 use ledgerline_runtime::probe;
 
-use super::{Storm, aim::Victims};
+use super::{FaultInjector, aim::Victims};
 use crate::{
     cluster::{Machine, Node},
     operator::STATUS_LAG,
@@ -27,14 +27,14 @@ const IMAGES_KEPT: usize = 3;
 pub(super) struct Damage {
     machines: RefCell<Vec<Rc<Machine>>>,
     /// The last moment at which the cluster was known not to be whole.
-    last_unwhole: Cell<Duration>,
+    last_degraded: Cell<Duration>,
     images: RefCell<BTreeMap<Address, Vec<DiskImage>>>,
     /// The nodes that run on a copy of another's folder.
     twins: RefCell<BTreeSet<Address>>,
 }
 
 /// As many of the victims as may join the `damaged`, or if none may, those that are damaged already.
-fn ration(mut victims: Victims, damaged: &mut Victims) -> Victims {
+fn within_budget(mut victims: Victims, damaged: &mut Victims) -> Victims {
     victims.retain(|victim| {
         let counted = damaged.iter().any(|machine| machine.id == victim.id);
         let room = damaged.len() < COPIES - 1;
@@ -49,11 +49,12 @@ fn ration(mut victims: Victims, damaged: &mut Victims) -> Victims {
     victims
 }
 
-impl Storm {
+impl FaultInjector {
     fn spend_on(&self, victims: Victims) -> Victims {
         let mut damaged = self.damage.machines.borrow_mut();
-        let victims = ration(self.sparing_a_third_coordinator(victims, &damaged), &mut damaged);
-        self.damage.last_unwhole.set(self.cluster.timeline().now());
+        let victims =
+            within_budget(self.sparing_a_third_coordinator(victims, &damaged), &mut damaged);
+        self.damage.last_degraded.set(self.cluster.timeline().now());
         tracing::info!(?victims, ?damaged, "damaging");
         victims
     }
@@ -82,7 +83,7 @@ impl Storm {
         let mut corrupt = self.cluster.machines();
         corrupt
             .retain(|machine| machine.nodes.iter().any(|n| n.drive.borrow().has_corrupt_store()));
-        ration(victims, &mut corrupt)
+        within_budget(victims, &mut corrupt)
     }
 
     fn has_bad_disk(&self, node: &Node) -> bool {
@@ -90,7 +91,7 @@ impl Storm {
     }
 
     pub(super) async fn forgive_healed_damage(&self) {
-        let Damage { machines, last_unwhole, .. } = &self.damage;
+        let Damage { machines, last_degraded, .. } = &self.damage;
         let mut whole_from = None;
         loop {
             let asked = self.cluster.timeline().now();
@@ -99,9 +100,9 @@ impl Storm {
             let mut machines = machines.borrow_mut();
             let mut nodes = machines.iter().filter(|m| !m.is_destroyed()).flat_map(|m| &m.nodes);
             if nodes.any(unsound) || self.operator.complaint().is_some() {
-                last_unwhole.set(self.cluster.timeline().now());
+                last_degraded.set(self.cluster.timeline().now());
             }
-            if asked <= last_unwhole.get() + STATUS_LAG {
+            if asked <= last_degraded.get() + STATUS_LAG {
                 whole_from = None;
             } else if !machines.is_empty() && self.needs_no_older_logs(&mut whole_from) {
                 probe("faults: the cluster healed, and may be damaged again");
@@ -127,7 +128,7 @@ impl Storm {
     pub(super) async fn take_disk_images(&self) {
         let fault_mix = &self.cluster.scenario.fault_mix;
         while fault_mix.mix.iter().any(|(fault, _)| *fault == super::Fault::OldDisk) {
-            self.cluster.sleep(self.dice.millis(100.0, 4000.0)).await;
+            self.cluster.sleep(self.rng.millis(100.0, 4000.0)).await;
             self.cluster.nodes().iter().for_each(|node| self.take_image(node));
         }
         std::future::pending().await
@@ -140,22 +141,22 @@ impl Storm {
         let mut images = self.damage.images.borrow_mut();
         let images = images.entry(node.address.clone()).or_default();
         if images.len() == IMAGES_KEPT {
-            images.remove(self.dice.below(IMAGES_KEPT));
+            images.remove(self.rng.below(IMAGES_KEPT));
         }
         images.push(node.drive.borrow().image());
     }
 
     pub(super) async fn bring_back_old_disks(&self, victims: Victims) {
         // A disk that is only a moment old is the hardest to tell from a sound one.
-        let recent = self.dice.chance(0.5);
+        let recent = self.rng.chance(0.5);
         if recent {
             victims.iter().flat_map(|m| &m.nodes).for_each(|node| self.take_image(node));
-            self.cluster.sleep(self.dice.millis(1.0, 500.0)).await;
+            self.cluster.sleep(self.rng.millis(1.0, 500.0)).await;
         }
         let restore = |node: &Node| {
             let images = self.damage.images.borrow();
             let images = images.get(&node.address).map_or(&[][..], Vec::as_slice);
-            let image = if recent { images.last() } else { self.dice.pick_any(images) };
+            let image = if recent { images.last() } else { self.rng.pick_any(images) };
             node.drive.borrow_mut().restore(image.unwrap_or(&DiskImage::default()));
         };
         self.tamper(victims, restore).await;
@@ -168,8 +169,8 @@ impl Storm {
     pub(super) async fn corrupt_disks(&self, victims: Victims) {
         let corrupt = |node: &Node| {
             let drive = node.drive.borrow();
-            let range = self.dice.pick(&["ledger/".."ledger0", "model/key/03".."model/key/06"]);
-            match self.dice.below(5) {
+            let range = self.rng.pick(&["ledger/".."ledger0", "model/key/03".."model/key/06"]);
+            match self.rng.below(5) {
                 0 => drive.corrupt_engine(Fault::CorruptMetadata),
                 1 => {
                     drive.corrupt_engine(Fault::CorruptRange(range.start.into()..range.end.into()))
@@ -177,7 +178,7 @@ impl Storm {
                 _ => drive.flip_bit(),
             }
         };
-        if self.dice.chance(0.6) {
+        if self.rng.chance(0.6) {
             self.tamper(victims, corrupt).await;
         } else {
             self.nodes_of(&self.spend_on(victims)).iter().for_each(|node| corrupt(node));
@@ -191,7 +192,7 @@ impl Storm {
         let tamperings = self.nodes_of(&victims).into_iter().map(async |node| {
             self.cluster.take_down(&node);
             change(&node);
-            self.spell().await;
+            self.fault_duration().await;
             self.cluster.bring_up(&node);
         });
         futures::join!(self.cut_power(&bystanders), join_all(tamperings));
@@ -199,21 +200,21 @@ impl Storm {
 
     /// The machines that lose power in the same instant as others lose data.
     fn bystanders(&self) -> Victims {
-        let count = self.dice.pick_weighted(&[(0, 3), (2, 1), (usize::MAX, 2)]);
-        self.dice.sample(self.cluster.machines(), count)
+        let count = self.rng.pick_weighted(&[(0, 3), (2, 1), (usize::MAX, 2)]);
+        self.rng.sample(self.cluster.machines(), count)
     }
 
     pub(super) async fn destroy(&self, victims: Victims) {
         self.spend_on(victims).iter().for_each(|machine| self.cluster.destroy(machine));
         self.cut_power(&self.bystanders()).await;
-        self.spell().await;
+        self.fault_duration().await;
         self.replenish();
     }
 
     /// Two nodes come back at each other's addresses, as they may where addresses are handed out.
     pub(super) async fn swap_disks(&self) {
-        let machines = self.spend_on(self.dice.sample(self.cluster.machines(), 2));
-        let nodes = self.dice.sample(machines.iter().flat_map(|m| m.nodes.clone()), 2);
+        let machines = self.spend_on(self.rng.sample(self.cluster.machines(), 2));
+        let nodes = self.rng.sample(machines.iter().flat_map(|m| m.nodes.clone()), 2);
         let [one, other] = &nodes[..] else { return };
         if one.class != other.class || nodes.iter().any(|node| self.has_bad_disk(node)) {
             return;
@@ -229,7 +230,7 @@ impl Storm {
             images.extend(nodes.iter().map(|node| node.address.clone()).zip(pasts));
             std::mem::take(images)
         });
-        self.spell().await;
+        self.fault_duration().await;
         nodes.iter().for_each(|node| self.cluster.bring_up(node));
     }
 
@@ -238,8 +239,7 @@ impl Storm {
         let Some(twin) = self.nodes_of(&self.spend_on(victims)).pop() else { return };
         let mut others = self.cluster.nodes();
         others.retain(|node| node.address != twin.address && !self.has_bad_disk(node));
-        let Some(image) = self.dice.pick_any(&others).map(|node| node.drive.borrow().image())
-        else {
+        let Some(image) = self.rng.pick_any(&others).map(|node| node.drive.borrow().image()) else {
             return;
         };
         if !self.damage.twins.borrow_mut().insert(twin.address.clone()) {
@@ -252,20 +252,20 @@ impl Storm {
         };
         probe("faults: two nodes have one id");
         restart_on(&image);
-        self.cluster.sleep(self.dice.millis(500.0, 15_000.0)).await;
+        self.cluster.sleep(self.rng.millis(500.0, 15_000.0)).await;
         restart_on(&DiskImage::default());
         self.damage.twins.borrow_mut().remove(&twin.address);
-        self.damage.last_unwhole.set(self.cluster.timeline().now());
+        self.damage.last_degraded.set(self.cluster.timeline().now());
     }
 
     /// A machine dies for good, but its disks go on in a new one, under other addresses.
-    pub(super) async fn transplant(&self, victims: Victims) {
+    pub(super) async fn move_disks(&self, victims: Victims) {
         let Some(donor) = self.spend_on(victims).pop() else { return };
         if donor.nodes.iter().any(|node| self.has_bad_disk(node)) {
             return;
         }
         self.cluster.destroy(&donor);
-        self.spell().await;
+        self.fault_duration().await;
         let classes: Vec<_> = donor.nodes.iter().map(|node| node.class).collect();
         for (old, new) in donor.nodes.iter().zip(&self.cluster.add_machine(&classes).nodes) {
             self.cluster.take_down(new);

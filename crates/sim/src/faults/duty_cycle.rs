@@ -4,7 +4,7 @@ use std::{convert::Infallible, time::Duration};
 
 use crate::{
     cluster::Cluster,
-    world::{Dice, Process},
+    world::{Process, SimRng},
 };
 
 /// A process is stopped and let run by turns, for about so long each.
@@ -15,14 +15,14 @@ pub struct DutyCycle {
 }
 
 impl DutyCycle {
-    pub fn draw(dice: &Dice) -> Self {
-        let stopped = dice.millis(30.0, 2000.0);
-        Self { stopped, running: stopped.mul_f64(dice.magnitude(0.1, 10.0)) }
+    pub fn draw(rng: &SimRng) -> Self {
+        let stopped = rng.millis(30.0, 2000.0);
+        Self { stopped, running: stopped.mul_f64(rng.magnitude(0.1, 10.0)) }
     }
 
     /// Goes on until dropped.
-    pub async fn impose(self, cluster: &Cluster, dice: &Dice, victims: &[Process]) -> Infallible {
-        let about = |mean: Duration| cluster.sleep(mean.mul_f64(0.2 + 1.6 * dice.fraction()));
+    pub async fn impose(self, cluster: &Cluster, rng: &SimRng, victims: &[Process]) -> Infallible {
+        let about = |mean: Duration| cluster.sleep(mean.mul_f64(0.2 + 1.6 * rng.fraction()));
         loop {
             about(self.running).await;
             let _stopped = Stopped::new(victims);

@@ -8,7 +8,7 @@ use ledgerline_runtime::race;
 use super::DutyCycle;
 use crate::{
     cluster::{Cluster, Machine},
-    world::{Barrier, Dice, DiskTrouble, Link, MachineId},
+    world::{Barrier, DiskTrouble, Link, MachineId, SimRng},
 };
 
 pub(super) const HUNG: DiskTrouble = DiskTrouble::Slow(Duration::from_secs(3600));
@@ -32,39 +32,39 @@ pub enum Misbehaviour {
 
 impl Misbehaviour {
     /// No link to `spared` is harmed.
-    pub fn draw(cluster: &Cluster, dice: &Dice, machine: &Machine, spared: MachineId) -> Self {
-        let barrier = dice.pick(&[Barrier::Drop, Barrier::Refuse]);
+    pub fn draw(cluster: &Cluster, rng: &SimRng, machine: &Machine, spared: MachineId) -> Self {
+        let barrier = rng.pick(&[Barrier::Drop, Barrier::Refuse]);
         let mut others = cluster.network.machines();
         others.retain(|other| ![machine.id, spared].contains(other));
-        let count = dice.pick(&[1, 2, dice.within(1..=others.len()), usize::MAX]);
-        let out = dice.sample(others, count).into_iter().map(|to| Link { from: machine.id, to });
-        let links: Vec<_> = match dice.below(4) {
+        let count = rng.pick(&[1, 2, rng.within(1..=others.len()), usize::MAX]);
+        let out = rng.sample(others, count).into_iter().map(|to| Link { from: machine.id, to });
+        let links: Vec<_> = match rng.below(4) {
             0 => out.collect(),
             1 => out.map(Link::reversed).collect(),
             _ => out.flat_map(Link::both_ways).collect(),
         };
-        let slow = DiskTrouble::Slow(dice.millis(20.0, 3000.0));
+        let slow = DiskTrouble::Slow(rng.millis(20.0, 3000.0));
         let disks = [HUNG, HUNG, slow, DiskTrouble::Full(0), DiskTrouble::Failing(1.0)];
-        dice.pick_weighted(&[
+        rng.pick_weighted(&[
             (Self::Crash, 1),
             (Self::PowerCut, 2),
             (Self::Pause, 2),
-            (Self::Starvation(DutyCycle::draw(dice)), 1),
+            (Self::Starvation(DutyCycle::draw(rng)), 1),
             (Self::Cut(links.clone()), 7),
             (Self::DialOutOnly(barrier), 2),
             (Self::DialInOnly(barrier), 1),
-            (Self::PacketLoss(links.clone(), dice.pick(&[3, 10, 30])), 1),
-            (Self::SlowLinks(links, dice.millis(20.0, 3000.0)), 1),
-            (Self::Disks(dice.pick(&disks)), 4),
+            (Self::PacketLoss(links.clone(), rng.pick(&[3, 10, 30])), 1),
+            (Self::SlowLinks(links, rng.millis(20.0, 3000.0)), 1),
+            (Self::Disks(rng.pick(&disks)), 4),
         ])
     }
 
-    /// Has `machine` misbehave for as long as `ordeal` takes.
+    /// Has `machine` misbehave for as long as `body` takes.
     pub async fn during<T>(
         &self,
         cluster: &Rc<Cluster>,
         machine: &Machine,
-        ordeal: impl Future<Output = T>,
+        body: impl Future<Output = T>,
     ) -> T {
         tracing::info!(?machine, misbehaviour = ?self, "MISBEHAVIOUR");
         let (network, processes) = (&cluster.network, machine.processes());
@@ -72,53 +72,53 @@ impl Misbehaviour {
         let outcome = match self {
             Self::Crash => {
                 machine.nodes.iter().for_each(|node| cluster.take_down(node));
-                let outcome = ordeal.await;
+                let outcome = body.await;
                 machine.nodes.iter().for_each(|node| cluster.bring_up(node));
                 outcome
             }
             Self::PowerCut => {
                 cluster.cut_power(machine);
-                let outcome = ordeal.await;
+                let outcome = body.await;
                 cluster.restore_power(machine);
                 outcome
             }
             Self::Pause => {
                 processes.iter().for_each(|process| process.pause());
-                let outcome = ordeal.await;
+                let outcome = body.await;
                 processes.iter().for_each(|process| process.resume());
                 outcome
             }
             Self::Starvation(duty_cycle) => {
-                let dice = cluster.dice.fork();
-                race(ordeal, async { match duty_cycle.impose(cluster, &dice, &processes).await {} })
+                let rng = cluster.rng.fork();
+                race(body, async { match duty_cycle.impose(cluster, &rng, &processes).await {} })
                     .await
             }
             Self::Cut(links) => {
                 network.cut(links);
-                let outcome = ordeal.await;
-                network.mend(links);
+                let outcome = body.await;
+                network.heal(links);
                 outcome
             }
             &Self::DialOutOnly(barrier) => {
-                with_dials_barred(cluster, machine, inward.collect(), barrier, ordeal).await
+                with_dials_barred(cluster, machine, inward.collect(), barrier, body).await
             }
             &Self::DialInOnly(barrier) => {
                 let outward = inward.map(Link::reversed).collect();
-                with_dials_barred(cluster, machine, outward, barrier, ordeal).await
+                with_dials_barred(cluster, machine, outward, barrier, body).await
             }
             Self::PacketLoss(links, percent) => {
                 network.lose_packets(links, *percent);
-                let outcome = ordeal.await;
+                let outcome = body.await;
                 network.stop_losing_packets(links, *percent);
                 outcome
             }
             Self::SlowLinks(links, delay) => {
                 network.slow_down(links, *delay);
-                let outcome = ordeal.await;
+                let outcome = body.await;
                 network.speed_up(links, *delay);
                 outcome
             }
-            &Self::Disks(trouble) => with_disk_trouble(cluster, machine, trouble, ordeal).await,
+            &Self::Disks(trouble) => with_disk_trouble(cluster, machine, trouble, body).await,
         };
         tracing::info!(?machine, "MISBEHAVIOUR over");
         outcome
@@ -131,11 +131,11 @@ async fn with_dials_barred<T>(
     machine: &Machine,
     links: Vec<Link>,
     barrier: Barrier,
-    ordeal: impl Future<Output = T>,
+    body: impl Future<Output = T>,
 ) -> T {
     cluster.network.bar_dials(&links, barrier);
-    cluster.network.reset_connections(machine.id, cluster.dice.pick(&[0.0, 0.5, 1.0, 1.0]));
-    let outcome = ordeal.await;
+    cluster.network.reset_connections(machine.id, cluster.rng.pick(&[0.0, 0.5, 1.0, 1.0]));
+    let outcome = body.await;
     cluster.network.allow_dials(&links, barrier);
     outcome
 }
@@ -144,10 +144,10 @@ async fn with_disk_trouble<T>(
     cluster: &Rc<Cluster>,
     machine: &Machine,
     trouble: DiskTrouble,
-    ordeal: impl Future<Output = T>,
+    body: impl Future<Output = T>,
 ) -> T {
     machine.nodes.iter().for_each(|node| node.drive.borrow().set_trouble(Some(trouble)));
-    let outcome = ordeal.await;
+    let outcome = body.await;
     for node in &machine.nodes {
         node.drive.borrow().set_trouble(None);
         // The operations that hang would do so for an hour more.

@@ -19,7 +19,7 @@ use ledgerline_runtime::race;
 
 use self::{aim::Victims, damage::Damage};
 pub use self::{duty_cycle::DutyCycle, misbehaviour::Misbehaviour};
-use crate::{clients::Client, cluster::Cluster, operator::Operator, probes, world::Dice};
+use crate::{clients::Client, cluster::Cluster, operator::Operator, probes, world::SimRng};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Fault {
@@ -117,72 +117,72 @@ pub struct FaultMix {
     pub duration: Duration,
     mean_gap: Duration,
     /// The longest that one fault lasts, in milliseconds.
-    spell_max: f64,
+    duration_max: f64,
     /// The chance that a fault comes on the heels of the last, in the middle of its recovery.
     follow_up_chance: f64,
     /// The chance that a fault waits for a probe, and so strikes in the middle of something rare.
-    ambush_chance: f64,
+    aim_at_probe_chance: f64,
     mix: Vec<(Fault, usize)>,
 }
 
 impl FaultMix {
-    pub fn draw(dice: &Dice) -> Self {
-        let kinds = dice.pick_weighted(&[(0, 1), (1, 3), (3, 12), (6, 12), (FAULTS.len(), 12)]);
-        let duration = dice.millis(3000.0, dice.pick_weighted(&[(15_000.0, 19), (90_000.0, 1)]));
+    pub fn draw(rng: &SimRng) -> Self {
+        let kinds = rng.pick_weighted(&[(0, 1), (1, 3), (3, 12), (6, 12), (FAULTS.len(), 12)]);
+        let duration = rng.millis(3000.0, rng.pick_weighted(&[(15_000.0, 19), (90_000.0, 1)]));
         Self {
             duration,
-            mean_gap: duration.div_f64(dice.magnitude(3.0, 30.0)),
-            spell_max: dice.pick(&[300.0, 2000.0, 8000.0]),
-            follow_up_chance: dice.pick(&[0.0, 0.3, 0.6]),
-            ambush_chance: dice.pick(&[0.0, 0.3, 0.8]),
-            mix: dice.sample(FAULTS, kinds),
+            mean_gap: duration.div_f64(rng.magnitude(3.0, 30.0)),
+            duration_max: rng.pick(&[300.0, 2000.0, 8000.0]),
+            follow_up_chance: rng.pick(&[0.0, 0.3, 0.6]),
+            aim_at_probe_chance: rng.pick(&[0.0, 0.3, 0.8]),
+            mix: rng.sample(FAULTS, kinds),
         }
     }
 }
 
 /// Inflicts a seed's [`FaultMix`] on its cluster.
-pub struct Storm {
+pub struct FaultInjector {
     cluster: Rc<Cluster>,
     operator: Rc<Operator>,
     clients: Vec<Rc<Client>>,
-    dice: Dice,
+    rng: SimRng,
     damage: Damage,
     /// One machine is drained at a time.
     excluding: Cell<bool>,
 }
 
-impl Storm {
+impl FaultInjector {
     pub fn new(cluster: &Rc<Cluster>, operator: &Rc<Operator>, clients: &[Rc<Client>]) -> Self {
         Self {
             cluster: cluster.clone(),
             operator: operator.clone(),
             clients: clients.to_vec(),
-            dice: cluster.dice.fork(),
+            rng: cluster.rng.fork(),
             damage: Damage::default(),
             excluding: Cell::new(false),
         }
     }
 
     /// Ends when the last fault has been undone.
-    pub async fn rage(&self) {
+    pub async fn run_faults(&self) {
         let fault_mix = &self.cluster.scenario.fault_mix;
         self.choose_role_counts().await;
-        let mut raging = FuturesUnordered::new();
+        let mut faulting = FuturesUnordered::new();
         let strikes = async {
             while !fault_mix.mix.is_empty() {
                 let mut moment = std::pin::pin!(self.next_moment(fault_mix));
                 let victims = race(&mut moment, async {
-                    while raging.next().await.is_some() {}
+                    while faulting.next().await.is_some() {}
                     std::future::pending().await
                 });
                 let victims = victims.await;
-                raging.push(self.strike(self.dice.pick_weighted(&fault_mix.mix), victims));
+                faulting.push(self.strike(self.rng.pick_weighted(&fault_mix.mix), victims));
             }
             std::future::pending().await
         };
         let bookkeeping = race(self.forgive_healed_damage(), self.take_disk_images());
         race(self.cluster.sleep(fault_mix.duration), race(strikes, bookkeeping)).await;
-        while raging.next().await.is_some() {}
+        while faulting.next().await.is_some() {}
         self.clients
             .iter()
             .filter(|client| client.is_stranded())
@@ -190,25 +190,25 @@ impl Storm {
     }
 
     async fn next_moment(&self, fault_mix: &FaultMix) -> Victims {
-        let gap = match self.dice.chance(fault_mix.follow_up_chance) {
-            true => self.dice.millis(0.2, 700.0),
-            false => fault_mix.mean_gap.mul_f64(2.0 * self.dice.fraction()),
+        let gap = match self.rng.chance(fault_mix.follow_up_chance) {
+            true => self.rng.millis(0.2, 700.0),
+            false => fault_mix.mean_gap.mul_f64(2.0 * self.rng.fraction()),
         };
-        if self.dice.chance(fault_mix.ambush_chance) {
-            let ambush = async { Some(probes::next_rare(&self.dice).await) };
+        if self.rng.chance(fault_mix.aim_at_probe_chance) {
+            let await_probe = async { Some(probes::next_rare(&self.rng).await) };
             let give_up = async {
                 self.cluster.sleep(gap).await;
                 None
             };
-            if let Some(process) = race(ambush, give_up).await {
-                let soon = self.dice.pick(&[Duration::ZERO, self.dice.millis(0.01, 20.0)]);
+            if let Some(process) = race(await_probe, give_up).await {
+                let soon = self.rng.pick(&[Duration::ZERO, self.rng.millis(0.01, 20.0)]);
                 self.cluster.sleep(soon).await;
                 return self.choose_victims(Some(&process));
             }
         } else {
             self.cluster.sleep(gap).await;
         }
-        self.stir_clients().await;
+        self.start_transactions().await;
         self.choose_victims(None)
     }
 
@@ -222,13 +222,13 @@ impl Storm {
             Fault::Starvation => self.starve(&victims).await,
             Fault::Isolation => self.isolate(&victims).await,
             Fault::Split => self.split(&victims).await,
-            Fault::Exile => self.exile_proxy().await,
+            Fault::Exile => self.isolate_proxy().await,
             Fault::BrokenLinks => self.break_links(&victims).await,
             Fault::SlowLinks => self.slow_links(&victims).await,
             Fault::Resets => self.reset_connections(&victims),
             Fault::Stragglers => self.make_stragglers(&victims).await,
             Fault::ClockLeap => self.leap_clocks(&victims),
-            Fault::ClockRate => self.bend_clocks(&victims).await,
+            Fault::ClockRate => self.skew_clocks(&victims).await,
             Fault::Lag => self.hold_storage_back(&victims).await,
             Fault::SlowDisk => self.slow_disks(&victims).await,
             Fault::FullDisk => self.fill_disks(&victims).await,
@@ -238,7 +238,7 @@ impl Storm {
             Fault::EmptyDisk => self.wipe_disks(victims).await,
             Fault::FlippedBit => self.corrupt_disks(victims).await,
             Fault::Destruction => self.destroy(victims).await,
-            Fault::Transplant => self.transplant(victims).await,
+            Fault::Transplant => self.move_disks(victims).await,
             Fault::Swap => self.swap_disks().await,
             Fault::Twin => self.clone_disk(victims).await,
             Fault::Join => self.join(),
@@ -250,18 +250,18 @@ impl Storm {
     }
 
     /// Waits for as long as a fault lasts.
-    async fn spell(&self) {
-        let longest = self.cluster.scenario.fault_mix.spell_max;
-        let shortest = self.dice.pick(&[1.0, longest / 10.0]);
-        self.cluster.sleep(self.dice.millis(shortest, longest)).await;
-        if self.dice.chance(0.2) {
-            self.stir_clients().await;
+    async fn fault_duration(&self) {
+        let longest = self.cluster.scenario.fault_mix.duration_max;
+        let shortest = self.rng.pick(&[1.0, longest / 10.0]);
+        self.cluster.sleep(self.rng.millis(shortest, longest)).await;
+        if self.rng.chance(0.2) {
+            self.start_transactions().await;
         }
     }
 
     /// Load is light, to keep runs cheap. This puts transactions in flight when they matter.
-    async fn stir_clients(&self) {
-        self.clients.iter().for_each(|client| client.rush());
-        self.cluster.sleep(self.dice.millis(0.5, 30.0)).await;
+    async fn start_transactions(&self) {
+        self.clients.iter().for_each(|client| client.burst());
+        self.cluster.sleep(self.rng.millis(0.5, 30.0)).await;
     }
 }

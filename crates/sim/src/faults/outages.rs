@@ -6,17 +6,17 @@ use futures::future::join_all;
 use ledgerline_protocol::Generation;
 use ledgerline_runtime::race;
 
-use super::{DutyCycle, Storm};
+use super::{DutyCycle, FaultInjector};
 use crate::{
     cluster::Machine,
     world::{DiskTrouble, Link, MachineId, Process},
 };
 
-impl Storm {
+impl FaultInjector {
     pub(super) async fn crash(&self, victims: &[Rc<Machine>]) {
         let crashes = self.nodes_of(victims).into_iter().map(async |node| {
             self.cluster.take_down(&node);
-            self.spell().await;
+            self.fault_duration().await;
             self.cluster.bring_up(&node);
         });
         join_all(crashes).await;
@@ -25,7 +25,7 @@ impl Storm {
     pub(super) async fn cut_power(&self, victims: &[Rc<Machine>]) {
         let cuts = victims.iter().map(async |machine| {
             self.cluster.cut_power(machine);
-            self.spell().await;
+            self.fault_duration().await;
             self.cluster.restore_power(machine);
         });
         join_all(cuts).await;
@@ -37,32 +37,32 @@ impl Storm {
     }
 
     pub(super) async fn starve(&self, victims: &[Rc<Machine>]) {
-        let (duty_cycle, everybody) = (DutyCycle::draw(&self.dice), self.cluster.machines());
-        let victims = if self.dice.chance(0.3) { &everybody } else { victims };
+        let (duty_cycle, everybody) = (DutyCycle::draw(&self.rng), self.cluster.machines());
+        let victims = if self.rng.chance(0.3) { &everybody } else { victims };
         let throttlings = victims.iter().map(async |machine| {
             let processes = machine.processes();
             let throttling =
-                async { match duty_cycle.impose(&self.cluster, &self.dice, &processes).await {} };
-            race(self.spell(), throttling).await;
+                async { match duty_cycle.impose(&self.cluster, &self.rng, &processes).await {} };
+            race(self.fault_duration(), throttling).await;
         });
         join_all(throttlings).await;
     }
 
     async fn pause_process(&self, process: Process) {
         process.pause();
-        self.spell().await;
+        self.fault_duration().await;
         process.resume();
     }
 
     pub(super) async fn trouble_client(&self) {
-        let client = self.dice.pick(&self.clients);
-        match (self.dice.below(7), client.process()) {
+        let client = self.rng.pick(&self.clients);
+        match (self.rng.below(7), client.process()) {
             (0, Some(process)) => self.pause_process(process).await,
-            (1, Some(process)) => process.leap_clock(self.dice.millis(1.0, 1e5)),
+            (1, Some(process)) => process.leap_clock(self.rng.millis(1.0, 1e5)),
             (2, _) => self.cut(self.links_around(&[client.machine])).await,
             (3, _) => self.cluster.network.reset_connections(client.machine, 1.0),
             (4, _) => client.restart(),
-            _ => self.deafen(client.machine).await,
+            _ => self.drop_replies_to(client.machine).await,
         }
     }
 
@@ -73,17 +73,17 @@ impl Storm {
 
     /// The victims and some bystanders, clients too, can reach each other but nobody else.
     pub(super) async fn split(&self, victims: &[Rc<Machine>]) {
-        let share = self.dice.pick(&[0.0, 0.3]);
+        let share = self.rng.pick(&[0.0, 0.3]);
         let mut side = ids(victims);
         side.extend(
-            self.cluster.machines().iter().map(|m| m.id).filter(|_| self.dice.chance(share)),
+            self.cluster.machines().iter().map(|m| m.id).filter(|_| self.rng.chance(share)),
         );
-        side.extend(self.clients.iter().map(|c| c.machine).filter(|_| self.dice.chance(0.5)));
+        side.extend(self.clients.iter().map(|c| c.machine).filter(|_| self.rng.chance(0.5)));
         self.cut(self.links_around(&side)).await;
     }
 
     /// A proxy stays in touch with its clients, but misses several generations.
-    pub(super) async fn exile_proxy(&self) {
+    pub(super) async fn isolate_proxy(&self) {
         let holder = |role: fn(&Generation) -> &ledgerline_protocol::Process| {
             let view = self.operator.database.view().get()?;
             self.cluster.machine_at(&role(view.cluster_state.generation.as_ref()?).address)
@@ -92,16 +92,16 @@ impl Storm {
         let others =
             self.cluster.machines().into_iter().map(|to| Link { from: exile.id, to: to.id });
         let links: Vec<_> = others.flat_map(Link::both_ways).collect();
-        self.stir_clients().await;
+        self.start_transactions().await;
         self.cluster.network.cut(&links);
-        for _ in 0..self.dice.within(1..=3) {
-            self.cluster.sleep(self.dice.millis(300.0, 1200.0)).await;
+        for _ in 0..self.rng.within(1..=3) {
+            self.cluster.sleep(self.rng.millis(300.0, 1200.0)).await;
             if let Some(log) = holder(|generation| &generation.logs.teams[0][0]) {
                 self.cluster.network.reset_connections(log.id, 1.0);
             }
         }
-        self.cluster.sleep(self.dice.millis(20.0, 300.0)).await;
-        self.cluster.network.mend(&links);
+        self.cluster.sleep(self.rng.millis(20.0, 300.0)).await;
+        self.cluster.network.heal(&links);
     }
 
     pub(super) async fn break_links(&self, victims: &[Rc<Machine>]) {
@@ -109,47 +109,47 @@ impl Storm {
     }
 
     pub(super) async fn slow_links(&self, victims: &[Rc<Machine>]) {
-        let (links, delay) = (self.some_links_of(victims), self.dice.millis(2.0, 1000.0));
+        let (links, delay) = (self.some_links_of(victims), self.rng.millis(2.0, 1000.0));
         tracing::info!(?links, ?delay, "slowing");
         self.cluster.network.slow_down(&links, delay);
-        self.spell().await;
+        self.fault_duration().await;
         self.cluster.network.speed_up(&links, delay);
     }
 
     pub(super) fn reset_connections(&self, victims: &[Rc<Machine>]) {
-        let share = self.dice.pick(&[0.1, 0.4, 1.0]);
+        let share = self.rng.pick(&[0.1, 0.4, 1.0]);
         victims.iter().for_each(|m| self.cluster.network.reset_connections(m.id, share));
     }
 
     /// Requests of the victims or of the clients arrive late, perhaps after they were given up.
     pub(super) async fn make_stragglers(&self, victims: &[Rc<Machine>]) {
         let clients = self.clients.iter().map(|client| client.machine).collect();
-        let (share, delay) = (self.dice.pick(&[0.3, 1.0]), self.dice.millis(20.0, 2000.0));
-        let callers = self.dice.pick(&[ids(victims), clients]);
+        let (share, delay) = (self.rng.pick(&[0.3, 1.0]), self.rng.millis(20.0, 2000.0));
+        let callers = self.rng.pick(&[ids(victims), clients]);
         tracing::info!(?callers, share, ?delay, "holding requests");
         callers.iter().for_each(|&caller| self.cluster.network.hold_requests(caller, share, delay));
-        self.stir_clients().await;
-        if self.dice.chance(0.7) {
+        self.start_transactions().await;
+        if self.rng.chance(0.7) {
             self.cluster.network.abandon_held_requests();
         }
     }
 
     /// The client's requests get through, but it never hears the answers, and can ask only later.
-    async fn deafen(&self, client: MachineId) {
+    async fn drop_replies_to(&self, client: MachineId) {
         let network = &self.cluster.network;
         let links = self.cluster.machines().into_iter().map(|m| Link { from: m.id, to: client });
         let links: Vec<_> = links.collect();
         network.cut(&links);
-        self.cluster.sleep(self.dice.millis(300.0, 8000.0)).await;
+        self.cluster.sleep(self.rng.millis(300.0, 8000.0)).await;
         network.reset_connections(client, 1.0);
-        network.mend(&links);
+        network.heal(&links);
     }
 
     async fn cut(&self, links: Vec<Link>) {
         tracing::info!(?links, "cutting");
         self.cluster.network.cut(&links);
-        self.spell().await;
-        self.cluster.network.mend(&links);
+        self.fault_duration().await;
+        self.cluster.network.heal(&links);
     }
 
     /// The links out of `side`, or into it, or both.
@@ -157,7 +157,7 @@ impl Storm {
         let mut others = self.cluster.network.machines();
         others.retain(|other| !side.contains(other) && *other != self.operator.machine);
         let out = side.iter().flat_map(|&from| others.iter().map(move |&to| Link { from, to }));
-        match self.dice.below(4) {
+        match self.rng.below(4) {
             0 => out.collect(),
             1 => out.map(Link::reversed).collect(),
             _ => out.flat_map(Link::both_ways).collect(),
@@ -166,48 +166,46 @@ impl Storm {
 
     fn some_links_of(&self, victims: &[Rc<Machine>]) -> Vec<Link> {
         let links: Vec<_> = victims.iter().flat_map(|m| self.links_around(&[m.id])).collect();
-        let count = self.dice.magnitude(1.0, links.len() as f64 + 1.0) as usize;
-        self.dice.sample(links, count)
+        let count = self.rng.magnitude(1.0, links.len() as f64 + 1.0) as usize;
+        self.rng.sample(links, count)
     }
 
     pub(super) fn leap_clocks(&self, victims: &[Rc<Machine>]) {
         for process in victims.iter().flat_map(|machine| machine.processes()) {
-            process.leap_clock(self.dice.millis(1.0, 1e7));
+            process.leap_clock(self.rng.millis(1.0, 1e7));
         }
     }
 
-    pub(super) async fn bend_clocks(&self, victims: &[Rc<Machine>]) {
+    pub(super) async fn skew_clocks(&self, victims: &[Rc<Machine>]) {
         let processes: Vec<_> = victims.iter().flat_map(|machine| machine.processes()).collect();
-        processes
-            .iter()
-            .for_each(|process| process.set_clock_rate(self.dice.magnitude(0.05, 10.0)));
-        self.spell().await;
+        processes.iter().for_each(|process| process.set_clock_rate(self.rng.magnitude(0.05, 10.0)));
+        self.fault_duration().await;
         processes.iter().for_each(|process| process.set_clock_rate(1.0));
     }
 
     /// Storage runs behind the logs, by more or less than the version window, and still answers.
     pub(super) async fn hold_storage_back(&self, victims: &[Rc<Machine>]) {
         let everybody = self.cluster.machines();
-        let victims = if self.dice.chance(0.2) { &everybody } else { victims };
+        let victims = if self.rng.chance(0.2) { &everybody } else { victims };
         let handles: Vec<_> = self.nodes_of(victims).iter().filter_map(|n| n.handle()).collect();
-        let lag = self.dice.millis(10.0, 8000.0);
+        let lag = self.rng.millis(10.0, 8000.0);
         handles.iter().for_each(|handle| handle.hold_storage_back(lag));
-        self.spell().await;
+        self.fault_duration().await;
         handles.iter().for_each(|handle| handle.hold_storage_back(Duration::ZERO));
     }
 
     pub(super) async fn slow_disks(&self, victims: &[Rc<Machine>]) {
-        self.trouble_disks(victims, DiskTrouble::Slow(self.dice.millis(5.0, 1500.0))).await;
+        self.trouble_disks(victims, DiskTrouble::Slow(self.rng.millis(5.0, 1500.0))).await;
     }
 
     pub(super) async fn fill_disks(&self, victims: &[Rc<Machine>]) {
         let everybody = self.cluster.machines();
-        let victims = if self.dice.chance(0.2) { &everybody } else { victims };
-        self.trouble_disks(victims, DiskTrouble::Full(self.dice.pick(&[0, 0, 20_000]))).await;
+        let victims = if self.rng.chance(0.2) { &everybody } else { victims };
+        self.trouble_disks(victims, DiskTrouble::Full(self.rng.pick(&[0, 0, 20_000]))).await;
     }
 
     pub(super) async fn fail_disks(&self, victims: &[Rc<Machine>]) {
-        self.trouble_disks(victims, DiskTrouble::Failing(self.dice.pick(&[0.1, 1.0]))).await;
+        self.trouble_disks(victims, DiskTrouble::Failing(self.rng.pick(&[0.1, 1.0]))).await;
     }
 
     async fn trouble_disks(&self, victims: &[Rc<Machine>], trouble: DiskTrouble) {
@@ -215,7 +213,7 @@ impl Storm {
         nodes.retain(|node| node.drive.borrow().trouble().is_none());
         tracing::info!(?nodes, ?trouble, "troubling disks");
         nodes.iter().for_each(|node| node.drive.borrow().set_trouble(Some(trouble)));
-        self.spell().await;
+        self.fault_duration().await;
         nodes.iter().for_each(|node| node.drive.borrow().set_trouble(None));
     }
 }

@@ -5,15 +5,15 @@ use std::rc::Rc;
 use ledgerline_protocol::{limits::COPIES, messages::control::Configure, status::NodeClass};
 use ledgerline_runtime::probe;
 
-use super::Storm;
+use super::FaultInjector;
 use crate::cluster::Machine;
 
 const NODES_MAX: usize = 20;
 
-impl Storm {
+impl FaultInjector {
     pub(super) fn join(&self) {
         if self.cluster.nodes().len() < NODES_MAX {
-            let classes = self.dice.pick(&self.cluster.scenario.machines);
+            let classes = self.rng.pick(&self.cluster.scenario.machines);
             self.cluster.add_machine(&classes);
         }
     }
@@ -24,7 +24,7 @@ impl Storm {
         while self.cluster.machines().iter().filter(|m| m.can_hold_data()).count() < wanted {
             self.cluster.add_machine(&[NodeClass::Any]);
         }
-        if self.dice.chance(0.5) {
+        if self.rng.chance(0.5) {
             self.join();
         }
     }
@@ -39,10 +39,10 @@ impl Storm {
             return;
         }
         let names = vec![machine.name.clone()];
-        let remove = self.dice.chance(0.6);
+        let remove = self.rng.chance(0.6);
         if remove {
             self.replenish();
-            self.spell().await;
+            self.fault_duration().await;
         }
         if self.operator.configure(Configure::Exclude(names.clone())).await && remove {
             self.operator.look_again().await;
@@ -53,7 +53,7 @@ impl Storm {
             probe("faults: removed a drained machine");
             self.cluster.destroy(machine);
         } else {
-            self.spell().await;
+            self.fault_duration().await;
             while !self.operator.configure(Configure::Include(names.clone())).await {
                 self.operator.look_again().await;
             }
@@ -62,14 +62,14 @@ impl Storm {
     }
 
     pub(super) async fn choose_role_counts(&self) {
-        for _ in 0..self.dice.pick(&[0, 0, 2, 5]) {
+        for _ in 0..self.rng.pick(&[0, 0, 2, 5]) {
             self.reconfigure().await;
         }
     }
 
     pub(super) async fn reconfigure(&self) {
-        let count = |most: usize| self.dice.chance(0.9).then(|| self.dice.within(1..=most) as u32);
-        let change = match self.dice.below(3) {
+        let count = |most: usize| self.rng.chance(0.9).then(|| self.rng.within(1..=most) as u32);
+        let change = match self.rng.below(3) {
             0 => Configure::Proxies(count(4)),
             1 => Configure::Resolvers(count(4)),
             _ => Configure::LogTeams(count((self.cluster.nodes().len() / COPIES).max(1))),

@@ -67,7 +67,7 @@ pub(super) enum Outcome {
 
 /// Counts of attempts.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Tally {
+pub struct AttemptCounts {
     pub reads: usize,
     pub committed: usize,
     pub refused: usize,
@@ -75,19 +75,19 @@ pub struct Tally {
 }
 
 impl History {
-    pub fn tally(&self) -> Tally {
-        let mut tally = Tally::default();
+    pub fn attempt_counts(&self) -> AttemptCounts {
+        let mut attempt_counts = AttemptCounts::default();
         for attempt in &self.0.borrow().attempts {
             let answered = |step: &&Step| matches!(step, Step::Read { rows: Some(_), .. });
-            tally.reads += attempt.steps.iter().filter(answered).count();
+            attempt_counts.reads += attempt.steps.iter().filter(answered).count();
             match attempt.outcome {
                 Outcome::NotSent => {}
-                Outcome::InDoubt(_) => tally.unknown += 1,
-                Outcome::Refused => tally.refused += 1,
-                Outcome::Committed(_) => tally.committed += 1,
+                Outcome::InDoubt(_) => attempt_counts.unknown += 1,
+                Outcome::Refused => attempt_counts.refused += 1,
+                Outcome::Committed(_) => attempt_counts.committed += 1,
             }
         }
-        tally
+        attempt_counts
     }
 }
 
@@ -101,7 +101,7 @@ impl fmt::Display for Attempt {
     }
 }
 
-impl fmt::Display for Tally {
+impl fmt::Display for AttemptCounts {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { reads, committed, refused, unknown } = self;
         write!(f, "{reads} reads, {committed} commits, {refused} refused, {unknown} unknown")

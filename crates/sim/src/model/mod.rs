@@ -24,7 +24,7 @@ mod tests;
 
 pub use arithmetic::{Arithmetic, OPERAND_BYTES_MAX};
 pub use check::check;
-pub use history::{History, Query, Tally};
+pub use history::{AttemptCounts, History, Query};
 use ledgerline_protocol::{Key, KeyRange, Value, Version};
 pub use recorder::Recorder;
 pub use snapshots::Snapshots;

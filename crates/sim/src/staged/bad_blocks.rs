@@ -14,7 +14,7 @@ use crate::{
     model::History,
     run::{run, scenario_of},
     story::Story,
-    world::{Dice, DiskTrouble},
+    world::{DiskTrouble, SimRng},
 };
 
 const ROWS: usize = 200;
@@ -28,14 +28,14 @@ pub fn run_with_bad_blocks(seed: u64) -> Report {
     if seed.is_multiple_of(2) {
         scenario.settings.cache_bytes_max = 0;
     }
-    run(seed, scenario, move |cluster, history| tell(cluster, history, Dice::new(seed)))
+    run(seed, scenario, move |cluster, history| tell(cluster, history, SimRng::new(seed)))
 }
 
 fn key(row: usize) -> String {
     format!("cold/{row:03}")
 }
 
-async fn tell(cluster: Rc<Cluster>, history: History, dice: Dice) -> Result<(), String> {
+async fn tell(cluster: Rc<Cluster>, history: History, rng: SimRng) -> Result<(), String> {
     let story = Story::found(cluster.clone(), history).await?;
     let database = &story.operator.database;
     let add_one = async |rows: &[usize]| {
@@ -53,26 +53,26 @@ async fn tell(cluster: Rc<Cluster>, history: History, dice: Dice) -> Result<(), 
     cluster.sleep(Duration::from_micros(versions)).await;
 
     let clients = story.start_clients();
-    let damaged = dice.sample(cluster.nodes(), dice.pick_weighted(&[(1, 1), (usize::MAX, 3)]));
+    let damaged = rng.sample(cluster.nodes(), rng.pick_weighted(&[(1, 1), (usize::MAX, 3)]));
     let trouble =
-        dice.chance(0.5).then_some(DiskTrouble::Full(settings.disk_reserve_bytes * 19 / 10));
+        rng.chance(0.5).then_some(DiskTrouble::Full(settings.disk_reserve_bytes * 19 / 10));
     for (node, first) in damaged.iter().zip((0..).step_by(ROWS_PER_NODE)) {
         node.drive.borrow().set_trouble(trouble);
         let bad = key(first).into_bytes()..key(first + 3).into_bytes();
         node.drive.borrow().corrupt_engine(Fault::CorruptRange(bad));
     }
-    let added_to = dice.sample(0..ROWS, dice.pick(&[0, 20, ROWS]));
+    let added_to = rng.sample(0..ROWS, rng.pick(&[0, 20, ROWS]));
     add_one(&added_to).await?;
     let cold = || audit::read_all(database, KeyRange::new("cold/", "cold0"));
     let cut_power = async {
-        for machine in dice.sample(cluster.machines(), dice.below(4)) {
-            cluster.sleep(dice.millis(10.0, 2000.0)).await;
+        for machine in rng.sample(cluster.machines(), rng.below(4)) {
+            cluster.sleep(rng.millis(10.0, 2000.0)).await;
             cluster.cut_power(&machine);
-            cluster.sleep(dice.millis(10.0, 500.0)).await;
+            cluster.sleep(rng.millis(10.0, 500.0)).await;
             cluster.restore_power(&machine);
         }
         if damaged.len() > 1 {
-            cluster.sleep(dice.millis(10.0, 15_000.0)).await;
+            cluster.sleep(rng.millis(10.0, 15_000.0)).await;
             damaged.iter().for_each(|node| node.drive.borrow().set_trouble(None));
         }
     };

@@ -16,7 +16,7 @@ use crate::{
     model::History,
     run::{run, scenario_of},
     story::Story,
-    world::{Dice, DiskTrouble},
+    world::{DiskTrouble, SimRng},
 };
 
 /// Enough to go on committing when all three of the others have died.
@@ -29,16 +29,16 @@ pub fn run_with_dead_owner(seed: u64) -> Report {
     scenario.machines.extend(vec![vec![NodeClass::Pipeline]; PIPELINE_MACHINES]);
     scenario.seeds = scenario.machines.len();
     scenario.settings.disk_reserve_bytes = 1 << 30;
-    run(seed, scenario, move |cluster, history| tell(cluster, history, Dice::new(seed)))
+    run(seed, scenario, move |cluster, history| tell(cluster, history, SimRng::new(seed)))
 }
 
-async fn tell(cluster: Rc<Cluster>, history: History, dice: Dice) -> Result<(), String> {
+async fn tell(cluster: Rc<Cluster>, history: History, rng: SimRng) -> Result<(), String> {
     let story = Story::found(cluster.clone(), history).await?;
     story.heal().await?;
     let clients = story.start_clients();
-    cluster.sleep(dice.millis(10.0, 3000.0)).await;
-    let owners = dice.sample(cluster.machines().into_iter().take(COPIES), COPIES);
-    match dice.chance(0.3) {
+    cluster.sleep(rng.millis(10.0, 3000.0)).await;
+    let owners = rng.sample(cluster.machines().into_iter().take(COPIES), COPIES);
+    match rng.chance(0.3) {
         true => without_room(&cluster, &story, &owners[0]).await?,
         false => with_fallbacks(&cluster, &story, &owners).await?,
     }

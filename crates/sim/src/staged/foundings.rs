@@ -234,7 +234,7 @@ fn a_cluster_whose_addresses_have_all_changed_goes_on_and_loses_nothing() {
                 story.operator.configure(Configure::Proxies(Some(proxies))).await;
             }
         };
-        race(race(commit, recover), cluster.sleep(cluster.dice.millis(100.0, 300.0))).await;
+        race(race(commit, recover), cluster.sleep(cluster.rng.millis(100.0, 300.0))).await;
         old.iter().for_each(|machine| cluster.cut_power(machine));
         let new: Vec<_> = old.iter().map(|_| cluster.add_machine(&[NodeClass::Any])).collect();
         let addresses: Vec<_> =

@@ -67,8 +67,8 @@ fn a_machine_that_cannot_be_dialled_gets_no_role_and_no_seat() {
                 let address = hidden.nodes[0].address.clone();
                 assert_eq!(problems(story).await, [(address, Problem::Unreachable)]);
             };
-            let ordeal = story.demand_progress(restarts);
-            Misbehaviour::DialOutOnly(barrier).during(cluster, &hidden, ordeal).await.unwrap();
+            let body = story.demand_progress(restarts);
+            Misbehaviour::DialOutOnly(barrier).during(cluster, &hidden, body).await.unwrap();
         });
     }
 }
@@ -82,12 +82,12 @@ fn a_controller_that_loses_links_leaves_five_coordinators_behind() {
             let seen: Vec<_> = others.filter(|name| **name != bad.name).take(2).collect();
             let unseen = cluster.machines().into_iter().filter(|it| !seen.contains(&&it.name));
             cluster.network.cut(&links_between(&bad, unseen.map(|machine| machine.id)));
-            let ordeal = async {
+            let body = async {
                 cluster.sleep(25 * SECOND).await;
                 cluster.cut_power(&bad);
                 cluster.sleep(15 * SECOND).await;
             };
-            story.demand_progress(ordeal).await.unwrap();
+            story.demand_progress(body).await.unwrap();
             assert_eq!(view(story).cluster_state.coordinators.members.len(), 5);
         });
     }
@@ -106,14 +106,14 @@ fn a_controller_that_cannot_reach_a_team_of_logs_resigns() {
             let logs = &before.cluster_state.generation.as_ref().unwrap().logs.teams[0];
             let logs = logs.iter().map(|log| machine_at(cluster, &log.address).id);
             cluster.network.cut(&links_between(&bad, logs));
-            let ordeal = async {
+            let body = async {
                 cluster.sleep(5 * SECOND).await;
                 let sequencer =
                     view(story).cluster_state.generation.as_ref().unwrap().sequencer.clone();
                 cluster.cut_power(&machine_at(cluster, &sequencer.address));
                 cluster.sleep(15 * SECOND).await;
             };
-            story.demand_progress(ordeal).await.unwrap();
+            story.demand_progress(body).await.unwrap();
         });
     }
 }
@@ -122,7 +122,7 @@ fn a_controller_that_cannot_reach_a_team_of_logs_resigns() {
 fn five_machines_survive_two_down_at_a_time_however_long_the_first_was_away() {
     stage(Scenario::calm(5), async |cluster, story| {
         let machines = cluster.machines();
-        let ordeal = async {
+        let body = async {
             cluster.cut_power(&machines[0]);
             cluster.sleep(25 * SECOND).await;
             cluster.cut_power(&machines[1]);
@@ -133,7 +133,7 @@ fn five_machines_survive_two_down_at_a_time_however_long_the_first_was_away() {
             cluster.cut_power(victim.unwrap());
             cluster.sleep(12 * SECOND).await;
         };
-        story.demand_progress(ordeal).await.unwrap();
+        story.demand_progress(body).await.unwrap();
     });
 }
 
@@ -226,11 +226,11 @@ fn a_large_noisy_cluster_has_no_recovery_and_no_election() {
     scenario.hardware.network = Latency { typical, spike_chance: 0.01, spike_max };
     scenario.hardware.disk = Latency { typical, spike_chance: 0.01, spike_max: SECOND / 10 };
     stage(scenario, async |cluster, story| {
-        let (dice, before) = (cluster.dice.fork(), view(story));
+        let (rng, before) = (cluster.rng.fork(), view(story));
         let hiccups = async |machine: Rc<Machine>| {
             loop {
-                cluster.sleep((6 * SECOND).mul_f64(dice.fraction())).await;
-                let hiccup = cluster.sleep(dice.millis(50.0, 120.0));
+                cluster.sleep((6 * SECOND).mul_f64(rng.fraction())).await;
+                let hiccup = cluster.sleep(rng.millis(50.0, 120.0));
                 Misbehaviour::Pause.during(cluster, &machine, hiccup).await;
             }
         };

@@ -13,7 +13,7 @@ use crate::{
     scenario::Scenario,
     story::Story,
     workloads::{Mix, Workload},
-    world::Dice,
+    world::SimRng,
 };
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -24,7 +24,7 @@ const IDLE_SECONDS: u32 = 5;
 /// Prints what it measures as it goes.
 pub fn run_at_scale(seed: u64, nodes: usize) -> Report {
     let workloads = vec![
-        Workload::Operations(Mix::draw(&Dice::new(seed))),
+        Workload::Operations(Mix::draw(&SimRng::new(seed))),
         Workload::Increments { counters: 4 },
         Workload::Quillbox { users: 200 },
     ];

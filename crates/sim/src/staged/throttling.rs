@@ -9,7 +9,7 @@ use ledgerline_runtime::race;
 
 use crate::{
     Report, cluster::Cluster, faults::DutyCycle, model::History, run::run, scenario::Scenario,
-    story::Story, world::Dice,
+    story::Story, world::SimRng,
 };
 
 const TIME_TO_ADAPT: Duration = Duration::from_secs(60);
@@ -20,24 +20,24 @@ const COMMITS_MIN: u32 = 5;
 const COMMIT_EVERY: Duration = Duration::from_millis(100);
 
 pub fn run_with_throttling(seed: u64) -> Report {
-    let dice = Dice::new(seed);
-    let mut scenario = Scenario::calm(dice.pick(&[3, 5, 5, 8]));
+    let rng = SimRng::new(seed);
+    let mut scenario = Scenario::calm(rng.pick(&[3, 5, 5, 8]));
     if scenario.machines.len() == 8 {
         scenario.machines[..4].fill(vec![NodeClass::Pipeline]);
     }
-    run(seed, scenario, move |cluster, history| tell(cluster, history, dice))
+    run(seed, scenario, move |cluster, history| tell(cluster, history, rng))
 }
 
-async fn tell(cluster: Rc<Cluster>, history: History, dice: Dice) -> Result<(), String> {
+async fn tell(cluster: Rc<Cluster>, history: History, rng: SimRng) -> Result<(), String> {
     let story = Story::found(cluster.clone(), history).await?;
     story.heal().await?;
-    let victims = dice.sample(cluster.machines(), dice.pick(&[1, 2, usize::MAX, usize::MAX]));
+    let victims = rng.sample(cluster.machines(), rng.pick(&[1, 2, usize::MAX, usize::MAX]));
     let victims: Vec<_> = victims.iter().map(|machine| machine.processes()).collect();
-    let duty_cycle = DutyCycle::draw(&dice);
+    let duty_cycle = DutyCycle::draw(&rng);
     tracing::info!(?duty_cycle, victims = victims.len(), "FAMINE");
     let throttling = async {
         let duty_cycles =
-            victims.iter().map(|victim| Box::pin(duty_cycle.impose(&cluster, &dice, victim)));
+            victims.iter().map(|victim| Box::pin(duty_cycle.impose(&cluster, &rng, victim)));
         match select_all(duty_cycles).await.0 {}
     };
     let commits = Cell::new(0);

@@ -18,7 +18,7 @@ use crate::{
     run::run,
     scenario::Scenario,
     story::Story,
-    world::{Dice, DiskImage},
+    world::{DiskImage, SimRng},
 };
 
 const CATCH_UP_POLL: Duration = Duration::from_millis(200);
@@ -26,45 +26,46 @@ const CATCH_UP_POLL: Duration = Duration::from_millis(200);
 const CATCH_UP_POLLS_MAX: u32 = 100;
 
 pub fn run_with_two_bad_machines(seed: u64) -> Report {
-    let dice = Dice::new(seed);
-    let mut scenario = Scenario::calm(dice.pick(&[5, 5, 5, 6, 7, 9]));
-    let (nodes, pipeline_machines) = (dice.pick(&[1, 1, 1, 2]), dice.pick(&[0, 0, 2, 4]));
+    let rng = SimRng::new(seed);
+    let mut scenario = Scenario::calm(rng.pick(&[5, 5, 5, 6, 7, 9]));
+    let (nodes, pipeline_machines) = (rng.pick(&[1, 1, 1, 2]), rng.pick(&[0, 0, 2, 4]));
     for (index, machine) in scenario.machines.iter_mut().rev().enumerate() {
         let class = if index < pipeline_machines { NodeClass::Pipeline } else { NodeClass::Any };
         *machine = vec![class; nodes];
     }
     scenario.machines[..3].fill(vec![NodeClass::Any; nodes]);
     let shipped = scenario.settings.replace_after;
-    scenario.settings.replace_after = dice.pick(&[Duration::from_secs(2), shipped]);
-    run(seed, scenario, move |cluster, history| tell(cluster, history, dice))
+    scenario.settings.replace_after = rng.pick(&[Duration::from_secs(2), shipped]);
+    run(seed, scenario, move |cluster, history| tell(cluster, history, rng))
 }
 
-async fn tell(cluster: Rc<Cluster>, history: History, dice: Dice) -> Result<(), String> {
+async fn tell(cluster: Rc<Cluster>, history: History, rng: SimRng) -> Result<(), String> {
     let story = Story::found(cluster.clone(), history).await?;
     story.heal().await?;
     for change in [Configure::Proxies(Some(2)), Configure::LogTeams(Some(2))] {
-        if dice.chance(0.3) {
+        if rng.chance(0.3) {
             story.operator.configure(change).await;
         }
     }
     story.heal().await?;
-    let torment = Torment { cluster: &cluster, story: &story, dice, bad: RefCell::default() };
-    story.demand_progress(join_all([torment.run(), torment.run()])).await?;
+    let bad_machines =
+        BadMachines { cluster: &cluster, story: &story, rng, bad: RefCell::default() };
+    story.demand_progress(join_all([bad_machines.run(), bad_machines.run()])).await?;
     story.conclude(&[]).await
 }
 
-struct Torment<'a> {
+struct BadMachines<'a> {
     cluster: &'a Rc<Cluster>,
     story: &'a Story,
-    dice: Dice,
+    rng: SimRng,
     bad: RefCell<Vec<Rc<Machine>>>,
 }
 
-impl Torment<'_> {
+impl BadMachines<'_> {
     async fn run(&self) {
-        self.cluster.sleep(self.dice.millis(1.0, 5000.0)).await;
+        self.cluster.sleep(self.rng.millis(1.0, 5000.0)).await;
         let mut machine = self.take_machine();
-        for _ in 0..self.dice.below(3) {
+        for _ in 0..self.rng.below(3) {
             self.misbehave(&machine).await;
             if self.catches_up(&machine).await {
                 self.bad.borrow_mut().retain(|bad| bad.id != machine.id);
@@ -72,7 +73,7 @@ impl Torment<'_> {
             }
         }
         self.misbehave(&machine).await;
-        if self.dice.chance(0.3) {
+        if self.rng.chance(0.3) {
             let wipe = async {
                 let drives = machine.nodes.iter().map(|node| &node.drive);
                 drives.for_each(|drive| drive.borrow_mut().restore(&DiskImage::default()));
@@ -84,11 +85,11 @@ impl Torment<'_> {
 
     fn take_machine(&self) -> Rc<Machine> {
         let view = self.story.operator.database.view().get().expect("the cluster is founded");
-        let holder = self.dice.pick_any(view.cluster_state.pipeline()).map(|it| it.address.clone());
-        let aimed: Option<Address> = self.dice.pick(&[view.controller.clone(), holder, None]);
+        let holder = self.rng.pick_any(view.cluster_state.pipeline()).map(|it| it.address.clone());
+        let aimed: Option<Address> = self.rng.pick(&[view.controller.clone(), holder, None]);
         let aimed = aimed.and_then(|address| self.cluster.machine_at(&address));
         let mut bad = self.bad.borrow_mut();
-        let mut machines = aimed.into_iter().chain(self.dice.sample(self.cluster.machines(), 3));
+        let mut machines = aimed.into_iter().chain(self.rng.sample(self.cluster.machines(), 3));
         let machine = machines.find(|it| bad.iter().all(|bad| bad.id != it.id));
         bad.extend(machine);
         bad.last().expect("at most one other is bad").clone()
@@ -97,21 +98,21 @@ impl Torment<'_> {
     /// At times in two ways at once, so that a machine with a broken link can crash or hang too.
     async fn misbehave(&self, machine: &Machine) {
         let spells = async || {
-            for _ in 0..self.dice.within(1..=2) {
-                self.spell(machine).await;
+            for _ in 0..self.rng.within(1..=2) {
+                self.fault_duration(machine).await;
             }
         };
-        join_all((0..self.dice.within(1..=2)).map(|_| spells())).await;
+        join_all((0..self.rng.within(1..=2)).map(|_| spells())).await;
     }
 
     /// One misbehaviour, which lasts or flaps.
-    async fn spell(&self, machine: &Machine) {
-        let (cluster, dice) = (self.cluster, &self.dice);
-        cluster.sleep(dice.millis(1.0, 4000.0)).await;
-        let misbehaviour = Misbehaviour::draw(cluster, dice, machine, self.story.operator.machine);
-        let length = dice.pick(&[dice.millis(10.0, 5000.0), dice.millis(11_000.0, 30_000.0)]);
-        let (on, off) = match dice.chance(0.25) {
-            true => (dice.millis(50.0, 3000.0), dice.millis(20.0, 3000.0)),
+    async fn fault_duration(&self, machine: &Machine) {
+        let (cluster, rng) = (self.cluster, &self.rng);
+        cluster.sleep(rng.millis(1.0, 4000.0)).await;
+        let misbehaviour = Misbehaviour::draw(cluster, rng, machine, self.story.operator.machine);
+        let length = rng.pick(&[rng.millis(10.0, 5000.0), rng.millis(11_000.0, 30_000.0)]);
+        let (on, off) = match rng.chance(0.25) {
+            true => (rng.millis(50.0, 3000.0), rng.millis(20.0, 3000.0)),
             false => (length, Duration::ZERO),
         };
         let end = cluster.timeline().now() + length;

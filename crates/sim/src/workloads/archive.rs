@@ -17,25 +17,25 @@ fn key(index: usize) -> Key {
 }
 
 pub async fn browse(worker: &Worker) {
-    let dice = &worker.dice;
+    let rng = &worker.rng;
     let options = Options { retry_limit: Some(10), ..Options::default() };
     let browse = worker.transact(options, async |attempt| {
         attempt.take_read_version().await?;
         // A scan that its limit or its end cuts short, and then a look at what lies beyond.
-        let (first, width) = (dice.below(ROWS), dice.magnitude(2.0, ROWS as f64) as usize);
+        let (first, width) = (rng.below(ROWS), rng.magnitude(2.0, ROWS as f64) as usize);
         let range = KeyRange::new(key(first), key(ROWS.min(first + width)));
-        let limit = dice.pick(&[1, 3, 20, usize::MAX]);
-        let query = Query { range, reverse: dice.chance(0.5), limit, snapshot: true };
+        let limit = rng.pick(&[1, 3, 20, usize::MAX]);
+        let query = Query { range, reverse: rng.chance(0.5), limit, snapshot: true };
         if attempt.get_range(query).await?.is_empty() && attempt.get(key(0), false).await?.is_none()
         {
-            (0..ROWS).for_each(|index| attempt.write(Write::Set(key(index), dice.bytes(2).into())));
+            (0..ROWS).for_each(|index| attempt.write(Write::Set(key(index), rng.bytes(2).into())));
             return Ok(());
         }
         for _ in 0..3 {
-            attempt.get(key(first + dice.below(width)), true).await?;
+            attempt.get(key(first + rng.below(width)), true).await?;
         }
-        if dice.chance(0.05) {
-            attempt.write(Write::Add(key(dice.below(ROWS)), 1));
+        if rng.chance(0.05) {
+            attempt.write(Write::Add(key(rng.below(ROWS)), 1));
         }
         Ok(())
     });

@@ -14,27 +14,27 @@ const ROWS: usize = 6;
 const VALUE_BYTES: usize = 60;
 
 pub async fn append(worker: &Worker) {
-    let dice = &worker.dice;
+    let rng = &worker.rng;
     let key = |ago: Duration, index: usize| {
         let tick = worker.cluster.timeline().now().saturating_sub(ago).as_millis() / 4;
         Key::from(format!("model/rising/{tick:07}/{index}"))
     };
-    for _ in 0..=dice.below(BURST_TRANSACTIONS_MAX) {
+    for _ in 0..=rng.below(BURST_TRANSACTIONS_MAX) {
         let append = worker.transact(Options::default(), async |attempt| {
-            let recent = || key(dice.millis(1.0, 300.0), 0);
-            match dice.below(8) {
+            let recent = || key(rng.millis(1.0, 300.0), 0);
+            match rng.below(8) {
                 0 => {
                     attempt.take_read_version().await?;
                     let range = KeyRange::new(recent(), "model/rising0");
                     attempt.get_range(Query { snapshot: true, ..Query::all_of(range) }).await?;
                 }
-                1 => attempt.write(Write::Append(recent(), dice.bytes(1).into())),
+                1 => attempt.write(Write::Append(recent(), rng.bytes(1).into())),
                 2 => attempt.write(Write::Clear(recent())),
                 _ => {}
             }
             for index in 0..ROWS {
                 attempt
-                    .write(Write::Set(key(Duration::ZERO, index), dice.bytes(VALUE_BYTES).into()));
+                    .write(Write::Set(key(Duration::ZERO, index), rng.bytes(VALUE_BYTES).into()));
             }
             Ok(())
         });

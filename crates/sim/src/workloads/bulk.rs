@@ -11,20 +11,20 @@ const KEYS: usize = 10;
 const VALUE_BYTES: usize = 12_000;
 
 pub async fn change_all(worker: &Worker) {
-    let dice = &worker.dice;
+    let rng = &worker.rng;
     let key = |index: usize| Key::from(format!("model/key/{:04}", index * 100));
     let change = worker.transact(Options::default(), async |attempt| {
-        let refill = dice.chance(0.25);
-        for index in dice.sample(0..KEYS, KEYS) {
-            attempt.write(match dice.below(40) {
-                _ if refill => Write::Set(key(index), dice.bytes(VALUE_BYTES).into()),
+        let refill = rng.chance(0.25);
+        for index in rng.sample(0..KEYS, KEYS) {
+            attempt.write(match rng.below(40) {
+                _ if refill => Write::Set(key(index), rng.bytes(VALUE_BYTES).into()),
                 0 => Write::ClearRange(KeyRange::new(key(index), key(index + 1))),
-                _ => Write::Append(key(index), dice.bytes(1).into()),
+                _ => Write::Append(key(index), rng.bytes(1).into()),
             });
         }
         Ok(())
     });
     change.await;
     // Only values that have left the window count as heavy.
-    worker.cluster.sleep(dice.millis(100.0, 1000.0)).await;
+    worker.cluster.sleep(rng.millis(100.0, 1000.0)).await;
 }

@@ -7,10 +7,10 @@ use ledgerline_client::{Options, Priority};
 use super::{Worker, increments};
 
 pub async fn flood(worker: &Worker, counters: usize) {
-    let dice = &worker.dice;
-    let priority = dice.pick(&[Priority::Batch, Priority::Normal, Priority::Normal]);
+    let rng = &worker.rng;
+    let priority = rng.pick(&[Priority::Batch, Priority::Normal, Priority::Normal]);
     let options = Options { priority, ..Options::default() };
-    let transactions = dice.magnitude(10.0, 150.0) as u32;
+    let transactions = rng.magnitude(10.0, 150.0) as u32;
     join_all((0..transactions).map(|_| increments::increment(worker, counters, options))).await;
     // On average it does little more than any other worker, which keeps runs cheap.
     let rest = worker.cluster.sleep(worker.cluster.scenario.pace * transactions / 2);

@@ -7,7 +7,7 @@ use super::Worker;
 use crate::model::Write;
 
 pub async fn increment(worker: &Worker, counters: usize, options: Options) {
-    let key = Key::from(format!("model/counter/{:02}", worker.dice.below(counters)));
+    let key = Key::from(format!("model/counter/{:02}", worker.rng.below(counters)));
     let increment = worker.transact(options, async |attempt| {
         attempt.take_read_version().await?;
         let count = Write::number(&attempt.get(key.clone(), false).await?.unwrap_or_default());

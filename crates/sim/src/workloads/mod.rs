@@ -27,10 +27,10 @@ pub use self::operations::Mix;
 use crate::{
     cluster::Cluster,
     model::{History, Recorder},
-    world::Dice,
+    world::SimRng,
 };
 
-const RUSH_TRANSACTIONS_MAX: usize = 6;
+const BURST_TRANSACTIONS_MAX: usize = 6;
 
 #[derive(Clone, Debug)]
 pub enum Workload {
@@ -76,22 +76,22 @@ pub struct Worker {
     pub database: Database,
     pub history: History,
     pub cluster: Rc<Cluster>,
-    pub dice: Dice,
+    pub rng: SimRng,
     /// Once this is set, the worker finishes what it is doing.
     pub closing: Signal<bool>,
     /// Each change of this brings a few transactions without a rest.
-    pub rushes: Signal<u64>,
+    pub bursts: Signal<u64>,
 }
 
 impl Workload {
-    pub fn draw(dice: &Dice) -> Self {
-        let operations = Self::Operations(Mix::draw(dice));
-        let increments = Self::Increments { counters: dice.pick(&[1, 1, 4, 30]) };
-        let quillbox = Self::Quillbox { users: dice.within(1..=3) };
-        let queues = Self::Queues { queues: dice.within(1..=3) };
-        let flood = Self::Flood { counters: dice.pick(&[1, 4, 99]) };
-        let hot = Self::Hot(dice.pick(&[hot::Style::Counter, hot::Style::Page, hot::Style::Add]));
-        dice.pick_weighted(&[
+    pub fn draw(rng: &SimRng) -> Self {
+        let operations = Self::Operations(Mix::draw(rng));
+        let increments = Self::Increments { counters: rng.pick(&[1, 1, 4, 30]) };
+        let quillbox = Self::Quillbox { users: rng.within(1..=3) };
+        let queues = Self::Queues { queues: rng.within(1..=3) };
+        let flood = Self::Flood { counters: rng.pick(&[1, 4, 99]) };
+        let hot = Self::Hot(rng.pick(&[hot::Style::Counter, hot::Style::Page, hot::Style::Add]));
+        rng.pick_weighted(&[
             (operations, 12),
             (increments, 4),
             (Self::Watches, 2),
@@ -115,9 +115,9 @@ impl Workload {
                 }
                 Self::Flood { counters } => flood::flood(&worker, *counters).await,
                 Self::Hot(style) => {
-                    jobs::run(&worker, Hot::new(worker.dice.u64(), *style, 0.5, 20)).await
+                    jobs::run(&worker, Hot::new(worker.rng.u64(), *style, 0.5, 20)).await
                 }
-                Self::Large => jobs::run(&worker, Large::new(worker.dice.u64(), 12_000, 200)).await,
+                Self::Large => jobs::run(&worker, Large::new(worker.rng.u64(), 12_000, 200)).await,
                 Self::Bulk => bulk::change_all(&worker).await,
                 Self::Archive => archive::browse(&worker).await,
                 Self::Totals => totals::add_to_all(&worker).await,
@@ -126,11 +126,10 @@ impl Workload {
                 Self::Stubborn => stubborn::commit(&worker).await,
                 Self::Watches => watches::watch_and_change(&worker).await,
                 Self::Queues { queues } => {
-                    jobs::run(&worker, Churn::new(worker.dice.u64(), *queues, 20)).await
+                    jobs::run(&worker, Churn::new(worker.rng.u64(), *queues, 20)).await
                 }
                 Self::Quillbox { users } => {
-                    jobs::run(&worker, Quillbox::new(worker.dice.u64(), Shape::small(*users)))
-                        .await;
+                    jobs::run(&worker, Quillbox::new(worker.rng.u64(), Shape::small(*users))).await;
                 }
             }
         }
@@ -142,14 +141,14 @@ impl Worker {
     async fn rest(&self, hurried: &mut usize) -> bool {
         if *hurried > 0 {
             *hurried -= 1;
-        } else if self.dice.chance(0.5) {
-            let (seen, pace) = (self.rushes.get(), self.cluster.scenario.pace);
-            let rush = async {
-                self.rushes.wait_until(|&rushes| rushes > seen).await;
-                *hurried = self.dice.below(RUSH_TRANSACTIONS_MAX);
-                self.cluster.sleep(self.dice.millis(0.01, 10.0)).await;
+        } else if self.rng.chance(0.5) {
+            let (seen, pace) = (self.bursts.get(), self.cluster.scenario.pace);
+            let burst = async {
+                self.bursts.wait_until(|&bursts| bursts > seen).await;
+                *hurried = self.rng.below(BURST_TRANSACTIONS_MAX);
+                self.cluster.sleep(self.rng.millis(0.01, 10.0)).await;
             };
-            race(self.cluster.sleep(pace.mul_f64(4.0 * self.dice.fraction())), rush).await;
+            race(self.cluster.sleep(pace.mul_f64(4.0 * self.rng.fraction())), burst).await;
         }
         !self.closing.get()
     }

@@ -13,13 +13,12 @@ use crate::model::{Query, ledger_between};
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(100);
 
 pub async fn snoop(worker: &Worker, mix: &Mix) {
-    let dice = &worker.dice;
-    let span = || dice.magnitude(1e3, 6e6) as u64;
+    let rng = &worker.rng;
+    let span = || rng.magnitude(1e3, 6e6) as u64;
     let newest = worker.history.version_seen();
-    let version =
-        dice.pick(&[newest, newest.minus(span()), newest.minus(span()), newest.plus(500)]);
-    let query = match dice.chance(0.5) {
-        true => mix.query(dice),
+    let version = rng.pick(&[newest, newest.minus(span()), newest.minus(span()), newest.plus(500)]);
+    let query = match rng.chance(0.5) {
+        true => mix.query(rng),
         false => Query::all_of(ledger_between(version.minus(span() / 10), version.plus(span()))),
     };
     let nodes = worker.cluster.nodes();

@@ -10,7 +10,7 @@ use ledgerline_protocol::{
 use super::Worker;
 
 pub async fn commit(worker: &Worker) {
-    let Worker { database, history, cluster, dice, .. } = worker;
+    let Worker { database, history, cluster, rng, .. } = worker;
     let generation =
         database.view().wait_for(|view| view.as_ref()?.cluster_state.generation.clone()).await;
     let send = async |mutations| {
@@ -18,13 +18,13 @@ pub async fn commit(worker: &Worker) {
             ordinal: generation.id().ordinal,
             priority: Default::default(),
             holds_turn: false,
-            id: CommitId { client: dice.u64(), attempt: 0 },
+            id: CommitId { client: rng.u64(), attempt: 0 },
             read_version: history.version_seen().max(generation.logs.opening.version),
             reads: Default::default(),
             writes: Default::default(),
             mutations,
         };
-        let proxy = dice.pick(&generation.proxies).address;
+        let proxy = rng.pick(&generation.proxies).address;
         database.rpc().call(&proxy, &commit).await.unwrap_or(CommitOutcome::Unknown)
     };
     history.record_commit(cluster.timeline().now(), send).await;

@@ -13,7 +13,7 @@ const PLACES: [&str; 4] = ["model/0", "model/b", "model/d", "model/z"];
 const BURST_MAX: usize = 8;
 
 pub async fn add_to_all(worker: &Worker) {
-    for _ in 0..worker.dice.within(1..=BURST_MAX) {
+    for _ in 0..worker.rng.within(1..=BURST_MAX) {
         let add = worker.transact(Options::default(), async |attempt| {
             PLACES.iter().for_each(|&place| attempt.write(Write::Add(place.into(), 1)));
             Ok(())

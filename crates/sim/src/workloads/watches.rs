@@ -13,7 +13,7 @@ use crate::model::{Write, show};
 const KEYS: usize = 3;
 
 pub async fn watch_and_change(worker: &Worker) {
-    let key = Key::from(format!("model/watched/{}", worker.dice.below(KEYS)));
+    let key = Key::from(format!("model/watched/{}", worker.rng.below(KEYS)));
     let watching = worker.transact(Options::default(), async |attempt| {
         attempt.take_read_version().await?;
         Ok((attempt.get(key.clone(), false).await?, attempt.transaction().watch(&key)))
@@ -21,7 +21,7 @@ pub async fn watch_and_change(worker: &Worker) {
     let Some((before, watch)) = watching.await else { return };
     let changed = Cell::new(false);
     let change = async {
-        worker.cluster.sleep(worker.dice.millis(0.1, 3000.0)).await;
+        worker.cluster.sleep(worker.rng.millis(0.1, 3000.0)).await;
         while !changed.get() {
             changed.set(stamp(worker, &key).await.is_some());
         }

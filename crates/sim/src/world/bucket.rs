@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::{FutureExt, channel::oneshot, future::BoxFuture};
 use ledgerline_runtime::{ObjectStore, ObjectStores, Signal};
 
-use super::{Dice, Process};
+use super::{Process, SimRng};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum BucketTrouble {
@@ -23,14 +23,14 @@ pub enum BucketTrouble {
 pub struct Bucket {
     /// Carries requests out, so that they outlive whoever made them.
     director: Process,
-    dice: Dice,
+    rng: SimRng,
     objects: Signal<BTreeMap<String, Bytes>>,
     trouble: Signal<Option<BucketTrouble>>,
 }
 
 impl Bucket {
-    pub fn new(director: Process, dice: Dice) -> Self {
-        Self { director, dice, objects: Signal::default(), trouble: Signal::default() }
+    pub fn new(director: Process, rng: SimRng) -> Self {
+        Self { director, rng, objects: Signal::default(), trouble: Signal::default() }
     }
 
     pub fn set_trouble(&self, trouble: Option<BucketTrouble>) {
@@ -48,14 +48,14 @@ impl Bucket {
     ) -> BoxFuture<'static, io::Result<T>> {
         let (this, (reply, answer)) = (self.clone(), oneshot::channel());
         self.director.spawn(Box::pin(async move {
-            let latency = || this.director.sleep(this.dice.millis(0.5, 20.0));
+            let latency = || this.director.sleep(this.rng.millis(0.5, 20.0));
             latency().await;
             this.trouble.wait_until(|trouble| *trouble != Some(BucketTrouble::Hanging)).await;
             match this.trouble.get() {
                 Some(BucketTrouble::Refusing) => {}
-                Some(BucketTrouble::Flaky) if this.dice.chance(0.2) => {
+                Some(BucketTrouble::Flaky) if this.rng.chance(0.2) => {
                     drop(reply);
-                    this.director.sleep(Duration::from_secs(5).mul_f64(this.dice.fraction())).await;
+                    this.director.sleep(Duration::from_secs(5).mul_f64(this.rng.fraction())).await;
                     this.objects.update(effect);
                 }
                 _ => {

@@ -23,7 +23,7 @@ pub struct CpuCosts {
 
 /// Totals since a process started.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Effort {
+pub struct CpuUsage {
     pub busy: Duration,
     pub wake_ups: u64,
     pub polls: u64,
@@ -33,7 +33,7 @@ pub struct Effort {
     pub received_bytes: u64,
 }
 
-impl Sub for Effort {
+impl Sub for CpuUsage {
     type Output = Self;
 
     fn sub(self, earlier: Self) -> Self {
@@ -57,7 +57,7 @@ pub(super) enum Transfer {
 
 pub(super) struct Core {
     pub costs: CpuCosts,
-    pub effort: Effort,
+    pub cpu_usage: CpuUsage,
     busy_until: Duration,
     /// The tasks that have woken. The first has an alarm for when the core is free.
     ready: VecDeque<Waker>,
@@ -67,7 +67,7 @@ impl Core {
     pub fn new(costs: CpuCosts) -> Self {
         Self {
             costs,
-            effort: Effort::default(),
+            cpu_usage: CpuUsage::default(),
             busy_until: Duration::ZERO,
             ready: VecDeque::new(),
         }
@@ -89,10 +89,10 @@ impl Core {
         }
         if now > self.busy_until {
             self.busy_until = now;
-            self.effort.wake_ups += 1;
+            self.cpu_usage.wake_ups += 1;
             self.spend(self.costs.wake_up);
         }
-        self.effort.polls += 1;
+        self.cpu_usage.polls += 1;
         self.spend(self.costs.poll);
         self.ready.pop_front();
         self.ready.front().inspect(|&next| timeline.wake_at(self.busy_until, next.clone()));
@@ -101,13 +101,17 @@ impl Core {
 
     /// Returns when the core will have done it.
     pub fn charge(&mut self, transfer: Transfer) -> Duration {
-        let (effort, costs) = (&mut self.effort, &self.costs);
+        let (cpu_usage, costs) = (&mut self.cpu_usage, &self.costs);
         let (count, total, each, kilobyte, bytes) = match transfer {
-            Transfer::Sent(bytes) => {
-                (&mut effort.sends, &mut effort.sent_bytes, costs.send, costs.sent_kilobyte, bytes)
-            }
+            Transfer::Sent(bytes) => (
+                &mut cpu_usage.sends,
+                &mut cpu_usage.sent_bytes,
+                costs.send,
+                costs.sent_kilobyte,
+                bytes,
+            ),
             Transfer::Received(bytes) => {
-                let Effort { receives, received_bytes, .. } = effort;
+                let CpuUsage { receives, received_bytes, .. } = cpu_usage;
                 (receives, received_bytes, costs.receive, costs.received_kilobyte, bytes)
             }
         };
@@ -118,20 +122,20 @@ impl Core {
 
     fn spend(&mut self, time: Duration) {
         self.busy_until += time;
-        self.effort.busy += time;
+        self.cpu_usage.busy += time;
     }
 }
 
 /// Every machine's network card.
 #[derive(Default)]
-pub(super) struct Cards {
+pub(super) struct Interfaces {
     /// Each way. `None` is no limit.
     pub bytes_per_second: Option<u64>,
     /// By machine, until when it is busy sending, and receiving.
     busy_until: Vec<[Duration; 2]>,
 }
 
-impl Cards {
+impl Interfaces {
     /// Returns when the bytes have passed both cards, their journey aside.
     pub fn carry(&mut self, [from, to]: [usize; 2], bytes: usize, now: Duration) -> Duration {
         let Some(rate) = self.bytes_per_second.filter(|_| from != to) else { return now };

@@ -16,7 +16,7 @@ use ledgerline_engine::{Engine, Fault, ModelDisk, Operation, Timing};
 use ledgerline_runtime::{Disk, File, probe};
 use parking_lot::Mutex;
 
-use super::{Dice, Latency, Process, Timeline};
+use super::{Latency, Process, SimRng, Timeline};
 
 const SECTOR_BYTES: usize = 512;
 const CAPACITY_BYTES: u64 = 1 << 40;
@@ -52,7 +52,7 @@ struct State {
     /// Runs operations to their end, whatever becomes of the process that began them.
     hardware: Process,
     timeline: Timeline,
-    dice: Dice,
+    rng: SimRng,
     latency: Latency,
     trouble: Option<DiskTrouble>,
     files: BTreeMap<String, Contents>,
@@ -74,12 +74,12 @@ enum Ending {
 
 impl Drive {
     pub fn new(hardware: Process, timeline: Timeline, latency: Latency, cold_chance: f64) -> Self {
-        let dice = hardware.dice().fork();
+        let rng = hardware.rng().fork();
         let (trouble, files, under_way, operations, flips) = Default::default();
         let state = State {
             hardware,
             timeline,
-            dice,
+            rng,
             latency,
             trouble,
             files,
@@ -99,7 +99,7 @@ impl Drive {
 
     pub fn crash(&self) {
         let state = &mut *self.folder.0.lock();
-        self.engine.crash(state.dice.u64());
+        self.engine.crash(state.rng.u64());
         for effect in std::mem::take(&mut state.under_way).into_values() {
             effect(state, Ending::Interrupted);
         }
@@ -135,15 +135,15 @@ impl Drive {
     }
 
     pub fn flip_bit(&self) {
-        let State { dice, files, flips, .. } = &mut *self.folder.0.lock();
+        let State { rng, files, flips, .. } = &mut *self.folder.0.lock();
         let written = files.iter().filter(|(_, file)| !file.lock().is_empty());
-        let Some((name, file)) = dice.pick_any(written) else { return };
+        let Some((name, file)) = rng.pick_any(written) else { return };
         let mut bytes = file.lock();
         // Files may be padded, and a flip in the padding would teach us little.
         let used = bytes.iter().rposition(|&byte| byte != 0).map_or(bytes.len(), |last| last + 1);
-        let offset = used - dice.magnitude(1.0, used as f64) as usize;
-        let offset = dice.pick(&[offset, dice.below(used)]);
-        bytes[offset] ^= 1 << dice.below(8);
+        let offset = used - rng.magnitude(1.0, used as f64) as usize;
+        let offset = rng.pick(&[offset, rng.below(used)]);
+        bytes[offset] ^= 1 << rng.below(8);
         flips.push((file.clone(), offset, bytes[offset]));
         tracing::info!(name, offset, used, "flipped a bit");
     }
@@ -168,16 +168,16 @@ impl Drive {
 
 impl State {
     fn draw_delay(&self) -> Duration {
-        let usual = self.latency.draw(&self.dice);
+        let usual = self.latency.draw(&self.rng);
         match self.trouble {
-            Some(DiskTrouble::Slow(by)) => usual + Latency::steady(by).draw(&self.dice),
+            Some(DiskTrouble::Slow(by)) => usual + Latency::steady(by).draw(&self.rng),
             _ => usual,
         }
     }
 
     fn check_device(&self) -> io::Result<()> {
         match self.trouble {
-            Some(DiskTrouble::Failing(share)) if self.dice.chance(share) => {
+            Some(DiskTrouble::Failing(share)) if self.rng.chance(share) => {
                 Err(io::Error::other("input/output error"))
             }
             _ => Ok(()),
@@ -196,23 +196,23 @@ impl State {
         let (old_len, end) = (bytes.len(), at + new.len());
         let result = self.check_device().and(self.take_space(end.saturating_sub(old_len)));
         bytes.resize(old_len.max(end), 0);
-        if how == Ending::Whole && result.is_ok() || self.dice.chance(0.2) {
+        if how == Ending::Whole && result.is_ok() || self.rng.chance(0.2) {
             bytes[at..end].copy_from_slice(new);
             return result;
         }
         probe("disk: a write was torn");
-        let (landed, rubbish) = (self.dice.fraction(), self.dice.pick(&[0.0, 0.3]));
+        let (landed, rubbish) = (self.rng.fraction(), self.rng.pick(&[0.0, 0.3]));
         let mut from = at;
         while from < end {
             let to = (from + 1).next_multiple_of(SECTOR_BYTES).min(end);
-            if self.dice.chance(landed) {
+            if self.rng.chance(landed) {
                 bytes[from..to].copy_from_slice(&new[from - at..to - at]);
-            } else if self.dice.chance(rubbish) {
-                bytes[from..to].copy_from_slice(&self.dice.bytes(to - from));
+            } else if self.rng.chance(rubbish) {
+                bytes[from..to].copy_from_slice(&self.rng.bytes(to - from));
             }
             from = to;
         }
-        let len = self.dice.pick(&[old_len, bytes.len(), self.dice.within(old_len..=bytes.len())]);
+        let len = self.rng.pick(&[old_len, bytes.len(), self.rng.within(old_len..=bytes.len())]);
         bytes.truncate(len);
         result
     }
@@ -224,7 +224,7 @@ impl State {
         change: impl FnOnce(&mut BTreeMap<String, Contents>) -> Option<T>,
     ) -> io::Result<T> {
         let device = self.check_device();
-        if (how == Ending::Interrupted || device.is_err()) && self.dice.chance(0.5) {
+        if (how == Ending::Interrupted || device.is_err()) && self.rng.chance(0.5) {
             return device.and(Err(io::ErrorKind::Interrupted.into()));
         }
         device.and(change(&mut self.files).ok_or(io::ErrorKind::NotFound.into()))
@@ -273,7 +273,7 @@ impl Disk for Mount {
     fn list(&self) -> BoxFuture<'static, io::Result<Vec<String>>> {
         self.begin(|state, _| {
             state.check_device()?;
-            Ok(state.dice.sample(state.files.keys().cloned(), usize::MAX))
+            Ok(state.rng.sample(state.files.keys().cloned(), usize::MAX))
         })
     }
 
@@ -356,6 +356,6 @@ impl Timing for EngineTiming {
     }
 
     fn is_cold(&self) -> bool {
-        self.folder.0.lock().dice.chance(self.cold_chance)
+        self.folder.0.lock().rng.chance(self.cold_chance)
     }
 }

@@ -41,7 +41,7 @@ impl Environment for Simulated {
     }
 
     fn random(&self) -> u64 {
-        self.process.dice().u64()
+        self.process.rng().u64()
     }
 
     fn connect(&self, address: &Address) -> BoxFuture<'static, io::Result<Box<dyn Socket>>> {
@@ -54,7 +54,7 @@ impl Environment for Simulated {
 
     fn usage(&self) -> Usage {
         let guess = || POLL_COST.mul_f64(self.process.polls() as f64);
-        let busy = self.process.effort().map_or_else(guess, |effort| effort.busy);
+        let busy = self.process.cpu_usage().map_or_else(guess, |cpu_usage| cpu_usage.busy);
         Usage { cpu: busy, busy }
     }
 }

@@ -17,7 +17,7 @@ use futures::future::{BoxFuture, LocalBoxFuture};
 use parking_lot::Mutex;
 use slab::Slab;
 
-use super::{Dice, Process, Temperament, Timeline, cost::Transfer};
+use super::{Process, Scheduling, SimRng, Timeline, cost::Transfer};
 
 thread_local! {
     static CURRENT: RefCell<Option<Process>> = const { RefCell::new(None) };
@@ -39,7 +39,7 @@ pub struct Executor(Rc<Shared>);
 
 struct Shared {
     timeline: Timeline,
-    dice: Dice,
+    rng: SimRng,
     inbox: Arc<Inbox>,
     tasks: RefCell<Slab<Task>>,
     polls: Cell<u64>,
@@ -88,9 +88,9 @@ impl Wake for Ticket {
 }
 
 impl Executor {
-    pub fn new(dice: Dice) -> Self {
+    pub fn new(rng: SimRng) -> Self {
         let (timeline, inbox, tasks, polls) = Default::default();
-        Self(Rc::new(Shared { timeline, dice, inbox, tasks, polls }))
+        Self(Rc::new(Shared { timeline, rng, inbox, tasks, polls }))
     }
 
     pub fn timeline(&self) -> &Timeline {
@@ -101,9 +101,9 @@ impl Executor {
         self.0.polls.get()
     }
 
-    pub fn start_process(&self, name: impl Into<String>, temperament: Temperament) -> Process {
-        let Shared { timeline, inbox, dice, .. } = &*self.0;
-        Process::new(name.into(), timeline.clone(), inbox.clone(), dice.fork(), temperament)
+    pub fn start_process(&self, name: impl Into<String>, scheduling: Scheduling) -> Process {
+        let Shared { timeline, inbox, rng, .. } = &*self.0;
+        Process::new(name.into(), timeline.clone(), inbox.clone(), rng.fork(), scheduling)
     }
 
     pub fn spawn(&self, process: &Process, task: impl Future<Output = ()> + 'static) {

@@ -6,22 +6,22 @@
 
 mod bucket;
 mod cost;
-mod dice;
 mod disk;
 mod environment;
 mod executor;
 mod network;
 mod process;
+mod rng;
 mod socket;
 #[cfg(test)]
 mod tests;
 mod timeline;
 
 pub use bucket::{Bucket, BucketTrouble};
-pub use cost::{CpuCosts, Effort};
-pub use dice::{Dice, Latency};
+pub use cost::{CpuCosts, CpuUsage};
 pub use disk::{DiskImage, DiskTrouble, Drive};
 pub use executor::{Executor, current_process};
 pub use network::{Barrier, Link, MachineId, Network};
-pub use process::{Process, Temperament};
+pub use process::{Process, Scheduling};
+pub use rng::{Latency, SimRng};
 pub use timeline::Timeline;

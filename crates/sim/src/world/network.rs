@@ -20,8 +20,8 @@ use parking_lot::Mutex;
 use slab::Slab;
 
 use super::{
-    Dice, Latency, Timeline,
-    cost::Cards,
+    Latency, SimRng, Timeline,
+    cost::Interfaces,
     socket::{self, Connection},
 };
 
@@ -66,12 +66,12 @@ pub(super) struct State {
     pub links: Links,
     pub connections: Slab<Connection>,
     pub bytes_sent: u64,
-    pub cards: Cards,
+    pub interfaces: Interfaces,
     ports: BTreeMap<Address, Port>,
 }
 
 pub(super) struct Links {
-    pub dice: Dice,
+    pub rng: SimRng,
     /// What a connection holds, in each direction, before its writer has to wait.
     pub buffer_bytes: usize,
     latency: Latency,
@@ -126,9 +126,9 @@ impl Links {
 
     pub fn draw_delay(&self, link: Link) -> Duration {
         let latency = if link.from == link.to { SAME_MACHINE } else { self.latency };
-        let usual = latency.draw(&self.dice);
+        let usual = latency.draw(&self.rng);
         let Some(trouble) = self.troubles.get(&link) else { return usual };
-        usual + Latency::steady(trouble.delay).draw(&self.dice)
+        usual + Latency::steady(trouble.delay).draw(&self.rng)
     }
 
     /// What retransmissions add to a packet's delay. Only a caller's are counted for [`Network::packets`].
@@ -138,7 +138,7 @@ impl Links {
             return Duration::ZERO;
         }
         let lost =
-            (0..5).take_while(|_| self.dice.chance(f64::from(percent) / 100.0)).count() as u32;
+            (0..5).take_while(|_| self.rng.chance(f64::from(percent) / 100.0)).count() as u32;
         if is_callers {
             let mut packets = self.packets.borrow_mut();
             let packets = packets.entry(link).or_default();
@@ -153,23 +153,23 @@ impl Links {
 }
 
 impl Network {
-    pub fn new(timeline: Timeline, dice: Dice, latency: Latency, buffer_bytes: usize) -> Self {
+    pub fn new(timeline: Timeline, rng: SimRng, latency: Latency, buffer_bytes: usize) -> Self {
         let (powered, troubles, connections, ports) = Default::default();
         let links =
-            Links { dice, buffer_bytes, latency, powered, troubles, packets: RefCell::default() };
+            Links { rng, buffer_bytes, latency, powered, troubles, packets: RefCell::default() };
         Self(Arc::new(Mutex::new(State {
             timeline,
             links,
             connections,
             bytes_sent: 0,
-            cards: Cards::default(),
+            interfaces: Interfaces::default(),
             ports,
         })))
     }
 
     /// What each machine can send, and receive, in a second.
     pub fn limit_bandwidth(&self, bytes_per_second: u64) {
-        self.0.lock().cards.bytes_per_second = Some(bytes_per_second);
+        self.0.lock().interfaces.bytes_per_second = Some(bytes_per_second);
     }
 
     pub fn add_machine(&self) -> MachineId {
@@ -199,7 +199,7 @@ impl Network {
         self.change(links, |trouble| trouble.cuts += 1);
     }
 
-    pub fn mend(&self, links: &[Link]) {
+    pub fn heal(&self, links: &[Link]) {
         self.change(links, |trouble| trouble.cuts -= 1);
         let State { timeline, links, connections, .. } = &mut *self.0.lock();
         connections.iter_mut().for_each(|(_, connection)| connection.retransmit(timeline, links));
@@ -249,7 +249,7 @@ impl Network {
     pub fn reset_connections(&self, machine: MachineId, share: f64) {
         let State { timeline, links, connections, .. } = &mut *self.0.lock();
         for (_, connection) in connections {
-            if connection.touches(machine) && links.dice.chance(share) {
+            if connection.touches(machine) && links.rng.chance(share) {
                 connection.reset(timeline, links);
             }
         }
@@ -260,7 +260,7 @@ impl Network {
     pub fn hold_requests(&self, machine: MachineId, share: f64, delay: Duration) {
         let State { timeline, links, connections, .. } = &mut *self.0.lock();
         for (_, connection) in connections {
-            if connection.is_from(machine) && links.dice.chance(share) {
+            if connection.is_from(machine) && links.rng.chance(share) {
                 connection.hold_requests(timeline.now() + delay);
             }
         }
@@ -300,7 +300,7 @@ impl Network {
             retry.await;
             self.cross(link).await;
         }
-        let socket = self.0.lock().knock(&self, link, &address, trust);
+        let socket = self.0.lock().try_dial(&self, link, &address, trust);
         self.cross(link.reversed()).await;
         socket.ok_or(io::ErrorKind::ConnectionRefused.into())
     }
@@ -325,7 +325,7 @@ impl Network {
 }
 
 impl State {
-    fn knock(
+    fn try_dial(
         &mut self,
         network: &Network,
         link: Link,

@@ -9,7 +9,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
 use super::{
-    CpuCosts, Dice, Effort, Timeline,
+    CpuCosts, CpuUsage, SimRng, Timeline,
     cost::{Core, Transfer},
     executor::Inbox,
     timeline::Timer,
@@ -22,7 +22,7 @@ const BREATHER: Duration = Duration::from_micros(200);
 
 /// How a process's clock and scheduler behave while nothing is being done to them.
 #[derive(Clone, Copy, Debug)]
-pub struct Temperament {
+pub struct Scheduling {
     /// The most by which its clock's rate may differ from 1.
     pub drift: f64,
     /// Its timers fire on multiples of this, as a timer wheel's do.
@@ -32,7 +32,7 @@ pub struct Temperament {
     pub stall_max: Duration,
 }
 
-impl Temperament {
+impl Scheduling {
     pub const PERFECT: Self = Self {
         drift: 0.0,
         timer_tick: Duration::from_nanos(1),
@@ -50,8 +50,8 @@ struct Shared {
     name: String,
     timeline: Timeline,
     inbox: Arc<Inbox>,
-    dice: Dice,
-    temperament: Temperament,
+    rng: SimRng,
+    scheduling: Scheduling,
     state: Mutex<State>,
 }
 
@@ -98,13 +98,13 @@ impl Process {
         name: String,
         timeline: Timeline,
         inbox: Arc<Inbox>,
-        dice: Dice,
-        temperament: Temperament,
+        rng: SimRng,
+        scheduling: Scheduling,
     ) -> Self {
-        let rate = 1.0 + temperament.drift * (2.0 * dice.fraction() - 1.0);
-        let clock = Clock { at: timeline.now(), reading: dice.millis(1e-3, 1e9), rate };
+        let rate = 1.0 + scheduling.drift * (2.0 * rng.fraction() - 1.0);
+        let clock = Clock { at: timeline.now(), reading: rng.millis(1e-3, 1e9), rate };
         let state = Mutex::new(State { clock, ..State::default() });
-        Self(Arc::new(Shared { id: dice.u64(), name, timeline, inbox, dice, temperament, state }))
+        Self(Arc::new(Shared { id: rng.u64(), name, timeline, inbox, rng, scheduling, state }))
     }
 
     pub fn name(&self) -> &str {
@@ -135,8 +135,8 @@ impl Process {
     }
 
     /// `None` if its work is free.
-    pub fn effort(&self) -> Option<Effort> {
-        self.0.state.lock().core.as_ref().map(|core| core.effort)
+    pub fn cpu_usage(&self) -> Option<CpuUsage> {
+        self.0.state.lock().core.as_ref().map(|core| core.cpu_usage)
     }
 
     /// Returns when it will have done so, unless its work is free.
@@ -155,7 +155,7 @@ impl Process {
         let parked = std::mem::take(&mut state.parked);
         drop(state);
         // After a long pause, a real process finds its timers and sockets ready in no set order.
-        self.0.dice.sample(parked, usize::MAX).into_iter().for_each(Waker::wake);
+        self.0.rng.sample(parked, usize::MAX).into_iter().for_each(Waker::wake);
     }
 
     pub fn leap_clock(&self, by: Duration) {
@@ -175,8 +175,8 @@ impl Process {
         self.0.timeline.ring_early(self.0.id);
     }
 
-    pub(super) fn dice(&self) -> &Dice {
-        &self.0.dice
+    pub(super) fn rng(&self) -> &SimRng {
+        &self.0.rng
     }
 
     pub(super) fn read_clock(&self) -> Duration {
@@ -184,12 +184,12 @@ impl Process {
     }
 
     pub(super) fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
-        self.sleep_by_ticks(duration, self.0.temperament.timer_tick)
+        self.sleep_by_ticks(duration, self.0.scheduling.timer_tick)
     }
 
     /// Only runs that measure speed keep the promise. The others show that nothing depends on it.
     pub(super) fn sleep_exactly(&self, duration: Duration) -> BoxFuture<'static, ()> {
-        match self.effort() {
+        match self.cpu_usage() {
             Some(_) => self.sleep_by_ticks(duration, Duration::from_nanos(1)),
             None => self.sleep(duration),
         }
@@ -220,7 +220,7 @@ impl Process {
 
     /// Whether a task that has woken may run now. If not, `waker` is woken when it may.
     pub(super) fn admit(&self, waker: &Waker) -> bool {
-        let Shared { timeline, dice, temperament, state, .. } = &*self.0;
+        let Shared { timeline, rng, scheduling, state, .. } = &*self.0;
         let (mut state, now) = (state.lock(), timeline.now());
         if state.pauses > 0 {
             state.parked.push(waker.clone());
@@ -228,8 +228,8 @@ impl Process {
         }
         if now > state.last_poll {
             (state.last_poll, state.polls_in_this_instant) = (now, 0);
-            if now > state.stalled_until && dice.chance(temperament.stall_chance) {
-                state.stalled_until = now + temperament.stall_max.mul_f64(dice.fraction().powi(3));
+            if now > state.stalled_until && rng.chance(scheduling.stall_chance) {
+                state.stalled_until = now + scheduling.stall_max.mul_f64(rng.fraction().powi(3));
             }
         }
         if state.polls_in_this_instant == POLLS_IN_AN_INSTANT_MAX {

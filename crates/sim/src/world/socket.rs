@@ -101,7 +101,7 @@ impl Connection {
             if let Some(first) = pipe.segments.front_mut()
                 && let Some(reader) = pipe.reader.take()
             {
-                first.arrival = timeline.now() + links.dice.millis(0.1, 200.0);
+                first.arrival = timeline.now() + links.rng.millis(0.1, 200.0);
                 timeline.wake_at(first.arrival, reader);
             }
         }
@@ -138,7 +138,7 @@ impl Pipe {
             && let Some(Segment { arrival, content: Content::Data { bytes, read } }) =
                 self.segments.back()
             && (*arrival > timeline.now() || links.is_cut(self.link))
-            && links.dice.chance(0.7)
+            && links.rng.chance(0.7)
         {
             self.bytes -= bytes.len() - read;
             self.segments.pop_back();
@@ -199,11 +199,11 @@ pub(super) fn pair(network: &Network, connection: usize) -> [Box<dyn Socket>; 2]
 
 impl End {
     fn send(&self, bytes: &[u8]) -> usize {
-        let State { timeline, links, connections, cards, bytes_sent, .. } =
+        let State { timeline, links, connections, interfaces, bytes_sent, .. } =
             &mut *self.network.0.lock();
         let (out, len) = (&mut connections[self.connection].pipes[self.side], bytes.len());
         let written = charge(Transfer::Sent(len)).unwrap_or_default();
-        let carried = cards.carry([out.link.from.0, out.link.to.0], len, timeline.now());
+        let carried = interfaces.carry([out.link.from.0, out.link.to.0], len, timeline.now());
         (out.bytes, *bytes_sent) = (out.bytes + len, *bytes_sent + len as u64);
         let content = Content::Data { bytes: bytes.to_vec(), read: 0 };
         out.send(content, written.max(carried), timeline, links);
@@ -252,8 +252,8 @@ impl AsyncWrite for End {
                 out.writer = Some(cx.waker().clone());
                 return Poll::Pending;
             }
-            if links.dice.chance(SHORT_WRITE_CHANCE) {
-                len = links.dice.within(1..=len);
+            if links.rng.chance(SHORT_WRITE_CHANCE) {
+                len = links.rng.within(1..=len);
             }
             timeline.witness(ledgerline_protocol::codec::checksum(&offered[..len]));
             Poll::Ready(Ok(Some(len)))

@@ -21,10 +21,10 @@ struct World {
 }
 
 fn simulate<T: 'static>(seed: u64, test: impl AsyncFnOnce(World) -> T + 'static) -> T {
-    let executor = Executor::new(Dice::new(seed));
-    let network = Network::new(executor.timeline().clone(), Dice::new(seed), LATENCY, 1000);
+    let executor = Executor::new(SimRng::new(seed));
+    let network = Network::new(executor.timeline().clone(), SimRng::new(seed), LATENCY, 1000);
     let link = Link { from: network.add_machine(), to: network.add_machine() };
-    let process = executor.start_process("test", Temperament::PERFECT);
+    let process = executor.start_process("test", Scheduling::PERFECT);
     let runtime = process.runtime(&network, link.from, Trust::Node);
     let world =
         World { executor: executor.clone(), network, process: process.clone(), runtime, link };
@@ -51,12 +51,12 @@ impl World {
 fn a_cut_link_holds_bytes_and_their_writer_back() {
     simulate(1, async |world| {
         let (mut caller, mut callee) = world.connect().await;
-        let (sent, mut received) = (Dice::new(1).bytes(50_000), vec![0; 50_000]);
+        let (sent, mut received) = (SimRng::new(1).bytes(50_000), vec![0; 50_000]);
         world.network.cut(&[world.link]);
         let mut write = caller.write_all(&sent).boxed_local();
         assert!(world.runtime.timeout(SECOND, &mut write).await.is_err());
         assert!(world.is_silent(&mut callee).await);
-        world.network.mend(&[world.link]);
+        world.network.heal(&[world.link]);
         futures::try_join!(write, callee.read_exact(&mut received)).unwrap();
         assert_eq!(sent, received);
     });
@@ -113,7 +113,7 @@ fn tasks_take_turns_on_a_core_and_a_card_has_a_rate() {
         callee.read_exact(&mut [0; 500]).await.unwrap();
         assert_eq!((world.runtime.now() - began).as_millis() / 10, 50);
 
-        let busy = world.executor.start_process("busy", Temperament::PERFECT);
+        let busy = world.executor.start_process("busy", Scheduling::PERFECT);
         busy.charge_for_cpu(CpuCosts { poll: POLL, ..CpuCosts::default() });
         let starts = (0..3).map(|_| {
             let clock = busy.clone();

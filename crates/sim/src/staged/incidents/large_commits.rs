@@ -25,7 +25,7 @@ use crate::{
 };
 
 /// Makes small commits for ever, beside which large ones are spaced out.
-async fn keep_company(cluster: &Cluster, story: &Story) {
+async fn commit_small_forever(cluster: &Cluster, story: &Story) {
     loop {
         story.commit().await;
         cluster.sleep(SECOND / 20).await;
@@ -73,8 +73,9 @@ fn large_commits_go_on_although_more_are_waiting_than_can_make_it_in_time() {
                 commits.update(|count| count + 1);
             }
         };
-        let work =
-            race(keep_company(cluster, story), async { _ = join_all((0..40).map(load)).await });
+        let work = race(commit_small_forever(cluster, story), async {
+            _ = join_all((0..40).map(load)).await
+        });
         let count = async {
             cluster.sleep(15 * SECOND).await;
             commits.set(0);
@@ -136,7 +137,7 @@ fn a_chunked_commit_and_another_of_the_largest_size_cause_no_recovery() {
         commits.extend([send(0, 2, 200, 0), send(1, 3, 1000, 0)]);
         cluster.sleep(SECOND / 10).await;
         cluster.network.speed_up(&links, SECOND / 50);
-        cluster.network.mend(&links);
+        cluster.network.heal(&links);
 
         let outcomes = join_all(commits).await;
         let versions = Vec::from_iter(outcomes.iter().map(|outcome| match outcome {
@@ -193,7 +194,7 @@ fn stop_between_chunks(seed: u64) {
             .within(
                 TIME_LIMIT,
                 "write midway",
-                race(midway, race(keep_company(&cluster, &story), ship)),
+                race(midway, race(commit_small_forever(&cluster, &story), ship)),
             )
             .await?;
         // The distributor must hear of that write too.

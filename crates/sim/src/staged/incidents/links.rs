@@ -16,7 +16,7 @@ fn a_coordinator_that_was_cut_off_does_not_depose_the_controller() {
         let links: Vec<_> = links.flat_map(Link::both_ways).collect();
         cluster.network.cut(&links);
         cluster.sleep(3 * SECOND).await;
-        cluster.network.mend(&links);
+        cluster.network.heal(&links);
         cluster.sleep(5 * SECOND).await;
         assert_eq!(view().edition.0, before.edition.0);
     });
@@ -41,7 +41,7 @@ fn roles_come_back_to_a_pipeline_machine_but_not_across_a_broken_link() {
         cluster.sleep(30 * SECOND).await;
         assert_eq!(story.operator.generation(), settled);
         assert!(roles().iter().any(|machine| !before.contains(machine)));
-        cluster.network.mend(&links);
+        cluster.network.heal(&links);
         cluster.sleep(8 * SECOND).await;
         assert!(roles().iter().all(|machine| before.contains(machine)));
     });

@@ -86,7 +86,7 @@ fn a_whole_zone_fails_under_load_and_nothing_is_lost() {
             while story.operator.with_status(|status| status.vital_zones.is_empty()) != Some(true) {
                 cluster.sleep(SECOND / 10).await;
             }
-            cluster.sleep(cluster.dice.millis(500.0, 1500.0)).await;
+            cluster.sleep(cluster.rng.millis(500.0, 1500.0)).await;
             let failed = machines_in(cluster, &Zone::new(zone));
             failed.iter().for_each(|machine| cluster.cut_power(machine));
             story.within(5 * SECOND, "commit without the zone", story.commit()).await.unwrap();

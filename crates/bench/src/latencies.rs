@@ -5,7 +5,7 @@ use std::{fmt, ops::Range, time::Duration};
 use ledgerline_workloads::{Kind, Sample};
 
 /// The transactions that finished in some span of time.
-pub struct Felt {
+pub struct Latencies {
     kinds: &'static [Kind],
     /// The kind that stands for saves, unless all do.
     counted: Option<usize>,
@@ -25,7 +25,7 @@ pub struct Saves {
     pub failed: usize,
 }
 
-impl Felt {
+impl Latencies {
     pub fn new(
         kinds: &'static [Kind],
         counted: Option<usize>,

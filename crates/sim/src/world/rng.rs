@@ -4,9 +4,9 @@ use parking_lot::Mutex;
 
 /// A stream of seeded randomness. Clones share the stream.
 #[derive(Clone)]
-pub struct Dice(Arc<Mutex<fastrand::Rng>>);
+pub struct SimRng(Arc<Mutex<fastrand::Rng>>);
 
-impl Dice {
+impl SimRng {
     pub fn new(seed: u64) -> Self {
         // Hashed, so that neighbouring seeds have nothing in common.
         let seed = ledgerline_protocol::codec::checksum(&seed.to_le_bytes());
@@ -95,13 +95,13 @@ impl Latency {
         Self { typical, spike_chance: 0.0, spike_max: Duration::ZERO }
     }
 
-    pub fn draw(&self, dice: &Dice) -> Duration {
+    pub fn draw(&self, rng: &SimRng) -> Duration {
         let scale = |duration: Duration, by: f64| {
             Duration::from_nanos((duration.as_nanos() as u64 as f64 * by) as u64)
         };
-        let usual = scale(self.typical, 0.5 + dice.fraction());
-        if dice.chance(self.spike_chance) {
-            return usual + scale(self.spike_max, dice.fraction().powi(3));
+        let usual = scale(self.typical, 0.5 + rng.fraction());
+        if rng.chance(self.spike_chance) {
+            return usual + scale(self.spike_max, rng.fraction().powi(3));
         }
         usual
     }

@@ -9,7 +9,7 @@ use ledgerline_protocol::status::Status;
 use ledgerline_runtime::real;
 
 /// Follows the status through one span of time.
-pub struct Effort {
+pub struct StatusSampler {
     first: Reading,
     last: Reading,
     looks: u64,
@@ -37,7 +37,7 @@ impl Reading {
     }
 }
 
-impl Effort {
+impl StatusSampler {
     pub fn begin(status: &Status) -> Self {
         let first = Reading::of(status);
         Self { last: first.clone(), first, looks: 0, reads: 0, conflicts: 0 }
