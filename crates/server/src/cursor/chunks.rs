@@ -8,7 +8,10 @@ use ledgerline_protocol::messages::log::{ChunkedCommit, Entry};
 use ledgerline_protocol::{BatchId, BatchNumber, Mutations};
 use ledgerline_runtime::{probe, yield_now};
 
-use super::{Cursor, NoEntry, Reader};
+use super::{
+    position::Cursor,
+    reader::{NoEntry, Reader},
+};
 
 /// The share of the reader's memory that chunks may take, unless they are all of one commit.
 const BUDGET_DIVISOR: usize = 8;

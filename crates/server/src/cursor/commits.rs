@@ -8,7 +8,12 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::{Instant, yield_now};
 
-use super::{Assembler, Chunks, Cursor, Hedges, NoEntry, Reader, seek};
+use super::{
+    chunks::{Assembler, Chunks},
+    position::Cursor,
+    reader::{Hedges, NoEntry, Reader},
+    seek,
+};
 use crate::host::Host;
 
 /// The assembler takes a part of this, for the chunks of commits that overlap.

@@ -1,11 +1,33 @@
 //! Finding the batch at a version. Logs are addressed by batch number, and people know versions.
 
-use std::rc::Rc;
+use std::{rc::Rc, time::Duration};
 
-use ledgerline_protocol::{BatchId, BatchNumber, RangeList, Version};
+use ledgerline_protocol::{
+    BatchId, BatchNumber, RangeList, Version, messages::sequencer::GetWatermark,
+};
 
-use super::{Cursor, NoEntry, Reader, WATERMARK_RETRY_AFTER, watermark};
+use super::{
+    position::Cursor,
+    reader::{NoEntry, Reader},
+};
 use crate::host::Host;
+
+const WATERMARK_RETRY_AFTER: Duration = Duration::from_millis(100);
+const WATERMARK_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A recently committed batch, from which a cursor can follow the present.
+pub async fn watermark(host: &Host) -> BatchId {
+    loop {
+        let generation =
+            host.wait_for_cluster_state(|cluster_state| cluster_state.generation.clone()).await;
+        let request = GetWatermark { generation: generation.id() };
+        let reply = host.rpc.call(&generation.sequencer.address, &request);
+        match host.runtime.timeout(WATERMARK_TIMEOUT, reply).await {
+            Ok(Ok(watermark)) => return watermark,
+            _ => host.runtime.sleep(WATERMARK_RETRY_AFTER).await,
+        }
+    }
+}
 
 /// The last batch at or below `version`. If that version is still to come, this waits for it.
 ///
@@ -45,6 +67,6 @@ async fn version_of(
     reader: &impl Reader,
 ) -> Result<Version, NoEntry> {
     let cursor = Cursor::after(host.clone(), number.previous(), RangeList::default());
-    let entries = Cursor { last: Some(number), ..cursor }.next(reader).await?;
+    let entries = cursor.up_to(number).next(reader).await?;
     Ok(entries[0].batch_id.version)
 }

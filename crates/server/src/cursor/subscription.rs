@@ -12,7 +12,6 @@
 //!   every hiccup would move subscribers for good, and the steadiest member would get them all.
 
 use std::{
-    cell::Cell,
     collections::VecDeque,
     future::pending,
     rc::Rc,
@@ -31,18 +30,11 @@ use ledgerline_protocol::{
 use ledgerline_rpc::Replies;
 use ledgerline_runtime::{Instant, probe, race};
 
-use super::{NoEntry, Reader};
+use super::reader::{NoEntry, Reader};
 use crate::host::Host;
 
-/// How long to wait for an entry that is known to exist before asking another member: a few round
-/// trips between zones.
-const HEDGE_AFTER: Duration = Duration::from_millis(4);
-/// How long to wait for one that may not exist yet, before taking it that it does.
+/// How long to wait for an entry that may not exist yet, before taking it that it does.
 const HEDGE_UNPROMPTED_AFTER: Duration = Duration::from_millis(350);
-/// Each recent hedge that was needless doubles the wait before the next, so many times at most.
-const HEDGE_DOUBLINGS_MAX: u32 = 3;
-/// One is forgotten in this time.
-const HEDGE_REMEMBERED: Duration = Duration::from_secs(1);
 /// A member is left when one version has been waited for through so many hedging delays.
 const SLOWNESS_HEDGES_MAX: u32 = 3;
 /// A reader that is catching up always waits, whoever serves it. So it stays for this long.
@@ -58,23 +50,6 @@ const REFUSALS_MAX: u32 = 300;
 /// Entries are handed over in groups of about this size, between which other work gets its turn.
 const GROUP_BYTES: usize = 128 << 10;
 const GROUP_ENTRIES_MAX: usize = 1024;
-
-/// A reader's recent needless hedges, as the time when the last will be forgotten. They mean that
-/// the network is slower than we think, or that all logs are short of time and must not get more work.
-#[derive(Default)]
-pub struct Hedges(Cell<Instant>);
-
-impl Hedges {
-    fn note_needless(&self, now: Instant) {
-        let latest = now + HEDGE_REMEMBERED * HEDGE_DOUBLINGS_MAX;
-        self.0.set(latest.min(self.0.get().max(now) + HEDGE_REMEMBERED));
-    }
-
-    fn delay(&self, now: Instant) -> Duration {
-        let recent = (self.0.get() - now).div_duration_f32(HEDGE_REMEMBERED).ceil() as u32;
-        HEDGE_AFTER * (1 << recent)
-    }
-}
 
 /// The entries that one generation's logs hold for a fixed set of ranges.
 pub struct Subscription {

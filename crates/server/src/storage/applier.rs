@@ -7,9 +7,11 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use ledgerline_engine::EngineError;
 use ledgerline_protocol::messages::log::Entry;
+use ledgerline_protocol::{Key, KeyRange, key_after};
 use ledgerline_runtime::{probe, yield_now};
 
-use super::server::Server;
+use super::reads::Reads;
+use super::shared::Shared;
 use super::store::{Bases, CommitChunks, SliceKeys};
 use super::work::Work;
 
@@ -22,14 +24,15 @@ const GATHERED_BYTES: usize = 128 << 10;
 
 /// Whoever drives it must not drop it mid-entry, unless the store goes too.
 pub struct Applier<'s> {
-    server: &'s Rc<Server>,
+    shared: &'s Shared,
+    reads: &'s Rc<Reads>,
     /// Since it last let other tasks in.
     work: Work,
 }
 
 impl<'s> Applier<'s> {
-    pub fn new(server: &'s Rc<Server>) -> Self {
-        Self { server, work: Work::up_to(server.host.settings.step_work) }
+    pub fn new(shared: &'s Shared, reads: &'s Rc<Reads>) -> Self {
+        Self { shared, reads, work: Work::up_to(shared.host.settings.step_work) }
     }
 
     pub async fn apply_all(&mut self, mut entries: &[Entry]) {
@@ -49,7 +52,7 @@ impl<'s> Applier<'s> {
 
     /// Applies `entry` with the chunks that it delivers: if possible, as they were prepared.
     pub async fn deliver(&mut self, mut commit_chunks: CommitChunks, entry: &Entry) {
-        let store = &self.server.store;
+        let store = &self.shared.store;
         let unprepared = |commit_chunks: &CommitChunks| {
             let mutations = commit_chunks.unprepared_and(&entry.mutations);
             [Entry { batch_id: entry.batch_id, mutations, chunked_commit: None }]
@@ -79,21 +82,21 @@ impl<'s> Applier<'s> {
     }
 
     async fn wait_for_room(&self) {
-        if self.server.store.borrow().is_full() {
+        if self.shared.store.borrow().is_full() {
             probe("storage: the window is full");
-            self.server.wait_for(|store| (!store.is_full()).then_some(())).await;
+            self.shared.wait_for(|store| (!store.is_full()).then_some(())).await;
         }
     }
 
     /// Applies the first of `entries`, and says how many. It never returns mid-entry.
     async fn apply<'a>(&mut self, entries: &'a [Entry], mut bases: Bases<'a>) -> usize {
-        let Server { store, changed, watches, .. } = &**self.server;
+        let Shared { store, changed, .. } = self.shared;
         let mut has_paused = store.borrow().is_mid_entry();
         let mut count = store.borrow_mut().apply_step(entries, &bases, &mut self.work);
         while store.borrow().is_mid_entry() {
             probe("storage: paused mid-entry");
             has_paused = true;
-            self.server.unpark_reads();
+            self.reads.unpark();
             self.pause_if_due().await;
             let unfinished = &entries[count..=count];
             if store.borrow().must_gather_again(&unfinished[0], &bases) {
@@ -102,7 +105,7 @@ impl<'s> Applier<'s> {
             }
             count += store.borrow_mut().apply_step(unfinished, &bases, &mut self.work);
         }
-        self.server.unpark_reads();
+        self.reads.unpark();
         if has_paused || store.borrow().due().is_some() {
             changed.set(());
         }
@@ -110,7 +113,7 @@ impl<'s> Applier<'s> {
         if has_paused {
             yield_now().await;
         }
-        while !watches.settle(&store.borrow(), &mut self.work) {
+        while !store.borrow().settle_watches(&mut self.work) {
             self.pause_if_due().await;
         }
         self.work.spend(count);
@@ -122,7 +125,7 @@ impl<'s> Applier<'s> {
         let mut bases = Bases::default();
         loop {
             self.gather(entries, &mut bases).await;
-            if !self.server.store.borrow().is_too_heavy(&bases) {
+            if !self.shared.store.borrow().is_too_heavy(&bases) {
                 return (entries, bases);
             }
             (entries, bases) = match entries {
@@ -134,7 +137,7 @@ impl<'s> Applier<'s> {
     }
 
     async fn choose_slice<'a>(&mut self, entries: &'a [Entry], heavy: &Bases<'a>) -> Bases<'a> {
-        let (store, mut keys) = (&self.server.store, SliceKeys::default());
+        let (store, mut keys) = (&self.shared.store, SliceKeys::default());
         let mutations = store.borrow().unapplied(entries);
         for next @ (mutation, _) in mutations {
             store.borrow().consider_for_slice(next, heavy, &mut keys);
@@ -146,11 +149,28 @@ impl<'s> Applier<'s> {
 
     async fn gather<'a>(&mut self, entries: &'a [Entry], bases: &mut Bases<'a>) {
         while let Err(error) = self.try_gather(entries, bases).await {
-            if self.server.is_quarantined && matches!(error, EngineError::Corrupt(_)) {
-                self.server.drop_unreadable_bases(entries).await;
+            if self.shared.is_quarantined && matches!(error, EngineError::Corrupt(_)) {
+                self.drop_unreadable_bases(entries).await;
             }
-            self.server.on_read_error(error);
-            self.server.host.runtime.sleep(READ_RETRY_AFTER).await;
+            self.shared.on_read_error(error);
+            self.shared.host.runtime.sleep(READ_RETRY_AFTER).await;
+        }
+    }
+
+    /// An atomic operation on a key in a bad block has no known result. The key becomes a hole in
+    /// what is held, so that the stream can go on for the sake of the others.
+    async fn drop_unreadable_bases(&self, entries: &[Entry]) {
+        for entry in entries {
+            let keys = self.shared.store.borrow().bases_wanted(entry);
+            for key in keys {
+                if let Err(EngineError::Corrupt(_)) =
+                    self.shared.engine.get(vec![key.to_vec()]).await
+                {
+                    probe("storage: dropped a key that it could not read");
+                    let hole = KeyRange::new(Key::copy_from_slice(key), key_after(key));
+                    self.shared.store.borrow_mut().drop_range(&hole);
+                }
+            }
         }
     }
 
@@ -159,11 +179,11 @@ impl<'s> Applier<'s> {
         entries: &'a [Entry],
         bases: &mut Bases<'a>,
     ) -> Result<(), EngineError> {
-        let server @ Server { store, engine, .. } = &**self.server;
+        let shared @ Shared { store, engine, .. } = self.shared;
         let mut mutations = store.borrow().unapplied(entries).peekable();
         while mutations.peek().is_some() && !store.borrow().is_too_heavy(bases) {
             self.pause_if_due().await;
-            server.check_engine()?;
+            shared.check_engine()?;
             let cold =
                 store.borrow().gather_step(&mut mutations, &**engine, bases, &mut self.work)?;
             for cold in cold.chunks(COLD_KEYS_AT_ONCE) {
@@ -171,7 +191,7 @@ impl<'s> Applier<'s> {
                     .chunks(COLD_KEYS_IN_A_GROUP)
                     .map(|keys| keys.iter().map(|key| key.to_vec()).collect());
                 let values = try_join_all(groups.map(|keys| engine.get_urgently(keys))).await?;
-                server.check_engine()?;
+                shared.check_engine()?;
                 cold.iter()
                     .zip(values.into_iter().flatten())
                     .for_each(|(key, value)| bases.insert(key, value));

@@ -4,17 +4,18 @@
 //! here by construction: ranges are acquired only because of an earlier reading, every reading is
 //! at a fresh read version, and the server acts only on the last one, whose stamp it reports.
 
+use std::cell::{Ref, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
 use ledgerline_client::{Database, Pending, Transaction};
 use ledgerline_protocol::shard_map::{self, Revision};
-use ledgerline_protocol::{KeyRange, NodeId};
+use ledgerline_protocol::{KeyRange, NodeId, RangeList};
 use ledgerline_runtime::{Signal, probe};
 
 use super::range_map::RangeSet;
-use super::server::{Ending, Server};
+use super::shared::{Ending, Shared};
 use crate::host::Host;
 
 /// The stamp is read this often even if its watch stays silent.
@@ -84,28 +85,73 @@ async fn read(
     Ok((Assignment { stamp, ranges }, tx.watch(&stamp_key)))
 }
 
-impl Server {
+/// Which ranges a server is to have.
+pub struct Shards {
+    shared: Rc<Shared>,
+    /// The assignment that the server goes by.
+    assignment: RefCell<Option<Assignment>>,
+    /// What is assigned but not held. A server may have thousands of ranges, too many to compare
+    /// for each chunk that it copies.
+    missing: RefCell<RangeSet>,
+    /// The ranges that the stream carries: all that are held or assigned. With them is their
+    /// edition, which counts their changes.
+    followed: Signal<(u64, RangeList)>,
+}
+
+impl Shards {
+    pub fn new(shared: Rc<Shared>) -> Self {
+        let held = shared.store.borrow().held().without([]).ranges().collect();
+        let followed = Signal::new((0, held));
+        Self { shared, assignment: RefCell::default(), missing: RefCell::default(), followed }
+    }
+
+    pub fn assignment(&self) -> Option<Assignment> {
+        self.assignment.borrow().clone()
+    }
+
+    pub fn assigned(&self) -> Rc<RangeSet> {
+        self.assignment().map(|assignment| assignment.ranges).unwrap_or_default()
+    }
+
+    pub fn missing(&self) -> Ref<'_, RangeSet> {
+        self.missing.borrow()
+    }
+
+    pub fn on_copied(&self, range: &KeyRange) {
+        self.missing.borrow_mut().remove(range);
+    }
+
+    /// The ranges to read from the logs, after their edition.
+    pub fn followed(&self) -> (u64, RangeList) {
+        self.followed.get()
+    }
+
+    /// Ends once the followed ranges are no longer those of `edition`.
+    pub async fn superseded(&self, edition: u64) {
+        self.followed.wait_until(|(current, _)| *current != edition).await;
+    }
+
     /// Goes by each new assignment, until there has been nothing to hold for a while.
     pub async fn obey(&self, latest: &Signal<Option<Assignment>>) -> Ending {
         // Transactions under way may still read what has been dropped.
-        let linger = Duration::from_micros(self.host.settings.window_versions / 5);
+        let linger = Duration::from_micros(self.shared.host.settings.window_versions / 5);
         loop {
             let is_news = |latest: &Assignment| self.assignment.borrow().as_ref() != Some(latest);
             let news = latest.wait_for(|latest| latest.clone().filter(is_news));
             let is_empty = self.assignment.borrow().as_ref().is_some_and(|it| it.ranges.is_empty());
             let assignment = match is_empty {
-                true => self.host.runtime.timeout(linger, news).await,
+                true => self.shared.host.runtime.timeout(linger, news).await,
                 false => Ok(news.await),
             };
             let Ok(assignment) = assignment else { return Ending::Emptied };
-            self.between_entries().await;
+            self.shared.between_entries().await;
             self.adopt(assignment);
         }
     }
 
     /// Drops at once what is no longer assigned: in a bulk load, every moment costs more writes.
     fn adopt(&self, assignment: Assignment) {
-        let (assigned, mut store) = (assignment.ranges.clone(), self.store.borrow_mut());
+        let (assigned, mut store) = (assignment.ranges.clone(), self.shared.store.borrow_mut());
         tracing::debug!(stamp = assignment.stamp, "storage has a new assignment");
         self.assignment.replace(Some(assignment));
         store.cancel_copies(|range| assigned.max_over(range).is_none());
@@ -116,14 +162,14 @@ impl Server {
         }
         self.missing.replace(assigned.without(store.held().ranges()));
         store.drain_for(&self.missing.borrow());
-        drop(store);
         if !surplus.is_empty() {
-            self.watches.wake_all();
+            store.watches.wake_all();
         }
+        drop(store);
         let ranges = assigned.ranges().collect();
         if self.followed.read(|(_, followed)| *followed != ranges) {
             self.followed.update(|followed| *followed = (followed.0 + 1, ranges));
         }
-        self.changed.set(());
+        self.shared.changed.set(());
     }
 }

@@ -1,5 +1,6 @@
 //! Keeping the store up with the commit stream, which a [`Cursor`] reads from the logs.
 
+use std::cell::Cell;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
@@ -8,32 +9,61 @@ use futures::future::poll_immediate;
 use ledgerline_client::Database;
 use ledgerline_protocol::messages::log::{ChunkedCommit, Entry};
 use ledgerline_protocol::{BatchNumber, Mutation, Mutations, Version};
-use ledgerline_runtime::{Signal, probe, race, yield_now};
+use ledgerline_runtime::{Instant, Signal, probe, race, yield_now};
 
 use super::applier::Applier;
-use super::server::{Ending, Server};
-use crate::cursor::{Assembler, Cursor, NoEntry};
+use super::assignment::Shards;
+use super::reads::Reads;
+use super::shared::{Ending, Shared};
+use crate::cursor::{Assembler, Cursor, Hedges, NoEntry, Reader};
 use crate::host::Host;
 
 const INQUIRY_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long an entry that seems lost may still take, once the others are known to be serving.
 const LAST_CHANCE: Duration = Duration::from_secs(5);
 
-impl Server {
-    pub async fn follow(self: &Rc<Self>, database: &Database) -> Ending {
+pub struct Follower<'s> {
+    shared: &'s Shared,
+    reads: &'s Rc<Reads>,
+    shards: &'s Shards,
+    hedges: Hedges,
+    /// The last version that was applied without a drill's delay, and when.
+    last_on_time: Cell<(Version, Instant)>,
+}
+
+impl Reader for Follower<'_> {
+    fn wanted_since(&self) -> Option<Instant> {
+        self.reads.wanted_since()
+    }
+
+    async fn wants_more(&self) {
+        self.reads.wants_more().await;
+    }
+
+    fn hedges(&self) -> &Hedges {
+        &self.hedges
+    }
+}
+
+impl<'s> Follower<'s> {
+    pub fn new(shared: &'s Shared, reads: &'s Rc<Reads>, shards: &'s Shards) -> Self {
+        Self { shared, reads, shards, hedges: Hedges::default(), last_on_time: Cell::default() }
+    }
+
+    pub async fn run(&self, database: &Database) -> Ending {
         let lost_after = Signal::default();
         race(self.follow_logs(&lost_after), self.give_up_on_lost_entry(&lost_after, database)).await
     }
 
     /// Goes on asking for an entry that seems lost, and only notes the batch before it.
-    async fn follow_logs(self: &Rc<Self>, lost_after: &Signal<Option<BatchNumber>>) -> Ending {
+    async fn follow_logs(&self, lost_after: &Signal<Option<BatchNumber>>) -> Ending {
         loop {
-            let (edition, ranges) = self.followed.get();
-            let position = self.store.borrow().applied().number;
-            let cursor = Cursor::after(self.host.clone(), position, ranges);
+            let (edition, ranges) = self.shards.followed();
+            let position = self.shared.store.borrow().applied().number;
+            let cursor = Cursor::after(self.shared.host.clone(), position, ranges);
             let outdated = async {
-                self.followed.wait_until(|(current, _)| *current != edition).await;
-                self.between_entries().await;
+                self.shards.superseded(edition).await;
+                self.shared.between_entries().await;
                 Ok(())
             };
             // `outdated` is asked first, so no entry is begun that was filtered by other ranges.
@@ -41,7 +71,7 @@ impl Server {
                 Err(NoEntry::Trimmed) => return Ending::Trimmed,
                 Err(NoEntry::Lost) => {
                     probe("storage: its logs seem to have lost an entry");
-                    lost_after.set(Some(self.store.borrow().applied().number));
+                    lost_after.set(Some(self.shared.store.borrow().applied().number));
                 }
                 Ok(()) => {}
             }
@@ -58,9 +88,9 @@ impl Server {
         loop {
             let last = lost_after.wait_for(Option::clone).await;
             lost_after.set(None);
-            let is_stuck = || self.store.borrow().applied().number == last;
+            let is_stuck = || self.shared.store.borrow().applied().number == last;
             if is_stuck() && self.others_serve_all(database).await {
-                self.host.runtime.sleep(LAST_CHANCE).await;
+                self.shared.host.runtime.sleep(LAST_CHANCE).await;
                 if is_stuck() {
                     probe("storage: gave up on an entry that its logs had lost");
                     return Ending::Trimmed;
@@ -72,7 +102,7 @@ impl Server {
     /// For a server that is stuck in the past. If nobody else has its shards as they are now, its
     /// old data may be the last there is, and must stay.
     async fn others_serve_all(&self, database: &Database) -> bool {
-        let held: Vec<_> = self.store.borrow().held().ranges().cloned().collect();
+        let held: Vec<_> = self.shared.store.borrow().held().ranges().cloned().collect();
         let all = async {
             for range in &held {
                 for shard in database.run(|tx| tx.locations(range.clone())).await? {
@@ -81,20 +111,20 @@ impl Server {
             }
             Ok::<_, ledgerline_client::Error>(())
         };
-        matches!(self.host.runtime.timeout(INQUIRY_TIMEOUT, all).await, Ok(Ok(())))
+        matches!(self.shared.host.runtime.timeout(INQUIRY_TIMEOUT, all).await, Ok(Ok(())))
     }
 
-    async fn consume(self: &Rc<Self>, mut cursor: Cursor) -> Result<(), NoEntry> {
-        let mut assembler = Assembler::new(self.store.borrow().budget_bytes());
-        let mut applier = Applier::new(self);
+    async fn consume(&self, mut cursor: Cursor) -> Result<(), NoEntry> {
+        let mut assembler = Assembler::new(self.shared.store.borrow().budget_bytes());
+        let mut applier = Applier::new(self.shared, self.reads);
         loop {
             let entries = {
-                let mut next = pin!(cursor.next(&**self));
+                let mut next = pin!(cursor.next(self));
                 match poll_immediate(&mut next).await {
                     Some(entries) => entries?,
                     None => {
                         // Other tasks get in while it waits, so a new step begins.
-                        applier = Applier::new(self);
+                        applier = Applier::new(self.shared, self.reads);
                         next.await?
                     }
                 }
@@ -104,7 +134,7 @@ impl Server {
             let mut applied = 0;
             for (index, entry) in entries.iter().enumerate() {
                 self.count_traffic(entry);
-                if let Some(commit_chunks) = assembler.on_entry(entry, &cursor, &**self).await? {
+                if let Some(commit_chunks) = assembler.on_entry(entry, &cursor, self).await? {
                     applier.apply_all(&entries[applied..index]).await;
                     applier.deliver(commit_chunks, entry).await;
                     applied = index + 1;
@@ -118,7 +148,7 @@ impl Server {
 
     /// Waits until `version` is as late as a drill asks for. Versions keep time in microseconds.
     async fn suffer_drill(&self, version: Version) {
-        let Host { runtime, storage_lag, .. } = &*self.host;
+        let Host { runtime, storage_lag, .. } = &*self.shared.host;
         let (lag, now) = (storage_lag.get(), runtime.now());
         if lag.is_zero() {
             return self.last_on_time.set((version, now));
@@ -133,7 +163,7 @@ impl Server {
     /// A chunk counts when it comes, which is when most of its work is done.
     fn count_traffic(&self, entry: &Entry) {
         let commit_chunk = entry.chunked_commit.iter().flat_map(ChunkedCommit::commit_chunk);
-        let mut traffic = self.traffic.borrow_mut();
+        let mut traffic = self.shared.traffic.borrow_mut();
         for Mutation { key, operand, .. } in
             commit_chunk.chain([&entry.mutations]).flat_map(Mutations::iter)
         {

@@ -7,8 +7,8 @@
 //!                                    └──────────────┘
 //! ```
 //!
-//! [`store`] keeps the rule that makes reads right, and is the place to start. The tasks around it
-//! share one [`Server`]. This module gives each server its life: whatever goes wrong, the cure is
+//! [`store`] keeps the rule that makes reads right, and is the place to start. The jobs around it
+//! make up a [`Server`]. This module gives each server its life: whatever goes wrong, the cure is
 //! to start another, from what the engine holds or, if that is of no use, from nothing. Even then
 //! the old store is kept, for as long as it may be the last copy of anything: see [`quarantine`].
 
@@ -19,12 +19,13 @@ mod copy;
 mod follow;
 mod heads;
 mod hot_prefixes;
+mod measure;
 mod persist;
 mod quarantine;
 mod range_map;
 mod reads;
-mod request;
 mod server;
+mod shared;
 mod size_sample;
 mod store;
 mod traffic;
@@ -35,6 +36,7 @@ mod work;
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use ledgerline_client::{Database, Options};
 use ledgerline_engine::{Direction, Engine, EngineError, Limit, Pending};
@@ -45,7 +47,7 @@ use ledgerline_protocol::messages::storage::{
 use ledgerline_protocol::metrics::HotPrefix;
 use ledgerline_protocol::status::StorageReport;
 use ledgerline_protocol::{BatchId, KeyRange};
-use ledgerline_rpc::Incoming;
+use ledgerline_rpc::{Incoming, Responder};
 use ledgerline_runtime::{Disk, Signal, Tasks, probe, race};
 
 use self::assignment::Assignment;
@@ -53,8 +55,9 @@ use self::cache::Cache;
 use self::copy::CopyLimiter;
 use self::persist::DISK_RETRY_AFTER;
 use self::quarantine::Quarantine;
-use self::request::Read;
-use self::server::{Ending, Server};
+use self::reads::Read;
+use self::server::Server;
+use self::shared::Ending;
 use self::size_sample::SizeSample;
 use self::store::Manifest;
 use crate::cursor;
@@ -66,14 +69,10 @@ pub struct Storage {
     tasks: Tasks,
     database: Database,
     engine: Rc<Cache>,
-    /// Only asked how full it is.
-    disk: Arc<dyn Disk>,
     assignment: Signal<Option<Assignment>>,
     copy_limiter: CopyLimiter,
-    /// Set while the disk has no room for more beside a store that was quarantined.
-    is_copying_halted: Signal<bool>,
     state: RefCell<State>,
-    quarantine: RefCell<Quarantine>,
+    quarantine: Quarantine,
 }
 
 #[derive(Clone)]
@@ -98,17 +97,23 @@ impl Storage {
         let share = host.settings.memory(Share::Cache) as u64;
         let cache = Cache::new(engine, share.min(host.settings.cache_bytes_max) as usize);
         tasks.spawn(cache.clone().keep_filling());
+        let engine = Rc::new(cache);
+        let quarantine = Quarantine::new(
+            host.clone(),
+            database.clone(),
+            engine.clone(),
+            disk,
+            assignment.clone(),
+        );
         let storage = Rc::new(Self {
             host,
             tasks: tasks.clone(),
             database,
-            engine: Rc::new(cache),
-            disk,
+            engine,
             assignment,
             copy_limiter: CopyLimiter::default(),
-            is_copying_halted: Signal::default(),
             state: RefCell::new(State::Opening(None)),
-            quarantine: RefCell::new(Quarantine::None),
+            quarantine,
         });
         tasks.spawn(storage.clone().run());
         storage
@@ -128,8 +133,9 @@ impl Storage {
     }
 
     fn on_read(&self, read: Read) {
-        match (self.offer_quarantined(read), self.server()) {
-            (Some(read), Ok(server)) => server.on_read(read),
+        let server = self.server();
+        match (self.quarantine.offer(read, server.as_deref().ok()), server) {
+            (Some(read), Ok(server)) => server.reads.on_read(read),
             (Some(read), Err(error)) => read.refuse(error),
             (None, _) => {}
         }
@@ -137,23 +143,24 @@ impl Storage {
 
     pub fn report(&self) -> StorageReport {
         let report = self.server().ok().map(|server| server.report(&self.engine));
-        self.quarantine.borrow().add_to(report, &self.engine)
+        self.quarantine.add_to(report)
     }
 
     pub fn hot_prefixes(&self) -> Vec<HotPrefix> {
-        self.server().map_or(Vec::new(), |it| it.traffic.borrow_mut().by_key().hot_prefixes())
+        self.server()
+            .map_or(Vec::new(), |it| it.shared.traffic.borrow_mut().by_key().hot_prefixes())
     }
 
     pub fn queues(&self) -> Option<[(&'static str, usize); 3]> {
         let server = self.server().ok()?;
-        let [parked, cold] = server.waiting.queues();
-        Some([parked, cold, ("storage_window_bytes", server.store.borrow().window.bytes())])
+        let [parked, cold] = server.reads.queues();
+        Some([parked, cold, ("storage_window_bytes", server.shared.store.borrow().window.bytes())])
     }
 
     /// Whether it is still opening, or refuses readers for lack of their versions.
     pub fn is_behind(&self) -> bool {
         match self.server() {
-            Ok(server) => server.is_behind(),
+            Ok(server) => server.reads.is_behind(),
             Err(error) => error != ReadError::NotHere,
         }
     }
@@ -163,7 +170,7 @@ impl Storage {
             State::Opening(error) => error.as_ref().map(EngineError::to_string),
             State::Blank => None,
             State::Serving(server) => {
-                server.disk_error.borrow().as_ref().map(EngineError::to_string)
+                server.persister.disk_error().as_ref().map(EngineError::to_string)
             }
         }
     }
@@ -171,7 +178,7 @@ impl Storage {
     fn handle_other(self: &Rc<Self>, incoming: Incoming) {
         match incoming.tag() {
             Watch::TAG => match (incoming.stream(), self.server()) {
-                (Some((watch, feed)), Ok(server)) => server.on_watch(watch, feed),
+                (Some((watch, feed)), Ok(server)) => server.reads.on_watch(watch, feed),
                 (Some((_, feed)), Err(error)) => feed.finish(&Err(error)),
                 (None, _) => {}
             },
@@ -200,6 +207,28 @@ impl Storage {
         }
     }
 
+    fn on_fetch(self: &Rc<Self>, mut fetch: Fetch, reply: Responder<Fetch>) {
+        let wait = match self.server() {
+            Ok(server) => self.copy_limiter.admit(&server.shared, &mut fetch),
+            Err(_) => Some(Duration::ZERO),
+        };
+        let Some(wait) = wait else {
+            probe("storage: had too many copies to serve");
+            return reply.send(&Err(ReadError::Overloaded));
+        };
+        let this = self.clone();
+        self.tasks.spawn(async move {
+            if !wait.is_zero() {
+                this.host.runtime.sleep(wait).await;
+            }
+            // The newest version stays readable for longest, and leaves the least to fold in.
+            let servers = this.server().into_iter().chain(this.quarantine.server());
+            let applied = servers.map(|server| server.shared.store.borrow().applied().version);
+            fetch.version = applied.fold(fetch.version, Ord::max);
+            this.on_read(Read::Fetch(fetch, reply));
+        });
+    }
+
     fn server(&self) -> Result<Rc<Server>, ReadError> {
         match &*self.state.borrow() {
             State::Opening(_) => Err(ReadError::Overloaded),
@@ -210,19 +239,17 @@ impl Storage {
 
     fn inventory_report(&self) -> InventoryReport {
         let (assignment, durable) = match &*self.state.borrow() {
-            _ if matches!(*self.quarantine.borrow(), Quarantine::Opening) => {
-                (None, Manifest::default())
-            }
+            _ if self.quarantine.is_opening() => (None, Manifest::default()),
             State::Opening(_) => (None, Manifest::default()),
             State::Blank => (self.assignment.get(), Manifest::default()),
-            State::Serving(server) => (server.assignment.borrow().clone(), server.safely_held()),
+            State::Serving(server) => (server.shards.assignment(), server.persister.safely_held()),
         };
         let lacking =
             assignment.as_ref().map(|assignment| assignment.ranges.without(durable.held.ranges()));
         InventoryReport {
             node: self.host.info.id,
             stamp: assignment.map(|assignment| assignment.stamp),
-            durable: self.quarantine.borrow().hold_back(durable.position),
+            durable: self.quarantine.hold_back(durable.position),
             lacking: lacking.unwrap_or_default().ranges().cloned().collect(),
         }
     }
@@ -231,11 +258,14 @@ impl Storage {
         let mut may_found = true;
         loop {
             let quarantine = self.persevere(|| self.engine.quarantine()).await;
-            let ending =
-                race(self.keep_quarantined(quarantine), self.serve_until_spoiled(&mut may_found))
-                    .await;
+            let new = || self.server().ok();
+            let ending = race(
+                self.quarantine.keep(quarantine, &new),
+                self.serve_until_spoiled(&mut may_found),
+            )
+            .await;
             tracing::warn!(reason = %ending, "storage quarantines its store, and starts afresh");
-            self.quarantine.replace(Quarantine::Opening);
+            self.quarantine.expect_store();
             self.persevere(|| self.engine.put_in_quarantine()).await;
         }
     }
@@ -293,15 +323,9 @@ impl Storage {
         Ok(Tasks::run(async |tasks| {
             let (host, engine) = (self.host.clone(), self.engine.clone());
             let server = Server::new(host, tasks.clone(), engine, manifest, sizes, false);
-            server.store.borrow_mut().stagger(self.host.runtime.random_fraction());
             self.state.replace(State::Serving(server.clone()));
-            tasks.spawn(server.clone().copy(self.database.clone(), self.is_copying_halted.clone()));
-            let failure = server.ending.wait_for(Option::clone);
-            race(
-                race(failure, server.obey(&self.assignment)),
-                race(server.follow(&self.database), server.persist(metadata)),
-            )
-            .await
+            let is_copying_halted = self.quarantine.is_copying_halted.clone();
+            server.run(&self.database, metadata, &self.assignment, is_copying_halted).await
         })
         .await)
     }

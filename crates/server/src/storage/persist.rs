@@ -1,13 +1,16 @@
 //! Handing segments to the engine, and riding out a disk that is full or failing.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_engine::EngineError;
+use ledgerline_protocol::BatchId;
 use ledgerline_protocol::stored::{self, FormatError};
 use ledgerline_runtime::{probe, yield_now};
 
-use super::server::{Ending, Server};
+use super::shared::{Ending, Shared};
 use super::store::{Manifest, Source, Unwritten};
 use super::window::Segment;
 use crate::halt::Halt;
@@ -29,21 +32,51 @@ pub async fn load_manifest(halt: &Halt, metadata: &[u8]) -> Result<Manifest, Eng
     manifest.ok_or_else(|| EngineError::Corrupt("the manifest fails its checksum".into()))
 }
 
-impl Server {
+pub struct Persister {
+    shared: Rc<Shared>,
+    /// What would survive a power cut.
+    durable: RefCell<Manifest>,
+    disk_error: RefCell<Option<EngineError>>,
+}
+
+impl Persister {
+    pub fn new(shared: Rc<Shared>, durable: Manifest) -> Self {
+        Self { shared, durable: RefCell::new(durable), disk_error: RefCell::default() }
+    }
+
+    pub fn durable_position(&self) -> BatchId {
+        self.durable.borrow().position
+    }
+
+    /// Why the last write failed, until one succeeds.
+    pub fn disk_error(&self) -> Option<EngineError> {
+        self.disk_error.borrow().clone()
+    }
+
+    /// What is durable and will stay so. A dropped range is on disk for a few seconds more, and its
+    /// clear may be on the way to the engine even though it has been copied again.
+    pub fn safely_held(&self) -> Manifest {
+        let (mut durable, store) = (self.durable.borrow().clone(), self.shared.store.borrow());
+        let dropped = durable.held.without(store.held().ranges());
+        let unwritten = store.unwritten_copies().map(|(range, _)| range);
+        dropped.ranges().chain(unwritten).for_each(|range| durable.held.remove(range));
+        durable
+    }
+
     /// `on_disk` is the metadata that the engine was opened with.
-    pub async fn persist(&self, mut on_disk: Option<Vec<u8>>) -> Ending {
+    pub async fn run(&self, mut on_disk: Option<Vec<u8>>) -> Ending {
         let mut written = self.durable.borrow().clone();
         loop {
-            self.wait_for(|store| store.due().map(drop)).await;
-            let unwritten = self.store.borrow_mut().begin_write().expect("it is due");
+            self.shared.wait_for(|store| store.due().map(drop)).await;
+            let unwritten = self.shared.store.borrow_mut().begin_write().expect("it is due");
             written.advance(&unwritten.source);
             let metadata = encode_manifest(&written);
-            let must_sync = self.store.borrow().needs_sync(&unwritten.source)
+            let must_sync = self.shared.store.borrow().needs_sync(&unwritten.source)
                 && !self.can_share_next_sync(&unwritten);
             while let Err(error) = self.write(&unwritten, metadata.clone(), must_sync).await {
                 match self.reopen(error).await {
                     Ok(found) if found == on_disk || found.as_ref() == Some(&metadata) => {
-                        self.is_suspect.set(false)
+                        self.shared.is_suspect.set(false)
                     }
                     Ok(_) => return Ending::RolledBack,
                     Err(error) => return error.into(),
@@ -54,8 +87,8 @@ impl Server {
             if must_sync {
                 self.durable.replace(written.clone());
             }
-            self.store.borrow_mut().finish_write(&unwritten);
-            self.changed.set(());
+            self.shared.store.borrow_mut().finish_write(&unwritten);
+            self.shared.changed.set(());
             free(unwritten.segment).await;
         }
     }
@@ -67,8 +100,8 @@ impl Server {
         let Source::Stream { position, dropped, .. } = source else { return false };
         let unsynced_versions = position.version.since(self.durable.borrow().position.version);
         dropped.is_empty()
-            && segment.bytes() >= self.store.borrow().segment_bytes_max()
-            && unsynced_versions < self.host.settings.window_versions / 2
+            && segment.bytes() >= self.shared.store.borrow().segment_bytes_max()
+            && unsynced_versions < self.shared.host.settings.window_versions / 2
     }
 
     async fn write(
@@ -78,10 +111,10 @@ impl Server {
         must_sync: bool,
     ) -> Result<(), EngineError> {
         let write = async {
-            self.engine.write(unwritten.batch(), metadata).await?;
-            if must_sync { self.engine.make_durable().await } else { Ok(()) }
+            self.shared.engine.write(unwritten.batch(), metadata).await?;
+            if must_sync { self.shared.engine.make_durable().await } else { Ok(()) }
         };
-        self.host.timed(&self.host.metrics.stages.engine_write, write).await
+        self.shared.host.timed(&self.shared.host.metrics.stages.engine_write, write).await
     }
 
     /// Opens the engine again after a failed write. Reads go on between the attempts, and the
@@ -93,9 +126,9 @@ impl Server {
             if self.disk_error.replace(Some(error.clone())).as_ref() != Some(&error) {
                 tracing::warn!(%error, "storage cannot write, and will keep trying");
             }
-            self.host.runtime.sleep(DISK_RETRY_AFTER).await;
-            self.is_suspect.set(true);
-            match self.engine.open().await {
+            self.shared.host.runtime.sleep(DISK_RETRY_AFTER).await;
+            self.shared.is_suspect.set(true);
+            match self.shared.engine.open().await {
                 Ok(metadata) => return Ok(metadata),
                 Err(next) => error = next,
             }

@@ -13,30 +13,35 @@
 //!   servers** have read without fault all that is assigned. They never answer that from a store
 //!   that is quarantined, and only such a store is discarded, so two damaged servers cannot rely on each
 //!   other.
-//! - It never counts as a copy: [`InventoryReport`](super::InventoryReport) tells only of the new store.
+//! - It never counts as a copy: the inventory tells only of the new store.
 //! - It holds back the trim point while it follows the stream, or it could not go on answering.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::future::pending;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, future::join_all};
+use ledgerline_client::Database;
 use ledgerline_engine::{Engine, EngineError};
 use ledgerline_protocol::limits::COPIES;
-use ledgerline_protocol::messages::log::Entry;
 use ledgerline_protocol::messages::storage::{Digest, Fetch, ReadError, Scan};
 use ledgerline_protocol::status::StorageReport;
-use ledgerline_protocol::{BatchId, Key, KeyRange, key_after};
-use ledgerline_runtime::{Tasks, probe, race};
+use ledgerline_protocol::{BatchId, Key, KeyRange};
+use ledgerline_runtime::{Disk, Signal, Tasks, probe, race};
 
+use super::assignment::Assignment;
 use super::cache::Cache;
+use super::copy;
 use super::persist::{DISK_RETRY_AFTER, load_manifest};
 use super::range_map::RangeSet;
-use super::request::Read;
-use super::server::{Ending, Server};
+use super::reads::Read;
+use super::server::Server;
+use super::shared::Ending;
 use super::size_sample::SizeSample;
-use super::{Storage, copy};
+use super::store::Store;
 use crate::cursor;
 use crate::host::Host;
 
@@ -46,7 +51,21 @@ const DIGEST_TIMEOUT: Duration = Duration::from_secs(2);
 const ATTEMPTS: u32 = 10;
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(10);
 
-pub enum Quarantine {
+/// The store that was quarantined, if there is one.
+pub struct Quarantine {
+    host: Rc<Host>,
+    database: Database,
+    /// The engine of the new store, which keeps the old ones.
+    engine: Rc<Cache>,
+    /// Only asked how full it is.
+    disk: Arc<dyn Disk>,
+    assignment: Signal<Option<Assignment>>,
+    /// Set while the disk has no room for more beside the old store.
+    pub is_copying_halted: Signal<bool>,
+    state: RefCell<State>,
+}
+
+enum State {
     None,
     Opening,
     Serving(Rc<Server>),
@@ -54,39 +73,58 @@ pub enum Quarantine {
     Mute,
 }
 
+/// Gives the server of the new store, while there is one.
+type NewServer<'a> = &'a dyn Fn() -> Option<Rc<Server>>;
+
 impl Quarantine {
+    pub fn new(
+        host: Rc<Host>,
+        database: Database,
+        engine: Rc<Cache>,
+        disk: Arc<dyn Disk>,
+        assignment: Signal<Option<Assignment>>,
+    ) -> Self {
+        let (is_copying_halted, state) = (Signal::default(), RefCell::new(State::None));
+        Self { host, database, engine, disk, assignment, is_copying_halted, state }
+    }
+
     pub fn server(&self) -> Option<Rc<Server>> {
-        if let Self::Serving(server) = self { Some(server.clone()) } else { None }
+        if let State::Serving(server) = &*self.state.borrow() { Some(server.clone()) } else { None }
+    }
+
+    /// Whether it is not known yet what the old store holds.
+    pub fn is_opening(&self) -> bool {
+        matches!(*self.state.borrow(), State::Opening)
+    }
+
+    /// For just before a store is put in quarantine.
+    pub fn expect_store(&self) {
+        self.state.replace(State::Opening);
     }
 
     pub fn hold_back(&self, durable: BatchId) -> BatchId {
-        match self {
-            Self::Serving(server) => durable.min(server.durable.borrow().position),
-            _ => durable,
-        }
+        self.server().map_or(durable, |old| durable.min(old.persister.durable_position()))
     }
 
     /// Completes the report of the new store, if there is one.
-    pub fn add_to(&self, new: Option<StorageReport>, cache: &Cache) -> StorageReport {
-        let old = self.server().map(|server| server.report(cache));
+    pub fn add_to(&self, new: Option<StorageReport>) -> StorageReport {
+        let old = self.server().map(|server| server.report(&self.engine));
         let holds_map = new.iter().chain(&old).any(|report| report.holds_map);
-        let is_rebuilding = !matches!(self, Self::None);
+        let is_rebuilding = !matches!(*self.state.borrow(), State::None);
         StorageReport { holds_map, is_rebuilding, ..new.or(old).unwrap_or_default() }
     }
-}
 
-impl Storage {
     /// Serves from `engine` until it is no longer needed, and then discards it. Never ends.
-    pub(super) async fn keep_quarantined<T>(&self, engine: Option<Rc<dyn Engine>>) -> T {
+    pub async fn keep<T>(&self, engine: Option<Rc<dyn Engine>>, new: NewServer<'_>) -> T {
         if let Some(engine) = engine {
-            self.quarantine.replace(Quarantine::Opening);
+            self.state.replace(State::Opening);
             // A store that is not understood must stop the node before it can be discarded.
             if let Ok(Some(metadata)) = engine.open().await {
                 _ = load_manifest(&self.host.halt, &metadata).await;
             }
-            let needless = race(self.rebuilt(), self.vouched_for());
-            race(needless, race(self.watch_free_space(), self.serve_quarantined(&engine))).await;
-            self.quarantine.replace(Quarantine::Mute);
+            let needless = race(self.rebuilt(new), self.vouched_for());
+            race(needless, race(self.watch_free_space(), self.serve(&engine))).await;
+            self.state.replace(State::Mute);
             while self.engine.discard_quarantined().await.is_err() {
                 self.host.runtime.sleep(DISK_RETRY_AFTER).await;
             }
@@ -94,11 +132,11 @@ impl Storage {
             probe("storage: discarded what it had quarantined");
             tracing::info!("storage no longer needs the store that it had quarantined");
         }
-        self.quarantine.replace(Quarantine::None);
+        self.state.replace(State::None);
         pending().await
     }
 
-    async fn rebuilt(&self) {
+    async fn rebuilt(&self, new: NewServer<'_>) {
         // A founder holds all the keys from the start, but as they were before the first commit.
         let present = cursor::watermark(&self.host).await;
         let first = self.assignment.wait_for(Clone::clone).await;
@@ -109,12 +147,12 @@ impl Storage {
                 owed = owed.without(owed.without(latest.ranges.ranges()).ranges());
             }
             let holds_all = |server: Rc<Server>| {
-                let durable = server.safely_held();
-                server.check_engine().is_ok()
+                let durable = server.persister.safely_held();
+                server.shared.check_engine().is_ok()
                     && durable.position >= present
                     && owed.without(durable.held.ranges()).is_empty()
             };
-            if owed.is_empty() || self.server().is_ok_and(holds_all) {
+            if owed.is_empty() || new().is_some_and(holds_all) {
                 return;
             }
             self.host.runtime.sleep(LOOK_EVERY).await;
@@ -175,12 +213,11 @@ impl Storage {
         (ends.len() >= COPIES - 1).then(|| ends.into_iter().min())?
     }
 
-    async fn serve_quarantined(&self, engine: &Rc<dyn Engine>) {
+    async fn serve(&self, engine: &Rc<dyn Engine>) {
         let mut last = None;
         loop {
-            let (Ok(ending) | Err(ending)) = self.live_quarantined(engine).await;
-            let has_served =
-                matches!(self.quarantine.replace(Quarantine::Mute), Quarantine::Serving(_));
+            let (Ok(ending) | Err(ending)) = self.live(engine).await;
+            let has_served = matches!(self.state.replace(State::Mute), State::Serving(_));
             if last.replace(ending.to_string()) != last {
                 tracing::warn!(reason = %ending, "storage cannot serve what it has quarantined");
             }
@@ -192,78 +229,58 @@ impl Storage {
         }
     }
 
-    /// It takes no notice of assignments, and so neither copies nor sheds.
-    async fn live_quarantined(&self, engine: &Rc<dyn Engine>) -> Result<Ending, Ending> {
+    async fn live(&self, engine: &Rc<dyn Engine>) -> Result<Ending, Ending> {
         let metadata = engine.open().await?.ok_or(Ending::Emptied)?;
         let manifest = load_manifest(&self.host.halt, &metadata).await?;
         Ok(Tasks::run(async |tasks| {
             let (host, sizes) = (self.host.clone(), SizeSample::new());
             let server = Server::new(host, tasks.clone(), engine.clone(), manifest, sizes, true);
-            self.quarantine.replace(Quarantine::Serving(server.clone()));
-            race(server.follow(&self.database), server.persist(Some(metadata))).await
+            self.state.replace(State::Serving(server.clone()));
+            server.keep_up(&self.database, Some(metadata)).await
         })
         .await)
     }
 
     /// Hands the read back, unless only the old store can answer it.
-    pub(super) fn offer_quarantined(&self, read: Read) -> Option<Read> {
-        let Quarantine::Serving(old) = &*self.quarantine.borrow() else { return Some(read) };
+    pub fn offer(&self, read: Read, new: Option<&Server>) -> Option<Read> {
+        let Some(old) = self.server() else { return Some(read) };
         // A digest is to tell whether this is a whole replica.
-        if matches!(read, Read::Digest(..))
-            || self.server().is_ok_and(|new| new.admit(&read).is_ok())
+        if matches!(read, Read::Digest(..)) || new.is_some_and(|new| new.reads.admit(&read).is_ok())
         {
             return Some(read);
         }
-        let read = old.stop_short_of_holes(read);
-        if !matches!(old.admit(&read), Ok(()) | Err(ReadError::Behind(_))) {
+        let read = stop_short_of_holes(&old.shared.store.borrow(), read);
+        if !matches!(old.reads.admit(&read), Ok(()) | Err(ReadError::Behind(_))) {
             return Some(read);
         }
         probe("storage: gave a read to what it had quarantined");
-        old.on_read(read);
+        old.reads.on_read(read);
         None
     }
 }
 
-impl Server {
-    /// An atomic operation on a key in a bad block has no known result. The key becomes a hole in
-    /// what is held, so that the stream can go on for the sake of the others.
-    pub async fn drop_unreadable_bases(&self, entries: &[Entry]) {
-        for entry in entries {
-            let keys = self.store.borrow().bases_wanted(entry);
-            for key in keys {
-                if let Err(EngineError::Corrupt(_)) = self.engine.get(vec![key.to_vec()]).await {
-                    probe("storage: dropped a key that it could not read");
-                    let hole = KeyRange::new(Key::copy_from_slice(key), key_after(key));
-                    self.store.borrow_mut().drop_range(&hole);
-                }
+fn stop_short_of_holes(store: &Store, read: Read) -> Read {
+    match read {
+        Read::Scan(scan @ Scan { reverse: false, .. }, responder) => {
+            match before_first_hole(store, &scan.range) {
+                Some(range) => Read::Part(Scan { range, ..scan }, responder),
+                None => Read::Scan(scan, responder),
             }
         }
+        Read::Fetch(fetch @ Fetch { reverse: false, .. }, responder) => {
+            let range = before_first_hole(store, &fetch.range).unwrap_or(fetch.range);
+            Read::Fetch(Fetch { range, ..fetch }, responder)
+        }
+        read => read,
     }
+}
 
-    fn stop_short_of_holes(&self, read: Read) -> Read {
-        match read {
-            Read::Scan(scan @ Scan { reverse: false, .. }, responder) => {
-                match self.before_first_hole(&scan.range) {
-                    Some(range) => Read::Part(Scan { range, ..scan }, responder),
-                    None => Read::Scan(scan, responder),
-                }
-            }
-            Read::Fetch(fetch @ Fetch { reverse: false, .. }, responder) => {
-                let range = self.before_first_hole(&fetch.range).unwrap_or(fetch.range);
-                Read::Fetch(Fetch { range, ..fetch }, responder)
-            }
-            read => read,
-        }
+/// `None` if `range` has no hole, or begins with one.
+fn before_first_hole(store: &Store, range: &KeyRange) -> Option<KeyRange> {
+    let mut end = &range.begin;
+    for (held, _) in store.held().overlapping(&range.begin, &range.end) {
+        end = if held.begin <= *end { &held.end } else { break };
     }
-
-    /// `None` if `range` has no hole, or begins with one.
-    fn before_first_hole(&self, range: &KeyRange) -> Option<KeyRange> {
-        let store = self.store.borrow();
-        let mut end = &range.begin;
-        for (held, _) in store.held().overlapping(&range.begin, &range.end) {
-            end = if held.begin <= *end { &held.end } else { break };
-        }
-        (range.begin < *end && *end < range.end)
-            .then(|| KeyRange::new(range.begin.clone(), end.clone()))
-    }
+    (range.begin < *end && *end < range.end)
+        .then(|| KeyRange::new(range.begin.clone(), end.clone()))
 }

@@ -10,28 +10,15 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::rc::{Rc, Weak};
-use std::time::Duration;
 
-use ledgerline_engine::Cached;
-use ledgerline_protocol::messages::storage::{ReadError, Watch};
-use ledgerline_protocol::{Key, SYSTEM_BEGIN, Trust, Value, Version};
-use ledgerline_rpc::{CallerId, Feed};
-use ledgerline_runtime::{Signal, probe};
+use ledgerline_protocol::messages::storage::Watch;
+use ledgerline_protocol::{Key, Value};
+use ledgerline_rpc::CallerId;
+use ledgerline_runtime::Signal;
 use rustc_hash::FxHashMap;
 
-use super::server::Server;
-use super::store::Store;
-use super::window::LATEST;
+use super::window::{LATEST, Window};
 use super::work::Work;
-use crate::memory::Share;
-
-/// How often a watch makes sure that the server is still following the stream.
-const PROGRESS_TICK: Duration = Duration::from_secs(3);
-/// How long, and in what steps, a watch waits for its version to arrive.
-const ARRIVAL_TICK: Duration = Duration::from_millis(5);
-const ARRIVAL_TICKS_MAX: u32 = 10;
-/// What each watch takes beyond its key and value.
-const OVERHEAD_BYTES: usize = 1024;
 
 #[derive(Default)]
 pub struct Watches {
@@ -61,13 +48,13 @@ struct Memory {
 }
 
 /// A watch's place in a group.
-struct Member<'a> {
+pub struct Member<'a> {
     watches: &'a Watches,
     group: Rc<Group>,
 }
 
 /// A watch's part of the memory.
-struct Reservation {
+pub struct Reservation {
     watches: Rc<Watches>,
     caller: CallerId,
     bytes: usize,
@@ -92,12 +79,11 @@ impl Watches {
     }
 
     /// Arms or wakes each touched group, between entries. Says whether it got to the end.
-    pub fn settle(&self, store: &Store, work: &mut Work) -> bool {
+    pub fn settle(&self, window: &Window, work: &mut Work) -> bool {
         let groups = &mut *self.groups.borrow_mut();
         while let Some(touched) = groups.touched.pop_front() {
             if let Some(group) = touched.upgrade() {
-                let is_as_before =
-                    store.window.get(&group.key, LATEST) == Some(group.value.as_deref());
+                let is_as_before = window.get(&group.key, LATEST) == Some(group.value.as_deref());
                 let armed = groups.armed(&group.value);
                 // A newer group may have taken its place, which its watches will then join.
                 if is_as_before && !armed.contains_key(&group.key) {
@@ -122,17 +108,22 @@ impl Watches {
     }
 
     /// For a watch whose key has been seen to have its value, at a version that is still readable.
-    fn join(&self, Watch { key, value, .. }: &Watch, store: &Store) -> Member<'_> {
+    pub fn join(
+        &self,
+        Watch { key, value, .. }: &Watch,
+        window: &Window,
+        is_mid_entry: bool,
+    ) -> Member<'_> {
         let groups = &mut *self.groups.borrow_mut();
         let armed = groups.armed(value).get(key).and_then(Weak::upgrade);
-        let is_current = store.window.get(key, LATEST).is_none_or(|it| it == value.as_deref())
+        let is_current = window.get(key, LATEST).is_none_or(|it| it == value.as_deref())
             && armed.as_ref().is_none_or(|group| group.value == *value);
         let group = armed.filter(|_| is_current).unwrap_or_else(|| {
             let is_woken = Signal::new(false);
             let group = Rc::new(Group { key: key.clone(), value: value.clone(), is_woken });
             if is_current {
                 groups.armed(value).insert(key.clone(), Rc::downgrade(&group));
-            } else if store.is_mid_entry() {
+            } else if is_mid_entry {
                 groups.touched.push_back(Rc::downgrade(&group));
             } else {
                 group.is_woken.set(true);
@@ -143,7 +134,7 @@ impl Watches {
     }
 
     /// A caller gets no more than it leaves free, so there is room for the next one.
-    fn reserve(
+    pub fn reserve(
         self: &Rc<Self>,
         caller: CallerId,
         bytes: usize,
@@ -163,6 +154,13 @@ impl Watches {
 impl Groups {
     fn armed(&mut self, value: &Option<Value>) -> &mut BTreeMap<Key, Weak<Group>> {
         if value.is_some() { &mut self.present } else { &mut self.absent }
+    }
+}
+
+impl Member<'_> {
+    /// Ends once the key may have changed.
+    pub async fn woken(&self) {
+        self.group.is_woken.wait_until(|is_woken| *is_woken).await;
     }
 }
 
@@ -186,80 +184,5 @@ impl Drop for Reservation {
         if *own == 0 {
             memory.by_caller.remove(&self.caller);
         }
-    }
-}
-
-impl Server {
-    pub fn on_watch(self: &Rc<Self>, watch: Watch, feed: Feed<Watch>) {
-        // Repair waits for each node's watch of the shard map, so no client may crowd that out.
-        let bytes_max = match feed.trust() == Trust::Node && watch.key >= SYSTEM_BEGIN {
-            true => usize::MAX,
-            false => self.host.settings.memory(Share::Watches).max(1 << 20),
-        };
-        let bytes = OVERHEAD_BYTES + watch.key.len() + watch.value.as_ref().map_or(0, Value::len);
-        let (server, reservation) =
-            (self.clone(), self.watches.reserve(feed.caller(), bytes, bytes_max));
-        self.tasks.spawn(async move {
-            if let Ok(outcome) = feed.while_open(server.watch(&watch, reservation.is_some())).await
-            {
-                feed.finish(&outcome);
-            }
-        });
-    }
-
-    /// The watch's own version may be of any age. One that may not wait looks once, so its client
-    /// polls by asking again.
-    async fn watch(&self, watch: &Watch, may_wait: bool) -> Result<Version, ReadError> {
-        let applied = || self.store.borrow().applied().version;
-        for _ in 0..ARRIVAL_TICKS_MAX {
-            if applied() < watch.version {
-                self.host.runtime.sleep(ARRIVAL_TICK).await;
-            }
-        }
-        loop {
-            let version = applied().max(watch.version);
-            match self.get_waiting(&watch.key, version).await {
-                Ok(value) if value.as_deref() != watch.value.as_deref() => return Ok(version),
-                Ok(_) if may_wait => {}
-                Ok(_) => {
-                    probe("storage: had no room for a watch");
-                    return Err(ReadError::Overloaded);
-                }
-                Err(ReadError::TooOld) => continue,
-                Err(error) => return Err(error),
-            }
-            // A range that was dropped while the disk was read gets no more writes.
-            self.store.borrow().check_key(&watch.key, applied())?;
-            let member = self.watches.join(watch, &self.store.borrow());
-            let mut reached = version;
-            let woken = || member.group.is_woken.wait_until(|is_woken| *is_woken);
-            while self.host.runtime.timeout(PROGRESS_TICK, woken()).await.is_err() {
-                if std::mem::replace(&mut reached, applied()) == reached {
-                    return Err(ReadError::Behind(reached));
-                }
-            }
-        }
-    }
-
-    async fn get_waiting(
-        &self,
-        key: &[u8],
-        version: Version,
-    ) -> Result<Option<Vec<u8>>, ReadError> {
-        self.store.borrow().check_key(key, version)?;
-        if let Some(value) = self.store.borrow().window.get(key, version) {
-            return Ok(value.map(<[u8]>::to_vec));
-        }
-        let mut value = Vec::new();
-        let value = match self.engine.get_cached(key, &mut value) {
-            Ok(Cached::Hit(exists)) => Ok(exists.then_some(value)),
-            Ok(Cached::Cold) => {
-                self.engine.get(vec![key.to_vec()]).await.map(|mut it| it.remove(0))
-            }
-            Err(error) => Err(error),
-        };
-        let value = value.and_then(|value| self.check_engine().map(|()| value));
-        let value = value.map_err(|error| self.on_read_error(error))?;
-        self.store.borrow().check_key(key, version).map(|()| value)
     }
 }

@@ -21,7 +21,8 @@ use ledgerline_rpc::RpcError;
 use ledgerline_runtime::{Signal, probe};
 
 pub use self::source::CopyLimiter;
-use super::server::Server;
+use super::assignment::Shards;
+use super::shared::Shared;
 
 /// Shards copied at once. Each begins with a wait if its source is behind, as in a bulk load.
 const COPIERS: usize = 16;
@@ -37,7 +38,7 @@ const RETRY_AFTER: Duration = Duration::from_millis(200);
 /// The sources that have lately failed to answer, newest last. They are asked last, or every shard
 /// of a dead server would begin by waiting for it.
 #[derive(Default)]
-pub struct Silent(RefCell<VecDeque<Address>>);
+struct Silent(RefCell<VecDeque<Address>>);
 
 impl Silent {
     const REMEMBERED: usize = 16;
@@ -74,45 +75,51 @@ pub struct Job {
     pub heir: Option<NodeId>,
 }
 
-impl Server {
-    /// Copies nothing while `is_halted`.
-    pub async fn copy(self: Rc<Self>, database: Database, is_halted: Signal<bool>) {
-        let claims = RefCell::default();
-        join_all((0..COPIERS).map(|_| self.run_copier(&database, &claims, &is_halted))).await;
+pub struct Copier {
+    shared: Rc<Shared>,
+    shards: Rc<Shards>,
+    claims: RefCell<Claims>,
+    silent: Silent,
+    /// Nothing is copied while it is set.
+    is_halted: Signal<bool>,
+}
+
+impl Copier {
+    pub fn new(shared: Rc<Shared>, shards: Rc<Shards>, is_halted: Signal<bool>) -> Self {
+        Self { shared, shards, claims: RefCell::default(), silent: Silent::default(), is_halted }
     }
 
-    async fn run_copier(
-        &self,
-        database: &Database,
-        claims: &RefCell<Claims>,
-        is_halted: &Signal<bool>,
-    ) {
+    pub async fn run(self, database: Database) {
+        join_all((0..COPIERS).map(|_| self.copy_one_by_one(&database))).await;
+    }
+
+    async fn copy_one_by_one(&self, database: &Database) {
         loop {
-            is_halted.wait_until(|is_halted| !is_halted).await;
-            let mut claim = self.claim(claims).await;
+            self.is_halted.wait_until(|is_halted| !is_halted).await;
+            let mut claim = self.claim().await;
             let job = database.run(|tx| look_up(tx, claim.clone())).await.ok().flatten();
             let mut is_done = false;
             if let Some(job) = job {
-                self.change_claim(claims, &claim, Some(&job.range));
+                self.change_claim(&claim, Some(&job.range));
                 claim = job.range.clone();
                 tracing::debug!(range = %claim, "copying");
-                is_done = self.copy_range(job, is_halted).await;
+                is_done = self.copy_range(job).await;
                 tracing::debug!(range = %claim, is_done, "copied");
             }
             if !is_done {
                 probe("storage: a copy must start again");
-                self.store.borrow_mut().cancel_copies(|range| *range == claim);
-                self.changed.set(());
-                self.host.runtime.sleep(RETRY_AFTER).await;
+                self.shared.store.borrow_mut().cancel_copies(|range| *range == claim);
+                self.shared.changed.set(());
+                self.shared.host.runtime.sleep(RETRY_AFTER).await;
             }
-            self.change_claim(claims, &claim, None);
+            self.change_claim(&claim, None);
         }
     }
 
-    async fn claim(&self, claims: &RefCell<Claims>) -> KeyRange {
-        let claim = self.wait_for(|store| {
-            let claims = &mut *claims.borrow_mut();
-            let missing = self.missing.borrow();
+    async fn claim(&self) -> KeyRange {
+        let claim = self.shared.wait_for(|store| {
+            let claims = &mut *self.claims.borrow_mut();
+            let missing = self.shards.missing();
             let ahead = KeyRange::new(claims.cursor.clone(), KEYSPACE_END);
             let later = missing.overlapping(&ahead.begin, &ahead.end).iter();
             let later = later.filter_map(|(range, ())| range.intersection(&ahead));
@@ -126,14 +133,14 @@ impl Server {
         claim.await
     }
 
-    fn change_claim(&self, claims: &RefCell<Claims>, old: &KeyRange, new: Option<&KeyRange>) {
-        let claims = &mut *claims.borrow_mut();
+    fn change_claim(&self, old: &KeyRange, new: Option<&KeyRange>) {
+        let claims = &mut *self.claims.borrow_mut();
         claims.ranges.retain(|range| range != old);
         if let Some(new) = new {
             claims.ranges.push(new.clone());
             claims.cursor = new.end.clone();
         }
-        self.changed.set(());
+        self.shared.changed.set(());
     }
 
     /// The best first. Destinations come after owners, and this node is among them: it may have the
@@ -142,14 +149,16 @@ impl Server {
         let address = |replica: &Replica| replica.address.clone();
         let mut sources: Vec<_> = shard.assignees().map(address).collect();
         if shard.range.begin >= SYSTEM_BEGIN {
-            sources.extend(self.host.view.get().iter().flat_map(|view| view.map_holders.clone()));
+            sources.extend(
+                self.shared.host.view.get().iter().flat_map(|view| view.map_holders.clone()),
+            );
         }
         sources.sort();
         sources.dedup();
         sources.sort_by_cached_key(|source| {
             let is_owner = shard.owners.iter().any(|owner| owner.address == *source);
-            let is_self = source == self.host.address();
-            (self.silent.contains(source), !is_owner, is_self, self.host.runtime.random())
+            let is_self = source == self.shared.host.address();
+            (self.silent.contains(source), !is_owner, is_self, self.shared.host.runtime.random())
         });
         sources.into()
     }
@@ -158,30 +167,26 @@ impl Server {
     ///
     /// Each source may have a bad block in a different part of one chunk. So after a failure it
     /// asks for one row, and gives up only when no source has that.
-    async fn copy_range(
-        &self,
-        Job { range, shard, heir, .. }: Job,
-        is_halted: &Signal<bool>,
-    ) -> bool {
-        self.between_entries().await;
+    async fn copy_range(&self, Job { range, shard, heir, .. }: Job) -> bool {
+        self.shared.between_entries().await;
         // The stream carries all that is assigned, and a copy is cancelled when it no longer is.
-        if self.assigned().max_over(&range).is_none() {
+        if self.shards.assigned().max_over(&range).is_none() {
             return false;
         }
-        self.store.borrow_mut().begin_copy(&range);
+        self.shared.store.borrow_mut().begin_copy(&range);
         let mut sources = self.sources(&shard);
         let (mut failures, mut bytes_max) = (0, u32::MAX);
-        while failures <= sources.len() && !is_halted.get() {
+        while failures <= sources.len() && !self.is_halted.get() {
             // The stream may be waiting for this copy, so it must not wait long for a failing disk.
-            let room = self.wait_for(|store| store.has_room_for_chunk().then_some(()));
-            if self.host.runtime.timeout(CHUNK_TIMEOUT, room).await.is_err() {
+            let room = self.shared.wait_for(|store| store.has_room_for_chunk().then_some(()));
+            if self.shared.host.runtime.timeout(CHUNK_TIMEOUT, room).await.is_err() {
                 return false;
             }
             bytes_max = bytes_max.min(self.chunk_bytes());
-            let Some(request) = self.store.borrow_mut().next_fetch(&range, bytes_max) else {
+            let Some(request) = self.shared.store.borrow_mut().next_fetch(&range, bytes_max) else {
                 return false;
             };
-            let chunk = if heir == Some(self.host.info.id) {
+            let chunk = if heir == Some(self.shared.host.info.id) {
                 Some(Chunk {
                     version: request.version,
                     range: request.range.clone(),
@@ -196,13 +201,13 @@ impl Server {
                 continue;
             };
             (failures, bytes_max) = (0, bytes_max.saturating_mul(CHUNK_GROWTH));
-            self.between_entries().await;
+            self.shared.between_entries().await;
             let copied = chunk.range.clone();
-            if !self.store.borrow_mut().add_chunk(&range, chunk) {
+            if !self.shared.store.borrow_mut().add_chunk(&range, chunk) {
                 return false;
             }
-            self.missing.borrow_mut().remove(&copied);
-            self.changed.set(());
+            self.shards.on_copied(&copied);
+            self.shared.changed.set(());
             if copied == request.range {
                 return true;
             }
@@ -212,7 +217,7 @@ impl Server {
 
     async fn fetch(&self, source: &Address, request: &Fetch) -> Option<Chunk> {
         let reply = self.fetch_when_ready(source, request);
-        let reply = self.host.runtime.timeout(CHUNK_TIMEOUT, reply).await;
+        let reply = self.shared.host.runtime.timeout(CHUNK_TIMEOUT, reply).await;
         self.silent.note(source, matches!(reply, Ok(Ok(_))));
         let refused = |error: &_| tracing::debug!(%source, ?error, "a source refused a chunk");
         reply.ok()?.ok()?.inspect_err(refused).ok()
@@ -225,10 +230,10 @@ impl Server {
         source: &Address,
         request: &Fetch,
     ) -> Result<Result<Chunk, ReadError>, RpcError> {
-        let runtime = &self.host.runtime;
+        let runtime = &self.shared.host.runtime;
         let deadline = runtime.now() + SOURCE_LAG_MAX;
         loop {
-            let reply = self.host.rpc.call(source, request).await?;
+            let reply = self.shared.host.rpc.call(source, request).await?;
             let Err(ReadError::Behind(applied)) = reply else { return Ok(reply) };
             if runtime.now() + request.version.time_since(applied) > deadline {
                 return Ok(reply);
@@ -239,7 +244,7 @@ impl Server {
     }
 
     fn chunk_bytes(&self) -> u32 {
-        let settings = &self.host.settings;
+        let settings = &self.shared.host.settings;
         CHUNK_BYTES_MAX.min(settings.memory_bytes / 256).min(settings.shard_bytes_max / 4) as u32
     }
 }

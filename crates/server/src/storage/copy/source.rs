@@ -4,16 +4,12 @@
 //! machines, no source is swamped by many destinations, and nobody has to share out a budget.
 
 use std::cell::Cell;
-use std::rc::Rc;
 use std::time::Duration;
 
-use ledgerline_protocol::messages::storage::{Fetch, ReadError};
-use ledgerline_rpc::Responder;
-use ledgerline_runtime::{Instant, probe};
+use ledgerline_protocol::messages::storage::Fetch;
+use ledgerline_runtime::Instant;
 
-use crate::storage::Storage;
-use crate::storage::request::Read;
-use crate::storage::server::Server;
+use crate::storage::shared::Shared;
 
 /// A server with fewer reads than this has nobody to disturb, and copies as fast as it can.
 const IDLE_READS_PER_SECOND: u64 = 100;
@@ -35,6 +31,26 @@ pub struct CopyLimiter {
 }
 
 impl CopyLimiter {
+    /// Cuts `fetch` down to size, and says how long it must wait, if it is to be served at all.
+    pub fn admit(&self, server: &Shared, fetch: &mut Fetch) -> Option<Duration> {
+        let (reads, written) = server.traffic.borrow_mut().totals();
+        if reads < IDLE_READS_PER_SECOND {
+            return Some(Duration::ZERO);
+        }
+        let rate = server.host.settings.copy_bytes_per_second + WRITTEN_FACTOR * written;
+        let bytes_max = (rate as f64 * CHUNK_TIME.as_secs_f64()).min(fetch.bytes_max.into()) as u64;
+        fetch.bytes_max = bytes_max as u32;
+        let mut bytes = 0;
+        let store = server.store.borrow();
+        for (_, weight) in store.sizes.weights(&fetch.range) {
+            bytes = bytes_max.min(bytes + weight);
+            if bytes == bytes_max {
+                break;
+            }
+        }
+        self.reserve(bytes, rate, server.host.runtime.now())
+    }
+
     /// How long `bytes` must wait for their turn, or `None` if that would be too long.
     fn reserve(&self, bytes: u64, bytes_per_second: u64, now: Instant) -> Option<Duration> {
         let start = self.paid_until.get().max(Instant(now.0.saturating_sub(BURST)));
@@ -43,52 +59,6 @@ impl CopyLimiter {
             self.paid_until.set(start + cost.max(CHARGE_MIN));
             start - now
         })
-    }
-}
-
-impl Storage {
-    pub(in crate::storage) fn on_fetch(self: &Rc<Self>, mut fetch: Fetch, reply: Responder<Fetch>) {
-        let wait = match self.server() {
-            Ok(server) => server.limit_copy(&mut fetch, &self.copy_limiter),
-            Err(_) => Some(Duration::ZERO),
-        };
-        let Some(wait) = wait else {
-            probe("storage: had too many copies to serve");
-            return reply.send(&Err(ReadError::Overloaded));
-        };
-        let this = self.clone();
-        self.tasks.spawn(async move {
-            if !wait.is_zero() {
-                this.host.runtime.sleep(wait).await;
-            }
-            // The newest version stays readable for longest, and leaves the least to fold in.
-            let servers = this.server().into_iter().chain(this.quarantine.borrow().server());
-            let applied = servers.map(|server| server.store.borrow().applied().version);
-            fetch.version = applied.fold(fetch.version, Ord::max);
-            this.on_read(Read::Fetch(fetch, reply));
-        });
-    }
-}
-
-impl Server {
-    /// Cuts `fetch` down to size, and says how long it must wait, if it is to be served at all.
-    fn limit_copy(&self, fetch: &mut Fetch, limiter: &CopyLimiter) -> Option<Duration> {
-        let (reads, written) = self.traffic.borrow_mut().totals();
-        if reads < IDLE_READS_PER_SECOND {
-            return Some(Duration::ZERO);
-        }
-        let rate = self.host.settings.copy_bytes_per_second + WRITTEN_FACTOR * written;
-        let bytes_max = (rate as f64 * CHUNK_TIME.as_secs_f64()).min(fetch.bytes_max.into()) as u64;
-        fetch.bytes_max = bytes_max as u32;
-        let mut bytes = 0;
-        let store = self.store.borrow();
-        for (_, weight) in store.sizes.weights(&fetch.range) {
-            bytes = bytes_max.min(bytes + weight);
-            if bytes == bytes_max {
-                break;
-            }
-        }
-        limiter.reserve(bytes, rate, self.host.runtime.now())
     }
 }
 

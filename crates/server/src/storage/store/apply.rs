@@ -16,7 +16,6 @@ use ledgerline_protocol::{KeyRange, Mutation, MutationKind, Version, atomic};
 use rustc_hash::FxHashMap;
 
 use super::Store;
-use super::heavy::within;
 use crate::storage::window::{Covered, LATEST};
 use crate::storage::work::Work;
 
@@ -189,6 +188,11 @@ impl Store {
         self.applied.number.since(before) as usize
     }
 
+    /// See [`Watches::settle`](crate::storage::watches::Watches::settle).
+    pub fn settle_watches(&self, work: &mut Work) -> bool {
+        self.watches.settle(&self.window, work)
+    }
+
     /// Whether the entry that is half applied cannot go on without more `bases`.
     pub fn must_gather_again(&self, entry: &Entry, bases: &Bases) -> bool {
         let next = self.unapplied(std::slice::from_ref(entry)).next();
@@ -318,4 +322,13 @@ impl Store {
 /// Range clears are much dearer than deletes, in the window and in the engine.
 fn is_single_key(begin: &[u8], end: &[u8]) -> bool {
     end.strip_suffix(&[0]) == Some(begin)
+}
+
+/// The part of `mutation` that is in `slice`.
+fn within<'a>(slice: &'a KeyRange, mutation: Mutation<'a>) -> Option<Mutation<'a>> {
+    if mutation.kind != MutationKind::ClearRange {
+        return slice.contains(mutation.key).then_some(mutation);
+    }
+    let (key, operand) = (mutation.key.max(&slice.begin), mutation.operand.min(&slice.end));
+    (key < operand).then_some(Mutation { key, operand, ..mutation })
 }

@@ -8,7 +8,7 @@
 
 use std::collections::BTreeSet;
 
-use ledgerline_protocol::{Key, KeyRange, Mutation, MutationKind, Version, key_after};
+use ledgerline_protocol::{Key, KeyRange, Mutation, Version, key_after};
 use ledgerline_runtime::probe;
 
 use super::{Bases, Store};
@@ -66,12 +66,4 @@ impl Store {
         ahead.iter().for_each(|(range, version)| self.held.insert(range.clone(), *version));
         self.freeze(ahead);
     }
-}
-
-pub(super) fn within<'a>(slice: &'a KeyRange, mutation: Mutation<'a>) -> Option<Mutation<'a>> {
-    if mutation.kind != MutationKind::ClearRange {
-        return slice.contains(mutation.key).then_some(mutation);
-    }
-    let (key, operand) = (mutation.key.max(&slice.begin), mutation.operand.min(&slice.end));
-    (key < operand).then_some(Mutation { key, operand, ..mutation })
 }

@@ -4,6 +4,9 @@
 //! ours. One whose version is about to arrive is *parked*, and one that needs the disk is *cold*.
 //! Whatever waited is checked again afterwards, because the window has moved meanwhile.
 
+mod request;
+mod watch;
+
 use std::cell::{Cell, RefCell};
 use std::ops::RangeInclusive;
 use std::rc::Rc;
@@ -13,15 +16,15 @@ use futures::lock::Mutex;
 use ledgerline_engine::{Cached, Direction, Limit, Rows};
 use ledgerline_protocol::Version;
 use ledgerline_protocol::limits::VERSIONS_PER_SECOND;
-use ledgerline_protocol::messages::storage::{self, Digest, Fetch, Get, ReadError};
-use ledgerline_rpc::Responder;
-use ledgerline_runtime::{Instant, Signal, probe, yield_now};
+use ledgerline_protocol::messages::storage::{self, Digest, Fetch, Get, ReadError, Watch};
+use ledgerline_rpc::{Feed, Responder};
+use ledgerline_runtime::{Instant, Signal, Tasks, probe, yield_now};
 
-use super::request::{Raw, Read};
-use super::server::Server;
-use super::window::{Progress, Scan};
-use crate::cursor::{Hedges, Reader};
+use self::request::Raw;
+pub use self::request::Read;
 use crate::memory::Share;
+use crate::storage::shared::Shared;
+use crate::storage::window::{Progress, Scan};
 
 /// A read is parked only if its version is this close. It is generous because an idle cluster's
 /// batches are a quarter of a second apart, and a recovery's may be more.
@@ -47,9 +50,10 @@ const STRAIN_INTERVAL: Duration = Duration::from_millis(80);
 const SCAN_BYTES_MAX: usize = 1 << 20;
 const SCAN_ROWS_MAX: usize = 10_000;
 
-/// The reads that could not be answered at once.
-#[derive(Default)]
-pub struct Waiting {
+/// Answers reads, and owns those that cannot be answered at once.
+pub struct Reads {
+    shared: Rc<Shared>,
+    tasks: Tasks,
     parked: RefCell<Vec<(Instant, Read)>>,
     is_ticking: Cell<bool>,
     /// A version that a reader wanted before it was applied, and when.
@@ -73,32 +77,42 @@ struct Strain {
     before: (Duration, bool),
 }
 
-impl Waiting {
+impl Reads {
+    pub fn new(shared: Rc<Shared>, tasks: Tasks) -> Self {
+        Self {
+            shared,
+            tasks,
+            parked: RefCell::default(),
+            is_ticking: Cell::new(false),
+            wanted: Signal::default(),
+            cold_gets: RefCell::default(),
+            cold_bytes: Cell::new(0),
+            stepping: Mutex::default(),
+            strain: Cell::default(),
+            value: RefCell::default(),
+            rows: RefCell::default(),
+        }
+    }
+
     pub fn queues(&self) -> [(&'static str, usize); 2] {
         let parked = self.parked.borrow().len();
         [("storage_parked_reads", parked), ("storage_cold_read_bytes", self.cold_bytes.get())]
     }
-}
 
-impl Reader for Server {
-    fn wanted_since(&self) -> Option<Instant> {
-        let wanted @ (_, since) = self.waiting.wanted.get();
+    /// Since when a reader has wanted a version that is still not applied, if one has.
+    pub fn wanted_since(&self) -> Option<Instant> {
+        let wanted @ (_, since) = self.wanted.get();
         self.still_lacks(wanted).then_some(since)
     }
 
-    async fn wants_more(&self) {
-        self.waiting.wanted.wait_until(|wanted| self.still_lacks(*wanted)).await;
+    /// Ends once one does.
+    pub async fn wants_more(&self) {
+        self.wanted.wait_until(|wanted| self.still_lacks(*wanted)).await;
     }
 
-    fn hedges(&self) -> &Hedges {
-        &self.hedges
-    }
-}
-
-impl Server {
     pub fn on_read(self: &Rc<Self>, read: Read) {
-        let age = self.store.borrow().applied().version.since(read.version());
-        self.waiting.strain.update(|strain| Strain {
+        let age = self.shared.store.borrow().applied().version.since(read.version());
+        self.strain.update(|strain| Strain {
             age_versions_min: Some(strain.age_versions_min.map_or(age, |least| least.min(age))),
             ..strain
         });
@@ -109,18 +123,21 @@ impl Server {
         }
     }
 
+    pub fn on_watch(&self, request: Watch, feed: Feed<Watch>) {
+        watch::serve(&self.shared, &self.tasks, request, feed);
+    }
+
     /// Answers the parked reads whose versions have arrived.
-    pub fn unpark_reads(self: &Rc<Self>) {
-        let applied = self.store.borrow().applied().version;
+    pub fn unpark(self: &Rc<Self>) {
+        let applied = self.shared.store.borrow().applied().version;
         let ready: Vec<_> = self
-            .waiting
             .parked
             .borrow_mut()
             .extract_if(.., |(_, read)| read.version() <= applied)
             .collect();
-        let now = self.host.runtime.now();
+        let now = self.shared.host.runtime.now();
         for (since, read) in ready {
-            self.host.metrics.stages.read_parked.record(now - since);
+            self.shared.host.metrics.stages.read_parked.record(now - since);
             // Thousands may have waited, and each answer may be a megabyte.
             match read.is_backed_up() {
                 true => read.refuse(ReadError::Overloaded),
@@ -130,29 +147,30 @@ impl Server {
     }
 
     /// The least age of a recent read, and whether any was refused for want of disk.
-    pub fn read_strain(&self) -> (Duration, bool) {
-        let (strain, now) = (self.waiting.strain.get(), self.host.runtime.now());
+    pub fn strain(&self) -> (Duration, bool) {
+        let (strain, now) = (self.strain.get(), self.shared.host.runtime.now());
         if now - strain.since >= STRAIN_INTERVAL {
             let age = strain.age_versions_min.unwrap_or(0) as f64 / VERSIONS_PER_SECOND as f64;
             let before = (Duration::from_secs_f64(age), strain.any_refused);
-            self.waiting.strain.set(Strain { since: now, before, ..Strain::default() });
+            self.strain.set(Strain { since: now, before, ..Strain::default() });
         }
-        self.waiting.strain.get().before
+        self.strain.get().before
     }
 
     /// Whether it refuses readers at once for lack of their versions.
     pub fn is_behind(&self) -> bool {
-        self.wanted_since().is_some_and(|since| self.host.runtime.now() - since >= LAG_SERIOUS)
+        self.wanted_since()
+            .is_some_and(|since| self.shared.host.runtime.now() - since >= LAG_SERIOUS)
     }
 
     fn still_lacks(&self, (wanted, since): (Version, Instant)) -> bool {
-        wanted > self.store.borrow().applied().version
-            && self.host.runtime.now() - since <= WANTED_FOR
+        wanted > self.shared.store.borrow().applied().version
+            && self.shared.host.runtime.now() - since <= WANTED_FOR
     }
 
     pub fn admit(&self, read: &Read) -> Result<(), ReadError> {
-        self.check_engine().map_err(|_| ReadError::Overloaded)?;
-        let store = self.store.borrow();
+        self.shared.check_engine().map_err(|_| ReadError::Overloaded)?;
+        let store = self.shared.store.borrow();
         match read {
             Read::Get(get, _) => store.check_key(&get.key, get.version),
             Read::Scan(storage::Scan { range, version, .. }, _)
@@ -174,7 +192,7 @@ impl Server {
             Read::Scan(ref request, _) | Read::Part(ref request, _) => {
                 let storage::Scan { version, ref range, reverse, rows_max, bytes_max, is_bulk } =
                     *request;
-                self.traffic.borrow_mut().on_read(&range.begin);
+                self.shared.traffic.borrow_mut().on_read(&range.begin);
                 let direction = if reverse { Direction::Reverse } else { Direction::Forward };
                 let limit = Limit {
                     rows: SCAN_ROWS_MAX.min(rows_max as usize),
@@ -202,11 +220,11 @@ impl Server {
     }
 
     fn park(self: &Rc<Self>, read: Read, applied: Version) {
-        let (waiting, now) = (&self.waiting, self.host.runtime.now());
-        if !self.still_lacks(waiting.wanted.get()) {
-            waiting.wanted.set((read.version(), now));
+        let now = self.shared.host.runtime.now();
+        if !self.still_lacks(self.wanted.get()) {
+            self.wanted.set((read.version(), now));
         }
-        let mut parked = waiting.parked.borrow_mut();
+        let mut parked = self.parked.borrow_mut();
         if read.version().since(applied) > PARK_VERSIONS_MAX
             || parked.len() >= PARKED_MAX
             || self.is_behind()
@@ -215,83 +233,85 @@ impl Server {
             return read.refuse(ReadError::Behind(applied));
         }
         parked.push((now, read));
-        if !waiting.is_ticking.replace(true) {
+        if !self.is_ticking.replace(true) {
             self.tasks.spawn(self.clone().expire_parked());
         }
     }
 
     async fn expire_parked(self: Rc<Self>) {
-        while !self.waiting.parked.borrow().is_empty() {
-            self.host.runtime.sleep(PARK_TICK).await;
-            let (now, applied) = (self.host.runtime.now(), self.store.borrow().applied().version);
-            let mut parked = self.waiting.parked.borrow_mut();
+        while !self.parked.borrow().is_empty() {
+            self.shared.host.runtime.sleep(PARK_TICK).await;
+            let (now, applied) =
+                (self.shared.host.runtime.now(), self.shared.store.borrow().applied().version);
+            let mut parked = self.parked.borrow_mut();
             let expired = parked.extract_if(.., |(since, _)| now - *since >= PARK_TICK);
             expired.for_each(|(_, read)| read.refuse(ReadError::Behind(applied)));
         }
-        self.waiting.is_ticking.set(false);
+        self.is_ticking.set(false);
     }
 
     fn get(self: &Rc<Self>, get: Get, responder: Responder<Get>) {
-        self.traffic.borrow_mut().on_read(&get.key);
-        if let Some(value) = self.store.borrow().window.get(&get.key, get.version) {
+        self.shared.traffic.borrow_mut().on_read(&get.key);
+        if let Some(value) = self.shared.store.borrow().window.get(&get.key, get.version) {
             return responder.send_as(&Ok::<_, ReadError>(value.map(Raw)));
         }
-        let mut value = self.waiting.value.borrow_mut();
+        let mut value = self.value.borrow_mut();
         value.clear();
-        match self.engine.get_cached(&get.key, &mut value) {
+        match self.shared.engine.get_cached(&get.key, &mut value) {
             Ok(Cached::Hit(exists)) => {
                 responder.send_as(&Ok::<_, ReadError>(exists.then_some(Raw(&value))))
             }
             Ok(Cached::Cold) if self.reserve_cold(COLD_READ_BYTES + get.key.len()) => {
-                let mut cold_gets = self.waiting.cold_gets.borrow_mut();
+                let mut cold_gets = self.cold_gets.borrow_mut();
                 if cold_gets.len().is_multiple_of(COLD_GETS_IN_A_GROUP) {
                     self.tasks.spawn(self.clone().get_cold());
                 }
                 cold_gets.push((get, responder));
             }
             Ok(Cached::Cold) => responder.send(&Err(ReadError::Overloaded)),
-            Err(error) => responder.send(&Err(self.on_read_error(error))),
+            Err(error) => responder.send(&Err(self.shared.on_read_error(error))),
         }
     }
 
     async fn get_cold(self: Rc<Self>) {
         let gets = {
-            let mut cold_gets = self.waiting.cold_gets.borrow_mut();
+            let mut cold_gets = self.cold_gets.borrow_mut();
             let last_group =
                 cold_gets.len().saturating_sub(1) / COLD_GETS_IN_A_GROUP * COLD_GETS_IN_A_GROUP;
             cold_gets.split_off(last_group)
         };
-        let values = self.engine.get(gets.iter().map(|(get, _)| get.key.to_vec()).collect());
-        let values = self.host.timed(&self.host.metrics.stages.read_cold, values).await;
+        let values = self.shared.engine.get(gets.iter().map(|(get, _)| get.key.to_vec()).collect());
+        let values =
+            self.shared.host.timed(&self.shared.host.metrics.stages.read_cold, values).await;
         self.release_cold(gets.iter().map(|(get, _)| COLD_READ_BYTES + get.key.len()).sum());
-        let values = values.and_then(|values| self.check_engine().map(|()| values));
+        let values = values.and_then(|values| self.shared.check_engine().map(|()| values));
         for (index, (get, responder)) in gets.into_iter().enumerate() {
             // The window had no write of the key up to this version, so none has reached the
             // engine since, and a later one would have made the version too old.
-            let checked = self.store.borrow().check_key(&get.key, get.version);
+            let checked = self.shared.store.borrow().check_key(&get.key, get.version);
             match &values {
                 // Thousands may have waited, and each answer may be large.
                 _ if responder.is_backed_up() => responder.send(&Err(ReadError::Overloaded)),
                 Ok(values) => {
                     responder.send_as(&checked.map(|()| values[index].as_deref().map(Raw)))
                 }
-                Err(error) => responder.send(&Err(self.on_read_error(error.clone()))),
+                Err(error) => responder.send(&Err(self.shared.on_read_error(error.clone()))),
             }
         }
     }
 
     fn scan(self: &Rc<Self>, scan: Scan, read: Read) {
-        let mut scan = scan.pausing_after(self.host.settings.step_work);
-        let mut rows = self.waiting.rows.borrow_mut();
+        let mut scan = scan.pausing_after(self.shared.host.settings.step_work);
+        let mut rows = self.rows.borrow_mut();
         rows.clear();
-        let window = &mut self.store.borrow_mut().window;
-        match scan.run(window, &*self.engine, &mut rows) {
+        let window = &mut self.shared.store.borrow_mut().window;
+        match scan.run(window, &*self.shared.engine, &mut rows) {
             Ok(Progress::Exhausted | Progress::Stopped) => read.finish(&rows),
             Ok(progress) if self.reserve_cold(cold_bytes(&scan, &rows)) => {
                 self.tasks.spawn(self.clone().finish_scan(scan, progress, rows.clone(), read));
             }
             Ok(_) => read.refuse(ReadError::Overloaded),
-            Err(error) => read.refuse(self.on_read_error(error)),
+            Err(error) => read.refuse(self.shared.on_read_error(error)),
         }
     }
 
@@ -324,11 +344,12 @@ impl Server {
         read: &Read,
     ) -> Result<Progress, ReadError> {
         probe("storage: paused a scan");
-        let _turn = self.waiting.stepping.lock().await;
+        let _turn = self.stepping.lock().await;
         yield_now().await;
         self.admit(read)?;
-        let progress = scan.run(&mut self.store.borrow_mut().window, &*self.engine, rows);
-        progress.map_err(|error| self.on_read_error(error))
+        let progress =
+            scan.run(&mut self.shared.store.borrow_mut().window, &*self.shared.engine, rows);
+        progress.map_err(|error| self.shared.on_read_error(error))
     }
 
     async fn scan_cold(
@@ -337,30 +358,32 @@ impl Server {
         rows: &mut Rows,
         read: &Read,
     ) -> Result<Progress, ReadError> {
-        let retired = self.store.borrow().window.retired();
-        let fetched = self.engine.scan(scan.rest(), scan.direction(), rows.rest_of(scan.limit()));
-        let fetched = self.host.timed(&self.host.metrics.stages.read_cold, fetched).await;
-        let fetched = fetched.map_err(|error| self.on_read_error(error))?;
+        let retired = self.shared.store.borrow().window.retired();
+        let fetched =
+            self.shared.engine.scan(scan.rest(), scan.direction(), rows.rest_of(scan.limit()));
+        let fetched =
+            self.shared.host.timed(&self.shared.host.metrics.stages.read_cold, fetched).await;
+        let fetched = fetched.map_err(|error| self.shared.on_read_error(error))?;
         self.admit(read)?;
-        let window = &mut self.store.borrow_mut().window;
+        let window = &mut self.shared.store.borrow_mut().window;
         if window.retired() != retired {
             probe("storage: a segment retired during a cold scan");
             return Ok(Progress::Cold);
         }
-        let progress = scan.resume(window, &*self.engine, &fetched, rows);
-        progress.map_err(|error| self.on_read_error(error))
+        let progress = scan.resume(window, &*self.shared.engine, &fetched, rows);
+        progress.map_err(|error| self.shared.on_read_error(error))
     }
 
     fn reserve_cold(&self, bytes: usize) -> bool {
-        let (used, (least, most)) = (self.waiting.cold_bytes.get(), COLD_BYTES_MAX.into_inner());
-        let has_room = used < self.host.settings.memory(Share::ColdReads).clamp(least, most);
-        self.waiting.cold_bytes.set(if has_room { used + bytes } else { used });
-        self.waiting.strain.update(|s| Strain { any_refused: s.any_refused || !has_room, ..s });
+        let (used, (least, most)) = (self.cold_bytes.get(), COLD_BYTES_MAX.into_inner());
+        let has_room = used < self.shared.host.settings.memory(Share::ColdReads).clamp(least, most);
+        self.cold_bytes.set(if has_room { used + bytes } else { used });
+        self.strain.update(|s| Strain { any_refused: s.any_refused || !has_room, ..s });
         has_room
     }
 
     fn release_cold(&self, bytes: usize) {
-        self.waiting.cold_bytes.update(|used| used - bytes);
+        self.cold_bytes.update(|used| used - bytes);
     }
 }
 

@@ -1,0 +1,88 @@
+//! A place in the commit stream, which moves on from one generation's logs to the next.
+
+use std::rc::Rc;
+
+use ledgerline_protocol::{BatchNumber, ClusterState, LogSet, RangeList, messages::log::Entry};
+use ledgerline_runtime::race;
+
+use super::{
+    reader::{NoEntry, Reader},
+    subscription::Subscription,
+};
+use crate::host::Host;
+
+pub struct Cursor {
+    pub(super) host: Rc<Host>,
+    ranges: RangeList,
+    /// The next batch to yield.
+    next: BatchNumber,
+    /// Where to end, if anywhere. It is committed in a generation that the node knows.
+    last: Option<BatchNumber>,
+    /// To the logs that held `next` when it was opened.
+    subscription: Option<Subscription>,
+}
+
+impl Cursor {
+    /// Yields the batches above `position`, without end.
+    pub fn after(host: Rc<Host>, position: BatchNumber, ranges: RangeList) -> Self {
+        Self { host, ranges, next: position.next(), last: None, subscription: None }
+    }
+
+    /// Makes it end with batch `last`, which must be committed.
+    pub(super) fn up_to(self, last: BatchNumber) -> Self {
+        Self { last: Some(last), ..self }
+    }
+
+    /// A second cursor on the same ranges, for batches that this one has passed.
+    pub(super) fn replay(&self, first: BatchNumber, last: BatchNumber) -> Self {
+        assert!(last < self.next, "only what has been yielded is known to be committed");
+        let (host, ranges) = (self.host.clone(), self.ranges.clone());
+        Self::after(host, first.previous(), ranges).up_to(last)
+    }
+
+    /// The next entries. There are none only at the cursor's end. Safe to cancel.
+    pub async fn next(&mut self, reader: &impl Reader) -> Result<Vec<Entry>, NoEntry> {
+        while self.last.is_none_or(|last| self.next <= last) {
+            let subscription = match &mut self.subscription {
+                Some(subscription) => subscription,
+                None => self.subscription.insert(self.subscribe().await?),
+            };
+            let (next, last, source) = (self.next, self.last, subscription.source());
+            let moved = self.host.wait_for_cluster_state(|cluster_state| {
+                let logs = logs_for(cluster_state, next, last);
+                (logs.map(|(logs, last)| (logs.generation, last)) != Some(source))
+                    .then(|| Ok(Vec::new()))
+            });
+            let entries = race(subscription.next(reader), moved).await;
+            match entries.as_ref().ok().and_then(|entries| entries.last()) {
+                Some(entry) => {
+                    self.next = entry.batch_id.number.next();
+                    return entries;
+                }
+                None => self.subscription = None,
+            }
+            entries?;
+        }
+        Ok(Vec::new())
+    }
+
+    async fn subscribe(&self) -> Result<Subscription, NoEntry> {
+        let founded =
+            self.host.wait_for_cluster_state(|it| it.generation.is_some().then(|| it.clone()));
+        let cluster_state = founded.await;
+        let (logs, last) =
+            logs_for(&cluster_state, self.next, self.last).ok_or(NoEntry::Trimmed)?;
+        let (host, ranges) = (self.host.clone(), self.ranges.clone());
+        Ok(Subscription::open(host, logs.clone(), self.next, last, ranges))
+    }
+}
+
+/// The logs that hold batch `next`, and the last batch to ask them for, which is not above `last`.
+fn logs_for(
+    cluster_state: &ClusterState,
+    next: BatchNumber,
+    last: Option<BatchNumber>,
+) -> Option<(&LogSet, Option<BatchNumber>)> {
+    let (logs, end) = cluster_state.logs_holding(next)?;
+    Some((logs, end.into_iter().chain(last).min()))
+}
