@@ -1,5 +1,8 @@
 # The check from outside
 
+**As it stands:** `ledgerline-faults` runs real processes in namespaces of their own, fails their machines, networks and disks under load, and records what
+clients send and get. It then verifies the order that the store itself names, against real time and by replay on a plain map. It knows only the public client and the command line.
+
 ## The problem
 
 The simulator and its model were written by people who knew the implementation, and it never runs
