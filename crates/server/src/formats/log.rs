@@ -12,8 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use super::cluster_state::{BatchIdLayout, GenerationIdLayout};
 use crate::log::{
+    frame::Frame,
     index::{Index, Listing},
-    segment::{Frame, SegmentName},
+    segment_name::SegmentName,
 };
 
 #[derive(Serialize, Deserialize)]

@@ -25,8 +25,10 @@ use serde_reflection::{ContainerFormat, Format, Tracer, TracerConfig};
 use crate::{
     coordinator::acceptor::Register,
     log::{
+        frame::Frame,
         index::{Index, Listing},
-        segment::{self, Frame, SegmentName},
+        segment,
+        segment_name::SegmentName,
     },
     node::Identity,
     storage::parts::{Manifest, SizeSample, encode_manifest},

@@ -7,7 +7,7 @@
 
 use ledgerline_protocol::{BatchId, BatchNumber, GenerationId, messages::log::Stripe};
 
-use super::segment::{Frame, Location, SegmentName};
+use super::{frame::Frame, segment_name::SegmentName};
 
 pub struct Index {
     pub segment: SegmentName,
@@ -36,7 +36,12 @@ impl Index {
         self.listings.iter().find(|listing| listing.stripe.generation == generation)
     }
 
-    pub fn note(&mut self, &Frame { stripe, watermark, ref batch }: &Frame, at: &Location) {
+    pub fn note(
+        &mut self,
+        &Frame { stripe, watermark, ref batch }: &Frame,
+        offset: u64,
+        len: usize,
+    ) {
         let place = self.listings.iter().rposition(|listing| listing.stripe == stripe);
         let place = place.unwrap_or_else(|| {
             self.listings.push(Listing { stripe, watermark, batches: Vec::new() });
@@ -47,7 +52,7 @@ impl Index {
         if let Some(batch) = batch {
             let before =
                 listing.batches.partition_point(|(batch_id, ..)| *batch_id <= batch.batch_id);
-            listing.batches.insert(before, (batch.batch_id, at.offset, at.len));
+            listing.batches.insert(before, (batch.batch_id, offset, len));
         }
     }
 }

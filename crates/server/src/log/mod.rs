@@ -17,11 +17,14 @@
 mod archive;
 mod batch_cache;
 mod filter;
+pub mod frame;
 pub mod index;
 mod inherit;
 mod replica;
 pub mod segment;
+pub mod segment_name;
 mod serve;
+mod staged_payloads;
 mod staging;
 mod store;
 
@@ -48,9 +51,10 @@ use ledgerline_runtime::{Disk, Signal, Tasks, probe, race};
 
 use self::{
     batch_cache::BatchCache,
+    frame::Frame,
     index::{Index, Listing},
     replica::Replica,
-    segment::{Frame, Location, Segment},
+    segment::{Location, Segment},
     store::{Store, Wanted},
 };
 use crate::{health::DiskHealth, host::Host, memory::Share};

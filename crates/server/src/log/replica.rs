@@ -12,7 +12,9 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::Signal;
 
-use super::{archive::Archive, filter::MutationFilter, segment::Location, staging::Staging};
+use super::{
+    archive::Archive, filter::MutationFilter, segment::Location, staged_payloads::StagedPayloads,
+};
 
 pub struct Replica {
     pub stripe: Stripe,
@@ -20,7 +22,7 @@ pub struct Replica {
     pub sealed: Cell<bool>,
     /// The highest heard of.
     pub watermark: Signal<BatchId>,
-    pub staging: Signal<Staging>,
+    pub staging: Signal<StagedPayloads>,
     /// The batch that it took last.
     pub latest: Signal<BatchNumber>,
     pub filter: MutationFilter,
@@ -132,7 +134,7 @@ impl Replica {
     /// From now on it takes no batch and confirms no read version.
     pub fn close(&self) {
         self.sealed.set(true);
-        self.staging.update(Staging::clear);
+        self.staging.update(StagedPayloads::clear);
     }
 
     /// Covers batches whose write is still under way, so it holds all that will ever be

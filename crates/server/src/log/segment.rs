@@ -21,76 +21,21 @@
 //! not tell a torn write from later damage: a log that restarts is never believed alone, and never
 //! writes to an old segment. But a frame that checks out and cannot be decoded stops the node.
 
-use std::{fmt, io, rc::Rc, sync::Arc};
+use std::{io, rc::Rc, sync::Arc};
 
 use bytes::{Buf, Bytes};
 use ledgerline_protocol::{
-    BatchId, codec,
-    messages::log::{Batch, Stripe},
+    codec,
     stored::{self, FormatError, Stored},
 };
 use ledgerline_runtime::{BLOCK_BYTES, File};
 
-use super::index::Index;
+use super::{frame::Frame, index::Index, segment_name::SegmentName};
 use crate::halt::Halt;
 
-const PREFIX: &str = "log-v";
-/// Of a segment's name, headers and checksums. Each body has a version of its own.
-const VERSION: u8 = 3;
 const MAGIC: &[u8; 4] = b"LLog";
 const INDEX_MAGIC: &[u8; 4] = b"LIdx";
 const HEADER_BYTES: usize = 20;
-
-/// Says all that a restarted log needs, so that no frame depends on another.
-pub struct Frame {
-    pub stripe: Stripe,
-    pub watermark: BatchId,
-    /// `None` in the frame that opens a stripe.
-    pub batch: Option<Rc<Batch>>,
-}
-
-impl Frame {
-    /// Roughly its size on disk, to spare a buffer from growing.
-    pub fn bytes_expected(&self) -> usize {
-        let bytes = |batch: &Batch| batch.bytes() + 20 * batch.commits.len() + 128;
-        self.batch.as_deref().map_or(0, bytes)
-    }
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct SegmentName {
-    pub sequence: u64,
-    pub salt: u64,
-}
-
-impl SegmentName {
-    /// `None` for a file that is not the log's.
-    pub fn parse(file: &str) -> Option<Result<Self, FormatError>> {
-        let (version, rest) = file.strip_prefix(PREFIX)?.split_once('-')?;
-        let (name, found, known) = ("log-segment", version.parse().ok()?, VERSION);
-        if found != known {
-            return Some(Err(FormatError::Version { name, found, known }));
-        }
-        let parsed = rest.split_once('-').and_then(|(sequence, salt)| {
-            Some(Self {
-                sequence: sequence.parse().ok()?,
-                salt: u64::from_str_radix(salt, 16).ok()?,
-            })
-        });
-        let exact = parsed.filter(|parsed| parsed.file_name() == file);
-        Some(exact.ok_or(FormatError::Malformed { name, version: known }))
-    }
-
-    pub fn file_name(self) -> String {
-        self.to_string()
-    }
-}
-
-impl fmt::Display for SegmentName {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{PREFIX}{VERSION}-{:010}-{:016x}", self.sequence, self.salt)
-    }
-}
 
 pub struct Segment {
     pub name: SegmentName,
@@ -196,7 +141,7 @@ impl Segment {
         let (content, mut index) = (self.file.read(0, usize::MAX).await?, Index::new(self.name));
         for (frame, offset, len) in frames(0, &content, self.name.salt) {
             let frame = self.halt.unless_understood(self.name, frame).await;
-            index.note(&frame, &Location { segment: self.clone(), offset, len });
+            index.note(&frame, offset, len);
         }
         Ok(index)
     }

@@ -4,17 +4,12 @@
 //! and every log of the team makes the same batch from it. A log that lacks a payload skips the
 //! batch, and leaves it to its three teammates.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    rc::Rc,
-    time::Duration,
-};
+use std::{rc::Rc, time::Duration};
 
 use ledgerline_protocol::{
     Mutation, MutationKind, MutationsBuilder, Versionstamp,
     messages::log::{
-        Append, Batch, ChunkedCommit, Decision, FollowStaged, LogError, Payload, PayloadId, Stage,
-        StagedChunk,
+        Append, Batch, ChunkedCommit, Decision, FollowStaged, LogError, Payload, Stage, StagedChunk,
     },
 };
 use ledgerline_rpc::{Feed, Responder, StreamClosed};
@@ -23,66 +18,8 @@ use ledgerline_runtime::{probe, race};
 use super::{Log, STRAGGLER_TIMEOUT, Waiter, replica::Replica};
 use crate::memory::Share;
 
-/// What a payload costs beyond its mutations.
-const OVERHEAD_BYTES: usize = 1 << 10;
-/// Far more than can be in flight.
-const ARRIVALS_KEPT: usize = 1 << 12;
 /// How long a decision waits for a payload that the other logs already had.
 const PAYLOAD_TIMEOUT: Duration = Duration::from_secs(2);
-
-#[derive(Default)]
-pub struct Staging {
-    payloads: BTreeMap<PayloadId, Payload>,
-    bytes: usize,
-    /// For each proxy.
-    settled_below: BTreeMap<usize, u64>,
-    /// The latest to arrive, oldest first, and how many ever have.
-    arrivals: VecDeque<PayloadId>,
-    arrived: usize,
-}
-
-impl Staging {
-    /// Beyond `bytes_max`, it keeps only what a commit may wait for, which the proxies bound.
-    fn insert(&mut self, Stage { id, settled_below, payload, .. }: Stage, bytes_max: usize) {
-        self.settled_below.insert(id.proxy, settled_below);
-        if self.bytes > bytes_max {
-            let is_settled = |id: &PayloadId| id.sequence < self.settled_below[&id.proxy];
-            for (_, settled) in self.payloads.extract_if(.., |id, _| is_settled(id)) {
-                self.bytes -= cost(&settled);
-            }
-        }
-        self.bytes += cost(&payload);
-        self.bytes -= self.payloads.insert(id, payload).as_ref().map_or(0, cost);
-        if self.arrivals.len() == ARRIVALS_KEPT {
-            self.arrivals.pop_front();
-        }
-        self.arrivals.push_back(id);
-        self.arrived += 1;
-    }
-
-    /// Those after the first `told`, and how many that makes.
-    fn arrivals_after(&self, told: usize) -> Option<(Vec<PayloadId>, usize)> {
-        let new = self.arrivals.range(self.arrivals.len().saturating_sub(self.arrived - told)..);
-        (self.arrived > told).then(|| (new.copied().collect(), self.arrived))
-    }
-
-    fn has_all(&self, decision: &Decision) -> bool {
-        decision.payloads.iter().all(|id| self.payloads.contains_key(id))
-    }
-
-    fn take(&mut self, decision: &Decision) -> Option<Vec<Payload>> {
-        let take = |id| self.payloads.remove(id).inspect(|payload| self.bytes -= cost(payload));
-        decision.payloads.iter().map(take).collect()
-    }
-
-    pub fn clear(&mut self) {
-        (self.payloads, self.bytes) = Default::default();
-    }
-}
-
-fn cost(payload: &Payload) -> usize {
-    payload.bytes() + OVERHEAD_BYTES
-}
 
 impl Log {
     pub(super) fn on_stage(&self, stage: Stage) {

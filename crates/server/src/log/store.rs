@@ -15,8 +15,10 @@ use ledgerline_protocol::{BatchNumber, GenerationId};
 use ledgerline_runtime::{Disk, Runtime, probe};
 
 use super::{
+    frame::Frame,
     index::Index,
-    segment::{Frame, Location, Segment, SegmentName, Write},
+    segment::{Location, Segment, Write},
+    segment_name::SegmentName,
 };
 use crate::{Settings, halt::Halt};
 
@@ -152,7 +154,10 @@ impl Store {
 
         let written = active.segment.file.write(start, write.into_bytes()).await;
         if written.is_ok() {
-            frames.iter().zip(&locations).for_each(|(frame, at)| active.index.note(frame, at));
+            frames
+                .iter()
+                .zip(&locations)
+                .for_each(|(frame, at)| active.index.note(frame, at.offset, at.len));
         }
         // After a failed sync, nobody knows what the rest of the file holds.
         match written.is_ok() && active.end < self.segment_bytes {

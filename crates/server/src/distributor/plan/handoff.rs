@@ -16,7 +16,7 @@ use ledgerline_runtime::probe;
 
 use super::{
     Planner,
-    map::{Entry, Load, includes},
+    map::{Entry, Handoff, Load, includes},
     moves::Urgency,
 };
 
@@ -26,15 +26,6 @@ const REMEMBERED_FOR: Duration = Duration::from_secs(6);
 /// this part of a server's fair share, and at least this part of the largest shard.
 const STAY_SHARE_DIVISOR: u64 = 4;
 const STAY_SHARD_DIVISOR: u64 = 8;
-
-/// A shard's part in a recent handoff. Its writes do not count as traffic: they will not stay.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Handoff {
-    /// The writer has passed it.
-    Behind,
-    /// The growing end. It is taken to have this many bytes already, and is left alone until it has.
-    Ahead { reserved_bytes: u64 },
-}
 
 #[derive(Default)]
 pub struct Handoffs {

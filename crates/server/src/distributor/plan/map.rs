@@ -16,13 +16,20 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::Instant;
 
-use super::handoff::Handoff;
-
 /// An edit takes no new work beyond this, which keeps it far below a transaction's limit.
 const EDIT_BYTES_MAX: usize = 500_000;
 
 /// Replicas in order of node id.
 pub type Team = Rc<[Replica]>;
+
+/// A shard's part in a recent handoff. Its writes do not count as traffic: they will not stay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Handoff {
+    /// The writer has passed it.
+    Behind,
+    /// The growing end. It is taken to have this many bytes already, and is left alone until it has.
+    Ahead { reserved_bytes: u64 },
+}
 
 /// What one copy of some keys costs its server.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -15,8 +15,7 @@ use ledgerline_runtime::probe;
 
 use super::{
     Planner,
-    handoff::Handoff,
-    map::{Entry, Load, includes},
+    map::{Entry, Handoff, Load, includes},
     moves::Urgency,
 };
 
