@@ -17,7 +17,7 @@ const READS_AT_ONCE: usize = 16;
 pub struct Catalog {
     pub(crate) repository: Repository,
     pub(crate) id: BackupId,
-    /// Its `entries` are all of them, those from pages included.
+    /// The manifest, with the entries of all its pages read into `entries`.
     pub(crate) manifest: Manifest,
 }
 

@@ -33,7 +33,7 @@ impl DataFile {
         }
     }
 
-    /// Of its blocks.
+    /// The size of the file's blocks.
     pub fn bytes(&self) -> usize {
         self.0.len() - HEADER.len()
     }

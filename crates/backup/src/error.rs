@@ -4,7 +4,7 @@ use ledgerline_protocol::{KeyRange, Version, stored::FormatError};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
-/// So many damaged objects are named in one message.
+/// The most damaged objects that one error message names.
 const NAMED_MAX: usize = 20;
 
 #[derive(Debug, thiserror::Error)]
@@ -45,7 +45,7 @@ pub enum Error {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Damage {
     pub name: String,
-    /// Follows the name, as in "is missing".
+    /// The end of a sentence that begins with the object's name, as in "is missing".
     pub fault: String,
 }
 

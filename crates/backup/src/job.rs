@@ -18,10 +18,11 @@ const PROGRESS_KEY: &[u8] = b"\xff/backup/progress";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Job {
-    /// Also in the store, where it shows that a node has found the right place.
+    /// The backup's id. The object store has a copy, by which a node checks that it has the right
+    /// place.
     pub id: BackupId,
     pub is_running: bool,
-    /// Any client can read this, so it holds no secret.
+    /// Where the backup is stored. Any client can read this, so it holds no secret.
     pub url: String,
     pub schedule: Schedule,
 }
@@ -33,7 +34,8 @@ pub struct Schedule {
     pub snapshot_bytes_per_second: NonZeroU64,
 }
 
-/// All of it but `trouble` is true of a manifest that is in the store.
+/// How far the backup has got. Every field but `trouble` describes a manifest that is already
+/// stored.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Progress {
     /// Raised by each worker that takes over.
@@ -67,7 +69,7 @@ impl Progress {
 pub struct Status {
     pub job: Job,
     pub progress: Progress,
-    /// When these were read.
+    /// The version at which the job and its progress were read.
     pub version: Version,
 }
 
@@ -80,7 +82,8 @@ impl Status {
         Ok(job.map(|job| Self { job, progress, version }))
     }
 
-    /// How much would be lost if the cluster were. `None` while nothing can be restored.
+    /// The commits that would be lost with the cluster, as a time. `None` while nothing can be
+    /// restored.
     pub fn lag(&self) -> Option<Duration> {
         Some(self.version.time_since(self.progress.restorable_to()?))
     }
@@ -127,7 +130,7 @@ pub async fn start(
     as_system(database).try_run(begin).await
 }
 
-/// Stops the backup where it is, and lets the logs go. Returns its last status.
+/// Stops the backup where it is, and releases its hold on the logs. Returns its last status.
 pub async fn stop(database: &Database) -> Result<Option<Status>> {
     let stop = async |tx: Transaction| {
         let Some(mut status) = Status::read(&tx).await? else { return Ok(None) };

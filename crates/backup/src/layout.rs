@@ -18,7 +18,7 @@ pub struct BackupIdLayout {
     id: u64,
 }
 
-/// It is read before all else, so its version also covers the names of objects.
+/// The id is read before any other object, so its format version also covers the names of objects.
 impl Stored for BackupId {
     const NAME: &'static str = "backup-id";
     const VERSION: u8 = 1;
@@ -94,12 +94,12 @@ impl Stored for Page {
     }
 }
 
-/// Only the order within each kind matters.
+/// A manifest's entries, grouped by kind. Only the order within each kind matters.
 #[derive(Default, Serialize, Deserialize)]
 pub struct EntriesLayout {
-    /// The snapshot, the begin and the end of each.
+    /// For each range file: its snapshot, its first key, its end key and its object.
     ranges: Vec<(u64, Bytes, Bytes, ObjectLayout)>,
-    /// Each with the version after which it begins.
+    /// Each log file, with the version after which it begins.
     logs: Vec<(u64, ObjectLayout)>,
     clock: Vec<ClockReadingLayout>,
 }
@@ -272,7 +272,7 @@ pub struct CheckpointLayout {
     stage: u64,
 }
 
-/// Its version also covers how a plan is made and cut into lanes, since those are only counted.
+/// The checkpoint only counts lanes, so its format version also covers how a plan is cut into them.
 impl Stored for Checkpoint {
     const NAME: &'static str = "restore-checkpoint";
     const VERSION: u8 = 1;

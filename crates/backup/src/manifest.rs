@@ -19,31 +19,31 @@ pub struct Manifest {
     /// Every commit up to here has been copied, back to the last gap. `None` before the start, and
     /// after a gap until the log has begun again.
     pub logged_through: Option<Version>,
-    /// Counts all log files ever listed.
+    /// The total size of all log files ever listed.
     pub logged_bytes: u64,
-    /// Those that are complete, oldest first.
+    /// The complete snapshots, oldest first.
     pub snapshots: Vec<Snapshot>,
-    /// The one under way, and the first key that it lacks.
+    /// The snapshot under way, and the first key that it lacks.
     pub unfinished: Option<(Snapshot, Key)>,
     pub snapshots_begun: u64,
     /// Whatever matters only below this version has been deleted.
     pub expired_below: Version,
     /// The newest reading of the clock, and the newest that is among the entries.
     pub clock: Option<(ClockReading, ClockReading)>,
-    /// Each holds a [`Page`]. Oldest first.
+    /// The objects that hold older entries, one [`Page`] each, oldest first.
     pub pages: Vec<Object>,
-    /// Newer than those in pages.
+    /// The entries that are newer than those in `pages`.
     pub entries: Vec<Entry>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Snapshot {
     pub number: u64,
-    /// The versions of its first and its last range file.
+    /// The versions of the snapshot's first and last range file.
     pub first: Version,
     pub last: Version,
     pub bytes: u64,
-    /// [`Manifest::logged_bytes`] when it began.
+    /// [`Manifest::logged_bytes`] when the snapshot began.
     pub logged_bytes: u64,
     /// If the log has had a gap since `first`, the version through which it was whole.
     pub log_end: Option<Version>,
@@ -69,7 +69,7 @@ pub enum Entry {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Object {
     pub name: String,
-    /// The highest that it has to do with. Its name has this too, for expiry.
+    /// The highest version that the object holds data for. Its name has this too, for expiry.
     pub version: Version,
     pub bytes: u64,
     pub checksum: u64,

@@ -53,7 +53,7 @@ impl Repository {
         decode(ID, &self.store.get(ID).await?.ok_or(Error::NoBackup)?)
     }
 
-    /// Makes the place a new backup's, unless some worker has written there.
+    /// Writes a new backup's id to the store. Fails if a backup worker has already written there.
     pub(crate) async fn claim(&self, id: BackupId) -> Result<()> {
         if !self.numbered(MANIFESTS).await?.is_empty() || !self.numbered(RANGES).await?.is_empty() {
             return Err(Error::OtherBackup);
@@ -178,13 +178,13 @@ impl Writer {
         Ok(object)
     }
 
-    /// One call must end before the next begins.
+    /// Stores the manifest. Calls must not overlap.
     pub async fn put_manifest(&self, manifest: &Manifest) -> Result<()> {
         let name = format!("{MANIFESTS}/{:020}", self.epoch);
         Ok(self.repository.store.put(&name, encode(manifest)).await?)
     }
 
-    /// For when this epoch has a manifest of its own.
+    /// Deletes the manifests of earlier epochs. Call it only once this epoch has stored its own.
     pub async fn delete_older_manifests(&self) -> Result<()> {
         self.repository.delete_below(MANIFESTS, self.epoch).await.map(drop)
     }

@@ -17,7 +17,7 @@ use crate::{Error, Result, Row, Scan, Store, Transaction};
 #[derive(Clone, Default)]
 pub struct MemoryStore(Arc<Mutex<History>>);
 
-/// What a commit can suffer. The first three are within a store's rights, and the rest are bugs.
+/// A fault to inject into a commit. A correct store may show the first three; the rest are bugs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CommitFault {
     Nothing,
@@ -63,7 +63,7 @@ struct Attempt {
 type Write = (MutationKind, Bytes, Bytes);
 
 impl MemoryStore {
-    /// Has the next commit that writes, and that has no mishap coming yet, suffer this one.
+    /// Queues `fault` for the next commit that writes and has no fault assigned yet.
     pub fn inflict(&self, fault: CommitFault) {
         self.0.lock().faults.push_back(fault);
     }

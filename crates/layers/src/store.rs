@@ -14,7 +14,7 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub enum Error {
     #[error(transparent)]
     Client(#[from] ledgerline_client::Error),
-    /// From a store other than the Rust client, with FoundationDB's code for it.
+    /// An error from a store other than the Rust client, with FoundationDB's code for it.
     #[error("{message} ({code})")]
     Foreign { code: i32, message: String, not_committed: bool },
     /// What was read cannot be right. Retrying cannot help.

@@ -11,7 +11,8 @@ use crate::{
     status::NodeInfo,
 };
 
-/// Orders would-be controllers. The boot id keeps any two from using the same one.
+/// A Paxos ballot, which orders would-be controllers. The boot id keeps any two from using the same
+/// one.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -22,7 +23,7 @@ pub struct Ballot {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ClusterState {
-    /// Records of different foundings cannot be compared.
+    /// Revisions are comparable only between cluster states of one founding.
     pub founding: Founding,
     /// Rises with every change, so the newer of two chosen cluster states has the higher one.
     pub revision: u64,
@@ -33,7 +34,7 @@ pub struct ClusterState {
     pub founders: Vec<Replica>,
     /// The logs of earlier generations that are still needed, oldest first.
     pub retired: Vec<LogSet>,
-    /// `None` until a new cluster has recruited its first.
+    /// The current commit pipeline. `None` until a new cluster has recruited its first.
     pub generation: Option<Generation>,
 }
 
@@ -79,14 +80,14 @@ impl ClusterState {
         self.pipeline().chain(&self.coordinators.members)
     }
 
-    /// Of the coordinators and of the logs, past or present, on `machine`.
+    /// The addresses of the coordinators and logs, past or present, on `machine`.
     pub fn addresses_on(&self, machine: &Machine) -> BTreeSet<&Address> {
         let logs = self.log_sets().flat_map(|logs| logs.teams.iter().flatten());
         let there = logs.chain(&self.coordinators.members).filter(|it| it.machine == *machine);
         there.map(|process| &process.address).collect()
     }
 
-    /// Zero before the first generation.
+    /// The current generation's ordinal. Zero before the first generation.
     pub fn ordinal(&self) -> u64 {
         self.generation.as_ref().map_or(0, |generation| generation.id().ordinal)
     }
@@ -100,8 +101,8 @@ pub struct Founding {
     pub id: FoundingId,
     /// The founding whose data this one took over, and as of which revision.
     pub predecessor: Option<(FoundingId, u64)>,
-    /// After `force-recover`: the ordinal of the generation that it took over. That one is ended on
-    /// the word of whichever logs are left.
+    /// After `force-recover`: the ordinal of the generation that it took over. That generation's
+    /// end is decided by whichever of its logs are left.
     pub forced_generation: Option<u64>,
 }
 
@@ -167,7 +168,8 @@ impl Coordinators {
         }
     }
 
-    /// Whether the survivors must make do with fewer votes, and so should be replaced at once.
+    /// Whether so many coordinators are `lost` that the rest decide with fewer votes, and so the
+    /// set should be replaced at once.
     pub fn are_depleted(&self, lost: &[Machine]) -> bool {
         self.quorum(lost).1 < self.votes_needed()
     }
@@ -201,10 +203,12 @@ pub struct GenerationId {
 }
 
 impl GenerationId {
-    /// Two draws are this close once in 10^14 times.
+    /// How close two attempt numbers must be to count as one recovery's. Two random draws are this
+    /// close once in 10^14 times.
     const ATTEMPTS_APART_MAX: u64 = 1 << 16;
 
-    /// For the attempt after this one, which must have been given up without being proposed.
+    /// The id for the recovery's next attempt. This attempt must have been given up without being
+    /// proposed.
     pub fn retry(self) -> Self {
         Self { attempt: self.attempt.wrapping_add(1), ..self }
     }
@@ -228,7 +232,8 @@ pub struct Generation {
     pub sequencer: Process,
     #[serde(deserialize_with = "at_least_one")]
     pub proxies: Vec<Process>,
-    /// In key order. The first begins at the empty key and the last has no end.
+    /// The resolvers' partitions, in key order. The first begins at the empty key and the last has
+    /// no end.
     #[serde(deserialize_with = "at_least_one")]
     pub resolvers: Vec<ResolverPartition>,
     pub logs: LogSet,
@@ -249,13 +254,14 @@ impl Generation {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ResolverPartition {
-    /// It checks the keys from here to the next partition's `begin`.
+    /// The resolver checks the keys from here to the next partition's `begin`.
     pub begin: Key,
     pub process: Process,
 }
 
-/// On different machines. A batch is committed once [`COPIES`] members have it on disk. There are
-/// [`LOG_TEAM_SIZE`] of them, or one fewer where machines are short.
+/// Logs on different machines that hold the same batches. A batch is committed once [`COPIES`]
+/// members have it on disk. A team has [`LOG_TEAM_SIZE`] members, or one fewer where machines are
+/// short.
 pub type LogTeam = Vec<Process>;
 
 /// A generation's logs. No process is in two teams.
@@ -278,7 +284,8 @@ impl LogSet {
     }
 }
 
-/// Every node saves the newest cluster state and passes it on, so one that none can act on must not get in.
+/// Refuses an empty list. Every node saves the newest cluster state and passes it on, so an
+/// unusable one must be stopped at decoding.
 fn at_least_one<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
     deserializer: D,
 ) -> Result<Vec<T>, D::Error> {
@@ -314,7 +321,7 @@ impl View {
         Self { cluster_state, edition, controller, distributor, map_holders, is_beyond_memory }
     }
 
-    /// Greater for a newer view.
+    /// A sort key that is greater for a newer view.
     pub fn recency(&self) -> (u64, (Ballot, u64)) {
         (self.cluster_state.revision, self.edition)
     }

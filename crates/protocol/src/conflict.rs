@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{KeyRange, codec::DecodeError};
 
-/// Never empty.
+/// One key or a span of keys. Never empty.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ConflictRange<'a> {
     Key(&'a [u8]),
@@ -80,7 +80,7 @@ impl ConflictRanges {
         unpack_all(&self.0)
     }
 
-    /// Each, with where it begins in [`Self::packed`].
+    /// Each range, with its offset in [`Self::packed`].
     pub fn placed(&self) -> impl Iterator<Item = (ConflictRange<'_>, usize)> {
         let mut rest = &self.0[..];
         std::iter::from_fn(move || {
@@ -91,29 +91,32 @@ impl ConflictRanges {
         })
     }
 
-    /// `place` must come from [`Self::placed`].
+    /// The range at offset `place`, which must come from [`Self::placed`].
     pub fn at(&self, place: usize) -> ConflictRange<'_> {
         ConflictRange::unpack(&self.0[place..]).expect("a range begins there").0
     }
 
-    /// Whether each lies wholly below the next.
+    /// Whether each range lies wholly below the next.
     pub fn is_ordered(&self) -> bool {
         self.iter().is_sorted_by(|range, next| !range.reaches(next.begin()))
     }
 
-    /// Whether they are too many to be out of order in a commit, and yet are.
+    /// Whether there are over [`Self::UNORDERED_MAX`] ranges and they are out of order, which a
+    /// commit may not have.
     pub fn needs_ordering(&self) -> bool {
         self.iter().nth(Self::UNORDERED_MAX).is_some() && !self.is_ordered()
     }
 
-    /// The same keys, as a commit may have them.
+    /// The same keys, sorted and merged if there are too many ranges for a commit to leave them
+    /// unordered.
     pub fn ordered_if_many(self) -> Self {
         if self.needs_ordering() { self.ordered() } else { self }
     }
 
     pub fn ordered(&self) -> Self {
         let mut ranges: Vec<_> = self.iter().collect();
-        // A span goes before a key that it begins with, and so swallows it.
+        // A span sorts before the single key with which it begins, so that the merge absorbs the
+        // key.
         ranges
             .sort_unstable_by_key(|range| (range.begin(), matches!(range, ConflictRange::Key(_))));
         ranges.dedup_by(|next, merged| {
@@ -184,7 +187,7 @@ impl ConflictRangesBuilder {
         Self(Vec::with_capacity(bytes))
     }
 
-    /// The caller has cut the bounds down to what a key can be.
+    /// Adds a range, whose bounds the caller has cut to the longest that a key can be.
     pub fn push(&mut self, range: ConflictRange<'_>) {
         let bounds = match range {
             ConflictRange::Key(key) => [key, &[]],
@@ -207,7 +210,7 @@ impl ConflictRangesBuilder {
         unpack_all(&self.0).count()
     }
 
-    /// In packed bytes.
+    /// The size of the packed ranges, in bytes.
     pub fn len(&self) -> usize {
         self.0.len()
     }

@@ -20,7 +20,7 @@ pub const FEED_PREFIX: &str = "feed/";
 pub struct Hold {
     /// The commits above this are to be kept.
     pub version: Version,
-    /// Why it was broken, in plain words, if it was.
+    /// Why the hold was broken, in plain words, if it was.
     pub broken: Option<String>,
 }
 

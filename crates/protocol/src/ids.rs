@@ -107,7 +107,7 @@ impl Version {
         self.0.saturating_sub(earlier.0)
     }
 
-    /// Likewise, as the time that it stands for.
+    /// How far this is ahead of `earlier`, as a time.
     pub fn time_since(self, earlier: Self) -> Duration {
         Duration::from_secs_f64(self.since(earlier) as f64 / VERSIONS_PER_SECOND as f64)
     }
@@ -180,7 +180,7 @@ impl CommitId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Versionstamp {
     pub version: Version,
-    /// Orders the transactions of one batch.
+    /// The transaction's place within its batch.
     pub index: u16,
 }
 
@@ -203,8 +203,8 @@ impl Versionstamp {
     }
 }
 
-/// What the other end of a connection has proved itself to be. Each may do all that the one
-/// before it may.
+/// What the other end of a connection has proved itself to be. Each level may do all that the
+/// levels before it may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Trust {
     Client,

@@ -18,7 +18,7 @@ pub struct NodeMetrics {
     pub resident_bytes: u64,
     /// How much waits in each queue now, in the unit that its name ends with.
     pub queues: BTreeMap<String, u64>,
-    /// Where its storage's reads and writes have lately gone most.
+    /// The key prefixes with most of the storage server's recent reads and writes.
     pub hot_prefixes: Vec<HotPrefix>,
     pub counters: BTreeMap<String, u64>,
     pub stages: BTreeMap<String, Timings>,
@@ -67,7 +67,7 @@ impl NodeMetrics {
         Some(interval)
     }
 
-    /// Zero for one that the node does not have.
+    /// A counter's value, or zero if the node has no such counter.
     pub fn counter(&self, name: &str) -> u64 {
         self.counters.get(name).copied().unwrap_or(0)
     }
@@ -109,8 +109,8 @@ impl Timings {
         (self.count > 0).then(|| self.sum.div_f64(self.count as f64))
     }
 
-    /// The time that `fraction` of all were within, estimated as Prometheus does: evenly within
-    /// its bucket, and no higher than the last bound.
+    /// The time within which `fraction` of the samples lie, estimated as Prometheus does: evenly
+    /// within its bucket, and no higher than the last bound.
     pub fn quantile(&self, fraction: f64) -> Option<Duration> {
         let rank = Some(fraction * self.count as f64).filter(|&rank| rank > 0.0)?;
         let (mut lower, mut below) = (Duration::ZERO, 0.0);

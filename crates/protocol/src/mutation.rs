@@ -32,7 +32,7 @@ pub enum MutationKind {
     Min = 13,
     /// The key ends in the 4-byte offset of its versionstamp. A log turns it into a `Set`.
     SetVersionstampedKey = 14,
-    /// Likewise, in the operand.
+    /// Like `SetVersionstampedKey`, with the offset at the end of the operand.
     SetVersionstampedValue = 15,
     ByteMin = 16,
     ByteMax = 17,
@@ -124,12 +124,12 @@ impl Mutations {
         unpack_all(&self.0)
     }
 
-    /// Those from `start` on, which must come from [`Self::placed`].
+    /// The mutations from offset `start` on, which must come from [`Self::placed`].
     pub fn iter_from(&self, start: usize) -> impl Iterator<Item = Mutation<'_>> {
         unpack_all(&self.0[start..])
     }
 
-    /// Each, with its place in [`Self::packed`].
+    /// Each mutation, with its place in [`Self::packed`].
     pub fn placed(&self) -> impl Iterator<Item = (Mutation<'_>, Range<usize>)> {
         self.iter().scan(0, |at, mutation| {
             let start = *at;
@@ -138,7 +138,7 @@ impl Mutations {
         })
     }
 
-    /// Those at `places`, which must come from [`Self::placed`]. Copied once, and in runs.
+    /// The mutations at `places`, which must come from [`Self::placed`]. Copied once, and in runs.
     pub fn picked(&self, places: impl IntoIterator<Item = Range<usize>>) -> Self {
         let mut runs = Vec::<Range<usize>>::new();
         for place in places {
@@ -152,7 +152,7 @@ impl Mutations {
         Self(packed.into())
     }
 
-    /// Those in `run`, whose bounds must come from [`Self::placed`]. Not copied.
+    /// The mutations in `run`, whose bounds must come from [`Self::placed`]. Not copied.
     pub fn slice(&self, run: impl RangeBounds<usize>) -> Self {
         Self(self.0.slice(run))
     }
@@ -209,7 +209,7 @@ impl MutationsBuilder {
         Self(Vec::with_capacity(bytes))
     }
 
-    /// The caller has checked the key and operand against the limits.
+    /// Adds a mutation, whose key and operand the caller has checked against the limits.
     #[inline]
     pub fn push(&mut self, mutation: Mutation<'_>) {
         let key_len = u16::try_from(mutation.key.len()).expect("key within limits");
@@ -226,7 +226,7 @@ impl MutationsBuilder {
         self.0.extend_from_slice(&mutations.0);
     }
 
-    /// In packed bytes.
+    /// The size of the packed mutations, in bytes.
     pub fn len(&self) -> usize {
         self.0.len()
     }
@@ -235,7 +235,7 @@ impl MutationsBuilder {
         self.0.is_empty()
     }
 
-    /// Those pushed since [`Self::len`] was `len`.
+    /// The mutations pushed since [`Self::len`] was `len`.
     pub fn iter_from(&self, len: usize) -> impl Iterator<Item = Mutation<'_>> {
         unpack_all(&self.0[len..])
     }

@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{KeyRange, codec::DecodeError};
 
-/// Where one range's begin and its end stop among the bounds: 4 bytes each, little-endian.
+/// The offsets, in the buffer of bounds, at which one range's begin key and end key stop: 4 bytes
+/// each, little-endian.
 type Stops = [u8; 8];
 
 /// Disjoint ranges, in order. Cheap to clone.

@@ -64,7 +64,7 @@ pub struct NodeReport {
     pub disk_free_bytes: u64,
     /// Why the disk cannot be written now, if it cannot.
     pub disk_error: Option<String>,
-    /// Its log is still reading the disk, and would keep a recovery waiting.
+    /// The node's log is still reading the disk, and would keep a recovery waiting.
     pub is_loading: bool,
     /// How long its log or its coordinator has been waiting for a write that is under way.
     pub write_wait: Duration,
@@ -88,12 +88,12 @@ pub struct BackupReport {
     pub lag: Option<Duration>,
     /// Stretches that cannot be restored, after the first that can.
     pub gaps: u32,
-    /// Why it is not advancing, if that is known.
+    /// Why the backup is not advancing, if that is known.
     pub trouble: Option<String>,
 }
 
 impl BackupReport {
-    /// Whether it falls short of what a backup promises.
+    /// Whether the backup lags by more than it promises to.
     pub fn is_behind(&self) -> bool {
         self.trouble.is_some() || self.lag > Some(Duration::from_secs(10))
     }
@@ -151,7 +151,7 @@ impl Problem {
 }
 
 impl fmt::Display for Problem {
-    /// Goes after the node's address.
+    /// The end of a sentence that begins with the node's address.
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
             Self::Unreachable => "cannot be reached by other machines",
@@ -169,19 +169,20 @@ pub struct StorageReport {
     pub applied: BatchId,
     /// The last batch that would survive a power cut.
     pub durable: BatchId,
-    /// Whether it can serve all the system keys.
+    /// Whether the server can serve all the system keys.
     pub holds_map: bool,
-    /// Whether it holds or is copying any range at all.
+    /// Whether the server holds or is copying any range at all.
     pub holds_shards: bool,
-    /// Whether it keeps a damaged or outdated store, until it has copied all its shards afresh.
+    /// Whether the server keeps a damaged or outdated store, until it has copied all its shards
+    /// afresh.
     pub is_rebuilding: bool,
     pub bytes: u64,
-    /// Whether that is far more than it can cache.
+    /// Whether the server holds far more data than it can cache.
     pub is_beyond_memory: bool,
     /// How full the memory for versions not yet in the engine is, from 0 to 1.
     pub window_fullness: f32,
-    /// How old the version of even the freshest recent read was when its turn came. Unless all
-    /// transactions are long ones, reads wait in their sockets for that long.
+    /// The age of the read version of the freshest recent read, when the server got to it. Unless
+    /// all transactions are long ones, this is how long reads wait in their sockets.
     pub read_age_min: Duration,
     /// Whether reads have lately been refused because too many were waiting for the disk.
     pub is_refusing_reads: bool,
@@ -206,7 +207,7 @@ pub struct ResolverReport {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Distribution {
     pub shards: u64,
-    /// Being moved, or waiting to be.
+    /// The shards that are being moved, or waiting to be.
     pub shards_moving: u64,
     pub moved_bytes_per_second: u64,
     /// The fewest live copies that any shard has.
@@ -217,12 +218,12 @@ pub struct Distribution {
     pub trim: BatchNumber,
     /// The storage servers that the map names, as owners or destinations.
     pub servers_in_use: Vec<Replica>,
-    /// The sets of them that own some shard together, or soon will.
+    /// The sets of servers that own some shard together, or soon will.
     pub teams: Vec<Vec<NodeId>>,
     /// The servers in use that are of the pipeline class, for want of anyone better.
     pub fallback_servers: Vec<Replica>,
-    /// Those that have failed, and that nobody can replace. The logs keep all that these have
-    /// missed.
+    /// The servers that have failed, and that no other can replace. The logs keep all that these
+    /// have missed.
     pub irreplaceable: Vec<Replica>,
 }
 
@@ -233,7 +234,7 @@ pub struct NodeStatus {
     pub down_for: Option<Duration>,
     pub problem: Option<Problem>,
     pub roles: Vec<Role>,
-    /// The last one heard.
+    /// The last report heard from the node.
     pub report: NodeReport,
 }
 
@@ -259,7 +260,7 @@ pub struct Status {
     pub configuration: Configuration,
     /// With less disk than this free, a node holds up commits.
     pub disk_reserve_bytes: u64,
-    /// The setting, or more while most machines are slow.
+    /// The timeout in force: the setting, or more while most machines are slow.
     pub failure_timeout: Duration,
     /// Excluded machines that no longer hold any role or data.
     pub safe_to_remove: Vec<Machine>,
@@ -271,7 +272,7 @@ pub struct Status {
     pub unheard: Vec<Address>,
     /// One node of each machine that is silent, and has been neither excluded nor declared lost.
     pub missing: Vec<Process>,
-    /// The last few, oldest first.
+    /// The last few recoveries, oldest first.
     pub recoveries: Vec<RecoveryStatus>,
 }
 
@@ -282,7 +283,8 @@ impl Status {
         up.find_map(|node| node.report.backup.as_ref())
     }
 
-    /// For viewers who may see no keys. Whoever adds a field that holds one must empty it here.
+    /// The status for viewers who may see no keys. Any new field that holds a key must be emptied
+    /// here.
     pub fn without_keys(mut self) -> Self {
         for NodeStatus { report, .. } in &mut self.nodes {
             if let Some(resolver) = &mut report.resolver {
@@ -300,10 +302,10 @@ impl Status {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RecoveryStatus {
-    /// The ordinal of the generation that it began.
+    /// The ordinal of the generation that the recovery began.
     pub generation: u64,
     pub reason: String,
-    /// How long ago it ended.
+    /// How long ago the recovery ended.
     pub age: Duration,
     pub seal: Duration,
     pub copy_tail: Duration,

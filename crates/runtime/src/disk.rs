@@ -16,9 +16,10 @@ pub trait Disk: Send + Sync {
     fn open(&self, name: &str) -> BoxFuture<'static, io::Result<Arc<dyn File>>>;
     /// Atomic, and replaces any file named `to`. Open files stay usable.
     fn rename(&self, from: &str, to: &str) -> BoxFuture<'static, io::Result<()>>;
-    /// Whoever has the file open may find it cut short. Takes its time, to spare the device.
+    /// Deletes a file, slowly, so as not to hold up the device. Whoever has the file open may find
+    /// it cut short.
     fn remove(&self, name: &str) -> BoxFuture<'static, io::Result<()>>;
-    /// May be a moment old. Never blocks for long.
+    /// The disk's free space, perhaps as of a moment ago. Never blocks for long.
     fn free_bytes(&self) -> u64;
 }
 

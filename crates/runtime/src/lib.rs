@@ -45,7 +45,8 @@ pub trait Environment: Send + Sync + 'static {
     fn spawn(&self, task: BoxFuture<'static, ()>);
     fn random(&self) -> u64;
     fn connect(&self, address: &Address) -> BoxFuture<'static, std::io::Result<Box<dyn Socket>>>;
-    /// Of the newest connection that was dialled to `address`. Zero where that cannot be known.
+    /// The packet counts of the newest connection that was dialled to `address`. Zero where they
+    /// cannot be known.
     fn packets_to(&self, _address: &Address) -> Packets {
         Packets::default()
     }

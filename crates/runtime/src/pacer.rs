@@ -24,7 +24,7 @@ impl Pacer {
         self.wait_unless(std::future::pending()).await;
     }
 
-    /// Likewise, but for less if the round turns out to be `urgent`: full, for example.
+    /// Like [`Self::wait`], but ends early once `urgent` does: when the round is full, for example.
     pub async fn wait_unless(&mut self, urgent: impl Future<Output = ()>) {
         let left = self.due - self.runtime.now();
         if !left.is_zero() {

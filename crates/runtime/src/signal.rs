@@ -75,7 +75,8 @@ impl<T> Signal<T> {
     }
 }
 
-/// Takes an abandoned wait off the list, which would otherwise grow while the value rests.
+/// Takes an abandoned wait off the list, which would otherwise grow while the value does not
+/// change.
 struct Waiter<'a, T> {
     signal: &'a Signal<T>,
     ticket: Option<u64>,

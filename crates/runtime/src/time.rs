@@ -98,7 +98,7 @@ pin_project! {
     /// Written by hand because an `async fn` keeps room for its arguments twice, and races nest.
     #[must_use]
     pub struct Race<A, B> {
-        // Dropped at the finish.
+        // The two futures. Dropped as soon as one ends.
         #[pin]
         racers: Option<Racers<A, B>>,
     }

@@ -10,7 +10,8 @@ pub fn start_or_declare_lost(silent: &[&Process]) -> String {
     )
 }
 
-/// The newest cluster state may be on any three coordinators alone, so the rest cannot do without that many.
+/// What to tell an operator when three coordinators are silent or blank. The newest cluster state
+/// may be on those three alone, so the rest cannot go on.
 pub fn on_lost_quorum(silent: &[&Process], blank: &[&Process]) -> String {
     let causes = [(blank, "Back with an empty disk:"), (silent, "No answer from")];
     let causes = causes.iter().filter(|(nodes, _)| !nodes.is_empty());

@@ -25,7 +25,7 @@ use crate::{
 /// node drops them, and their clients try other nodes.
 const REQUESTS_MAX: usize = 64;
 const NAME_BYTES_MAX: usize = 100;
-/// A feed whose keys do not change says this often how far it is.
+/// How often a feed whose keys do not change reports the version that it has reached.
 const PROGRESS_VERSIONS: u64 = VERSIONS_PER_SECOND / 5;
 
 pub struct ChangeFeeds {
@@ -37,7 +37,7 @@ pub struct ChangeFeeds {
 
 impl ChangeFeeds {
     pub fn new(host: Rc<Host>, tasks: Tasks, database: &Database) -> Rc<Self> {
-        // The cluster's access to keys, but only a client's priority.
+        // Holds are system keys, so this needs system access, but it gets only a client's priority.
         let options = Options { priority: Options::default().priority, ..Options::system() };
         Rc::new(Self { host, tasks, database: database.with_options(options), requests: 0.into() })
     }

@@ -30,7 +30,7 @@ impl From<Unreadable> for io::Error {
     }
 }
 
-/// Clones stop the same node.
+/// Lets a role stop the node. Clones stop the same node.
 #[derive(Clone, Default)]
 pub struct Halt(Signal<Option<Unreadable>>);
 

@@ -25,19 +25,20 @@ pub struct Host {
     pub info: NodeInfo,
     pub settings: Settings,
     pub metrics: Metrics,
-    /// Only ever replaced by a newer one. `None` until the node has heard of any cluster state.
+    /// The node's view, only ever replaced by a newer one. `None` until it has heard of any cluster
+    /// state.
     pub view: Signal<Option<Arc<View>>>,
-    /// A record of a founding that the node has not joined, but might: see `node::founding`.
+    /// A cluster state of a founding that the node has not joined, but might: see `node::founding`.
     pub offered: Signal<Option<Arc<ClusterState>>>,
     pub directives: Signal<Directives>,
     /// The controller that is answering this node's heartbeats, if any is.
     pub controller: Signal<Option<Address>>,
-    /// What an operator has declared about the machines in `view`'s record.
+    /// What an operator has declared about the machines in `view`'s cluster state.
     pub lost: Signal<Lost>,
     pub halt: Halt,
     pub stalls: Cell<Stalls>,
     pub prober: Prober,
-    /// Zero except in drills.
+    /// How late storage applies batches. Zero except in drills.
     pub storage_lag: Signal<Duration>,
 }
 

@@ -22,7 +22,7 @@ pub struct Metrics {
     pub commits: Commits,
     pub committed_bytes: Counter,
     pub read_versions: Counter,
-    /// Many may share one request for a read version.
+    /// The transactions that were given a read version. Many may share one request for it.
     pub transactions_started: Counter,
     pub transactions_started_batch: Counter,
     pub reads: Counter,
@@ -152,7 +152,7 @@ const BOUNDS_MICROS: [u64; 17] = [
 
 #[derive(Clone, Default)]
 pub struct Histogram {
-    /// One for each bound, and one for all that is longer.
+    /// One count for each bound, and one for all times that are longer.
     buckets: [Counter; BOUNDS_MICROS.len() + 1],
     sum: Cell<Duration>,
 }

@@ -17,14 +17,17 @@ pub struct Settings {
     /// How much history logs keep even when storage has no more need of it, so that clients can
     /// learn what became of their commits.
     pub log_retention_versions: u64,
-    /// How much longer a backup or a change feed may have them keep it, if there is room.
+    /// How much longer a backup or a change feed may have the logs keep their history, if there is
+    /// room.
     pub hold_limit: Duration,
     pub log_segment_bytes: u64,
     /// A proxy stops filling a batch here.
     pub batch_bytes: usize,
-    /// While others are about, a transaction with more mutations than this goes in chunks.
+    /// While small commits are going on, a transaction with more bytes of mutations than this goes
+    /// in chunks.
     pub chunked_bytes_min: usize,
-    /// A resolver keeps this many bytes of one transaction's writes as a list, unfiled.
+    /// A resolver keeps a transaction's writes as one sorted list, outside its index, if they have
+    /// this many bytes.
     pub list_bytes_min: usize,
     /// How much storage does for one request or batch before it lets other work in. A unit takes
     /// about half a microsecond.
@@ -46,7 +49,7 @@ impl Settings {
         share.of(self.memory_bytes)
     }
 
-    /// The most from a chunked commit's first chunk to its delivery.
+    /// The most versions between a chunked commit's first chunk and its delivery.
     pub fn chunked_versions_max(&self) -> u64 {
         self.window_versions / 5
     }

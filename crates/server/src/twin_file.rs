@@ -24,8 +24,8 @@ pub struct TwinFile<T> {
 }
 
 impl<T: Stored> TwinFile<T> {
-    /// Also returns the newest intact value, if there is one. Fails, and changes nothing, if either
-    /// file is intact but not understood: it may be the newer.
+    /// Opens the pair of files, and returns the newest intact value, if there is one. Fails, and
+    /// changes nothing, if either file is intact but not understood: it may be the newer.
     pub async fn open(disk: &dyn Disk, name: &str) -> io::Result<(Self, Option<T>)> {
         let (existing, names) = (disk.list().await?, [0, 1].map(|twin| format!("{name}.{twin}")));
         let (mut files, mut copies) = ([None, None], Vec::new());
@@ -52,7 +52,7 @@ impl<T: Stored> TwinFile<T> {
     }
 }
 
-/// A whole file.
+/// The bytes of one whole file.
 pub fn encode(sequence: u64, value: &impl Stored) -> Vec<u8> {
     let checked =
         stored::with_checksum([&stored::encode(value), &sequence.to_le_bytes()[..]].concat());

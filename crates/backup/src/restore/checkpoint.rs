@@ -40,7 +40,7 @@ impl Checkpoint {
         read_key(tx, CHECKPOINT_KEY).await
     }
 
-    /// Fails if the restore would destroy something.
+    /// Fails if the target range has data, which the restore would destroy.
     pub(super) async fn check_vacancy(tx: &Transaction, range: &KeyRange) -> Result<()> {
         if let Some(Self { goal: Goal { range, version, .. }, .. }) = Self::read(tx).await? {
             return Err(Error::OtherRestore { range, version });
@@ -103,7 +103,7 @@ impl Checkpoint {
         Ok(())
     }
 
-    /// For when all of this stage's lanes have finished.
+    /// Moves on to the next stage. Call it once all of this stage's lanes have finished.
     pub(super) async fn advance(&mut self, database: &Database) -> Result<()> {
         let next = Self { stage: self.stage + 1, ..self.clone() };
         let advance = async |tx: Transaction| {
@@ -119,7 +119,8 @@ impl Checkpoint {
         Ok(())
     }
 
-    /// Also changes the metadata version, so that layers drop what they have cached.
+    /// Ends the restore, and changes the metadata version, so that layers drop what they have
+    /// cached.
     pub(super) async fn finish(self, database: &Database) -> Result<()> {
         let finish = async |tx: Transaction| {
             if Self::read(&tx).await?.is_some() {

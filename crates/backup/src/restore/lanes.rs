@@ -40,7 +40,8 @@ impl Lane {
         Self::new(base.range.clone(), rows.filter(|row| base.range.contains(row.key)), goal)
     }
 
-    /// Lanes that have the effect of those of `commits` that `bases` lack, up to the goal's version.
+    /// Builds the lanes that replay `commits` up to the goal's version, less what the range files
+    /// in `bases` already have.
     pub fn of_log(commits: &[Committed], bases: &[Base], goal: &Goal) -> Vec<Self> {
         let (mut points, mut clears) = wanted(commits, bases, goal);
         points.sort_unstable_by(|a, b| (a.1.key, a.0).cmp(&(b.1.key, b.0)));
@@ -50,7 +51,8 @@ impl Lane {
         let (mut lanes, mut points, mut clears) = (Vec::new(), &points[..], &clears[..]);
         let mut begin = &goal.range.begin[..];
         while *begin < *goal.range.end {
-            // Somewhat under a transaction, to leave room for the range clears.
+            // A lane's part is somewhat smaller than a transaction, to leave room for the range
+            // clears.
             let (own, rest) = split_between_keys(points, goal.sizes.transaction_bytes / 4 * 3);
             let end = rest.first().map_or(&goal.range.end[..], |next| next.key);
             clears = &clears[clears.partition_point(|clear| clear.operand <= begin)..];

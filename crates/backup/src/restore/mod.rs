@@ -32,16 +32,17 @@ const LANES_AT_ONCE: usize = 64;
 const STAGES_AT_ONCE: usize = 3;
 
 pub struct Request {
-    /// Not empty, and within the user keys.
+    /// The keys to restore. Not empty, and within the user keys.
     pub range: KeyRange,
-    /// `None` is the newest, or that of the restore which is to be resumed.
+    /// The version to restore. `None` means the newest, or that of the restore which is being
+    /// resumed.
     pub version: Option<Version>,
     /// Whether to clear the range if it has data, and to give up another unfinished restore.
     pub may_overwrite: bool,
     pub sizes: Sizes,
 }
 
-/// In bytes of the backup's files.
+/// How far a restore has got, in bytes of the backup's files.
 #[derive(Clone, Copy, Debug)]
 pub enum Progress {
     Verifying { done: u64, total: u64 },
@@ -51,7 +52,7 @@ pub enum Progress {
 #[derive(Clone, Copy, Debug)]
 pub struct Restored {
     pub version: Version,
-    /// Of the files that it took, whether in this call or an earlier one.
+    /// The size of the files that were restored, in this call or an earlier one.
     pub bytes: u64,
     pub was_resumed: bool,
 }
@@ -64,7 +65,7 @@ pub async fn restore(
     mut on_progress: impl FnMut(Progress),
 ) -> Result<Restored> {
     assert!(!request.range.is_empty() && KeyRange::USER.covers(&request.range), "a bad range");
-    // Applications may be at work in the rest of the keys, and come first.
+    // Applications may be using the keys outside the range, and have priority over the restore.
     let priority = if request.range == KeyRange::USER { Priority::Normal } else { Priority::Batch };
     let database = &database.with_options(Options { priority, ..Options::system() });
     let unfinished = database.try_run(async |tx| Checkpoint::read(&tx).await).await?;

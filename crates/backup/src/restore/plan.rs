@@ -24,7 +24,7 @@ pub struct Goal {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Sizes {
     pub transaction_bytes: usize,
-    /// So much of the log is sorted in memory at once.
+    /// How much of the log is sorted in memory at once.
     pub log_stage_bytes: u64,
 }
 
@@ -50,7 +50,7 @@ pub enum Stage {
 
 pub struct Plan {
     pub goal: Goal,
-    /// In key order. They cover the goal's range.
+    /// The range files, in key order. They cover the goal's range.
     pub bases: Vec<Base>,
     pub stages: Vec<Stage>,
 }
@@ -94,7 +94,7 @@ impl Plan {
         Ok(Self { goal, bases, stages })
     }
 
-    /// Tells a resumed restore that its counts still mean the same.
+    /// A checksum of the plan. If it is unchanged, a resumed restore's counts still mean the same.
     pub fn checksum(&self) -> u64 {
         let files = self.stages.iter().flat_map(Stage::files);
         codec::checksum(String::from_iter(files.map(|file| &*file.name)).as_bytes())

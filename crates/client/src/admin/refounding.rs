@@ -8,7 +8,7 @@
 //!
 //! Nodes and clients of a dropped history may turn up later, and must not mix with the new one. So
 //! the result is a new [`Founding`]. A node moves to it with its data, and restarts, only if it
-//! knows no later record than the one that was continued. All others are refused.
+//! knows no later cluster state than the one that was continued. All others are refused.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -25,7 +25,7 @@ const POLL: Duration = Duration::from_millis(250);
 
 /// A plan, which changes nothing until it is carried out.
 pub struct Refounding {
-    /// The first record of the new founding.
+    /// The first cluster state of the new founding.
     cluster_state: ClusterState,
     nodes: Vec<Address>,
     /// The machines with logs that did not answer, and that a forced recovery does without.

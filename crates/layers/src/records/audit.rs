@@ -1,4 +1,4 @@
-//! Holds everything that a store derives from its records against those records.
+//! Checks a store's indexes, change log and counters against its records.
 
 use std::collections::BTreeMap;
 

@@ -259,7 +259,7 @@ impl<R: Record> RecordStore<R> {
         transaction.set_versionstamped_key(self.space.pack_with_versionstamp(&key), value);
     }
 
-    /// Without duplicates.
+    /// The keys of a record's index entries, without duplicates.
     fn index_keys(&self, id: RecordId, record: Option<&R>) -> Vec<Vec<u8>> {
         let mut entries = IndexEntries { space: &self.space, id, keys: Vec::new() };
         if let Some(record) = record {

@@ -1,5 +1,5 @@
 //! Commits, read versions and the change of generation, with the shipped witness rule
-//! (`controller::ending`), record and resolver.
+//! (`controller::ending`), cluster state and resolver.
 //!
 //! Each controller makes one attempt, on any generation that it knows to be chosen, so two may race
 //! or follow one another. Old generations keep running for as long as their logs let them. Any

@@ -8,7 +8,7 @@ use crate::{KeyRange, Mutations, Version};
 /// the stream, and the client asks another.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FollowChanges {
-    /// Within the user keys.
+    /// The keys to follow, within the user keys.
     pub range: KeyRange,
     pub after: Version,
 }
@@ -16,7 +16,7 @@ pub struct FollowChanges {
 /// A stretch of a change feed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Changes {
-    /// Oldest first. There may be none, when only other keys have changed.
+    /// The commits, oldest first. There may be none, when only other keys have changed.
     pub commits: Vec<Committed>,
     /// The feed is complete through this version. It is the one to save, and to go on after.
     pub through: Version,

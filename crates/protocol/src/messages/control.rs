@@ -26,11 +26,11 @@ pub struct GetStatus {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetFounding;
 
-/// To any node, for its own.
+/// To any node: its own metrics.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetMetrics;
 
-/// To any node.
+/// To any node: its [`Identity`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Identify;
 
@@ -38,11 +38,12 @@ pub struct Identify;
 pub struct Identity {
     pub info: NodeInfo,
     pub founding: Option<FoundingId>,
-    /// The newest chosen cluster state that it knows.
+    /// The newest chosen cluster state that the node knows.
     pub cluster_state: Option<Arc<ClusterState>>,
 }
 
-/// To any node, from an operator who is about to found the cluster again on the data that is left.
+/// To any node: its [`DiskContents`]. Sent by `readdress` and `force-recover`, which found the
+/// cluster again on the data that is left.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Survey;
 
@@ -50,15 +51,15 @@ pub struct Survey;
 pub struct DiskContents {
     pub info: NodeInfo,
     pub cluster_state: Option<Arc<ClusterState>>,
-    /// Its coordinator's register, and the epoch of that.
+    /// If the node is a coordinator: its register's epoch and contents.
     pub register: Option<(u64, Answer)>,
-    /// The generations of which it is a log, each with the index of its team.
+    /// The generations of which the node is a log, each with the index of its team.
     pub logs: Vec<(GenerationId, usize)>,
 }
 
-/// To any node: this cluster state is chosen. A cluster is founded by telling its seeds the first.
-/// Answered once the node would remember it after a power cut, or with `false` if it has joined
-/// another founding.
+/// To any node: this cluster state is chosen. A cluster is founded by telling its seeds the first
+/// cluster state. Answered once the node would remember it after a power cut, or with `false` if it
+/// has joined another founding.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Learn(pub Arc<ClusterState>);
 
@@ -80,11 +81,11 @@ pub enum Configure {
     Include(Vec<Machine>),
 }
 
-/// To any node, from one that has no controller. Answered as soon as it is the controller itself
-/// or their cluster states differ, and otherwise after a while.
+/// To any node, from one that has no controller. Answered as soon as the receiver is the controller
+/// or the two nodes' cluster states differ, and otherwise after a while.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindController {
-    /// Of the asker's cluster state.
+    /// The revision of the asker's cluster state.
     pub revision: Option<u64>,
     /// Sent only after a [`FindControllerReply`] that `is_behind`: all nodes ask at once, and a cluster state can be
     /// large.
@@ -93,24 +94,25 @@ pub struct FindController {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindControllerReply {
-    /// Only if it is newer than the asker's.
+    /// The receiver's cluster state, if it is newer than the asker's.
     pub cluster_state: Option<Arc<ClusterState>>,
     /// The asker's cluster state is the newer, and it should send it.
     pub is_behind: bool,
     pub is_controller: bool,
 }
 
-/// To the controller, which holds it until the view changes or the next is due. Each side takes
-/// the other's silence for failure.
+/// To the controller, which delays its reply until the view changes or the next heartbeat is due.
+/// Each side takes the other's silence for failure.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Heartbeat {
-    /// By the sender's clock. One that a partition held up may arrive after later ones.
+    /// The time of sending, by the sender's clock. A heartbeat that a partition held up may arrive
+    /// after later ones.
     pub sent: Duration,
     pub info: NodeInfo,
     pub report: NodeReport,
     /// The edition of the last view that this node got from a controller.
     pub edition: (Ballot, u64),
-    /// The longest that this may be held, from the last directives.
+    /// The longest that the controller may delay its reply, from the last directives.
     pub hold: Duration,
     /// The node is about to stop, and wants its roles moved first.
     pub leaving: bool,
@@ -118,7 +120,7 @@ pub struct Heartbeat {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HeartbeatReply {
-    /// `None` if it has not changed.
+    /// The current view, or `None` if it has not changed.
     pub view: Option<View>,
     pub directives: Directives,
 }
@@ -189,12 +191,13 @@ pub struct Probe {
     pub from: Address,
 }
 
-/// To the controller, from the distributor, a few times a second.
+/// To the controller, from the distributor, a few times a second: its summary of the shard map.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReportDistribution {
-    /// One that has been replaced may go by an old map, so the controller does not believe it.
+    /// The distributor's boot. A replaced distributor may go by an old map, so the controller
+    /// ignores it.
     pub from: BootId,
-    /// `None` while it is taking over.
+    /// `None` while the distributor is taking over.
     pub distribution: Option<Distribution>,
 }
 

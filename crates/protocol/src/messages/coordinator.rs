@@ -24,7 +24,8 @@ pub enum Question {
     /// Change nothing. Confirms that an earlier vote came from this boot, and lets a restarted
     /// coordinator catch up.
     Inspect,
-    /// The same, from one that thinks of standing for controller.
+    /// Like `Inspect`, from a node that is about to stand for controller. Refused while a
+    /// controller is alive.
     PreVote,
 }
 
@@ -35,19 +36,22 @@ pub struct Proposal {
 }
 
 impl Proposal {
-    /// Greater for the proposal that supersedes the other.
+    /// A sort key that is greater for the proposal that supersedes the other.
     pub fn rank(&self) -> (Ballot, u64) {
         (self.ballot, self.cluster_state.revision)
     }
 }
 
-/// A coordinator's register after the question. The asker sees from it whether it got its way.
+/// A coordinator's register after the question. The asker sees from it whether its ballot or
+/// proposal was taken.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Answer {
     pub boot: BootId,
-    /// Unless it has caught up since it started, it changed nothing and may have forgotten much.
+    /// Whether the coordinator has caught up since it started. If not, it has ignored the question,
+    /// and its register may be out of date.
     pub caught_up: bool,
-    /// It has lost its disk in this epoch, and not caught up since. It vouches for nothing.
+    /// The coordinator has lost its disk in this epoch, and not caught up since. Its register
+    /// proves nothing.
     pub is_blank: bool,
     pub promised: Ballot,
     pub accepted: Proposal,
@@ -56,7 +60,7 @@ pub struct Answer {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CoordinatorReply {
     Answer(Answer),
-    /// It follows a live controller, so it will not help to elect another.
+    /// The coordinator follows a live controller, so it will not help to elect another.
     HasController,
     /// The asker is behind: this cluster state is chosen, and newer than the one it knows.
     Superseded(Arc<ClusterState>),

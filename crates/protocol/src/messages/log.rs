@@ -13,27 +13,28 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Batch {
     pub batch_id: BatchId,
-    /// Each with the index in its versionstamp.
+    /// The id of each transaction, with the index in its versionstamp.
     pub commits: Vec<(CommitId, u16)>,
-    /// With versionstamps filled in.
+    /// The transactions' mutations, with versionstamps filled in.
     pub mutations: Mutations,
     pub chunked_commit: Option<ChunkedCommit>,
 }
 
 impl Batch {
-    /// Of its mutations, a chunk's included.
+    /// The size of the mutations, a chunk's included.
     pub fn bytes(&self) -> usize {
         self.mutations.packed().len() + self.chunked_commit.as_ref().map_or(0, ChunkedCommit::bytes)
     }
 }
 
-/// A batch's part in a large transaction, whose mutations go ahead of its commit. That is named by
-/// the `first` batch to have a chunk of it.
+/// A batch's part in a large transaction, whose mutations go ahead of its commit. The transaction
+/// is named by the `first` batch to have a chunk of it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ChunkedCommit {
-    /// Its next mutations, which have no effect yet, and may never have.
+    /// The transaction's next mutations, which have no effect yet, and may never have.
     Chunk { first: BatchId, mutations: Mutations },
-    /// It commits: its chunks apply now, in order, and before the batch's own mutations.
+    /// The transaction commits: its chunks apply now, in order, and before the batch's own
+    /// mutations.
     Delivery { first: BatchId },
 }
 
@@ -90,13 +91,13 @@ pub struct PayloadId {
 /// The mutations of some transactions from one proxy, before they are ordered or checked.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Payload {
-    /// Only a fence has no id.
+    /// Each transaction's id and mutations. Only a fence has no id.
     pub transactions: Vec<(Option<CommitId>, Mutations)>,
     pub chunked_commit: Option<StagedChunk>,
 }
 
 impl Payload {
-    /// Of its mutations, a chunk's included.
+    /// The size of the mutations, a chunk's included.
     pub fn bytes(&self) -> usize {
         let commit_chunk = match &self.chunked_commit {
             Some(StagedChunk::Chunk { mutations, .. }) => Some(mutations),
@@ -112,7 +113,7 @@ impl Payload {
 pub enum StagedChunk {
     /// The first chunk has no `first`: that is the batch which it is about to join.
     Chunk { first: Option<BatchId>, mutations: Mutations },
-    /// Of the payload's first transaction, if that commits.
+    /// Commits the chunks of the payload's first transaction, unless that is aborted.
     Delivery { first: BatchId },
 }
 
@@ -145,9 +146,9 @@ pub struct Append {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Decision {
     pub batch_id: BatchId,
-    /// Their transactions take the indexes from zero up, in this order.
+    /// The batch's payloads. Their transactions take the indexes from zero up, in this order.
     pub payloads: Vec<PayloadId>,
-    /// The indexes of those that must be left out, in order.
+    /// The indexes of the transactions that must be left out, in order.
     pub aborted: Vec<u16>,
 }
 
@@ -171,7 +172,7 @@ pub enum LogError {
     Disk(String),
     #[error("could not fetch a batch of the tail")]
     Unfetched,
-    /// It lacks a payload, or its disk is far behind. It may well take the next batch.
+    /// The log lacks a payload, or its disk is far behind. It may well take the next batch.
     #[error("has skipped a batch")]
     Skipped,
 }
@@ -187,9 +188,9 @@ pub struct Seal {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SealReply {
     pub memory: Memory,
-    /// The highest that it has heard of.
+    /// The highest watermark that the log has heard of.
     pub watermark: BatchId,
-    /// The batches that it holds above `watermark`.
+    /// The batches that the log holds above `watermark`.
     pub tail: Vec<BatchId>,
 }
 
@@ -200,11 +201,11 @@ impl SealReply {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Memory {
-    /// It has run without a break since it was opened, so it has all that it acknowledged.
+    /// The log has run without a break since it was opened, so it has all that it acknowledged.
     Unbroken,
-    /// It has restarted and read this from a disk, which may be old.
+    /// The log has restarted and read its reply from a disk, which may be old.
     FromDisk,
-    /// It knows nothing of the generation.
+    /// The log knows nothing of the generation.
     Blank,
 }
 
@@ -220,9 +221,9 @@ pub struct Inherit {
     pub generation: GenerationId,
     pub watermark: BatchId,
     pub batch: FetchBatch,
-    /// The old logs that have it, to be asked in this order.
+    /// The old logs that have the batch, to be asked in this order.
     pub holders: Vec<Address>,
-    /// How long to wait for one before asking the next as well.
+    /// How long to wait for one holder before asking the next as well.
     pub time_limit: Duration,
 }
 
@@ -243,14 +244,14 @@ pub struct Subscribe {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     pub batch_id: BatchId,
-    /// Those that touch the ranges. Range clears are not cut to fit.
+    /// The batch's mutations that touch the subscribed ranges. Range clears are not cut to fit.
     pub mutations: Mutations,
-    /// Likewise, in a chunk.
+    /// The batch's part in a chunked commit, filtered in the same way.
     pub chunked_commit: Option<ChunkedCommit>,
 }
 
 impl Entry {
-    /// Of its mutations, a chunk's included.
+    /// The size of the mutations, a chunk's included.
     pub fn bytes(&self) -> usize {
         self.mutations.packed().len() + self.chunked_commit.as_ref().map_or(0, ChunkedCommit::bytes)
     }
@@ -273,7 +274,7 @@ pub struct FindCommits {
     /// There is no need to look at this version or below.
     pub after: Version,
     pub last: BatchNumber,
-    /// In order.
+    /// The attempts to look for, sorted.
     pub ids: Vec<CommitId>,
 }
 
@@ -285,6 +286,6 @@ pub struct FoundCommits {
     pub searched_above: Version,
     /// The batch that this log lacks, at which the search stopped.
     pub gap: Option<BatchNumber>,
-    /// It was the trim point, so no other log can be expected to do better.
+    /// The search stopped at the trim point, so no other log can be expected to do better.
     pub trimmed: bool,
 }

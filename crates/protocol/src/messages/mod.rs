@@ -17,9 +17,9 @@ use crate::{
 };
 
 pub trait Request: Serialize + DeserializeOwned + Send + 'static {
-    /// Tells it from other requests on the wire.
+    /// The request's type on the wire.
     const TAG: u8;
-    /// The least that a caller must be.
+    /// The lowest level of trust that may send the request.
     const TRUST: Trust;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 }
@@ -36,7 +36,8 @@ pub trait Notice: Request {}
 /// The longest body of a client's request with this tag. Decoding may take thirty times as much
 /// memory, for a list of empty ranges.
 pub fn client_bytes_max(tag: u8) -> usize {
-    /// Of one mutation, one range read and one written, and a little for the rest.
+    /// The encoding's overhead for one mutation, one range read and one written, and a little for
+    /// the rest.
     const FRAMING_BYTES: usize = 16;
     match tag {
         proxy::Commit::TAG => TRANSACTION_BYTES_MAX + FRAMING_BYTES * TRANSACTION_ITEMS_MAX,

@@ -8,7 +8,7 @@ use crate::{CommitId, ConflictRanges, KeyRange, Mutations, Version, Versionstamp
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Priority {
-    /// Yields to the others.
+    /// Admitted only when no transaction of a higher priority waits.
     Batch,
     #[default]
     Normal,
@@ -51,11 +51,11 @@ pub struct Commit {
     /// Others may be waiting in line for this one, so it goes first and waits for no batch to fill.
     pub holds_turn: bool,
     pub id: CommitId,
-    /// Even a blind write has one: it bounds how late the attempt can land.
+    /// Even a blind write has a read version: it bounds how late the attempt can commit.
     pub read_version: Version,
-    /// The proxy adds the id's fence key.
+    /// The ranges read. The proxy adds the id's fence key.
     pub reads: ConflictRanges,
-    /// Versionstamped keys are added once they are known.
+    /// The ranges written. Versionstamped keys are added once they are known.
     pub writes: ConflictRanges,
     pub mutations: Mutations,
 }
@@ -63,7 +63,7 @@ pub struct Commit {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CommitOutcome {
     Committed(Versionstamp),
-    /// It took no effect and never will.
+    /// The attempt took no effect and never will.
     NotCommitted(Abort),
     /// The proxy's generation failed with the commit under way. Ask with [`ResolveCommits`].
     Unknown,
@@ -71,14 +71,14 @@ pub enum CommitOutcome {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Abort {
-    /// It read this range, and another then wrote there.
+    /// The transaction read this range, and another then wrote there.
     Conflict(KeyRange),
     /// The read version is older than the resolvers' history.
     TooOld,
     /// The read version has not been committed yet.
     FutureVersion,
     Refused(Refusal),
-    /// It breaks a limit or a permission, and would again.
+    /// The transaction breaks a limit or a permission, and would again.
     Invalid(String),
 }
 
@@ -87,7 +87,7 @@ pub enum Abort {
 pub struct ResolveCommits {
     /// As in [`GetReadVersion`].
     pub ordinal: u64,
-    /// Each with its read version. At most [`Self::ATTEMPTS_MAX`].
+    /// Each attempt with its read version. At most [`Self::ATTEMPTS_MAX`].
     pub attempts: Vec<(CommitId, Version)>,
 }
 
@@ -99,7 +99,7 @@ impl ResolveCommits {
 pub enum Resolution {
     Committed(Versionstamp),
     NotCommitted,
-    /// It has committed or never will, but the logs no longer reach back far enough to tell.
-    /// Also given for a read version that lies in the future, which no fence can stop.
+    /// The attempt has either committed or never will, but the logs no longer reach back far enough
+    /// to tell. Also given for a read version that lies in the future, which no fence can stop.
     Forgotten,
 }

@@ -20,10 +20,11 @@ pub type Share = Vec<Check>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Check {
-    /// In its payload.
+    /// The transaction's index in its payload.
     pub place: u16,
     pub footprint: Footprint,
-    /// The templates of the versionstamped keys that it writes, which the resolver fills in.
+    /// The templates of the versionstamped keys that the transaction writes, which the resolver
+    /// fills in.
     pub stamped_keys: Vec<Key>,
 }
 
@@ -32,7 +33,8 @@ pub struct Check {
 pub struct Footprint {
     /// `None` only for a fence, which reads nothing and so always passes.
     pub read_version: Option<Version>,
-    /// It goes ahead even where a range is reserved; see [`AwaitTurn::is_exclusive`].
+    /// The transaction has a turn, so it goes ahead even where a range is reserved; see
+    /// [`AwaitTurn::is_exclusive`].
     pub holds_turn: bool,
     pub reads: ConflictRanges,
     pub writes: ConflictRanges,
@@ -53,14 +55,15 @@ pub enum Verdict {
 pub struct AwaitTurn {
     /// The generation in which the client believes the node to be a resolver.
     pub ordinal: u64,
-    /// The one that it lost first, and then others that it both read and wrote.
+    /// The range over which the transaction lost, and then others that it both read and wrote.
     pub ranges: Vec<KeyRange>,
     /// The read version with which the transaction first lost. The lowest goes first.
     pub seniority: Version,
-    /// It has lost with a turn too. So during this one, transactions that have no turn and would
-    /// read and write any of the ranges conflict, and must join the line.
+    /// The transaction has lost a conflict even with a turn. So during this turn, transactions that
+    /// have none and would read and write any of the ranges conflict, and must join the line.
     pub is_exclusive: bool,
-    /// The read version with which it lost last. Its age tells how long an attempt takes.
+    /// The read version of the transaction's last failed attempt. Its age tells how long an attempt
+    /// takes.
     pub lost_with: Version,
 }
 

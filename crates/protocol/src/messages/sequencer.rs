@@ -17,11 +17,12 @@ pub struct Order {
     pub team: usize,
     pub transactions: u16,
     pub bytes: usize,
-    /// Others wait in line for one of its transactions.
+    /// Others wait in line for one of the payload's transactions.
     pub is_urgent: bool,
-    /// Such a payload comes first in its batch, and no other like it follows.
+    /// The payload is part of a chunked commit. It comes first in its batch, which takes no second
+    /// such payload.
     pub is_chunked: bool,
-    /// The last version at which it may commit.
+    /// The last version at which the payload may commit.
     pub deadline: Option<Version>,
     /// For each resolver, an encoded [`Share`](super::resolver::Share), which only that one opens.
     pub shares: Vec<Bytes>,
@@ -39,7 +40,7 @@ pub struct Ordered {
 /// Why the payload is in no batch, and never will be.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Dropped {
-    /// It has not reached three logs in time. This is one that lacks it.
+    /// The payload has not reached three logs in time. The address is of a log that lacks it.
     Unstaged(Address),
     PastDeadline,
 }
@@ -55,7 +56,8 @@ pub struct FollowWatermark {
     pub generation: GenerationId,
 }
 
-/// Gives the next batch at least this version. That lasts only once such a batch has committed.
+/// Gives the next batch at least this version. The jump survives a recovery only once that batch
+/// has committed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AdvanceVersion {
     pub generation: GenerationId,

@@ -23,14 +23,14 @@ pub struct Get {
     pub key: Key,
 }
 
-/// The server must hold all of the range, so a client cuts its scans at shard bounds.
+/// Reads a range. The server must hold all of it, so a client cuts its scans at shard bounds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Scan {
     pub version: Version,
     pub range: KeyRange,
     pub reverse: bool,
     pub rows_max: u32,
-    /// The row that crosses this is the last one. The server may use a lower limit.
+    /// The row that crosses this size is the last one. The server may use a lower limit.
     pub bytes_max: u32,
     /// Part of a pass over much data, whose rows are not to be cached.
     pub is_bulk: bool,
@@ -85,7 +85,7 @@ pub struct Measure {
 impl Measure {
     const RANGES_MAX: usize = 1024;
 
-    /// Each range may cost a walk over the whole sample, and its cuts may be all of that.
+    /// The most ranges in one request. Each may cost a walk over the server's whole sample of keys.
     pub fn ranges_max(&self, caller: Trust) -> usize {
         if self.cut.is_some() || caller == Trust::Client { 1 } else { Self::RANGES_MAX }
     }
@@ -105,7 +105,7 @@ pub struct Measurement {
     pub bytes: u64,
     pub reads_per_second: u64,
     pub written_bytes_per_second: u64,
-    /// In order, and strictly inside the range.
+    /// The keys at which to cut, in order, and strictly inside the range.
     pub cuts: Vec<Key>,
     /// With [`Cut::EveryBytes`], if the range is being written in key order: the nearly empty part
     /// of it that the writer is coming to.
@@ -122,18 +122,18 @@ pub struct Digest {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Digested {
-    /// It covers the range up to here, a point that depends only on the data.
+    /// The checksum covers the range up to this key, which depends only on the data.
     pub end: Key,
     pub rows: u64,
     pub bytes: u64,
-    /// Of those rows, encoded as [`Rows`] without `more`.
+    /// The checksum of the covered rows, encoded as [`Rows`] without `more`.
     pub checksum: u64,
 }
 
 /// From a server that is copying `range`: the rows at one of its ends.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fetch {
-    /// The oldest that will do.
+    /// The oldest version that the copier can use.
     pub version: Version,
     pub range: KeyRange,
     pub reverse: bool,
@@ -157,12 +157,14 @@ pub struct Inventory;
 /// server's disk through `durable`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InventoryReport {
-    /// Another disk may have taken the address of the one that was asked for.
+    /// The node that answers. Another disk may have taken the address of the one that was asked
+    /// for.
     pub node: NodeId,
     /// The stamp of the assignments that the server goes by. It will never act on older ones.
     /// Zero for a founder with no map yet, and `None` until it has read them since it started.
     pub stamp: Option<Revision>,
     pub durable: BatchId,
-    /// In order, and disjoint. They need not follow shard bounds.
+    /// The assigned ranges that are not complete on disk, in order and disjoint. They need not
+    /// follow shard bounds.
     pub lacking: Vec<KeyRange>,
 }

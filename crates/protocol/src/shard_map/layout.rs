@@ -13,8 +13,9 @@ pub struct DistributorLockLayout {
     revision: u64,
 }
 
-/// A distributor reads the lock before all else. So its version also covers what has no room for
-/// one: the map's keys, the assignments, the stamps and the trim point.
+/// The lock is the first thing that a distributor reads. So its format version also covers the
+/// values that have no room for one: the map's keys, the assignments, the stamps and the trim
+/// point.
 impl Stored for DistributorLock {
     const NAME: &'static str = "shard-map";
     const VERSION: u8 = 2;

@@ -30,7 +30,8 @@ use crate::{
 
 pub const SHARDS: KeyRange = KeyRange::of_static(b"\xff/shards/", b"\xff/shards0");
 
-/// Absent until the first map is written. Until then the founders own every key.
+/// Holds the trim point. Absent until the first map is written; until then the founders own every
+/// key.
 pub const TRIM_KEY: &[u8] = b"\xff/trim";
 pub const DISTRIBUTOR_LOCK_KEY: &[u8] = b"\xff/distributor";
 
@@ -42,7 +43,7 @@ const STAMPS: &[u8] = b"\xff/stamp/";
 /// Counts the changes to the map, from 1.
 pub type Revision = u64;
 
-/// Who may change the map.
+/// Names the one distributor that may change the map. Every change reads and rewrites it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct DistributorLock {
     /// Drawn by a distributor when it takes over.
@@ -62,14 +63,14 @@ pub struct Replica {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Shard {
     pub range: KeyRange,
-    /// Each has made all of the range durable. Clients read from these.
+    /// The servers that have made all of the range durable. Clients read from these.
     pub owners: Vec<Replica>,
     pub moving: Option<Move>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Move {
-    /// The change that began it, and stamped its destinations.
+    /// The revision that began the move, and stamped its destinations.
     pub id: Revision,
     /// The owners once the move is over. Those that are not owners yet are its destinations.
     pub team: Vec<Replica>,
@@ -79,7 +80,7 @@ pub fn shard_key(begin: &[u8]) -> Key {
     [&SHARDS.begin[..], begin].concat().into()
 }
 
-/// The value under this key is the shard's end.
+/// The key that assigns a shard to a node. Its value is the shard's end.
 pub fn assignment_key(node: NodeId, begin: &[u8]) -> Key {
     [ASSIGNED, &node.0.to_be_bytes(), begin].concat().into()
 }
@@ -94,7 +95,8 @@ pub fn assigned_range(key: &Key, value: &Value) -> KeyRange {
     KeyRange::new(key.slice(ASSIGNED.len() + size_of::<NodeId>()..), value.clone())
 }
 
-/// Absent if nothing was ever assigned to the node.
+/// The key of a node's stamp: the revision that last changed its assignments. Absent if nothing was
+/// ever assigned to the node.
 pub fn stamp_key(node: NodeId) -> Key {
     [STAMPS, &node.0.to_be_bytes()].concat().into()
 }

@@ -8,7 +8,7 @@ use crate::limits::{COPIES, failures_survivable_max};
 
 /// A storage server that is further behind than this serves no reads.
 const LAG_MAX: Duration = Duration::from_secs(1);
-/// A disk is nearly full with less than so many times the reserve free.
+/// A disk counts as nearly full when its free space is under this many times the reserve.
 const DISK_LOW_RESERVES: u64 = 4;
 
 pub fn is_rebuilding(node: &NodeStatus) -> bool {
@@ -23,7 +23,8 @@ pub fn is_nearly_full(status: &Status, node: &NodeStatus) -> bool {
 pub fn is_healthy(status: &Status) -> bool {
     let in_trouble = |node: &NodeStatus| {
         node.down_for.is_some()
-            // A crowded machine keeps its data and its vote, so stalls are only pointed out.
+            // A machine that is short of CPU keeps its data and its vote, so stalls alone do not
+            // make the cluster unhealthy.
             || node.problem.is_some_and(|problem| problem != Problem::Stalls)
             || node.report.disk_error.is_some()
             || is_nearly_full(status, node)

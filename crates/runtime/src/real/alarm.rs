@@ -15,11 +15,11 @@ use tokio::io::{Interest, unix::AsyncFd};
 pub struct Alarms(Arc<Mutex<Vec<AsyncFd<OwnedFd>>>>);
 
 impl Alarms {
-    /// Call it inside the tokio runtime.
+    /// A sleep on a kernel timer. Call it inside the tokio runtime.
     pub fn sleep(&self, duration: Duration) -> io::Result<BoxFuture<'static, ()>> {
         let spare = self.0.lock().pop();
         let timer = spare.map_or_else(new_timer, Ok)?;
-        // Zero would disarm it.
+        // A time of zero would disarm the timer.
         let it_value =
             duration.max(Duration::from_nanos(1)).try_into().map_err(io::Error::other)?;
         let once = Itimerspec { it_value, it_interval: Timespec::default() };

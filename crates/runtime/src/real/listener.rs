@@ -35,14 +35,15 @@ const STRANGERS_MAX: usize = 2048;
 const BACKLOG: u32 = 4096;
 /// When accepting fails, as it does without file descriptors, trying again at once would spin.
 const ACCEPT_RETRY: Duration = Duration::from_millis(20);
-/// On a core that it shares with the node's thread, this leaves the node three quarters.
+/// The handshake thread's niceness. On a core that it shares with the node's thread, this leaves
+/// the node three quarters.
 const NICENESS: i32 = 5;
 
-/// Without TLS, whoever can reach it is trusted as a node.
+/// A node's listening socket. Without TLS, whoever can reach it is trusted as a node.
 pub struct TcpListener {
     address: SocketAddr,
     admitted: mpsc::Receiver<Admitted>,
-    /// Ends once `admitted` is closed.
+    /// The handshake thread, which ends once `admitted` is closed.
     thread: Option<JoinHandle<()>>,
 }
 
@@ -74,7 +75,7 @@ impl TcpListener {
         let address = socket.local_addr()?;
         let (sender, admitted) = mpsc::channel(STRANGERS_MAX);
         let thread = thread::Builder::new().name("handshakes".into()).spawn(move || {
-            // On Linux it changes this thread alone.
+            // On Linux, `nice` changes this thread alone.
             _ = rustix::process::nice(NICENESS);
             let tokio = tokio::runtime::Builder::new_current_thread().enable_all().build();
             let served = tokio.and_then(|tokio| {
@@ -161,7 +162,8 @@ async fn handshake(
 ) -> io::Result<Admitted> {
     exchange_openings(&mut stream, tls.as_ref()).await?;
     let Some(tls) = tls else { return Ok(Admitted::Plain(stream)) };
-    // A turn is one round of the event loop, and no stranger can make it last longer.
+    // Wait for the first byte before taking a turn: a turn is one round of the event loop, and no
+    // unidentified peer may make it last longer.
     stream.peek(&mut [0]).await?;
     let turn = turn.lock().await;
     tokio::task::yield_now().await;
@@ -171,9 +173,9 @@ async fn handshake(
 }
 
 impl Unidentified {
-    /// Counts one more, and returns the line for it to join.
+    /// Makes room for one more handshake, and returns the queue of its address.
     fn make_room(&mut self, address: IpAddr) -> &mut Line {
-        // A handle keeps all its task's memory.
+        // Drop the handles of finished handshakes, since a handle keeps all its task's memory.
         self.lines.retain(|_, line| {
             while line.handshakes.pop_front_if(|oldest| oldest.is_finished()).is_some() {
                 self.count -= 1;

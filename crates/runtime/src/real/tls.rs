@@ -83,9 +83,9 @@ struct Credentials {
 /// The file that the credentials came from.
 struct Source {
     path: PathBuf,
-    /// When it was last read. `None` while it is being read.
+    /// When the file was last read. `None` while it is being read.
     read_at: Mutex<Option<Instant>>,
-    /// Why it could not be used then, so that the same complaint is logged once.
+    /// Why the file could not be used then, so that the same warning is logged only once.
     complaint: Mutex<Option<String>>,
 }
 
@@ -117,7 +117,7 @@ impl Tls {
         self.current().kind
     }
 
-    /// In DER.
+    /// The process's certificate, in DER.
     pub fn certificate(&self) -> Vec<u8> {
         self.current().certificate.to_vec()
     }

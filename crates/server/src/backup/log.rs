@@ -11,13 +11,15 @@ use super::session::Session;
 use crate::cursor::{CommitReader, NoEntry};
 
 const UPLOADS_AT_ONCE: usize = 4;
-/// A file that is not full is cut after so many checkpoints' time.
+/// A log file that is not full is closed after this many checkpoint intervals.
 const CHECKPOINTS_PER_FILE: u32 = 2;
-/// Logs that yield nothing for this many times the wait for a dead node will never do so.
+/// The backup counts commits as lost once the logs have yielded nothing for this multiple of
+/// `replace_after`.
 const STALL_WAITS: u32 = 2;
 
 impl Session<'_> {
-    /// Copies the commits above `after`. Ends without an error only if the next are lost.
+    /// Copies the commits above `after`. Returns `Ok` only when the next commits are lost, which
+    /// leaves a gap.
     pub async fn copy_log(&self, after: Version) -> Result<()> {
         let open = async || CommitReader::after(&self.backup.host, after, &KeyRange::USER).await;
         let Some(reader) = self.persist(open).await else { return Ok(()) };
@@ -39,7 +41,8 @@ impl Session<'_> {
         Ok(())
     }
 
-    /// Even an idle cluster commits empty batches, so versions can stand in for a timer.
+    /// Reads commits into `file` until it is full or due. Even an idle cluster commits empty
+    /// batches, so versions serve as the timer.
     async fn fill_log_file(
         &self,
         reader: &mut CommitReader,
@@ -56,8 +59,8 @@ impl Session<'_> {
         }
     }
 
-    /// `None` if what `read` wants is trimmed, or has not come through many checkpoints. Then the
-    /// logs that had it have all lost their disks since.
+    /// Retries `read` until it succeeds. `None` if the commits that it wants are trimmed, or have
+    /// not come through many checkpoints, in which case every log that had them has lost its disk.
     async fn persist<T>(&self, mut read: impl AsyncFnMut() -> Result<T, NoEntry>) -> Option<T> {
         let reading = async {
             loop {

@@ -43,7 +43,7 @@ impl Backup {
         Self { host, database, stores, status: RefCell::default() }
     }
 
-    /// Does whatever job there is, until it is dropped.
+    /// Works on the cluster's backup job, whenever there is one, until dropped.
     pub async fn run(&self) {
         let _forget = ForgetStatus(self);
         let mut job = None;

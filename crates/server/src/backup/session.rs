@@ -1,4 +1,4 @@
-//! One worker's time in office, under one epoch.
+//! One worker's run, under one epoch.
 //!
 //! The [log](super::log) and the [snapshots](super::snapshot) each add files to the manifest in
 //! memory. A *checkpoint* writes that to the store, and only then tells the cluster, which moves
@@ -23,7 +23,8 @@ use crate::{Settings, cursor::place_hold, memory::Share};
 const CHECKPOINTS_PER_WINDOW: u64 = 5;
 /// The store is asked about expiry once in so many checkpoints.
 const CHECKPOINTS_PER_EXPIRY_CHECK: u64 = 10;
-/// A page is written for this many entries, or for fewer where files are small too.
+/// The most manifest entries that wait before they are moved to a page. Fewer do where files are
+/// small too.
 const PAGE_ENTRIES_MAX: usize = 256;
 const WINDOWS_REPORTED: usize = 16;
 /// Four log files and two range files may be in memory at once.
@@ -35,7 +36,8 @@ pub struct Session<'a> {
     pub job: &'a Job,
     pub writer: Writer,
     pub manifest: RefCell<Manifest>,
-    /// Counts them. Each shows that the cluster commits, and the store takes writes.
+    /// Counts the checkpoints. Each shows that the cluster commits, and that the object store takes
+    /// writes.
     pub checkpoints: Signal<u64>,
     repository: Repository,
     epoch: u64,
@@ -81,7 +83,8 @@ async fn work(backup: &Backup, job: &Job, progress: &Progress) -> Result<Infalli
     race(session.keep_checkpointing(), session.keep_copying()).await
 }
 
-/// A shared folder that is not mounted takes writes too, and keeps them on this machine.
+/// Checks that the store has this backup's id. A shared folder that is not mounted takes writes
+/// too, and would keep them on this machine.
 async fn check_place(repository: &Repository, job: &Job) -> Result<()> {
     if repository.id().await? == job.id { Ok(()) } else { Err(Error::OtherBackup) }
 }
@@ -123,7 +126,8 @@ impl Session<'_> {
 
     async fn keep_copying(&self) -> Result<Infallible> {
         loop {
-            // Every range file is read after this, so the log has all that it lacks.
+            // Begin the log before any range file is read, so that the log has every commit that a
+            // range file lacks.
             let after = self.begin_log().await?;
             let snapshots = async { match self.take_snapshots().await? {} };
             race(self.copy_log(after), snapshots).await?;
@@ -148,7 +152,8 @@ impl Session<'_> {
         Ok(version)
     }
 
-    /// A hold that stays broken is no reason to stop: the logs may still have what is needed.
+    /// Moves the backup's hold to `version`. A hold that stays broken is no reason to stop: the
+    /// logs may still have what is needed.
     async fn hold(&self, tx: &Transaction, version: Version) -> Result<()> {
         _ = place_hold(tx, holds::BACKUP, version, self.settings()).await?;
         Ok(())

@@ -1,4 +1,5 @@
-//! Reading all keys into range files, again and again, at a pace that applications hardly feel.
+//! Reading all keys into range files, snapshot after snapshot, slowly enough not to disturb
+//! applications.
 
 use std::{convert::Infallible, pin::pin, time::Duration};
 
@@ -12,14 +13,15 @@ use ledgerline_protocol::{
 use super::session::Session;
 
 const UPLOADS_AT_ONCE: usize = 2;
-/// One read keeps a storage server from its other work for about a millisecond.
+/// The size of one read, which keeps a storage server from its other work for about a millisecond.
 const PAGE_BYTES: usize = 256 << 10;
 /// A restore holds dozens of range files in memory, so they stay smaller than log files may be.
 const FILE_BYTES_MAX: usize = 4 << 20;
-/// A file is cut after this share of the window, well before its version is too old.
+/// A range file is closed after this fraction of the version window, well before its read version
+/// is too old.
 const WINDOW_DIVISOR: u64 = 5;
-/// A restore replays the log since its snapshot. A new one is due when that log is so many times
-/// the last snapshot's size, and so many files long.
+/// A restore replays the log since its snapshot. A new snapshot is due when that log is this many
+/// times the size of the last, and this many files long.
 const LOG_RATIO_MAX: u64 = 2;
 const LOG_FILES_MIN: u64 = 32;
 

@@ -1,4 +1,4 @@
-//! One coordinator's part in choosing records: a Paxos acceptor whose disk may have gone back in
+//! One coordinator's part in choosing cluster states: a Paxos acceptor whose disk may have gone back in
 //! time.
 //!
 //! Paxos needs acceptors never to forget. A node cannot tell that its disk is old, so no restarted
@@ -30,8 +30,8 @@ pub struct Register {
     pub appointment: Arc<ClusterState>,
     pub promised: Ballot,
     pub accepted: Proposal,
-    /// This is not the disk that was appointed, and it has not caught up since. Durable, or an
-    /// empty disk would pass for a good one after one more restart.
+    /// The node's disk is not the one that was appointed, and has not caught up since. This is
+    /// stored, or an empty disk would pass for a good one after one more restart.
     pub is_blank: bool,
 }
 
@@ -43,7 +43,8 @@ pub struct Acceptor {
 }
 
 impl Acceptor {
-    /// For a member that has no register for the epoch of the chosen `cluster_state`.
+    /// The acceptor of a member that has no register yet for the epoch of the chosen
+    /// `cluster_state`.
     pub fn appointed(cluster_state: Arc<ClusterState>, boot: BootId, disk: NodeId) -> Self {
         let caught_up = cluster_state.coordinators.members.iter().any(|member| member.boot == boot);
         let accepted = Proposal { ballot: Ballot::default(), cluster_state: cluster_state.clone() };
@@ -88,8 +89,8 @@ impl Acceptor {
         }
     }
 
-    /// Catches up if `answers` suffice. They come from different other members, all asked since
-    /// this boot. `lost` counts the silent ones that an operator has declared lost.
+    /// Catches up if `answers` suffice. They must come from different other members, all asked
+    /// since this boot. `lost` counts the silent members that an operator has declared lost.
     pub fn catch_up(&mut self, answers: &[Answer], lost: usize) {
         let coordinators = self.coordinators();
         let voters = answers.iter().filter(|answer| answer.caught_up).count();

@@ -39,10 +39,11 @@ pub struct Coordinator {
     acceptor: RefCell<Option<Acceptor>>,
     /// The file, and the register that it holds.
     saved: Mutex<(TwinFile<Register>, Option<Register>)>,
-    /// Whether that register is blank, so that a restart would undo the catching up.
+    /// Whether the saved register is blank, so that a restart would undo the catching up.
     is_saved_blank: Cell<bool>,
     pub disk_health: DiskHealth,
-    /// As many as may be bad at once, the latest first.
+    /// The machines that last stood for controller, the latest first. There are as many as may be
+    /// faulty at once.
     last_candidates: RefCell<[Option<Machine>; COPIES - 1]>,
 }
 
@@ -120,7 +121,8 @@ impl Coordinator {
         if cluster_state.revision > known.revision {
             return Some(CoordinatorReply::Superseded(cluster_state));
         }
-        // Were the lost to come back and catch up, they would be a majority beside the survivors.
+        // Do not let the survivors decide alone if the lost members, were they to come back and
+        // catch up, would be a second majority.
         if self
             .host
             .lost

@@ -13,7 +13,7 @@ use super::{
     reader::{NoEntry, Reader},
 };
 
-/// The share of the reader's memory that chunks may take, unless they are all of one commit.
+/// Chunks may take this fraction of the reader's memory, unless they all belong to one commit.
 const BUDGET_DIVISOR: usize = 8;
 
 /// One commit's chunks so far, in whatever form their reader wants them.
@@ -26,7 +26,7 @@ pub trait Chunks {
 pub struct Assembler<C> {
     /// The memory that the reader has for all its work.
     budget_bytes: usize,
-    /// By the batch with the first chunk of each, oldest first.
+    /// The unfinished commits, each under the batch with its first chunk, oldest first.
     commits: Vec<(BatchId, C)>,
 }
 
@@ -35,8 +35,8 @@ impl<C: Chunks> Assembler<C> {
         Self { budget_bytes, commits: Vec::new() }
     }
 
-    /// Must see every entry of `cursor`, in order. Returns the chunks that this one commits, which
-    /// apply before its own mutations.
+    /// Takes in the next entry of `cursor`; none may be skipped. Returns the chunks that the entry
+    /// commits, which apply before its own mutations.
     pub async fn on_entry(
         &mut self,
         entry: &Entry,

@@ -1,4 +1,4 @@
-//! A cursor for those who think in versions, and want each commit whole.
+//! A cursor that starts at a version instead of a batch number, and yields chunked commits whole.
 
 use std::{collections::VecDeque, rc::Rc};
 
@@ -16,19 +16,20 @@ use super::{
 };
 use crate::host::Host;
 
-/// The assembler takes a part of this, for the chunks of commits that overlap.
+/// The reader's memory budget. The assembler takes a part of it, for the chunks of commits that
+/// overlap.
 const BUDGET_BYTES: usize = 64 << 20;
 
 /// What was committed to one key range, version by version.
 pub struct CommitReader {
     cursor: Cursor,
     assembler: Assembler<MutationsBuilder>,
-    /// Read, but not yet handed over.
+    /// Entries that have been read, but not yet handed over.
     entries: VecDeque<Entry>,
     reader: Unhurried,
 }
 
-/// Nobody waits for a particular version.
+/// A cursor's owner that never waits for a particular version, and so prompts no hedging.
 #[derive(Default)]
 struct Unhurried(Hedges);
 

@@ -1,4 +1,5 @@
-//! The owner's side of a [hold](ledgerline_protocol::holds). The distributor has the other.
+//! Placing and moving a [hold](ledgerline_protocol::holds). The distributor enforces and breaks
+//! holds.
 
 use ledgerline_client::{Result, Transaction};
 use ledgerline_protocol::{
@@ -10,7 +11,8 @@ use ledgerline_protocol::{
 
 use crate::Settings;
 
-/// The distributor reads them all, again and again. The backup's hold does not count.
+/// The most holds of change feeds, since the distributor reads them all, again and again. The
+/// backup's hold does not count.
 const HOLDS_MAX: usize = 256;
 
 /// Places or moves a hold, as part of `tx`.
@@ -24,7 +26,7 @@ pub async fn place_hold(
     settings: &Settings,
 ) -> Result<Result<(), HoldError>> {
     let key = holds::key(name);
-    // One for the future would never grow old enough to be broken.
+    // A hold on a future version would never grow old enough to be broken.
     let present = tx.read_version().await?;
     let version = version.min(present);
     let kept_anyway = present.minus(settings.log_retention_versions);
@@ -41,7 +43,8 @@ pub async fn place_hold(
     Ok(Ok(()))
 }
 
-/// Forgets a broken hold if need be, since its owner may never come back.
+/// Says whether there is room for one more hold. Removes a broken one if need be, since its owner
+/// may never come back.
 async fn make_room(tx: &Transaction) -> Result<bool> {
     let rows = tx.snapshot().get_range(HOLDS).await?.rows;
     if rows.len() < HOLDS_MAX {

@@ -16,9 +16,10 @@ pub struct Cursor {
     ranges: RangeList,
     /// The next batch to yield.
     next: BatchNumber,
-    /// Where to end, if anywhere. It is committed in a generation that the node knows.
+    /// The last batch to yield, if there is one. It is committed in a generation that the node
+    /// knows.
     last: Option<BatchNumber>,
-    /// To the logs that held `next` when it was opened.
+    /// The subscription to the logs that held `next` when it was opened.
     subscription: Option<Subscription>,
 }
 
@@ -28,7 +29,7 @@ impl Cursor {
         Self { host, ranges, next: position.next(), last: None, subscription: None }
     }
 
-    /// Makes it end with batch `last`, which must be committed.
+    /// Makes the cursor end with batch `last`, which must be committed.
     pub(super) fn up_to(self, last: BatchNumber) -> Self {
         Self { last: Some(last), ..self }
     }

@@ -7,29 +7,30 @@ use ledgerline_runtime::Instant;
 /// How long to wait for an entry that is known to exist before asking another member: a few round
 /// trips between zones.
 const HEDGE_AFTER: Duration = Duration::from_millis(4);
-/// Each recent hedge that was needless doubles the wait before the next, so many times at most.
+/// Each recent hedge that proved needless doubles the wait before the next, at most this many
+/// times.
 const HEDGE_DOUBLINGS_MAX: u32 = 3;
-/// One is forgotten in this time.
+/// One needless hedge is forgotten in this time.
 const HEDGE_REMEMBERED: Duration = Duration::from_secs(1);
 
 /// Why the next entry does not come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum NoEntry {
-    /// The logs no longer reach back to it.
+    /// The logs no longer reach back to the entry.
     Trimmed,
-    /// The members of its team have lost it, or are gone. In an outage, that may also be said of an
-    /// entry that will come after all, so the cursor can be asked again.
+    /// The members of the entry's team have lost it, or are gone. In an outage this may also be
+    /// said of an entry that will come after all, so the cursor can be asked again.
     Lost,
 }
 
 /// A cursor's owner. Silence from a log may only mean that the cluster is idle, so the cursor turns
 /// to another log sooner if its owner knows of a newer version.
 pub trait Reader {
-    /// Since when it has wanted a version that it still lacks, if it does.
+    /// Since when the owner has wanted a version that it still lacks, if it does.
     fn wanted_since(&self) -> Option<Instant>;
-    /// Ends once it does.
+    /// Ends once the owner wants a version that it lacks.
     async fn wants_more(&self);
-    /// Outlives any one cursor.
+    /// The owner's record of needless hedges, which outlives any one cursor.
     fn hedges(&self) -> &Hedges;
 }
 

@@ -45,7 +45,8 @@ pub async fn position_at(
     if present.version == version {
         return Ok(present.number);
     }
-    // `high` is above the version. `low` is not, unless it could not be read, for this reason.
+    // Invariant: batch `high` is above the version. Batch `low` is not, or else could not be read,
+    // and the error is kept.
     let (mut low, mut high) = (host.directives.read(|directives| directives.trim), present.number);
     let mut unreadable = (low > BatchId::ORIGIN.number).then_some(NoEntry::Trimmed);
     let mut step = 1u64;
@@ -60,7 +61,7 @@ pub async fn position_at(
     unreadable.map_or(Ok(low), Err)
 }
 
-/// `number` must be committed in a generation that the node knows.
+/// The version of batch `number`, which must be committed in a generation that the node knows.
 async fn version_of(
     host: &Rc<Host>,
     number: BatchNumber,

@@ -33,19 +33,22 @@ use ledgerline_runtime::{Instant, probe, race};
 use super::reader::{NoEntry, Reader};
 use crate::host::Host;
 
-/// How long to wait for an entry that may not exist yet, before taking it that it does.
+/// How long to wait for an entry that may not exist yet, before asking another member all the same.
 const HEDGE_UNPROMPTED_AFTER: Duration = Duration::from_millis(350);
-/// A member is left when one version has been waited for through so many hedging delays.
+/// The subscriber changes to another log when it has waited this many hedging delays for one
+/// version.
 const SLOWNESS_HEDGES_MAX: u32 = 3;
-/// A reader that is catching up always waits, whoever serves it. So it stays for this long.
+/// The least time that a subscriber stays with one log. A reader that is catching up always waits,
+/// whichever log serves it.
 const STAY_MIN: Duration = Duration::from_millis(500);
-/// A subscriber returns home after this long.
+/// A subscriber returns to its usual log after this long.
 const RETURN_AFTER: Duration = Duration::from_secs(10);
-/// The pause before a member is asked again that has failed, and that after all of them have.
+/// The pauses before a member that has failed is asked again: when it alone has failed, and when
+/// all have.
 const RETRY_ONE_AFTER: Duration = Duration::from_millis(15);
 const RETRY_ALL_AFTER: Duration = Duration::from_millis(50);
-/// A log also lacks an entry while it cannot read its disk, and another may be out of reach for a
-/// while. This many refusals take five seconds or so.
+/// An entry counts as lost after this many refusals, which take five seconds or so. A log also
+/// refuses while it cannot read its disk, and its teammates may be out of reach for a while.
 const REFUSALS_MAX: u32 = 300;
 /// Entries are handed over in groups of about this size, between which other work gets its turn.
 const GROUP_BYTES: usize = 128 << 10;
@@ -55,17 +58,18 @@ const GROUP_ENTRIES_MAX: usize = 1024;
 pub struct Subscription {
     host: Rc<Host>,
     logs: LogSet,
-    /// `from` is the next number to hand over.
+    /// What the logs are asked for. Its `from` is the next number to hand over.
     request: Subscribe,
-    /// One for each team.
+    /// One lane for each team of logs.
     lanes: Vec<Lane>,
 }
 
-/// Members are known by their index in the team.
+/// The streams from one team of logs. Members are known by their index in the team.
 #[derive(Default)]
 struct Lane {
     entries: VecDeque<Entry>,
-    /// Oldest first. More than one only while an entry is late.
+    /// The open streams by member, oldest first. There is more than one only while an entry is
+    /// late.
     streams: Vec<(usize, Replies<<Subscribe as Request>::Reply>)>,
     failures: Failures,
     home: usize,
@@ -76,13 +80,13 @@ struct Lane {
     slowness: Option<(Instant, Duration)>,
 }
 
-/// Those since the last entry.
+/// A lane's failures since its last entry.
 #[derive(Default)]
 struct Failures {
     members: Vec<usize>,
     /// How often a member has answered that it does not have the entry.
     refusals: u32,
-    /// Whether any said that it was trimmed.
+    /// Whether any member has said that the entry was trimmed.
     is_trimmed: bool,
 }
 
@@ -110,7 +114,7 @@ impl Subscription {
         this
     }
 
-    /// The generation that it reads, and the last batch that it will.
+    /// The generation that the subscription reads, and the last batch that it will.
     pub fn source(&self) -> (GenerationId, Option<BatchNumber>) {
         (self.request.generation, self.request.last)
     }
@@ -152,7 +156,8 @@ impl Subscription {
                 }
                 None => {}
                 Some(Err(())) if members.len() < self.logs.teams[team].len() => {}
-                // Only when no member can serve us, because the answer may cost the reader its data.
+                // Report a trimmed entry only when no member can serve us, because that may cost
+                // the reader its data.
                 Some(Err(())) if *is_trimmed => return Err(NoEntry::Trimmed),
                 Some(Err(())) => {
                     members.clear();

@@ -17,9 +17,11 @@ use ledgerline_runtime::probe;
 use crate::host::Host;
 
 const INTERVAL_MAX: Duration = Duration::from_secs(1);
-/// Holds give way when a log has less disk free than so many reserves: long before commits would.
+/// Holds are broken when a log's free disk is under this many times the reserve: long before
+/// commits would stop.
 const DISK_RESERVES_MIN: u64 = 8;
-/// A log keeps about a tenth of this in memory for each batch on its disk.
+/// Each batch that the logs keep counts as this much of a node's memory. A log really keeps about a
+/// tenth of it.
 const MEMORY_BYTES_PER_BATCH: u64 = 1024;
 
 pub struct Holds {
@@ -65,7 +67,8 @@ impl Holds {
         }
     }
 
-    /// The floor is no higher than the reading's own version, which covers holds placed after it.
+    /// Breaks the holds that cost too much, and returns the lowest that is left. That floor is no
+    /// higher than the transaction's read version, which covers holds placed after it.
     async fn review(&self, tx: Transaction, host: &Host) -> Result<Version> {
         let (present, settings) = (tx.read_version().await?, &host.settings);
         let mut floor = present;

@@ -43,17 +43,20 @@ use self::{
 };
 use crate::host::Host;
 
-/// Between turns of the planner, and between inventories of a server that a move waits for.
+/// The time between turns of the planner, and between inventories of a server that a move waits
+/// for.
 const TURN: Duration = Duration::from_millis(100);
 /// A turn comes this soon after the last if there is something new to act on.
 const TURN_MIN: Duration = Duration::from_millis(10);
 const REPORT_INTERVAL: Duration = Duration::from_millis(200);
-/// Shards are measured once in so many turns, and those that are filling up fast in each.
+/// Shards are measured once in this many turns, and those that are filling up fast in every turn.
 const SURVEY_TURNS: u64 = 5;
-/// Other servers are asked in rotation: each at most once in so many turns, and so many in one.
+/// Other servers are asked for inventories in rotation: the fewest turns between two of one server,
+/// and the most servers in one turn.
 const INVENTORY_TURNS_MIN: usize = 10;
 const INVENTORIES_PER_TURN: usize = 100;
-/// An operator may have written off shards, while the distributor had nothing to commit.
+/// How often an idle distributor checks that it still has the lock. An operator may have written
+/// off shards meanwhile.
 const CONFIRM_INTERVAL: Duration = Duration::from_secs(5);
 const CUTTINGS_AT_ONCE: usize = 16;
 /// A server that takes longer to answer does not count as a copy until it answers again.
@@ -66,7 +69,8 @@ pub async fn run(host: Rc<Host>, database: Database) {
     let in_office = RefCell::default();
     let hold_office = async {
         loop {
-            // One that is cut off from the controller may have been replaced without knowing.
+            // A distributor that is cut off from the controller may have been replaced without
+            // knowing.
             host.controller.wait_until(Option::is_some).await;
             let serving =
                 Tasks::run(async |tasks| serve(&host, &database, &tasks, &in_office).await);
@@ -80,7 +84,7 @@ pub async fn run(host: Rc<Host>, database: Database) {
     race(hold_office, report(&host, &in_office)).await;
 }
 
-/// Trades a summary of the map for news of the nodes.
+/// Sends the controller summaries of the map, and gets the state of the nodes in reply.
 async fn report(host: &Host, in_office: &RefCell<Option<Rc<Distributor>>>) {
     let Host { runtime, rpc, .. } = host;
     let summary = || in_office.borrow().as_ref()?.planner.borrow_mut().summary(runtime.now());
@@ -230,7 +234,7 @@ impl Distributor {
         }
     }
 
-    /// Empty if the server does not answer.
+    /// Asks one server to measure `ranges`. Empty if it does not answer.
     async fn measure(
         &self,
         at: &Address,

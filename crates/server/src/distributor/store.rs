@@ -79,7 +79,8 @@ impl Store {
         Ok(())
     }
 
-    /// After an error the edit may or may not have been made, and the store is of no more use.
+    /// Commits an edit. After an error it may or may not have been made, and this store must not be
+    /// used again.
     pub async fn commit(&mut self, edit: &Edit) -> Result<(), StoreError> {
         assert_eq!(edit.revision, self.distributor_lock.revision + 1, "an edit was skipped");
         let next = DistributorLock { revision: edit.revision, ..self.distributor_lock };

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Serialize, Deserialize)]
 pub struct ClusterStateLayout {
     founding: u64,
-    /// A founding, and its last revision.
+    /// The founding that this one succeeds, and its last revision.
     predecessor: Option<(u64, u64)>,
     forced_generation: Option<u64>,
     revision: u64,
@@ -51,7 +51,7 @@ impl From<&ClusterState> for ClusterStateLayout {
 }
 
 impl ClusterStateLayout {
-    /// `None` if no node could act on it.
+    /// The cluster state, or `None` if no node could act on it.
     pub fn load(self) -> Option<ClusterState> {
         let Self {
             founding,
@@ -135,7 +135,7 @@ impl From<ConfigurationLayout> for Configuration {
 struct GenerationLayout {
     sequencer: ProcessLayout,
     proxies: Vec<ProcessLayout>,
-    /// Each with the first key that it checks.
+    /// Each resolver, with the first key that it checks.
     resolvers: Vec<(Bytes, ProcessLayout)>,
     logs: LogSetLayout,
 }

@@ -48,7 +48,8 @@ impl Stored for Frame {
 struct BatchLayout {
     id: BatchIdLayout,
     commits: Vec<CommitLayout>,
-    /// Packed as in messages, which spares a copy. The samples have every kind of mutation.
+    /// The mutations, packed as in messages, which spares a copy. The samples have every kind of
+    /// mutation.
     mutations: Bytes,
     chunked: Option<ChunkedLayout>,
 }
@@ -151,7 +152,7 @@ pub struct IndexLayout {
 struct ListingLayout {
     stripe: StripeLayout,
     watermark: BatchIdLayout,
-    /// Each with its frame's offset and length.
+    /// Each batch, with its frame's offset and length.
     batches: Vec<(BatchIdLayout, u64, u64)>,
 }
 

@@ -22,12 +22,12 @@ use ledgerline_runtime::probe;
 use super::segment::Location;
 
 const SPAN_BYTES_MAX: u64 = 1 << 20;
-/// Besides those that somebody is waiting for.
+/// How many spans stay in memory, besides those that a reader is waiting for.
 const SPANS_KEPT: usize = 4;
 
 pub struct Archive {
     generation: GenerationId,
-    /// By the last batch of each.
+    /// The archived spans, by the last batch of each.
     spans: RefCell<BTreeMap<BatchNumber, Span>>,
     /// The spans that were wanted last, newest first.
     kept: RefCell<VecDeque<(RangeInclusive<BatchNumber>, Reading)>>,
@@ -36,7 +36,8 @@ pub struct Archive {
 /// A span's batches, in order, or `None` if the disk has failed.
 type Reading = Shared<LocalBoxFuture<'static, Option<Rc<[Rc<Batch>]>>>>;
 
-/// Has every batch from `first` to its last that the log has, among frames of all kinds.
+/// A stretch of a segment with every batch that the log has from `first` to the span's last, among
+/// frames of all kinds.
 #[derive(Clone)]
 struct Span {
     first: BatchNumber,

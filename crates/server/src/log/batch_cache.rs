@@ -1,4 +1,5 @@
-//! Which recent batches stay in memory. The batches themselves are in their generations' holdings.
+//! Which recent batches stay in memory. The batches themselves are kept by their generations'
+//! replicas.
 
 use std::collections::VecDeque;
 
@@ -7,14 +8,15 @@ use ledgerline_protocol::{BatchNumber, GenerationId, messages::log::Batch};
 use super::Log;
 use crate::memory::Share;
 
-/// Only a subscriber that has fallen behind wants older ones, and it can have them from disk.
+/// The most that the cache holds. Only a subscriber that has fallen behind wants older batches, and
+/// it can have them from disk.
 const BYTES_MAX: usize = 128 << 20;
 /// What a cached batch costs beyond its mutations and ids.
 const OVERHEAD_BYTES: usize = 256;
 
 #[derive(Default)]
 pub struct BatchCache {
-    /// Oldest first, with their sizes.
+    /// The cached batches, oldest first, with their sizes.
     batches: VecDeque<(GenerationId, BatchNumber, usize)>,
     bytes: usize,
 }

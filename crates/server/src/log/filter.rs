@@ -25,7 +25,8 @@ const BATCHES_REMEMBERED: usize = 8;
 #[derive(Default)]
 pub struct MutationFilter {
     recent: RefCell<BTreeMap<BatchNumber, Recent>>,
-    /// How many read the last batch to be forgotten, which is the best guess for the next.
+    /// How many subscribers read the last batch to be forgotten, which is the best guess for the
+    /// next.
     readers_expected: Cell<u32>,
 }
 

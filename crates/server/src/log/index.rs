@@ -17,9 +17,9 @@ pub struct Index {
 /// The frames of one generation.
 pub struct Listing {
     pub stripe: Stripe,
-    /// The highest in any of them.
+    /// The highest watermark in any of the frames.
     pub watermark: BatchId,
-    /// In order of number, each with its frame's offset and length.
+    /// The batches in order of number, each with its frame's offset and length.
     pub batches: Vec<(BatchId, u64, usize)>,
 }
 

@@ -23,13 +23,14 @@ impl Log {
         self.accept(generation, watermark, batch, Waiter::Inherit(reply));
     }
 
-    /// A generation has only one batch of each number, so any copy is the right one.
+    /// The wanted batch, if this node's log has it. A generation has only one batch of each number,
+    /// so any copy is the right one.
     async fn own_copy(&self, wanted: &FetchBatch) -> Option<Batch> {
         let batch = self.replica(wanted.generation)?.batch(wanted.number).await?;
         Some(Batch::clone(&batch))
     }
 
-    /// Asks one more holder whenever the last has failed or is late.
+    /// Gets the batch from its holders, asking one more whenever the last has failed or is late.
     async fn fetch(&self, request: &Inherit) -> Option<Batch> {
         let (rpc, runtime) = (&self.host.rpc, &self.host.runtime);
         let mut replies = FuturesUnordered::new();

@@ -124,7 +124,7 @@ impl Log {
         [("log_unwritten_batches", self.unwritten.read(Vec::len)), ("log_cached_bytes", cached)]
     }
 
-    /// The generations that it holds, each with the index of its team.
+    /// The generations that the log holds, each with the index of its team.
     pub async fn memberships(&self) -> Vec<(GenerationId, usize)> {
         self.loaded.wait_until(|loaded| *loaded).await;
         self.replicas.borrow().iter().map(|(id, replica)| (*id, replica.stripe.team())).collect()
@@ -227,7 +227,8 @@ impl Log {
         self.skip_backlog(&replica);
     }
 
-    /// Nobody waits for a log whose disk has stalled, so nothing else would stop its memory filling.
+    /// Drops unwritten batches that the team has committed. Nobody waits for a log whose disk has
+    /// stalled, so nothing else would stop its memory filling.
     fn skip_backlog(&self, replica: &Replica) {
         let bytes_max = self.host.settings.memory(Share::LogCache);
         let is_long = self.unwritten.read(|unwritten| {
@@ -309,7 +310,8 @@ impl Log {
         let written = self.host.timed(&self.host.metrics.stages.log_sync, write).await;
         let reply = written.as_ref().map(drop).map_err(|error| LogError::Disk(error.to_string()));
         if written.is_err() {
-            // Its batches stay in memory, so it must take no more.
+            // A replica whose write has failed keeps its batches in memory, so it must take no
+            // more.
             let replicas = frames.iter().filter_map(|frame| self.replica(frame.stripe.generation));
             replicas.for_each(|replica| replica.close());
         }
@@ -369,7 +371,8 @@ impl Log {
     }
 }
 
-/// Each of the `attempts` to recover has a copy of the tail, and they may fail without end.
+/// Which of a generation's batches to keep. Each of the `attempts` to recover has a copy of the
+/// tail, and they may fail without end.
 fn wanted(
     cluster_state: &ClusterState,
     attempts: &[GenerationId],

@@ -20,10 +20,10 @@ pub struct Replica {
     pub stripe: Stripe,
     pub memory: Memory,
     pub sealed: Cell<bool>,
-    /// The highest heard of.
+    /// The highest watermark that the log has heard of.
     pub watermark: Signal<BatchId>,
     pub staging: Signal<StagedPayloads>,
-    /// The batch that it took last.
+    /// The batch that the log took last.
     pub latest: Signal<BatchNumber>,
     pub filter: MutationFilter,
     batches: RefCell<BTreeMap<BatchNumber, Held>>,
@@ -31,7 +31,7 @@ pub struct Replica {
     archive: Archive,
 }
 
-/// In memory, on disk, or both.
+/// One batch, in memory, on disk, or both.
 struct Held {
     version: Version,
     cached: Option<Rc<Batch>>,
@@ -72,7 +72,7 @@ impl Replica {
         self.batches.borrow_mut().remove(&number);
     }
 
-    /// Whether it is in memory, or was a moment ago.
+    /// Whether the batch is in memory, or was a moment ago.
     pub fn has_recent(&self, number: BatchNumber) -> bool {
         self.batches.borrow().contains_key(&number)
     }
@@ -113,7 +113,7 @@ impl Replica {
         self.archive.forget_through(number);
     }
 
-    /// `None` if only the disk can tell.
+    /// A batch's version, or `None` if only the disk can tell.
     pub fn version_of(&self, number: BatchNumber) -> Option<Version> {
         self.batches.borrow().get(&number).map(|held| held.version)
     }
@@ -131,14 +131,14 @@ impl Replica {
         frame?.batch
     }
 
-    /// From now on it takes no batch and confirms no read version.
+    /// From now on the replica takes no batch and confirms no read version.
     pub fn close(&self) {
         self.sealed.set(true);
         self.staging.update(StagedPayloads::clear);
     }
 
-    /// Covers batches whose write is still under way, so it holds all that will ever be
-    /// acknowledged.
+    /// Closes the replica, and says what it holds. That includes batches whose write is still under
+    /// way, so it covers all that will ever be acknowledged.
     pub fn seal(&self) -> SealReply {
         self.close();
         let watermark = self.watermark.get();

@@ -52,7 +52,7 @@ pub struct Location {
 }
 
 impl Location {
-    /// Leaves out frames that are damaged, which all are if the file has been reused.
+    /// Reads the frames, leaving out damaged ones. All look damaged if the file has been reused.
     pub async fn read(&self) -> io::Result<Vec<Frame>> {
         let Segment { name, file, halt } = &*self.segment;
         let bytes = file.read(self.offset, self.len).await?;
@@ -136,7 +136,7 @@ impl Segment {
         Ok(self.halt.unless_understood(self.name, index).await)
     }
 
-    /// Reads it all, and lists the frames that are intact.
+    /// Reads the whole segment, and lists the frames that are intact.
     pub async fn scan(self: &Rc<Self>) -> io::Result<Index> {
         let (content, mut index) = (self.file.read(0, usize::MAX).await?, Index::new(self.name));
         for (frame, offset, len) in frames(0, &content, self.name.salt) {

@@ -11,9 +11,9 @@ use super::{Log, STRAGGLER_TIMEOUT, filter::filter_chunk, replica::Replica};
 
 /// A subscriber that is catching up gives way to commits after scanning this much.
 const SCAN_BYTES_MAX: usize = 256 << 10;
-/// What a batch counts for against that, beyond its mutations.
+/// What a batch counts toward [`SCAN_BYTES_MAX`], beyond its mutations.
 const SCAN_OVERHEAD_BYTES: usize = 128;
-/// A search for commits may go through all that the log keeps.
+/// A search for commits may go through all that the log keeps, so it yields after this many.
 const COMMITS_IN_A_ROW_MAX: usize = 8192;
 
 impl Log {

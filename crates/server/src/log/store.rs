@@ -26,10 +26,10 @@ use crate::{Settings, halt::Halt};
 /// spent segments are kept for reuse: this many, and this share of those in use.
 const SPARES_MIN: usize = 2;
 const SPARES_DIVISOR: usize = 4;
-/// For the same reason, a small write that grows a new file brings this share of a segment in
-/// zeros.
+/// A small write that grows a new file also writes this fraction of a segment in zeros, so that the
+/// next writes overwrite.
 const ZEROS_AHEAD_DIVISOR: u64 = 128;
-/// A write is small if that many like it fit in those zeros.
+/// A write is small if this many like it fit in those zeros.
 const ZEROED_WRITES_MIN: usize = 8;
 /// The size of a write that only tests the disk.
 const TEST_WRITE_BYTES: usize = 64 << 10;
@@ -41,12 +41,13 @@ pub struct Store {
     halt: Halt,
     segment_bytes: u64,
     reserve_bytes: u64,
-    /// No longer written to, oldest first.
+    /// The segments that are no longer written to, oldest first.
     closed: Vec<Closed>,
     active: Option<Active>,
-    /// Of the segment that was closed last. The next one begins with it.
+    /// The index of the segment that was closed last. The next segment begins with it.
     unwritten_index: Option<Index>,
-    /// Oldest first, and taken in that order, because each holds the index of the one before.
+    /// Spent segments for reuse. They are taken oldest first, because each holds the index of the
+    /// one before.
     spares: VecDeque<Rc<Segment>>,
     last_sequence: u64,
 }
@@ -61,7 +62,7 @@ struct Active {
 
 struct Closed {
     segment: Rc<Segment>,
-    /// Its last batch of each generation.
+    /// The segment's last batch of each generation.
     lasts: BTreeMap<GenerationId, BatchNumber>,
 }
 
@@ -71,8 +72,9 @@ pub enum Wanted {
     None,
     /// Those above this trim point, of a generation whose end is chosen.
     Above(BatchNumber),
-    /// Likewise, of a generation that a recovery may yet ask about. A seal reply must not show a gap
-    /// above its watermark, so a batch goes only once a watermark that covers it is on disk.
+    /// Those above this trim point, and the tail of a generation that a recovery may yet ask about.
+    /// A seal reply must not show a gap above its watermark, so a batch goes only once a watermark
+    /// that covers it is on disk.
     AboveAndTail(BatchNumber),
 }
 

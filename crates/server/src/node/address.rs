@@ -18,7 +18,7 @@ impl Node {
     /// Says whether the address is known to lead to this node.
     pub(super) async fn check_address(&self) -> Result<bool, NodeError> {
         let own = &self.host.info.process;
-        // The node's usual connections would take the way that needs no network.
+        // Dial the address: the node's usual connections to itself never touch the network.
         let answer = self.unaffiliated.call(&own.address, &Identify);
         let Ok(Ok(identity)) = self.host.runtime.timeout(TIMEOUT, answer).await else {
             return Ok(false);
@@ -31,7 +31,8 @@ impl Node {
         }
     }
 
-    /// For an address that has led nowhere so far: its owner may start later.
+    /// Goes on checking an address that has led nowhere so far, since another node may start under
+    /// it later.
     pub(super) async fn keep_checking_address(&self) -> NodeError {
         loop {
             self.host.runtime.sleep(RETRY_DELAY).await;

@@ -92,7 +92,8 @@ impl Node {
         }
     }
 
-    /// Even an idle generation commits empty batches, so its read version rises.
+    /// Whether commits go on. Even an idle generation commits empty batches, so its read version
+    /// rises.
     async fn is_committing(&self) -> bool {
         let rise = async {
             let first = self.database.begin().read_version().await?;
@@ -104,8 +105,9 @@ impl Node {
         matches!(self.host.runtime.timeout(TIMEOUT, rise).await, Ok(Ok(())))
     }
 
-    /// For an operator who is about to declare a machine lost. It looks only at addresses that the
-    /// record names, so that nobody can make a node dial strangers.
+    /// Whether this node can reach a machine that an operator is about to declare lost. It dials
+    /// only addresses that the cluster state names, so that nobody can make a node dial other
+    /// hosts.
     pub(super) async fn on_seek(&self, Seek(machine): Seek) -> bool {
         let Some(cluster_state) = self.host.cluster_state() else { return false };
         let is_there = async |address| {

@@ -20,13 +20,15 @@ use super::{Identity, Node};
 use crate::twin_file::TwinFile;
 
 const SAVE_RETRY_DELAY: Duration = Duration::from_secs(1);
-/// A seed is told the cluster state every few seconds, and its disk may never take it.
+/// How long to wait for a cluster state to be saved. A seed is told it every few seconds, and its
+/// disk may never take it.
 const REMEMBER_TIMEOUT: Duration = Duration::from_secs(10);
 const INQUIRY_TIMEOUT: Duration = Duration::from_secs(1);
 const REFUSAL_LOGGED_EVERY: Duration = Duration::from_secs(60);
 
 impl Node {
-    /// Ends when the folder has moved to another founding, and the node must restart.
+    /// Saves each new cluster state. Ends when the folder has moved to another founding, and the
+    /// node must restart.
     pub(super) async fn keep_identity(&self, mut file: TwinFile<Identity>, mut identity: Identity) {
         let host = &self.host;
         if identity.founding.is_none() {
@@ -64,7 +66,7 @@ impl Node {
         }
     }
 
-    /// So that damage to one cannot take the folder back to before its founding.
+    /// Saves twice, so that damage to one copy cannot take the folder back to before its founding.
     async fn save_both_copies(&self, file: &mut TwinFile<Identity>, identity: &Identity) {
         for _ in 0..2 {
             while file.save(identity).await.is_err() {
@@ -94,7 +96,8 @@ impl Node {
         DiskContents { info, cluster_state, register: self.coordinator.inspect(), logs }
     }
 
-    /// A node that refuses this one may have moved to a founding that this one can follow it to.
+    /// Asks a node that refuses this one whether it has moved to a founding that this one can join
+    /// too.
     pub(super) async fn on_refused(&self, by: &Address, error: RpcError) {
         let (host, now) = (&self.host, self.host.runtime.now());
         if self.refusal_logged.get().is_none_or(|last| now - last >= REFUSAL_LOGGED_EVERY) {

@@ -1,7 +1,7 @@
 //! Finding the controller and staying in touch with it.
 //!
 //! A node believes only a controller's own word that it is one, so a dead controller is never
-//! passed around. Chosen records are facts, and whichever of two nodes has the newer passes it on.
+//! passed around. A chosen cluster state is a fact, and the node with the newer one passes it on.
 
 use std::{collections::BTreeSet, rc::Rc, sync::Arc, time::Duration};
 
@@ -111,7 +111,8 @@ impl Node {
                     needs_cluster_state = is_behind;
                     if let Some(cluster_state) = cluster_state {
                         self.host.learn(cluster_state.clone());
-                        // It may take a moment to join, or the cluster state may be of another founding.
+                        // The node may take a moment to join the cluster state's founding, or may
+                        // never.
                         let joined = self.host.wait_for_cluster_state(|own| Some(own.founding.id));
                         if joined.await != cluster_state.founding.id {
                             continue;
@@ -153,7 +154,7 @@ impl Node {
         }
     }
 
-    /// Ends when the controller fails or falls silent.
+    /// Sends heartbeats to `controller`, until that fails or falls silent.
     async fn follow(&self, controller: &Address) {
         let (host, peer) = (&self.host, self.host.rpc.peer(controller));
         let mut edition = Default::default();

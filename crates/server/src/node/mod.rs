@@ -55,10 +55,11 @@ use crate::{
 
 /// A node that cannot hand over its roles in this time stops anyway.
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(3);
-/// Lets the last answers, and the view that replaces this node, reach its clients.
+/// How long a leaving node stays up, so that its last answers, and the view that replaces it, reach
+/// its clients.
 const LEAVE_LINGER: Duration = Duration::from_millis(100);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-/// However small their share of memory, a few of the largest requests must fit.
+/// The least memory for requests that are arriving: a few of the largest must fit.
 const INTAKE_BYTES_MIN: usize = 32 << 20;
 
 pub struct NodeOptions {
@@ -119,10 +120,12 @@ pub enum NodeError {
 /// What a node remembers of itself.
 pub(crate) struct Identity {
     pub cluster: ClusterId,
-    /// `None` until the node has joined one, and the folder holds nothing else until then.
+    /// The node's founding. `None` until it has joined one, and the folder holds nothing else until
+    /// then.
     pub founding: Option<FoundingId>,
     pub node: NodeId,
-    /// Chosen, but perhaps long ago. It helps to find the cluster when the seeds have left it.
+    /// A cluster state that was chosen, perhaps long ago. It helps to find the cluster when the
+    /// seeds have left it.
     pub cluster_state: Option<Arc<ClusterState>>,
 }
 
@@ -135,7 +138,7 @@ struct Node {
     leaving: Signal<bool>,
     /// The cluster state that is on disk.
     remembered: Signal<Option<Arc<ClusterState>>>,
-    /// Reaches nodes of other foundings.
+    /// Connections that name no founding, and so reach nodes of other foundings.
     unaffiliated: Rpc,
     refusal_logged: Cell<Option<Instant>>,
     coordinator: Rc<Coordinator>,
@@ -152,9 +155,9 @@ struct Node {
 /// Why a node has stopped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Exit {
-    /// It was told to.
+    /// The node was told to stop.
     Left,
-    /// Its folder has moved to a new founding, and it must be started again.
+    /// The node's folder has moved to a new founding, and it must be started again.
     Restart,
 }
 

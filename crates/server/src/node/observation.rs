@@ -17,9 +17,9 @@ pub struct Observation {
     pub unready: Option<&'static str>,
     pub generation: u64,
     pub report: NodeReport,
-    /// Without hot prefixes.
+    /// The node's metrics, without hot prefixes.
     pub metrics: NodeMetrics,
-    /// Only the controller tells of the whole cluster.
+    /// The status of the whole cluster, if this node is the controller.
     pub cluster: Option<Status>,
 }
 

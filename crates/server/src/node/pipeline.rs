@@ -62,7 +62,8 @@ impl Node {
     }
 
     /// Hands `action` the roles of generation `ordinal` or a later one. The news of a generation
-    /// reaches nodes in no order, so this may wait a moment; after that it makes do.
+    /// reaches nodes in no order, so this may wait a moment; after that it passes whatever roles
+    /// the node has.
     pub(super) fn with_pipeline(&self, ordinal: u64, action: impl FnOnce(&Pipeline) + 'static) {
         let current = self.pipeline.get();
         if current.ordinal() >= ordinal {
@@ -74,7 +75,7 @@ impl Node {
                 .timeout(NEWS_TIMEOUT, pipeline.wait_until(|p| p.ordinal() >= ordinal))
                 .await;
             action(&pipeline.get());
-            // Very many may have waited, and this lets the event loop in between them.
+            // Very many requests may have waited, and this lets the event loop in between them.
             yield_now().await;
         });
     }

@@ -52,7 +52,8 @@ impl Relayable for ResolveCommits {
 }
 
 impl Node {
-    /// A client is always told when nothing was done, which spares it having to find out.
+    /// Passes a request on to a proxy. If it was not sent, the client is told so, which spares it
+    /// resolving the commit.
     pub(super) fn relay<R: Relayable>(&self, ordinal: u64, request: R, reply: Responder<R>) {
         let Some(proxy) = self.proxy_to_relay_to(ordinal) else {
             return reply.send(&R::UNAVAILABLE);
@@ -71,8 +72,9 @@ impl Node {
         });
     }
 
-    /// Only a client that knows the current generation can have meant this node as a relay. A
-    /// proxy that has restarted is none, so no request goes round in a circle.
+    /// The proxy to relay to, if this node should. Only a client that knows the current generation
+    /// can have meant this node as a relay. A proxy that has restarted does not relay, so no
+    /// request goes round in a circle.
     fn proxy_to_relay_to(&self, ordinal: u64) -> Option<Peer> {
         let cluster_state =
             self.host.cluster_state().filter(|cluster_state| cluster_state.ordinal() == ordinal)?;

@@ -15,7 +15,7 @@ pub(super) struct Load {
     /// When this interval began, and for how long the loop had been busy by then.
     since: Instant,
     busy_before: Duration,
-    /// Of the interval before this one, from 0 to 1.
+    /// How busy the loop was in the interval before this one, from 0 to 1.
     busy_share: f32,
 }
 

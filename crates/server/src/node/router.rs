@@ -29,7 +29,8 @@ const BACKED_UP_RETRY: Duration = Duration::from_millis(100);
 impl Node {
     pub(super) fn route(self: &Rc<Self>, incoming: Incoming) -> Option<()> {
         match incoming.tag() {
-            // A request that waited here could be of another founding than the node then joins.
+            // Drop the request at once: if it waited, it could be of another founding than the node
+            // then joins.
             30.. if self.host.rpc.founding().is_none() => None,
             70.. => {
                 self.storage.handle(incoming);
@@ -116,7 +117,8 @@ impl Node {
     }
 
     fn route_to_controller(&self, incoming: Incoming) -> Option<()> {
-        // Opened first, so that every node tells a caller who lacks the right, not the controller alone.
+        // Decode it first, so that a caller who lacks the right is told so by any node, not by the
+        // controller alone.
         if incoming.tag() == Configure::TAG {
             let (ask, reply) = incoming.call()?;
             return self.controller.get().map(|controller| controller.on_configure(ask, reply));

@@ -36,22 +36,22 @@ use crate::memory::Share;
 const OVERLOADED: Refusal = Refusal::Overloaded { retry_after: Duration::from_millis(50) };
 /// How often rate limiters are looked at while somebody waits at them.
 const RATE_LIMITER_TICK: Duration = Duration::from_millis(2);
-/// A commit is large from this share of a full batch.
+/// A commit counts as large from this fraction of a full batch.
 const LARGE_DIVISOR: usize = 4;
-/// After a large commit, the others get this many times as long as it took, up to the limit.
+/// After a large commit, small ones get this many times as long as it took, up to the limit.
 const REST_FACTOR: u32 = 5;
 const REST_MAX: Duration = Duration::from_secs(1);
 /// Saturated event loops alone can make batches this much too slow.
 const SLOWNESS_OF_LOAD: Duration = Duration::from_millis(10);
-/// Others are about for this long after the last small commit.
+/// Large commits are spaced out for this long after the last small commit.
 const SMALL_COMMITS_RECENT: Duration = Duration::from_millis(200);
 
-/// Those who have not been let in yet.
+/// The requests that have not been admitted yet.
 pub(super) struct AdmissionQueues {
     /// For batch and for normal priority.
     rate_limiters: Signal<[RateLimiter<Responder<GetReadVersion>>; 2]>,
     large: Signal<VecDeque<Transaction>>,
-    /// Until then, small commits count as being about, and large ones must wait.
+    /// Until this time, a small commit is recent, and so large ones must wait.
     small_commits_until: Cell<Instant>,
     queueing_delay: RefCell<QueueingDelay>,
 }
@@ -170,12 +170,12 @@ impl Proxy {
         );
     }
 
-    /// Lets in those who wait, as their time comes.
+    /// Admits waiting requests, as their time comes.
     pub(super) async fn drive_admission_queues(self: &Rc<Self>) -> Infallible {
         race(self.drive_rate_limiters(), self.space_out_large_commits()).await
     }
 
-    /// Once the proxy has failed.
+    /// Refuses every waiting request, once the proxy has failed.
     pub(super) fn clear_admission_queues(&self) {
         let readers: Vec<_> = self
             .admission_queues
@@ -254,8 +254,8 @@ impl Proxy {
         }
     }
 
-    /// Such a one may be too old before it is checked, but would take its time and its rest all the
-    /// same. Those behind it would then grow as old, and none would ever commit.
+    /// Whether a large transaction may be too old before it is checked. It would take its time and
+    /// its pause all the same, those behind it would grow as old, and none would ever commit.
     fn is_nearly_too_old(&self, transaction: &Transaction) -> bool {
         let settings = &self.host.settings;
         let age_max = settings.window_versions - settings.chunked_versions_max();

@@ -21,11 +21,11 @@ use ledgerline_runtime::probe;
 
 use super::{Proxy, commit::Unordered, refused, transaction::Transaction};
 
-/// A chunk is this share of a full payload, unless the chunked commit would then be late.
+/// A chunk is this fraction of a full payload, unless the chunked commit would then be late.
 const CHUNK_DIVISOR: usize = 4;
 
 impl Proxy {
-    /// Ends once the transaction has been answered.
+    /// Sends the chunks, and then commits. Ends once the transaction has been answered.
     pub(super) async fn commit_in_chunks(self: Rc<Self>, mut transaction: Transaction) {
         let limit = Duration::from_micros(self.host.settings.chunked_versions_max());
         let commit_chunks = self.send_chunks(&mut transaction);
@@ -48,7 +48,7 @@ impl Proxy {
     /// Returns the batch with the first chunk, unless the proxy fails. Safe to cancel.
     async fn send_chunks(self: &Rc<Self>, transaction: &mut Transaction) -> Option<BatchId> {
         let settings = &self.host.settings;
-        // They should all be sent in the first half of the time.
+        // All chunks should be sent in the first half of the time allowed.
         let versions_planned = (settings.chunked_versions_max() / 2).max(1);
         let (mut first, mut elapsed) = (None, 0);
         loop {

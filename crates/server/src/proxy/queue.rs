@@ -21,7 +21,7 @@ const SLOW_PAYLOAD: Duration = Duration::from_millis(10);
 pub(super) struct Queue {
     pub transactions: VecDeque<Transaction>,
     pub bytes: usize,
-    /// One of them holds a turn at a hot range.
+    /// One of the waiting commits holds a turn at a hot range.
     is_urgent: bool,
     next_sequence: u64,
     /// The bytes of each payload in flight, by sequence number.

@@ -15,7 +15,8 @@ const USUAL: Duration = Duration::from_secs(1);
 const COUNTED: Duration = Duration::from_millis(100);
 /// Fewer commits than this may be those of one odd client, and say nothing.
 const COMMITS_MIN: f64 = 16.0;
-/// Too high a guess only leaves the steering to the controller for a few seconds.
+/// The first guess at the usual age. Too high a guess only leaves the steering to the controller
+/// for a few seconds.
 const USUAL_FIRST: Duration = Duration::from_millis(50);
 /// The start of an overload must not be taken for usual, so there an age counts for at most this
 /// many times the usual one, plus the margin.

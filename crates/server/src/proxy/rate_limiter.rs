@@ -13,15 +13,15 @@ use ledgerline_protocol::messages::{control::Admission, proxy::Priority};
 use ledgerline_runtime::{Instant, probe};
 
 const STEER_INTERVAL: Duration = Duration::from_millis(100);
-/// A rate limiter that nobody has come to for this long has had no queue either.
+/// A rate limiter that has had no request for this long starts its measurements afresh.
 const IDLE_AFTER: Duration = Duration::from_millis(300);
 /// Transactions a second that start however bad things are.
 const RATE_MIN: f64 = 50.0;
 /// Normal work is steered to this backlog: enough to keep every server busy.
 const BACKLOG_WANTED: Duration = Duration::from_millis(40);
-/// Any more is worked off in about this time. Much less, and the limit would oscillate.
+/// Backlog beyond that is worked off in about this time. With much less, the limit would oscillate.
 const DRAIN_TIME: Duration = Duration::from_millis(800);
-/// The same two for queueing delay, which is known at once.
+/// The target and the drain time for queueing delay, which unlike backlog is known at once.
 const DELAY_WANTED: Duration = Duration::from_millis(8);
 const DELAY_DRAIN_TIME: Duration = Duration::from_millis(100);
 /// Batch work eases off at the first queueing delay, and gives way for longer once normal work would feel it.
@@ -36,12 +36,12 @@ const SMOOTHING_WHILE_OPEN: f64 = 0.3;
 /// A step of the estimate while there is room. For normal work, each in a row is that much larger.
 const RAISE: f64 = 1.1;
 const RAISES_COMPOUNDED_MAX: i32 = 6;
-/// A step of batch work while there is none.
+/// The factor by which the limit on batch work falls in each step while the cluster has no room.
 const YIELD: f64 = 0.75;
 const BATCH_RATE_FIRST: f64 = 1000.0;
 /// How much of the rate may be saved up for a burst.
 const BURST: Duration = Duration::from_millis(20);
-/// Whoever would wait longer is refused, which bounds the queue.
+/// A request that would wait longer is refused, which bounds the queue.
 pub const WAIT_MAX: Duration = Duration::from_secs(1);
 const REQUESTS_MAX: usize = 10_000;
 
@@ -52,13 +52,14 @@ pub struct RateLimiter<T> {
     limit: Option<f64>,
     /// The rate that the cluster is thought to bear.
     capacity: f64,
-    /// What it bore when the rate limiter was last open. After a stall, the estimate starts from half of
-    /// that.
+    /// The rate when the limiter was last open. After a stall, the estimate of capacity starts from
+    /// half of that.
     capacity_when_open: f64,
     raises_in_a_row: i32,
     /// How many times normal work has been steered.
     steps: f64,
-    /// May go below zero, so that a large request need not wait for more than its turn.
+    /// The token bucket. It may go below zero, so that a large request need not wait for more than
+    /// its turn.
     credit: f64,
     credited: Instant,
     waiting: VecDeque<(u32, T)>,
@@ -66,7 +67,7 @@ pub struct RateLimiter<T> {
     period: Period,
 }
 
-/// Since the last step.
+/// What has happened since the last step of steering.
 struct Period {
     began: Instant,
     started: f64,
@@ -109,7 +110,7 @@ impl<T> RateLimiter<T> {
         self.waiting.len()
     }
 
-    /// Whether it holds some back, and yet lets in clearly more than the least.
+    /// Whether the limiter holds some requests back, and yet admits clearly more than [`RATE_MIN`].
     pub fn is_taking_slack(&self) -> bool {
         !self.waiting.is_empty() && self.limit.is_some_and(|limit| limit > 4.0 * RATE_MIN)
     }
@@ -168,7 +169,8 @@ impl<T> RateLimiter<T> {
 
     fn steer(&mut self, now: Instant, admission: &Admission, queueing_delay: Duration) {
         let mut period = std::mem::replace(&mut self.period, Period::new(now, queueing_delay));
-        // Only requests make it steer, so after a lull the period tells of a load that is gone.
+        // The limiter steers only when requests come, so after an idle time the period tells of a
+        // load that is gone.
         if now - period.began > IDLE_AFTER && self.waiting.len() <= 1 {
             period = Period::new(period.began, queueing_delay);
         }
@@ -194,7 +196,7 @@ impl<T> RateLimiter<T> {
             return None;
         } else if backlog < BACKLOG_WANTED / 3 && period.delay_max < DELAY_WANTED {
             self.raises_in_a_row = raises_before + 1;
-            // The first few are made before the news of the very first has come back.
+            // The first few raises are made before the effect of the very first is known.
             self.capacity *= RAISE.powi((raises_before - 3).clamp(1, RAISES_COMPOUNDED_MAX));
             if self.capacity < self.capacity_when_open / 2.0 {
                 self.capacity_when_open /= 2.0;

@@ -114,7 +114,8 @@ impl Proxy {
         try_join_all(searches).await
     }
 
-    /// The first answer that has searched anything, or else the word of all that they cannot.
+    /// Asks a team's members. Returns the first answer that has searched anything, or else that
+    /// none of them can.
     async fn search_members(
         &self,
         team: &LogTeam,

@@ -27,15 +27,16 @@ pub(super) struct Transaction {
     reads: ConflictRanges,
     writes: ConflictRanges,
     mutations: Mutations,
-    /// How many bytes of those have gone ahead in chunks.
+    /// How many bytes of the mutations have gone ahead in chunks.
     sent_bytes: usize,
     asker: Asker,
-    /// Of one that was held back: is dropped with its answer.
+    /// If the transaction was held back: dropped when it is answered, which wakes the admission
+    /// queue.
     watcher: Option<oneshot::Sender<()>>,
 }
 
 enum Asker {
-    /// With the time of arrival.
+    /// A client, and when its request arrived.
     Client(Responder<Commit>, Instant),
     Proxy(oneshot::Sender<CommitOutcome>),
 }
@@ -102,7 +103,7 @@ impl Transaction {
         (unsent.slice(..end), is_last)
     }
 
-    /// Its chunks will not be delivered, so its payload must have it all.
+    /// Gives up the chunks that were sent, so that the payload will carry all the mutations.
     pub fn forget_chunks(&mut self) {
         self.sent_bytes = 0;
     }
@@ -112,7 +113,8 @@ impl Transaction {
         self.mutations.iter().all(|mutation| clears(mutation.kind))
     }
 
-    /// `None` for one that the proxy made itself, or held back on purpose.
+    /// When the client's request arrived. `None` for a transaction that the proxy made itself, or
+    /// held back on purpose.
     pub fn arrival(&self) -> Option<Instant> {
         match self.asker {
             Asker::Client(_, arrival) if self.watcher.is_none() => Some(arrival),
@@ -120,7 +122,7 @@ impl Transaction {
         }
     }
 
-    /// Marks it as held back on purpose. The future ends once it has been answered.
+    /// Marks the transaction as held back on purpose. The future ends once it has been answered.
     pub fn hold_back(&mut self) -> impl Future<Output = ()> + use<> {
         let (watcher, told) = oneshot::channel();
         self.watcher = Some(watcher);
@@ -138,7 +140,7 @@ impl Transaction {
         }
     }
 
-    /// Its part of a payload.
+    /// The transaction's part of a payload.
     pub fn writes(&self) -> (Option<CommitId>, Mutations) {
         (self.attempt.map(|(id, _)| id), self.mutations.slice(self.sent_bytes..))
     }
@@ -163,7 +165,8 @@ impl Transaction {
     }
 }
 
-/// Our own client checks all this first, with better errors. Nothing behind a proxy checks again.
+/// Checks a commit against the limits and the caller's rights. Our own client does so first, with
+/// better errors. Nothing behind a proxy checks again.
 pub fn validate(commit: &Commit, trust: Trust) -> Result<(), String> {
     let writable_end = if trust == Trust::Client { SYSTEM_BEGIN } else { KEYSPACE_END };
     let mut bytes = validate_ranges(&commit.reads, KEYSPACE_END)?;
@@ -181,7 +184,7 @@ pub fn validate(commit: &Commit, trust: Trust) -> Result<(), String> {
     Ok(())
 }
 
-/// Returns the bytes of their bounds.
+/// Checks conflict ranges, and returns the bytes of their bounds.
 ///
 /// A write conflict range alone makes the readers of its keys abort, so it takes the same rights as
 /// a write. Beyond [`KEYSPACE_END`] lie the fences, of which every commit reads one.

@@ -15,12 +15,12 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::Instant;
 
-/// A proxy's oldest payload is given up after this many failure timeouts,
+/// A proxy's oldest payload is given up after this many failure timeouts, and more if it is large.
 const TIMEOUTS_MAX: usize = 2;
-/// and one more for every so many of its bytes.
+/// A payload gets one more failure timeout for each this many of its bytes.
 const BYTES_FOR_EACH_TIMEOUT: usize = 2 << 20;
 
-/// `R` is the way to answer.
+/// A proxy's [`Order`], and in `R` the way to answer it.
 pub struct Request<R> {
     pub order: Order,
     pub reply: R,
@@ -29,7 +29,7 @@ pub struct Request<R> {
 
 pub struct Pending<R> {
     proxies: Vec<FromProxy<R>>,
-    /// For each team, oldest first. Bounded by what the proxies keep in flight.
+    /// The ready payloads of each team, oldest first. Bounded by what the proxies keep in flight.
     ready: Vec<VecDeque<Request<R>>>,
     batch_bytes: usize,
     /// The only proxy is in this process.
@@ -38,14 +38,14 @@ pub struct Pending<R> {
 
 struct FromProxy<R> {
     settled_below: u64,
-    /// By sequence number, until they are settled.
+    /// The proxy's payloads by sequence number, until they are settled.
     staged: BTreeMap<u64, Staged<R>>,
 }
 
 struct Staged<R> {
-    /// From when it comes until the payload is ready.
+    /// The proxy's request, from when it comes until the payload is ready.
     request: Option<Request<R>>,
-    /// A bit for each member of its team that holds it.
+    /// A bit for each member of the team that holds the payload.
     holders: u8,
     timeouts: usize,
 }

@@ -20,7 +20,7 @@ use super::{
 const TOLERANCE: Weight = Weight { bytes: 0.10, traffic: 0.20 };
 /// How much heavier than its new server a shard's old one must still be after the move.
 const MARGIN: Weight = Weight { bytes: 0.02, traffic: 0.08 };
-/// However idle a server is, it is not filled beyond this part of a fair share of bytes.
+/// However idle a server is, it is not filled beyond this multiple of a fair share of bytes.
 const BYTES_MAX: f64 = 1.15;
 /// A server with this many fair shares sheds whole shards, since one copy at a time would take
 /// three rounds. Below it, moves of one copy are cheaper, and bring the server new partners.
@@ -37,7 +37,7 @@ const PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Balancer {
-    /// The last turn made a move.
+    /// The last turn made a move, so balancing goes on even within the tolerance.
     engaged: bool,
     paused_until: Instant,
     /// Where the last look at each server's shards ended.
@@ -73,7 +73,7 @@ impl Planner {
                 if self.relieve(giver, &servers, &scales) { moves += 1 } else { failures += 1 }
             }
         }
-        // The limits on moves may be all that stopped this turn.
+        // Keep balancing if only the limits on moves may have stopped this turn.
         self.balancer.engaged = moves > 0 || self.balancer.engaged && !self.map.moving().is_empty();
         if !self.balancer.engaged {
             self.balancer.paused_until = self.now + PAUSE;
@@ -136,8 +136,9 @@ impl Planner {
             && self.can_leave(entry, Urgency::Routine)
     }
 
-    /// The shard's team with a receiver in the giver's place; the same with the other owners
-    /// replaced too, where that pays; and the teams that the lightest receivers already have.
+    /// The candidate teams for a shard: its own with a receiver in the giver's place; the same with
+    /// the other owners replaced too, where that pays; and the teams that the lightest receivers
+    /// already have.
     fn teams_to_try(
         &self,
         entry: &Entry,
@@ -166,7 +167,8 @@ impl Planner {
         teams
     }
 
-    /// Half the fall in the sum of squared weights, less the margin for each copy made.
+    /// What a move gains: half the fall in the sum of squared weights, less the margin for each
+    /// copy made.
     fn gain(&self, entry: &Entry, team: &[Replica], scales: &Scales) -> f64 {
         let (owners, shard) = (&entry.shard.owners, scales.weigh(entry.load));
         let weight = |replica: &Replica| scales.weigh(self.map.load_of(replica.node));
@@ -185,8 +187,9 @@ impl Planner {
         gain
     }
 
-    /// Favours teams of strangers. Left to itself, balancing puts the three lightest servers
-    /// together again and again, and a lost one then has few partners to be copied from.
+    /// A bonus for teams whose members share no team yet. Without it, balancing puts the three
+    /// lightest servers together again and again, and a lost one then has few partners to be copied
+    /// from.
     fn novelty(&self, team: &[Replica]) -> f64 {
         1.0 + 1.0 / (1 + self.familiarity(team)) as f64
     }
@@ -236,7 +239,7 @@ impl Scales {
         }
     }
 
-    /// Orders servers from light to heavy.
+    /// A sort key that orders servers from light to heavy.
     fn rank(&self, load: Load) -> u64 {
         let weight = self.weigh(load);
         // The bits of floats that are not negative sort as the floats do.

@@ -20,7 +20,8 @@ use super::{
     moves::Urgency,
 };
 
-/// How long the pieces of a handoff are told from other shards. Storage forgets traffic sooner.
+/// How long the pieces of a handoff are treated differently from other shards. Storage forgets
+/// traffic sooner.
 const REMEMBERED_FOR: Duration = Duration::from_secs(6);
 /// While a handoff is under way, both teams take the writes. So a fast load stays with a team for
 /// this part of a server's fair share, and at least this part of the largest shard.
@@ -41,7 +42,8 @@ impl Planner {
         entry.handoff.filter(|_| is_recent)
     }
 
-    /// Zero unless the shard is a growing end that has lately been handed off.
+    /// The bytes reserved for a shard to grow into. Zero unless it is a growing end that has lately
+    /// been handed off.
     pub(super) fn reserved_bytes(&self, entry: &Entry) -> u64 {
         match self.handoff(entry) {
             Some(Handoff::Ahead { reserved_bytes }) => reserved_bytes,
@@ -55,13 +57,15 @@ impl Planner {
         entries.filter(|entry| self.reserved_bytes(entry) > 0)
     }
 
-    /// Differences this large are evened out by the next handoffs, with nothing copied.
+    /// The differences in bytes that balancing ignores, because the next handoffs will even them
+    /// out with nothing copied.
     pub(super) fn handoff_slack_bytes(&self) -> u64 {
         let largest = self.growing_ends().map(|entry| entry.load.bytes).max();
         largest.map_or(0, |bytes| bytes + self.handoffs.stayed_bytes)
     }
 
-    /// For a piece that has just been cut off at the growing end of `stayed_bytes`.
+    /// Moves a piece that has just been cut off at a growing end to the lightest team.
+    /// `stayed_bytes` is the size of the part left behind.
     pub(super) fn hand_off(&mut self, begin: &Key, stayed_bytes: u64) {
         self.handoffs.stayed_bytes = stayed_bytes.max(self.handoffs.stayed_bytes / 4 * 3);
         let entry = self.map.entry(begin);
@@ -105,8 +109,9 @@ impl Planner {
         self.handoffs.ahead = ahead.chain([begin.clone()]).collect();
     }
 
-    /// A new cluster's first load goes to one team, and may put all three behind. If they also held
-    /// the map, every step of spreading that load would wait for them. So the two part beforehand.
+    /// Moves the user keys off the team that holds the shard map. A new cluster's first load may
+    /// put its one team far behind, and every step of spreading that load would then wait for the
+    /// map.
     pub(super) fn part_users_from_map(&mut self) {
         let (Some(users), 2) = (self.map.get(&Key::new()), self.map.len()) else { return };
         let map_team = self.map.entry(&users.shard.range.end).target();
@@ -118,8 +123,8 @@ impl Planner {
         }
     }
 
-    /// Of the three lightest servers, if they may form a team, and of the teams that there are, but
-    /// for the map's own.
+    /// The lightest of the existing teams, other than the map's own, and of a new team of the three
+    /// lightest servers, if they may form one.
     fn lightest_team(&self, entry: &Entry, barred: &[Replica]) -> Option<Vec<Replica>> {
         let bytes = |server: &Replica| self.map.load_of(server.node).bytes;
         let is_free = |server: &Replica| {

@@ -25,7 +25,7 @@ pub type Team = Rc<[Replica]>;
 /// A shard's part in a recent handoff. Its writes do not count as traffic: they will not stay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Handoff {
-    /// The writer has passed it.
+    /// The writer has passed the shard.
     Behind,
     /// The growing end. It is taken to have this many bytes already, and is left alone until it has.
     Ahead { reserved_bytes: u64 },
@@ -43,9 +43,9 @@ pub struct Load {
 pub struct Entry {
     pub shard: Shard,
     pub load: Load,
-    /// Until then `load` is a guess.
+    /// Whether the shard has been measured. Until then `load` is a guess.
     pub measured: bool,
-    /// When it got its bounds.
+    /// When the shard got its bounds.
     pub cut_at: Instant,
     pub handoff: Option<Handoff>,
     /// When its owners or its move last changed, or a destination last copied some of it.
@@ -55,13 +55,13 @@ pub struct Entry {
 /// One server's part of the map.
 #[derive(Debug, Default)]
 pub struct Share {
-    /// Where each shard of which it is an owner or a destination begins.
+    /// The first key of each shard of which the server is an owner or a destination.
     pub shards: BTreeSet<Key>,
-    /// This and `load` are as they will be once all moves are over.
+    /// The server's teams. They and `load` are as they will be once all moves are over.
     pub teams: BTreeSet<Team>,
     pub load: Load,
     pub inbound: Flow,
-    /// The moves that may be copying from it.
+    /// The moves that may be copying from the server.
     pub outbound: Flow,
 }
 
@@ -105,7 +105,7 @@ impl Entry {
         }
     }
 
-    /// Its owners once any move is over.
+    /// The shard's owners once any move is over.
     pub fn target(&self) -> &[Replica] {
         self.shard.moving.as_ref().map_or(&self.shard.owners, |moving| &moving.team)
     }
@@ -137,7 +137,7 @@ impl Map {
         self.entries.get(begin)
     }
 
-    /// For a key that came from one of the indexes.
+    /// The shard that begins at `begin`, which must have come from one of the indexes.
     pub fn entry(&self, begin: &Key) -> &Entry {
         &self.entries[begin]
     }
@@ -166,7 +166,7 @@ impl Map {
         &self.teams
     }
 
-    /// Has only the servers that the map names.
+    /// Each server's part of the map. Only servers that the map names are listed.
     pub fn shares(&self) -> &BTreeMap<NodeId, Share> {
         &self.shares
     }
@@ -179,7 +179,7 @@ impl Map {
         &self.moving
     }
 
-    /// One copy of everything.
+    /// The load of one copy of every shard.
     pub fn total(&self) -> Load {
         self.total
     }

@@ -39,7 +39,7 @@ use crate::Settings;
 
 pub struct Planner {
     settings: Settings,
-    /// As of the last call that told.
+    /// The time, as of the last call that gave it.
     now: Instant,
     /// Every server that is up has been asked what it holds. Until then nothing is decided.
     is_acquainted: bool,
@@ -64,7 +64,7 @@ struct Committed {
 }
 
 impl Planner {
-    /// Its map is empty until the stored shards are restored, or the first are founded.
+    /// A planner with an empty map, until the stored shards are restored or the first are founded.
     pub fn new(settings: &Settings, revision: Revision, trim: BatchNumber, now: Instant) -> Self {
         Self {
             settings: settings.clone(),
@@ -120,7 +120,8 @@ impl Planner {
         })
     }
 
-    /// `None` if the server did not answer. Says whether it has copied anything since it last did.
+    /// Takes in a server's inventory, or `None` if it did not answer. Says whether it has copied
+    /// anything since its last.
     pub fn on_inventory(
         &mut self,
         node: NodeId,

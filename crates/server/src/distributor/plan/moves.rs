@@ -29,13 +29,13 @@ const INBOUND_SHARDS_MAX: u64 = 4;
 /// An owner may be the source of this multiple of those bytes, in any number of moves: the first
 /// team of a large cluster has hundreds of tiny shards to give away at once.
 const OUTBOUND_FACTOR: u64 = 4;
-/// In the whole cluster. Each is looked at in every turn.
+/// The most moves in the whole cluster. Each is looked at in every turn.
 const MOVES_MAX: usize = 2048;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Urgency {
     Routine,
-    /// May go beyond the limits for routine moves, so that it never has to wait for them.
+    /// A repair may go beyond the limits for routine moves, so that it never has to wait for them.
     Repair,
 }
 
@@ -121,15 +121,17 @@ impl Planner {
             && inbound.bytes + bytes < self.spare_bytes(server)
     }
 
-    /// A fallback server is probably a log too, and the logs grow until the last shard has been repaired.
-    /// So it keeps as much room free as its shards take.
+    /// The disk space that a server can give to more shards. A fallback server is probably a log
+    /// too, and the logs grow until the last shard has been repaired, so it keeps as much room free
+    /// as its shards take.
     pub(super) fn spare_bytes(&self, server: &Server) -> u64 {
         let shards = self.map.load_of(server.replica.node).bytes;
         let for_logs = if server.is_fallback() { shards } else { 0 };
         server.disk_free_bytes.saturating_sub(self.settings.disk_reserve_bytes + for_logs)
     }
 
-    /// The last few places are kept for teams with one newcomer, the cheapest to form.
+    /// Whether a server is in few enough teams to join a new one. Its last few places are kept for
+    /// teams with one newcomer, the cheapest to form.
     pub(super) fn may_join_new_team(&self, node: NodeId, newcomers: usize) -> bool {
         let limit = if newcomers == 1 { TEAMS_PER_SERVER } else { TEAMS_PER_SERVER * 2 / 3 };
         self.map.shares().get(&node).is_none_or(|share| share.teams.len() < limit)

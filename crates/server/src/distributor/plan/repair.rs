@@ -25,10 +25,10 @@ use super::{
     spread::is_on_another_machine,
 };
 
-/// A destination in trouble has nothing worth waiting for, so it gets this part of the time that
-/// an owner gets.
+/// A destination in trouble has nothing worth waiting for, so it is replaced after this fraction of
+/// `replace_after`.
 const DESTINATION_GRACE_DIVISOR: u32 = 4;
-/// A move that copies nothing for this multiple of an owner's time is given other destinations.
+/// A move that copies nothing for this multiple of `replace_after` is given other destinations.
 const MOVE_GRACE_FACTOR: u32 = 30;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -44,7 +44,8 @@ impl Kind {
 }
 
 impl Planner {
-    /// Says whether repairs have a claim on the cluster's capacity for moves.
+    /// Starts repairs. Says whether any are under way or waiting, and so need the cluster's
+    /// capacity for moves.
     pub(super) fn repair(&mut self) -> bool {
         let mut mended = false;
         let spoiled = |begin: &&Key| !self.is_on_course(self.map.entry(begin));
@@ -103,7 +104,7 @@ impl Planner {
         server.is_staying() && (on_time || includes(&entry.shard.owners, assignee.node))
     }
 
-    /// Says whether anything could be done.
+    /// Sends one shard toward a better team. Says whether anything could be done.
     fn mend(&mut self, begin: &Key) -> bool {
         if self.map.edit_is_full() {
             return false;
@@ -160,11 +161,13 @@ impl Planner {
                 team.push(recruit);
             }
         }
-        // The logs are no copy without the disk that they would be replayed on.
+        // The logs count as a copy only while some member has the data that they would be replayed
+        // onto.
         let has_survivor = team.iter().any(|member| self.holds(member, shard));
         let is_written_off =
             |owner: &Replica| has_survivor && self.roster.server(owner.node).is_lost();
-        // A dead owner keeps the logs as a copy on a third machine. A live one's neighbour does not.
+        // First keep only owners on other machines. A dead owner there makes the logs a third copy,
+        // whereas a second node of a live owner's machine adds nothing.
         for is_fussy in [true, false] {
             for &owner in ranked.iter().filter(|assignee| includes(&shard.owners, assignee.node)) {
                 let is_new = is_on_another_machine(&team, owner)

@@ -93,7 +93,8 @@ impl Planner {
             if self.map.get(&range.begin).is_some_and(|entry| entry.shard.range == range) {
                 let Entry { shard, load: Load { bytes, .. }, .. } =
                     self.map.entry(&range.begin).clone();
-                // Balancing may have sent it off, not knowing that it would outgrow its copy.
+                // Balancing may have begun to move the shard, not knowing that it would grow faster
+                // than it is copied.
                 if growing_end.is_some() && shard.moving.is_some() && self.is_fit(&shard.owners) {
                     self.send(&range.begin, shard.owners);
                 }
@@ -163,7 +164,7 @@ impl Planner {
         Some(Cutting { server, range: shard.range.clone(), cut })
     }
 
-    /// The pieces of a shard that is moving move on, each by itself.
+    /// Splits a shard at `cuts`. If it is moving, each piece goes on moving by itself.
     pub(super) fn split_at(&mut self, range: KeyRange, cuts: Vec<Key>, is_handoff: bool) {
         probe("distributor: split a shard");
         let mut whole = self.map.take(&range.begin);
@@ -204,14 +205,15 @@ impl Planner {
         self.resizer.consider_merging(begin);
     }
 
-    /// Which of two neighbours should go to the other's team, if it can now.
+    /// Which of two small neighbours should move to the other's team so that they can merge, if
+    /// that can start now.
     fn reunion<'a>(&self, (left, right): Pair<'a>) -> Option<Pair<'a>> {
         let (mover, host, beyond) = if left.load.bytes < right.load.bytes {
             (left, right, self.map.before(&left.shard.range.begin))
         } else {
             (right, left, self.map.get(&right.shard.range.end))
         };
-        // Its other neighbour may be on the way to join it.
+        // The shard's other neighbour may be on the way to join it.
         let is_awaited = beyond.is_some_and(|beyond| beyond.shard.moving.is_some());
         let is_welcome = host.shard.owners.iter().all(|owner| {
             let is_there = includes(&mover.shard.owners, owner.node);

@@ -1,5 +1,5 @@
-//! What is known of each storage server: the controller's word on whether it is up, and its own on
-//! what it holds.
+//! What is known of each storage server: from the controller, whether it is up, and from the server
+//! itself, what it holds.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -14,33 +14,36 @@ use ledgerline_runtime::Instant;
 
 use crate::Settings;
 
-/// A server that was emptied for being stuck looks well again at once. For this multiple of the
-/// time it was given, it gets data only in a repair.
+/// A server that was emptied for being stuck looks well again at once. For this multiple of
+/// `replace_after`, it gets data only in a repair.
 const SHUNNED_FACTOR: u32 = 30;
 
 pub struct Server {
-    /// Where it was last seen, which the map may not say yet.
+    /// The server's last known address, which the map may not have yet.
     pub replica: Replica,
-    /// Its last answer, however old.
+    /// The server's last inventory, however old.
     pub inventory_report: Option<InventoryReport>,
     pub disk_free_bytes: u64,
-    /// Up in the controller's eyes, with a disk that works.
+    /// The controller counts the server as up, and its disk works.
     up: bool,
-    /// Whether it answered the last inventory, if there has been one.
+    /// Whether the server answered the last request for an inventory, if there has been one.
     answering: Option<bool>,
-    /// Another disk has taken its address, or it is lost.
+    /// Another disk has taken the server's address, or it is `lost`.
     gone: bool,
-    /// An operator has said that it will never be back.
+    /// An operator has declared that the server will never be back.
     lost: bool,
-    /// Of the pipeline class, and so given shards only when no other server can take them.
+    /// The server is of the pipeline class, and so is given shards only when no other can take
+    /// them.
     is_fallback: bool,
     excluded: bool,
-    /// How many versions its durable mark was behind the cluster's when it last moved.
+    /// How many versions the server's durable version was behind the cluster's when it last
+    /// advanced.
     lag: u64,
-    /// The cluster's version when it was last seen to keep up, or to gain ground.
+    /// The cluster's version when the server was last seen to keep up, or to gain ground.
     progressed_at: Version,
     troubled_since: Option<Instant>,
-    /// Gone, or in trouble for so long that its copies are made anew elsewhere.
+    /// The server is gone, or has been in trouble for so long that its copies are made anew
+    /// elsewhere.
     failed: bool,
     shunned_until: Option<Instant>,
 }
@@ -79,7 +82,7 @@ impl Server {
         self.up
     }
 
-    /// Working at this moment, as far as anyone knows.
+    /// Whether the server works at this moment, as far as anyone knows.
     pub fn is_sound(&self) -> bool {
         self.troubled_since.is_none()
     }
@@ -96,17 +99,18 @@ impl Server {
         self.is_fallback
     }
 
-    /// Worth leaving data on, though a fallback server only until there is a better place.
+    /// Whether data may stay on the server. On a fallback server it stays only until there is a
+    /// better place.
     pub fn is_staying(&self) -> bool {
         !self.failed && !self.excluded
     }
 
-    /// Worth moving data to.
+    /// Whether data may be moved to the server.
     pub fn is_eligible(&self) -> bool {
         self.is_sound() && self.is_staying()
     }
 
-    /// Due an equal part of the load.
+    /// Whether balancing gives the server an equal part of the load.
     pub fn takes_a_share(&self) -> bool {
         self.is_staying() && !self.is_fallback && self.shunned_until.is_none()
     }
@@ -119,7 +123,7 @@ impl Server {
         self.inventory_report.as_ref().map(|inventory_report| inventory_report.durable.number)
     }
 
-    /// Whether it works, and the logs still have all that it has not made durable.
+    /// Whether the server works, and the logs still have all that it has not made durable.
     pub fn is_current(&self, trim: BatchNumber) -> bool {
         self.is_sound() && self.durable() >= Some(trim)
     }
@@ -135,7 +139,7 @@ impl Server {
             && first_lack(inventory_report, range).is_none()
     }
 
-    /// The key from which it has said that it has all the rest of `range`.
+    /// The key from which the server has said that it has all the rest of `range`.
     pub fn holds_from(&self, range: &KeyRange, revision: Revision) -> Key {
         let inventory_report =
             self.inventory_report.as_ref().filter(|it| it.stamp >= Some(revision));
@@ -157,7 +161,8 @@ impl Server {
         }
     }
 
-    /// The controller may have been counting for longer than this distributor has lived.
+    /// Notes how long the server has been silent. The controller may have been counting for longer
+    /// than this distributor has run.
     fn on_silence(&mut self, silence: Duration, now: Instant) {
         self.up = false;
         let since = Instant(now.0.saturating_sub(silence));
@@ -167,7 +172,7 @@ impl Server {
 
 impl Roster {
     pub fn new(settings: &Settings) -> Self {
-        // Storage may sit on a window of versions before it writes any.
+        // Storage may keep a window of versions in memory before it makes any durable.
         let stuck_after_versions = 2 * settings.window_versions + 5 * VERSIONS_PER_SECOND;
         let replace_after = settings.replace_after;
         Self {
@@ -178,7 +183,7 @@ impl Roster {
         }
     }
 
-    /// For a server that the map names.
+    /// A server that the map names.
     pub fn server(&self, node: NodeId) -> &Server {
         &self.servers[&node]
     }
@@ -224,8 +229,8 @@ impl Roster {
         }
     }
 
-    /// `None` if the server did not answer. Returns the ranges that it used to lack whole, and no
-    /// longer does.
+    /// Takes in an inventory, or `None` if the server did not answer. Returns the ranges that it
+    /// used to lack whole, and no longer does.
     pub fn on_inventory(
         &mut self,
         node: NodeId,

@@ -38,14 +38,16 @@ impl Arrivals {
 }
 
 impl Planner {
-    /// `None` at first, while servers that may be perfectly well have yet to be asked.
+    /// The summary for `status`. `None` at first, while servers that may be perfectly well have yet
+    /// to be asked.
     pub fn summary(&mut self, now: Instant) -> Option<Distribution> {
         self.review(now);
         self.is_acquainted.then(|| self.distribution())
     }
 
     fn distribution(&self) -> Distribution {
-        // Most shards are just what their team is. These have to be looked at one by one.
+        // Most shards have as many copies as their team has healthy members. The exceptions are
+        // looked at one by one.
         let mut exceptions = self.lacking_shards();
         exceptions.extend(self.map.moving());
         let shards = exceptions.iter().map(|begin| &self.map.entry(begin).shard);
@@ -98,7 +100,8 @@ impl Planner {
         machines.collect::<BTreeSet<_>>().len()
     }
 
-    /// Those that a server is copying, either as a destination or as an owner that has lost them.
+    /// The shards that a server is copying, either as a destination or as an owner that has lost
+    /// them.
     fn lacking_shards(&self) -> BTreeSet<&Key> {
         let inventory_report =
             self.roster.servers().filter_map(|server| server.inventory_report.as_ref());

@@ -32,7 +32,8 @@ pub struct Surveyor {
 }
 
 impl Surveyor {
-    /// Until then, nothing that depends on the loads can be decided.
+    /// Whether every shard has been measured once. Until then, nothing that depends on the loads
+    /// can be decided.
     pub fn has_seen_all(&self) -> bool {
         self.has_seen_all
     }
@@ -83,7 +84,7 @@ impl Planner {
         batch.survey
     }
 
-    /// Only the shards that cannot wait for [`Self::next_survey`].
+    /// A survey of only the shards that cannot wait for [`Self::next_survey`].
     pub fn urgent_survey(&self) -> Survey {
         let mut batch = Batch::default();
         let at_rest = self.growing_ends().filter(|entry| entry.shard.moving.is_none());
@@ -119,8 +120,8 @@ impl Planner {
         }
     }
 
-    /// Clients choose among the owners, so reads are averaged. Traffic comes in bursts, so it is
-    /// smoothed over a few surveys.
+    /// A shard's load after new measurements. Clients choose among the owners, so reads are
+    /// averaged. Traffic comes in bursts, so it is smoothed over a few surveys.
     fn updated_load(&self, entry: &Entry, measurements: &[Measurement]) -> Load {
         let mean = |of: fn(&Measurement) -> u64| {
             measurements.iter().map(of).sum::<u64>() / measurements.len() as u64

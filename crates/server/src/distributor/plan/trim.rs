@@ -16,17 +16,18 @@ use super::Planner;
 
 /// The trim point moves in about this many steps for each span of the retention.
 const STEPS: u64 = 30;
-/// Each step is a commit. In an idle cluster it waits for so many batches, or as long as so many steps.
+/// Each step of the trim point costs a commit. So in an idle cluster a step waits for this many
+/// batches, or for the time of this many steps.
 const STEP_BATCHES_MIN: u64 = 20;
 const IDLE_STEPS: u64 = 5;
-/// While the trim point is held back, marks beyond this many are thinned out.
+/// While the trim point is held back, expired samples beyond this many are thinned out.
 const MARKS_MAX: usize = 1024;
 
 /// Finds the newest batch that clients have no more questions about.
 pub struct Retention {
     versions: u64,
     watermark: BatchId,
-    /// Spaced by a step, and all still within the retention.
+    /// Batch ids that are one step apart, and all still within the retention.
     samples: VecDeque<BatchId>,
     expired: BatchNumber,
     /// The samples that have expired, from the last that logs may forget.
