@@ -99,6 +99,12 @@ groups:
         annotations:
           summary: "{{ $labels.node }} is too far behind to serve reads. Check its disk and processor."
 
+      - alert: LedgerlineUpgradeNotFinalized
+        expr: max by (job) (ledgerline_cluster_upgrading) == 1 and max by (job) (ledgerline_cluster_upgrading offset 7d) == 1
+        labels: {severity: ticket}
+        annotations:
+          summary: An upgrade began a week ago. Finalize it or roll it back. `ledgerline upgrade status` says how far it is.
+
       - alert: LedgerlineCommitsSlow
         expr: histogram_quantile(0.99, sum by (job, le) (rate(ledgerline_stage_seconds_bucket{stage="commit"}[5m]))) > 0.1
         for: 10m

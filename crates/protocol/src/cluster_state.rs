@@ -5,7 +5,8 @@ use std::{collections::BTreeSet, fmt, sync::Arc};
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
 
 use crate::{
-    Address, BatchId, BatchNumber, BootId, FoundingId, Key, Machine, NodeId, Process, codec,
+    Address, BatchId, BatchNumber, BootId, FoundingId, Key, Machine, NodeId, Process,
+    ProtocolVersion, codec,
     limits::{COPIES, LOG_TEAM_SIZE},
     shard_map::Replica,
     status::NodeInfo,
@@ -27,6 +28,9 @@ pub struct ClusterState {
     pub founding: Founding,
     /// Rises with every change, so the newer of two chosen cluster states has the higher one.
     pub revision: u64,
+    /// The [protocol version](crate::release) that every node speaks. It only rises, and only with a
+    /// new generation.
+    pub cluster_version: ProtocolVersion,
     pub coordinators: Coordinators,
     pub configuration: Configuration,
     /// The storage servers that own every key until the first shard map is written.
@@ -44,6 +48,7 @@ impl ClusterState {
         Self {
             founding: Founding::new(&coordinators, None),
             revision: 0,
+            cluster_version: codec::PROTOCOL_VERSION,
             coordinators,
             configuration: Configuration::default(),
             founders: Vec::new(),

@@ -15,6 +15,7 @@ pub mod messages;
 pub mod metrics;
 mod mutation;
 mod range_list;
+pub mod release;
 pub mod shard_map;
 pub mod status;
 pub mod stored;
@@ -33,3 +34,4 @@ pub use ids::{
 pub use keys::{KEYSPACE_END, Key, KeyRange, METADATA_VERSION_KEY, SYSTEM_BEGIN, Value, key_after};
 pub use mutation::{Mutation, MutationKind, Mutations, MutationsBuilder};
 pub use range_list::RangeList;
+pub use release::{ProtocolRange, ProtocolVersion, Release};

@@ -1,14 +1,15 @@
 //! What nodes tell the controller, and what the controller tells people.
 
 pub mod health;
+pub mod upgrade;
 
 use std::{fmt, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, BatchId, BatchNumber, Configuration, Key, KeyRange, Machine, NodeId, Process, Version,
-    Zone, shard_map::Replica,
+    Address, BatchId, BatchNumber, Configuration, Key, KeyRange, Machine, NodeId, Process,
+    ProtocolVersion, Release, Version, Zone, shard_map::Replica,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -42,6 +43,7 @@ pub struct NodeInfo {
     pub process: Process,
     pub class: NodeClass,
     pub zone: Option<Zone>,
+    pub release: Release,
 }
 
 impl NodeInfo {
@@ -257,6 +259,8 @@ pub struct Status {
     /// The ordinal of the current generation, which rises by one with each recovery.
     pub generation: u64,
     pub version: Version,
+    /// `None` if the node that answers knows of no cluster.
+    pub cluster_version: Option<ProtocolVersion>,
     pub configuration: Configuration,
     /// With less disk than this free, a node holds up commits.
     pub disk_reserve_bytes: u64,

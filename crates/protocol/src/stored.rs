@@ -25,6 +25,20 @@ pub trait Stored: Sized {
     fn to_layout(&self) -> Self::Layout;
     /// `None` if no value has this layout.
     fn from_layout(layout: Self::Layout) -> Option<Self>;
+
+    /// The value in an earlier version, with that version's byte, if one can hold all of it.
+    ///
+    /// A value is always stored in the earliest version that can. Roles make no value that needs a
+    /// new one until the [cluster version](crate::release) allows it, so an upgrade can be rolled
+    /// back.
+    fn encode_earlier(&self) -> Option<Vec<u8>> {
+        None
+    }
+
+    /// Decodes the layout of an earlier version. `None` if this build does not know that version.
+    fn decode_earlier(_version: u8, _layout: &[u8]) -> Option<Result<Self, FormatError>> {
+        None
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -43,6 +57,9 @@ impl FormatError {
 
 /// Appends the version and the layout, for a caller that has a checksum of its own.
 pub fn encode_into<T: Stored>(value: &T, out: &mut Vec<u8>) {
+    if let Some(earlier) = value.encode_earlier() {
+        return out.extend(earlier);
+    }
     out.push(T::VERSION);
     codec::encode_into(&value.to_layout(), out);
 }
@@ -56,7 +73,8 @@ pub fn encode<T: Stored>(value: &T) -> Vec<u8> {
 pub fn decode<T: Stored>(bytes: &[u8]) -> Result<T, FormatError> {
     let (&found, layout) = bytes.split_first().ok_or(FormatError::malformed::<T>())?;
     if found != T::VERSION {
-        return Err(FormatError::Version { name: T::NAME, found, known: T::VERSION });
+        let unknown = FormatError::Version { name: T::NAME, found, known: T::VERSION };
+        return T::decode_earlier(found, layout).unwrap_or(Err(unknown));
     }
     codec::decode(layout).ok().and_then(T::from_layout).ok_or(FormatError::malformed::<T>())
 }

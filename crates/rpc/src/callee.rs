@@ -14,7 +14,7 @@ use std::{
 
 use bytes::Bytes;
 use ledgerline_protocol::{
-    ClusterId, Trust, codec,
+    ClusterId, ProtocolRange, ProtocolVersion, Trust, codec,
     messages::{self, Request},
 };
 use ledgerline_runtime::{Accepted, Runtime, Signal, race, yield_now};
@@ -69,6 +69,8 @@ pub async fn serve(
     let (reader, writer) = tokio::io::split(accepted.socket);
     let session = Closing(Arc::new(Session {
         trust: accepted.trust,
+        protocols: runtime.protocols(),
+        request_version: AtomicU32::new(0),
         outbox: Outbox::default(),
         streams: Mutex::default(),
         open_requests: AtomicUsize::new(0),
@@ -93,6 +95,10 @@ pub async fn serve(
 
 struct Session {
     trust: Trust,
+    /// Those that this end speaks.
+    protocols: ProtocolRange,
+    /// Of the caller's next frame. This end may not speak it.
+    request_version: AtomicU32,
     outbox: Outbox,
     streams: Mutex<BTreeMap<u64, Signal<Window>>>,
     open_requests: AtomicUsize,
@@ -133,7 +139,7 @@ impl Session {
         mut handle: impl FnMut(Incoming),
     ) -> io::Result<Infallible> {
         let mut reader = FrameReader::new(socket);
-        if let Some(reason) = Self::greet(runtime, &mut reader, cluster_identity.cluster).await? {
+        if let Some(reason) = self.greet(runtime, &mut reader, cluster_identity.cluster).await? {
             return Err(self.refuse(runtime, reason).await);
         }
         let (mut in_a_row, mut unread, mut founding) = (0, None, None);
@@ -239,28 +245,39 @@ impl Session {
 
     /// Returns the reason to refuse this caller, if there is one.
     async fn greet(
+        &self,
         runtime: &Runtime,
         reader: &mut FrameReader<impl AsyncRead + Unpin>,
         cluster: ClusterId,
     ) -> io::Result<Option<String>> {
-        let hello: Hello = loop {
+        let (hello, newer): (Hello, _) = loop {
             match reader.next(HELLO_BYTES_MAX)? {
-                Some((Header { kind: Kind::Hello, .. }, body)) => {
-                    break codec::decode(&body).map_err(io::Error::other)?;
+                Some((Header { kind: Kind::Hello, id, .. }, body)) => {
+                    break (codec::decode(&body).map_err(io::Error::other)?, id);
                 }
                 Some(_) => return Err(frame::invalid("a request before the greeting")),
                 None => reader.fill(runtime).await?,
             }
         };
-        let (theirs, ours) = (hello.protocol, codec::PROTOCOL_VERSION);
-        Ok(if theirs != ours {
-            Some(format!("the node speaks protocol version {ours}, not {theirs}: use one release"))
-        } else if hello.cluster != cluster {
-            let asked = hello.cluster;
-            Some(format!("the node is in cluster {cluster}, not {asked}: check the cluster file"))
-        } else {
-            None
-        })
+        let Hello { protocol: oldest, cluster: asked } = hello;
+        let newest = oldest.saturating_add(newer.try_into().unwrap_or(ProtocolVersion::MAX));
+        let (ours, theirs) = (self.protocols, ProtocolRange { oldest, newest });
+        let Some(shared) = ours.newest_shared(theirs) else {
+            return Ok(Some(format!(
+                "the node speaks {ours}, and this program {theirs}: they are more than one release \
+                 apart. Upgrade the older one"
+            )));
+        };
+        if asked != cluster {
+            let advice = "check the cluster file";
+            return Ok(Some(format!("the node is in cluster {cluster}, not {asked}: {advice}")));
+        }
+        self.request_version.store(oldest, Relaxed);
+        match newer {
+            0 => self.outbox.begin_in(shared),
+            _ => self.outbox.switch_to(shared),
+        }
+        Ok(None)
     }
 
     fn on_frame(
@@ -287,12 +304,17 @@ impl Session {
                 let answered = kind == Kind::Notice;
                 let ticket = Ticket { session: self.clone(), id, bytes, window, answered };
                 if open < OPEN_REQUESTS_MAX && has_room {
-                    handle(Incoming { tag, body, ticket });
+                    let version = self.request_version.load(Relaxed);
+                    handle(Incoming { tag, version, body, ticket });
                 }
             }
             Kind::Credit => {
                 let bytes: usize = codec::decode(&body).map_err(io::Error::other)?;
                 self.update_window(id, |w| w.unconsumed_bytes -= bytes.min(w.unconsumed_bytes));
+            }
+            Kind::Version => {
+                let version = codec::decode(&body).map_err(io::Error::other)?;
+                self.request_version.store(version, Relaxed);
             }
             Kind::Cancel => self.update_window(id, |window| window.closed = true),
             Kind::Ping => _ = self.outbox.push(Header::new(Kind::Pong, id), &()),
@@ -350,6 +372,7 @@ impl Drop for Ticket {
 /// A request that has not been decoded yet. Dropping it gives the caller [`crate::RpcError::Lost`].
 pub struct Incoming {
     tag: u8,
+    version: ProtocolVersion,
     body: Bytes,
     ticket: Ticket,
 }
@@ -379,13 +402,16 @@ impl Incoming {
 
     fn decode<R: Request>(self) -> Option<(R, Ticket)> {
         assert_eq!(self.tag, R::TAG, "request opened as another");
-        let trust = self.ticket.session.trust;
+        let Session { trust, protocols, .. } = *self.ticket.session;
         let reason = if trust < R::TRUST {
             format!("this needs a certificate of kind {:?}, not {trust:?}", R::TRUST).to_lowercase()
         } else if trust == Trust::Client && self.body.len() > messages::client_bytes_max(R::TAG) {
             too_long(self.body.len(), messages::client_bytes_max(R::TAG))
+        } else if !protocols.contains(self.version) && !self.body.is_empty() {
+            // An empty request is the same in every version, so a newcomer can ask which is in use.
+            format!("the node speaks {protocols}, and the request is in version {}", self.version)
         } else {
-            match codec::decode(&self.body) {
+            match codec::in_version(self.version, || codec::decode(&self.body)) {
                 Ok(request) => return Some((request, self.ticket)),
                 Err(error) => error.to_string(),
             }

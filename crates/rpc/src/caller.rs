@@ -6,7 +6,7 @@ use std::{
     panic::{AssertUnwindSafe, resume_unwind},
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
     },
     task::Waker,
     time::Duration,
@@ -15,7 +15,7 @@ use std::{
 use bytes::Bytes;
 use futures::{FutureExt, Stream, channel::mpsc};
 use ledgerline_protocol::{
-    Address, ClusterId, FoundingId, codec,
+    Address, ClusterId, FoundingId, ProtocolRange, codec,
     messages::{self, Request},
 };
 use ledgerline_runtime::{Runtime, Socket, race};
@@ -50,6 +50,7 @@ pub struct Rpc {
 struct Dialer {
     runtime: Runtime,
     cluster_identity: ClusterIdentity,
+    protocols: ProtocolRange,
     loopback: Option<Loopback>,
 }
 
@@ -60,11 +61,7 @@ struct Loopback {
 
 impl Rpc {
     pub fn new(runtime: Runtime, cluster: ClusterId) -> Self {
-        Self::with(Dialer {
-            runtime,
-            cluster_identity: ClusterIdentity::new(cluster),
-            loopback: None,
-        })
+        Self::with(runtime, cluster, None)
     }
 
     /// For a node, whose calls to its own `address` need no kernel. It must serve the sockets that
@@ -76,17 +73,12 @@ impl Rpc {
     ) -> (Self, impl Stream<Item = Box<dyn Socket>> + Unpin) {
         let (sender, sockets) = mpsc::channel(1);
         let loopback = Some(Loopback { address, sockets: Mutex::new(sender) });
-        (
-            Self::with(Dialer {
-                runtime,
-                cluster_identity: ClusterIdentity::new(cluster),
-                loopback,
-            }),
-            sockets,
-        )
+        (Self::with(runtime, cluster, loopback), sockets)
     }
 
-    fn with(dialer: Dialer) -> Self {
+    fn with(runtime: Runtime, cluster: ClusterId, loopback: Option<Loopback>) -> Self {
+        let (cluster_identity, protocols) = (ClusterIdentity::new(cluster), runtime.protocols());
+        let dialer = Dialer { runtime, cluster_identity, protocols, loopback };
         Self { dialer: Arc::new(dialer), peers: Arc::default() }
     }
 
@@ -195,19 +187,20 @@ impl Peer {
     }
 
     fn open_slot(&self) -> (Arc<Connection>, u64) {
-        let cluster_identity = &self.0.dialer.cluster_identity;
+        let Dialer { cluster_identity, protocols, .. } = &*self.0.dialer;
         let mut current = self.0.connection.lock();
         if let Some(connection) = &*current
             && let Some(id) = connection.open_slot()
         {
             connection.name_founding(cluster_identity);
+            connection.name_version(cluster_identity, *protocols);
             return (connection.clone(), id);
         }
         let connection = current.insert(Arc::default()).clone();
         let id = connection.open_slot().expect("a new connection is open");
-        let hello = Hello { protocol: codec::PROTOCOL_VERSION, cluster: cluster_identity.cluster };
-        connection.outbox.push(Header::new(Kind::Hello, 0), &hello);
+        connection.greet(cluster_identity.cluster, *protocols);
         connection.name_founding(cluster_identity);
+        connection.name_version(cluster_identity, *protocols);
         drop(current);
         self.0.dialer.runtime.spawn(connection.clone().run(self.0.clone()));
         (connection, id)
@@ -233,6 +226,9 @@ pub(crate) struct Connection {
     pub outbox: Outbox,
     pub calls: Mutex<Calls>,
     has_named_founding: AtomicBool,
+    request_version: AtomicU32,
+    /// Settled before the first reply arrives.
+    pub reply_version: AtomicU32,
 }
 
 #[derive(Default)]
@@ -284,6 +280,30 @@ impl Slot {
 }
 
 impl Connection {
+    fn greet(&self, cluster: ClusterId, ProtocolRange { oldest, newest }: ProtocolRange) {
+        self.request_version.store(oldest, Relaxed);
+        self.reply_version.store(oldest, Relaxed);
+        self.outbox.begin_in(oldest);
+        let header = Header::new(Kind::Hello, (newest - oldest).into());
+        self.outbox.push(header, &Hello { protocol: oldest, cluster });
+    }
+
+    /// Requests are in the cluster version, or the nearest that a client speaks. A process that has
+    /// yet to learn it uses the version of the replies. Call it under the peer's lock.
+    fn name_version(
+        &self,
+        cluster_identity: &ClusterIdentity,
+        ProtocolRange { oldest, newest }: ProtocolRange,
+    ) {
+        let version = cluster_identity.cluster_version();
+        let version =
+            version.unwrap_or_else(|| self.reply_version.load(Relaxed)).clamp(oldest, newest);
+        if self.request_version.load(Relaxed) != version {
+            self.request_version.store(version, Relaxed);
+            self.outbox.switch_to(version);
+        }
+    }
+
     /// Call it under the peer's lock, so that no request overtakes it.
     fn name_founding(&self, cluster_identity: &ClusterIdentity) {
         if !self.has_named_founding.load(Relaxed)
@@ -377,6 +397,10 @@ impl Connection {
                 match kind {
                     Kind::Reply | Kind::Pong => self.deliver(id, |slot| slot.push(body)),
                     Kind::End => self.deliver(id, |slot| slot.end = Some(RpcError::Lost)),
+                    Kind::Version => {
+                        let version = codec::decode(&body).map_err(io::Error::other)?;
+                        self.reply_version.store(version, Relaxed);
+                    }
                     Kind::Refuse if id == 0 => return Ok(refusal(&body)),
                     Kind::Refuse => self.deliver(id, |slot| slot.end = Some(refusal(&body))),
                     _ => return Err(frame::invalid("a caller's frame from a callee")),

@@ -1,22 +1,27 @@
-//! Which cluster a process belongs to, and which founding of it.
+//! Which cluster a process belongs to, which founding of it, and what version that is at.
 //!
 //! The cluster comes from the cluster file. The founding is learned, once, and then never changes.
 //! Until then a process may talk to any, so a connection can be older than what either end knows.
 //! Therefore a caller names its founding before its first request as a member, and the callee
 //! compares it with its own at every frame.
 
-use std::sync::OnceLock;
+use std::sync::{
+    OnceLock,
+    atomic::{AtomicU32, Ordering::Relaxed},
+};
 
-use ledgerline_protocol::{ClusterId, FoundingId};
+use ledgerline_protocol::{ClusterId, FoundingId, ProtocolVersion};
 
 pub struct ClusterIdentity {
     pub cluster: ClusterId,
     founding: OnceLock<FoundingId>,
+    /// Zero until it is known.
+    cluster_version: AtomicU32,
 }
 
 impl ClusterIdentity {
     pub fn new(cluster: ClusterId) -> Self {
-        Self { cluster, founding: OnceLock::new() }
+        Self { cluster, founding: OnceLock::new(), cluster_version: AtomicU32::new(0) }
     }
 
     pub fn founding(&self) -> Option<FoundingId> {
@@ -26,6 +31,15 @@ impl ClusterIdentity {
     /// Does nothing if the process has joined a founding already.
     pub fn join(&self, founding: FoundingId) {
         _ = self.founding.set(founding);
+    }
+
+    pub(crate) fn cluster_version(&self) -> Option<ProtocolVersion> {
+        Some(self.cluster_version.load(Relaxed)).filter(|&version| version > 0)
+    }
+
+    /// Call it before acting on a cluster state, so that requests are in that state's version.
+    pub fn raise_cluster_version(&self, version: ProtocolVersion) {
+        self.cluster_version.fetch_max(version, Relaxed);
     }
 
     /// The reason to refuse a caller of founding `theirs`, if there is one.

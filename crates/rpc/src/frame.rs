@@ -9,12 +9,14 @@
 //! | 8 | the call's id, chosen by the caller, or zero |
 //! | … | body |
 //!
-//! Numbers are little-endian. The caller's first frame is a [`Hello`].
+//! Numbers are little-endian. The caller's first frame is a [`Hello`], which names the protocol
+//! versions that it speaks. In each direction, bodies are in the oldest of those until a
+//! [`Kind::Version`] frame names another. So no request waits for a handshake.
 
 use std::io;
 
 use bytes::{Buf, Bytes, BytesMut};
-use ledgerline_protocol::{ClusterId, codec};
+use ledgerline_protocol::{ClusterId, ProtocolVersion, codec};
 use ledgerline_runtime::Runtime;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt};
@@ -48,6 +50,9 @@ pub(crate) enum Kind {
     Founding,
     /// A request with no reply.
     Notice,
+    /// The protocol version of the sender's frames from here on. A callee sends it first, and once,
+    /// to a caller that speaks several.
+    Version,
 }
 
 impl Kind {
@@ -55,7 +60,7 @@ impl Kind {
         use Kind::*;
         let all = [
             Hello, Ping, Call, OpenStream, Credit, Cancel, Pong, Reply, End, Refuse, Founding,
-            Notice,
+            Notice, Version,
         ];
         all.get(usize::from(byte)).copied()
     }
@@ -64,7 +69,8 @@ impl Kind {
 /// Its layout must never change, or old and new builds could not tell each other why they differ.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Hello {
-    pub protocol: u32,
+    /// The oldest version that the caller speaks. The frame's id is how many newer ones it does.
+    pub protocol: ProtocolVersion,
     pub cluster: ClusterId,
 }
 

@@ -4,13 +4,14 @@ use std::{
 };
 
 use futures::future::poll_fn;
+use ledgerline_protocol::{ProtocolVersion, codec};
 use ledgerline_runtime::Runtime;
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
 use crate::{
-    frame::{self, Header},
+    frame::{self, Header, Kind},
     lease::Lease,
 };
 
@@ -24,6 +25,8 @@ pub(crate) struct Outbox(Mutex<State>);
 #[derive(Default)]
 struct State {
     queued: Vec<u8>,
+    /// In which bodies are encoded.
+    version: ProtocolVersion,
     /// Taken from the queue, and not all written yet.
     writing_bytes: usize,
     closed: bool,
@@ -38,11 +41,30 @@ impl Outbox {
         if state.closed {
             return 0;
         }
-        let bytes = frame::encode(header, body, &mut state.queued);
+        let bytes =
+            codec::in_version(state.version, || frame::encode(header, body, &mut state.queued));
         let writer = state.writer.take();
         drop(state);
         writer.inspect(|writer| writer.wake_by_ref());
         bytes
+    }
+
+    /// Sets the version that the other end expects without being told.
+    pub fn begin_in(&self, version: ProtocolVersion) {
+        self.0.lock().version = version;
+    }
+
+    /// Encodes all later bodies in `version`, and tells the other end so.
+    pub fn switch_to(&self, version: ProtocolVersion) {
+        let mut state = self.0.lock();
+        if state.closed {
+            return;
+        }
+        state.version = version;
+        frame::encode(Header::new(Kind::Version, 0), &version, &mut state.queued);
+        let writer = state.writer.take();
+        drop(state);
+        writer.inspect(|writer| writer.wake_by_ref());
     }
 
     pub fn queued_bytes(&self) -> usize {

@@ -3,7 +3,7 @@
 use std::{
     marker::PhantomData,
     pin::Pin,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     task::{Context, Poll, ready},
 };
 
@@ -44,8 +44,9 @@ impl<T: DeserializeOwned> Receiver<T> {
         Poll::Pending
     }
 
-    fn decode(body: &[u8]) -> Result<T, RpcError> {
-        codec::decode(body).map_err(|_| RpcError::Lost)
+    fn decode(&self, body: &[u8]) -> Result<T, RpcError> {
+        let version = self.connection.reply_version.load(Relaxed);
+        codec::in_version(version, || codec::decode(body)).map_err(|_| RpcError::Lost)
     }
 }
 
@@ -69,7 +70,7 @@ impl<T: DeserializeOwned> Future for PendingReply<T> {
     type Output = Result<T, RpcError>;
 
     fn poll(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Self::Output> {
-        Poll::Ready(Receiver::decode(&ready!(self.0.poll_body(cx))?))
+        Poll::Ready(self.0.decode(&ready!(self.0.poll_body(cx))?))
     }
 }
 
@@ -98,7 +99,7 @@ impl<T: DeserializeOwned> Replies<T> {
             let header = Header::new(Kind::Credit, self.receiver.id);
             self.receiver.connection.outbox.push(header, &credit);
         }
-        Poll::Ready(Receiver::decode(&body))
+        Poll::Ready(self.receiver.decode(&body))
     }
 }
 

@@ -20,7 +20,7 @@ use std::{sync::Arc, time::Duration};
 
 pub use disk::{BLOCK_BYTES, Disk, File};
 use futures::future::BoxFuture;
-use ledgerline_protocol::{Address, status::Packets};
+use ledgerline_protocol::{Address, ProtocolRange, status::Packets};
 pub use network::{Accepted, Listener, Socket};
 pub use object_store::{ObjectStore, ObjectStores};
 pub use pacer::Pacer;
@@ -54,6 +54,10 @@ pub trait Environment: Send + Sync + 'static {
     /// The process's memory in use, or zero where that cannot be known.
     fn resident_bytes(&self) -> u64 {
         0
+    }
+    /// The simulator has its processes stand for different releases.
+    fn protocols(&self) -> ProtocolRange {
+        ProtocolRange::OWN
     }
 }
 
@@ -125,5 +129,10 @@ impl Runtime {
 
     pub fn resident_bytes(&self) -> u64 {
         self.0.resident_bytes()
+    }
+
+    /// The protocol versions that this process speaks.
+    pub fn protocols(&self) -> ProtocolRange {
+        self.0.protocols()
     }
 }

@@ -1,11 +1,11 @@
-//! Stopping the node when a role meets stored data that it cannot understand.
+//! Stopping the node when it meets stored data, or a cluster, that it cannot understand.
 //!
 //! Such data may be the only record of a vote or a commit. To go on without it would be to answer
 //! as if the disk were empty, and soon to overwrite it.
 
 use std::{fmt::Display, future::pending, io};
 
-use ledgerline_protocol::stored::FormatError;
+use ledgerline_protocol::{release::Incompatible, stored::FormatError};
 use ledgerline_runtime::Signal;
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -30,9 +30,17 @@ impl From<Unreadable> for io::Error {
     }
 }
 
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Reason {
+    #[error(transparent)]
+    Unreadable(Unreadable),
+    #[error(transparent)]
+    Incompatible(Incompatible),
+}
+
 /// Lets a role stop the node. Clones stop the same node.
 #[derive(Clone, Default)]
-pub struct Halt(Signal<Option<Unreadable>>);
+pub struct Halt(Signal<Option<Reason>>);
 
 impl Halt {
     /// Gives the value, or else stops the node and never returns.
@@ -44,13 +52,17 @@ impl Halt {
         match decoded {
             Ok(value) => value,
             Err(reason) => {
-                self.0.set(Some(Unreadable::new(place, reason)));
+                self.stop(Reason::Unreadable(Unreadable::new(place, reason)));
                 pending().await
             }
         }
     }
 
-    pub async fn wait(&self) -> Unreadable {
+    pub fn stop(&self, reason: Reason) {
+        self.0.set(Some(reason));
+    }
+
+    pub async fn wait(&self) -> Reason {
         self.0.wait_for(Clone::clone).await
     }
 }

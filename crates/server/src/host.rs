@@ -13,7 +13,7 @@ use ledgerline_runtime::{Runtime, Signal};
 
 use crate::{
     Histogram, Metrics, Settings,
-    halt::Halt,
+    halt::{Halt, Reason},
     health::{self, Prober},
     lost::Lost,
 };
@@ -90,19 +90,28 @@ impl Host {
     /// Takes in a view, unless a newer one is known, or it is of another founding.
     pub fn learn_view(&self, new: View) {
         if self.rpc.founding() != Some(new.cluster_state.founding.id) {
-            if self.may_move_to(&new.cluster_state) {
+            if self.may_move_to(&new.cluster_state) && self.speaks_or_halts(&new.cluster_state) {
                 self.offered.set(Some(new.cluster_state));
             }
             return;
         }
         match self.view.get() {
             Some(old) if old.recency() >= new.recency() => return,
+            _ if !self.speaks_or_halts(&new.cluster_state) => return,
             Some(old) => self
                 .lost
                 .update(|lost| lost.on_cluster_state(&old.cluster_state, &new.cluster_state)),
             None => self.lost.set(Lost::default()),
         }
+        self.rpc.cluster_identity().raise_cluster_version(new.cluster_state.cluster_version);
         self.view.set(Some(Arc::new(new)));
+    }
+
+    /// A cluster state of another version may have lost fields on its way here, so it must be neither
+    /// acted on nor saved.
+    fn speaks_or_halts(&self, cluster_state: &ClusterState) -> bool {
+        let verdict = self.info.release.check(cluster_state.cluster_version);
+        verdict.map_err(|reason| self.halt.stop(Reason::Incompatible(reason))).is_ok()
     }
 
     /// Whether the node could join the founding of `cluster_state`, which is not its own.

@@ -19,6 +19,7 @@ mod refound;
 mod restore;
 mod shell;
 mod status;
+mod upgrade;
 
 use std::{net::SocketAddr, path::PathBuf};
 
@@ -78,6 +79,9 @@ pub enum Command {
     Check(check::Check),
     /// Show or override the numbers of proxies, resolvers and log teams
     Configure(admin::ConfigureCounts),
+    /// Follow a rolling upgrade, and finalize it
+    #[command(subcommand)]
+    Upgrade(upgrade::Upgrade),
     /// Let a cluster stop waiting for a machine whose disks are gone for good
     DeclareLost(declare_lost::DeclareLost),
     /// Let a cluster start again after its nodes have changed addresses
@@ -114,6 +118,7 @@ impl Command {
             Self::Include(command) => block_on(command.run()),
             Self::Check(command) => block_on(command.run()),
             Self::Configure(command) => block_on(command.run()),
+            Self::Upgrade(command) => block_on(command.run()),
             Self::DeclareLost(command) => block_on(command.run()),
             Self::Readdress(command) => block_on(command.run()),
             Self::ForceRecover(command) => block_on(command.run()),

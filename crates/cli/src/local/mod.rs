@@ -142,6 +142,11 @@ impl LocalCluster {
         self.write_nodes_file()
     }
 
+    /// The binary for nodes that start from now on.
+    pub fn set_program(&mut self, program: PathBuf) {
+        self.plan.program = program;
+    }
+
     /// Starts one more node, and returns its index.
     pub async fn add_node(&mut self) -> Result<usize> {
         let index = self.nodes.len();

@@ -20,6 +20,7 @@ mod odd_requests;
 mod package;
 mod round_trip;
 mod startup;
+mod upgrade;
 mod zones;
 
 use std::{path::PathBuf, process::Stdio, time::Duration};

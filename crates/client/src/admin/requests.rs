@@ -57,8 +57,11 @@ pub async fn found(rpc: &Rpc, cluster: &ClusterFile) -> Result<(), AdminError> {
         return Err(AdminError::AlreadyFounded);
     }
     let identities = identities.into_iter().collect::<Result<Vec<_>, _>>()?;
-    let learn =
-        Learn(Arc::new(ClusterState::first(appoint(0, identities.iter().map(|it| &it.info))?)));
+    let nodes = identities.iter().map(|it| &it.info);
+    let first = ClusterState::first(appoint(0, nodes.clone())?);
+    let newest = nodes.map(|node| node.release.protocols.newest);
+    let cluster_version = newest.min().expect("there are coordinators");
+    let learn = Learn(Arc::new(ClusterState { cluster_version, ..first }));
     let joined = join_all(cluster.seeds.iter().map(|seed| call(rpc, seed, &learn))).await;
     if joined.contains(&Ok(false)) {
         return Err(AdminError::JoinedAnother);
@@ -86,9 +89,10 @@ pub(super) fn appoint<'a>(
 pub async fn status(rpc: &Rpc, cluster: &ClusterFile) -> Result<Status, AdminError> {
     founding::join(rpc, &cluster.seeds, None).await;
     let request = GetStatus { forwarded: false };
-    // The first request finds out that its connection led to a node that has since restarted.
+    // The first request finds out that its connection led to a node that has since restarted,
+    // or which protocol version to use.
     let ask = async |seed| match rpc.call(seed, &request).await {
-        Err(RpcError::Lost) => rpc.call(seed, &request).await,
+        Err(RpcError::Lost | RpcError::Refused(_)) => rpc.call(seed, &request).await,
         answer => answer,
     };
     let answers = cluster.seeds.iter().map(|seed| answer_of(rpc, seed, ask(seed)));
@@ -178,7 +182,9 @@ pub async fn newest_view(rpc: &Rpc, cluster: &ClusterFile) -> Result<View, Admin
     let views = cluster.seeds.iter().map(|seed| async move {
         answer_of(rpc, seed, rpc.stream(seed, &FollowView).next()).await
     });
-    best_answer(rpc, views, |_| false, View::recency).await
+    let view = best_answer(rpc, views, |_| false, View::recency).await?;
+    rpc.cluster_identity().raise_cluster_version(view.cluster_state.cluster_version);
+    Ok(view)
 }
 
 pub(super) async fn call<R: Call>(

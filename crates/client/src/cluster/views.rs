@@ -140,6 +140,7 @@ impl<'a> ViewFollower<'a> {
                 // The next request names our founding, and the node then explains its refusal.
                 return Err(RpcError::Lost);
             }
+            self.rpc.cluster_identity().raise_cluster_version(view.cluster_state.cluster_version);
             self.sources.lock().failures.remove(node);
             self.pipeline.set_refusal(None);
             if self.view.read(|newest| is_newer(Some(&view), newest.as_ref())) {

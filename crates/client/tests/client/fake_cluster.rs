@@ -303,6 +303,7 @@ impl World {
         let proxies = self.proxies.iter().copied().map(process).collect();
         let cluster_state = ClusterState {
             revision: self.ordinal,
+            cluster_version: ledgerline_protocol::codec::PROTOCOL_VERSION,
             coordinators: Coordinators {
                 epoch: 0,
                 members: (0..NODES).map(process).collect(),

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Address, Ballot, BatchNumber, BootId, ClusterState, FoundingId, GenerationId, Machine, Process,
-    View,
+    ProtocolVersion, View,
     messages::coordinator::Answer,
     status::{Distribution, NodeInfo, NodeReport, NodeStatus},
 };
@@ -79,6 +79,8 @@ pub enum Configure {
     LogTeams(Option<u32>),
     Exclude(Vec<Machine>),
     Include(Vec<Machine>),
+    /// Raises the cluster version to this one, unless it is there already.
+    Finalize(ProtocolVersion),
 }
 
 /// To any node, from one that has no controller. Answered as soon as the receiver is the controller

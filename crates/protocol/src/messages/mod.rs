@@ -61,11 +61,11 @@ macro_rules! requests {
         /// Decodes `body` as the request with this tag, and as its reply. For fuzzing.
         #[deny(unreachable_patterns, reason = "two requests must not share a tag")]
         pub fn decodes(tag: u8, body: &[u8]) -> bool {
-            use crate::codec::decode;
-            match tag {
+            use crate::codec::{PROTOCOL_VERSION, decode, in_version};
+            in_version(PROTOCOL_VERSION, || match tag {
                 $($tag => decode::<$request>(body).is_ok() | decode::<$reply>(body).is_ok(),)*
                 _ => false,
-            }
+            })
         }
     };
 }

@@ -9,7 +9,7 @@
 //!
 //! - One changes the cluster state. [`upkeep`] and [`complaints`] decide when, [`shape`] and
 //!   [`placement`] what the next generation is to be, and [`recovery`] brings that about.
-//!   [`succession`] replaces coordinators.
+//!   [`succession`] replaces coordinators, and [`upgrade`] raises the cluster version.
 //! - The other keeps [`watch`] over the nodes' health ([`assessment`]), the view's hints and the
 //!   [`admission`], and decides on the controller's own [`resignation`].
 //!
@@ -31,6 +31,7 @@ mod status;
 mod succession;
 #[cfg(test)]
 mod tests;
+mod upgrade;
 mod upkeep;
 pub mod votes;
 mod watch;
@@ -278,7 +279,7 @@ impl Controller {
                 self.await_news(&mut seen).await;
             } else if !depleted && let Some(reason) = self.reason_to_recover(&cluster_state) {
                 self.recovering_since.set(Some(self.host.runtime.now()));
-                self.recover(reason).await.map_err(deposed)?;
+                self.recover(reason, None).await.map_err(deposed)?;
                 self.recovering_since.set(None);
             } else if self.is_leaving() {
                 return Err("this node is leaving".into());
@@ -307,6 +308,9 @@ impl Controller {
         cluster_state: &ClusterState,
         change: Configure,
     ) -> Result<Result<(), String>, Deposed> {
+        if let Configure::Finalize(version) = change {
+            return self.finalize(version).await;
+        }
         match self
             .roster
             .read(|roster| upkeep::configured(roster, &cluster_state.configuration, change))

@@ -11,7 +11,7 @@ use futures::{
     stream::{self, FuturesUnordered},
 };
 use ledgerline_protocol::{
-    Address, BatchId, ClusterState, Generation, GenerationId, LogSet, Process,
+    Address, BatchId, ClusterState, Generation, GenerationId, LogSet, Process, ProtocolVersion,
     limits::COPIES,
     messages::{
         Call,
@@ -51,7 +51,12 @@ enum Setback {
 
 impl Controller {
     /// Gives up if the coordinators become depleted, since the cluster state would be on too few disks.
-    pub(super) async fn recover(&self, reason: String) -> Result<(), Deposed> {
+    /// The new generation is at the version to `finalize`, if nothing has come to speak against that.
+    pub(super) async fn recover(
+        &self,
+        reason: String,
+        finalize: Option<ProtocolVersion>,
+    ) -> Result<(), Deposed> {
         let cluster_state = self.cluster_state();
         tracing::warn!(generation = cluster_state.ordinal(), reason, "recovery begins");
         self.waiting_for.replace(Some(format!("a recovery, because {reason}")));
@@ -62,10 +67,13 @@ impl Controller {
         };
         // Nothing waits between this and the swap's choice of voters.
         let prepared = race(depleted, async { Some(self.prepare(&cluster_state).await) }).await;
-        let Some((next, seal)) = prepared else {
+        let Some((mut next, seal)) = prepared else {
             tracing::warn!("recovery is put off until there are new coordinators");
             return Ok(());
         };
+        if let Some(version) = finalize.filter(|&version| self.objection_to(version).is_none()) {
+            next.cluster_version = version;
+        }
         let copied = self.host.runtime.now();
         let generation = next.ordinal();
         probe("controller: about to swap the cluster state");

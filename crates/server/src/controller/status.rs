@@ -53,6 +53,7 @@ impl Controller {
                 limited_by: self.throttle.borrow().reason.clone(),
                 generation: cluster_state.ordinal(),
                 version: roster.highest_watermark().version,
+                cluster_version: Some(cluster_state.cluster_version),
                 configuration: cluster_state.configuration.clone(),
                 disk_reserve_bytes: roster.disk_reserve_bytes,
                 failure_timeout: self.failure_timeout(),

@@ -87,7 +87,13 @@ fn the_end_is_the_first_gap_in_any_team() {
 }
 
 fn heartbeat(process: Process, class: NodeClass) -> Heartbeat {
-    let info = NodeInfo { id: NodeId(process.boot.0), process, class, zone: None };
+    let info = NodeInfo {
+        id: NodeId(process.boot.0),
+        process,
+        class,
+        zone: None,
+        release: Default::default(),
+    };
     let (mut report, edition, hold): (NodeReport, _, _) = Default::default();
     report.links.are_tested = true;
     Heartbeat { sent: Duration::ZERO, info, report, edition, hold, leaving: false }

@@ -139,6 +139,7 @@ pub fn configured(
         Configure::Resolvers(resolvers) => new.resolvers = count(resolvers)?,
         Configure::LogTeams(teams) => new.log_teams = count(teams)?,
         Configure::Include(machines) => new.excluded.retain(|machine| !machines.contains(machine)),
+        Configure::Finalize(_) => unreachable!("the cluster version is not configuration"),
         Configure::Exclude(machines) => {
             new.excluded.extend(machines);
             new.excluded.sort();

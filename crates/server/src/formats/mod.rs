@@ -14,6 +14,8 @@
 //!    compile until it is stored or left out on purpose.
 //! 2. Raise the `VERSION` of each format that contains the layout. The tests tell which.
 //! 3. Give the new field a value in `tests.rs`, and run the tests, which write the new samples.
+//! 4. If a release has written the old version, keep its sample, and go on reading and writing it:
+//!    see "Changing a stored format" in CONTRIBUTING.md. If none has, delete the sample.
 
 mod cluster_state;
 mod log;

@@ -20,7 +20,7 @@ pub struct IdentityLayout {
 
 impl Stored for Identity {
     const NAME: &'static str = "identity";
-    const VERSION: u8 = 5;
+    const VERSION: u8 = 6;
     type Layout = IdentityLayout;
 
     fn to_layout(&self) -> IdentityLayout {
@@ -55,7 +55,7 @@ pub struct RegisterLayout {
 
 impl Stored for Register {
     const NAME: &'static str = "register";
-    const VERSION: u8 = 5;
+    const VERSION: u8 = 6;
     type Layout = RegisterLayout;
 
     fn to_layout(&self) -> RegisterLayout {

@@ -1,6 +1,12 @@
 //! Compares each format with its committed sample.
 
-use std::{fmt::Write as _, fs, path::Path, rc::Rc, sync::Arc};
+use std::{
+    fmt::Write as _,
+    fs,
+    path::{Path, PathBuf},
+    rc::Rc,
+    sync::Arc,
+};
 
 use ledgerline_backup::{
     self as backup,
@@ -50,13 +56,30 @@ fn check<T: Stored>(values: &[T], context: &[(&str, Vec<u8>)]) {
         writeln!(sample, "\n{name} {}", hex(bytes)).unwrap();
     }
 
-    let path = Path::new(SAMPLES).join(format!("{}.v{}.txt", T::NAME, T::VERSION));
+    (0..T::VERSION).for_each(check_earlier::<T>);
+    let path = sample_path::<T>(T::VERSION);
     let Ok(committed) = fs::read_to_string(&path) else {
         fs::write(&path, sample).unwrap();
         panic!("wrote the sample of a new version: read {}, and commit it", path.display());
     };
     let change = committed.lines().zip(sample.lines()).find(|(old, new)| old != new);
     assert!(committed == sample, "the {} format changed: raise its VERSION. {change:#?}", T::NAME);
+}
+
+fn sample_path<T: Stored>(version: u8) -> PathBuf {
+    Path::new(SAMPLES).join(format!("{}.v{version}.txt", T::NAME))
+}
+
+/// What an earlier release wrote is still read, and is written back as that release could read it.
+fn check_earlier<T: Stored>(version: u8) {
+    let path = sample_path::<T>(version);
+    let sample = fs::read_to_string(&path).unwrap_or_default();
+    for value in sample.lines().filter_map(|line| line.strip_prefix("value ")) {
+        let byte = |at| u8::from_str_radix(&value[at..at + 2], 16).unwrap();
+        let bytes = Vec::from_iter((0..value.len()).step_by(2).map(byte));
+        let again = stored::decode::<T>(&bytes).map(|value| stored::encode(&value));
+        assert_eq!(again, Ok(bytes), "unless no release wrote it, keep to {}", path.display());
+    }
 }
 
 fn check_refusals<T: Stored>(bytes: &[u8]) {
@@ -148,6 +171,7 @@ fn cluster_state(revision: u64) -> Arc<ClusterState> {
             forced_generation: Some(16),
         },
         revision,
+        cluster_version: 9,
         coordinators: Coordinators {
             epoch: 4,
             members: vec![process(7), process(8)],

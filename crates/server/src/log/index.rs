@@ -38,7 +38,7 @@ impl Index {
 
     pub fn note(
         &mut self,
-        &Frame { stripe, watermark, ref batch }: &Frame,
+        &Frame { stripe, watermark, ref batch, .. }: &Frame,
         offset: u64,
         len: usize,
     ) {

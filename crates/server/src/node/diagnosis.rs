@@ -85,6 +85,7 @@ impl Node {
         };
         status.waiting_for = Some(reason + &refusal.unwrap_or_default());
         status.generation = cluster_state.ordinal();
+        status.cluster_version = Some(cluster_state.cluster_version);
         status.configuration = cluster_state.configuration.clone();
         status.unheard = silent.iter().map(|member| member.address.clone()).collect();
         if cluster_state.coordinators.includes(self.host.address()) {

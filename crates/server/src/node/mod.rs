@@ -21,7 +21,7 @@ use ledgerline_client::Database;
 use ledgerline_engine::Engine;
 use ledgerline_protocol::{
     Address, BatchNumber, BootId, ClusterFile, ClusterId, ClusterState, FoundingId, Machine,
-    NodeId, Process, Trust, View, Zone,
+    NodeId, Process, Release, Trust, View, Zone,
     messages::{
         Request,
         control::{Admission, Directives},
@@ -29,6 +29,7 @@ use ledgerline_protocol::{
         resolver::CheckBatch,
         sequencer::Order,
     },
+    release::Incompatible,
     status::{NodeClass, NodeInfo},
 };
 use ledgerline_rpc::{Intake, Rpc};
@@ -45,6 +46,7 @@ use crate::{
     controller::{self, Controller},
     coordinator::Coordinator,
     distributor,
+    halt::Reason,
     health::{Prober, stalls},
     host::Host,
     log::Log,
@@ -115,6 +117,17 @@ pub enum NodeError {
          give each node an --address of its own"
     )]
     AddressTaken { address: Address, machine: Machine },
+    #[error(transparent)]
+    Incompatible(#[from] Incompatible),
+}
+
+impl From<Reason> for NodeError {
+    fn from(reason: Reason) -> Self {
+        match reason {
+            Reason::Unreadable(unreadable) => Self::Disk(unreadable.into()),
+            Reason::Incompatible(incompatible) => incompatible.into(),
+        }
+    }
 }
 
 /// What a node remembers of itself.
@@ -170,11 +183,14 @@ pub async fn run(
     let NodeOptions { cluster, address, machine, zone, class, settings } = options;
     let Hardware { runtime, listener, disk, engine, object_stores } = hardware;
     let (file, identity) = load_identity(&runtime, &*disk, cluster.id).await?;
+    let release = Release::speaking(runtime.protocols());
+    // Before any role opens its files.
+    identity.cluster_state.iter().try_for_each(|it| release.check(it.cluster_version))?;
     let (rpc, mut loopback) = Rpc::with_loopback(runtime.clone(), cluster.id, address.clone());
     identity.founding.inspect(|&founding| rpc.cluster_identity().join(founding));
     let process = Process { address, machine, boot: BootId(runtime.random()) };
-    let info = NodeInfo { id: identity.node, process, class, zone };
-    tracing::info!(node = %info.id, boot = %info.process.boot, "starting");
+    let info = NodeInfo { id: identity.node, process, class, zone, release };
+    tracing::info!(node = %info.id, boot = %info.process.boot, release = info.release.name, "starting");
     let host = Rc::new(new_host(rpc, info, settings, handle.storage_lag.clone()));
     identity.cluster_state.iter().for_each(|cluster_state| host.learn(cluster_state.clone()));
 
@@ -219,7 +235,7 @@ pub async fn run(
                 own.serve(Accepted { socket, trust: Trust::Node });
             }
         });
-        let halted = async { NodeError::Disk(node.host.halt.wait().await.into()) };
+        let halted = async { node.host.halt.wait().await.into() };
         let failed = race(halted, node.keep_checking_address()).map(Err);
         let moved = async {
             node.keep_identity(file, identity).await;

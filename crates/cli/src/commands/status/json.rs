@@ -2,7 +2,7 @@
 
 use ledgerline_protocol::{
     shard_map::Replica,
-    status::{NodeStatus, RecoveryStatus, Status},
+    status::{NodeStatus, RecoveryStatus, Status, upgrade},
 };
 use serde_json::{Value, json};
 
@@ -22,6 +22,8 @@ pub fn status(status: &Status) -> Value {
         "failure_timeout_seconds": status.failure_timeout.as_secs_f64(),
         "generation": status.generation,
         "version": status.version,
+        "cluster_version": status.cluster_version,
+        "upgrading_to": upgrade::target(status),
         "shards": map.map(|map| map.shards),
         "shards_moving": map.map_or(0, |map| map.shards_moving),
         "moved_bytes_per_second": map.map_or(0, |map| map.moved_bytes_per_second),
@@ -75,6 +77,8 @@ fn node(status: &Status, node: &NodeStatus) -> Value {
         "zone": node.info.zone,
         "id": node.info.id.to_string(),
         "class": node.info.class,
+        "release": node.info.release.name,
+        "protocol_versions": node.info.release.protocols,
         "up": node.down_for.is_none(),
         "down_seconds": node.down_for.map(|time| time.as_secs_f64()),
         "problem": node.problem,

@@ -1,6 +1,7 @@
 //! `ledgerline status`, for people and for programs.
 
 pub mod json;
+pub mod releases;
 mod text;
 mod zones;
 

@@ -88,6 +88,7 @@ impl Report<'_> {
             let took = last.seal + last.copy_tail + last.swap;
             format!(", recovered in {took:.1?}: {}", last.reason)
         });
+        facts.extend(super::releases::describe(self.0).map(|releases| ("Release", releases)));
         facts.push(("Generation", format!("{}{began}", self.0.generation)));
         facts
     }
@@ -213,6 +214,7 @@ impl Report<'_> {
                 "Stop no machine yet: `ledgerline status --wait` returns when it is safe.".into(),
             );
         }
+        steps.extend(super::releases::next_step(self.0));
         let backup_trouble = self.0.backup().and_then(|backup| backup.trouble.as_ref());
         steps.extend(backup_trouble.map(|trouble| format!("See to the backup: {trouble}")));
         if !self.hot_ranges().is_empty() {

@@ -71,9 +71,11 @@ function troubleOf(node) {
   return ["good", null];
 }
 
-function nodeCard(node) {
+/** `newest` is set while nodes differ in their releases: it is the protocol version of the latest. */
+function nodeCard(node, newest) {
   const [level, trouble] = troubleOf(node);
   const title = element("div.row", element(`span.dot.${level}`), element("span.address", node.address), trouble && element(`span.tag.${level}`, trouble));
+  if (newest && node.up) title.append(element(`span.tag.${node.protocol_versions.newest < newest ? "control" : "pipeline"}`, node.release));
   if (!node.up) return element("div.node", title);
   const roles = node.roles.map((role) => element(`span.tag.${ROLE_GROUPS[role] ?? "control"}`, role));
   const sizes = { data: node.storage?.bytes, memory: node.resident_bytes, "disk free": node.disk_free_bytes };
@@ -87,8 +89,11 @@ function nodeCard(node) {
 }
 
 export function machines({ cluster }) {
+  const up = cluster.nodes.filter((node) => node.up);
+  const isMixed = up.some((node) => node.release !== up[0].release);
+  const newest = isMixed && Math.max(...up.map((node) => node.protocol_versions.newest));
   const machineCard = ([name, nodes]) =>
-    element(nodes.every((node) => !node.up) ? "div.machine.down" : "div.machine", element("h4", name), nodes.map(nodeCard));
+    element(nodes.every((node) => !node.up) ? "div.machine.down" : "div.machine", element("h4", name), nodes.map((node) => nodeCard(node, newest)));
   const cards = (nodes) => element("div.cards", groups(nodes, (node) => node.machine ?? "unknown machine").map(machineCard));
   const zones = groups(cluster.nodes, (node) => node.zone ?? "");
   if (zones.length === 1 && !zones[0][0]) return cards(cluster.nodes);

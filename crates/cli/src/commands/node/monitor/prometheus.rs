@@ -4,7 +4,7 @@ use std::fmt;
 
 use ledgerline_protocol::{
     metrics::{NodeMetrics, Timings},
-    status::{NodeReport, Status, health},
+    status::{NodeReport, Status, health, upgrade},
 };
 use ledgerline_server::Observation;
 use prometheus_client::{
@@ -113,6 +113,21 @@ impl Page<'_> {
             ),
             ("throttled", "Whether transactions are slowed.", status.limited_by.is_some().into()),
             ("nodes_down", "Nodes that are down and not excluded.", down as u64),
+            (
+                "version",
+                "The protocol version that all nodes speak.",
+                status.cluster_version.unwrap_or(0).into(),
+            ),
+            (
+                "releases",
+                "Different releases that nodes run.",
+                upgrade::releases(status).len() as u64,
+            ),
+            (
+                "upgrading",
+                "Whether an upgrade is yet to be finalized.",
+                upgrade::target(status).is_some().into(),
+            ),
         ];
         let of_map = status.distribution.iter().flat_map(|map| {
             [

@@ -349,7 +349,7 @@ pub fn status(replica: &Replica, watermark: BatchId) -> NodeStatus {
     let Replica { node: id, address, machine, zone } = replica.clone();
     let process = Process { address, machine, boot: BootId(0) };
     let report = NodeReport { disk_free_bytes: 1 << 50, watermark, ..NodeReport::default() };
-    let info = NodeInfo { id, process, class: NodeClass::Any, zone };
+    let info = NodeInfo { id, process, class: NodeClass::Any, zone, release: Default::default() };
     NodeStatus { info, down_for: None, problem: None, roles: Vec::new(), report }
 }
 

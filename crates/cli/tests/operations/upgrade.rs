@@ -1,0 +1,206 @@
+//! A rolling upgrade from this build to another: this tree with `next-release.patch`, which adds
+//! fields to messages and changes the format of the logs' frames.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    path::{Path, PathBuf},
+    process::Stdio,
+};
+
+use ledgerline_protocol::codec::PROTOCOL_VERSION;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tokio::{
+    io::{AsyncBufReadExt, BufReader, Lines},
+    process::{Child, ChildStderr, Command},
+};
+
+use crate::{Fixture, LEDGERLINE, Outcome, eventually, finish, increment};
+
+const NODES: usize = 5;
+
+/// A folder with a binary and a client library.
+struct Build(PathBuf);
+
+impl Build {
+    fn this() -> Self {
+        Self(crate::built("libfdb_c.so").parent().unwrap().into())
+    }
+
+    async fn next() -> Self {
+        let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/build-next-release");
+        let output = Command::new(script).stderr(Stdio::inherit()).output().await.unwrap();
+        assert!(output.status.success(), "next-release.patch must be brought up to date");
+        Self(String::from_utf8(output.stdout).unwrap().trim().into())
+    }
+
+    fn program(&self) -> PathBuf {
+        self.0.join("ledgerline")
+    }
+
+    fn command(&self, fixture: &Fixture, arguments: &str) -> Command {
+        let mut command = Command::new(self.program());
+        command.args(arguments.split(' ')).arg("--cluster").arg(fixture.cluster.cluster_file());
+        command.env_clear().stdin(Stdio::null()).kill_on_drop(true);
+        command
+    }
+
+    async fn run(&self, fixture: &Fixture, arguments: &str) -> Outcome {
+        finish(self.command(fixture, arguments)).await
+    }
+
+    /// Restarts one node with this build, as the operator's guide says to.
+    async fn take_over(&self, fixture: &mut Fixture, node: usize) {
+        assert!(eventually(fixture.cluster.node(node).stop()).await.success());
+        self.restart(fixture, node).await;
+        self.run(fixture, "status --wait").await.output();
+    }
+
+    async fn restart(&self, fixture: &mut Fixture, node: usize) {
+        fixture.cluster.set_program(self.program());
+        eventually(fixture.cluster.restart(node)).await.unwrap();
+    }
+}
+
+/// Quillbox, which checks every answer, through one build's C library.
+struct Application(Child, Lines<BufReader<ChildStderr>>);
+
+impl Application {
+    async fn start(fixture: &Fixture, library: &Build) -> Self {
+        let job =
+            "bench quillbox --size 1MB --rate 50 --threads 1 --warm-up 0 --seconds 3600 --json";
+        let mut command = Build::this().command(fixture, job);
+        command.arg("--client-lib").arg(library.0.join("libfdb_c.so"));
+        let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        let mut progress = BufReader::new(child.stderr.take().unwrap()).lines();
+        while !eventually(progress.next_line()).await.unwrap().unwrap().starts_with("loaded") {}
+        Self(child, progress)
+    }
+
+    /// Has it stop and audit its data.
+    async fn check_nothing_failed(self) {
+        let Self(child, mut progress) = self;
+        kill_process(Pid::from_raw(child.id().unwrap() as i32).unwrap(), Signal::INT).unwrap();
+        tokio::spawn(async move { while let Ok(Some(_)) = progress.next_line().await {} });
+        let output = eventually(child.wait_with_output()).await.unwrap();
+        let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+        let step = &report["steps"][0];
+        assert!(output.status.success() && report["audited"] == true, "{report}");
+        assert!(step["errors"] == 0 && step["abandoned"] == 0, "{report}");
+        assert!(step["rate"].as_f64() > Some(0.0), "{report}");
+    }
+}
+
+fn files_under(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let files = paths.flat_map(|path| match path.is_dir() {
+        true => files_under(&path),
+        false => [(path.clone(), fs::read(path).unwrap())].into(),
+    });
+    files.collect()
+}
+
+/// The format versions of the frames in all nodes' log segments.
+fn frame_versions(fixture: &Fixture) -> BTreeSet<u8> {
+    const HEADER_BYTES: usize = 20;
+    let folders = fixture.cluster.nodes().iter().map(|node| fs::read_dir(&node.data_dir).unwrap());
+    let segments = folders.flatten().flatten();
+    let segments = segments.filter(|file| file.file_name().to_str().unwrap().starts_with("log-"));
+    let mut versions = BTreeSet::new();
+    // A running node may delete one.
+    for bytes in segments.filter_map(|segment| fs::read(segment.path()).ok()) {
+        let frames = bytes.windows(HEADER_BYTES + 1).filter(|it| it.starts_with(b"LLog"));
+        versions.extend(frames.map(|frame| frame[HEADER_BYTES]).filter(|&version| version > 0));
+    }
+    versions
+}
+
+#[tokio::test]
+async fn nodes_are_upgraded_rolled_back_and_finalized_under_load() {
+    let (old, new) = (Build::this(), Build::next().await);
+    let (old_version, new_version) = (PROTOCOL_VERSION, PROTOCOL_VERSION + 1);
+    let mut fixture = Fixture::start(|plan| plan.nodes = NODES).await;
+    let applications =
+        [Application::start(&fixture, &old).await, Application::start(&fixture, &new).await];
+    let mut count = increment(fixture.cluster.database()).await;
+    let old_frames = frame_versions(&fixture);
+    assert_eq!(old_frames.len(), 1);
+
+    new.take_over(&mut fixture, 0).await;
+    new.take_over(&mut fixture, 1).await;
+    for build in [&old, &new] {
+        let status = build.run(&fixture, "status").await.output();
+        assert!(status.contains("MIXED") && status.contains("-next on 2"), "{status}");
+        let too_old = format!("{} runs release", fixture.cluster.nodes()[4].address);
+        build.run(&fixture, "upgrade finalize").await.fails_with(&["cannot be", &too_old]);
+    }
+    for node in 2..NODES {
+        new.take_over(&mut fixture, node).await;
+    }
+
+    // The new release has had every role by now, and the old one can take over what it wrote.
+    assert_eq!(frame_versions(&fixture), old_frames);
+    for node in 0..NODES {
+        old.take_over(&mut fixture, node).await;
+    }
+    assert!(old.run(&fixture, "upgrade finalize").await.output().contains("no node speaks"));
+    for node in 1..NODES {
+        new.take_over(&mut fixture, node).await;
+    }
+
+    // The last old node counts although it is down.
+    assert!(eventually(fixture.cluster.node(0).stop()).await.success());
+    let is_down = |status: &ledgerline_protocol::status::Status| {
+        let is_missed = status.nodes.iter().any(|it| it.down_for.is_some());
+        (is_missed || !status.unheard.is_empty()) && status.distribution.is_some()
+    };
+    eventually(fixture.cluster.wait_for(is_down)).await;
+    let down = format!("{} is down", fixture.cluster.nodes()[0].address);
+    new.run(&fixture, "upgrade finalize").await.fails_with(&["cannot be", &down]);
+    new.restart(&mut fixture, 0).await;
+    new.run(&fixture, "status --wait").await.output();
+
+    // The new release adds the node's processor to its heartbeats, but only once all understand that.
+    let progress = new.run(&fixture, "upgrade status").await.output();
+    assert!(progress.contains(&format!("at version {old_version}")), "{progress}");
+    assert!(progress.contains("can still be rolled back"), "{progress}");
+    assert!(!progress.contains(std::env::consts::ARCH), "{progress}");
+    assert_eq!(frame_versions(&fixture), old_frames);
+    let finalized = new.run(&fixture, "upgrade finalize").await.output();
+    assert!(finalized.contains(&format!("at version {new_version}")), "{finalized}");
+    old.run(&fixture, "status --wait").await.output();
+    let progress = new.run(&fixture, "upgrade status").await.output();
+    assert!(progress.contains(std::env::consts::ARCH), "{progress}");
+    assert_eq!(increment(fixture.cluster.database()).await, count + 1);
+    count += 1;
+    assert!(frame_versions(&fixture).last() > old_frames.last());
+
+    // Now there is no way back, and trying harms nothing. Nor can the old release join as a new node.
+    assert!(eventually(fixture.cluster.node(0).stop()).await.success());
+    let mut plan = fixture.cluster.plan().clone();
+    plan.program = LEDGERLINE.into();
+    let before = files_under(&plan.data_dir(0));
+    for node in [0, NODES] {
+        let refused = crate::run(&plan.argv(node)[1..]).await;
+        let reason = refused.stderr.lines().last().unwrap_or_default();
+        assert!(!refused.success && reason.contains("cannot be rolled back"), "{refused:#?}");
+    }
+    assert!(files_under(&plan.data_dir(0)) == before, "the old release changed the folder");
+    new.restart(&mut fixture, 0).await;
+
+    // Clients of the old release go on, and can still start.
+    Application::start(&fixture, &old).await.1.next_line().await.unwrap();
+    for application in applications {
+        application.check_nothing_failed().await;
+    }
+
+    // After a crash of all, the logs hold frames of both formats.
+    (0..NODES).for_each(|node| fixture.cluster.node(node).kill());
+    for node in 0..NODES {
+        new.restart(&mut fixture, node).await;
+    }
+    assert_eq!(increment(fixture.cluster.database()).await, count + 1);
+    new.run(&fixture, "status --wait").await.output();
+    new.run(&fixture, "check").await.output();
+}
