@@ -10,7 +10,8 @@ use std::{
 
 use ledgerline_client::Database;
 use ledgerline_protocol::{
-    self as protocol, Address, ClusterFile, ClusterId, Trust, Zone, status::NodeClass,
+    self as protocol, Address, ClusterFile, ClusterId, ProtocolRange, Trust, Zone,
+    status::NodeClass,
 };
 use ledgerline_runtime::probe;
 use ledgerline_server::{Hardware, NodeHandle, NodeOptions};
@@ -51,6 +52,8 @@ pub struct Node {
     pub class: NodeClass,
     pub zone: Option<Zone>,
     pub drive: RefCell<Drive>,
+    /// Of the release that is installed, which runs from the node's next start.
+    pub protocols: Cell<ProtocolRange>,
     machine: (protocol::Machine, MachineId),
     running: RefCell<Option<(Process, NodeHandle)>>,
     /// How many faults keep it down. It starts again when the last is over.
@@ -153,6 +156,7 @@ impl Cluster {
                 class,
                 zone: zone.map(|zone| Zone::new(format!("z{zone}"))),
                 drive: Drive::new(director, timeline, hardware.disk, hardware.cold_chance).into(),
+                protocols: Cell::new(ProtocolRange::OWN),
                 machine: (name.clone(), id),
                 running: RefCell::new(None),
                 holds: Cell::new(0),
@@ -175,7 +179,7 @@ impl Cluster {
         }
         let (disk, engine) = node.drive.borrow().mount(&process);
         let hardware = Hardware {
-            runtime: process.runtime(&self.network, id, Trust::Node),
+            runtime: process.runtime_speaking(&self.network, id, Trust::Node, node.protocols.get()),
             listener: self.network.listen(id, node.address.clone()),
             disk,
             engine,

@@ -1,7 +1,7 @@
 use std::{io, time::Duration};
 
 use futures::future::BoxFuture;
-use ledgerline_protocol::{Address, Trust, status::Packets};
+use ledgerline_protocol::{Address, ProtocolRange, Trust, status::Packets};
 use ledgerline_runtime::{Environment, Instant, Runtime, Socket, Usage};
 
 use super::{MachineId, Network, Process};
@@ -14,12 +14,25 @@ struct Simulated {
     network: Network,
     machine: MachineId,
     trust: Trust,
+    protocols: ProtocolRange,
 }
 
 impl Process {
     /// The world as this process sees it from `machine`. Its peers will give it `trust`.
     pub fn runtime(&self, network: &Network, machine: MachineId, trust: Trust) -> Runtime {
-        Runtime::new(Simulated { process: self.clone(), network: network.clone(), machine, trust })
+        self.runtime_speaking(network, machine, trust, ProtocolRange::OWN)
+    }
+
+    /// Likewise, for a process that stands for another release.
+    pub fn runtime_speaking(
+        &self,
+        network: &Network,
+        machine: MachineId,
+        trust: Trust,
+        protocols: ProtocolRange,
+    ) -> Runtime {
+        let (process, network) = (self.clone(), network.clone());
+        Runtime::new(Simulated { process, network, machine, trust, protocols })
     }
 }
 
@@ -50,6 +63,10 @@ impl Environment for Simulated {
 
     fn packets_to(&self, address: &Address) -> Packets {
         self.network.packets(self.machine, address)
+    }
+
+    fn protocols(&self) -> ProtocolRange {
+        self.protocols
     }
 
     fn usage(&self) -> Usage {

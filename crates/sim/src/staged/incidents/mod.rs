@@ -9,6 +9,7 @@ mod overload;
 mod slow_disks;
 mod storage;
 mod turns;
+mod upgrades;
 mod zones;
 
 use std::{rc::Rc, time::Duration};

@@ -1,0 +1,232 @@
+//! Rolling upgrades. Every process here runs the same code, and releases differ only in the protocol
+//! versions that they claim. So these test the rules of an upgrade, and not its encodings, for which
+//! the command line's tests have a second build.
+
+use std::rc::Rc;
+
+use ledgerline_client::{
+    Database, Error, Transaction,
+    admin::{self, AdminError},
+};
+use ledgerline_protocol::{
+    ProtocolRange, ProtocolVersion, Trust, codec::PROTOCOL_VERSION, messages::control::Configure,
+    status::NodeClass,
+};
+use ledgerline_runtime::race;
+
+use super::{SECOND, seed, stage};
+use crate::{
+    cluster::{Cluster, Node},
+    faults::FaultInjector,
+    run::run,
+    scenario::Scenario,
+    scenario_of,
+    story::{Story, TIME_LIMIT},
+};
+
+/// The release that is `later` ones after this build.
+fn release(later: u32) -> ProtocolRange {
+    let newest = PROTOCOL_VERSION + later;
+    if later == 0 { ProtocolRange::OWN } else { ProtocolRange { oldest: newest - 1, newest } }
+}
+
+fn cluster_version(story: &Story) -> ProtocolVersion {
+    let view = story.operator.database.view().get();
+    view.map_or(PROTOCOL_VERSION, |view| view.cluster_state.cluster_version)
+}
+
+/// Restarts the node gently, with another release.
+async fn install(cluster: &Cluster, node: &Node, protocols: ProtocolRange) {
+    node.protocols.set(protocols);
+    node.leave();
+    cluster.sleep(SECOND).await;
+}
+
+async fn upgrade_all(cluster: &Cluster, story: &Story, protocols: ProtocolRange) {
+    for node in cluster.nodes().iter().filter(|node| node.protocols.get() != protocols) {
+        install(cluster, node, protocols).await;
+    }
+    story.heal().await.unwrap();
+}
+
+async fn finalize(cluster: &Cluster, through: &Database, later: u32) -> Result<(), AdminError> {
+    let change = Configure::Finalize(release(later).newest);
+    admin::configure(through.rpc(), &cluster.file(), change).await
+}
+
+fn client_of(cluster: &Cluster, protocols: ProtocolRange) -> Database {
+    let (network, trust) = (&cluster.network, Trust::Operator);
+    let runtime =
+        cluster.director.runtime_speaking(network, network.add_machine(), trust, protocols);
+    Database::connect(runtime, &cluster.file())
+}
+
+async fn write(database: &Database) -> Result<(), Error> {
+    let write = async |tx: Transaction| {
+        tx.get("key").await?;
+        tx.set("key", "value");
+        Ok(())
+    };
+    database.run(write).await
+}
+
+/// Whether the node takes any part in the cluster in the next few seconds.
+async fn serves(cluster: &Cluster, node: &Node) -> bool {
+    for _ in 0..300 {
+        cluster.sleep(SECOND / 100).await;
+        let Some(handle) = node.handle() else { continue };
+        let gone = async {
+            cluster.sleep(SECOND / 100).await;
+            None
+        };
+        if race(handle.observe(), gone).await.is_some_and(|seen| seen.generation > 0) {
+            return true;
+        }
+    }
+    false
+}
+
+#[track_caller]
+fn check_refused(outcome: Result<(), AdminError>, words: &str) {
+    let is_so = matches!(&outcome, Err(AdminError::Rejected(why)) if why.contains(words));
+    assert!(is_so, "{words}: {outcome:?}");
+}
+
+#[test]
+fn an_upgrade_is_finalized_only_when_every_node_is_known_to_speak_it() {
+    stage(Scenario::calm(6), async |cluster, story| {
+        let (nodes, operator) = (cluster.nodes(), &story.operator.database);
+        let last = cluster.rng.pick(&nodes);
+        for node in nodes.iter().filter(|node| !Rc::ptr_eq(node, &last)) {
+            install(cluster, node, release(1)).await;
+        }
+        story.heal().await.unwrap();
+        check_refused(finalize(cluster, operator, 1).await, &format!("{} runs", last.address));
+
+        cluster.take_down(&last);
+        cluster.sleep(5 * SECOND).await;
+        check_refused(finalize(cluster, operator, 1).await, &format!("{} is down", last.address));
+        assert_eq!(cluster_version(story), PROTOCOL_VERSION);
+
+        let machine = cluster.machine_at(&last.address).unwrap().name.clone();
+        assert!(story.operator.configure(Configure::Exclude(vec![machine])).await);
+        let generation = story.operator.generation();
+        while finalize(cluster, operator, 1).await.is_err() {
+            cluster.sleep(SECOND).await;
+        }
+        story.commit().await;
+        assert_eq!(cluster_version(story), PROTOCOL_VERSION + 1);
+        assert!(story.operator.generation() > generation);
+
+        // Its disk knows nothing of the upgrade, so it stops only when it hears of it.
+        cluster.bring_up(&last);
+        cluster.sleep(2 * SECOND).await;
+        let since = cluster.timeline().now();
+        cluster.sleep(2 * SECOND).await;
+        assert_eq!(cluster.machines_stopped_since(since), 1);
+        last.protocols.set(release(1));
+        assert!(serves(cluster, &last).await);
+    });
+}
+
+#[test]
+fn a_release_that_is_too_far_away_is_refused() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        let [first, second, third] = [0, 1, 2].map(|later| client_of(cluster, release(later)));
+        let check_too_far = |outcome: Result<(), Error>| {
+            assert!(outcome.unwrap_err().to_string().contains("more than one release apart"));
+        };
+        write(&first).await.unwrap();
+        write(&second).await.unwrap();
+        check_too_far(write(&third).await);
+
+        // The third release can talk to the second, but not join it until that is finalized.
+        upgrade_all(cluster, story, release(1)).await;
+        write(&client_of(cluster, release(2))).await.unwrap();
+        let (node, added) = (&cluster.nodes()[0], cluster.add_machine(&[NodeClass::Any]));
+        let added = &added.nodes[0];
+        added.protocols.set(release(2));
+        cluster.take_down(added);
+        cluster.bring_up(added);
+        assert!(!serves(cluster, added).await);
+        install(cluster, node, release(2)).await;
+        cluster.sleep(3 * SECOND).await;
+        assert!(!serves(cluster, node).await);
+        [node, added].iter().for_each(|node| node.protocols.set(release(1)));
+        cluster.sleep(SECOND).await;
+        story.heal().await.unwrap();
+        finalize(cluster, &first, 1).await.unwrap();
+        write(&first).await.unwrap();
+
+        install(cluster, node, release(0)).await;
+        cluster.sleep(3 * SECOND).await;
+        assert!(!serves(cluster, node).await);
+
+        // The story's own operator is of the first release, which the third no longer talks to.
+        for node in cluster.nodes() {
+            install(cluster, &node, release(2)).await;
+            cluster.sleep(2 * SECOND).await;
+        }
+        while finalize(cluster, &second, 2).await.is_err() {
+            cluster.sleep(SECOND).await;
+        }
+        write(&second).await.unwrap();
+        write(&client_of(cluster, release(1))).await.unwrap();
+        write(&third).await.unwrap();
+        check_too_far(write(&first).await);
+    });
+}
+
+/// While a seed's faults rage, nodes are upgraded and rolled back at random, and the operator keeps
+/// trying to finalize. So some are rolled back just too late.
+#[test]
+fn an_upgrade_in_a_storm_loses_nothing() {
+    for seed in (0..5).map(|run| 5 * seed() + run) {
+        let report = run(seed, scenario_of(seed), async |cluster, history| {
+            let story = Story::found(cluster.clone(), history).await?;
+            let (clients, rng) = (story.start_clients(), cluster.rng.fork());
+            let (injector, operator) =
+                (FaultInjector::new(&cluster, &story.operator, &clients), &story.operator);
+            let duration = cluster.scenario.fault_mix.duration;
+            let disturb = async {
+                loop {
+                    let (nodes, newer) = (cluster.nodes(), release(1));
+                    cluster.sleep(duration.mul_f64(rng.fraction()) / nodes.len() as u32).await;
+                    let waiting = nodes.iter().find(|node| node.protocols.get() != newer);
+                    let is_open = cluster_version(&story) == PROTOCOL_VERSION;
+                    let (node, protocols) = match waiting {
+                        _ if is_open && rng.chance(0.2) => (rng.pick(&nodes), release(0)),
+                        Some(node) => (node.clone(), newer),
+                        None => continue,
+                    };
+                    node.protocols.set(protocols);
+                    node.leave();
+                }
+            };
+            let insist = async {
+                loop {
+                    _ = finalize(&cluster, &operator.database, 1).await;
+                    cluster.sleep(rng.millis(1.0, 500.0)).await;
+                }
+            };
+            let upgrade = race(injector.run_faults(), race(disturb, insist));
+            story.within(duration + TIME_LIMIT, "let the operator finish", upgrade).await?;
+
+            let finish = async {
+                for node in cluster.nodes().iter().filter(|it| it.protocols.get() != release(1)) {
+                    install(&cluster, node, release(1)).await;
+                }
+                let gone = cluster.destroyed_machines().into_iter().map(|it| it.name.clone());
+                let gone = Vec::from_iter(gone);
+                while let Err(error) = finalize(&cluster, &operator.database, 1).await {
+                    tracing::info!(%error, "not finalized");
+                    operator.configure(Configure::Exclude(gone.clone())).await;
+                    cluster.sleep(SECOND).await;
+                }
+            };
+            story.within(2 * TIME_LIMIT, "finalize the upgrade", finish).await?;
+            story.conclude(&clients).await
+        });
+        assert_eq!(report.violation, None, "seed {seed}");
+    }
+}
