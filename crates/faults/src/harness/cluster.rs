@@ -25,6 +25,7 @@ pub struct Status {
     pub healthy: bool,
     pub failures_survivable: usize,
     pub nodes: Vec<NodeStatus>,
+    pub upgrading_to: Option<u32>,
     #[serde(default)]
     pub vital_zones: Vec<serde_json::Value>,
     #[serde(default)]
@@ -71,6 +72,7 @@ pub struct Cluster {
     pub shape: Shape,
     pub machines: Vec<Machine>,
     pub network: Option<Network>,
+    pub next_binary: Option<PathBuf>,
     binary: PathBuf,
     disks: PathBuf,
 }
@@ -93,8 +95,15 @@ impl Cluster {
             // In memory, the images vanish with the sandbox. A power cut is ext4's doing, not the medium's.
             run(Command::new("mount").args(["-t", "tmpfs", "tmpfs"]).arg(&disks))?;
         }
-        let mut cluster =
-            Cluster { file, shape, machines: Vec::new(), network, binary: binary.into(), disks };
+        let mut cluster = Cluster {
+            file,
+            shape,
+            machines: Vec::new(),
+            network,
+            next_binary: None,
+            binary: binary.into(),
+            disks,
+        };
         for index in 0..shape.machines {
             let machine = cluster.plan_machine(index, shape, folder, node_arguments)?;
             cluster.machines.push(machine);
@@ -161,6 +170,20 @@ impl Cluster {
         self.machines.iter().flat_map(|machine| &machine.nodes)
     }
 
+    pub fn is_upgraded(&self, machine: usize) -> bool {
+        !self.machines[machine].nodes[0].argv.iter().any(|word| Path::new(word) == self.binary)
+    }
+
+    /// Gives the machine the next release or the first, for when its nodes start again.
+    pub fn install(&mut self, machine: usize, is_next: bool) {
+        let next = self.next_binary.as_ref().expect("there is a next release");
+        let (from, to) = if is_next { (&self.binary, next) } else { (next, &self.binary) };
+        let words = self.machines[machine].nodes.iter_mut().flat_map(|node| &mut node.argv);
+        words
+            .filter(|word| Path::new(word) == from)
+            .for_each(|word| *word = to.display().to_string());
+    }
+
     /// A place that all machines share, and that no fault touches.
     pub fn backup_url(&self) -> String {
         format!("file://{}", self.disks.join("backup").display())
@@ -171,7 +194,7 @@ impl Cluster {
         run(&mut self.tool(arguments))
     }
 
-    fn tool(&self, arguments: &[&str]) -> Command {
+    pub fn tool(&self, arguments: &[&str]) -> Command {
         let mut command = Command::new("timeout");
         command.arg("120").arg(&self.binary).args(arguments).arg("--cluster").arg(&self.file);
         command

@@ -14,7 +14,7 @@ use rustix::process::Signal;
 use super::cluster::{Cluster, DISK_RESERVE_BYTES};
 use super::network::{Cut, Host};
 use super::rig::Rig;
-use super::{bad_disks, losses, quiet, staged, teams};
+use super::{bad_disks, losses, quiet, staged, teams, upgrade};
 use crate::history::Promise;
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
@@ -83,6 +83,8 @@ pub enum Fault {
     FailedDisks,
     /// A coordinator's disk hangs or fails. Once it is replaced, two more coordinators die
     CoordinatorDisk,
+    /// A step of a rolling upgrade: upgrade some machines, roll one back, or finalize
+    Upgrade,
 }
 
 impl Fault {
@@ -110,6 +112,7 @@ impl Fault {
                 Some("root, loop devices, mkfs.ext4 and FUSE")
             }
             CoordinatorDisk if cluster.machines.len() < 6 => Some("six machines"),
+            Upgrade if cluster.next_binary.is_none() => Some("--upgrade-to"),
             ZoneLoss if cluster.shape.zones < 3 => Some("three zones"),
             PowerCut | Rejoin => None,
             _ if cluster.machines.len() < 5 => Some("five machines"),
@@ -155,6 +158,7 @@ impl Fault {
             Fault::HungDisks => return bad_disks::hang_two(rig),
             Fault::FailedDisks => return bad_disks::fail(rig, &victims),
             Fault::CoordinatorDisk => return bad_disks::spoil_coordinator(rig),
+            Fault::Upgrade => return upgrade::advance(rig),
         }
         // A fault that ends at once, while the cluster is still reacting, is a different test.
         if rig.rng.random_ratio(1, 4) {

@@ -18,7 +18,7 @@ pub struct Machine {
 pub struct Node {
     pub address: String,
     pub log: PathBuf,
-    argv: Vec<String>,
+    pub argv: Vec<String>,
     process: Option<Child>,
 }
 
@@ -39,6 +39,11 @@ impl Machine {
             node.process = Some(command.spawn().context("cannot start a node")?);
         }
         Ok(())
+    }
+
+    /// As of the last [`Self::take_exits`].
+    pub fn is_running(&self) -> bool {
+        self.pids().next().is_some()
     }
 
     fn pids(&self) -> impl Iterator<Item = Pid> {

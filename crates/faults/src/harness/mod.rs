@@ -16,6 +16,7 @@ mod rig;
 pub mod sandbox;
 mod staged;
 mod teams;
+mod upgrade;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -74,6 +75,9 @@ pub struct Settings {
     /// The binary to test [default: the ledgerline beside this program]
     #[arg(long)]
     binary: Option<PathBuf>,
+    /// A binary of the next release, for the upgrade fault. scripts/build-next-release makes one
+    #[arg(long, value_name = "BINARY")]
+    upgrade_to: Option<PathBuf>,
     #[command(flatten)]
     load: record::Settings,
     /// More arguments for every `ledgerline node`
@@ -113,6 +117,7 @@ pub fn run(settings: &Settings, runtime: &Handle) -> Result<Report> {
     println!("Seed {seed}, {shape:?}, in {}", folder.display());
 
     let mut cluster = Cluster::found(&binary, &folder, shape, &settings.node_arguments)?;
+    cluster.next_binary = settings.upgrade_to.clone();
     let faults = possible(settings, &cluster);
     let history = folder.join("history.jsonl");
     let recorder = runtime.block_on(Recorder::start(
