@@ -36,10 +36,22 @@ pub fn search<'a>(
         Ordering::Greater => return Err(heads.len()),
         Ordering::Equal => {}
     }
+    search_past(shared, heads, |head| *head, key_at, key)
+}
+
+/// Likewise, for a `key` that is known to have the same first `shared` bytes as all the others.
+#[inline]
+pub fn search_past<'a, T>(
+    shared: usize,
+    items: &[T],
+    head_of: impl Fn(&T) -> u64,
+    key_at: impl Fn(usize) -> &'a [u8],
+    key: &[u8],
+) -> Result<usize, usize> {
     let wanted = head(key, shared);
     // Counting has no branch to wait for, so all the lines are fetched at once.
-    let mut low = heads.iter().filter(|head| **head < wanted).count();
-    let mut high = low + heads[low..].iter().take_while(|head| **head == wanted).count();
+    let mut low = items.iter().filter(|item| head_of(item) < wanted).count();
+    let mut high = low + items[low..].iter().take_while(|item| head_of(item) == wanted).count();
     while low < high {
         let middle = low.midpoint(high);
         match key_at(middle)[shared..].cmp(&key[shared..]) {

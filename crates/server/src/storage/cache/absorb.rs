@@ -5,20 +5,19 @@
 //! becomes a few deletes, which cost the engine far less.
 
 use std::cell::RefCell;
-use std::iter::Peekable;
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 use ledgerline_engine::{Batch, Change, Direction};
 use ledgerline_runtime::{probe, yield_now};
 
 use super::pages::Pages;
-use crate::storage::window::Key;
+use crate::storage::window::{Key, successor};
 
 /// The work between two yields, which takes about 50 µs. It is counted in bytes copied.
 const STEP_WORK: usize = if cfg!(test) { 3 * ROW_WORK } else { 96 << 10 };
 const ROW_WORK: usize = 512;
-const PAGE_WORK: usize = 8 << 10;
+const PAGE_WORK: usize = if cfg!(test) { ROW_WORK } else { 2 << 10 };
 const CLEARED_KEYS_MAX: usize = if cfg!(test) { 2 } else { 16 };
 
 /// A batch with the same effect on the engine as the whole one.
@@ -45,13 +44,19 @@ pub async fn absorb(pages: &RefCell<Pages>, whole: Arc<dyn Batch>) -> Pruned {
         }
         let mut from = Key::from_slice(range.start);
         while &from[..] < range.end {
-            from = clear_first_page(&mut pages.borrow_mut(), &from..range.end);
+            from = pages.borrow_mut().clear_first_page(&from..range.end);
             spend(PAGE_WORK).await;
         }
     }
     let mut rows = whole.rows().peekable();
     while rows.peek().is_some() {
-        let spent = change_first_page(&mut pages.borrow_mut(), &mut rows, &mut is_needed);
+        let mut spent = PAGE_WORK;
+        pages.borrow_mut().write_first_page(&mut rows, |(_, value), was_absent| {
+            is_needed.push(value.is_some() || !was_absent);
+            spent += ROW_WORK + value.map_or(0, <[u8]>::len);
+            if spent < STEP_WORK { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        });
+        pages.borrow_mut().evict();
         spend(spent).await;
     }
     drop(rows);
@@ -61,55 +66,20 @@ pub async fn absorb(pages: &RefCell<Pages>, whole: Arc<dyn Batch>) -> Pruned {
 /// A range for each key of `range`, if they are few and all known.
 fn few_keys(pages: &Pages, range: Range<&[u8]>) -> Option<Vec<Range<Key>>> {
     let mut keys = Vec::new();
-    for (begin, page) in pages.run(range.clone(), Direction::Forward).take(CLEARED_KEYS_MAX) {
-        let indexes = page.indexes(begin, range.clone());
-        if keys.len() + indexes.len() > CLEARED_KEYS_MAX {
-            return None;
+    let mut collect = |key: &[u8], _: &[u8]| {
+        keys.push(Key::from_slice(key)..successor(key));
+        if keys.len() > CLEARED_KEYS_MAX {
+            ControlFlow::Break(())
+        } else {
+            ControlFlow::Continue(())
         }
-        let only = |key: &[u8]| Key::from_slice(key)..Key::from_vec([key, &[0]].concat());
-        keys.extend(indexes.map(|index| only(page.key(index))));
-        if range.end <= &page.end[..] {
-            probe("storage: turned a range clear into deletes");
-            return Some(keys);
-        }
-    }
-    None
-}
-
-/// Returns how far it got.
-fn clear_first_page(pages: &mut Pages, range: Range<&[u8]>) -> Key {
-    let Some((begin, page)) = pages.at(range.start) else {
-        return Key::from_slice(pages.next_begin(range.start));
     };
-    let (begin, end, indexes) = (begin.clone(), page.end.clone(), page.indexes(begin, range));
-    if !indexes.is_empty() {
-        pages.remove(&begin, indexes);
-    }
-    end
-}
-
-/// Takes the first of `rows` that share a page or a hole, and returns the work done.
-fn change_first_page<'a>(
-    pages: &mut Pages,
-    rows: &mut Peekable<impl Iterator<Item = Change<'a>>>,
-    is_needed: &mut Vec<bool>,
-) -> usize {
-    let (first, _) = *rows.peek().expect("there is a row");
-    let at = pages.at(first);
-    let end = at.map_or_else(|| pages.next_begin(first), |(_, page)| &page.end);
-    let (mut changes, mut work) = (Vec::new(), 0);
-    while let Some((key, value)) = rows.next_if(|(key, _)| *key < end && work < STEP_WORK) {
-        let found = at.map(|(_, page)| page.search(key));
-        let is_pruned = value.is_none() && found.is_some_and(|found| found.is_err());
-        is_needed.push(!is_pruned);
-        changes.extend(found.filter(|_| !is_pruned).map(|found| ((key, value), found)));
-        work += ROW_WORK + at.and(value).map_or(0, <[u8]>::len);
-    }
-    let Some(begin) = at.filter(|_| !changes.is_empty()).map(|(begin, _)| begin.clone()) else {
-        return work;
-    };
-    pages.change(&begin, &changes);
-    work + PAGE_WORK
+    let forward = Direction::Forward;
+    let unknown = pages.read(range, forward, |page, own| page.visit(own, forward, &mut collect));
+    (unknown.is_none() && keys.len() <= CLEARED_KEYS_MAX).then(|| {
+        probe("storage: turned a range clear into deletes");
+        keys
+    })
 }
 
 impl Batch for Pruned {

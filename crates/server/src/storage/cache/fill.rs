@@ -1,24 +1,20 @@
 //! How rows get from the engine into pages.
 //!
-//! While all the data may fit, a miss brings in its whole neighbourhood, in the background.
-//! Otherwise neighbours that nobody asked for would only evict rows that somebody did. Then we
-//! *keep* exactly what each read found, which costs no further read: a single row, or the fact that
-//! a range is empty. So the small, busy rows of data far beyond memory can all be here.
+//! We *keep* exactly what each read found, which costs no further read: a single row, or the fact that
+//! a range is empty. So the small, busy rows of data far beyond memory can all be here. While all the
+//! data may fit, a miss also brings in its whole neighbourhood, in the background.
 
 use std::ops::{ControlFlow, Range};
 
-use ledgerline_engine::{Cached, Direction, Limit, Result, Rows, Visitor};
+use ledgerline_engine::{Cached, Direction, KEY_END, Limit, Result, Rows, Visitor};
 use ledgerline_runtime::probe;
 
-use super::page::{self, Draft};
+use super::page;
 use super::{Moment, Shared};
-use crate::storage::window::Key;
+use crate::storage::window::{Key, successor};
 
 /// How far a fill goes on each side of the key that was missed, and the most that a scan keeps.
-const FILL: Limit = Limit { rows: 2 * page::ROWS_MAX, bytes: page::BYTES_MAX };
-/// A hit saves about as much for a small answer as for a large one. So an answer of this size is
-/// always kept, and one of ten times the size once in ten misses, which is soon if it is hot.
-const KEPT_BYTES_FOR_EACH_MISS: usize = if cfg!(test) { 16 } else { 256 };
+const FILL: Limit = Limit { rows: if cfg!(test) { 8 } else { 128 }, bytes: 64 << 10 };
 
 /// What a scan has shown.
 pub struct Found<'a> {
@@ -61,9 +57,7 @@ impl Shared {
 
     pub(super) async fn fill(&self, key: &[u8]) -> Result<()> {
         let since = self.moment();
-        let Some(hole) = self.pages.borrow().hole_touching(key) else { return Ok(()) };
-        let sides =
-            [(&hole.start[..]..key, Direction::Reverse), (key..&hole.end, Direction::Forward)];
+        let sides = [(&[][..]..key, Direction::Reverse), (key..KEY_END, Direction::Forward)];
         for (range, direction) in sides.into_iter().filter(|(range, _)| !range.is_empty()) {
             let rows = self.engine.scan(range.clone(), direction, FILL).await?;
             self.add(since, &Found::new(range, direction, &rows, rows.is_limited()));
@@ -94,36 +88,19 @@ impl Shared {
 
     /// The read began at `since`.
     pub(super) fn keep(&self, since: Moment, found: Found) {
-        let bytes = found.rows.data().len();
-        if bytes <= 2 * FILL.bytes && self.admits(bytes) {
+        if found.rows.len() <= 2 * FILL.rows && found.rows.data().len() <= 2 * FILL.bytes {
             self.add(since, &found);
         }
     }
 
     pub(super) fn keep_row(&self, since: Moment, key: &[u8], value: Option<&[u8]>) {
-        if !self.admits(key.len() + value.map_or(0, <[u8]>::len)) {
-            return;
-        }
-        let (mut pages, end) = (self.pages.borrow_mut(), successor(key));
-        if pages.at(key).is_none() && self.is_unchanged(since, key..&end) {
-            pages.add(key..&end, value.map(|value| (key, value.into())).as_mut_slice(), false);
+        if self.is_unchanged(since, key..&successor(key)) {
+            self.pages.borrow_mut().learn_row(key, value);
         }
     }
 
     fn all_may_fit(&self) -> bool {
         !self.is_outgrown.get() && self.pages.borrow().has_room()
-    }
-
-    fn admits(&self, bytes: usize) -> bool {
-        if self.all_may_fit() {
-            return false;
-        }
-        if bytes > KEPT_BYTES_FOR_EACH_MISS {
-            let credit = self.credit_bytes.get() + KEPT_BYTES_FOR_EACH_MISS;
-            self.credit_bytes.set(if credit < bytes { credit } else { 0 });
-            return credit >= bytes;
-        }
-        true
     }
 
     /// A busy server is writing for a third of its time, so that alone must not spoil a read.
@@ -137,27 +114,18 @@ impl Shared {
         is_unchanged
     }
 
-    /// Makes pages of what was found, as far as the first page that is there already.
     fn add(&self, since: Moment, found: &Found) {
-        let mut pages = self.pages.borrow_mut();
-        let Some(known) = found.known() else { return };
-        let Some(hole) = pages.first_hole(known, found.direction) else { return };
-        let hole = &hole.start[..]..&hole.end[..];
-        if !self.is_unchanged(since, hole.clone()) {
+        let Some(known) = found.known().filter(|known| known.start < known.end) else { return };
+        let known = &known.start[..]..&known.end[..];
+        if !self.is_unchanged(since, known.clone()) {
             return;
         }
         probe("storage: filled a page of the cache");
-        let own = found.rows.iter().take_while(|(key, _)| hole.contains(key));
-        let mut rows: Vec<Draft> = own.map(|(key, value)| (key, value.into())).collect();
+        let mut rows: Vec<_> = found.rows.iter().collect();
         if found.direction == Direction::Reverse {
             rows.reverse();
         }
-        pages.add(hole, &mut rows, false);
+        let lives = page::lives_for(known.start.len() + known.end.len() + found.rows.data().len());
+        self.pages.borrow_mut().learn_range(known, rows.into_iter(), lives);
     }
-}
-
-fn successor(key: &[u8]) -> Key {
-    let mut next = Key::from_slice(key);
-    next.push(0);
-    next
 }

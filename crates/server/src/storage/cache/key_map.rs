@@ -31,23 +31,24 @@ impl<V> Default for KeyMap<V> {
 }
 
 impl<V> KeyMap<V> {
-    pub fn get(&self, key: &[u8]) -> Option<&V> {
-        self.up_to(key).filter(|(found, _)| found[..] == *key).map(|(_, value)| value)
+    /// The last entry at or before `key`.
+    pub fn up_to(&self, key: &[u8]) -> Option<&V> {
+        self.last(key, at_or_before)
     }
 
-    /// The last entry at or before `key`.
-    pub fn up_to(&self, key: &[u8]) -> Option<&(Key, V)> {
-        self.last(key, |found| found.map_or_else(|index| index.checked_sub(1), Some))
+    pub fn up_to_mut(&mut self, key: &[u8]) -> Option<&mut V> {
+        let mut node = &mut self.0;
+        loop {
+            match node {
+                Node::Leaf(leaf) => return leaf.up_to_mut(key),
+                Node::Branch(branch) => node = branch.up_to_mut(key)?,
+            }
+        }
     }
 
     /// The last entry before `key`.
-    pub fn before(&self, key: &[u8]) -> Option<&(Key, V)> {
+    pub fn before(&self, key: &[u8]) -> Option<&V> {
         self.last(key, |(Ok(index) | Err(index))| index.checked_sub(1))
-    }
-
-    /// The first entry at or after `key`, and those that follow it in its leaf.
-    pub fn from(&self, key: &[u8]) -> &[(Key, V)] {
-        self.0.from(key)
     }
 
     /// `key` must be new.
@@ -73,15 +74,19 @@ impl<V> KeyMap<V> {
         &self,
         key: &[u8],
         choose: impl Fn(Result<usize, usize>) -> Option<usize>,
-    ) -> Option<&(Key, V)> {
+    ) -> Option<&V> {
         let mut node = &self.0;
         loop {
             match node {
-                Node::Leaf(leaf) => return Some(&leaf.entries[choose(leaf.search(key))?]),
+                Node::Leaf(leaf) => return Some(&leaf.entries[choose(leaf.search(key))?].1),
                 Node::Branch(branch) => node = &branch.entries[choose(branch.search(key))?].1,
             }
         }
     }
+}
+
+fn at_or_before(found: Result<usize, usize>) -> Option<usize> {
+    found.map_or_else(|index| index.checked_sub(1), Some)
 }
 
 impl<V> Node<V> {
@@ -94,17 +99,6 @@ impl<V> Node<V> {
 
     fn into_entry(self) -> (Key, Self) {
         (self.first().expect("a child is not empty").clone(), self)
-    }
-
-    fn from(&self, key: &[u8]) -> &[(Key, V)] {
-        match self {
-            Self::Leaf(leaf) => &leaf.entries[leaf.search(key).unwrap_or_else(|index| index)..],
-            Self::Branch(branch) => {
-                let children = branch.entries[branch.child_for(key)..].iter();
-                let mut found = children.map(|(_, child)| child.from(key));
-                found.find(|entries| !entries.is_empty()).unwrap_or_default()
-            }
-        }
     }
 
     /// Returns its upper half, if it had to split.
@@ -171,6 +165,11 @@ impl<V> Group<V> {
         heads::search(&self.prefix, &self.heads, |index| &self.entries[index].0, key)
     }
 
+    fn up_to_mut(&mut self, key: &[u8]) -> Option<&mut V> {
+        let index = at_or_before(self.search(key))?;
+        Some(&mut self.entries[index].1)
+    }
+
     fn insert(&mut self, index: usize, entry: (Key, V)) {
         let head =
             entry.0.starts_with(&self.prefix).then(|| heads::head(&entry.0, self.prefix.len()));
@@ -221,11 +220,9 @@ mod tests {
                     None => _ = (map.insert(&key, key.clone()), model.insert(key)),
                 }
                 let before = model.range(..probe.clone()).next_back();
-                prop_assert_eq!(map.get(&probe), model.get(&probe));
-                prop_assert_eq!(map.before(&probe).map(|(_, value)| value), before);
-                prop_assert_eq!(map.up_to(&probe).map(|(_, v)| v), model.get(&probe).or(before));
-                let from = map.from(&probe).iter().map(|(_, value)| value);
-                prop_assert!(model.range(probe..).take(from.len().max(1)).eq(from));
+                prop_assert_eq!(map.before(&probe), before);
+                prop_assert_eq!(map.up_to(&probe), model.get(&probe).or(before));
+                prop_assert_eq!(map.up_to_mut(&probe).cloned(), map.up_to(&probe).cloned());
             }
         }
     }

@@ -1,13 +1,13 @@
 //! An engine with its busiest ranges in memory.
 //!
 //! Even when all its blocks are cached, a log-structured engine looks for a key in several files,
-//! and merges them row by row for a scan. Here a range is one sorted [`page`], which also knows
-//! what is absent.
+//! and merges them row by row for a scan. Here rows lie in sorted [`page`]s, which also know where
+//! there are none.
 //!
-//! The invariant: **while no change is under way, a page has exactly the engine's rows of its
-//! range.** So each write is [`absorb`]ed by the pages that it touches. A page is [`fill`]ed from a
-//! read only if no change of its range overlapped that read, and after a change that failed or was
-//! dropped, the next one starts with no pages. A blank engine is one empty page, so data that fits
+//! The invariant: **while no change is under way, whatever a page knows is true of the engine.** So
+//! each write is [`absorb`]ed by the pages that it touches. They are [`fill`]ed from a read only if no
+//! change of its range overlapped that read, and after a change that failed or was dropped, the next
+//! one starts with nothing known. All keys of a blank engine are known to be absent, so data that fits
 //! in memory is never read from the disk until a restart.
 //!
 //! These pages are our own, and have nothing to do with the kernel's or with the engine's blocks.
@@ -36,8 +36,8 @@ use self::page::Page;
 use self::pages::Pages;
 use super::window::Key;
 
-/// A row takes about this many times as much memory in a page of its own as among its neighbours.
-/// So until data is this many times the budget, whole neighbourhoods are no waste.
+/// Until data is this many times the budget, a good part of each neighbourhood will be read before
+/// it is evicted.
 const OUTGROWN_FACTOR: u64 = 4;
 
 #[derive(Clone)]
@@ -54,8 +54,6 @@ struct Shared {
     is_outgrown: Cell<bool>,
     /// The key to fill around, until that is done.
     missed: Signal<Option<Key>>,
-    /// The bytes that misses have earned towards keeping a large answer.
-    credit_bytes: Cell<usize>,
     /// A buffer for what the engine shows to an inline scan.
     seen: RefCell<Rows>,
 }
@@ -78,7 +76,6 @@ impl Cache {
             writing: RefCell::default(),
             is_outgrown: Cell::new(false),
             missed: Signal::default(),
-            credit_bytes: Cell::new(0),
             seen: RefCell::default(),
         }))
     }
@@ -139,30 +136,16 @@ impl Shared {
         Some(self.begun.get())
     }
 
-    /// Shows `read` the pages from the near end of `range`. If it comes to a hole and wants
-    /// more, returns the rest of the range.
+    /// [`Pages::read`], which may also begin a fill.
     fn read_pages(
         &self,
         range: Range<&[u8]>,
         direction: Direction,
-        mut read: impl FnMut(&[u8], &Page, Range<&[u8]>) -> ControlFlow<()>,
+        read: impl FnMut(&Page, Range<usize>) -> ControlFlow<()>,
     ) -> Option<Range<Key>> {
-        let pages = self.pages.borrow();
-        let mut range = range;
-        for (begin, page) in pages.run(range.clone(), direction) {
-            page.warm();
-            page.is_used.set(true);
-            read(begin, page, range.clone()).continue_value()?;
-            match direction {
-                Direction::Forward => range.start = &page.end,
-                Direction::Reverse => range.end = begin,
-            }
-        }
-        if range.is_empty() {
-            return None;
-        }
-        self.on_miss(if direction == Direction::Forward { range.start } else { range.end });
-        Some(Key::from_slice(range.start)..Key::from_slice(range.end))
+        let rest = self.pages.borrow().read(range, direction, read)?;
+        self.on_miss(if direction == Direction::Forward { &rest.start } else { &rest.end });
+        Some(rest)
     }
 }
 
@@ -174,7 +157,7 @@ impl Engine for Cache {
             let metadata = opening.await?;
             shared.settled.set(change);
             if metadata.is_none() && shared.is_settled() {
-                shared.pages.borrow_mut().add(&[]..KEY_END, &mut [], false);
+                shared.pages.borrow_mut().learn_range(&[]..KEY_END, std::iter::empty(), 0);
             }
             Ok(metadata)
         }
@@ -200,11 +183,9 @@ impl Engine for Cache {
     }
 
     fn get_cached(&self, key: &[u8], value: &mut Vec<u8>) -> Result<Cached<bool>> {
-        if let Some((_, page)) = self.0.pages.borrow().at(key) {
-            page.warm();
-            page.is_used.set(true);
-            let found = page.search(key).map(|index| value.extend_from_slice(page.value(index)));
-            return Ok(Cached::Hit(found.is_ok()));
+        if let Some(found) = self.0.pages.borrow().get(key) {
+            value.extend_from_slice(found.unwrap_or_default());
+            return Ok(Cached::Hit(found.is_some()));
         }
         self.0.on_miss(key);
         let start = value.len();
@@ -229,9 +210,7 @@ impl Engine for Cache {
         direction: Direction,
         visit: Visitor,
     ) -> Result<Cached<()>> {
-        let read = |begin: &[u8], page: &Page, range: Range<&[u8]>| {
-            page.visit(begin, range, direction, visit)
-        };
+        let read = |page: &Page, indexes| page.visit(indexes, direction, visit);
         match self.0.read_pages(range, direction, read) {
             Some(rest) => self.0.scan_and_keep(&rest.start..&rest.end, direction, visit),
             None => Ok(Cached::Hit(())),
@@ -244,8 +223,7 @@ impl Engine for Cache {
         rows: &mut Rows,
         limit: Limit,
     ) -> Result<Cached<()>> {
-        let read =
-            |begin: &[u8], page: &Page, range: Range<&[u8]>| page.copy(begin, range, rows, limit);
+        let read = |page: &Page, indexes| page.copy(indexes, rows, limit);
         let Some(rest) = self.0.read_pages(range, Direction::Forward, read) else {
             return Ok(Cached::Hit(()));
         };

@@ -1,31 +1,38 @@
-//! The ranges that are in memory, as a plain data structure.
+//! All that the cache knows, as a plain data structure: pages that cover every key, with no overlap.
 //!
-//! Pages are disjoint. One is never changed: it is replaced by new ones over the same range.
+//! Eviction is by entry and not by page, since a page has busy and idle rows side by side. A *hand*
+//! goes round the pages, and takes a life from each entry that it passes.
 
-use std::ops::Range;
+use std::iter::Peekable;
+use std::ops::{ControlFlow, Range};
 
 use ledgerline_engine::{Change, Direction, KEY_END};
 use ledgerline_runtime::probe;
 
 use super::key_map::KeyMap;
-use super::page::{BYTES_MAX, Draft, Page, ROWS_MAX};
+use super::page::{self, Known, Page};
 use crate::storage::window::Key;
 
-/// Eviction spares at most this many pages in a row, so that it never takes long.
-const SPARED_MAX: usize = 64;
+/// Eviction ages at most this many pages in vain, and then empties one, so it never takes long.
+const SPARED_PAGES_MAX: usize = 32;
+/// For the same reason, what a scan has found is kept only as far as this many pages reach.
+const LEARNED_PAGES_MAX: usize = if cfg!(test) { 3 } else { 32 };
 
 pub struct Pages {
     /// By their first key.
-    map: KeyMap<Box<Page>>,
+    map: KeyMap<Page>,
     bytes: usize,
     budget_bytes: usize,
-    /// Eviction goes round the keys, and has come this far.
+    /// Where the next page to age begins.
     hand: Key,
 }
 
 impl Pages {
     pub fn new(budget_bytes: usize) -> Self {
-        Self { map: KeyMap::default(), bytes: 0, budget_bytes, hand: Key::new() }
+        let (mut map, page) = (KeyMap::default(), Page::new(&[]..KEY_END));
+        let bytes = page.bytes();
+        map.insert(&[], page);
+        Self { map, bytes, budget_bytes, hand: Key::new() }
     }
 
     pub fn forget_all(&mut self) {
@@ -40,156 +47,156 @@ impl Pages {
         self.bytes < self.budget_bytes / 8 * 7
     }
 
-    /// The page that holds `key`, with its first key.
-    pub fn at(&self, key: &[u8]) -> Option<(&Key, &Page)> {
-        let (begin, page) = self.map.up_to(key)?;
-        (key < &page.end[..]).then_some((begin, page))
+    pub fn get(&self, key: &[u8]) -> Known<'_> {
+        self.at(key).get(key)
     }
 
-    /// The page that holds the keys just below `key`.
-    pub fn below(&self, key: &[u8]) -> Option<(&Key, &Page)> {
-        let (begin, page) = self.map.before(key)?;
-        (key <= &page.end[..]).then_some((begin, page))
-    }
-
-    /// The pages that follow each other without a hole from the near end of `range`.
-    pub fn run<'a>(
+    /// Shows `read` the entries that are known from the near end of `range`, a page at a time. If
+    /// it comes to keys that are not known and wants more, returns the rest of the range.
+    pub fn read<'a>(
         &'a self,
-        range: Range<&'a [u8]>,
+        mut range: Range<&'a [u8]>,
         direction: Direction,
-    ) -> impl Iterator<Item = (&'a Key, &'a Page)> {
-        let next = move |bound: &[u8]| match direction {
-            Direction::Forward => (bound < range.end).then(|| self.at(bound))?,
-            Direction::Reverse => (bound > range.start).then(|| self.below(bound))?,
-        };
-        let mut bound = Some(if direction == Direction::Forward { range.start } else { range.end });
-        std::iter::from_fn(move || {
-            let (begin, page) = next(bound.take()?)?;
-            bound = Some(if direction == Direction::Forward { &page.end } else { begin });
-            Some((begin, page))
-        })
+        mut read: impl FnMut(&Page, Range<usize>) -> ControlFlow<()>,
+    ) -> Option<Range<Key>> {
+        while !range.is_empty() {
+            let page = match direction {
+                Direction::Forward => self.at(range.start),
+                Direction::Reverse => self.map.before(range.end).expect("the range has keys"),
+            };
+            let (indexes, hole) = page.known(range.clone(), direction);
+            read(page, indexes).continue_value()?;
+            let rest = match (hole, direction) {
+                (Some(bound), Direction::Forward) => bound..range.end.into(),
+                (Some(bound), Direction::Reverse) => range.start.into()..bound,
+                (None, Direction::Forward) => {
+                    range.start = page.end();
+                    continue;
+                }
+                (None, Direction::Reverse) => {
+                    range.end = page.begin();
+                    continue;
+                }
+            };
+            return (rest.start < rest.end).then_some(rest);
+        }
+        None
     }
 
-    /// The hole between two pages that holds `key`, or ends at it.
-    pub fn hole_touching(&self, key: &[u8]) -> Option<Range<Key>> {
-        let before = self.map.before(key);
-        let (begin, end) = (before.map_or(&[][..], |(_, page)| &page.end), self.next_begin(key));
-        (begin <= key && begin < end).then(|| Key::from_slice(begin)..Key::from_slice(end))
+    /// Takes note of what the engine has for `key`.
+    pub fn learn_row(&mut self, key: &[u8], value: Option<&[u8]>) {
+        if key.len() <= page::KEY_BYTES_MAX {
+            self.edit(key, |page| page.learn(key, value));
+            self.evict();
+        }
     }
 
-    /// The near end of `range`, up to the first page in it.
-    pub fn first_hole(&self, mut range: Range<Key>, direction: Direction) -> Option<Range<Key>> {
-        match direction {
-            Direction::Forward if self.at(&range.start).is_some() => return None,
-            Direction::Forward => {
-                range.end = range.end.min(Key::from_slice(self.next_begin(&range.start)))
-            }
-            Direction::Reverse => {
-                let before = self.map.before(&range.end).map(|(_, page)| page.end.clone());
-                range.start = range.start.max(before.unwrap_or_default());
+    /// Takes note of all the engine's `rows` in `range`, which come in key order.
+    pub fn learn_range<'a>(
+        &mut self,
+        range: Range<&[u8]>,
+        rows: impl Iterator<Item = (&'a [u8], &'a [u8])>,
+        lives: u8,
+    ) {
+        if range.start.len().max(range.end.len()) > page::KEY_BYTES_MAX {
+            return;
+        }
+        let mut reached = Key::from_slice(range.start);
+        for _ in 0..LEARNED_PAGES_MAX {
+            if &reached[..] < range.end {
+                reached = self.edit(&reached, |page| {
+                    page.close_gaps(&reached..range.end, lives);
+                    page.end().into()
+                });
             }
         }
-        (range.start < range.end).then_some(range)
-    }
-
-    /// Where the first page at or after `key` begins.
-    pub fn next_begin(&self, key: &[u8]) -> &[u8] {
-        let next = self.map.from(key).first();
-        next.map_or(KEY_END, |(begin, _)| begin)
-    }
-
-    /// Takes all the rows of a non-empty `range`, which must touch no page.
-    pub fn add(&mut self, range: Range<&[u8]>, rows: &mut [Draft], is_used: bool) {
-        self.cut_into_pages(range.clone(), rows, is_used);
-        self.join_if_small(range.start);
-        self.join_if_small(range.end);
+        let rows = rows.take_while(|(key, _)| *key < &reached[..]);
+        let mut rows = rows.map(|(key, value)| (key, Some(value))).peekable();
+        while rows.peek().is_some() {
+            self.write_first_page(&mut rows, |_, _| ControlFlow::Continue(()));
+        }
         self.evict();
     }
 
-    /// Removes some rows of the page at `begin`.
-    pub fn remove(&mut self, begin: &[u8], indexes: Range<usize>) {
-        let mut page = self.take(begin);
-        let (end, is_used) = (page.end.clone(), page.is_used.get());
-        let mut rows: Vec<_> = page.drain().collect();
-        rows.drain(indexes);
-        self.add(begin..&end, &mut rows, is_used);
-    }
-
-    /// Makes `changes` to the page at `begin`. Each comes with the result of searching for its key.
-    pub fn change(&mut self, begin: &[u8], changes: &[(Change, Result<usize, usize>)]) {
-        let mut page = self.take(begin);
-        let (end, is_used) = (page.end.clone(), page.is_used.get());
-        let mut rows = Vec::with_capacity(page.len() + changes.len());
-        let (mut old, mut passed) = (page.drain(), 0);
-        for &((key, value), found) in changes {
-            let (Ok(index) | Err(index)) = found;
-            rows.extend(old.by_ref().take(index - passed));
-            passed = index;
-            if found.is_ok() {
-                // The change takes this row's place.
-                old.next();
-                passed += 1;
+    /// Follows the first of the engine's `changes` that share a page. After each, it tells `on_each`
+    /// whether the key was known to be absent.
+    pub fn write_first_page<'a>(
+        &mut self,
+        changes: &mut Peekable<impl Iterator<Item = Change<'a>>>,
+        mut on_each: impl FnMut(Change, bool) -> ControlFlow<()>,
+    ) {
+        let Some(&(first, _)) = changes.peek() else { return };
+        self.edit(first, |page| {
+            while let Some((key, value)) = changes.next_if(|(key, _)| *key < page.end()) {
+                if on_each((key, value), page.write(key, value)).is_break() || page.is_overfull() {
+                    break;
+                }
             }
-            rows.extend(value.map(|value| (key, value.into())));
-        }
-        rows.extend(old);
-        self.add(begin..&end, &mut rows, is_used);
+        });
     }
 
-    fn cut_into_pages(&mut self, range: Range<&[u8]>, mut rows: &mut [Draft], is_used: bool) {
-        let bytes: usize = rows.iter().map(|(key, value)| key.len() + value.len()).sum();
-        let pages = rows.len().div_ceil(ROWS_MAX).max(bytes.div_ceil(BYTES_MAX)).max(1);
-        let rows_in_each = rows.len().div_ceil(pages);
-        let mut begin = range.start;
-        while begin != range.end {
-            let own = rows.split_off_mut(..rows_in_each.min(rows.len())).expect("there are enough");
-            let end = rows.first().map_or(range.end, |(key, _)| key);
-            self.put(begin, Page::new(own, end, is_used));
-            begin = end;
+    /// Follows a clear of the engine as far as one page goes, and returns where that ends.
+    pub fn clear_first_page(&mut self, range: Range<&[u8]>) -> Key {
+        self.edit(range.start, |page| {
+            page.clear(range.clone());
+            page.end().into()
+        })
+    }
+
+    /// Forgets entries until the rest fit into the budget.
+    pub fn evict(&mut self) {
+        let mut spared = 0;
+        while self.bytes > self.budget_bytes {
+            probe("storage: evicted rows from the cache");
+            let (hand, before) = (std::mem::take(&mut self.hand), self.bytes);
+            let lives = if spared < SPARED_PAGES_MAX { 1 } else { u8::MAX };
+            let (end, is_only_page) = self.edit(&hand, |page| {
+                page.age(lives);
+                (Key::from_slice(page.end()), page.begin().is_empty() && page.end() == KEY_END)
+            });
+            if is_only_page && lives == u8::MAX {
+                return;
+            }
+            spared = if self.bytes < before { 0 } else { spared + 1 };
+            if &end[..] < KEY_END {
+                self.hand = end;
+            }
         }
+    }
+
+    fn at(&self, key: &[u8]) -> &Page {
+        self.map.up_to(key).expect("the first page begins at the first key")
+    }
+
+    /// Changes the page that holds `key`, and then splits or joins it if need be.
+    fn edit<T>(&mut self, key: &[u8], change: impl FnOnce(&mut Page) -> T) -> T {
+        let page = self.map.up_to_mut(key).expect("the first page begins at the first key");
+        let (bytes, len) = (page.bytes(), page.len());
+        let result = change(page);
+        page.tidy();
+        let upper = page.is_overfull().then(|| page.split());
+        self.bytes = self.bytes - bytes + page.bytes();
+        if let Some(upper) = upper {
+            self.bytes += upper.bytes();
+            self.map.insert(&Key::from_slice(upper.begin()), upper);
+        } else if page.is_small() && (page.len() < len || len == 1) {
+            let (begin, end) = (Key::from_slice(page.begin()), Key::from_slice(page.end()));
+            self.join_if_small(&end);
+            self.join_if_small(&begin);
+        }
+        result
     }
 
     /// Joins the two pages that meet at `bound`. Otherwise a queue would leave a trail of empty
     /// ones.
     fn join_if_small(&mut self, bound: &[u8]) {
-        let is_small = |page: &Page| page.len() <= ROWS_MAX / 4 && page.bytes() <= BYTES_MAX / 4;
-        if self.map.get(bound).is_some_and(|upper| is_small(upper))
-            && let Some((begin, _)) = self.below(bound).filter(|(_, lower)| is_small(lower))
-        {
-            let begin = begin.clone();
-            let (mut lower, mut upper) = (self.take(&begin), self.take(bound));
-            let (end, is_used) = (upper.end.clone(), lower.is_used.get() || upper.is_used.get());
-            let mut rows: Vec<_> = lower.drain().chain(upper.drain()).collect();
-            self.put(&begin, Page::new(&mut rows, &end, is_used));
+        let is_small = |page: Option<&Page>| page.is_some_and(Page::is_small);
+        if bound < KEY_END && is_small(self.map.before(bound)) && is_small(self.map.up_to(bound)) {
+            let upper = self.map.remove(bound).expect("a page begins there");
+            let lower = self.map.up_to_mut(bound).expect("a page ends there");
+            self.bytes -= lower.bytes() + upper.bytes();
+            lower.join(upper);
+            self.bytes += lower.bytes();
         }
-    }
-
-    fn evict(&mut self) {
-        let mut spared = 0;
-        while self.bytes > self.budget_bytes {
-            let ahead = self.map.from(&self.hand);
-            let unused = ahead.iter().find(|(_, page)| {
-                spared += 1;
-                !page.is_used.take() || spared > SPARED_MAX
-            });
-            let Some((begin, _)) = unused else {
-                self.hand = ahead.last().map_or_else(Key::new, |(_, page)| page.end.clone());
-                continue;
-            };
-            probe("storage: evicted a page from the cache");
-            (self.hand, spared) = (begin.clone(), 0);
-            self.take(&self.hand.clone());
-        }
-    }
-
-    fn put(&mut self, begin: &[u8], page: Page) {
-        self.bytes += page.bytes();
-        self.map.insert(begin, Box::new(page));
-    }
-
-    fn take(&mut self, begin: &[u8]) -> Box<Page> {
-        let page = self.map.remove(begin).expect("a page begins there");
-        self.bytes -= page.bytes();
-        page
     }
 }

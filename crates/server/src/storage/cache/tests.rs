@@ -184,7 +184,13 @@ fn a_queue_leaves_no_trail_of_pages() {
         fixture.take(Step::BeginWrite(SimpleBatch { clears: vec![], rows: rows.collect() }));
         fixture.take(Step::PollWrite(usize::MAX));
     }
-    assert!(fixture.cache.0.pages.borrow().run(&[]..KEY_END, Direction::Forward).count() < 20);
+    let mut pages = 0;
+    let count = |_: &Page, _| {
+        pages += 1;
+        ControlFlow::Continue(())
+    };
+    assert_eq!(fixture.cache.0.read_pages(&[]..KEY_END, Direction::Forward, count), None);
+    assert!(pages < 20, "{pages}");
 }
 
 #[test]
@@ -197,8 +203,21 @@ fn a_scan_of_more_rows_than_a_fill_takes_is_whole_each_time() {
         block_on(fixture.cache.make_durable()).unwrap();
         fixture.take(Step::Reopen);
         assert_eq!(fixture.rows.len(), 100);
-        // Only a cache that its data has outgrown keeps what a scan saw, and not from every scan.
-        fixture.cache.0.is_outgrown.set(true);
         (0..50).for_each(|_| fixture.take(Step::Read(vec![]..vec![200], direction)));
     }
+}
+
+#[test]
+fn small_rows_that_are_read_outlast_a_stream_of_large_ones() {
+    let mut pages = Pages::new(40_000);
+    let small = |n: u16| [n as u8, 0];
+    for round in 0..5000u16 {
+        pages.learn_row(&[round as u8, 1, (round >> 8) as u8], Some(&[0; 200]));
+        match pages.get(&small(round % 100)) {
+            Some(found) => assert_eq!(found, Some(&[7][..])),
+            None if round < 100 => pages.learn_row(&small(round), Some(&[7])),
+            None => panic!("evicted in round {round}"),
+        }
+    }
+    assert_eq!(pages.get(&[0, 1, 0]), None);
 }

@@ -37,6 +37,13 @@ use super::work::Work;
 /// Most keys fit inline, where comparing them follows no pointer.
 pub type Key = smallvec::SmallVec<[u8; 48]>;
 
+/// The first key after `key`.
+pub fn successor(key: &[u8]) -> Key {
+    let mut next = Key::from_slice(key);
+    next.push(0);
+    next
+}
+
 /// Reading at this version sees every write.
 pub const LATEST: Version = Version(u64::MAX);
 
@@ -81,7 +88,7 @@ impl Window {
                 return Some(range.end.into());
             }
             let (last, _) = segment.keys(range.clone(), Direction::Reverse).next()?;
-            Some(last.iter().copied().chain([0]).collect())
+            Some(successor(last))
         };
         self.segments().filter_map(until).max()
     }
