@@ -5,6 +5,7 @@ use std::{
     convert::Infallible,
     io,
     marker::PhantomData,
+    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed},
@@ -13,11 +14,12 @@ use std::{
 };
 
 use bytes::Bytes;
+use futures::future::poll_fn;
 use ledgerline_protocol::{
     ClusterId, ProtocolRange, ProtocolVersion, Trust, codec,
     messages::{self, Request},
 };
-use ledgerline_runtime::{Accepted, Runtime, Signal, race, yield_now};
+use ledgerline_runtime::{Accepted, Runtime, Signal, race, seldom, yield_now};
 use parking_lot::Mutex;
 use tokio::io::AsyncRead;
 
@@ -84,12 +86,17 @@ pub async fn serve(
     let read = async {
         session.read(runtime, cluster_identity, intake, reader, handle).await.unwrap_err()
     };
+    let mut read = pin!(read);
+    let read = poll_fn(|cx| {
+        session.outbox.forget_writer();
+        read.as_mut().poll(cx)
+    });
     let io = race(read, session.outbox.drain_into(runtime, writer));
     let evicted = async {
         session.evicted.wait_until(|evicted| *evicted).await;
         io::ErrorKind::OutOfMemory.into()
     };
-    let error = race(io, race(evicted, session.silence(runtime))).await;
+    let error = race(io, seldom(race(evicted, session.silence(runtime)))).await;
     tracing::trace!(%error, "caller gone");
 }
 

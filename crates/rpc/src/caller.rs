@@ -18,7 +18,7 @@ use ledgerline_protocol::{
     Address, ClusterId, FoundingId, ProtocolRange, codec,
     messages::{self, Request},
 };
-use ledgerline_runtime::{Runtime, Socket, race};
+use ledgerline_runtime::{Runtime, Socket, race, seldom};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::io::AsyncRead;
@@ -163,10 +163,17 @@ impl Peer {
         PendingReply::new(connection, id)
     }
 
-    /// Sends the request now. Nothing tells whether it arrives.
-    pub fn notify<R: messages::Notice>(&self, request: &R) {
-        let (connection, id) = self.send(Kind::Notice, request);
-        connection.calls.lock().slots.remove(&id);
+    /// Sends the request now to each of `peers`, and encodes it once. Nothing tells whether it
+    /// arrives.
+    pub fn notify<'a, R: messages::Notice>(peers: impl IntoIterator<Item = &'a Self>, request: &R) {
+        let (header, mut encoded) = (Header { kind: Kind::Notice, tag: R::TAG, id: 0 }, None);
+        for peer in peers {
+            let (connection, id) = peer.open_slot();
+            connection.calls.lock().slots.remove(&id);
+            if connection.outbox.queued_bytes() < QUEUED_BYTES_MAX {
+                connection.outbox.push_shared(header, request, &mut encoded);
+            }
+        }
     }
 
     /// Sends the request now. Dropping the result ends the stream.
@@ -360,7 +367,7 @@ impl Connection {
                         .await
                         .unwrap_or(RpcError::Lost)
                 };
-                race(race(read, write), self.keep_alive(&dialer.runtime)).await
+                race(race(read, write), seldom(self.keep_alive(&dialer.runtime))).await
             }
             // That is how a failed handshake shows.
             Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {

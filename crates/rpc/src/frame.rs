@@ -100,6 +100,13 @@ pub(crate) fn encode(header: Header, body: &impl Serialize, out: &mut Vec<u8>) -
     content.len() - HEADER_BYTES
 }
 
+/// One frame, in a buffer of just its size.
+pub(crate) fn encode_alone(header: Header, body: &impl Serialize) -> Bytes {
+    let mut frame = Vec::with_capacity(PREFIX_BYTES + HEADER_BYTES + codec::encoded_len(body));
+    encode(header, body, &mut frame);
+    frame.into()
+}
+
 /// Takes a frame off the front of `buffer`, if a whole one is there.
 fn decode(buffer: &mut BytesMut, bytes_max: usize) -> io::Result<Option<(Header, Bytes)>> {
     let Some(mut prefix) = buffer.get(..PREFIX_BYTES) else { return Ok(None) };

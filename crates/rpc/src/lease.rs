@@ -4,20 +4,20 @@
 use std::time::Duration;
 
 use futures::{FutureExt, future::BoxFuture};
-use ledgerline_runtime::{Runtime, race};
+use ledgerline_runtime::{Runtime, Seldom, race, seldom};
 
 const FREE_BYTES_MAX: usize = 8 << 10;
 const LENGTH: Duration = Duration::from_millis(250);
 
 /// The time for which one direction of a connection may keep its buffers.
 #[derive(Default)]
-pub(crate) struct Lease(Option<BoxFuture<'static, ()>>);
+pub(crate) struct Lease(Option<Seldom<BoxFuture<'static, ()>>>);
 
 impl Lease {
     /// Begins, unless it is running or a buffer of this size needs none.
     pub fn cover(&mut self, runtime: &Runtime, bytes: usize) {
         if bytes > FREE_BYTES_MAX && self.0.is_none() {
-            self.0 = Some(runtime.sleep(LENGTH));
+            self.0 = Some(seldom(runtime.sleep(LENGTH)));
         }
     }
 

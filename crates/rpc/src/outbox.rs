@@ -1,8 +1,9 @@
 use std::{
-    io,
+    io::{self, IoSlice},
     task::{Poll, Waker},
 };
 
+use bytes::Bytes;
 use futures::future::poll_fn;
 use ledgerline_protocol::{ProtocolVersion, codec};
 use ledgerline_runtime::Runtime;
@@ -17,6 +18,8 @@ use crate::{
 
 /// A buffer that one burst made larger than this is given back.
 const KEPT_BYTES_MAX: usize = 1 << 20;
+/// The kernel takes longer over a write of this size than it takes to wake another thread for it.
+const OFFLOADED_BYTES_MIN: usize = 64 << 10;
 
 /// The frames that wait to be written to one connection.
 #[derive(Default)]
@@ -24,7 +27,7 @@ pub(crate) struct Outbox(Mutex<State>);
 
 #[derive(Default)]
 struct State {
-    queued: Vec<u8>,
+    queued: Frames,
     /// In which bodies are encoded.
     version: ProtocolVersion,
     /// Taken from the queue, and not all written yet.
@@ -37,16 +40,42 @@ struct State {
 impl Outbox {
     /// Returns the size of the body.
     pub fn push(&self, header: Header, body: &impl Serialize) -> usize {
+        self.enqueue(|State { queued, version, .. }| {
+            codec::in_version(*version, || frame::encode(header, body, &mut queued.own))
+        })
+    }
+
+    /// Sends the frame in `encoded`, or else encodes it there for the next outbox.
+    pub fn push_shared(
+        &self,
+        header: Header,
+        body: &impl Serialize,
+        encoded: &mut Option<(ProtocolVersion, Bytes)>,
+    ) {
+        self.enqueue(|State { queued, version, .. }| {
+            encoded.take_if(|(encoded_in, _)| encoded_in != version);
+            let encode = || codec::in_version(*version, || frame::encode_alone(header, body));
+            let (_, frame) = encoded.get_or_insert_with(|| (*version, encode()));
+            queued.shared_bytes += frame.len();
+            queued.shared.push((queued.own.len(), frame.clone()));
+        });
+    }
+
+    fn enqueue<T: Default>(&self, add: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.0.lock();
         if state.closed {
-            return 0;
+            return T::default();
         }
-        let bytes =
-            codec::in_version(state.version, || frame::encode(header, body, &mut state.queued));
+        let added = add(&mut state);
         let writer = state.writer.take();
         drop(state);
         writer.inspect(|writer| writer.wake_by_ref());
-        bytes
+        added
+    }
+
+    /// For a task that is about to poll [`Self::drain_into`] anyway, so that it does not wake itself.
+    pub fn forget_writer(&self) {
+        self.0.lock().writer = None;
     }
 
     /// Sets the version that the other end expects without being told.
@@ -56,15 +85,10 @@ impl Outbox {
 
     /// Encodes all later bodies in `version`, and tells the other end so.
     pub fn switch_to(&self, version: ProtocolVersion) {
-        let mut state = self.0.lock();
-        if state.closed {
-            return;
-        }
-        state.version = version;
-        frame::encode(Header::new(Kind::Version, 0), &version, &mut state.queued);
-        let writer = state.writer.take();
-        drop(state);
-        writer.inspect(|writer| writer.wake_by_ref());
+        self.enqueue(|state| {
+            state.version = version;
+            frame::encode(Header::new(Kind::Version, 0), &version, &mut state.queued.own);
+        });
     }
 
     pub fn queued_bytes(&self) -> usize {
@@ -97,33 +121,34 @@ impl Outbox {
     pub async fn drain_into(
         &self,
         runtime: &Runtime,
-        mut socket: impl AsyncWrite + Unpin,
+        mut socket: impl AsyncWrite + Unpin + Send + 'static,
     ) -> io::Error {
-        let (mut writing, mut lease) = (Vec::new(), Lease::default());
+        let (mut writing, mut lease) = (Frames::default(), Lease::default());
         loop {
             if lease.during(self.swap(&mut writing)).await.is_none() {
-                writing = Vec::new();
-                self.0.lock().queued.shrink_to_fit();
+                writing = Frames::default();
+                self.0.lock().queued.own.shrink_to_fit();
                 continue;
             }
-            lease.cover(runtime, writing.capacity());
-            let written = async {
-                socket.write_all(&writing).await?;
-                socket.flush().await
-            };
-            if let Err(error) = written.await {
+            lease.cover(runtime, writing.own.capacity());
+            let written;
+            if writing.len() < OFFLOADED_BYTES_MIN {
+                written = writing.write_to(&mut socket).await;
+            } else {
+                let write = async move { (writing.write_to(&mut socket).await, writing, socket) };
+                (written, writing, socket) = runtime.offload(write).await;
+            }
+            if let Err(error) = written {
                 return error;
             }
-            writing.clear();
-            writing.shrink_to(KEPT_BYTES_MAX);
         }
     }
 
-    async fn swap(&self, empty: &mut Vec<u8>) {
+    async fn swap(&self, empty: &mut Frames) {
         poll_fn(|cx| {
             let mut state = self.0.lock();
             state.writing_bytes = state.queued.len();
-            if state.queued.is_empty() {
+            if state.writing_bytes == 0 {
                 state.writer = Some(cx.waker().clone());
                 return Poll::Pending;
             }
@@ -132,5 +157,46 @@ impl Outbox {
             Poll::Ready(())
         })
         .await;
+    }
+}
+
+/// Encoded frames, in order.
+#[derive(Default)]
+struct Frames {
+    own: Vec<u8>,
+    /// Frames that other connections send too, each with its place in `own`.
+    shared: Vec<(usize, Bytes)>,
+    shared_bytes: usize,
+}
+
+impl Frames {
+    fn len(&self) -> usize {
+        self.own.len() + self.shared_bytes
+    }
+
+    /// Leaves it empty.
+    async fn write_to(&mut self, socket: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
+        if self.shared.is_empty() {
+            socket.write_all(&self.own).await?;
+        } else {
+            let (mut slices, mut from) = (Vec::new(), 0);
+            for (place, frame) in &self.shared {
+                slices.extend([&self.own[std::mem::replace(&mut from, *place)..*place], frame]);
+            }
+            slices.push(&self.own[from..]);
+            let slices = slices.into_iter().filter(|slice| !slice.is_empty()).map(IoSlice::new);
+            let mut unwritten = &mut Vec::from_iter(slices)[..];
+            while !unwritten.is_empty() {
+                match socket.write_vectored(unwritten).await? {
+                    0 => return Err(io::ErrorKind::WriteZero.into()),
+                    written => IoSlice::advance_slices(&mut unwritten, written),
+                }
+            }
+        }
+        self.own.clear();
+        self.own.shrink_to(KEPT_BYTES_MAX);
+        self.shared.clear();
+        self.shared_bytes = 0;
+        socket.flush().await
     }
 }

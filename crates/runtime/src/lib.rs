@@ -12,6 +12,7 @@ mod pacer;
 mod probe;
 #[cfg(feature = "real")]
 pub mod real;
+mod seldom;
 mod signal;
 mod tasks;
 mod time;
@@ -19,12 +20,13 @@ mod time;
 use std::{sync::Arc, time::Duration};
 
 pub use disk::{BLOCK_BYTES, Disk, File};
-use futures::future::BoxFuture;
+use futures::{FutureExt, future::BoxFuture};
 use ledgerline_protocol::{Address, ProtocolRange, status::Packets};
 pub use network::{Accepted, Listener, Socket};
 pub use object_store::{ObjectStore, ObjectStores};
 pub use pacer::Pacer;
 pub use probe::{probe, set_probe_sink};
+pub use seldom::{Seldom, seldom};
 pub use signal::Signal;
 pub use tasks::{Scope, Tasks};
 pub use time::{Instant, Race, TimedOut, race, yield_now};
@@ -43,6 +45,10 @@ pub trait Environment: Send + Sync + 'static {
     }
     /// Runs `task` until it ends or the process does. May be called from any thread.
     fn spawn(&self, task: BoxFuture<'static, ()>);
+    /// As [`Self::spawn`], but on another thread if the process keeps one for that.
+    fn offload(&self, task: BoxFuture<'static, ()>) {
+        self.spawn(task);
+    }
     fn random(&self) -> u64;
     fn connect(&self, address: &Address) -> BoxFuture<'static, std::io::Result<Box<dyn Socket>>>;
     /// The packet counts of the newest connection that was dialled to `address`. Zero where they
@@ -99,6 +105,16 @@ impl Runtime {
 
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         self.0.spawn(Box::pin(task));
+    }
+
+    /// Takes `work` off the event loop. It starts at once, and ends if the result is dropped.
+    pub fn offload<F>(&self, work: F) -> impl Future<Output = F::Output> + use<F>
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
+        let (task, output) = work.remote_handle();
+        self.0.offload(Box::pin(task));
+        output
     }
 
     pub fn random(&self) -> u64 {

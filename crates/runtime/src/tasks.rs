@@ -52,7 +52,7 @@ impl Tasks {
     /// Runs `main` beside the tasks that it starts. They are dropped when it ends.
     pub async fn run<T>(main: impl AsyncFnOnce(Tasks) -> T) -> T {
         let (tasks, drive) = Self::new();
-        crate::race(main(tasks), async { match drive.await {} }).await
+        crate::race(crate::seldom(main(tasks)), async { match drive.await {} }).await
     }
 
     pub fn spawn(&self, task: impl Future<Output = ()> + 'static) {

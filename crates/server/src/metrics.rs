@@ -10,10 +10,11 @@ use ledgerline_protocol::{
 };
 
 /// The stages that a commit passes through one after another, and what each is, for the console.
-pub const COMMIT_STEPS: [(&str, &str); 3] = [
+pub const COMMIT_STEPS: [(&str, &str); 4] = [
     ("sequence", "getting its place in the order"),
     ("resolve", "the check for conflicts"),
     ("append", "three logs make it durable"),
+    ("watermark", "waiting for earlier batches"),
 ];
 
 /// Totals since the process started.
@@ -52,6 +53,8 @@ pub struct Stages {
     pub resolve: Histogram,
     /// From a batch's decision to its third log's sync.
     pub append: Histogram,
+    /// From then until all earlier batches are durable too.
+    pub watermark: Histogram,
     pub log_sync: Histogram,
     /// A read's wait for its version to reach storage.
     pub read_parked: Histogram,
@@ -116,13 +119,14 @@ impl Commits {
 }
 
 impl Stages {
-    pub fn by_name(&self) -> [(&'static str, &Histogram); 10] {
+    pub fn by_name(&self) -> [(&'static str, &Histogram); 11] {
         [
             ("read_version", &self.read_version),
             ("commit", &self.commit),
             ("sequence", &self.sequence),
             ("resolve", &self.resolve),
             ("append", &self.append),
+            ("watermark", &self.watermark),
             ("log_sync", &self.log_sync),
             ("read_parked", &self.read_parked),
             ("read_cold", &self.read_cold),

@@ -29,21 +29,38 @@ use crate::{Environment, Instant, Runtime, Socket, Usage};
 ///
 /// Outside a tokio runtime.
 pub fn runtime(tls: Option<Tls>) -> Runtime {
-    Runtime::new(Real {
-        tokio: Handle::current(),
-        start: std::time::Instant::now(),
-        tls,
-        alarms: Alarms::default(),
-        dialled: Dialled::default(),
-    })
+    Runtime::new(Real::new(tls, Handle::current()))
+}
+
+/// As [`runtime`], with a thread for [`Runtime::offload`] that lasts as long as the process.
+pub fn node_runtime(tls: Option<Tls>) -> io::Result<Runtime> {
+    let second = tokio::runtime::Builder::new_current_thread().build()?;
+    let real = Real::new(tls, second.handle().clone());
+    let run = move || second.block_on(std::future::pending::<()>());
+    std::thread::Builder::new().name("offload".into()).spawn(run)?;
+    Ok(Runtime::new(real))
 }
 
 struct Real {
     tokio: Handle,
+    offload: Handle,
     start: std::time::Instant,
     tls: Option<Tls>,
     alarms: Alarms,
     dialled: Dialled,
+}
+
+impl Real {
+    fn new(tls: Option<Tls>, offload: Handle) -> Self {
+        Self {
+            tokio: Handle::current(),
+            offload,
+            start: std::time::Instant::now(),
+            tls,
+            alarms: Alarms::default(),
+            dialled: Dialled::default(),
+        }
+    }
 }
 
 impl Environment for Real {
@@ -67,6 +84,10 @@ impl Environment for Real {
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {
         self.tokio.spawn(task);
+    }
+
+    fn offload(&self, task: BoxFuture<'static, ()>) {
+        self.offload.spawn(task);
     }
 
     fn random(&self) -> u64 {

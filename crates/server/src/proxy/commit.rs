@@ -15,6 +15,7 @@ use ledgerline_protocol::{
         sequencer::{Dropped, Order, Ordered},
     },
 };
+use ledgerline_rpc::Peer;
 use ledgerline_runtime::probe;
 
 use super::{Failed, Proxy, queue::Queue, refused, transaction::Transaction};
@@ -135,13 +136,14 @@ impl Proxy {
         let slack = self.host.settings.memory(Share::CommitQueue) / 2;
         let unsent_max = self.queue.read(Queue::bytes_in_flight) + slack;
         let mut spare = self.log_teams[team].len() - COPIES;
-        for log in &self.log_teams[team] {
-            if spare > 0 && log.unsent_bytes() > unsent_max {
+        let keeping_up = self.log_teams[team].iter().filter(|log| {
+            let is_left_out = spare > 0 && log.unsent_bytes() > unsent_max;
+            if is_left_out {
                 probe("proxy: left out a log that was far behind");
                 spare -= 1;
-            } else {
-                log.notify(stage);
             }
-        }
+            !is_left_out
+        });
+        Peer::notify(keeping_up, stage);
     }
 }

@@ -64,6 +64,8 @@ pub struct Sequencer {
     /// The rounds above the watermark, oldest first.
     in_flight: Signal<VecDeque<InFlight>>,
     watermark: Signal<BatchId>,
+    /// The highest watermark that the logs have been sent.
+    announced: Cell<BatchId>,
     /// The least version to give out, if an operator has asked for a leap.
     version_min: Cell<Version>,
     laggards: RefCell<Laggards>,
@@ -75,7 +77,14 @@ struct InFlight {
     /// Its last batch.
     end: BatchId,
     /// Set once all its batches are durable.
-    answers: Option<Vec<(Responder<Order>, Ordered)>>,
+    answers: Option<Vec<Answer>>,
+}
+
+/// What a proxy is told once its payload's batch is committed.
+struct Answer {
+    reply: Responder<Order>,
+    ordered: Ordered,
+    durable_since: Instant,
 }
 
 impl Sequencer {
@@ -93,6 +102,7 @@ impl Sequencer {
             pending: Signal::new(pending.with_local_proxy(is_local)),
             in_flight: Signal::default(),
             watermark: Signal::new(logs.opening),
+            announced: logs.opening.into(),
             version_min: Cell::default(),
             laggards: RefCell::default(),
             fault: Signal::default(),
@@ -125,20 +135,32 @@ impl Sequencer {
     }
 
     pub fn on_get_watermark(&self, responder: Responder<GetWatermark>) {
-        responder.send(&self.watermark.get());
+        responder.send(&self.announce_watermark());
     }
 
-    pub fn on_follow(&self, feed: Feed<FollowWatermark>) {
-        let watermark = self.watermark.clone();
+    pub fn on_follow(self: &Rc<Self>, feed: Feed<FollowWatermark>) {
+        let this = self.clone();
         self.tasks.spawn(async move {
             loop {
-                let sent = watermark.get();
-                let advanced = watermark.wait_until(|batch_id| *batch_id > sent);
+                let sent = this.announce_watermark();
+                let advanced = this.watermark.wait_until(|batch_id| *batch_id > sent);
                 if feed.send(&sent).await.is_err() || feed.while_open(advanced).await.is_err() {
                     return;
                 }
             }
         });
+    }
+
+    /// Sends the logs the watermark, so that storage has it before anyone can ask to read at it.
+    ///
+    /// Under load this waits until somebody is given it, and so shares a write with other messages.
+    fn announce_watermark(&self) -> BatchId {
+        let watermark = self.watermark.get();
+        if self.announced.replace(watermark) < watermark {
+            let advance = Advance { generation: self.generation(), watermark };
+            Peer::notify(self.teams.iter().flatten(), &advance);
+        }
+        watermark
     }
 
     fn generation(&self) -> GenerationId {
@@ -185,7 +207,7 @@ impl Sequencer {
     }
 
     /// Takes the watermark as far as it can go, now that the round which ends at `end` is durable.
-    fn on_durable(&self, end: BatchId, answers: Vec<(Responder<Order>, Ordered)>) {
+    fn on_durable(&self, end: BatchId, answers: Vec<Answer>) {
         let committed = self.in_flight.update(|rounds| {
             let round = rounds.iter_mut().find(|round| round.end == end);
             round.expect("a round is in flight until it is durable").answers = Some(answers);
@@ -194,11 +216,13 @@ impl Sequencer {
         let Some(&InFlight { end: watermark, .. }) = committed.last() else { return };
         assert!(watermark > self.watermark.get(), "the watermark went back");
         self.watermark.set(watermark);
-        // Logs hear first, so that storage has a version before anyone can ask to read at it.
-        let advance = Advance { generation: self.generation(), watermark };
-        self.teams.iter().flatten().for_each(|log| log.notify(&advance));
-        for (reply, ordered) in committed.into_iter().flat_map(|round| round.answers).flatten() {
-            reply.send(&Ok(ordered));
+        if self.in_flight.read(VecDeque::is_empty) {
+            self.announce_watermark();
+        }
+        let now = self.host.runtime.now();
+        for answer in committed.into_iter().flat_map(|round| round.answers).flatten() {
+            self.host.metrics.stages.watermark.record(now - answer.durable_since);
+            answer.reply.send(&Ok(answer.ordered));
         }
     }
 

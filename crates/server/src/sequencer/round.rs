@@ -20,7 +20,7 @@ use ledgerline_protocol::{
 use ledgerline_rpc::Responder;
 use ledgerline_runtime::probe;
 
-use super::{Sequencer, pending};
+use super::{Answer, Sequencer, pending};
 
 /// How many failure timeouts a batch waits for its third log. A disk may take longer than a node.
 const LOG_TIMEOUTS: f32 = 2.0;
@@ -43,7 +43,7 @@ impl Sequencer {
         self: &Rc<Self>,
         batch_id: BatchId,
         mut requests: Vec<Request>,
-    ) -> Vec<(Responder<Order>, Ordered)> {
+    ) -> Vec<Answer> {
         let (late, first_indexes) = pending::number(&mut requests, batch_id.version);
         for late in late {
             probe("sequencer: dropped a payload that was past its deadline");
@@ -58,10 +58,12 @@ impl Sequencer {
         let decision = Decision { batch_id, payloads, aborted: aborts.keys().copied().collect() };
         self.host.timed(&stages.append, self.append(decision)).await;
 
+        let durable_since = self.host.runtime.now();
         let last_first = requests.into_iter().zip(first_indexes).rev();
         let answer = |(request, first_index): (Request, u16)| {
             let aborts = aborts.split_off(&first_index).into_iter().collect();
-            (request.reply, Ordered { batch_id, first_index, aborts })
+            let ordered = Ordered { batch_id, first_index, aborts };
+            Answer { reply: request.reply, ordered, durable_since }
         };
         last_first.map(answer).collect()
     }
@@ -100,8 +102,8 @@ impl Sequencer {
     async fn append(self: &Rc<Self>, decision: Decision) {
         let team = self.logs.team_of(decision.batch_id.number);
         let (runtime, logs) = (&self.host.runtime, &self.teams[team]);
-        let append =
-            Append { generation: self.generation(), watermark: self.watermark(), decision };
+        let watermark = self.announce_watermark();
+        let append = Append { generation: self.generation(), watermark, decision };
         let began = runtime.now();
         let ask = |member: usize| {
             let reply = logs[member].call(&append);

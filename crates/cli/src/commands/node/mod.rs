@@ -159,7 +159,7 @@ impl Node {
         let settings = self.settings()?;
         let listen = self.listen_address(tls.is_some()).await?;
         let disk = resources::lock_folder(&self.data_dir).await?;
-        let runtime = real::runtime(tls.clone());
+        let runtime = real::node_runtime(tls.clone())?;
         if disk.list().await?.is_empty() {
             check_seeds(&Rpc::new(runtime.clone(), cluster.id), &cluster).await?;
         }
