@@ -2,139 +2,198 @@
 //!
 //! In the C API, cancelling, resetting, destroying, misusing or timing out a transaction fails all
 //! of its pending futures, and a commit waits for the reads before it. Rust programs get the first
-//! by dropping futures, and do without the second.
+//! by dropping futures, and do without the second. So an attempt lists its pending futures, and
+//! the process lists its attempts, to fail them all when the network stops.
 
+use std::{
+    sync::{Arc, Weak},
+    task::{Poll, Waker},
+};
+
+use futures::future::poll_fn;
 use ledgerline_runtime::{Instant, Runtime};
 use parking_lot::Mutex;
-use std::sync::Arc;
-use tokio::sync::Notify;
+use slab::Slab;
 
 use crate::error::{Code, Result};
 
-pub struct Attempt {
-    runtime: Runtime,
-    state: Mutex<State>,
-    /// Told when the attempt ends or its deadline moves.
-    changed: Notify,
-    reads_finished: Notify,
-}
+/// Those that have had a pending future. `None` once the network has stopped.
+static ATTEMPTS: Mutex<Option<Slab<Weak<Attempt>>>> = Mutex::new(Some(Slab::new()));
+
+#[derive(Default)]
+pub struct Attempt(Mutex<State>);
 
 #[derive(Default)]
 struct State {
     /// The first reason wins.
     ended: Option<Code>,
-    deadline: Option<Instant>,
+    is_stopped: bool,
+    deadline: Option<Deadline>,
+    pending: Slab<Waker>,
+    /// How many of the pending futures are reads.
     reads: usize,
     read_unreadable: bool,
+    /// Waits for the reads.
+    commit: Option<Waker>,
     /// Whether the commit succeeded, once it has ended.
     committed: Option<bool>,
+    /// Its key in [`ATTEMPTS`].
+    listed: Option<usize>,
 }
 
-/// Holds up the commit for as long as it lives.
-pub struct Reading(Arc<Attempt>);
+#[derive(Clone)]
+pub struct Deadline {
+    pub runtime: Runtime,
+    pub at: Instant,
+}
+
+/// How a future's work is tied to its attempt.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Tie {
+    /// It fails if the attempt ends first.
+    Plain,
+    /// It holds up the commit too. It goes on if its future is cancelled, so that its conflict
+    /// range is exact.
+    Read,
+    /// A successful commit sets it free: a watch, or the versionstamp.
+    Outliving,
+}
+
+/// A future's place in its attempt.
+pub struct Membership {
+    attempt: Arc<Attempt>,
+    pub tie: Tie,
+    /// Its key among the pending futures, once it has had to wait.
+    key: Option<u32>,
+}
 
 impl Attempt {
-    pub fn new(runtime: Runtime, deadline: Option<Instant>) -> Arc<Self> {
-        let state = Mutex::new(State { deadline, ..State::default() });
-        Arc::new(Self { runtime, state, changed: Notify::new(), reads_finished: Notify::new() })
+    pub fn new(deadline: Option<Deadline>) -> Arc<Self> {
+        Arc::new(Self(Mutex::new(State { deadline, ..State::default() })))
     }
 
     pub fn end(&self, reason: Code) {
-        let reason = self.check().err().unwrap_or(reason);
-        self.state.lock().ended.get_or_insert(reason);
-        self.changed.notify_waiters();
+        let mut state = self.0.lock();
+        state.ended = Some(state.check().err().unwrap_or(reason));
+        state.wake_pending();
     }
 
-    /// Fails once the attempt has ended. Until then, gives its deadline.
-    pub fn check(&self) -> Result<Option<Instant>> {
-        let mut state = self.state.lock();
-        if state.deadline.is_some_and(|deadline| deadline <= self.runtime.now()) {
-            state.ended.get_or_insert(Code::TIMED_OUT);
+    /// Ends every attempt, and all of their futures, for good.
+    pub fn stop_all() {
+        let attempts = ATTEMPTS.lock().take().unwrap_or_default();
+        for attempt in attempts.iter().filter_map(|(_, attempt)| attempt.upgrade()) {
+            let mut state = attempt.0.lock();
+            state.is_stopped = true;
+            state.wake_pending();
         }
-        state.ended.map_or(Ok(state.deadline), Err)
+    }
+
+    /// Fails once the attempt has ended.
+    pub fn check(&self) -> Result<()> {
+        self.0.lock().check()
     }
 
     /// Makes `call` unless the attempt has ended, and keeps it from ending meanwhile.
     pub fn unless_ended<T>(&self, call: impl FnOnce() -> T) -> Result<T> {
-        let state = self.state.lock();
+        let state = self.0.lock();
         state.ended.map_or_else(|| Ok(call()), Err)
     }
 
+    pub fn deadline(&self) -> Option<Deadline> {
+        self.0.lock().deadline.clone()
+    }
+
     /// Does not revive an attempt whose deadline has passed.
-    pub fn set_deadline(&self, deadline: Option<Instant>) {
-        if self.check().is_ok() {
-            self.state.lock().deadline = deadline;
-            self.changed.notify_waiters();
+    pub fn set_deadline(&self, deadline: Option<Deadline>) {
+        let mut state = self.0.lock();
+        if state.check().is_ok() {
+            state.deadline = deadline;
+            state.wake_pending();
         }
-    }
-
-    pub async fn ended(self: Arc<Self>) -> Code {
-        loop {
-            let changed = self.changed.notified();
-            match self.check() {
-                Err(reason) => return reason,
-                Ok(None) => changed.await,
-                Ok(Some(deadline)) => {
-                    let limit = deadline - self.runtime.now();
-                    _ = Box::pin(self.runtime.timeout(limit, changed)).await;
-                }
-            }
-        }
-    }
-
-    /// For what outlives a transaction that commits: watches and the versionstamp.
-    pub async fn ended_uncommitted(self: Arc<Self>) -> Code {
-        let reason = self.clone().ended().await;
-        if self.state.lock().committed == Some(true) {
-            std::future::pending().await
-        }
-        reason
     }
 
     pub fn end_commit(&self, has_succeeded: bool) {
-        self.state.lock().committed = Some(has_succeeded);
+        self.0.lock().committed = Some(has_succeeded);
     }
 
     pub fn has_commit_ended(&self) -> bool {
-        self.state.lock().committed.is_some()
+        self.0.lock().committed.is_some()
     }
 
-    pub fn start_reading(self: &Arc<Self>) -> Reading {
-        self.state.lock().reads += 1;
-        Reading(self.clone())
-    }
-
-    pub async fn reads_finished(&self) -> Result<()> {
-        loop {
-            let finished = self.reads_finished.notified();
-            match *self.state.lock() {
-                State { read_unreadable: true, .. } => return Err(Code::UNREADABLE),
-                State { reads: 0, .. } => return Ok(()),
-                _ => {}
-            }
-            finished.await;
-        }
-    }
-}
-
-impl Reading {
     /// A failed read fails the commit. The client sees to that, except for an unreadable key, which
     /// it forgives and FoundationDB does not.
-    pub fn finish<T>(self, outcome: ledgerline_client::Result<T>) -> Result<T> {
-        if let Err(ledgerline_client::Error::Unreadable) = outcome {
-            self.0.state.lock().read_unreadable = true;
-        }
-        Ok(outcome?)
+    pub async fn reads_finished(&self) -> Result<()> {
+        poll_fn(|cx| match &mut *self.0.lock() {
+            State { read_unreadable: true, .. } => Poll::Ready(Err(Code::UNREADABLE)),
+            State { reads: 0, .. } => Poll::Ready(Ok(())),
+            State { commit, .. } => {
+                *commit = Some(cx.waker().clone());
+                Poll::Pending
+            }
+        })
+        .await
     }
 }
 
-impl Drop for Reading {
+impl Drop for Attempt {
     fn drop(&mut self) {
-        let mut state = self.0.state.lock();
-        state.reads -= 1;
-        if state.reads == 0 {
-            drop(state);
-            self.0.reads_finished.notify_waiters();
+        if let Some(key) = self.0.get_mut().listed {
+            ATTEMPTS.lock().as_mut().map(|attempts| attempts.remove(key));
         }
+    }
+}
+
+impl State {
+    fn check(&mut self) -> Result<()> {
+        if self.deadline.as_ref().is_some_and(|deadline| deadline.at <= deadline.runtime.now()) {
+            self.ended.get_or_insert(Code::TIMED_OUT);
+        }
+        self.ended.map_or(Ok(()), Err)
+    }
+
+    fn wake_pending(&self) {
+        self.pending.iter().for_each(|(_, future)| future.wake_by_ref());
+    }
+}
+
+impl Membership {
+    pub fn new(attempt: Arc<Attempt>, tie: Tie) -> Self {
+        Self { attempt, tie, key: None }
+    }
+
+    /// For a future that has to wait. Fails if it may not. Otherwise it is woken when the attempt
+    /// ends or its deadline moves, and must wake itself at the deadline that this returns.
+    pub fn wait(&mut self, future: &Waker) -> Result<Option<Deadline>> {
+        let state = &mut *self.attempt.0.lock();
+        if state.listed.is_none() {
+            let attempt = Arc::downgrade(&self.attempt);
+            state.listed = Some(ATTEMPTS.lock().as_mut().ok_or(Code::CANCELLED)?.insert(attempt));
+        }
+        if state.is_stopped {
+            return Err(Code::CANCELLED);
+        }
+        let is_free = self.tie == Tie::Outliving && state.committed == Some(true);
+        if !is_free {
+            state.check()?;
+        }
+        if self.key.is_none() {
+            self.key = Some(state.pending.insert(future.clone()) as u32);
+            state.reads += usize::from(self.tie == Tie::Read);
+        }
+        Ok(state.deadline.clone().filter(|_| !is_free))
+    }
+
+    pub fn finish(self, error: Option<Code>) {
+        let is_unreadable = self.tie == Tie::Read && error == Some(Code::UNREADABLE);
+        if self.key.is_none() && !is_unreadable {
+            return;
+        }
+        let state = &mut *self.attempt.0.lock();
+        state.read_unreadable |= is_unreadable;
+        if let Some(key) = self.key {
+            state.pending.remove(key as usize);
+            state.reads -= usize::from(self.tie == Tie::Read);
+        }
+        state.commit.take_if(|_| state.reads == 0).into_iter().for_each(Waker::wake);
     }
 }

@@ -1,8 +1,11 @@
 //! The C API's futures: a result that any thread may wait for, cancel or abandon.
 //!
-//! A future has two owners: the program, until it calls `fdb_future_destroy`, and the task that
-//! computes it, until that has run the callbacks. So a callback may use its future even if another
-//! thread is destroying it. Invariants:
+//! A future is its own task and its own waker, in one allocation. It runs on its caller's thread
+//! until it first has to wait, and from then on the network thread. So a call wakes that thread
+//! only if it has something to send.
+//!
+//! The program owns it until `fdb_future_destroy`, and the network thread does while it runs the
+//! callbacks. So a callback may use its future even if another thread is destroying it. Invariants:
 //!
 //! - The first outcome wins, be it the task's or a cancellation.
 //! - Every callback runs exactly once, with no lock held: at once if the future is ready, else on
@@ -11,21 +14,27 @@
 use std::{
     cell::Cell,
     ffi::c_void,
-    panic::AssertUnwindSafe,
-    pin::Pin,
-    sync::Arc,
-    task::{Context, Poll, Waker},
+    sync::{
+        Arc,
+        atomic::{
+            AtomicBool,
+            Ordering::{AcqRel, Acquire, Release},
+        },
+    },
+    task::{Context, Poll},
 };
 
-use futures::FutureExt;
+use futures::task::{ArcWake, waker_ref};
 use parking_lot::{Condvar, Mutex};
-use pin_project_lite::pin_project;
 use smallvec::SmallVec;
 
 use crate::{
     answer::Answer,
+    attempt::{Membership, Tie},
     error::{Code, Result},
     network::{self, Network},
+    tasks::Task,
+    work::{Operation, Work},
 };
 
 /// Many futures are ready from the start, so a loop written as a chain of callbacks would recurse
@@ -41,23 +50,20 @@ thread_local! {
 pub struct FDBFuture {
     state: Mutex<State>,
     ready: Condvar,
+    /// Whether there is an outcome. Programs ask often, and should need no lock for it.
+    is_ready: AtomicBool,
+    /// It is in the network thread's queue.
+    is_scheduled: AtomicBool,
 }
 
 #[derive(Default)]
 struct State {
     outcome: Option<Result<Answer>>,
     callbacks: SmallVec<[Callback; 1]>,
-    task: Option<Waker>,
+    /// A read's outlasts a cancellation.
+    work: Option<Work>,
     /// Reads of the answer that have not been matched by a `release_memory`.
     readers: u32,
-}
-
-/// What becomes of the work behind a future that is cancelled.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum OnCancel {
-    Abandon,
-    /// For work whose side effects the transaction counts on.
-    Finish,
 }
 
 pub struct Callback {
@@ -78,34 +84,59 @@ impl Callback {
 impl FDBFuture {
     pub fn ready(outcome: Result<Answer>) -> Arc<Self> {
         let state = State { outcome: Some(outcome), ..State::default() };
-        Arc::new(Self { state: Mutex::new(state), ready: Condvar::new() })
+        Arc::new(Self { state: Mutex::new(state), is_ready: true.into(), ..Self::default() })
     }
 
     /// Runs `work` here until it has to wait, and then on the network thread.
-    pub fn spawn(
-        on_cancel: OnCancel,
-        work: impl Future<Output = Result<Answer>> + Send + 'static,
-    ) -> Result<Arc<Self>> {
+    pub fn spawn(work: Work) -> Result<Arc<Self>> {
+        Network::get()?;
         let future = Arc::new(Self::default());
-        let promise = Some(Promise(future.clone()));
-        let work = AssertUnwindSafe(work).catch_unwind();
-        Network::get()?.tasks.start(Keeping { work, promise, on_cancel });
+        let mut state = future.state.lock();
+        state.work = Some(work);
+        future.advance(&mut state);
+        drop(state);
         Ok(future)
     }
 
-    pub fn cancel(&self) {
-        let mut state = self.state.lock();
+    /// For work that belongs to no transaction.
+    pub fn detached(
+        work: impl Future<Output = Result<Answer>> + Send + 'static,
+    ) -> Result<Arc<Self>> {
+        Self::spawn(Work::new(Operation::other(work), Membership::new(Arc::default(), Tie::Plain)))
+    }
+
+    fn advance(self: &Arc<Self>, state: &mut State) {
+        let Some(work) = &mut state.work else { return };
+        let outcome = if state.outcome.is_some() && work.membership.tie != Tie::Read {
+            Err(Code::CANCELLED)
+        } else {
+            match work.poll(&mut Context::from_waker(&waker_ref(self))) {
+                Poll::Ready(outcome) => outcome,
+                Poll::Pending => return,
+            }
+        };
+        let work = state.work.take().expect("it was just polled");
+        work.finish(outcome.as_ref().err().copied());
+        self.settle(state, outcome);
+    }
+
+    fn settle(&self, state: &mut State, outcome: Result<Answer>) {
         if state.outcome.is_none() {
-            state.outcome = Some(Err(Code::CANCELLED));
-            let task = state.task.take();
-            drop(state);
+            state.outcome = Some(outcome);
+            self.is_ready.store(true, Release);
             self.ready.notify_all();
-            task.into_iter().for_each(Waker::wake);
+        }
+    }
+
+    pub fn cancel(self: Arc<Self>) {
+        if !self.is_ready() {
+            self.settle(&mut self.state.lock(), Err(Code::CANCELLED));
+            ArcWake::wake(self);
         }
     }
 
     pub fn is_ready(&self) -> bool {
-        self.state.lock().outcome.is_some()
+        self.is_ready.load(Acquire)
     }
 
     pub fn block_until_ready(&self) -> Result<()> {
@@ -129,8 +160,7 @@ impl FDBFuture {
             && network.check_running().is_ok()
         {
             self.state.lock().callbacks.push(callback);
-            let promise = Promise(self);
-            network.tokio.spawn(async move { drop(promise) });
+            ArcWake::wake(self);
         } else {
             NESTING.set(nesting + 1);
             callback.run(&self);
@@ -167,62 +197,28 @@ impl State {
     }
 }
 
-pin_project! {
-    /// The task behind a future. The caller's thread writes it and the network thread reads it, so
-    /// each byte counts, and an `async` block would hold `work` twice.
-    struct Keeping<F> {
-        #[pin]
-        work: F,
-        // `None` once the future has been cancelled.
-        promise: Option<Promise>,
-        on_cancel: OnCancel,
+impl ArcWake for FDBFuture {
+    fn wake_by_ref(this: &Arc<Self>) {
+        ArcWake::wake(this.clone());
     }
-}
 
-impl<F: Future<Output = std::thread::Result<Result<Answer>>>> Future for Keeping<F> {
-    type Output = ();
-
-    fn poll(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<()> {
-        let this = self.project();
-        if let Poll::Ready(outcome) = this.work.poll(cx) {
-            this.promise.take().inspect(|p| p.keep(outcome.unwrap_or(Err(Code::INTERNAL))));
-            return Poll::Ready(());
-        }
-        this.promise.take_if(|promise| promise.poll_cancelled(cx.waker()).is_ready());
-        match (this.promise, this.on_cancel) {
-            (None, OnCancel::Abandon) => Poll::Ready(()),
-            _ => Poll::Pending,
+    fn wake(self: Arc<Self>) {
+        if !self.is_scheduled.swap(true, AcqRel) {
+            Network::get().expect("only a network has pending futures").tasks.schedule(self);
         }
     }
 }
 
-/// The task's half of a future. Dropping it unkept, as a stopped network does, cancels the future.
-struct Promise(Arc<FDBFuture>);
-
-impl Promise {
-    fn poll_cancelled(&self, task: &Waker) -> Poll<()> {
-        let mut state = self.0.state.lock();
+impl Task for FDBFuture {
+    fn run(self: Arc<Self>) {
+        self.is_scheduled.swap(false, AcqRel);
+        let mut state = self.state.lock();
+        self.advance(&mut state);
         if state.outcome.is_some() {
-            return Poll::Ready(());
+            let callbacks = std::mem::take(&mut state.callbacks);
+            drop(state);
+            callbacks.into_iter().for_each(|callback| callback.run(&self));
         }
-        state.task.get_or_insert_with(|| task.clone());
-        Poll::Pending
-    }
-
-    fn keep(&self, outcome: Result<Answer>) {
-        self.0.state.lock().outcome.get_or_insert(outcome);
-    }
-}
-
-impl Drop for Promise {
-    fn drop(&mut self) {
-        let (callbacks, _task) = {
-            let mut state = self.0.state.lock();
-            state.outcome.get_or_insert(Err(Code::CANCELLED));
-            (std::mem::take(&mut state.callbacks), state.task.take())
-        };
-        self.0.ready.notify_all();
-        callbacks.into_iter().for_each(|callback| callback.run(&self.0));
     }
 }
 
@@ -235,9 +231,9 @@ mod tests {
         network::select_api_version(730, 730).unwrap();
         Network::set_up().unwrap();
         let network = Network::get().unwrap();
-        let broken = FDBFuture::spawn(OnCancel::Abandon, async { panic!("a bug") }).unwrap();
-        let endless = FDBFuture::spawn(OnCancel::Abandon, std::future::pending()).unwrap();
-        let last = FDBFuture::spawn(OnCancel::Abandon, async {
+        let broken = FDBFuture::detached(async { panic!("a bug") }).unwrap();
+        let endless = FDBFuture::detached(std::future::pending()).unwrap();
+        let last = FDBFuture::detached(async {
             ledgerline_runtime::yield_now().await;
             network.stop();
             Ok(Answer::Nothing)

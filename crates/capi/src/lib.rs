@@ -25,3 +25,4 @@ mod special_keys;
 mod status;
 mod tasks;
 mod transaction;
+mod work;

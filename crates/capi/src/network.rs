@@ -14,6 +14,7 @@ use tokio::{
 };
 
 use crate::{
+    attempt::Attempt,
     error::{Code, Result},
     tasks::Tasks,
 };
@@ -71,7 +72,7 @@ impl Network {
             Builder::new_current_thread().enable_all().build().map_err(|_| Code::PLATFORM)?;
         let network = Self {
             tokio: runtime.handle().clone(),
-            tasks: Tasks::new(),
+            tasks: Tasks::default(),
             event_loop: Mutex::new(Some(runtime)),
             stopped: SetOnce::new(),
             hooks: Mutex::default(),
@@ -89,7 +90,7 @@ impl Network {
         IS_NETWORK_THREAD.set(true);
         event_loop.spawn(tokio::task::unconstrained(self.tasks.run()));
         event_loop.block_on(self.stopped.wait());
-        // Dropping a task cancels its future: nobody is left waiting.
+        Attempt::stop_all();
         self.tasks.stop();
         event_loop.shutdown_background();
         IS_NETWORK_THREAD.set(false);

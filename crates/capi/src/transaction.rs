@@ -1,29 +1,31 @@
 //! A transaction as the C API sees it: the client's, plus the rules for misuse and cancellation.
 
 use std::{
+    borrow::Cow,
     ffi::{CString, c_int},
     sync::Arc,
 };
 
-use futures::{FutureExt, TryFutureExt};
+use futures::TryFutureExt;
 use ledgerline_client::{
     Error, ErrorKind, Key, KeyRange, KeySelector, MutationKind, Pending, Transaction, Version,
 };
-use ledgerline_runtime::{Instant, race};
+use ledgerline_runtime::Instant;
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::{
     answer::Answer,
-    attempt::Attempt,
+    attempt::{Attempt, Deadline, Membership, Tie},
     database::FDBDatabase,
     error::{Code, Result},
-    future::{FDBFuture, OnCancel},
+    future::FDBFuture,
     mapped_range::{self, Mapper},
     network::{Network, api_predates},
     options::{self, TransactionOption},
     range::RangeRead,
     settings::Settings,
     special_keys::{self, is_special},
+    work::{Operation, Work},
 };
 
 pub type Started = Result<Arc<FDBFuture>>;
@@ -74,9 +76,8 @@ impl Session {
     fn new(database: Arc<FDBDatabase>) -> Self {
         let (client, settings) = (database.client.begin(), database.defaults());
         client.configure(|options| *options = settings.client);
-        let runtime = database.client.runtime().clone();
-        let began = runtime.now();
-        let attempt = Attempt::new(runtime, settings.timeout.map(|timeout| began + timeout));
+        let began = database.client.runtime().now();
+        let attempt = Attempt::new(deadline(&database, began, &settings));
         Self {
             database,
             client,
@@ -109,11 +110,12 @@ impl Session {
             attempt.end_commit(outcome.is_ok());
             Ok(outcome.map(|_| Answer::Nothing)?)
         };
-        self.start(OnCancel::Abandon, commit.boxed())
+        self.start(Tie::Plain, Operation::other(commit))
     }
 
     pub fn on_error(&mut self, code: Code) -> Started {
-        let deadline = self.attempt.check()?;
+        self.attempt.check()?;
+        let deadline = self.attempt.deadline();
         self.cancel();
         let is_exhausted = self.settings.client.retry_limit.is_some_and(|max| self.retries >= max);
         self.retries = self.retries.saturating_add(1);
@@ -127,11 +129,11 @@ impl Session {
         }
         let backoff = self.client.on_error(Error::from_code(code.0).unwrap_or(Error::Overloaded));
         self.begin_attempt(deadline);
-        self.start(OnCancel::Abandon, backoff.map_ok(|()| Answer::Nothing).err_into())
+        self.start(Tie::Plain, Operation::other(backoff.map_ok(|()| Answer::Nothing).err_into()))
     }
 
-    fn begin_attempt(&mut self, deadline: Option<Instant>) {
-        self.attempt = Attempt::new(self.database.client.runtime().clone(), deadline);
+    fn begin_attempt(&mut self, deadline: Option<Deadline>) {
+        self.attempt = Attempt::new(deadline);
         (self.progress, self.after_commit, self.deferred) = (Progress::Unused, None, Ok(()));
         self.configure(self.settings.for_retry(self.database.defaults()));
     }
@@ -148,9 +150,7 @@ impl Session {
             let mut settings = session.settings;
             settings.apply(option, value)?;
             if option == TransactionOption::Timeout {
-                session
-                    .attempt
-                    .set_deadline(settings.timeout.map(|timeout| session.began + timeout));
+                session.attempt.set_deadline(deadline(&session.database, session.began, &settings));
             }
             session.configure(settings);
             Ok(())
@@ -178,7 +178,7 @@ impl Session {
     fn admit(&mut self) -> Result<()> {
         self.deferred?;
         self.refuse_after_commit()?;
-        self.attempt.check().map(drop)
+        self.attempt.check()
     }
 
     fn refuse_after_commit(&mut self) -> Result<()> {
@@ -192,34 +192,24 @@ impl Session {
         Ok(())
     }
 
-    /// Starts `work`, which fails if the attempt ends first.
-    fn start(
-        &self,
-        on_cancel: OnCancel,
-        work: impl Future<Output = Result<Answer>> + Send + 'static,
-    ) -> Started {
+    fn start(&self, tie: Tie, operation: Operation) -> Started {
         Network::get()?.check_running()?;
-        FDBFuture::spawn(on_cancel, race(work, self.attempt.clone().ended().map(Err)))
+        FDBFuture::spawn(Work::new(operation, Membership::new(self.attempt.clone(), tie)))
     }
 
-    /// Starts `work`, which a successful commit sets free of the transaction.
-    fn start_outliving(
-        &self,
-        work: impl Future<Output = Result<Answer>> + Send + 'static,
-    ) -> Started {
-        let ended = self.attempt.clone().ended_uncommitted();
-        FDBFuture::spawn(OnCancel::Abandon, race(work, ended.map(Err)))
-    }
-
-    /// A read runs to its end even if its future is cancelled, so that its conflict range is exact.
     fn start_read<T: 'static>(
         &self,
         read: Pending<T>,
         answer: impl FnOnce(T) -> Answer + Send + 'static,
     ) -> Started {
-        let reading = self.attempt.start_reading();
-        self.start(OnCancel::Finish, read.map(|outcome| reading.finish(outcome).map(answer)))
+        self.start(Tie::Read, Operation::other(read.map_ok(answer).err_into()))
     }
+}
+
+/// When a transaction that `began` then times out.
+fn deadline(database: &FDBDatabase, began: Instant, settings: &Settings) -> Option<Deadline> {
+    let at = began + settings.timeout?;
+    Some(Deadline { runtime: database.client.runtime().clone(), at })
 }
 
 /// Reads.
@@ -228,10 +218,10 @@ impl Session {
         if is_special(key) {
             self.deferred.and(self.attempt.check())?;
             let work = special_keys::get(self.database.clone(), Key::copy_from_slice(key));
-            return self.start(OnCancel::Abandon, work.boxed());
+            return self.start(Tie::Plain, Operation::other(work));
         }
         let read = self.reader(snapshot)?.get(key);
-        self.start_read(read, Answer::Value)
+        self.start(Tie::Read, Operation::Get(read))
     }
 
     pub fn get_key(&mut self, selector: KeySelector, snapshot: bool) -> Started {
@@ -248,26 +238,24 @@ impl Session {
                 &read,
             )));
         }
-        let reader = self.reader(snapshot)?;
         if special_keys::reads_boundaries(&self.settings, &read) {
-            return self.start_read(special_keys::boundaries(&reader, read), |answer| answer);
+            let boundaries = special_keys::boundaries(&*self.reader(snapshot)?, read);
+            return self.start_read(boundaries, |answer| answer);
         }
-        self.start_read(reader.get_range(read.into_scan()), |page| {
-            Answer::rows(page.rows, page.more)
-        })
+        let read = self.reader(snapshot)?.get_range(read.into_scan());
+        self.start(Tie::Read, Operation::GetRange(read))
     }
 
     pub fn get_mapped_range(&mut self, read: RangeRead, mapper: &[u8], snapshot: bool) -> Started {
         if is_special(&read.begin.key) {
             return Err(Code::INVALID_CALL);
         }
-        let reader = self.reader(false)?;
+        let reader = self.reader(false)?.into_owned();
         if snapshot || !self.settings.client.read_your_writes {
             return Err(Code::UNSUPPORTED);
         }
         let rows = mapped_range::read(reader, self.attempt.clone(), read, Mapper::parse(mapper)?);
-        let reading = self.attempt.start_reading();
-        self.start(OnCancel::Finish, rows.inspect(|_| drop(reading)).boxed())
+        self.start(Tie::Read, Operation::other(rows))
     }
 
     pub fn estimated_size(&mut self, range: KeyRange) -> Started {
@@ -301,16 +289,17 @@ impl Session {
         self.admit()?;
         let permit = self.database.permit_watch()?;
         let watch = self.client.watch(key);
-        self.start_outliving(async move {
+        let watch = async move {
             let _permit = permit;
             watch.await?;
             Ok(Answer::Nothing)
-        })
+        };
+        self.start(Tie::Outliving, Operation::other(watch))
     }
 
-    fn reader(&mut self, snapshot: bool) -> Result<Transaction> {
+    fn reader(&mut self, snapshot: bool) -> Result<Cow<'_, Transaction>> {
         self.admit()?;
-        Ok(if snapshot { self.client.snapshot() } else { self.client.clone() })
+        Ok(if snapshot { Cow::Owned(self.client.snapshot()) } else { Cow::Borrowed(&self.client) })
     }
 }
 
@@ -362,8 +351,8 @@ impl Session {
             true => self.after_commit.get_or_insert_with(|| self.database.client.begin()),
             false => &self.client,
         };
-        let version = client.read_version().map_ok(|version| Answer::Integer(version.0 as i64));
-        self.start(OnCancel::Abandon, version.err_into())
+        let version = client.read_version();
+        self.start(Tie::Plain, Operation::ReadVersion(version))
     }
 
     pub fn set_read_version(&mut self, version: i64) -> Result<()> {
@@ -379,9 +368,8 @@ impl Session {
         self.admit()?;
         self.progress = progress;
         let stamp = self.client.versionstamp();
-        self.start_outliving(async {
-            Ok(Answer::Key(Key::copy_from_slice(&stamp.await?.to_bytes())))
-        })
+        let stamp = async { Ok(Answer::Key(Key::copy_from_slice(&stamp.await?.to_bytes()))) };
+        self.start(Tie::Outliving, Operation::other(stamp))
     }
 
     /// -1 unless the transaction has committed writes.

@@ -9,10 +9,7 @@ use super::{
     fdb_error_t,
 };
 use crate::{
-    answer::Answer,
-    database::FDBDatabase,
-    future::{FDBFuture, OnCancel},
-    transaction::FDBTransaction,
+    answer::Answer, database::FDBDatabase, future::FDBFuture, transaction::FDBTransaction,
 };
 
 /// Spells "Ledgerline", nearly, and is far from any of FoundationDB's.
@@ -89,7 +86,7 @@ pub extern "C" fn fdb_database_get_server_protocol(
     expected: u64,
 ) -> *mut FDBFuture {
     future(|| match expected {
-        SERVER_PROTOCOL => FDBFuture::spawn(OnCancel::Abandon, std::future::pending()),
+        SERVER_PROTOCOL => FDBFuture::detached(std::future::pending()),
         _ => Ok(FDBFuture::ready(Ok(Answer::Integer(SERVER_PROTOCOL as i64)))),
     })
 }

@@ -15,14 +15,16 @@ pub type FDBCallback = Option<unsafe extern "C" fn(future: *mut FDBFuture, param
 /// Makes the future ready with error 1101, unless it is ready. A cancelled commit may still commit.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn fdb_future_cancel(future: *mut FDBFuture) {
-    status(|| unsafe { handle(future) }.map(FDBFuture::cancel));
+    status(|| unsafe { share(future) }.map(FDBFuture::cancel));
 }
 
 /// Cancels the future and frees it. A callback that has not run yet still runs.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn fdb_future_destroy(future: *mut FDBFuture) {
     unsafe {
-        fdb_future_cancel(future);
+        if fdb_future_is_ready(future) == 0 {
+            fdb_future_cancel(future);
+        }
         destroy(future);
     }
 }

@@ -5,7 +5,13 @@
 //! milliseconds, and when all are slow, nobody adds to their load. The wait doubles with each request
 //! in flight, or a client that knows no latencies yet would go round all the proxies.
 
-use std::{cmp::Reverse, pin::Pin, sync::Arc, task::Poll, time::Duration};
+use std::{
+    cmp::Reverse,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll},
+    time::Duration,
+};
 
 use futures::future::poll_fn;
 use ledgerline_protocol::messages::Call;
@@ -47,11 +53,18 @@ pub(super) struct Timeouts {
     pub last_hope: Duration,
 }
 
+/// How a request that the caller sent by itself came to nothing.
+pub(super) enum Miss<R: Call, E> {
+    Overdue(Flight<R>),
+    Failed { index: usize, excuse: Option<E> },
+}
+
 pub(super) async fn ask<R: Call, T, E>(
     runtime: &Runtime,
     servers: &[Arc<Server>],
     home: Option<usize>,
     request: &R,
+    miss: Option<Miss<R, E>>,
     time_limit: Timeouts,
     judge: impl Fn(R::Reply) -> Reply<T, E>,
 ) -> Outcome<T, E> {
@@ -59,32 +72,38 @@ pub(super) async fn ask<R: Call, T, E>(
     let mut queue = worst_first(servers, home, now);
     let mut flights = Flights::<R> { runtime, flights: SmallVec::new() };
     let mut excuses = Vec::new();
+    match miss {
+        Some(Miss::Overdue(flight)) => {
+            queue.retain(|(_, other)| *other != flight.index);
+            flights.flights.push(flight);
+            flights.mark_overdue();
+        }
+        Some(Miss::Failed { index, excuse }) => {
+            queue.retain(|(_, other)| *other != index);
+            excuses.push(excuse);
+        }
+        None => {}
+    }
     loop {
         if let Some((_, index)) = queue.pop() {
-            let in_flight_entry = InFlight::begin(&servers[index], now);
-            flights.flights.push(Flight {
-                index,
-                in_flight_entry,
-                reply: servers[index].peer.call(request),
-            });
+            flights.flights.push(Flight::send(servers, index, request, now));
         } else if flights.flights.is_empty() {
             return Outcome { answer: None, excuses };
         }
         let wait = match queue.last() {
             Some((next, _)) => {
                 let doublings = (flights.flights.len() - 1).min(HEDGE_DOUBLINGS_MAX);
-                Some(time_limit.hedge * (1 << doublings) + hedge_delay(next))
+                Some(time_limit.hedge * (1 << doublings) + delay_before(next))
             }
             None => (!excuses.is_empty()).then_some(time_limit.last_hope),
         };
         let landed = match wait {
-            Some(wait) => flights.next_within(wait, now, time_limit.renewals).await,
+            Some(wait) => flights.next_before(Deadline::new(now, wait, time_limit.renewals)).await,
             None => Some(flights.next().await),
         };
         now = runtime.now();
-        let Some((Flight { index, in_flight_entry, .. }, reply)) = landed else {
-            probe("client: a request was overdue");
-            flights.flights.iter_mut().for_each(|flight| flight.in_flight_entry.mark_overdue());
+        let Some((flight, reply)) = landed else {
+            flights.mark_overdue();
             if queue.is_empty() {
                 return Outcome { answer: None, excuses };
             }
@@ -92,13 +111,12 @@ pub(super) async fn ask<R: Call, T, E>(
         };
         excuses.push(match reply.map(&judge) {
             Ok(Reply::Answer(answer)) => {
-                in_flight_entry.succeed(now);
-                return Outcome { answer: Some((answer, index)), excuses };
+                return Outcome { answer: Some((answer, flight.succeed(now))), excuses };
             }
             Ok(Reply::Excuse(excuse)) => Some(excuse),
             Err(_) => None,
         });
-        in_flight_entry.fail(now);
+        flight.fail(now);
     }
 }
 
@@ -115,15 +133,73 @@ pub(super) fn worst_first(
     queue
 }
 
-fn hedge_delay(next: &Standing) -> Duration {
+/// What the wait for a hedge grows by, given the server that would be asked.
+pub(super) fn delay_before(next: &Standing) -> Duration {
     let doubt = if next.is_suspect { SUSPECT_DELAY } else { Duration::ZERO };
     next.latency * LATENCIES_BEFORE_HEDGE + doubt
 }
 
-struct Flight<R: Call> {
+/// When to ask the next server.
+pub(super) struct Deadline {
+    since: Instant,
+    wait: Duration,
+    renewals_left: u32,
+}
+
+impl Deadline {
+    pub fn new(now: Instant, wait: Duration, renewals: u32) -> Self {
+        Self { since: now, wait, renewals_left: renewals }
+    }
+
+    pub fn at(&self) -> Instant {
+        self.since + self.wait
+    }
+
+    /// For a deadline that has passed. It begins again if a server of `flights` is only busy.
+    pub fn renew<'a, R: Call + 'a>(
+        &mut self,
+        now: Instant,
+        flights: impl IntoIterator<Item = &'a Flight<R>>,
+    ) -> bool {
+        // Earlier answers may have been on their way before the server fell silent.
+        let lately = self.since + self.wait / 2;
+        let is_busy = |flight: &Flight<R>| flight.entry.has_server_answered_since(lately);
+        let is_renewed = self.renewals_left > 0 && flights.into_iter().any(is_busy);
+        if is_renewed {
+            (self.since, self.renewals_left) = (now, self.renewals_left - 1);
+        }
+        is_renewed
+    }
+}
+
+/// A request that one server has not answered yet.
+pub(super) struct Flight<R: Call> {
     index: usize,
-    in_flight_entry: InFlight,
+    entry: InFlight,
     reply: PendingReply<R::Reply>,
+}
+
+impl<R: Call> Flight<R> {
+    pub fn send(servers: &[Arc<Server>], index: usize, request: &R, now: Instant) -> Self {
+        let entry = InFlight::begin(&servers[index], now);
+        Self { index, entry, reply: servers[index].peer.call(request) }
+    }
+
+    pub fn poll(&mut self, cx: &mut Context<'_>) -> Poll<Result<R::Reply, RpcError>> {
+        Pin::new(&mut self.reply).poll(cx)
+    }
+
+    /// Returns the server's index.
+    pub fn succeed(self, now: Instant) -> usize {
+        self.entry.succeed(now);
+        self.index
+    }
+
+    /// Returns the server's index.
+    pub fn fail(self, now: Instant) -> usize {
+        self.entry.fail(now);
+        self.index
+    }
 }
 
 struct Flights<'a, R: Call> {
@@ -132,34 +208,29 @@ struct Flights<'a, R: Call> {
 }
 
 impl<R: Call> Flights<'_, R> {
-    async fn next_within(
+    fn mark_overdue(&mut self) {
+        probe("client: a request was overdue");
+        self.flights.iter_mut().for_each(|flight| flight.entry.mark_overdue());
+    }
+
+    async fn next_before(
         &mut self,
-        wait: Duration,
-        mut since: Instant,
-        renewals: u32,
+        mut deadline: Deadline,
     ) -> Option<(Flight<R>, Result<R::Reply, RpcError>)> {
-        for _ in 0..=renewals {
-            if let Ok(landed) = self.runtime.timeout(wait, self.next()).await {
+        loop {
+            if let Ok(landed) = self.runtime.timeout(deadline.wait, self.next()).await {
                 return Some(landed);
             }
-            // Earlier answers may have been on their way before the server fell silent.
-            let lately = since + wait / 2;
-            if !self
-                .flights
-                .iter()
-                .any(|flight| flight.in_flight_entry.has_server_answered_since(lately))
-            {
-                break;
+            if !deadline.renew(self.runtime.now(), &self.flights) {
+                return None;
             }
-            since = self.runtime.now();
         }
-        None
     }
 
     async fn next(&mut self) -> (Flight<R>, Result<R::Reply, RpcError>) {
         poll_fn(|cx| {
             for index in 0..self.flights.len() {
-                if let Poll::Ready(reply) = Pin::new(&mut self.flights[index].reply).poll(cx) {
+                if let Poll::Ready(reply) = self.flights[index].poll(cx) {
                     return Poll::Ready((self.flights.remove(index), reply));
                 }
             }
@@ -172,13 +243,13 @@ impl<R: Call> Flights<'_, R> {
 impl<R: Call> Drop for Flights<'_, R> {
     /// An overdue request is seen through, since its server is avoided until it ends.
     fn drop(&mut self) {
-        while let Some(Flight { in_flight_entry, reply, .. }) = self.flights.pop() {
-            if in_flight_entry.is_overdue() {
+        while let Some(Flight { entry, reply, .. }) = self.flights.pop() {
+            if entry.is_overdue() {
                 let runtime = self.runtime.clone();
                 self.runtime.spawn(async move {
                     match reply.await {
-                        Ok(_) => in_flight_entry.succeed(runtime.now()),
-                        Err(_) => in_flight_entry.fail(runtime.now()),
+                        Ok(_) => entry.succeed(runtime.now()),
+                        Err(_) => entry.fail(runtime.now()),
                     }
                 });
             }

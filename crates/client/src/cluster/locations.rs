@@ -76,6 +76,10 @@ impl<'a> Spot<'a> {
         }
     }
 
+    pub fn is_in(self, range: &KeyRange) -> bool {
+        self.is_below(&range.end) && !self.is_below(&range.begin)
+    }
+
     fn is_below(self, bound: &[u8]) -> bool {
         match self {
             Self::At(key) => key < bound,
@@ -154,6 +158,10 @@ impl Locations {
 
     fn runtime(&self) -> &Runtime {
         self.rpc.runtime()
+    }
+
+    pub(super) fn cached(&self, spot: Spot<'_>) -> Option<Arc<Team>> {
+        self.cache.read(|cache| cache.find(spot).cloned())
     }
 
     pub(super) async fn locate(&self, spot: Spot<'_>) -> Result<Arc<Team>> {

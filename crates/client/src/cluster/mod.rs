@@ -9,17 +9,22 @@
 //! | `server` | what is known of one server. `hedge` asks a second if the first is slow |
 //! | `pipeline` | the routes into the current generation. `links` finds out which are cut |
 //! | `views` | the nodes from which the cluster state is followed |
+//! | `locations` | the cache of the shard map |
+//! | `read_queue` | the reads that are ready to be sent, each a `request` |
 //! | `read_versions` | the transactions that wait to begin, in `waiting`'s order or for `turns` |
 //! | `commits` | the commits in doubt |
-//! | `locations` | the cache of the shard map |
-//! | `storage` | nothing: it routes reads. `shard_map` uses it to fill `locations` |
+//! | `storage` | nothing: it queues reads, and retries them. `shard_map` uses it to fill `locations` |
+//! | `dispatch` | the reads in flight |
 
 mod commits;
+mod dispatch;
 mod hedge;
 mod links;
 mod locations;
 mod pipeline;
+mod read_queue;
 mod read_versions;
+mod request;
 mod server;
 mod shard_map;
 mod storage;
@@ -35,7 +40,8 @@ use ledgerline_rpc::Rpc;
 use ledgerline_runtime::{Runtime, Signal};
 pub use locations::Location;
 pub(crate) use read_versions::ReadVersion;
-pub(crate) use storage::{Stretch, Wanted};
+pub(crate) use request::Stretch;
+pub(crate) use storage::Wanted;
 pub(crate) use turns::Claim;
 
 use self::{
@@ -95,6 +101,7 @@ impl Cluster {
             self.read_versions.serve_rounds(Priority::Batch).boxed(),
             self.read_versions.serve_rounds(Priority::Normal).boxed(),
             self.read_versions.serve_rounds(Priority::System).boxed(),
+            dispatch::send_reads(&self.storage).boxed(),
             self.shard_map.serve_lookups().boxed(),
         ];
         // Unlike a join, this polls only the loop that was woken.

@@ -183,10 +183,17 @@ impl Pipeline {
             let proxies = self.proxies().await?;
             let ask = async {
                 let request = request(proxies.ordinal);
-                let answer =
-                    hedge::ask(self.runtime(), &proxies.servers, None, &request, time_limit, judge)
-                        .await
-                        .answer;
+                let answer = hedge::ask(
+                    self.runtime(),
+                    &proxies.servers,
+                    None,
+                    &request,
+                    None,
+                    time_limit,
+                    judge,
+                )
+                .await
+                .answer;
                 if answer.is_none() {
                     backoff.wait(self.runtime()).await;
                 }

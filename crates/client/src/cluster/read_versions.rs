@@ -7,13 +7,7 @@
 //! They also set the beat of a busy client. Transactions that start together read together, so
 //! they share their wake-ups and system calls, here and on the storage servers.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use futures::{
     FutureExt, StreamExt,
@@ -28,10 +22,11 @@ use ledgerline_runtime::{Pacer, Runtime, Signal, probe, race};
 
 use super::{
     pipeline::Pipeline,
+    read_queue::ReadQueue,
     turns::{Claim, Turn, await_turn},
     waiting::{Answer, Outcome, Round, Waiting},
 };
-use crate::{Error, Result};
+use crate::Result;
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(1);
 const ROUNDS_IN_FLIGHT_MAX: usize = 64;
@@ -46,7 +41,7 @@ const HEDGE: Duration = Duration::from_millis(20);
 #[derive(Clone)]
 pub(crate) enum ReadVersion {
     Given(Version),
-    Asked(Answer),
+    Asked(Arc<Answer>),
     InTurn(Shared<BoxFuture<'static, (Outcome, Option<Turn>)>>),
 }
 
@@ -58,17 +53,25 @@ impl ReadVersion {
     async fn outcome(self) -> Outcome {
         match self {
             Self::Given(version) => Ok(version),
-            Self::Asked(round) => round.await.map_err(|_| Error::Cancelled)?,
+            Self::Asked(round) => round.wait().await.clone(),
             Self::InTurn(turn) => turn.await.0,
         }
     }
 
-    /// The outcome, if somebody has awaited it.
+    /// The outcome, if it has come. That of a turn comes only while it is awaited.
     pub fn peek(&self) -> Option<Outcome> {
         match self {
             Self::Given(version) => Some(Ok(*version)),
-            Self::Asked(round) => round.peek()?.clone().ok(),
+            Self::Asked(round) => round.peek().cloned(),
             Self::InTurn(turn) => Some(turn.peek()?.0.clone()),
+        }
+    }
+
+    /// A clone that shares nothing once the version is known, unless it holds a turn.
+    pub fn share(&self) -> Self {
+        match self {
+            Self::Asked(round) if let Some(Ok(version)) = round.peek() => Self::Given(*version),
+            _ => self.clone(),
         }
     }
 
@@ -81,32 +84,23 @@ pub(crate) struct ReadVersions {
     pipeline: Pipeline,
     /// For each priority.
     waiting: [Signal<Waiting>; 3],
-    reads_in_flight: AtomicUsize,
-}
-
-/// Counts a read as in flight until it is dropped.
-pub(super) struct ReadInFlight<'a>(&'a AtomicUsize);
-
-impl Drop for ReadInFlight<'_> {
-    fn drop(&mut self) {
-        self.0.fetch_sub(1, Relaxed);
-    }
+    /// Where the reads of a round go once it has its version.
+    read_queue: ReadQueue,
 }
 
 impl ReadVersions {
     pub(super) fn new(pipeline: Pipeline) -> Self {
         let priorities = [Priority::Batch, Priority::Normal, Priority::System];
         let waiting = priorities.map(|priority| Signal::new(Waiting::new(priority)));
-        Self { pipeline, waiting, reads_in_flight: 0.into() }
+        Self { pipeline, waiting, read_queue: ReadQueue::default() }
     }
 
     pub fn runtime(&self) -> &Runtime {
         self.pipeline.runtime()
     }
 
-    pub(super) fn begin_read(&self) -> ReadInFlight<'_> {
-        self.reads_in_flight.fetch_add(1, Relaxed);
-        ReadInFlight(&self.reads_in_flight)
+    pub(super) fn read_queue(&self) -> &ReadQueue {
+        &self.read_queue
     }
 
     /// A version at or above that of every commit acknowledged before this call.
@@ -171,7 +165,7 @@ impl ReadVersions {
             Priority::System => return,
         };
         let room = async {
-            while self.reads_in_flight.load(Relaxed) >= reads_max {
+            while self.read_queue.in_flight() >= reads_max {
                 self.runtime().sleep(HOLD_BACK_TICK).await;
             }
         };
@@ -181,7 +175,7 @@ impl ReadVersions {
     async fn serve(&self, priority: Priority, round: Round) {
         let transactions = round.transactions;
         let request = |ordinal| GetReadVersion { ordinal, priority, transactions };
-        round.answer(&self.pipeline.ask_proxies(HEDGE, request).await);
+        round.answer(&self.pipeline.ask_proxies(HEDGE, request).await, &self.read_queue);
     }
 }
 

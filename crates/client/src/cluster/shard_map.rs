@@ -13,7 +13,7 @@ use ledgerline_protocol::{
 
 use super::{
     locations::{Location, Locations, Spot},
-    read_versions::ReadVersions,
+    read_versions::{ReadVersion, ReadVersions},
     storage::{Storage, Wanted},
 };
 use crate::{Error, ErrorKind, Result, backoff::Backoff};
@@ -70,9 +70,10 @@ impl ShardMap {
         let after = KeyRange::new(pivot, SHARDS.end);
         let wanted =
             |reverse| Wanted { reverse, rows: NEIGHBOURS, bytes: usize::MAX, is_bulk: false };
+        let version = ReadVersion::Given(version);
         let (before, after) = try_join(
-            self.storage.scan(version, &before, wanted(true)),
-            self.storage.scan(version, &after, wanted(false)),
+            self.storage.scan(&version, before, wanted(true)),
+            self.storage.scan(&version, after, wanted(false)),
         )
         .await?;
         before.rows.iter().chain(&after.rows).map(|row| self.locations.decode(row)).collect()

@@ -2,11 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, channel::oneshot, future::Either, stream};
 use ledgerline_protocol::{
-    Key, KeyRange, Value, Version, key_after,
+    Key, KeyRange, Value, Version,
     messages::{
-        Call,
         proxy::Priority,
         storage::{Cut, Get, Measure, Measurement, ReadError, Scan, Watch},
     },
@@ -14,16 +13,18 @@ use ledgerline_protocol::{
 use ledgerline_runtime::{Runtime, probe, race};
 
 use super::{
-    hedge::{self, Reply, Timeouts, worst_first},
+    hedge::{self, Miss, Reply, Timeouts, worst_first},
     locations::{Location, Locations, Spot, Team},
     pipeline::Pipeline,
-    read_versions::ReadVersions,
+    read_queue::{Read, ReadQueue, Reads},
+    read_versions::{ReadVersion, ReadVersions},
+    request::{Request, Stretch},
 };
 use crate::{Error, ErrorKind, Result, backoff::Backoff};
 
-const HEDGE: Duration = Duration::from_millis(4);
+pub(super) const HEDGE: Duration = Duration::from_millis(4);
 const HEDGE_FROM_FIRST: Duration = Duration::from_millis(100);
-const HEDGE_RENEWALS: u32 = 3;
+pub(super) const HEDGE_RENEWALS: u32 = 3;
 /// Doubles with each round, in case the silent replica is only slow and is the only one left.
 const LAST_HOPE_FIRST: Duration = Duration::from_millis(20);
 const RETRY: Backoff = Backoff::from_millis(2, 200);
@@ -38,7 +39,7 @@ const WATCH_RETRY: Backoff = Backoff::from_millis(5, 1000);
 
 /// Which of a shard's replicas to ask, while all are well.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Prefer {
+pub(super) enum Prefer {
     Quickest,
     /// Replicas sample sizes differently. Only one replica's estimates of the parts of a range add
     /// up to its estimate of the whole, and programs count on that.
@@ -54,13 +55,8 @@ pub(crate) struct Wanted {
     pub is_bulk: bool,
 }
 
-/// All the rows of the first part of a range.
-pub(crate) struct Stretch {
-    /// In the order of the scan.
-    pub rows: Vec<(Key, Value)>,
-    /// The bound at which the rest of the range begins, or in reverse, ends.
-    pub reached: Key,
-}
+/// The team that a read was first sent to, and what came of that.
+pub(super) type Tried<R> = (Arc<Team>, Miss<R, ReadError>);
 
 #[derive(Clone)]
 pub(crate) struct Storage {
@@ -78,41 +74,79 @@ impl Storage {
         Self { pipeline, read_versions, locations }
     }
 
-    fn runtime(&self) -> &Runtime {
+    pub(super) fn runtime(&self) -> &Runtime {
         self.pipeline.runtime()
     }
 
-    pub async fn get(&self, version: Version, key: Key) -> Result<Option<Value>> {
-        let request = |_: &Team| Get { version, key: key.clone() };
-        Ok(self.read(Spot::At(&key), Prefer::Quickest, request, |reply| reply).await?.0)
+    pub(super) fn queue(&self) -> &ReadQueue {
+        self.read_versions.read_queue()
     }
 
-    /// One request's worth of `range`, which must not be empty. It ends at a shard's bound, if not
-    /// before.
-    pub async fn scan(
+    pub(super) fn locations(&self) -> &Locations {
+        &self.locations
+    }
+
+    /// The read leaves as soon as its version is known, whether or not the result is awaited.
+    pub fn get(
         &self,
-        version: Version,
-        range: &KeyRange,
-        wanted: Wanted,
-    ) -> Result<Stretch> {
-        let Wanted { reverse, rows, bytes, is_bulk } = wanted;
-        let spot = if reverse { Spot::Before(&range.end) } else { Spot::At(&range.begin) };
-        let request = |team: &Team| Scan {
-            version,
-            range: range.intersection(&team.range).expect("the team has the scan's first key"),
-            reverse,
-            rows_max: u32::try_from(rows).unwrap_or(u32::MAX),
-            bytes_max: bytes.min(SCAN_BYTES_MAX) as u32,
-            is_bulk,
+        version: &ReadVersion,
+        key: Key,
+    ) -> impl Future<Output = Result<(Key, Option<Value>)>> + Unpin + use<> {
+        self.submit(version, |reads, version, reply| {
+            reads.gets.push(Read { request: Get { version, key }, reply });
+        })
+    }
+
+    /// Likewise, one request's worth of `range`, which must not be empty. It ends at a shard's
+    /// bound, if not before.
+    pub fn scan(
+        &self,
+        version: &ReadVersion,
+        range: KeyRange,
+        Wanted { reverse, rows, bytes, is_bulk }: Wanted,
+    ) -> impl Future<Output = Result<Stretch>> + Unpin + use<> {
+        let rows_max = u32::try_from(rows).unwrap_or(u32::MAX);
+        let bytes_max = bytes.min(SCAN_BYTES_MAX) as u32;
+        self.submit(version, move |reads, version, reply| {
+            let request = Scan { version, range, reverse, rows_max, bytes_max, is_bulk };
+            reads.scans.push(Read { request, reply });
+        })
+    }
+
+    fn submit<T: Send + 'static, F>(
+        &self,
+        version: &ReadVersion,
+        add: F,
+    ) -> impl Future<Output = Result<T>> + Unpin + use<T, F>
+    where
+        F: FnOnce(&mut Reads, Version, oneshot::Sender<Result<T>>) + Send + 'static,
+    {
+        let (reply, replied) = oneshot::channel();
+        // The task that sends reads drops them only if it panics.
+        let replied = replied.map(|result| result.unwrap_or(Err(Error::Broken)));
+        let mut add = move |reads: &mut Reads, version| add(reads, version, reply);
+        let known = match version {
+            ReadVersion::Given(version) => Some(Ok(*version)),
+            ReadVersion::Asked(answer) => match answer.hold_reads(add) {
+                Ok(()) => return Either::Left(replied),
+                Err((outcome, unused)) => {
+                    add = unused;
+                    Some(outcome)
+                }
+            },
+            ReadVersion::InTurn(_) => version.peek(),
         };
-        let (found, team) = self.read(spot, Prefer::Quickest, request, |reply| reply).await?;
-        let reached = match (found.rows.last().filter(|_| found.more), reverse) {
-            (Some((last, _)), false) => key_after(last),
-            (Some((last, _)), true) => last.clone(),
-            (None, false) => (&range.end).min(&team.range.end).clone(),
-            (None, true) => (&range.begin).max(&team.range.begin).clone(),
+        if let Some(Ok(version)) = known {
+            self.queue().add(|reads| add(reads, version));
+            return Either::Left(replied);
+        }
+        let (version, read_versions) = (version.clone(), self.read_versions.clone());
+        let later = async move {
+            let version = version.get().await?;
+            read_versions.read_queue().add(|reads| add(reads, version));
+            replied.await
         };
-        Ok(Stretch { rows: found.rows, reached })
+        Either::Right(later.boxed())
     }
 
     /// Estimates for each shard's part of `range`, in order. A server measures what it has without
@@ -124,41 +158,40 @@ impl Storage {
         cut: Option<Cut>,
     ) -> Result<Vec<(KeyRange, Measurement)>> {
         let parts: Vec<_> = shards.iter().filter_map(|s| s.range.intersection(range)).collect();
-        let measure = |part: KeyRange| async move {
-            let request = |_: &Team| Measure { ranges: vec![part.clone()], cut };
-            let only = |mut all: Vec<Measurement>| all.pop().ok_or(ReadError::NotHere);
-            let (measurement, _) =
-                self.read(Spot::At(&part.begin), Prefer::First, request, only).await?;
-            Ok((part, measurement))
-        };
+        let measure = |part| self.read(Measure { ranges: vec![part], cut }, Prefer::First, None);
         stream::iter(parts).map(measure).buffered(MEASURES_AT_ONCE).try_collect().await
     }
 
-    async fn read<R: Call, T>(
+    /// Asks until a replica answers, or there is no hope at this version.
+    pub(super) async fn read<R: Request>(
         &self,
-        spot: Spot<'_>,
+        request: R,
         prefer: Prefer,
-        request: impl Fn(&Team) -> R,
-        unwrap: impl Fn(R::Reply) -> Result<T, ReadError>,
-    ) -> Result<(T, Arc<Team>)> {
-        let judge = |reply| unwrap(reply).map_or_else(Reply::Excuse, Reply::Answer);
+        mut tried: Option<Tried<R>>,
+    ) -> Result<R::Output> {
+        let judge = |reply| R::unwrap(reply).map_or_else(Reply::Excuse, Reply::Answer);
+        let spot = request.spot();
         let hedge = if prefer == Prefer::First { HEDGE_FROM_FIRST } else { HEDGE };
         let mut time_limit =
             Timeouts { hedge, renewals: HEDGE_RENEWALS, last_hope: LAST_HOPE_FIRST };
         let (mut backoff, mut failing_since) = (RETRY, None);
         loop {
-            let team = self.locations.locate(spot).await?;
+            let (team, miss) = match tried.take() {
+                Some((team, miss)) => (team, Some(miss)),
+                None => (self.locations.locate(spot).await?, None),
+            };
             let home = if prefer == Prefer::First { Some(0) } else { self.locations.home(&team) };
-            let in_flight = self.read_versions.begin_read();
+            let in_flight = self.queue().begin_read();
+            let (servers, part) = (&team.servers, request.within(&team.range));
             let outcome =
-                hedge::ask(self.runtime(), &team.servers, home, &request(&team), time_limit, judge)
-                    .await;
+                hedge::ask(self.runtime(), servers, home, &*part, miss, time_limit, judge);
+            let outcome = outcome.await;
             drop(in_flight);
             if !outcome.excuses.is_empty() {
                 self.locations.recheck(spot, &team);
             }
             if let Some((answer, _)) = outcome.answer {
-                return Ok((answer, team));
+                return Ok(request.finish(answer, &team.range));
             }
             // Not on the first replica's word: one that is short of memory keeps a shorter window.
             if outcome.excuses.contains(&Some(ReadError::TooOld)) {

@@ -2,22 +2,42 @@
 //!
 //! Retries have waited once already, and go ahead of first attempts.
 
-use std::collections::VecDeque;
+use std::{
+    collections::VecDeque,
+    sync::{Arc, OnceLock},
+    task::{Poll, Waker},
+};
 
-use futures::{FutureExt, channel::oneshot, future::Shared};
+use futures::future::poll_fn;
 use ledgerline_protocol::{
     Version,
     messages::proxy::{GetReadVersion, Priority},
 };
+use parking_lot::Mutex;
 
-use crate::error::Setback;
+use super::read_queue::{ReadQueue, Reads};
+use crate::{Error, error::Setback};
 
 /// A round's transactions all read at once, and others queue behind them, so rounds of batch
 /// priority are small.
 const BATCH_TRANSACTIONS_MAX: u32 = 8;
 
 pub(super) type Outcome = Result<Version, Setback>;
-pub(super) type Answer = Shared<oneshot::Receiver<Outcome>>;
+
+/// The read version that a group of transactions will get.
+#[derive(Default)]
+pub(crate) struct Answer {
+    /// Set under the lock of `waiters`, and read without.
+    outcome: OnceLock<Outcome>,
+    waiters: Mutex<Waiters>,
+}
+
+#[derive(Default)]
+struct Waiters {
+    tasks: Vec<Waker>,
+    /// They go to the read queue without waking their readers.
+    reads: Reads,
+}
 
 pub(super) struct Waiting {
     round_transactions_max: u32,
@@ -29,8 +49,7 @@ pub(super) struct Waiting {
 /// Transactions that came together, and will share an answer.
 struct Group {
     transactions: u32,
-    sender: oneshot::Sender<Outcome>,
-    answer: Answer,
+    answer: Arc<Answer>,
 }
 
 /// Those for whom one request is sent.
@@ -58,11 +77,11 @@ impl Waiting {
         self.first_attempts.len() > 1 || self.retries.len() > 1
     }
 
-    pub fn join(&mut self) -> Answer {
+    pub fn join(&mut self) -> Arc<Answer> {
         join_last(&mut self.first_attempts, self.round_transactions_max)
     }
 
-    pub fn join_again(&mut self) -> Answer {
+    pub fn join_again(&mut self) -> Arc<Answer> {
         join_last(&mut self.retries, self.round_transactions_max)
     }
 
@@ -83,11 +102,10 @@ impl Waiting {
     }
 }
 
-fn join_last(groups: &mut VecDeque<Group>, transactions_max: u32) -> Answer {
+fn join_last(groups: &mut VecDeque<Group>, transactions_max: u32) -> Arc<Answer> {
     if groups.back().is_none_or(|group| group.transactions == transactions_max) {
         while groups.pop_front_if(|group| group.is_abandoned()).is_some() {}
-        let (sender, receiver) = oneshot::channel();
-        groups.push_back(Group { transactions: 0, sender, answer: receiver.shared() });
+        groups.push_back(Group { transactions: 0, answer: Arc::default() });
     }
     let group = groups.back_mut().expect("one was just added");
     group.transactions += 1;
@@ -96,13 +114,76 @@ fn join_last(groups: &mut VecDeque<Group>, transactions_max: u32) -> Answer {
 
 impl Group {
     fn is_abandoned(&self) -> bool {
-        self.answer.strong_count() == Some(1)
+        Arc::strong_count(&self.answer) == 1
+    }
+}
+
+impl Drop for Group {
+    /// Nobody is left waiting, even by a panic.
+    fn drop(&mut self) {
+        self.answer.set(Err(Error::Cancelled.into())).fail(&Error::Cancelled);
     }
 }
 
 impl Round {
-    pub fn answer(self, outcome: &Outcome) {
-        self.groups.into_iter().for_each(|group| _ = group.sender.send(outcome.clone()));
+    pub fn answer(self, outcome: &Outcome, queue: &ReadQueue) {
+        for group in self.groups {
+            let reads = group.answer.set(outcome.clone());
+            match outcome {
+                Ok(version) => queue.add_at(*version, reads),
+                Err(setback) => reads.fail(&setback.error),
+            }
+        }
+    }
+}
+
+impl Answer {
+    pub(super) fn peek(&self) -> Option<&Outcome> {
+        self.outcome.get()
+    }
+
+    pub(super) async fn wait(&self) -> &Outcome {
+        let mut place = None;
+        poll_fn(|cx| {
+            if let Some(outcome) = self.peek() {
+                return Poll::Ready(outcome);
+            }
+            let tasks = &mut self.waiters.lock().tasks;
+            if let Some(outcome) = self.peek() {
+                return Poll::Ready(outcome);
+            }
+            let place = *place.get_or_insert(tasks.len());
+            match tasks.get_mut(place) {
+                Some(task) => task.clone_from(cx.waker()),
+                None => tasks.push(cx.waker().clone()),
+            }
+            Poll::Pending
+        })
+        .await
+    }
+
+    /// Has `add` put reads among those that will get this version in place of the one that it is
+    /// given. If that is too late, `add` comes back with the outcome.
+    pub(super) fn hold_reads<F: FnOnce(&mut Reads, Version)>(
+        &self,
+        add: F,
+    ) -> Result<(), (Outcome, F)> {
+        let mut waiters = self.waiters.lock();
+        if let Some(outcome) = self.peek() {
+            return Err((outcome.clone(), add));
+        }
+        add(&mut waiters.reads, Version::default());
+        Ok(())
+    }
+
+    /// The first outcome stands. Returns the reads that were held.
+    fn set(&self, outcome: Outcome) -> Reads {
+        let mut waiters = self.waiters.lock();
+        _ = self.outcome.set(outcome);
+        let Waiters { tasks, reads } = std::mem::take(&mut *waiters);
+        drop(waiters);
+        tasks.into_iter().for_each(Waker::wake);
+        reads
     }
 }
 
@@ -113,16 +194,16 @@ mod tests {
     const FULL: usize = GetReadVersion::TRANSACTIONS_MAX as usize;
 
     /// Serves everybody, each round with the next version.
-    fn versions(mut waiting: Waiting, answers: Vec<Answer>) -> Vec<u64> {
+    fn versions(mut waiting: Waiting, answers: Vec<Arc<Answer>>) -> Vec<u64> {
         let mut version = 0;
         while !waiting.is_empty() {
             for round in waiting.next_rounds() {
                 assert!(round.transactions as usize <= FULL);
                 version += 1;
-                round.answer(&Ok(Version(version)));
+                round.answer(&Ok(Version(version)), &ReadQueue::default());
             }
         }
-        let outcomes = answers.into_iter().map(|answer| answer.now_or_never().unwrap().unwrap());
+        let outcomes = answers.into_iter().map(|answer| answer.peek().unwrap().clone());
         outcomes.map(|outcome| outcome.ok().unwrap().0).collect()
     }
 

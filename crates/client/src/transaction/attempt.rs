@@ -80,7 +80,7 @@ impl Attempt {
             None if self.is_retry => cluster.read_versions.ask_again(options.priority),
             None => cluster.read_versions.ask(options.priority),
         };
-        self.read_version.get_or_insert_with(ask).clone()
+        self.read_version.get_or_insert_with(ask).share()
     }
 
     /// The writes so far, as far as they matter to a read within `reach`.

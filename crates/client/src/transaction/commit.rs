@@ -191,10 +191,13 @@ async fn watched_values(
     if watches.is_empty() {
         return Ok(Vec::new());
     }
-    let value = |watch: &UnarmedWatch| {
-        value_of(ticket, version.clone(), watch.key.clone(), watch.effect.clone())
-    };
-    try_join_all(watches.iter().map(value)).await
+    let values = ticket.with_attempt(|attempt| {
+        let value = |watch: &UnarmedWatch| {
+            value_of(ticket.clone(), attempt, version, &watch.key, watch.effect.clone())
+        };
+        Vec::from_iter(watches.iter().map(value))
+    });
+    try_join_all(values?).await
 }
 
 fn conclude(attempt: &mut Attempt, result: Outcome) {

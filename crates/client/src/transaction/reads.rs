@@ -7,6 +7,7 @@ use std::pin::pin;
 
 use futures::{
     StreamExt, TryStreamExt,
+    future::ready,
     stream::{self, BoxStream},
 };
 use ledgerline_protocol::{ConflictRange, METADATA_VERSION_KEY, messages::storage::Cut};
@@ -36,15 +37,12 @@ impl Transaction {
     }
 
     fn get_value(&self, key: &[u8]) -> Pending<Option<Value>> {
-        self.operate(|ticket, attempt, options| {
+        let started = self.prepare(|ticket, attempt, options| {
             let effect = self.read_key(key, attempt, options)?;
             let version = attempt.read_version(ticket.cluster(), options);
-            let key = Key::copy_from_slice(key);
-            Ok(async move {
-                let value = ticket.in_time(pin!(value_of(&ticket, version, key, effect))).await;
-                ticket.end_read(value, |_| {})
-            })
-        })
+            Ok(value_of(ticket, attempt, &version, key, effect))
+        });
+        started.unwrap_or_else(|error| Box::pin(ready(Err(error))))
     }
 
     /// Notes a read of `key`, and returns what the transaction has done to that key.
@@ -214,19 +212,32 @@ impl Transaction {
     }
 }
 
-pub(super) async fn value_of(
-    ticket: &Ticket,
-    version: ReadVersion,
-    key: Key,
+/// The value of `key` with the transaction's `effect` on it. If that takes a read from storage, it
+/// begins now.
+pub(super) fn value_of(
+    ticket: Ticket,
+    attempt: &Attempt,
+    version: &ReadVersion,
+    key: &[u8],
     effect: Option<Effect>,
-) -> Result<Option<Value>> {
-    let stored = match &effect {
-        Some(effect) if effect.is_settled() => None,
-        _ => ticket.stored_value(&version, key).await?,
-    };
-    Ok(match effect {
+) -> Pending<Option<Value>> {
+    let is_settled = effect.as_ref().is_some_and(Effect::is_settled);
+    let apply = move |stored| match effect {
         Some(effect) => effect.over(stored),
         None => stored,
+    };
+    if let Some(stored) = if is_settled { Some(None) } else { attempt.cache.get(key) } {
+        return Box::pin(async move { ticket.with_attempt(|_| apply(stored)) });
+    }
+    let fetch = ticket.cluster().storage.get(version, Key::copy_from_slice(key));
+    Box::pin(async move {
+        let fetched = ticket.in_time(fetch).await;
+        let (_, stored) = ticket.end_read(fetched, |attempt, (key, stored)| {
+            if ticket.caches_reads {
+                attempt.cache.insert_key(key, stored.as_deref());
+            }
+        })?;
+        Ok(apply(stored))
     })
 }
 
@@ -271,7 +282,7 @@ impl RangeRead {
 
     fn end<T>(&mut self, result: Result<T>) -> Result<T> {
         let mut is_counted = !self.conflicts || self.unfinished.is_some();
-        let output = self.ticket.clone().end_read(result, |attempt| {
+        let output = self.ticket.clone().end_read(result, |attempt, _| {
             self.finish(attempt);
             is_counted = true;
         })?;

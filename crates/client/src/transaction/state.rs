@@ -1,7 +1,8 @@
 //! What the handles and the futures of one transaction share.
 
-use std::sync::Arc;
+use std::{sync::Arc, task::Poll};
 
+use futures::{FutureExt, future::poll_fn};
 use ledgerline_protocol::messages::storage::{Cut, Measurement};
 use ledgerline_runtime::{Instant, Runtime};
 use parking_lot::Mutex;
@@ -11,7 +12,7 @@ use super::{
     retry_delay::Retries,
 };
 use crate::{
-    Error, Key, KeyRange, Options, Result, Value,
+    Error, KeyRange, Options, Result,
     cluster::{Cluster, ReadVersion, Stretch, Wanted},
     connection::Connection,
 };
@@ -65,12 +66,21 @@ impl Ticket {
         self.shared.cluster()
     }
 
-    /// Gives up on `work` at the transaction's deadline. It comes pinned, so that it is not
-    /// copied into this future, which would double the size of every operation.
-    pub async fn in_time<T>(&self, work: impl Future<Output = Result<T>> + Unpin) -> Result<T> {
-        let Some(deadline) = self.deadline else { return work.await };
-        let runtime = self.cluster().runtime();
-        runtime.timeout(deadline - runtime.now(), work).await.unwrap_or(Err(Error::TimedOut))
+    /// Gives up on `work` at the transaction's deadline. Every operation holds this future, so it
+    /// is kept small: `work` comes pinned, and the timer is made only when it is needed.
+    pub fn in_time<T>(
+        &self,
+        mut work: impl Future<Output = Result<T>> + Unpin,
+    ) -> impl Future<Output = Result<T>> {
+        let mut timer = None;
+        poll_fn(move |cx| match (work.poll_unpin(cx), self.deadline) {
+            (Poll::Pending, Some(deadline)) => {
+                let runtime = self.shared.runtime();
+                let timer = timer.get_or_insert_with(|| runtime.sleep(deadline - runtime.now()));
+                timer.poll_unpin(cx).map(|()| Err(Error::TimedOut))
+            }
+            (poll, _) => poll,
+        })
     }
 
     /// Fails if the operation's attempt is over.
@@ -78,20 +88,6 @@ impl Ticket {
         let mut state = self.shared.state.lock();
         let is_current = state.attempt_number == self.attempt_number;
         is_current.then(|| change(&mut state.attempt)).ok_or(Error::Cancelled)
-    }
-
-    /// From the read cache, or else from storage.
-    pub async fn stored_value(&self, version: &ReadVersion, key: Key) -> Result<Option<Value>> {
-        if let Some(value) = self.with_attempt(|attempt| attempt.cache.get(&key))? {
-            return Ok(value);
-        }
-        let version = version.clone().get().await?;
-        // Boxed only now, and so by the thread that will use it, which keeps its memory warm.
-        let value = Box::pin(self.cluster().storage.get(version, key.clone())).await?;
-        if self.caches_reads {
-            self.with_attempt(|attempt| attempt.cache.insert_key(&key, value.as_deref()))?;
-        }
-        Ok(value)
     }
 
     /// The first part of `range`, from the read cache or else from storage.
@@ -104,18 +100,17 @@ impl Ticket {
         if let Some(found) = self.with_attempt(|attempt| attempt.cache.scan(range, wanted))? {
             return Ok(found);
         }
-        let version = version.clone().get().await?;
-        let found = Box::pin(self.cluster().storage.scan(version, range, wanted)).await?;
+        let found = self.cluster().storage.scan(version, range.clone(), wanted).await?;
         if self.caches_reads {
             self.with_attempt(|attempt| attempt.cache.insert_scan(range, &found, wanted.reverse))?;
         }
         Ok(found)
     }
 
-    pub fn end_read<T>(&self, result: Result<T>, note: impl FnOnce(&mut Attempt)) -> Result<T> {
+    pub fn end_read<T>(&self, result: Result<T>, note: impl FnOnce(&mut Attempt, &T)) -> Result<T> {
         self.with_attempt(|attempt| match (&attempt.phase, &result) {
             (Phase::Sealed { .. }, _) | (_, Err(Error::Unreadable)) => {}
-            (Phase::Open, Ok(_)) => note(attempt),
+            (Phase::Open, Ok(found)) => note(attempt, found),
             (Phase::Open, Err(error)) => attempt.spoil(error.clone()),
         })?;
         result

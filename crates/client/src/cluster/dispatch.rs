@@ -1,0 +1,172 @@
+//! The task that sends the queued gets and scans, and hands out their replies.
+//!
+//! Nearly every read is answered by the first replica that is asked, and in time. Such a read takes
+//! one small [`FirstTry`] here, and no timer of its own. Any other goes on to [`Storage::read`].
+
+use std::{
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll},
+};
+
+use futures::{
+    FutureExt, StreamExt,
+    future::{BoxFuture, poll_fn},
+    stream::FuturesUnordered,
+};
+use ledgerline_protocol::messages::storage::{Get, Scan};
+use ledgerline_rpc::RpcError;
+use ledgerline_runtime::{Instant, race};
+
+use super::{
+    hedge::{self, Deadline, Flight, Miss, worst_first},
+    locations::Team,
+    read_queue::{Read, ReadInFlight, Reads},
+    request::Request,
+    storage::{HEDGE, HEDGE_RENEWALS, Prefer, Storage, Tried},
+};
+
+/// A read that one replica has been asked for.
+struct FirstTry<'a, R: Request> {
+    read: Read<R>,
+    team: Arc<Team>,
+    flight: Flight<R>,
+    /// `None` if there is no other replica.
+    hedge: Option<Deadline>,
+    _counted: ReadInFlight<'a>,
+}
+
+/// Ends with the reply. It is empty from then on.
+struct Awaited<'a, R: Request>(Option<FirstTry<'a, R>>);
+
+/// The reads of one kind that are under way.
+struct Lane<'a, R: Request> {
+    storage: &'a Storage,
+    first_tries: FuturesUnordered<Awaited<'a, R>>,
+    retries: FuturesUnordered<BoxFuture<'a, ()>>,
+}
+
+/// It never ends.
+pub(super) async fn send_reads(storage: &Storage) {
+    let (mut gets, mut scans) = (Lane::<Get>::new(storage), Lane::<Scan>::new(storage));
+    let (runtime, mut queued) = (storage.runtime(), Reads::default());
+    let mut timer: Option<BoxFuture<'static, ()>> = None;
+    poll_fn(|cx| {
+        let now = runtime.now();
+        storage.queue().take(&mut queued, cx);
+        gets.send(&mut queued.gets, now);
+        scans.send(&mut queued.scans, now);
+        gets.poll_replies(now, cx);
+        scans.poll_replies(now, cx);
+        loop {
+            if gets.first_tries.is_empty() && scans.first_tries.is_empty() {
+                timer = None;
+                break;
+            }
+            if timer.get_or_insert_with(|| runtime.sleep(HEDGE)).poll_unpin(cx).is_pending() {
+                break;
+            }
+            // No read that is sent meanwhile will be overdue sooner than this.
+            let latest = now + HEDGE;
+            let next = gets.hedge_overdue(now, latest).min(scans.hedge_overdue(now, latest));
+            timer = Some(runtime.sleep(next - now));
+            // Those that stay must be polled again, to be woken by their replies.
+            cx.waker().wake_by_ref();
+        }
+        gets.poll_retries(cx);
+        scans.poll_retries(cx);
+        Poll::Pending
+    })
+    .await
+}
+
+impl<'a, R: Request> Lane<'a, R> {
+    fn new(storage: &'a Storage) -> Self {
+        Self { storage, first_tries: FuturesUnordered::new(), retries: FuturesUnordered::new() }
+    }
+
+    fn send(&mut self, reads: &mut Vec<Read<R>>, now: Instant) {
+        let locations = self.storage.locations();
+        // A transaction's reads follow each other, and are mostly of one shard.
+        let mut last: Option<Arc<Team>> = None;
+        for read in reads.drain(..) {
+            let spot = read.request.spot();
+            last = last.filter(|team| spot.is_in(&team.range)).or_else(|| locations.cached(spot));
+            let Some(team) = last.clone() else {
+                self.retry(read, None);
+                continue;
+            };
+            let mut ranked = worst_first(&team.servers, locations.home(&team), now);
+            let (_, best) = ranked.pop().expect("a team has a server");
+            let flight = Flight::send(&team.servers, best, &*read.request.within(&team.range), now);
+            let hedge = ranked.last().map(|(next, _)| {
+                Deadline::new(now, HEDGE + hedge::delay_before(next), HEDGE_RENEWALS)
+            });
+            let _counted = self.storage.queue().begin_read();
+            self.first_tries.push(Awaited(Some(FirstTry { read, team, flight, hedge, _counted })));
+        }
+    }
+
+    fn poll_replies(&mut self, now: Instant, cx: &mut Context<'_>) {
+        while let Poll::Ready(Some((first, reply))) = self.first_tries.poll_next_unpin(cx) {
+            let FirstTry { read, team, flight, .. } = first;
+            let excuse = match reply.map(R::unwrap) {
+                Ok(Ok(found)) => {
+                    flight.succeed(now);
+                    _ = read.reply.send(Ok(read.request.finish(found, &team.range)));
+                    continue;
+                }
+                Ok(Err(excuse)) => Some(excuse),
+                Err(_) => None,
+            };
+            let miss = Miss::Failed { index: flight.fail(now), excuse };
+            self.retry(read, Some((team, miss)));
+        }
+    }
+
+    /// Returns when the next read will be overdue, or `latest` if that is sooner.
+    fn hedge_overdue(&mut self, now: Instant, latest: Instant) -> Instant {
+        let (mut next, mut overdue) = (latest, Vec::new());
+        for Awaited(slot) in self.first_tries.iter_mut() {
+            let Some(FirstTry { hedge: Some(hedge), flight, .. }) = slot else { continue };
+            if hedge.at() > now || hedge.renew(now, [&*flight]) {
+                next = next.min(hedge.at());
+            } else {
+                overdue.extend(slot.take());
+            }
+        }
+        if !overdue.is_empty() {
+            let all = std::mem::take(&mut self.first_tries).into_iter();
+            self.first_tries = all.filter(|awaited| awaited.0.is_some()).collect();
+        }
+        for FirstTry { read, team, flight, .. } in overdue {
+            self.retry(read, Some((team, Miss::Overdue(flight))));
+        }
+        next
+    }
+
+    fn retry(&mut self, Read { request, mut reply }: Read<R>, tried: Option<Tried<R>>) {
+        let storage = self.storage;
+        self.retries.push(Box::pin(async move {
+            let reading = storage.read(request, Prefer::Quickest, tried).map(Some);
+            if let Some(output) = race(reading, reply.cancellation().map(|()| None)).await {
+                _ = reply.send(output);
+            }
+        }));
+    }
+
+    fn poll_retries(&mut self, cx: &mut Context<'_>) {
+        while let Poll::Ready(Some(())) = self.retries.poll_next_unpin(cx) {}
+    }
+}
+
+impl<R: Request> Unpin for Awaited<'_, R> {}
+
+impl<'a, R: Request> Future for Awaited<'a, R> {
+    type Output = (FirstTry<'a, R>, Result<R::Reply, RpcError>);
+
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Self::Output> {
+        let reply = self.0.as_mut().expect("polled after its end").flight.poll(cx);
+        reply.map(|reply| (self.0.take().expect("it was just polled"), reply))
+    }
+}

@@ -1,0 +1,113 @@
+//! What differs between the requests that a shard's replicas answer.
+
+use std::borrow::Cow;
+
+use ledgerline_protocol::{
+    Key, KeyRange, Value, key_after,
+    messages::{
+        Call,
+        storage::{Get, Measure, Measurement, ReadError, Rows, Scan},
+    },
+};
+
+use super::locations::Spot;
+
+pub(super) trait Request: Call + Clone + Send + Sync + 'static {
+    /// What a replica that can serve it replies.
+    type Found: Send;
+    type Output: Send + 'static;
+
+    /// Where its shard is.
+    fn spot(&self) -> Spot<'_>;
+
+    /// The part of it that lies in `shard`.
+    fn within(&self, _shard: &KeyRange) -> Cow<'_, Self> {
+        Cow::Borrowed(self)
+    }
+
+    fn unwrap(reply: Self::Reply) -> Result<Self::Found, ReadError>;
+
+    fn finish(self, found: Self::Found, shard: &KeyRange) -> Self::Output;
+}
+
+/// All the rows of the first part of a range.
+pub(crate) struct Stretch {
+    /// In the order of the scan.
+    pub rows: Vec<(Key, Value)>,
+    /// The bound at which the rest of the range begins, or in reverse, ends.
+    pub reached: Key,
+}
+
+impl Request for Get {
+    type Found = Option<Value>;
+    /// The key comes back, which spares its reader a copy.
+    type Output = (Key, Option<Value>);
+
+    fn spot(&self) -> Spot<'_> {
+        Spot::At(&self.key)
+    }
+
+    fn unwrap(reply: Self::Reply) -> Result<Self::Found, ReadError> {
+        reply
+    }
+
+    fn finish(self, found: Self::Found, _: &KeyRange) -> Self::Output {
+        (self.key, found)
+    }
+}
+
+impl Request for Scan {
+    type Found = Rows;
+    type Output = Stretch;
+
+    fn spot(&self) -> Spot<'_> {
+        if self.reverse { Spot::Before(&self.range.end) } else { Spot::At(&self.range.begin) }
+    }
+
+    fn within(&self, shard: &KeyRange) -> Cow<'_, Self> {
+        let is_inside = match self.reverse {
+            true => shard.begin <= self.range.begin,
+            false => self.range.end <= shard.end,
+        };
+        if is_inside {
+            return Cow::Borrowed(self);
+        }
+        let range = self.range.intersection(shard).expect("the shard has the scan's first key");
+        Cow::Owned(Self { range, ..*self })
+    }
+
+    fn unwrap(reply: Self::Reply) -> Result<Rows, ReadError> {
+        reply
+    }
+
+    fn finish(self, found: Rows, shard: &KeyRange) -> Stretch {
+        let KeyRange { begin, end } = self.range;
+        let reached = match (found.rows.last().filter(|_| found.more), self.reverse) {
+            (Some((last, _)), false) => key_after(last),
+            (Some((last, _)), true) => last.clone(),
+            (None, false) if shard.end < end => shard.end.clone(),
+            (None, false) => end,
+            (None, true) if shard.begin > begin => shard.begin.clone(),
+            (None, true) => begin,
+        };
+        Stretch { rows: found.rows, reached }
+    }
+}
+
+/// Of one range.
+impl Request for Measure {
+    type Found = Measurement;
+    type Output = (KeyRange, Measurement);
+
+    fn spot(&self) -> Spot<'_> {
+        Spot::At(&self.ranges[0].begin)
+    }
+
+    fn unwrap(mut reply: Self::Reply) -> Result<Measurement, ReadError> {
+        reply.pop().ok_or(ReadError::NotHere)
+    }
+
+    fn finish(mut self, found: Measurement, _: &KeyRange) -> Self::Output {
+        (self.ranges.swap_remove(0), found)
+    }
+}
