@@ -6,7 +6,7 @@
 use std::{cell::RefCell, fmt, time::Duration};
 
 use bytes::Bytes;
-use futures::future::join;
+use futures::future::{Either, join};
 use ledgerline_layers::{Error, Result, Row, Scan, Store, Transaction};
 use ledgerline_protocol::{KeyRange, Version};
 use ledgerline_runtime::{Instant, Runtime};
@@ -158,7 +158,15 @@ impl<'a, T: Transaction> Traced<'a, T> {
         self.trace.map(|trace| event(&mut trace.borrow_mut()))
     }
 
-    async fn read<R>(&self, read: impl Future<Output = R>) -> R {
+    /// Most transactions are not traced, and their futures should not be the larger for it.
+    fn read<R>(&self, read: impl Future<Output = R>) -> impl Future<Output = R> {
+        match self.trace {
+            None => Either::Left(read),
+            Some(_) => Either::Right(Box::pin(self.read_traced(read))),
+        }
+    }
+
+    async fn read_traced<R>(&self, read: impl Future<Output = R>) -> R {
         let is_first = self.note(Trace::on_read_started) == Some(true);
         let version = async {
             if is_first {

@@ -138,10 +138,15 @@ impl ForeignTransaction {
         api.check(unsafe {
             (api.future_get_keyvalue_array)(pending.handle, &mut array, &mut count, &mut more)
         })?;
-        rows.extend((0..count as usize).map(|index| unsafe {
+        let found = (0..count as usize).map(|index| unsafe {
             let KeyValue { key, key_length, value, value_length } = array.add(index).read();
-            (copy(key, key_length), copy(value, value_length))
-        }));
+            [borrow(key, key_length), borrow(value, value_length)]
+        });
+        // One allocation serves the whole page.
+        let mut all = Vec::with_capacity(found.clone().flatten().map(<[u8]>::len).sum());
+        found.clone().flatten().for_each(|bytes| all.extend_from_slice(bytes));
+        let mut all = Bytes::from(all);
+        rows.extend(found.map(|row| Row::from(row.map(|bytes| all.split_to(bytes.len())))));
         Ok(more != 0)
     }
 }
@@ -179,7 +184,7 @@ impl ForeignTransaction {
         })?;
         let key = |index| unsafe {
             let api::Key { key, key_length } = array.add(index).read();
-            copy(key, key_length)
+            Bytes::copy_from_slice(borrow(key, key_length))
         };
         Ok((0..count as usize).map(key).collect())
     }
@@ -187,11 +192,11 @@ impl ForeignTransaction {
 
 /// # Safety
 ///
-/// There must be `length` bytes at `data`.
-unsafe fn copy(data: *const u8, length: c_int) -> Bytes {
+/// There must be `length` bytes at `data`, for as long as the result is used.
+unsafe fn borrow<'a>(data: *const u8, length: c_int) -> &'a [u8] {
     match length {
-        0 => Bytes::new(),
-        _ => Bytes::copy_from_slice(unsafe { std::slice::from_raw_parts(data, length as usize) }),
+        0 => &[],
+        _ => unsafe { std::slice::from_raw_parts(data, length as usize) },
     }
 }
 
@@ -214,7 +219,7 @@ impl Transaction for ForeignTransaction {
         self.api.check(unsafe {
             (self.api.future_get_value)(pending.handle, &mut present, &mut value, &mut length)
         })?;
-        Ok((present != 0).then(|| unsafe { copy(value, length) }))
+        Ok((present != 0).then(|| Bytes::copy_from_slice(unsafe { borrow(value, length) })))
     }
 
     async fn scan(&self, mut scan: Scan) -> Result<Vec<Row>> {

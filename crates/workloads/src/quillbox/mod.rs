@@ -353,7 +353,8 @@ impl<T: Transaction> Visit<'_, T> {
     fn check(&self, at: Version, slot: &Slot<Note>) -> Result<()> {
         let (folder, id) = (self.folder, slot.id);
         if let Some(note) = &slot.record {
-            let is_intact = *note == self.note(id, slot.revision(), note.time);
+            let bytes_max = self.job.shape.note_bytes_max;
+            let is_intact = note.is_intact(self.place(id), slot.revision(), bytes_max);
             ensure!(is_intact, "note {id} of folder {folder} has the wrong content at {at:?}");
         }
         let time = slot.record.as_ref().map(|note| note.time);
@@ -365,8 +366,11 @@ impl<T: Transaction> Visit<'_, T> {
     }
 
     fn note(&self, id: RecordId, revision: u64, time: u64) -> Note {
-        let place = seed_of([self.job.seed, self.folder as u64, id]);
-        Note::generate(place, revision, time, self.job.shape.note_bytes_max)
+        Note::generate(self.place(id), revision, time, self.job.shape.note_bytes_max)
+    }
+
+    fn place(&self, id: RecordId) -> u64 {
+        seed_of([self.job.seed, self.folder as u64, id])
     }
 
     /// Stands for the account's settings.

@@ -1,6 +1,7 @@
 //! Notes. Each is a pure function of its place, revision and time, so that any note that is read
 //! can be checked byte for byte without having been remembered.
 
+use arrayvec::{ArrayString, ArrayVec};
 use bytes::Bytes;
 use ledgerline_layers::records::{IndexEntries, IndexId, Record};
 use rand::{Rng, RngCore, SeedableRng, rngs::SmallRng};
@@ -22,13 +23,14 @@ pub const BYTES_MAX: usize = 200_000;
 /// to 13 mutations on average.
 const TITLE_CHANGES: u64 = 45;
 const TAG_CHANGES: u64 = 65;
+const TAGS_MAX: usize = 4;
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Note {
     /// A logical time. Every attempt to save has its own.
     pub time: u64,
-    title: String,
-    tags: Vec<String>,
+    title: ArrayString<12>,
+    tags: ArrayVec<ArrayString<2>, TAGS_MAX>,
     #[serde(skip)]
     body: Bytes,
 }
@@ -36,21 +38,47 @@ pub struct Note {
 impl Note {
     /// `place` is a seed that stands for the run, the folder and the note's id.
     pub fn generate(place: u64, revision: u64, time: u64, bytes_max: usize) -> Self {
+        let (note, bytes, mut random) = Self::without_body(place, revision, time, bytes_max);
+        let mut body = vec![0; bytes];
+        let (words, tail) = body.as_chunks_mut();
+        words.iter_mut().for_each(|word| *word = random.next_u64().to_le_bytes());
+        random.fill_bytes(tail);
+        Self { body: body.into(), ..note }
+    }
+
+    /// Whether this equals what [`Self::generate`] makes for its time, without making the body.
+    pub fn is_intact(&self, place: u64, revision: u64, bytes_max: usize) -> bool {
+        let (due, bytes, mut random) = Self::without_body(place, revision, self.time, bytes_max);
+        let (words, tail) = self.body.as_chunks();
+        let are_words_right = words.iter().all(|word| *word == random.next_u64().to_le_bytes());
+        let due_tail = &mut [0; 8][..tail.len()];
+        random.fill_bytes(due_tail);
+        (&self.title, &self.tags, self.body.len()) == (&due.title, &due.tags, bytes)
+            && are_words_right
+            && tail == due_tail
+    }
+
+    /// With the size of the body, and the source of its bytes.
+    fn without_body(
+        place: u64,
+        revision: u64,
+        time: u64,
+        bytes_max: usize,
+    ) -> (Self, usize, SmallRng) {
         let era = |changes| (revision * changes + place % 100) / 100;
-        let title = word(seed_of([place, 1, era(TITLE_CHANGES)]), 12);
-        let tag = |n| word(seed_of([place, 2, n, if n == 0 { era(TAG_CHANGES) } else { 0 }]), 2);
-        let tags = (0..seed_of([place, 3]) % 5).map(tag).collect();
+        let title = word(seed_of([place, 1, era(TITLE_CHANGES)]));
+        let tag = |n| word(seed_of([place, 2, n, if n == 0 { era(TAG_CHANGES) } else { 0 }]));
+        let tags = (0..seed_of([place, 3]) % (TAGS_MAX as u64 + 1)).map(tag).collect();
 
         let mut random = SmallRng::seed_from_u64(seed_of([place, revision, time]));
         let bytes = BYTES_MEDIAN * (BYTES_SIGMA * random.sample::<f64, _>(StandardNormal)).exp();
-        let mut body = vec![0; (bytes as usize).min(bytes_max)];
-        random.fill_bytes(&mut body);
-        Self { time, title, tags, body: body.into() }
+        (Self { time, title, tags, body: Bytes::new() }, (bytes as usize).min(bytes_max), random)
     }
 }
 
-fn word(seed: u64, letters: usize) -> String {
-    (0..letters).map(|n| char::from(b'a' + (seed >> (4 * n) & 15) as u8)).collect()
+fn word<const LETTERS: usize>(seed: u64) -> ArrayString<LETTERS> {
+    let letters = std::array::from_fn(|n| b'a' + (seed >> (4 * n) & 15) as u8);
+    ArrayString::from_byte_string(&letters).expect("letters are text")
 }
 
 impl Record for Note {
@@ -68,14 +96,33 @@ impl Record for Note {
 
     fn index(&self, entries: &mut IndexEntries<'_>) {
         entries.add(BY_TIME, self.time);
-        entries.add(BY_TITLE, &self.title);
-        self.tags.iter().for_each(|tag| entries.add(BY_TAG, tag));
+        entries.add(BY_TITLE, self.title.as_str());
+        self.tags.iter().for_each(|tag| entries.add(BY_TAG, tag.as_str()));
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_change_to_any_byte_of_a_note_or_to_its_length_is_noticed() {
+        for time in 0..16 {
+            let bytes_max = 90 + time as usize;
+            let encoded = Note::generate(7, 3, time, bytes_max).encode();
+            let is_intact = |bytes: &[u8]| {
+                let note = Note::decode(Bytes::copy_from_slice(bytes));
+                note.is_some_and(|note| note.is_intact(7, 3, bytes_max))
+            };
+            assert!(is_intact(&encoded));
+            assert!(!is_intact(&[&encoded[..], &[0]].concat()));
+            for at in 0..encoded.len() {
+                let mut changed = encoded.clone();
+                changed[at] ^= 1;
+                assert!(!is_intact(&changed) && !is_intact(&encoded[..at]));
+            }
+        }
+    }
 
     #[test]
     fn sizes_follow_the_job() {
