@@ -1,6 +1,6 @@
 //! The inside of one client process.
 
-use std::{cell::Cell, num::NonZeroUsize, pin::pin, sync::Arc, time::Duration};
+use std::{cell::Cell, hint::black_box, num::NonZeroUsize, pin::pin, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use ledgerline_layers::Store;
@@ -20,12 +20,17 @@ use tokio::{
 use super::{HOT_COUNTERS, Reply, Request, Setup, Work, receive, send};
 
 const BULK_VALUE_BYTES: usize = 1000;
+/// The heap begins this large, as that of a process that has run for a while. In a virtual machine,
+/// the first touch of a huge page can stop a thread for milliseconds.
+const WARM_CHUNKS: usize = 16;
+const WARM_CHUNK_BYTES: usize = 30 << 20;
 const SEND_EVERY: Duration = Duration::from_millis(20);
 
 /// Carries out the requests on standard input, until that ends.
 pub async fn serve() -> Result<()> {
     // The load generator's own stalls would count against the store.
     ledgerline_cli::heap::keep_freed_memory();
+    drop(black_box(vec![vec![1u8; WARM_CHUNK_BYTES]; WARM_CHUNKS]));
     let mut requests = stdin();
     let setup: Setup = receive(&mut requests).await?;
     match setup.work {
