@@ -1,4 +1,4 @@
-//! Lists every probe in the source, so that a sweep can name those that never fired.
+//! Lists every probe and provocation in the source, so that a sweep can name those that never fired.
 
 use std::{collections::BTreeSet, env, fs, io, path::Path};
 
@@ -20,7 +20,8 @@ fn collect(path: &Path, probes: &mut BTreeSet<String>) -> io::Result<()> {
     }
     if path.extension().is_some_and(|extension| extension == "rs") {
         let text = fs::read_to_string(path)?;
-        let names = text.split("probe(").skip(1).filter_map(|call| {
+        let calls = ["probe(", "provoke("].into_iter().flat_map(|hook| text.split(hook).skip(1));
+        let names = calls.filter_map(|call| {
             Some(call.trim_start().strip_prefix('"')?.split_once('"')?.0.to_owned())
         });
         probes.extend(names);

@@ -25,7 +25,7 @@ use ledgerline_protocol::{Address, ProtocolRange, status::Packets};
 pub use network::{Accepted, Listener, Socket};
 pub use object_store::{ObjectStore, ObjectStores};
 pub use pacer::Pacer;
-pub use probe::{probe, set_probe_sink};
+pub use probe::{Hooks, probe, provoke, set_hooks};
 pub use seldom::{Seldom, seldom};
 pub use signal::Signal;
 pub use tasks::{Scope, Tasks};

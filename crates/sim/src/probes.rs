@@ -1,12 +1,13 @@
-//! Counts the rare paths that a run takes, and lets faults lie in wait for them.
+//! Counts the rare paths that a run takes, provokes some, and lets faults lie in wait for them.
 
 use std::{cell::RefCell, collections::BTreeMap};
 
 use futures::channel::oneshot;
+use ledgerline_runtime::Hooks;
 
 use crate::world::{Process, SimRng, current_process};
 
-/// Every probe in the source of the crates that the simulator runs, found by `build.rs`.
+/// Every probe and provocation in the source of the crates that the simulator runs, found by `build.rs`.
 pub const DECLARED: &[&str] = &include!(concat!(env!("OUT_DIR"), "/probes.rs"));
 
 pub type Counts = BTreeMap<&'static str, u64>;
@@ -14,13 +15,46 @@ pub type Counts = BTreeMap<&'static str, u64>;
 thread_local! {
     static COUNTS: RefCell<Counts> = const { RefCell::new(Counts::new()) };
     static AMBUSH: RefCell<Option<(SimRng, oneshot::Sender<Process>)>> = const { RefCell::new(None) };
+    static PROVOCATIONS: RefCell<Option<Provocations>> = const { RefCell::new(None) };
+}
+
+/// Each seed leaves most places alone, so that the others get to go deep.
+struct Provocations {
+    rng: SimRng,
+    /// That a place is provoked at all.
+    share: f64,
+    /// For each place that has been reached.
+    chances: BTreeMap<&'static str, f64>,
 }
 
 /// Starts counting this thread's probes from zero.
 pub fn start() {
     COUNTS.take();
     AMBUSH.take();
-    ledgerline_runtime::set_probe_sink(on_probe);
+    PROVOCATIONS.take();
+    ledgerline_runtime::set_hooks(Hooks { on_probe, should_provoke });
+}
+
+/// Provokes rare paths for as long as `work` takes.
+pub async fn provoking<T>(rng: SimRng, work: impl Future<Output = T>) -> T {
+    let share = rng.pick(&[0.0, 0.2, 0.5]);
+    PROVOCATIONS.set(Some(Provocations { rng, share, chances: BTreeMap::new() }));
+    let output = work.await;
+    PROVOCATIONS.take();
+    output
+}
+
+fn should_provoke(name: &'static str) -> bool {
+    let is_provoked = PROVOCATIONS.with_borrow_mut(|provocations| {
+        let Some(Provocations { rng, share, chances }) = provocations else { return false };
+        let draw = || if rng.chance(*share) { rng.pick(&[0.05, 0.5, 1.0]) } else { 0.0 };
+        let chance = *chances.entry(name).or_insert_with(draw);
+        chance > 0.0 && rng.chance(chance)
+    });
+    if is_provoked {
+        COUNTS.with_borrow_mut(|counts| *counts.entry(name).or_default() += 1);
+    }
+    is_provoked
 }
 
 pub fn finish() -> Counts {

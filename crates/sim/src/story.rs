@@ -2,7 +2,7 @@
 
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, join};
 use ledgerline_client::Transaction;
 use ledgerline_protocol::{KeyRange, Trust, Version};
 use ledgerline_runtime::race;
@@ -16,7 +16,7 @@ use crate::{
     faults::FaultInjector,
     model::{self, History, Row, Snapshots},
     operator::Operator,
-    stale_proxy,
+    probes, stale_proxy,
 };
 
 /// How long the cluster gets for each thing that it owes us once nothing is wrong.
@@ -42,7 +42,10 @@ pub async fn tell(cluster: Rc<Cluster>, history: History) -> Result<(), String> 
         futures::join!(backup, OptionFuture::from(follower));
         std::future::pending().await
     };
-    story.within(allowed, "let the operator finish", race(injector.run_faults(), readers)).await?;
+    let provocations =
+        probes::provoking(cluster.rng.fork(), cluster.sleep(cluster.scenario.fault_mix.duration));
+    let faults = join(provocations, race(injector.run_faults(), readers));
+    story.within(allowed, "let the operator finish", faults).await?;
     cluster.bucket.set_trouble(None);
     tracing::info!("the faults are over");
     if cluster.scenario.lasting_fault {

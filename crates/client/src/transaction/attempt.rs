@@ -6,6 +6,7 @@ use ledgerline_protocol::{
     limits::{TRANSACTION_BYTES_MAX, TRANSACTION_ITEMS_MAX},
     messages::resolver::AwaitTurn,
 };
+use ledgerline_runtime::provoke;
 use slab::Slab;
 
 use super::{
@@ -130,14 +131,18 @@ impl Attempt {
     /// its overwritten mutations and repeated ranges.
     pub fn fit_within(&mut self, limit: usize) -> Result<()> {
         if self.bytes() > limit || self.excess_items().is_some() {
-            self.writes.compact(self.floor());
-            deduplicate(&mut self.reads);
+            self.compact();
         }
         match (self.bytes(), self.excess_items()) {
             (bytes, _) if bytes > limit => Err(Error::TransactionTooLarge { bytes, limit }),
             (_, Some(count)) => Err(Error::TooManyItems { count, limit: TRANSACTION_ITEMS_MAX }),
             _ => Ok(()),
         }
+    }
+
+    fn compact(&mut self) {
+        self.writes.compact(self.floor());
+        deduplicate(&mut self.reads);
     }
 
     /// The number of its mutations, reads or written ranges, if that is too many.
@@ -151,6 +156,9 @@ impl Attempt {
     /// is paid for by as many new bytes. The caller's own limit may still be raised, so that is
     /// checked only at the commit.
     pub fn bound_memory(&mut self) -> Result<()> {
+        if provoke("client: compacted a small transaction") {
+            self.compact();
+        }
         match self.bytes() > 2 * TRANSACTION_BYTES_MAX {
             true => self.fit_within(TRANSACTION_BYTES_MAX),
             false => Ok(()),

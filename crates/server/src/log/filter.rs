@@ -15,7 +15,7 @@ use ledgerline_protocol::{
     BatchNumber, Mutation, MutationKind, Mutations, RangeList,
     messages::log::{Batch, ChunkedCommit},
 };
-use ledgerline_runtime::probe;
+use ledgerline_runtime::{probe, provoke};
 
 /// Sorting a batch costs about as much as reading it this many times.
 const READERS_WORTH_A_SORT: u32 = 8;
@@ -58,7 +58,9 @@ impl MutationFilter {
         }
         let Recent { readers, index } = recent.entry(batch_id.number).or_default();
         *readers += 1;
-        if self.readers_expected.get().max(*readers) < READERS_WORTH_A_SORT {
+        if self.readers_expected.get().max(*readers) < READERS_WORTH_A_SORT
+            && !provoke("log: sorted a batch for few subscribers")
+        {
             return read_through(mutations, ranges);
         }
         index.get_or_insert_with(|| Index::of(mutations)).select(mutations, ranges)

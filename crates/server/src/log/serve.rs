@@ -5,7 +5,7 @@ use ledgerline_protocol::{
     messages::log::{Entry, FindCommits, FoundCommits, Subscribe, Unserved},
 };
 use ledgerline_rpc::{Feed, StreamClosed};
-use ledgerline_runtime::yield_now;
+use ledgerline_runtime::{provoke, yield_now};
 
 use super::{Log, STRAGGLER_TIMEOUT, filter::filter_chunk, replica::Replica};
 
@@ -76,7 +76,9 @@ impl Log {
             if replica.version_of(number).is_some_and(|version| version <= request.after) {
                 break;
             }
-            let Some(batch) = replica.batch(number).await else {
+            let batch = replica.batch(number).await;
+            let is_hidden = || looked_at > 0 && provoke("log: ended a search as if at a gap");
+            let Some(batch) = batch.filter(|_| !is_hidden()) else {
                 (search.gap, search.trimmed) = (Some(number), number <= self.trim.get());
                 return Some(search);
             };

@@ -16,7 +16,7 @@ use ledgerline_protocol::{
     },
 };
 use ledgerline_rpc::Peer;
-use ledgerline_runtime::probe;
+use ledgerline_runtime::{probe, provoke};
 
 use super::{Failed, Proxy, queue::Queue, refused, transaction::Transaction};
 use crate::memory::Share;
@@ -79,6 +79,9 @@ impl Proxy {
     ) -> impl Future<Output = Result<Ordered, Unordered>> + use<> {
         let (generation, began) = (self.id(), self.host.runtime.now());
         let deadline = match chunked_commit {
+            Some(StagedChunk::Delivery { first }) if provoke("proxy: was late with a delivery") => {
+                Some(first.version)
+            }
             Some(StagedChunk::Delivery { first }) => {
                 Some(first.version.plus(self.host.settings.chunked_versions_max()))
             }
@@ -137,7 +140,8 @@ impl Proxy {
         let unsent_max = self.queue.read(Queue::bytes_in_flight) + slack;
         let mut spare = self.log_teams[team].len() - COPIES;
         let keeping_up = self.log_teams[team].iter().filter(|log| {
-            let is_left_out = spare > 0 && log.unsent_bytes() > unsent_max;
+            let is_left_out =
+                spare > 0 && (log.unsent_bytes() > unsent_max || provoke("proxy: left out a log"));
             if is_left_out {
                 probe("proxy: left out a log that was far behind");
                 spare -= 1;

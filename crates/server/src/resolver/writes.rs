@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 
 use ledgerline_protocol::{ConflictRange, Version};
+use ledgerline_runtime::provoke;
 
 /// A write that is larger gets a slab to itself. Tests use tiny slabs, so as to fill many.
 const SLAB_BYTES: usize = if cfg!(test) { 40 } else { 2048 };
@@ -43,7 +44,8 @@ impl Writes {
         };
         let bytes = begin.len() + end.len() + TRAILER_BYTES;
         if self.open.len() + bytes > self.open.capacity() {
-            let slab = std::mem::replace(&mut self.open, Vec::with_capacity(bytes.max(SLAB_BYTES)));
+            let least = if provoke("resolver: made a slab for one write") { 0 } else { SLAB_BYTES };
+            let slab = std::mem::replace(&mut self.open, Vec::with_capacity(bytes.max(least)));
             if !slab.is_empty() {
                 self.full.push_back((self.newest, slab));
             }

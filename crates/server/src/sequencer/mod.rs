@@ -33,7 +33,7 @@ use ledgerline_protocol::{
     },
 };
 use ledgerline_rpc::{Feed, Peer, Responder};
-use ledgerline_runtime::{Instant, Pacer, Signal, Tasks, probe};
+use ledgerline_runtime::{Instant, Pacer, Signal, Tasks, probe, provoke};
 
 use self::{
     laggard::Laggards,
@@ -192,7 +192,9 @@ impl Sequencer {
         loop {
             _ = runtime.timeout(IDLE_INTERVAL, self.pending.wait_until(Pending::has_ready)).await;
             pacer.wait_unless(self.pending.wait_until(Pending::is_urgent)).await;
-            self.in_flight.wait_until(|rounds| rounds.len() < ROUNDS_IN_FLIGHT_MAX).await;
+            let rounds_max =
+                if provoke("sequencer: held a round back") { 1 } else { ROUNDS_IN_FLIGHT_MAX };
+            self.in_flight.wait_until(|rounds| rounds.len() < rounds_max).await;
             let now = runtime.now();
             let batch_ids = self.teams.iter().map(|_| clock.next(now, self.version_min.get()));
             let batches = self.pending.update(|pending| {

@@ -48,7 +48,7 @@ use ledgerline_protocol::metrics::HotPrefix;
 use ledgerline_protocol::status::StorageReport;
 use ledgerline_protocol::{BatchId, KeyRange};
 use ledgerline_rpc::{Incoming, Responder};
-use ledgerline_runtime::{Disk, Signal, Tasks, probe, race};
+use ledgerline_runtime::{Disk, Signal, Tasks, probe, provoke, race};
 
 use self::assignment::Assignment;
 use self::cache::Cache;
@@ -212,7 +212,7 @@ impl Storage {
             Ok(server) => self.copy_limiter.admit(&server.shared, &mut fetch),
             Err(_) => Some(Duration::ZERO),
         };
-        let Some(wait) = wait else {
+        let Some(wait) = wait.filter(|_| !provoke("storage: refused a copy")) else {
             probe("storage: had too many copies to serve");
             return reply.send(&Err(ReadError::Overloaded));
         };

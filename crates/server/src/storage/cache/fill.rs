@@ -7,7 +7,7 @@
 use std::ops::{ControlFlow, Range};
 
 use ledgerline_engine::{Cached, Direction, KEY_END, Limit, Result, Rows, Visitor};
-use ledgerline_runtime::probe;
+use ledgerline_runtime::{probe, provoke};
 
 use super::page;
 use super::{Moment, Shared};
@@ -59,7 +59,7 @@ impl Shared {
         let since = self.moment();
         let sides = [(&[][..]..key, Direction::Reverse), (key..KEY_END, Direction::Forward)];
         for (range, direction) in sides.into_iter().filter(|(range, _)| !range.is_empty()) {
-            let rows = self.engine.scan(range.clone(), direction, FILL).await?;
+            let rows = self.engine.scan(range.clone(), direction, fill_limit()).await?;
             self.add(since, &Found::new(range, direction, &rows, rows.is_limited()));
         }
         Ok(())
@@ -74,9 +74,10 @@ impl Shared {
     ) -> Result<Cached<()>> {
         let (mut seen, mut flow) = (self.seen.borrow_mut(), ControlFlow::Continue(()));
         seen.clear();
+        let limit = fill_limit();
         let cached = self.engine.scan_cached(range.clone(), direction, &mut |key, value| {
             if !seen.is_limited() {
-                _ = seen.push(key, value, FILL);
+                _ = seen.push(key, value, limit);
             }
             flow = visit(key, value);
             flow
@@ -127,5 +128,13 @@ impl Shared {
         }
         let lives = page::lives_for(known.start.len() + known.end.len() + found.rows.data().len());
         self.pages.borrow_mut().learn_range(known, rows.into_iter(), lives);
+    }
+}
+
+fn fill_limit() -> Limit {
+    if provoke("storage: filled the cache with few rows") {
+        Limit { rows: 2, ..FILL }
+    } else {
+        FILL
     }
 }

@@ -10,6 +10,7 @@ use std::ops::{ControlFlow, Range};
 
 use ledgerline_engine::{Cached, Direction, Engine, Limit, Result, Rows};
 use ledgerline_protocol::{Version, key_after};
+use ledgerline_runtime::provoke;
 use smallvec::SmallVec;
 
 use super::ranges::STRETCH_RANGES_MAX;
@@ -241,7 +242,8 @@ impl Scan {
     /// Notes that nothing lies beyond the last row, if that was costly to find out. The caller
     /// must cut the gap short if it has not looked to the end.
     fn note_gap(&mut self, rows: &Rows) -> Option<&mut Range<Key>> {
-        if std::mem::take(&mut self.wasted) < GAP_WASTE_MIN || self.gap.is_some() {
+        let is_eager = self.wasted > 0 && provoke("storage: learned a short gap");
+        if std::mem::take(&mut self.wasted) < GAP_WASTE_MIN && !is_eager || self.gap.is_some() {
             return None;
         }
         self.pass(rows);
