@@ -1,12 +1,11 @@
 //! A backup that runs through all the faults, and is restored over the cluster once the audit is done.
 
-use std::thread::{scope, sleep};
+use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::Result;
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use rustix::process::Signal;
 use serde::Deserialize;
 
 use super::rig::Rig;
@@ -16,6 +15,8 @@ use crate::history::{Promise, Version};
 const RANDOM_VERSIONS: usize = 2;
 /// A restore may be interrupted, and is then run again.
 const RESTORE_ATTEMPTS: usize = 3;
+/// Longer than a transaction may last.
+const OUTAGE: Duration = Duration::from_secs(6);
 
 #[derive(Deserialize)]
 struct Status {
@@ -69,23 +70,21 @@ fn await_present(rig: &mut Rig) -> Result<Vec<Window>> {
     Ok(Vec::new())
 }
 
-/// A machine dies in the middle of it, if commits can do without one.
+/// A machine dies in the middle of it. It stays dead to the end, unless commits need it.
 fn restore_version(rig: &mut Rig, version: Version) -> Result<()> {
     rig.await_whole()?;
     let (url, text) = (rig.cluster.backup_url(), version.to_string());
     let command = ["restore", "--from", &url, "--version", &text, "--overwrite"];
-    let victims = rig.victims(usize::from(rig.cluster.machines.len() > 3));
-    let delay = rig.rng.random_range(100..1000);
+    let (victims, delay) = (rig.victims(1), rig.rng.random_range(100..1000));
     rig.note(format!("restore version {version}, and kill {victims:?} after {delay} ms"));
-    let cluster = &*rig.cluster;
-    let mut result = scope(|scope| {
-        scope.spawn(|| {
-            sleep(Duration::from_millis(delay));
-            victims.iter().for_each(|&victim| cluster.machines[victim].signal(Signal::KILL));
-        });
-        cluster.command(&command)
-    });
+    let restore = rig.cluster.start_command(&command);
+    sleep(Duration::from_millis(delay));
     rig.kill(&victims);
+    if rig.cluster.machines.len() <= 3 {
+        sleep(OUTAGE);
+        rig.revive(&victims)?;
+    }
+    let mut result = restore.join().expect("it only waits for a process");
     rig.revive(&victims)?;
     for _ in 1..RESTORE_ATTEMPTS {
         result = result.or_else(|error| {

@@ -194,6 +194,12 @@ impl Cluster {
         run(&mut self.tool(arguments))
     }
 
+    /// Likewise, in the background.
+    pub fn start_command(&self, arguments: &[&str]) -> std::thread::JoinHandle<Result<String>> {
+        let mut tool = self.tool(arguments);
+        std::thread::spawn(move || run(&mut tool))
+    }
+
     pub fn tool(&self, arguments: &[&str]) -> Command {
         let mut command = Command::new("timeout");
         command.arg("120").arg(&self.binary).args(arguments).arg("--cluster").arg(&self.file);
