@@ -4,7 +4,7 @@ use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use futures::future::{OptionFuture, join};
 use ledgerline_client::Transaction;
-use ledgerline_protocol::{KeyRange, Trust, Version};
+use ledgerline_protocol::{KeyRange, Trust, Version, limits::COPIES};
 use ledgerline_runtime::race;
 
 use crate::{
@@ -12,7 +12,7 @@ use crate::{
     backup::BackupDrill,
     change_feed::Follower,
     clients::Client,
-    cluster::Cluster,
+    cluster::{Cluster, Machine},
     faults::FaultInjector,
     model::{self, History, Row, Snapshots},
     operator::Operator,
@@ -100,9 +100,14 @@ impl Story {
     /// reads and writes never waits longer than [`PAUSE_MAX`]. Faults may strike its links too.
     pub async fn demand_progress<T>(&self, body: impl Future<Output = T>) -> Result<T, String> {
         let cluster = &self.cluster;
-        // The promise is for a client whose file names a live node, and any two machines may fail.
+        // The promise is for a client whose file names one live node, and any two machines may fail.
         let mut file = cluster.file();
-        file.seeds = cluster.nodes().iter().map(|node| node.address.clone()).collect();
+        let is_named = |machine: &Rc<Machine>| {
+            machine.nodes.iter().any(|node| file.seeds.contains(&node.address))
+        };
+        let (named, others): (Vec<_>, Vec<_>) = cluster.machines().into_iter().partition(is_named);
+        let added = others.iter().take(COPIES.saturating_sub(named.len()));
+        file.seeds.extend(added.map(|machine| machine.nodes[0].address.clone()));
         let machine = cluster.network.add_machine();
         let runtime = cluster.director.runtime(&cluster.network, machine, Trust::Client);
         let database = ledgerline_client::Database::connect(runtime, &file);
