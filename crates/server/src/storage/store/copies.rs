@@ -94,8 +94,14 @@ impl Store {
         RangeSet::from_iter([wanted.clone()]).without(held.chain(&undrained))
     }
 
+    /// Chunks of a range that was dropped go ahead of the stream's segments. So once a segment is
+    /// due behind them, no more may come, or a long copy would keep the stream from being durable.
     pub fn has_room_for_chunk(&self) -> bool {
-        self.unwritten_copies().count() < UNWRITTEN_CHUNKS_MAX
+        let is_chunk = |it: &&Unwritten| matches!(it.source, Source::Copy { .. });
+        let chunks_ahead = self.unwritten.iter().take_while(is_chunk).count();
+        let holds_up_stream =
+            chunks_ahead > 0 && self.unwritten.get(chunks_ahead).is_some_and(|it| self.is_ripe(it));
+        !holds_up_stream && self.unwritten_copies().count() < UNWRITTEN_CHUNKS_MAX
     }
 
     pub(super) fn has_full_backlog(&self) -> bool {

@@ -183,19 +183,17 @@ impl Store {
     /// hold mutations of that range, so it never overtakes the copy. With half the budget used,
     /// the window gets shorter rather than let the stream stall.
     pub fn due(&self) -> Option<&Unwritten> {
-        self.unwritten.iter().enumerate().find_map(|(index, unwritten)| {
-            let is_due = match unwritten.source {
-                Source::Stream { position, .. } => {
-                    let is_old =
-                        self.applied.version.since(position.version) >= self.window_versions;
-                    let is_in_the_way = Some(position.version) <= self.drain_through;
-                    index == 0
-                        && (is_old || is_in_the_way || self.window.bytes() >= self.budget_bytes / 2)
-                }
-                Source::Copy { .. } => true,
-            };
-            is_due.then_some(unwritten)
-        })
+        let mut unwritten = self.unwritten.iter();
+        let first = unwritten.next().filter(|first| self.is_ripe(first));
+        first.or_else(|| unwritten.find(|it| matches!(it.source, Source::Copy { .. })))
+    }
+
+    /// Whether it would be due, if nothing were ahead of it.
+    fn is_ripe(&self, unwritten: &Unwritten) -> bool {
+        let Source::Stream { position, .. } = unwritten.source else { return true };
+        self.applied.version.since(position.version) >= self.window_versions
+            || Some(position.version) <= self.drain_through
+            || self.window.bytes() >= self.budget_bytes / 2
     }
 
     /// Takes [`Self::due`], and refuses from now on the reads that writing it would spoil.
