@@ -28,7 +28,7 @@ const MEMORY_BYTES: u64 = 256 << 20;
 const IDLE_CONNECTIONS: usize = 3000;
 const HUGE_FRAME_BYTES: u32 = 60 << 20;
 
-fn frame(kind: u8, tag: u8, body: &[u8]) -> Vec<u8> {
+pub fn frame(kind: u8, tag: u8, body: &[u8]) -> Vec<u8> {
     let content = [&[kind, tag][..], &1u64.to_le_bytes(), body].concat();
     let checksum = codec::checksum(&content) as u32;
     [&(content.len() as u32).to_le_bytes()[..], &checksum.to_le_bytes(), &content].concat()
@@ -47,7 +47,7 @@ async fn greeted(cluster: &LocalCluster, address: &Address, protocol: u32) -> Bo
     socket
 }
 
-fn allow_many_connections() {
+pub fn allow_many_connections() {
     let limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
 }

@@ -2,13 +2,16 @@
 
 use std::time::Duration;
 
-use futures::{FutureExt, future::join_all};
-use ledgerline_cli::local::LocalCluster;
+use futures::{FutureExt, StreamExt, future::join_all};
+use ledgerline_cli::{
+    authority::{Authority, DAY},
+    local::LocalCluster,
+};
 use ledgerline_protocol::{
     CommitId, ConflictRange, ConflictRanges, Key, KeyRange, Mutation, MutationKind,
-    MutationsBuilder, Trust, Version, key_after,
+    MutationsBuilder, Trust, Version, codec, key_after,
     messages::{
-        Call, Stream,
+        Call, Request, Stream,
         control::{FollowView, GetStatus},
         proxy::{Commit, CommitOutcome, GetReadVersion, Priority, ResolveCommits},
         storage::{Cut, Get, Measure, Scan, Watch},
@@ -18,13 +21,21 @@ use ledgerline_protocol::{
 use ledgerline_rpc::{Peer, Rpc, RpcError};
 use ledgerline_runtime::real::{self, Tls};
 
-use crate::eventually;
+use tokio::io::AsyncWriteExt;
+
+use crate::{
+    eventually,
+    hostile_port::{allow_many_connections, frame},
+};
 
 /// All of an attack's keys are in here.
 pub const REGION: KeyRange = KeyRange::of_static(b"x", b"y");
 /// A flood ends after about this long, or this many bytes to one node.
 const FLOOD_TIME_MAX: Duration = Duration::from_secs(3);
 const FLOOD_BYTES_MAX: usize = 400 << 20;
+/// The kinds of frame that begin a connection, and a call.
+const HELLO: u8 = 0;
+const CALL: u8 = 2;
 
 /// The keys that one part of a request names, by their number in it.
 #[derive(Clone, Copy, Debug)]
@@ -79,6 +90,12 @@ pub enum Step {
     Commits(usize, Transaction),
     /// To a generation that is yet to come.
     EarlyCommits(usize, Transaction),
+    /// All at once, with one read version.
+    ConcurrentCommits(usize, Transaction),
+    /// On each of so many new connections to one node, it sends so many bytes of a frame.
+    UnfinishedFrames(usize, usize),
+    /// Likewise, it asks for so many scans, and reads none of the replies.
+    UnreadScans(usize, usize),
     Gets(usize, Keys, Age),
     Scans {
         count: usize,
@@ -181,10 +198,12 @@ fn numbers(round: usize, count: usize) -> std::ops::Range<usize> {
     round * count..(round + 1) * count
 }
 
-/// Has a client's certificate, and one connection to each node.
+/// Has a client's certificate of its own, and some connections to each node, which it uses in turn.
 pub struct Attacker<'a> {
     cluster: &'a LocalCluster,
-    peers: Vec<Peer>,
+    tls: Tls,
+    /// For each of its connections to a node, that to every node.
+    peers: Vec<Vec<Peer>>,
     snapshot: Version,
     /// Watches and other streams stay open for as long as it lives.
     streams: Vec<Box<dyn Send>>,
@@ -192,14 +211,32 @@ pub struct Attacker<'a> {
 
 impl<'a> Attacker<'a> {
     pub fn new(cluster: &'a LocalCluster) -> Self {
-        let tls = Tls::load(&cluster.plan().certificate(Trust::Client)).unwrap();
-        let rpc = Rpc::new(real::runtime(Some(tls)), cluster.id());
-        let peers = cluster.nodes().iter().map(|node| rpc.peer(&node.address)).collect();
-        Self { cluster, peers, snapshot: Version(0), streams: Vec::new() }
+        Self::with_connections(cluster, 1)
+    }
+
+    pub fn with_connections(cluster: &'a LocalCluster, count: usize) -> Self {
+        allow_many_connections();
+        let authority = Authority::open(&cluster.plan().certificates()).unwrap();
+        let pem = authority.issue(Trust::Client, time::OffsetDateTime::now_utc() + DAY).unwrap();
+        let tls = Tls::from_pem(pem.as_bytes()).unwrap();
+        let runtime = real::runtime(Some(tls.clone()));
+        let connect = |_| {
+            let rpc = Rpc::new(runtime.clone(), cluster.id());
+            cluster.nodes().iter().map(|node| rpc.peer(&node.address)).collect()
+        };
+        let peers = (0..count).map(connect).collect();
+        Self { cluster, tls, peers, snapshot: Version(0), streams: Vec::new() }
+    }
+
+    /// Opens its connections, a few at a time, so that none is given up in its handshake.
+    pub async fn connect(&self) {
+        for peers in self.peers.chunks(20) {
+            eventually(join_all(peers.iter().flatten().map(Peer::ping))).await;
+        }
     }
 
     pub fn peer(&self) -> &Peer {
-        &self.peers[0]
+        &self.peers[0][0]
     }
 
     pub async fn now(&self) -> Version {
@@ -212,7 +249,7 @@ impl<'a> Attacker<'a> {
         let has_proxy = |status: &Status| status.nodes.iter().any(|node| is_proxy(&node));
         let status = eventually(self.cluster.wait_for(has_proxy)).await;
         let address = &status.nodes.iter().find(is_proxy).unwrap().info.process.address;
-        (status.generation, self.peers.iter().find(|peer| peer.address() == address).unwrap())
+        (status.generation, self.peers[0].iter().find(|peer| peer.address() == address).unwrap())
     }
 
     pub async fn commit(
@@ -237,6 +274,25 @@ impl<'a> Attacker<'a> {
             Step::EarlyCommits(count, ref transaction) => {
                 let commit = transaction.commit(0, u64::MAX, now);
                 self.flood(count, |_| commit.clone()).await
+            }
+            Step::ConcurrentCommits(count, ref transaction) => {
+                self.flood(count, |n| transaction.commit(n, ordinal, now)).await
+            }
+            Step::UnfinishedFrames(count, bytes) => {
+                let frame = frame(CALL, Commit::TAG, &vec![0; bytes]);
+                self.send_and_stall(count, async || frame[..bytes].to_vec()).await
+            }
+            Step::UnreadScans(count, scans) => {
+                let cluster = self.cluster;
+                let requests = async || {
+                    let version = cluster.database().run(|tx| tx.read_version()).await.unwrap();
+                    let (rows_max, bytes_max, reverse, is_bulk) =
+                        (u32::MAX, u32::MAX, false, false);
+                    let scan =
+                        Scan { version, range: REGION, reverse, rows_max, bytes_max, is_bulk };
+                    frame(CALL, Scan::TAG, &codec::encode(&scan)).repeat(scans)
+                };
+                self.send_and_stall(count, requests).await
             }
             Step::Gets(count, keys, age) => {
                 self.flood(count, |n| Get { version: at(age), key: keys.nth(n) }).await
@@ -279,6 +335,18 @@ impl<'a> Attacker<'a> {
         }
     }
 
+    async fn send_and_stall(&mut self, connections: usize, bytes: impl AsyncFn() -> Vec<u8>) {
+        let hello = frame(HELLO, 0, &codec::encode(&(codec::PROTOCOL_VERSION, self.cluster.id())));
+        let stall = async |_| {
+            let mut socket = real::connect(self.peer().address(), Some(&self.tls)).await.ok()?;
+            socket.write_all(&[hello.clone(), bytes().await].concat()).await.ok()?;
+            socket.flush().await.ok().map(|()| socket)
+        };
+        let sockets = futures::stream::iter(0..connections).map(stall).buffer_unordered(20);
+        let sockets: Vec<_> = eventually(sockets.collect()).await;
+        self.streams.push(Box::new(sockets));
+    }
+
     async fn flood<R: Call>(&self, count: usize, request: impl Fn(usize) -> R) {
         let replies = self.send(count, request, |peer, request| peer.call(request).map(drop)).await;
         _ = tokio::time::timeout(FLOOD_TIME_MAX, join_all(replies)).await;
@@ -288,7 +356,11 @@ impl<'a> Attacker<'a> {
         let streams = self.send(count, request, |peer, request| peer.stream(request)).await;
         self.streams.push(Box::new(streams));
         // Behind all the requests, so they have been read when it is answered.
-        _ = tokio::time::timeout(FLOOD_TIME_MAX, join_all(self.peers.iter().map(Peer::ping))).await;
+        _ = tokio::time::timeout(
+            FLOOD_TIME_MAX,
+            join_all(self.peers.iter().flatten().map(Peer::ping)),
+        )
+        .await;
     }
 
     async fn send<R, T>(
@@ -300,11 +372,12 @@ impl<'a> Attacker<'a> {
     where
         R: serde::Serialize,
     {
-        let bytes = ledgerline_protocol::codec::encode(&request(0)).len().max(1);
+        let bytes = codec::encode(&request(0)).len().max(1);
         let (mut sent, began) = (Vec::new(), tokio::time::Instant::now());
-        for request in (0..count.min(FLOOD_BYTES_MAX / bytes)).map(request) {
-            sent.extend(self.peers.iter().map(|peer| send(peer, &request)));
-            while self.peers.iter().any(|peer| peer.unsent_bytes() > 16 << 20) {
+        let requests = (0..count.min(FLOOD_BYTES_MAX / bytes)).map(request);
+        for (request, peers) in requests.zip(self.peers.iter().cycle()) {
+            sent.extend(peers.iter().map(|peer| send(peer, &request)));
+            while peers.iter().any(|peer| peer.unsent_bytes() > 16 << 20) {
                 if began.elapsed() > FLOOD_TIME_MAX {
                     return sent;
                 }

@@ -5,6 +5,7 @@
 //! that grows with the square of a request, on any machine.
 
 mod attack;
+mod bystanders;
 mod handshakes;
 mod refusals;
 mod search;
@@ -73,9 +74,10 @@ async fn settle(cluster: &LocalCluster) {
     eventually(database.run(|tx| tx.get(REGION.begin))).await.unwrap();
 }
 
-async fn cost_of(attack: &[Step]) -> Cost {
+async fn cost_of(connections: usize, attack: &[Step]) -> Cost {
     let Fixture { cluster, _dir } = &mut start().await;
-    let mut attacker = Attacker::new(cluster);
+    let mut attacker = Attacker::with_connections(cluster, connections);
+    attacker.connect().await;
     for step in attack {
         attacker.take(step).await;
     }
@@ -86,7 +88,11 @@ async fn cost_of(attack: &[Step]) -> Cost {
 }
 
 async fn check(attack: &[Step]) {
-    let cost = cost_of(attack).await;
+    check_with_connections(1, attack).await;
+}
+
+async fn check_with_connections(connections: usize, attack: &[Step]) {
+    let cost = cost_of(connections, attack).await;
     println!("{cost:?}");
     assert!(cost.is_within(STALL_MAX), "{cost:?}");
 }
@@ -182,4 +188,12 @@ async fn requests_that_stay_open() {
         Step::Statuses(100_000),
     ])
     .await;
+}
+
+#[tokio::test]
+async fn many_connections_that_each_hold_a_little() {
+    let fill = Transaction::of(2, &[Write::Point(Set, Keys::short(Rising, 0), 100_000)]);
+    let watches = Step::Watches(150_000, Keys::short(Same, 0), None);
+    let stalled = [Step::UnfinishedFrames(4000, 30_000), Step::UnreadScans(500, 30)];
+    check_with_connections(500, &[&[Step::Commits(1, fill), watches][..], &stalled].concat()).await;
 }

@@ -114,12 +114,26 @@ impl Dice {
             _ => Step::Views(count),
         }
     }
+
+    fn crowding_step(&mut self) -> Step {
+        let count = self.pick(&[300, 5000, 100_000]);
+        match self.0.random_range(0..4) {
+            0 => Step::UnfinishedFrames(count.min(4000), self.pick(&[30_000, 200_000])),
+            1 => Step::UnreadScans(count.min(1000), self.pick(&[1, 30])),
+            _ => {
+                let bytes = self.pick(&[200, 100_000, TRANSACTION_BYTES_MAX]);
+                Step::ConcurrentCommits(count, self.transaction(bytes))
+            }
+        }
+    }
 }
 
-fn attack(seed: u64) -> Vec<Step> {
+/// With the number of connections to each node.
+fn attack(seed: u64) -> (usize, Vec<Step>) {
     let mut dice = Dice(SmallRng::seed_from_u64(seed));
     let steps = Vec::from_iter((0..dice.pick(&[2, 3, 5])).map(|_| dice.step()));
-    [vec![Step::Snapshot], steps].concat()
+    let last = Vec::from_iter(dice.0.random_bool(0.3).then(|| dice.crowding_step()));
+    (dice.pick(&[1, 1, 1, 20, 1000]), [vec![Step::Snapshot], steps, last].concat())
 }
 
 #[tokio::test]
@@ -129,9 +143,9 @@ async fn search() {
     let (first, end) = seeds.split_once("..").expect("a range of seeds");
     let mut failures = Vec::new();
     for seed in first.parse().unwrap()..end.parse::<u64>().unwrap() {
-        let attack = attack(seed);
-        let cost = AssertUnwindSafe(cost_of(&attack)).catch_unwind().await.ok();
-        println!("seed {seed}: {cost:?}");
+        let (connections, attack) = attack(seed);
+        let cost = AssertUnwindSafe(cost_of(connections, &attack)).catch_unwind().await.ok();
+        println!("seed {seed}, {connections} connections: {cost:?}");
         if !cost.is_some_and(|cost: Cost| cost.is_within(STALL_MAX)) {
             attack.iter().for_each(|step| println!("    {step:?}"));
             failures.push(seed);
