@@ -33,7 +33,8 @@ pub fn callee(input: &[u8]) {
         [input.to_vec(), framed(input), [frame(&hello), framed(input), input.into()].concat()]
     {
         let runtime = Runtime::new(Scripted::default());
-        let accepted = Accepted { socket: socket(bytes), trust: Trust::Client };
+        let accepted =
+            Accepted { socket: socket(bytes), trust: Trust::Client, client: Default::default() };
         let (intake, mut feeds) = (Intake::new(0), Vec::new());
         let handle = |incoming: Incoming| match incoming.tag() {
             Watch::TAG => feeds.extend(incoming.stream::<Watch>()),

@@ -138,7 +138,7 @@ impl Mutations {
         })
     }
 
-    /// The mutations at `places`, which must come from [`Self::placed`]. Copied once, and in runs.
+    /// The mutations at `places`, which must come from [`Self::placed`]. Copied only if there are gaps.
     pub fn picked(&self, places: impl IntoIterator<Item = Range<usize>>) -> Self {
         let mut runs = Vec::<Range<usize>>::new();
         for place in places {
@@ -146,6 +146,9 @@ impl Mutations {
                 Some(run) if run.end == place.start => run.end = place.end,
                 _ => runs.push(place),
             }
+        }
+        if let [run] = &runs[..] {
+            return self.slice(run.clone());
         }
         let mut packed = Vec::with_capacity(runs.iter().map(|run| run.len()).sum());
         runs.into_iter().for_each(|run| packed.extend_from_slice(&self.0[run]));

@@ -19,14 +19,15 @@ use ledgerline_protocol::{
     ClusterId, ProtocolRange, ProtocolVersion, Trust, codec,
     messages::{self, Request},
 };
-use ledgerline_runtime::{Accepted, Runtime, Signal, race, seldom, yield_now};
+use ledgerline_runtime::{Accepted, Instant, Runtime, Signal, race, seldom, yield_now};
 use parking_lot::Mutex;
 use tokio::io::AsyncRead;
 
 use crate::{
-    ClusterIdentity,
+    CallerId, ClusterIdentity,
     frame::{self, FRAME_BYTES_MAX, FrameReader, Header, Hello, Kind},
-    intake::{Allowance, Claim, Intake},
+    intake::{Connection, Holding, Intake},
+    lease::Lease,
     outbox::Outbox,
 };
 
@@ -43,10 +44,10 @@ const REQUESTS_IN_A_ROW_MAX: usize = 128;
 const TURN_MAX: Duration = Duration::from_millis(1);
 /// A client's frame that is larger is not even received. Those below are refused one by one.
 const CLIENT_FRAME_BYTES_MAX: usize = 16 << 20;
-/// Frames up to this size take too little memory to trouble the [`Intake`] with.
-const UNCOUNTED_FRAME_BYTES_MAX: usize = 32 << 10;
-/// Likewise, the replies that one caller has not read yet.
-const UNCOUNTED_UNSENT_BYTES_MAX: usize = 256 << 10;
+/// A frame up to this size arrives in a few reads.
+const SMALL_FRAME_BYTES_MAX: usize = 32 << 10;
+/// TLS keeps a copy of up to this much of what a caller does not read.
+const TLS_UNSENT_BYTES_MAX: usize = 64 << 10;
 /// A ping cannot overtake a large frame, so while one arrives, pongs go unasked this often.
 const LARGE_FRAME_PONG: Duration = Duration::from_millis(100);
 const HELLO_BYTES_MAX: usize = 256;
@@ -69,38 +70,49 @@ pub async fn serve(
     handle: impl FnMut(Incoming),
 ) {
     let (reader, writer) = tokio::io::split(accepted.socket);
-    let session = Closing(Arc::new(Session {
+    let session = Closing(intake.admit(accepted.client, runtime.now(), |caller| Session {
+        runtime: runtime.clone(),
+        intake: intake.clone(),
+        caller,
         trust: accepted.trust,
         protocols: runtime.protocols(),
         request_version: AtomicU32::new(0),
         outbox: Outbox::default(),
         streams: Mutex::default(),
         open_requests: AtomicUsize::new(0),
-        allowance: (accepted.trust == Trust::Client).then(|| intake.allowance()),
+        input: Mutex::default(),
         silent_ticks: AtomicU32::new(0),
         is_vital: AtomicBool::new(false),
         evicted: Signal::new(false),
         closed: Signal::new(false),
     }));
     let session = &session.0;
-    let read = async {
-        session.read(runtime, cluster_identity, intake, reader, handle).await.unwrap_err()
-    };
+    let read = async { session.read(runtime, cluster_identity, reader, handle).await.unwrap_err() };
     let mut read = pin!(read);
     let read = poll_fn(|cx| {
         session.outbox.forget_writer();
         read.as_mut().poll(cx)
     });
-    let io = race(read, session.outbox.drain_into(runtime, writer));
+    let write = session.outbox.drain_into(runtime, writer, Lease::for_caller(accepted.trust));
+    let io = pin!(race(read, write));
+    let io = async {
+        match intake.time_slice(accepted.client, accepted.trust) {
+            Some(time_slice) => time_slice.run(runtime, io).await,
+            None => io.await,
+        }
+    };
     let evicted = async {
         session.evicted.wait_until(|evicted| *evicted).await;
         io::ErrorKind::OutOfMemory.into()
     };
-    let error = race(io, seldom(race(evicted, session.silence(runtime)))).await;
+    let error = race(seldom(race(evicted, session.silence(runtime))), io).await;
     tracing::trace!(%error, "caller gone");
 }
 
 struct Session {
+    runtime: Runtime,
+    intake: Intake,
+    caller: CallerId,
     trust: Trust,
     /// Those that this end speaks.
     protocols: ProtocolRange,
@@ -109,13 +121,22 @@ struct Session {
     outbox: Outbox,
     streams: Mutex<BTreeMap<u64, Signal<Window>>>,
     open_requests: AtomicUsize,
-    allowance: Option<Allowance>,
+    input: Mutex<Input>,
     silent_ticks: AtomicU32,
     /// The caller is a node, and has sent a request that the [`Intake`] favours.
     is_vital: AtomicBool,
     /// The [`Intake`] wants this connection's memory back.
     evicted: Signal<bool>,
     closed: Signal<bool>,
+}
+
+/// What has been read from the socket and not handled, as of the last read or wait.
+#[derive(Clone, Copy, Default)]
+struct Input {
+    arrived_bytes: usize,
+    frame_bytes: usize,
+    /// When a large frame began to arrive.
+    since: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -129,6 +150,7 @@ struct Closing(Arc<Session>);
 
 impl Drop for Closing {
     fn drop(&mut self) {
+        self.0.intake.forget(self.0.caller);
         self.0.outbox.close();
         self.0.closed.set(true);
         let streams = std::mem::take(&mut *self.0.streams.lock());
@@ -136,25 +158,51 @@ impl Drop for Closing {
     }
 }
 
+impl Connection for Session {
+    fn holding(&self, now: Instant) -> Holding {
+        let (Input { arrived_bytes, frame_bytes, since }, unsent) =
+            (*self.input.lock(), self.outbox.unsent_bytes());
+        Holding {
+            bytes: arrived_bytes + unsent + unsent.min(TLS_UNSENT_BYTES_MAX),
+            expected_bytes: frame_bytes.saturating_sub(arrived_bytes),
+            frame_age: since.map_or(Duration::ZERO, |since| now - since),
+            is_vital: self.is_vital.load(Relaxed),
+            is_client: self.trust == Trust::Client,
+        }
+    }
+
+    fn hang_up(&self) {
+        self.outbox.close();
+        self.evicted.set(true);
+    }
+}
+
 impl Session {
+    /// Returns the size of the body.
+    fn send(&self, header: Header, body: &impl serde::Serialize) -> usize {
+        let bytes = self.outbox.push(header, body);
+        self.intake.on_growth(stream_cost(bytes), || self.runtime.now());
+        bytes
+    }
+
     async fn read(
         self: &Arc<Self>,
         runtime: &Runtime,
         cluster_identity: &ClusterIdentity,
-        intake: &Intake,
         socket: impl AsyncRead + Unpin,
         mut handle: impl FnMut(Incoming),
     ) -> io::Result<Infallible> {
-        let mut reader = FrameReader::new(socket);
+        let mut reader = FrameReader::new(socket, Lease::for_caller(self.trust));
         if let Some(reason) = self.greet(runtime, &mut reader, cluster_identity.cluster).await? {
             return Err(self.refuse(runtime, reason).await);
         }
-        let (mut in_a_row, mut unread, mut founding) = (0, None, None);
+        let (mut in_a_row, mut founding) = (0, None);
         let mut turn_began = runtime.now();
         loop {
-            unread = self.count_unread_replies(runtime, intake, unread);
             self.outbox.below(QUEUED_BYTES_MAX).await;
-            if self.trust == Trust::Node && reader.next_tag().is_some_and(|t| intake.is_vital(t)) {
+            if self.trust == Trust::Node
+                && reader.next_tag().is_some_and(|t| self.intake.is_vital(t))
+            {
                 self.is_vital.store(true, Relaxed);
             }
             match reader.next(FRAME_BYTES_MAX)? {
@@ -167,7 +215,7 @@ impl Session {
                 },
                 None => {
                     let began = runtime.now();
-                    self.fill_frame(runtime, intake, &mut reader).await?;
+                    self.fill_frame(runtime, &mut reader).await?;
                     turn_began = turn_began + (runtime.now() - began);
                 }
             }
@@ -185,68 +233,51 @@ impl Session {
         io::Error::other(reason)
     }
 
-    fn claim(&self, runtime: &Runtime, intake: &Intake, bytes: usize) -> Claim {
-        intake.claim(bytes, self.is_vital.load(Relaxed), runtime.now(), self.evicted.clone())
-    }
-
-    fn count_unread_replies(
-        &self,
-        runtime: &Runtime,
-        intake: &Intake,
-        old: Option<Claim>,
-    ) -> Option<Claim> {
-        let bytes = Some(self.outbox.unsent_bytes()).filter(|&b| b > UNCOUNTED_UNSENT_BYTES_MAX)?;
-        let now = runtime.now();
-        let claim = old.unwrap_or_else(|| self.claim(runtime, intake, QUEUED_BYTES_MAX));
-        claim.grow_to(bytes, now);
-        Some(claim)
-    }
-
     async fn fill(
         &self,
-        runtime: &Runtime,
         reader: &mut FrameReader<impl AsyncRead + Unpin>,
+        since: Option<Instant>,
     ) -> io::Result<()> {
-        reader.fill(runtime).await?;
+        let (before, frame_bytes) = reader.unfinished();
+        *self.input.lock() = Input { arrived_bytes: before, frame_bytes, since };
+        reader.fill(&self.runtime).await?;
         self.silent_ticks.store(0, Relaxed);
+        let (arrived_bytes, _) = reader.unfinished();
+        self.input.lock().arrived_bytes = arrived_bytes;
+        self.intake.on_growth(arrived_bytes - before, || self.runtime.now());
         Ok(())
     }
 
     async fn fill_frame(
         &self,
         runtime: &Runtime,
-        intake: &Intake,
         reader: &mut FrameReader<impl AsyncRead + Unpin>,
     ) -> io::Result<()> {
         match reader.unfinished().1 {
-            ..=UNCOUNTED_FRAME_BYTES_MAX => self.fill(runtime, reader).await,
+            ..=SMALL_FRAME_BYTES_MAX => self.fill(reader, None).await,
             bytes if bytes > CLIENT_FRAME_BYTES_MAX && self.trust == Trust::Client => {
                 Err(self.refuse(runtime, too_long(bytes, CLIENT_FRAME_BYTES_MAX)).await)
             }
-            _ => self.fill_large_frame(runtime, intake, reader).await,
+            _ => self.fill_large_frame(runtime, reader).await,
         }
     }
 
     async fn fill_large_frame(
         &self,
         runtime: &Runtime,
-        intake: &Intake,
         reader: &mut FrameReader<impl AsyncRead + Unpin>,
     ) -> io::Result<()> {
-        let (_, frame_bytes) = reader.unfinished();
-        let claim = self.claim(runtime, intake, frame_bytes);
-        let mut last_pong = runtime.now();
-        while let (arrived_bytes, _) = reader.unfinished()
-            && arrived_bytes < frame_bytes
-        {
+        let ((_, frame_bytes), began) = (reader.unfinished(), runtime.now());
+        let mut last_pong = began;
+        while reader.unfinished().0 < frame_bytes {
             let now = runtime.now();
-            claim.grow_to(arrived_bytes, now);
             if now - last_pong >= LARGE_FRAME_PONG {
                 last_pong = now;
-                self.outbox.push(Header::new(Kind::Pong, 0), &());
+                self.send(Header::new(Kind::Pong, 0), &());
             }
-            self.fill(runtime, reader).await?;
+            self.fill(reader, Some(began)).await?;
         }
+        *self.input.lock() = Input::default();
         Ok(())
     }
 
@@ -307,7 +338,9 @@ impl Session {
                     }
                 }
                 let bytes = body.len() + REQUEST_OVERHEAD_BYTES;
-                let has_room = self.allowance.as_ref().is_none_or(|it| it.take(bytes));
+                let is_counted = self.trust == Trust::Client;
+                let has_room = !is_counted || self.intake.open_request(self.caller, bytes);
+                let bytes = (is_counted && has_room).then_some(bytes);
                 let answered = kind == Kind::Notice;
                 let ticket = Ticket { session: self.clone(), id, bytes, window, answered };
                 if open < OPEN_REQUESTS_MAX && has_room {
@@ -324,7 +357,7 @@ impl Session {
                 self.request_version.store(version, Relaxed);
             }
             Kind::Cancel => self.update_window(id, |window| window.closed = true),
-            Kind::Ping => _ = self.outbox.push(Header::new(Kind::Pong, id), &()),
+            Kind::Ping => _ = self.send(Header::new(Kind::Pong, id), &()),
             _ => return Err(frame::invalid("a callee's frame from a caller")),
         }
         Ok(())
@@ -351,14 +384,15 @@ fn too_long(bytes: usize, limit: usize) -> String {
 struct Ticket {
     session: Arc<Session>,
     id: u64,
-    bytes: usize,
+    /// What the [`Intake`] counts for it.
+    bytes: Option<usize>,
     window: Option<Signal<Window>>,
     answered: bool,
 }
 
 impl Ticket {
     fn answer(mut self, kind: Kind, body: &impl serde::Serialize) {
-        self.session.outbox.push(Header::new(kind, self.id), body);
+        self.session.send(Header::new(kind, self.id), body);
         self.answered = true;
     }
 }
@@ -366,12 +400,12 @@ impl Ticket {
 impl Drop for Ticket {
     fn drop(&mut self) {
         self.session.open_requests.fetch_sub(1, Relaxed);
-        self.session.allowance.iter().for_each(|allowance| allowance.release(self.bytes));
+        self.bytes.inspect(|&bytes| self.session.intake.close_request(self.session.caller, bytes));
         if self.window.is_some() {
             self.session.streams.lock().remove(&self.id);
         }
         if !self.answered {
-            self.session.outbox.push(Header::new(Kind::End, self.id), &());
+            self.session.send(Header::new(Kind::End, self.id), &());
         }
     }
 }
@@ -453,9 +487,13 @@ impl<R: Request> Responder<R> {
         self.ticket.session.trust
     }
 
-    /// Whether the caller has so much unread that a new request would not be read now.
+    pub fn caller(&self) -> CallerId {
+        self.ticket.session.caller
+    }
+
+    /// Whether the caller has gone, or has so much unread that a new request would not be read now.
     pub fn is_backed_up(&self) -> bool {
-        self.ticket.session.outbox.queued_bytes() >= QUEUED_BYTES_MAX
+        !self.ticket.session.outbox.is_open_and_below(QUEUED_BYTES_MAX)
     }
 
     /// Turns true when the caller's connection closes.
@@ -467,20 +505,6 @@ impl<R: Request> Responder<R> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct StreamClosed;
 
-/// Tells one connection from the others, for as long as any request of it is open.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct CallerId(usize);
-
-/// Likewise, for as long as it is kept.
-#[derive(Clone)]
-pub struct Caller(Arc<Session>);
-
-impl PartialEq for Caller {
-    fn eq(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.0, &other.0)
-    }
-}
-
 /// Sends the replies of one stream. Dropping it ends the stream.
 pub struct Feed<R> {
     ticket: Ticket,
@@ -491,8 +515,7 @@ pub struct Feed<R> {
 impl<R: Request> Feed<R> {
     /// Sends `reply`, and then waits until the receiver has room for another.
     pub async fn send(&self, reply: &R::Reply) -> Result<(), StreamClosed> {
-        let bytes =
-            self.ticket.session.outbox.push(Header::new(Kind::Reply, self.ticket.id), reply);
+        let bytes = self.ticket.session.send(Header::new(Kind::Reply, self.ticket.id), reply);
         self.window.update(|window| window.unconsumed_bytes += stream_cost(bytes));
         let room = |window: &Window| match window {
             Window { closed: true, .. } => Some(Err(StreamClosed)),
@@ -506,21 +529,17 @@ impl<R: Request> Feed<R> {
     }
 
     pub fn caller(&self) -> CallerId {
-        CallerId(Arc::as_ptr(&self.ticket.session).addr())
-    }
-
-    pub fn lasting_caller(&self) -> Caller {
-        Caller(self.ticket.session.clone())
+        self.ticket.session.caller
     }
 
     /// As [`Responder::is_backed_up`].
     pub fn is_backed_up(&self) -> bool {
-        self.ticket.session.outbox.queued_bytes() >= QUEUED_BYTES_MAX
+        !self.ticket.session.outbox.is_open_and_below(QUEUED_BYTES_MAX)
     }
 
     /// Sends a last reply.
     pub fn finish(self, reply: &R::Reply) {
-        self.ticket.session.outbox.push(Header::new(Kind::Reply, self.ticket.id), reply);
+        self.ticket.session.send(Header::new(Kind::Reply, self.ticket.id), reply);
     }
 
     /// Waits until the receiver is gone.

@@ -26,6 +26,7 @@ use tokio::io::AsyncRead;
 use crate::{
     ClusterIdentity, PendingReply, Replies, RpcError,
     frame::{self, FRAME_BYTES_MAX, FrameReader, Header, Hello, Kind},
+    lease::Lease,
     outbox::Outbox,
 };
 
@@ -359,7 +360,7 @@ impl Connection {
             Ok(socket) => {
                 let (reader, writer) = tokio::io::split(socket);
                 let write = async {
-                    self.outbox.drain_into(&dialer.runtime, writer).await;
+                    self.outbox.drain_into(&dialer.runtime, writer, Lease::default()).await;
                     RpcError::Lost
                 };
                 let read = async {
@@ -394,7 +395,7 @@ impl Connection {
         socket: impl AsyncRead + Unpin,
         signs_of_life: &AtomicU64,
     ) -> io::Result<RpcError> {
-        let mut reader = FrameReader::new(socket);
+        let mut reader = FrameReader::new(socket, Lease::default());
         let refusal = |body: &[u8]| RpcError::Refused(codec::decode(body).unwrap_or_default());
         loop {
             reader.fill(runtime).await?;

@@ -143,13 +143,8 @@ pub(crate) struct FrameReader<R> {
 }
 
 impl<R: AsyncRead + Unpin> FrameReader<R> {
-    pub fn new(socket: R) -> Self {
-        Self {
-            socket,
-            buffer: BytesMut::new(),
-            read_bytes: READ_BYTES_MIN,
-            lease: Lease::default(),
-        }
+    pub fn new(socket: R, lease: Lease) -> Self {
+        Self { socket, buffer: BytesMut::new(), read_bytes: READ_BYTES_MIN, lease }
     }
 
     /// The next frame, if it has arrived.
@@ -178,9 +173,11 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         let read = match self.lease.during(self.socket.read_buf(&mut self.buffer)).await {
             Some(read) => read,
             None => {
-                if self.buffer.is_empty() {
+                if self.buffer.len() < READ_BYTES_MIN {
                     self.read_bytes = READ_BYTES_MIN;
-                    self.buffer = BytesMut::with_capacity(READ_BYTES_MIN);
+                    let begun = std::mem::take(&mut self.buffer);
+                    self.buffer.reserve(begun.len() + READ_BYTES_MIN);
+                    self.buffer.extend_from_slice(&begun);
                 }
                 self.socket.read_buf(&mut self.buffer).await
             }

@@ -1,66 +1,74 @@
-//! A bound on the memory that all of a node's callers together can tie up: in frames that they
-//! have begun to send but not finished, and in replies that they do not read, which count as one
-//! frame.
+//! A bound on the memory that all of a node's connections together can tie up: in frames that have
+//! begun to arrive, in replies that are not read, and in being open at all.
 //!
 //! At the bound we hang up on one caller rather than make all wait, since whoever holds the memory
-//! may never let go. First to go are frames that have dawdled, then the largest, and of equal ones
-//! the newest, so that of many large commits some finish. Callers that have sent a *vital* request,
-//! whose loss would cost a recovery, go last.
+//! may never let go. First to go are frames that have dawdled. Next is the client that holds most,
+//! and of its connections the largest, or of equal ones the newest, so that of many large commits
+//! some finish. Callers that have sent a *vital* request, whose loss would cost a recovery, go last.
 //!
-//! The requests that clients have *open*, whichever role holds them, have a bound of the same size.
-//! Each client gets no more of it than it leaves free, and beyond that its requests are dropped.
+//! Connections only report growth, which is cheap. Once that adds up to a part of the bound, an
+//! *audit* asks each what it still holds.
 
 use std::{
     collections::BTreeMap,
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
 
-use ledgerline_runtime::{Instant, Signal, probe};
+use ledgerline_protocol::Trust;
+use ledgerline_runtime::{ClientId, Instant, probe};
 use parking_lot::Mutex;
+
+use crate::{CallerId, Quota, time_slice::TimeSlice};
 
 const DAWDLING: Duration = Duration::from_secs(2);
 const VITAL_DAWDLING: Duration = Duration::from_secs(10);
-/// A client may have this much open, whatever the others have.
-const OPEN_BYTES_ASSURED: usize = 128 << 10;
+/// The bound may be passed by this part of it between audits.
+const AUDITS_IN_THE_BOUND: usize = 8;
+/// About what an idle connection with TLS takes. Clients' connections have a bound of their own.
+const CONNECTION_BYTES: usize = 12 << 10;
 
-/// Shared by all of a node's connections. Cheap to clone.
+/// Shared by all of a node's connections.
 #[derive(Clone)]
 pub struct Intake {
-    state: Arc<Mutex<State>>,
     vital_tags: &'static [u8],
     bytes_max: usize,
-    open_bytes: Arc<AtomicUsize>,
+    grown_bytes: Arc<AtomicUsize>,
+    state: Arc<Mutex<State>>,
+    /// The requests that clients have open, whichever role holds them.
+    open_requests: Arc<Mutex<Quota>>,
 }
 
+#[derive(Default)]
 struct State {
-    bytes: usize,
-    bytes_max: usize,
-    frames: BTreeMap<u64, Unfinished>,
-    tickets: u64,
+    connections: BTreeMap<CallerId, Weak<dyn Connection>>,
+    time_slices: BTreeMap<ClientId, Weak<TimeSlice>>,
+    accepted: u64,
 }
 
-struct Unfinished {
-    arrived_bytes: usize,
-    announced_bytes: usize,
-    is_vital: bool,
-    began: Instant,
-    hang_up: Signal<bool>,
+pub(crate) trait Connection: Send + Sync {
+    fn holding(&self, now: Instant) -> Holding;
+    fn hang_up(&self);
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Holding {
+    pub bytes: usize,
+    /// What its unfinished frame will add.
+    pub expected_bytes: usize,
+    pub frame_age: Duration,
+    pub is_vital: bool,
+    pub is_client: bool,
 }
 
 impl Intake {
-    /// One frame alone may exceed `bytes_max`.
+    /// One connection alone may exceed `bytes_max`.
     pub fn new(bytes_max: usize) -> Self {
-        let state = State { bytes: 0, bytes_max, frames: BTreeMap::new(), tickets: 0 };
-        Self {
-            state: Arc::new(Mutex::new(state)),
-            vital_tags: &[],
-            bytes_max,
-            open_bytes: Arc::default(),
-        }
+        let (grown_bytes, state, open_requests) = Default::default();
+        Self { vital_tags: &[], bytes_max, grown_bytes, state, open_requests }
     }
 
     /// Names the vital requests.
@@ -72,115 +80,133 @@ impl Intake {
         self.vital_tags.contains(&tag)
     }
 
-    /// For a new connection from a client.
-    pub(crate) fn allowance(&self) -> Allowance {
-        Allowance {
-            own: AtomicUsize::new(0),
-            all: self.open_bytes.clone(),
-            all_max: self.bytes_max,
-        }
-    }
-
-    /// Starts to count a frame. If it must give way, `hang_up` turns true.
-    pub(crate) fn claim(
+    /// Counts a new connection until [`Self::forget`].
+    pub(crate) fn admit<C: Connection + 'static>(
         &self,
-        announced_bytes: usize,
-        is_vital: bool,
+        client: ClientId,
         now: Instant,
-        hang_up: Signal<bool>,
-    ) -> Claim {
+        make: impl FnOnce(CallerId) -> C,
+    ) -> Arc<C> {
+        self.on_growth(CONNECTION_BYTES, || now);
         let mut state = self.state.lock();
-        state.tickets += 1;
-        let ticket = state.tickets;
-        let frame = Unfinished { arrived_bytes: 0, announced_bytes, is_vital, began: now, hang_up };
-        state.frames.insert(ticket, frame);
-        Claim { intake: self.clone(), ticket }
-    }
-}
-
-impl State {
-    fn release(&mut self, ticket: u64) -> Option<Unfinished> {
-        self.frames.remove(&ticket).inspect(|frame| self.bytes -= frame.arrived_bytes)
+        state.accepted += 1;
+        let caller = CallerId { client, connection: state.accepted };
+        let connection = Arc::new(make(caller));
+        state.connections.insert(caller, Arc::<C>::downgrade(&connection));
+        connection
     }
 
-    fn evict_one(&mut self, now: Instant) -> Option<Unfinished> {
-        if self.bytes <= self.bytes_max || self.frames.len() <= 1 {
-            return None;
-        }
-        let rank = |frame: &Unfinished| {
-            let allowed = if frame.is_vital { VITAL_DAWDLING } else { DAWDLING };
-            (now - frame.began > allowed, !frame.is_vital, frame.announced_bytes)
-        };
-        let (&ticket, _) = self.frames.iter().max_by_key(|(_, frame)| rank(frame))?;
-        self.release(ticket)
-    }
-}
-
-/// The bytes of one client's open requests, and of all clients'.
-pub(crate) struct Allowance {
-    own: AtomicUsize,
-    all: Arc<AtomicUsize>,
-    all_max: usize,
-}
-
-impl Allowance {
-    /// Counts a request until it is released, and says whether there was room for it.
-    pub fn take(&self, bytes: usize) -> bool {
-        let own = self.own.fetch_add(bytes, Relaxed);
-        let free = self.all_max.saturating_sub(self.all.fetch_add(bytes, Relaxed));
-        own + bytes <= OPEN_BYTES_ASSURED || own.max(bytes) <= free
+    pub(crate) fn forget(&self, caller: CallerId) {
+        self.state.lock().connections.remove(&caller);
     }
 
-    pub fn release(&self, bytes: usize) {
-        self.own.fetch_sub(bytes, Relaxed);
-        self.all.fetch_sub(bytes, Relaxed);
+    /// The one that all of a client's connections share. Nodes and operators need none.
+    pub(crate) fn time_slice(&self, client: ClientId, trust: Trust) -> Option<Arc<TimeSlice>> {
+        (trust == Trust::Client).then(|| {
+            let mut state = self.state.lock();
+            let known = state.time_slices.entry(client).or_default();
+            let time_slice = known.upgrade().unwrap_or_default();
+            *known = Arc::downgrade(&time_slice);
+            time_slice
+        })
     }
-}
 
-/// One frame's share, until it is dropped.
-pub(crate) struct Claim {
-    intake: Intake,
-    ticket: u64,
-}
+    /// Counts a client's request until [`Self::close_request`], if there is room for it.
+    pub(crate) fn open_request(&self, caller: CallerId, bytes: usize) -> bool {
+        self.open_requests.lock().take(caller, bytes, self.bytes_max)
+    }
 
-impl Claim {
-    pub fn grow_to(&self, arrived_bytes: usize, now: Instant) {
-        let mut state = self.intake.state.lock();
-        let Some(frame) = state.frames.get_mut(&self.ticket) else { return };
-        let before = std::mem::replace(&mut frame.arrived_bytes, arrived_bytes);
-        state.bytes = state.bytes - before + arrived_bytes;
-        while let Some(frame) = state.evict_one(now) {
-            probe("rpc: hung up on an unfinished frame");
-            frame.hang_up.set(true);
+    pub(crate) fn close_request(&self, caller: CallerId, bytes: usize) {
+        self.open_requests.lock().release(caller, bytes);
+    }
+
+    /// Call it with no connection's lock held.
+    pub(crate) fn on_growth(&self, bytes: usize, now: impl FnOnce() -> Instant) {
+        if self.grown_bytes.fetch_add(bytes, Relaxed) + bytes > self.bytes_max / AUDITS_IN_THE_BOUND
+        {
+            self.grown_bytes.store(0, Relaxed);
+            self.audit(now());
         }
     }
+
+    fn audit(&self, now: Instant) {
+        let mut state = self.state.lock();
+        state.time_slices.retain(|_, time_slice| time_slice.strong_count() > 0);
+        let holdings = state
+            .connections
+            .iter()
+            .filter_map(|(&caller, connection)| Some((caller, connection.upgrade()?.holding(now))));
+        let holdings = Vec::from_iter(holdings);
+        let clients = holdings.iter().filter(|(_, holding)| holding.is_client);
+        let idle = Holding { bytes: CONNECTION_BYTES, ..Holding::default() };
+        let clients = clients.map(|&(caller, _)| (caller, idle)).collect();
+        let victims = [holdings, clients].into_iter().flat_map(|it| excess(it, self.bytes_max));
+        let victims = Vec::from_iter(victims.filter_map(|it| state.connections.remove(&it)));
+        drop(state);
+        if !victims.is_empty() {
+            probe("rpc: hung up for want of memory");
+            tracing::debug!(
+                connections = victims.len(),
+                "hanging up on callers that hold too much memory"
+            );
+        }
+        victims.iter().filter_map(Weak::upgrade).for_each(|connection| connection.hang_up());
+    }
 }
 
-impl Drop for Claim {
-    fn drop(&mut self) {
-        self.intake.state.lock().release(self.ticket);
+/// Those who must go for the rest to fit in `bytes_max`.
+fn excess(mut holdings: Vec<(CallerId, Holding)>, bytes_max: usize) -> Vec<CallerId> {
+    let mut bytes: usize = holdings.iter().map(|(_, holding)| holding.bytes).sum();
+    if bytes <= bytes_max {
+        return Vec::new();
     }
+    // Each is ranked by what its client would hold with it and all its smaller connections.
+    let size = |holding: &Holding| holding.bytes + holding.expected_bytes;
+    holdings.retain(|(_, holding)| holding.bytes > 0);
+    holdings.sort_unstable_by_key(|(caller, holding)| (size(holding), caller.connection));
+    let mut by_client = BTreeMap::<ClientId, usize>::new();
+    let mut ranked = Vec::from_iter(holdings.iter().map(|(caller, holding)| {
+        let held = by_client.entry(caller.client).or_default();
+        *held += size(holding);
+        let allowed = if holding.is_vital { VITAL_DAWDLING } else { DAWDLING };
+        ((holding.frame_age > allowed, !holding.is_vital, *held), *caller, holding.bytes)
+    }));
+    ranked.sort_unstable();
+    let mut victims = Vec::new();
+    while bytes > bytes_max
+        && ranked.len() > 1
+        && let Some((_, caller, held)) = ranked.pop()
+    {
+        bytes -= held;
+        victims.push(caller);
+    }
+    victims
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    /// Each is a client, the bytes that have arrived, the frame's size, and its age in seconds.
+    fn victims(frames: &[(u64, usize, usize, u64)]) -> Vec<u64> {
+        let holdings = (0..).zip(frames).map(|(connection, &(client, bytes, size, age))| {
+            let (expected_bytes, frame_age) = (size - bytes, Duration::from_secs(age));
+            let holding = Holding { bytes, expected_bytes, frame_age, ..Holding::default() };
+            (CallerId { client: ClientId(client), connection }, holding)
+        });
+        excess(holdings.collect(), 100).iter().map(|caller| caller.connection).collect()
+    }
+
     #[test]
     fn dawdlers_go_first_then_the_largest_then_the_newest() {
-        let intake = Intake::new(100);
-        let receive = |arrived, announced, second| {
-            let (now, hang_up) = (Instant(Duration::from_secs(second)), Signal::new(false));
-            let claim = intake.claim(announced, false, now, hang_up.clone());
-            claim.grow_to(arrived, now);
-            (claim, hang_up)
-        };
-        assert!(!receive(500, 600, 0).1.get(), "a frame that is alone may be any size");
+        assert_eq!(victims(&[(0, 500, 600, 0)]), [0; 0], "a frame that is alone may be any size");
+        assert_eq!(victims(&[(0, 40, 50, 5), (0, 40, 90, 0), (0, 40, 90, 0)]), [0]);
+        assert_eq!(victims(&[(0, 40, 90, 0), (0, 40, 90, 0), (0, 30, 35, 0)]), [1]);
+    }
 
-        let (dawdler, first) = (receive(40, 50, 0), receive(40, 90, 5));
-        let second = receive(40, 90, 5);
-        assert_eq!([&dawdler, &first, &second].map(|frame| frame.1.get()), [true, false, false]);
-        let small = receive(30, 35, 5);
-        assert_eq!([&first, &second, &small].map(|frame| frame.1.get()), [false, true, false]);
+    #[test]
+    fn a_client_with_many_small_frames_goes_before_another_with_one_large() {
+        let frames = [vec![(0, 40, 45, 0)], vec![(1, 10, 10, 0); 8]].concat();
+        assert_eq!(victims(&frames), [8, 7]);
     }
 }

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use futures::{FutureExt, future::BoxFuture};
+use ledgerline_protocol::Trust;
 use ledgerline_runtime::{Runtime, Seldom, race, seldom};
 
 const FREE_BYTES_MAX: usize = 8 << 10;
@@ -11,21 +12,30 @@ const LENGTH: Duration = Duration::from_millis(250);
 
 /// The time for which one direction of a connection may keep its buffers.
 #[derive(Default)]
-pub(crate) struct Lease(Option<Seldom<BoxFuture<'static, ()>>>);
+pub(crate) struct Lease {
+    end: Option<Seldom<BoxFuture<'static, ()>>>,
+    is_brief: bool,
+}
 
 impl Lease {
+    /// A client's lasts only until its connection has to wait, or many could each keep a megabyte.
+    pub fn for_caller(trust: Trust) -> Self {
+        Self { end: None, is_brief: trust == Trust::Client }
+    }
+
     /// Begins, unless it is running or a buffer of this size needs none.
     pub fn cover(&mut self, runtime: &Runtime, bytes: usize) {
-        if bytes > FREE_BYTES_MAX && self.0.is_none() {
-            self.0 = Some(seldom(runtime.sleep(LENGTH)));
+        if bytes > FREE_BYTES_MAX && self.end.is_none() {
+            let end = if self.is_brief { Box::pin(async {}) } else { runtime.sleep(LENGTH) };
+            self.end = Some(seldom(end));
         }
     }
 
     /// `None` if the lease ends while `work` waits.
     pub async fn during<T>(&mut self, work: impl Future<Output = T>) -> Option<T> {
-        let Some(end) = &mut self.0 else { return Some(work.await) };
+        let Some(end) = &mut self.end else { return Some(work.await) };
         let outcome = race(work.map(Some), end.map(|()| None)).await;
-        self.0.take_if(|_| outcome.is_none());
+        self.end.take_if(|_| outcome.is_none());
         outcome
     }
 }

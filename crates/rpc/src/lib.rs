@@ -18,13 +18,16 @@ mod frame;
 mod intake;
 mod lease;
 mod outbox;
+mod quota;
 mod replies;
+mod time_slice;
 
-pub use callee::{Caller, CallerId, Feed, Incoming, Responder, StreamClosed, serve};
+pub use callee::{Feed, Incoming, Responder, StreamClosed, serve};
 pub use caller::{Peer, Rpc};
 pub use cluster_identity::ClusterIdentity;
 pub use frame::count_frames;
 pub use intake::Intake;
+pub use quota::{CallerId, Quota};
 pub use replies::{PendingReply, Replies};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -95,6 +95,11 @@ impl Outbox {
         self.0.lock().queued.len()
     }
 
+    pub fn is_open_and_below(&self, bytes: usize) -> bool {
+        let state = self.0.lock();
+        !state.closed && state.queued.len() < bytes
+    }
+
     pub fn unsent_bytes(&self) -> usize {
         let state = self.0.lock();
         state.queued.len() + state.writing_bytes
@@ -122,8 +127,9 @@ impl Outbox {
         &self,
         runtime: &Runtime,
         mut socket: impl AsyncWrite + Unpin + Send + 'static,
+        mut lease: Lease,
     ) -> io::Error {
-        let (mut writing, mut lease) = (Frames::default(), Lease::default());
+        let mut writing = Frames::default();
         loop {
             if lease.during(self.swap(&mut writing)).await.is_none() {
                 writing = Frames::default();

@@ -22,7 +22,7 @@ use std::{sync::Arc, time::Duration};
 pub use disk::{BLOCK_BYTES, Disk, File};
 use futures::{FutureExt, future::BoxFuture};
 use ledgerline_protocol::{Address, ProtocolRange, status::Packets};
-pub use network::{Accepted, Listener, Socket};
+pub use network::{Accepted, ClientId, Listener, Socket};
 pub use object_store::{ObjectStore, ObjectStores};
 pub use pacer::Pacer;
 pub use probe::{Hooks, probe, provoke, set_hooks};

@@ -9,9 +9,15 @@ pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
 
+/// Tells one client from another, however many connections each opens: a hash of its certificate,
+/// if any, and of its host.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ClientId(pub u64);
+
 pub struct Accepted {
     pub socket: Box<dyn Socket>,
     pub trust: Trust,
+    pub client: ClientId,
 }
 
 pub trait Listener: Send {

@@ -42,3 +42,11 @@ pub mod modelled {
         coordinator::acceptor,
     };
 }
+
+/// Goes between two passes over some bytes, such as a copy and a checksum. A pass over the largest
+/// commit takes some 15 ms if its memory is fresh, so the node's other tasks must get in between.
+async fn pause_if_large(bytes: usize) {
+    if bytes > 2 << 20 {
+        ledgerline_runtime::yield_now().await;
+    }
+}

@@ -391,7 +391,11 @@ impl Environment for FakeCluster {
         let (ours, theirs) = tokio::io::duplex(1 << 20);
         tokio::spawn(async move {
             let runtime = Runtime::new(this.clone());
-            let accepted = Accepted { socket: Box::new(theirs), trust: Trust::Client };
+            let accepted = Accepted {
+                socket: Box::new(theirs),
+                trust: Trust::Client,
+                client: Default::default(),
+            };
             let handle = |incoming| _ = tokio::spawn(this.clone().handle(node, incoming));
             this.world.update(|world| world.connections += 1);
             let intake = ledgerline_rpc::Intake::new(usize::MAX);

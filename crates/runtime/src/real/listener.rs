@@ -10,6 +10,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     io,
     net::{IpAddr, SocketAddr},
     os::fd::AsFd,
@@ -28,7 +29,7 @@ use tokio::{
 use tokio_rustls::server::TlsStream;
 
 use super::{tcp::exchange_openings, tls::Tls};
-use crate::{Accepted, Listener, race};
+use crate::{Accepted, ClientId, Listener, race};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const STRANGERS_MAX: usize = 2048;
@@ -42,7 +43,7 @@ const NICENESS: i32 = 5;
 /// A node's listening socket. Without TLS, whoever can reach it is trusted as a node.
 pub struct TcpListener {
     address: SocketAddr,
-    admitted: mpsc::Receiver<Admitted>,
+    admitted: mpsc::Receiver<(Admitted, IpAddr)>,
     /// The handshake thread, which ends once `admitted` is closed.
     thread: Option<JoinHandle<()>>,
 }
@@ -101,13 +102,19 @@ impl Listener for TcpListener {
         Box::pin(async {
             let ended = || io::Error::other("the thread for handshakes has ended");
             Ok(match self.admitted.recv().await.ok_or_else(ended)? {
-                Admitted::Plain(stream) => {
-                    Accepted { socket: Box::new(on_this_event_loop(&stream)?), trust: Trust::Node }
+                (Admitted::Plain(stream), host) => {
+                    let socket = Box::new(on_this_event_loop(&stream)?);
+                    Accepted { socket, trust: Trust::Node, client: identify(&[], Some(host)) }
                 }
-                Admitted::Tls(mut socket, trust) => {
-                    let (stream, _) = socket.get_mut();
+                (Admitted::Tls(mut socket, trust), host) => {
+                    let (stream, tls) = socket.get_mut();
                     *stream = on_this_event_loop(stream)?;
-                    Accepted { socket, trust }
+                    let client = match (trust, tls.peer_certificates()) {
+                        // Otherwise a client could pass for several, by sending through relays.
+                        (Trust::Node, _) | (_, None | Some([])) => identify(&[], None),
+                        (_, Some([certificate, ..])) => identify(certificate, Some(host)),
+                    };
+                    Accepted { socket, trust, client }
                 }
             })
         })
@@ -122,6 +129,10 @@ impl Drop for TcpListener {
     }
 }
 
+fn identify(certificate: &[u8], host: Option<IpAddr>) -> ClientId {
+    ClientId(BuildHasherDefault::<DefaultHasher>::new().hash_one((certificate, host)))
+}
+
 fn on_this_event_loop(stream: &TcpStream) -> io::Result<TcpStream> {
     TcpStream::from_std(stream.as_fd().try_clone_to_owned()?.into())
 }
@@ -129,7 +140,7 @@ fn on_this_event_loop(stream: &TcpStream) -> io::Result<TcpStream> {
 async fn admit(
     socket: std::net::TcpListener,
     tls: Option<Tls>,
-    admitted: &mpsc::Sender<Admitted>,
+    admitted: &mpsc::Sender<(Admitted, IpAddr)>,
 ) -> io::Result<()> {
     let (socket, mut unidentified) =
         (tokio::net::TcpListener::from_std(socket)?, Unidentified::default());
@@ -147,7 +158,7 @@ async fn admit(
         let task = tokio::spawn(async move {
             let outcome = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await;
             match outcome.unwrap_or_else(|late| Err(late.into())) {
-                Ok(connection) => _ = admitted.send(connection).await,
+                Ok(connection) => _ = admitted.send((connection, peer.ip())).await,
                 Err(error) => tracing::debug!(%peer, %error, "handshake failed"),
             }
         });

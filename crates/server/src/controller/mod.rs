@@ -113,7 +113,7 @@ pub async fn run(host: Rc<Host>, office: Signal<Option<Rc<Controller>>>, leaving
         last_ballot = ballot;
         probe("controller: elected");
         tracing::info!(round = ballot.round, "elected controller");
-        let why = Tasks::run(async |tasks| {
+        let why = Tasks::run(&host.runtime, async |tasks| {
             let controller = Controller::start(host.clone(), tasks, ballot, cluster_state);
             office.set(Some(controller.clone()));
             race(controller.keep_cluster_state(), controller.keep_watch()).await

@@ -72,8 +72,9 @@ pub async fn run(host: Rc<Host>, database: Database) {
             // A distributor that is cut off from the controller may have been replaced without
             // knowing.
             host.controller.wait_until(Option::is_some).await;
-            let serving =
-                Tasks::run(async |tasks| serve(&host, &database, &tasks, &in_office).await);
+            let serving = Tasks::run(&host.runtime, async |tasks| {
+                serve(&host, &database, &tasks, &in_office).await
+            });
             let Err(error) = serving.await;
             in_office.take();
             probe("distributor: had to take over again");

@@ -8,6 +8,7 @@ use ledgerline_rpc::{Feed, StreamClosed};
 use ledgerline_runtime::{provoke, yield_now};
 
 use super::{Log, STRAGGLER_TIMEOUT, filter::filter_chunk, replica::Replica};
+use crate::pause_if_large;
 
 /// A subscriber that is catching up gives way to commits after scanning this much.
 const SCAN_BYTES_MAX: usize = 256 << 10;
@@ -114,7 +115,9 @@ async fn entries(
         && let Some(batch) = replica.batch(*next).await
     {
         scanned += batch.bytes() + SCAN_OVERHEAD_BYTES;
+        pause_if_large(batch.bytes()).await;
         let mutations = replica.filter.select(&batch, ranges);
+        pause_if_large(batch.bytes()).await;
         let chunked_commit = batch
             .chunked_commit
             .as_ref()

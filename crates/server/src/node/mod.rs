@@ -194,7 +194,7 @@ pub async fn run(
     let host = Rc::new(new_host(rpc, info, settings, handle.storage_lag.clone()));
     identity.cluster_state.iter().for_each(|cluster_state| host.learn(cluster_state.clone()));
 
-    Tasks::run(async |tasks| {
+    Tasks::run(&host.runtime.clone(), async |tasks| {
         let coordinator = Coordinator::start(host.clone(), tasks.clone(), &*disk).await?;
         let database = Database::attach(host.rpc.clone(), host.view.clone());
         let storage =
@@ -232,7 +232,7 @@ pub async fn run(
         let own = node.clone();
         tasks.spawn(async move {
             while let Some(socket) = loopback.next().await {
-                own.serve(Accepted { socket, trust: Trust::Node });
+                own.serve(Accepted { socket, trust: Trust::Node, client: Default::default() });
             }
         });
         let halted = async { node.host.halt.wait().await.into() };

@@ -4,6 +4,8 @@
 //! so they are refused only when memory or disk runs out. But everything behind a large commit
 //! waits for it, in the proxy, the logs and storage, so while others are about, large ones are
 //! spaced out, and the largest go as [`super::chunked_commit`].
+//!
+//! A [`HeavyHitter`] waits behind all others, and only its commits are refused for a backlog.
 
 use std::{
     cell::{Cell, RefCell},
@@ -20,19 +22,22 @@ use ledgerline_protocol::{
         proxy::{Abort, Commit, CommitOutcome, GetReadVersion, Priority, Refusal},
     },
 };
-use ledgerline_rpc::Responder;
+use ledgerline_rpc::{CallerId, Responder};
 use ledgerline_runtime::{Instant, Signal, probe, race};
 
 use super::{
     Proxy,
+    heavy_hitter::{HeavyHitter, Weight},
     queue::Queue,
     queueing_delay::QueueingDelay,
     rate_limiter::{self, RateLimiter},
     refused,
-    transaction::{Transaction, validate},
+    transaction::{OVERHEAD_BYTES, Transaction, validate},
 };
 use crate::memory::Share;
 
+/// Those that have a rate limiter.
+const PRIORITIES: [Priority; 2] = [Priority::Batch, Priority::Normal];
 const OVERLOADED: Refusal = Refusal::Overloaded { retry_after: Duration::from_millis(50) };
 /// How often rate limiters are looked at while somebody waits at them.
 const RATE_LIMITER_TICK: Duration = Duration::from_millis(2);
@@ -54,17 +59,18 @@ pub(super) struct AdmissionQueues {
     /// Until this time, a small commit is recent, and so large ones must wait.
     small_commits_until: Cell<Instant>,
     queueing_delay: RefCell<QueueingDelay>,
+    heavy_hitter: RefCell<HeavyHitter>,
 }
 
 impl AdmissionQueues {
     pub fn new(now: Instant) -> Self {
-        let rate_limiters =
-            Signal::new([Priority::Batch, Priority::Normal].map(|p| RateLimiter::new(p, now)));
+        let rate_limiters = Signal::new(PRIORITIES.map(|p| RateLimiter::new(p, now)));
         Self {
             rate_limiters,
             large: Signal::default(),
             small_commits_until: now.into(),
             queueing_delay: QueueingDelay::new(now).into(),
+            heavy_hitter: RefCell::default(),
         }
     }
 
@@ -82,6 +88,8 @@ impl Proxy {
             return reply.send(&Err(Refusal::Unavailable));
         } else if priority == Priority::System {
             return self.admit_reader(reply);
+        } else if priority == Priority::Normal && self.weight_of(reply.caller()) == Weight::Light {
+            return self.start_transactions(transactions, priority, reply);
         }
         match self
             .admission_queues
@@ -100,10 +108,39 @@ impl Proxy {
             return reply.send(&CommitOutcome::NotCommitted(Abort::Invalid(reason)));
         }
         let priority = permitted(commit.priority, reply.trust());
-        self.enqueue(Transaction::of_client(commit, reply, self.host.runtime.now()), priority);
+        let caller = reply.caller();
+        let transaction = Transaction::of_client(commit, reply, self.host.runtime.now());
+        if priority == Priority::System {
+            return self.enqueue(transaction, priority, Weight::Even);
+        }
+        // With such a backlog, holding back its read versions has not slowed it.
+        let backlog = self.host.directives.read(|directives| directives.admission.backlog);
+        let weight = self.weight_of(caller);
+        if weight == Weight::Heavy && backlog > 2 * rate_limiter::BACKLOG_WANTED {
+            probe("proxy: refused a heavy hitter's commit");
+            return transaction.answer(&self.host, refused(OVERLOADED));
+        }
+        self.admission_queues.heavy_hitter.borrow_mut().on_work(caller, transaction.bytes());
+        self.enqueue(transaction, priority, weight);
     }
 
-    pub(super) fn enqueue(&self, transaction: Transaction, priority: Priority) {
+    fn weight_of(&self, caller: CallerId) -> Weight {
+        self.admission_queues.heavy_hitter.borrow_mut().weight_of(caller, self.host.runtime.now())
+    }
+
+    fn start_transactions(
+        &self,
+        count: u32,
+        priority: Priority,
+        reader: Responder<GetReadVersion>,
+    ) {
+        let work = count as usize * OVERHEAD_BYTES;
+        self.admission_queues.heavy_hitter.borrow_mut().on_work(reader.caller(), work);
+        self.host.metrics.count_started(count as usize, priority == Priority::Batch);
+        self.admit_reader(reader);
+    }
+
+    pub(super) fn enqueue(&self, transaction: Transaction, priority: Priority, weight: Weight) {
         let bytes_max = self.host.settings.memory(Share::CommitQueue);
         let now = self.host.runtime.now();
         let is_large = priority < Priority::System
@@ -119,6 +156,7 @@ impl Proxy {
         let has_room = match priority {
             Priority::System => queued < 2 * bytes_max,
             _ if !self.has_disk_for(&transaction) => false,
+            Priority::Normal if !is_large && weight == Weight::Heavy => queued < bytes_max / 2,
             Priority::Normal if !is_large => queued < bytes_max,
             Priority::Normal | Priority::Batch => queued < bytes_max / 4,
         };
@@ -132,7 +170,8 @@ impl Proxy {
         } else if must_wait {
             self.admission_queues.large.update(|large| large.push_back(transaction));
         } else {
-            self.queue.update(|queue| queue.push(transaction, priority));
+            let goes_first = priority == Priority::System || weight == Weight::Light;
+            self.queue.update(|queue| queue.push(transaction, goes_first));
         }
     }
 
@@ -203,14 +242,11 @@ impl Proxy {
             (self.host.runtime.now(), self.host.directives.read(|o| o.admission.clone()));
         let queueing_delay = self.admission_queues.queueing_delay.borrow().get(now);
         self.admission_queues.rate_limiters.update(|rate_limiters| {
-            for (priority, rate_limiter) in rate_limiters.iter_mut().enumerate() {
+            for (priority, rate_limiter) in PRIORITIES.into_iter().zip(rate_limiters) {
                 while let Some((transactions, reader)) =
                     rate_limiter.pop(now, &admission, queueing_delay)
                 {
-                    self.host
-                        .metrics
-                        .count_started(transactions as usize, priority == Priority::Batch as usize);
-                    self.admit_reader(reader);
+                    self.start_transactions(transactions, priority, reader);
                 }
             }
         });
@@ -233,7 +269,7 @@ impl Proxy {
             let (began, answered) = (runtime.now(), transaction.hold_back());
             match self.needs_chunks(&transaction) {
                 true => self.tasks.spawn(self.clone().commit_in_chunks(transaction)),
-                false => self.queue.update(|queue| queue.push(transaction, Priority::Normal)),
+                false => self.queue.update(|queue| queue.push(transaction, false)),
             }
             answered.await;
             let rest = match self

@@ -11,6 +11,7 @@
 mod admission;
 mod chunked_commit;
 mod commit;
+mod heavy_hitter;
 mod queue;
 mod queueing_delay;
 mod rate_limiter;

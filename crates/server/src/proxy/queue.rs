@@ -5,8 +5,6 @@ use std::{
     time::Duration,
 };
 
-use ledgerline_protocol::messages::proxy::Priority;
-
 use super::transaction::Transaction;
 
 const PAYLOADS_IN_FLIGHT_MAX: usize = 64;
@@ -32,10 +30,10 @@ pub(super) struct Queue {
 }
 
 impl Queue {
-    pub fn push(&mut self, transaction: Transaction, priority: Priority) {
+    pub fn push(&mut self, transaction: Transaction, goes_first: bool) {
         self.bytes += transaction.bytes();
         self.is_urgent |= transaction.holds_turn;
-        match priority == Priority::System || transaction.holds_turn {
+        match goes_first || transaction.holds_turn {
             true => self.transactions.push_front(transaction),
             false => self.transactions.push_back(transaction),
         }

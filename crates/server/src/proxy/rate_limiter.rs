@@ -18,7 +18,7 @@ const IDLE_AFTER: Duration = Duration::from_millis(300);
 /// Transactions a second that start however bad things are.
 const RATE_MIN: f64 = 50.0;
 /// Normal work is steered to this backlog: enough to keep every server busy.
-const BACKLOG_WANTED: Duration = Duration::from_millis(40);
+pub const BACKLOG_WANTED: Duration = Duration::from_millis(40);
 /// Backlog beyond that is worked off in about this time. With much less, the limit would oscillate.
 const DRAIN_TIME: Duration = Duration::from_millis(800);
 /// The target and the drain time for queueing delay, which unlike backlog is known at once.

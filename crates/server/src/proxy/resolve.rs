@@ -18,7 +18,7 @@ use ledgerline_protocol::{
 use ledgerline_rpc::Responder;
 use ledgerline_runtime::{Signal, probe};
 
-use super::{Proxy, transaction::Transaction};
+use super::{Proxy, heavy_hitter::Weight, transaction::Transaction};
 
 /// A request's search of the logs counts as this many attempts, however few it names.
 const SEARCH_WEIGHT: usize = 64;
@@ -60,7 +60,7 @@ impl Proxy {
         ids.sort_unstable();
         ids.dedup();
         let (fence, outcome) = Transaction::fence(&ids);
-        self.enqueue(fence, Priority::System);
+        self.enqueue(fence, Priority::System, Weight::Even);
         let Ok(CommitOutcome::Committed(fence)) = outcome.await else {
             return Err(Refusal::Unavailable);
         };

@@ -17,7 +17,7 @@ use ledgerline_runtime::Instant;
 use crate::host::Host;
 
 /// What a transaction costs a queue or a batch beyond its own bytes.
-const OVERHEAD_BYTES: usize = 256;
+pub(super) const OVERHEAD_BYTES: usize = 256;
 
 pub(super) struct Transaction {
     /// The attempt and its read version. A fence has neither.

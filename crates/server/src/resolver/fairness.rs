@@ -1,34 +1,107 @@
-//! Keeps any one client from holding ranges for more than a sixth of the time.
+//! Keeps any one client from holding a range for more than a fifth of the time.
 //!
 //! A quick turn that ends in a write is what every transaction in its line needs, and is free. Any
-//! other time in a turn is time that others lose to that client, which then goes without turns for
-//! five times as long. Its transactions still run, and back off when they conflict.
+//! other time in a turn is time that others lose, and costs five times as long without turns.
+//! Transactions without turns still run, and back off when they conflict.
+//!
+//! The *connection* pays that at once, for every range. A client may have any number of connections,
+//! so it pays too. But thousands of honest ones may share its certificate and host. So it pays only
+//! for the keys that were held, and only once it owes more than one connection ever could.
 
-use std::{cell::RefCell, time::Duration};
+use std::{cell::RefCell, collections::BTreeMap, time::Duration};
 
-use ledgerline_rpc::Caller;
-use ledgerline_runtime::Instant;
+use ledgerline_protocol::{Key, KeyRange};
+use ledgerline_rpc::CallerId;
+use ledgerline_runtime::{ClientId, Instant};
 
 const PENALTY_FACTOR: u32 = 5;
-/// A penalty shorter than this is carried over, so that a few abandoned turns cost nothing.
+/// A connection's penalty shorter than this is carried over, so a few abandoned turns cost nothing.
 const PENALTY_TOLERATED: Duration = Duration::from_millis(50);
+/// Keys are cut to this length, so that penalties take little memory.
+const KEY_BYTES_MAX: usize = 128;
 
-/// The connections that have a penalty, and when each ends.
+pub struct Penalties {
+    /// The penalty for the longest turn, and a little more.
+    client_penalty_tolerated: Duration,
+    state: RefCell<State>,
+}
+
+/// When each penalty ends.
 #[derive(Default)]
-pub struct Penalties(RefCell<Vec<(Caller, Instant)>>);
+struct State {
+    connections: BTreeMap<CallerId, Instant>,
+    /// By where each range begins, with where it ends. One client's ranges are disjoint.
+    clients: BTreeMap<(ClientId, Key), (Key, Instant)>,
+    charges_until_cleanup: usize,
+}
 
 impl Penalties {
-    pub fn bars(&self, caller: &Caller, now: Instant) -> bool {
-        self.0.borrow().iter().any(|(it, end)| it == caller && *end - now > PENALTY_TOLERATED)
+    pub fn new(turn_max: Duration) -> Self {
+        let client_penalty_tolerated = turn_max * PENALTY_FACTOR + PENALTY_TOLERATED;
+        Self { client_penalty_tolerated, state: RefCell::default() }
     }
 
-    pub fn charge(&self, caller: Caller, held: Duration, now: Instant) {
-        let mut all = self.0.borrow_mut();
-        all.retain(|(_, end)| *end > now);
-        match all.iter_mut().find(|(it, _)| *it == caller) {
-            Some((_, end)) => *end = *end + held * PENALTY_FACTOR,
-            None if held.is_zero() => {}
-            None => all.push((caller, now + held * PENALTY_FACTOR)),
+    pub fn bars(&self, caller: CallerId, ranges: &[KeyRange], now: Instant) -> bool {
+        let state = self.state.borrow();
+        let is_barred = |range| {
+            let mut penalties = state.overlapping(caller.client, range);
+            penalties.any(|(_, (_, until))| *until - now > self.client_penalty_tolerated)
+        };
+        state.connections.get(&caller).is_some_and(|until| *until - now > PENALTY_TOLERATED)
+            || ranges.iter().map(shortened).any(is_barred)
+    }
+
+    pub fn charge(&self, caller: CallerId, ranges: &[KeyRange], held: Duration, now: Instant) {
+        if held.is_zero() {
+            return;
+        }
+        let (state, penalty) = (&mut *self.state.borrow_mut(), held * PENALTY_FACTOR);
+        state.forget_ended(now);
+        let until = state.connections.entry(caller).or_default();
+        *until = now.max(*until) + penalty;
+        // All are looked up first, or ranges that overlap would be charged twice.
+        let owed = |range| state.overlapping(caller.client, range).map(|(_, it)| it.1).max();
+        let owed = ranges.iter().map(shortened).filter_map(owed).fold(now, Instant::max);
+        for range in ranges {
+            state.bar(caller.client, shortened(range), owed + penalty);
         }
     }
+}
+
+impl State {
+    fn overlapping(
+        &self,
+        client: ClientId,
+        KeyRange { begin, end }: KeyRange,
+    ) -> impl Iterator<Item = (&(ClientId, Key), &(Key, Instant))> {
+        let earlier = self.clients.range((client, Key::new())..(client, end));
+        earlier.rev().take_while(move |(_, (end, _))| *end > begin)
+    }
+
+    /// Joins `range` with the client's ranges that it meets.
+    fn bar(&mut self, client: ClientId, mut range: KeyRange, until: Instant) {
+        let met = Vec::from_iter(self.overlapping(client, range.clone()).map(|(it, _)| it.clone()));
+        for key in met {
+            let (end, _) = self.clients.remove(&key).expect("it was just seen");
+            range = KeyRange::new(range.begin.min(key.1), range.end.max(end));
+        }
+        self.clients.insert((client, range.begin), (range.end, until));
+    }
+
+    /// Seldom enough that each charge pays for looking at one penalty.
+    fn forget_ended(&mut self, now: Instant) {
+        if self.charges_until_cleanup == 0 {
+            self.connections.retain(|_, until| *until > now);
+            self.clients.retain(|_, (_, until)| *until > now);
+            self.charges_until_cleanup = 1 + self.connections.len().max(self.clients.len()) / 2;
+        }
+        self.charges_until_cleanup -= 1;
+    }
+}
+
+/// Nearly the same keys, and never none. A long end gives way to one above all that begin like it.
+fn shortened(KeyRange { begin, end }: &KeyRange) -> KeyRange {
+    let cut = |key: &Key| key[..key.len().min(KEY_BYTES_MAX)].to_vec();
+    let beyond = (end.len() > KEY_BYTES_MAX).then_some(u8::MAX);
+    KeyRange::new(cut(begin), Vec::from_iter(cut(end).into_iter().chain(beyond)))
 }

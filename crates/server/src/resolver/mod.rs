@@ -98,7 +98,7 @@ impl Resolver {
             state: state.into(),
             horizon: Signal::default(),
             lines: Lines::default(),
-            penalties: Penalties::default(),
+            penalties: Penalties::new(turns::TURN_BOUNDS.1),
             commit_time: Cell::default(),
             report: RefCell::default(),
             host,

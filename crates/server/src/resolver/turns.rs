@@ -34,7 +34,8 @@ use super::Resolver;
 /// A turn lasts at most this many times as long as its holder's last attempt, within the bounds. So
 /// a slow or frozen client does not hold up a line.
 const TURN_ATTEMPTS: u32 = 2;
-const TURN_BOUNDS: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
+pub(super) const TURN_BOUNDS: (Duration, Duration) =
+    (Duration::from_millis(100), Duration::from_secs(1));
 /// A turn is quick if it takes at most this long, and so many times as long as a commit.
 const QUICK_TURN: Duration = Duration::from_millis(20);
 const QUICK_TURN_COMMITS: u32 = 8;
@@ -63,8 +64,8 @@ impl Resolver {
                 || range.end > end
                 || range.begin.len().max(range.end.len()) > SYSTEM_KEY_BYTES_MAX + 1
         };
-        let (runtime, caller) = (&self.host.runtime, feed.lasting_caller());
-        let may_have_turn = || (!self.penalties.bars(&caller, runtime.now())).then_some(());
+        let (runtime, caller) = (&self.host.runtime, feed.caller());
+        let may_have_turn = || (!self.penalties.bars(caller, ranges, runtime.now())).then_some(());
         if !(1..=AwaitTurn::RANGES_MAX).contains(&ranges.len()) || ranges.iter().any(is_odd) {
             return None;
         }
@@ -88,7 +89,12 @@ impl Resolver {
                 Duration::ZERO
             }
         };
-        self.penalties.charge(caller, (runtime.now() - began).saturating_sub(free), runtime.now());
+        self.penalties.charge(
+            caller,
+            ranges,
+            (runtime.now() - began).saturating_sub(free),
+            runtime.now(),
+        );
         Some(())
     }
 

@@ -320,7 +320,7 @@ impl Storage {
             None => self.first_manifest(may_found).await,
         };
         let sizes = self.load_sizes().await?;
-        Ok(Tasks::run(async |tasks| {
+        Ok(Tasks::run(&self.host.runtime, async |tasks| {
             let (host, engine) = (self.host.clone(), self.engine.clone());
             let server = Server::new(host, tasks.clone(), engine, manifest, sizes, false);
             self.state.replace(State::Serving(server.clone()));

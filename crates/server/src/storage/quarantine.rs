@@ -232,7 +232,7 @@ impl Quarantine {
     async fn live(&self, engine: &Rc<dyn Engine>) -> Result<Ending, Ending> {
         let metadata = engine.open().await?.ok_or(Ending::Emptied)?;
         let manifest = load_manifest(&self.host.halt, &metadata).await?;
-        Ok(Tasks::run(async |tasks| {
+        Ok(Tasks::run(&self.host.runtime, async |tasks| {
             let (host, sizes) = (self.host.clone(), SizeSample::new());
             let server = Server::new(host, tasks.clone(), engine.clone(), manifest, sizes, true);
             self.state.replace(State::Serving(server.clone()));

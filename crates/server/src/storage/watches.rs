@@ -13,9 +13,8 @@ use std::rc::{Rc, Weak};
 
 use ledgerline_protocol::messages::storage::Watch;
 use ledgerline_protocol::{Key, Value};
-use ledgerline_rpc::CallerId;
+use ledgerline_rpc::{CallerId, Quota};
 use ledgerline_runtime::Signal;
-use rustc_hash::FxHashMap;
 
 use super::window::{LATEST, Window};
 use super::work::Work;
@@ -23,7 +22,7 @@ use super::work::Work;
 #[derive(Default)]
 pub struct Watches {
     groups: RefCell<Groups>,
-    memory: RefCell<Memory>,
+    memory: RefCell<Quota>,
 }
 
 #[derive(Default)]
@@ -39,12 +38,6 @@ struct Group {
     key: Key,
     value: Option<Value>,
     is_woken: Signal<bool>,
-}
-
-#[derive(Default)]
-struct Memory {
-    bytes: usize,
-    by_caller: FxHashMap<CallerId, usize>,
 }
 
 /// A watch's place in a group.
@@ -133,21 +126,14 @@ impl Watches {
         Member { watches: self, group }
     }
 
-    /// A caller gets no more than it leaves free, so there is room for the next one.
     pub fn reserve(
         self: &Rc<Self>,
         caller: CallerId,
         bytes: usize,
         bytes_max: usize,
     ) -> Option<Reservation> {
-        let memory = &mut *self.memory.borrow_mut();
-        let own = memory.by_caller.get(&caller).copied().unwrap_or(0);
-        if own + bytes > bytes_max.saturating_sub(memory.bytes) {
-            return None;
-        }
-        memory.bytes += bytes;
-        memory.by_caller.insert(caller, own + bytes);
-        Some(Reservation { watches: self.clone(), caller, bytes })
+        let has_room = self.memory.borrow_mut().take(caller, bytes, bytes_max);
+        has_room.then(|| Reservation { watches: self.clone(), caller, bytes })
     }
 }
 
@@ -177,12 +163,6 @@ impl Drop for Member<'_> {
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        let memory = &mut *self.watches.memory.borrow_mut();
-        memory.bytes -= self.bytes;
-        let own = memory.by_caller.get_mut(&self.caller).expect("it has reserved");
-        *own -= self.bytes;
-        if *own == 0 {
-            memory.by_caller.remove(&self.caller);
-        }
+        self.watches.memory.borrow_mut().release(self.caller, self.bytes);
     }
 }

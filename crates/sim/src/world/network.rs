@@ -15,7 +15,7 @@ use std::{
 
 use futures::future::{BoxFuture, poll_fn};
 use ledgerline_protocol::{Address, Trust, status::Packets};
-use ledgerline_runtime::{Accepted, Listener, Socket};
+use ledgerline_runtime::{Accepted, ClientId, Listener, Socket};
 use parking_lot::Mutex;
 use slab::Slab;
 
@@ -339,7 +339,7 @@ impl State {
         let backlog = port.backlog.as_mut()?;
         let [caller, callee] =
             socket::pair(network, self.connections.insert(Connection::new(link)));
-        backlog.push_back(Accepted { socket: callee, trust });
+        backlog.push_back(Accepted { socket: callee, trust, client: ClientId(link.from.0 as u64) });
         port.acceptor.take().into_iter().for_each(Waker::wake);
         Some(caller)
     }

@@ -17,7 +17,7 @@ use ledgerline_engine::{Cached, Direction, Limit, Rows};
 use ledgerline_protocol::Version;
 use ledgerline_protocol::limits::VERSIONS_PER_SECOND;
 use ledgerline_protocol::messages::storage::{self, Digest, Fetch, Get, ReadError, Watch};
-use ledgerline_rpc::{Feed, Responder};
+use ledgerline_rpc::{CallerId, Feed, Quota, Responder};
 use ledgerline_runtime::{Instant, Signal, Tasks, probe, yield_now};
 
 use self::request::Raw;
@@ -32,6 +32,8 @@ const PARK_VERSIONS_MAX: u64 = VERSIONS_PER_SECOND / 2;
 /// Parked reads are refused after one to two of these.
 const PARK_TICK: Duration = Duration::from_millis(15);
 const PARKED_MAX: usize = 20_000;
+/// Those not answered in this time become tasks, between which the node does other work.
+const UNPARKING_MAX: Duration = Duration::from_millis(2);
 /// A server that lacks versions which readers asked for this long ago is seriously behind.
 const LAG_SERIOUS: Duration = Duration::from_millis(100);
 /// Keeps one reader's absurd version from counting as a lag for ever.
@@ -40,8 +42,8 @@ const WANTED_FOR: Duration = Duration::from_secs(2);
 /// The memory that a cold read takes while it waits. Only a few have their answers at a time.
 const COLD_READ_BYTES: usize = 1 << 10;
 /// Thousands may wait, so that a crowd of devices that reconnect is delayed for a moment and not
-/// refused. More would wait for too long.
-const COLD_BYTES_MAX: RangeInclusive<usize> = 4 << 20..=8 << 20;
+/// refused. More would wait for too long. One client gets two thirds at most.
+const COLD_BYTES_MAX: RangeInclusive<usize> = 6 << 20..=12 << 20;
 /// Cold gets that arrive together share a trip to the engine's threads, up to this many.
 const COLD_GETS_IN_A_GROUP: usize = 24;
 
@@ -59,7 +61,7 @@ pub struct Reads {
     /// A version that a reader wanted before it was applied, and when.
     wanted: Signal<(Version, Instant)>,
     cold_gets: RefCell<Vec<(Get, Responder<Get>)>>,
-    cold_bytes: Cell<usize>,
+    cold_bytes: RefCell<Quota>,
     /// Paused scans take their steps one at a time, so other tasks wait for one step at most.
     stepping: Mutex<()>,
     strain: Cell<Strain>,
@@ -86,7 +88,7 @@ impl Reads {
             is_ticking: Cell::new(false),
             wanted: Signal::default(),
             cold_gets: RefCell::default(),
-            cold_bytes: Cell::new(0),
+            cold_bytes: RefCell::default(),
             stepping: Mutex::default(),
             strain: Cell::default(),
             value: RefCell::default(),
@@ -96,7 +98,10 @@ impl Reads {
 
     pub fn queues(&self) -> [(&'static str, usize); 2] {
         let parked = self.parked.borrow().len();
-        [("storage_parked_reads", parked), ("storage_cold_read_bytes", self.cold_bytes.get())]
+        [
+            ("storage_parked_reads", parked),
+            ("storage_cold_read_bytes", self.cold_bytes.borrow().bytes()),
+        ]
     }
 
     /// Since when a reader has wanted a version that is still not applied, if one has.
@@ -138,11 +143,20 @@ impl Reads {
         let now = self.shared.host.runtime.now();
         for (since, read) in ready {
             self.shared.host.metrics.stages.read_parked.record(now - since);
-            // Thousands may have waited, and each answer may be a megabyte.
-            match read.is_backed_up() {
-                true => read.refuse(ReadError::Overloaded),
-                false => self.on_read(read),
+            if self.shared.host.runtime.now() - now < UNPARKING_MAX {
+                self.on_unparked(read);
+            } else {
+                let this = self.clone();
+                self.tasks.spawn(async move { this.on_unparked(read) });
             }
+        }
+    }
+
+    /// Thousands may have waited, and each answer may be a megabyte.
+    fn on_unparked(self: &Rc<Self>, read: Read) {
+        match read.is_backed_up() {
+            true => read.refuse(ReadError::Overloaded),
+            false => self.on_read(read),
         }
     }
 
@@ -261,7 +275,9 @@ impl Reads {
             Ok(Cached::Hit(exists)) => {
                 responder.send_as(&Ok::<_, ReadError>(exists.then_some(Raw(&value))))
             }
-            Ok(Cached::Cold) if self.reserve_cold(COLD_READ_BYTES + get.key.len()) => {
+            Ok(Cached::Cold)
+                if self.reserve_cold(responder.caller(), COLD_READ_BYTES + get.key.len()) =>
+            {
                 let mut cold_gets = self.cold_gets.borrow_mut();
                 if cold_gets.len().is_multiple_of(COLD_GETS_IN_A_GROUP) {
                     self.tasks.spawn(self.clone().get_cold());
@@ -283,9 +299,11 @@ impl Reads {
         let values = self.shared.engine.get(gets.iter().map(|(get, _)| get.key.to_vec()).collect());
         let values =
             self.shared.host.timed(&self.shared.host.metrics.stages.read_cold, values).await;
-        self.release_cold(gets.iter().map(|(get, _)| COLD_READ_BYTES + get.key.len()).sum());
         let values = values.and_then(|values| self.shared.check_engine().map(|()| values));
         for (index, (get, responder)) in gets.into_iter().enumerate() {
+            self.cold_bytes
+                .borrow_mut()
+                .release(responder.caller(), COLD_READ_BYTES + get.key.len());
             // The window had no write of the key up to this version, so none has reached the
             // engine since, and a later one would have made the version too old.
             let checked = self.shared.store.borrow().check_key(&get.key, get.version);
@@ -307,7 +325,7 @@ impl Reads {
         let window = &mut self.shared.store.borrow_mut().window;
         match scan.run(window, &*self.shared.engine, &mut rows) {
             Ok(Progress::Exhausted | Progress::Stopped) => read.finish(&rows),
-            Ok(progress) if self.reserve_cold(cold_bytes(&scan, &rows)) => {
+            Ok(progress) if self.reserve_cold(read.caller(), cold_bytes(&scan, &rows)) => {
                 self.tasks.spawn(self.clone().finish_scan(scan, progress, rows.clone(), read));
             }
             Ok(_) => read.refuse(ReadError::Overloaded),
@@ -330,7 +348,7 @@ impl Reads {
                 _ => break,
             };
         }
-        self.release_cold(reserved_bytes);
+        self.cold_bytes.borrow_mut().release(read.caller(), reserved_bytes);
         match outcome {
             Ok(_) => read.finish(&rows),
             Err(error) => read.refuse(error),
@@ -374,16 +392,12 @@ impl Reads {
         progress.map_err(|error| self.shared.on_read_error(error))
     }
 
-    fn reserve_cold(&self, bytes: usize) -> bool {
-        let (used, (least, most)) = (self.cold_bytes.get(), COLD_BYTES_MAX.into_inner());
-        let has_room = used < self.shared.host.settings.memory(Share::ColdReads).clamp(least, most);
-        self.cold_bytes.set(if has_room { used + bytes } else { used });
+    fn reserve_cold(&self, caller: CallerId, bytes: usize) -> bool {
+        let (least, most) = COLD_BYTES_MAX.into_inner();
+        let bytes_max = self.shared.host.settings.memory(Share::ColdReads).clamp(least, most);
+        let has_room = self.cold_bytes.borrow_mut().take(caller, bytes, bytes_max);
         self.strain.update(|s| Strain { any_refused: s.any_refused || !has_room, ..s });
         has_room
-    }
-
-    fn release_cold(&self, bytes: usize) {
-        self.cold_bytes.update(|used| used - bytes);
     }
 }
 

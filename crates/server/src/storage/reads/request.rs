@@ -3,7 +3,7 @@
 use ledgerline_engine::Rows;
 use ledgerline_protocol::messages::storage::{Digest, Digested, Fetch, Get, ReadError, Scan};
 use ledgerline_protocol::{Key, KeyRange, Version, codec, key_after};
-use ledgerline_rpc::Responder;
+use ledgerline_rpc::{CallerId, Responder};
 use serde::{Serialize, Serializer};
 
 pub enum Read {
@@ -32,6 +32,15 @@ impl Read {
             Self::Scan(_, responder) | Self::Part(_, responder) => responder.is_backed_up(),
             Self::Digest(_, responder) => responder.is_backed_up(),
             Self::Fetch(_, responder) => responder.is_backed_up(),
+        }
+    }
+
+    pub fn caller(&self) -> CallerId {
+        match self {
+            Self::Get(_, responder) => responder.caller(),
+            Self::Scan(_, responder) | Self::Part(_, responder) => responder.caller(),
+            Self::Digest(_, responder) => responder.caller(),
+            Self::Fetch(_, responder) => responder.caller(),
         }
     }
 
