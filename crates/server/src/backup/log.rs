@@ -52,6 +52,7 @@ impl Session<'_> {
         let mut file = DataFile::default();
         loop {
             let commit = self.persist(async || reader.next().await).await?;
+            assert!(commit.version > after, "a commit would be in two log files");
             file.push(commit.version, &commit.mutations);
             if file.bytes() >= self.file_bytes() || commit.version.time_since(after) >= span {
                 return Some((commit.version, file));

@@ -62,7 +62,11 @@ pub fn of_what_is_held(logs: &LogSet, teams: &[SealReplies]) -> Ending {
         let (holders, batch_ids): (Vec<_>, Vec<_>) =
             teams[logs.team_of(number)].iter().enumerate().filter_map(held).unzip();
         match batch_ids.first() {
-            Some(&batch_id) => ending.tail.push((batch_id, holders)),
+            Some(&batch_id) => {
+                assert!(batch_ids.iter().all(|it| *it == batch_id), "one batch has two versions");
+                assert!(batch_id.version > ending.end().version, "versions must rise with numbers");
+                ending.tail.push((batch_id, holders));
+            }
             None => return ending,
         }
     }

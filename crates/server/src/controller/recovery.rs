@@ -3,7 +3,7 @@
 //! Until the swap is chosen, nothing here can be seen by a client or by storage. So an attempt can
 //! be abandoned at any point, and another, by this controller or a rival, may pick a different end.
 
-use std::{num::NonZeroU64, time::Duration};
+use std::{collections::BTreeSet, num::NonZeroU64, time::Duration};
 
 use futures::{
     StreamExt, TryFutureExt, TryStreamExt,
@@ -152,9 +152,18 @@ impl Controller {
             None => Ending { watermark: BatchId::ORIGIN, tail: Vec::new() },
         };
         let seal = self.host.runtime.now() - start;
+        assert!(
+            old.is_none_or(|old| ending.end() >= old.opening),
+            "a generation ends before it opened"
+        );
         self.check_nothing_lost(ending.end())?;
 
         let Placement { sequencer, proxies, resolvers, teams } = self.place(cluster_state)?;
+        for team in &teams {
+            let machines = BTreeSet::from_iter(team.iter().map(|log| &log.machine));
+            assert!(team.len() >= COPIES, "a team has too few logs to commit");
+            assert_eq!(machines.len(), team.len(), "two logs of a team share a machine");
+        }
         let logs = LogSet {
             generation: id,
             predecessor: old.map(|old| old.generation),

@@ -79,6 +79,7 @@ impl Acceptor {
             }
             Question::Accept(_) | Question::Inspect | Question::PreVote => {}
         }
+        assert!(accepted.ballot <= *promised, "accepted a ballot without promising it");
         let (promised, accepted) = (*promised, accepted.clone());
         Answer {
             boot: self.boot,
@@ -93,6 +94,7 @@ impl Acceptor {
     /// since this boot. `lost` counts the silent members that an operator has declared lost.
     pub fn catch_up(&mut self, answers: &[Answer], lost: usize) {
         let coordinators = self.coordinators();
+        assert!(answers.len() + lost < coordinators.members.len(), "a member was counted twice");
         let voters = answers.iter().filter(|answer| answer.caught_up).count();
         let all_answered = answers.len() + lost + 1 == coordinators.members.len();
         let blank = answers.iter().filter(|answer| answer.is_blank).count();

@@ -49,6 +49,7 @@ impl<C: Chunks> Assembler<C> {
         match &entry.chunked_commit {
             None => Ok(None),
             Some(ChunkedCommit::Chunk { first, mutations }) => {
+                assert!(*first <= entry.batch_id, "a chunk came before its commit's first");
                 if *first == entry.batch_id {
                     self.commits.push((*first, C::new(self.budget_bytes)));
                 }
@@ -85,6 +86,7 @@ impl<C: Chunks> Assembler<C> {
         reader: &impl Reader,
     ) -> Result<C, NoEntry> {
         probe("storage: asked for chunks again");
+        assert!(wanted.number <= last, "a delivery came before its chunks");
         let mut chunks = C::new(self.budget_bytes);
         let mut again = cursor.replay(wanted.number, last);
         while let entries = again.next(reader).await?

@@ -57,6 +57,10 @@ impl Cursor {
             let entries = race(subscription.next(reader), moved).await;
             match entries.as_ref().ok().and_then(|entries| entries.last()) {
                 Some(entry) => {
+                    let yielded = entries.as_deref().unwrap_or_default();
+                    assert_eq!(yielded[0].batch_id.number, self.next, "gap in the commit stream");
+                    let is_within = last.is_none_or(|last| entry.batch_id.number <= last);
+                    assert!(is_within, "read beyond what is known to be committed");
                     self.next = entry.batch_id.number.next();
                     return entries;
                 }

@@ -131,6 +131,12 @@ impl Subscription {
             let team = self.logs.team_of(number);
             match self.lanes[team].entries.pop_front() {
                 Some(entry) => {
+                    assert_eq!(entry.batch_id.number, number, "a log skipped or repeated an entry");
+                    let before = entries.last().map(|it: &Entry| it.batch_id.version);
+                    assert!(
+                        before < Some(entry.batch_id.version),
+                        "versions must rise with numbers"
+                    );
                     bytes += entry.bytes();
                     entries.push(entry);
                     self.request.from = number.next();
@@ -270,6 +276,10 @@ impl Lane {
                 Poll::Ready(Ok(Ok(entries))) => {
                     let Some(first) = entries.first() else { continue };
                     assert_eq!(first.batch_id.number, number, "a log skipped or repeated an entry");
+                    assert!(
+                        self.entries.is_empty(),
+                        "would drop entries that were not handed over"
+                    );
                     self.entries = entries.into();
                     return Poll::Ready(Ok(*member));
                 }

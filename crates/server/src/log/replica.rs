@@ -55,12 +55,16 @@ impl Replica {
 
     pub fn raise_watermark(&self, watermark: BatchId) {
         if watermark > self.watermark.get() {
+            let old = self.watermark.get();
+            assert!(watermark.number > old.number, "one batch has two versions");
+            assert!(watermark.version > old.version, "versions must rise with numbers");
             self.watermark.set(watermark);
         }
     }
 
     pub fn insert_cached(&self, batch: Rc<Batch>) {
         let BatchId { number, version } = batch.batch_id;
+        assert_eq!(self.stripe.number_from(number), number, "the batch is another team's");
         let held = Held { version, cached: Some(batch), location: None };
         self.batches.borrow_mut().insert(number, held);
         self.latest.set(number);
@@ -80,6 +84,7 @@ impl Replica {
     pub fn insert_location(&self, BatchId { number, version }: BatchId, location: Location) {
         let mut batches = self.batches.borrow_mut();
         let held = batches.entry(number).or_insert(Held { version, cached: None, location: None });
+        assert_eq!(held.version, version, "one batch has two versions");
         held.location = Some(location);
         self.archive_oldest(&mut batches);
     }

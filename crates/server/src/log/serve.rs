@@ -114,6 +114,7 @@ async fn entries(
         && scanned < SCAN_BYTES_MAX
         && let Some(batch) = replica.batch(*next).await
     {
+        assert_eq!(batch.batch_id.number, *next, "found another batch than the one wanted");
         scanned += batch.bytes() + SCAN_OVERHEAD_BYTES;
         pause_if_large(batch.bytes()).await;
         let mutations = replica.filter.select(&batch, ranges);

@@ -32,6 +32,7 @@ impl StagedPayloads {
         }
         self.bytes += cost(&payload);
         self.bytes -= self.payloads.insert(id, payload).as_ref().map_or(0, cost);
+        assert!(self.bytes >= self.payloads.len() * OVERHEAD_BYTES, "staged bytes are miscounted");
         if self.arrivals.len() == ARRIVALS_KEPT {
             self.arrivals.pop_front();
         }

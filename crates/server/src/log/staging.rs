@@ -82,6 +82,7 @@ impl Log {
 fn assemble(decision: &Decision, mut payloads: Vec<Payload>) -> Option<Batch> {
     use MutationKind::{Set, SetVersionstampedKey, SetVersionstampedValue};
     let Decision { batch_id, ref aborted, .. } = *decision;
+    assert!(aborted.is_sorted(), "a search would miss an aborted transaction");
     let commits_at = |index: &u16| aborted.binary_search(index).is_err();
     let chunked_commit = match payloads.first_mut().and_then(|first| first.chunked_commit.take()) {
         Some(StagedChunk::Chunk { first, mutations }) => {

@@ -12,7 +12,7 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_protocol::{BatchNumber, GenerationId};
-use ledgerline_runtime::{Disk, Runtime, probe};
+use ledgerline_runtime::{BLOCK_BYTES, Disk, Runtime, probe};
 
 use super::{
     frame::Frame,
@@ -135,6 +135,7 @@ impl Store {
             None => self.new_segment().await?,
         };
         let start = active.end;
+        assert!(start.is_multiple_of(BLOCK_BYTES as u64), "a torn write could harm the one before");
         let mut write = Write::new(start, frames.iter().map(Frame::bytes_expected).sum());
         if let Some(index) = self.unwritten_index.take() {
             active.segment.encode_index(&index, &mut write);

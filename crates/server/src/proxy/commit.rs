@@ -68,6 +68,7 @@ impl Proxy {
             };
             transaction.answer(&self.host, outcome);
         }
+        assert!(aborts.next().is_none(), "an abort matched no transaction of the payload");
     }
 
     /// Sends a payload now. The future, which must be run to its end, ends once its batch is
@@ -120,6 +121,8 @@ impl Proxy {
             this.queue.update(|it| it.on_settled(sequence, this.host.runtime.now() - began));
             match reply {
                 Ok(Ok(ordered)) => {
+                    let is_in_time = deadline.is_none_or(|last| ordered.batch_id.version <= last);
+                    assert!(is_in_time, "committed chunks that the logs may have forgotten");
                     this.raise_watermark(ordered.batch_id);
                     Ok(ordered)
                 }

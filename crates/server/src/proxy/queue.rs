@@ -95,6 +95,7 @@ impl Queue {
 
     pub fn on_settled(&mut self, sequence: u64, time: Duration) {
         self.bytes_in_flight -= self.in_flight.remove(&sequence).expect("settled once");
+        assert!(!self.in_flight.is_empty() || self.bytes_in_flight == 0, "bytes are miscounted");
         self.times = [self.times[1], time];
     }
 }

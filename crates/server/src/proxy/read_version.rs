@@ -51,6 +51,7 @@ impl Proxy {
             std::mem::take(&mut readers.waiting)
         });
         let (this, generation) = (self.clone(), self.id());
+        let acknowledged = self.watermark.get();
         let watermark = self.sequencer.call(&GetWatermark { generation });
         let team = self.team_in_turn();
         let confirmations =
@@ -64,6 +65,7 @@ impl Proxy {
             let confirmed = this.host.timed(&metrics.stages.read_version, confirmed);
             let version = match this.unless_failed(confirmed).await {
                 Ok((watermark, ())) => {
+                    assert!(watermark >= acknowledged, "a read version misses a commit");
                     this.raise_watermark(watermark);
                     Ok(watermark.version)
                 }

@@ -224,6 +224,7 @@ impl Sequencer {
         let now = self.host.runtime.now();
         for answer in committed.into_iter().flat_map(|round| round.answers).flatten() {
             self.host.metrics.stages.watermark.record(now - answer.durable_since);
+            assert!(answer.ordered.batch_id <= watermark, "acknowledged an uncommitted batch");
             answer.reply.send(&Ok(answer.ordered));
         }
     }
@@ -264,6 +265,7 @@ impl VersionClock {
         let elapsed = now - std::mem::replace(&mut self.read, now);
         let step = (elapsed.as_micros() as u64).min(self.step_max).max(1);
         let version = self.last.version.plus(step).max(version_min);
+        assert!(version > self.last.version, "versions must rise with numbers");
         self.last = BatchId { number: self.last.number.next(), version };
         self.last
     }

@@ -76,6 +76,7 @@ impl<R> Pending<R> {
     }
 
     pub fn on_staged(&mut self, payload: PayloadId, member: usize) {
+        assert!(member < u8::BITS as usize, "a team has more logs than `holders` has bits");
         self.change(payload, |staged| staged.holders |= 1 << member);
     }
 
@@ -125,6 +126,11 @@ impl<R> Pending<R> {
             let at = if order.is_chunked { 0 } else { batch.len() };
             batch.insert(at, self.ready[team].remove(place).expect("it was just seen"));
         }
+        let mut later = batch.iter().skip(1);
+        assert!(
+            later.all(|it| !it.order.is_chunked),
+            "only a batch's first payload may be chunked"
+        );
         batch
     }
 

@@ -85,6 +85,10 @@ impl Persister {
             on_disk = Some(metadata);
             self.disk_error.take();
             if must_sync {
+                assert!(
+                    written.position >= self.durable_position(),
+                    "the durable position went back"
+                );
                 self.durable.replace(written.clone());
             }
             self.shared.store.borrow_mut().finish_write(&unwritten);

@@ -213,6 +213,10 @@ impl Map {
 
     pub fn put(&mut self, entry: Entry) {
         let KeyRange { begin, end } = &entry.shard.range;
+        assert!(begin < end, "a shard has no keys");
+        assert!(!entry.shard.owners.is_empty(), "a shard has no owner");
+        let mut earlier = self.entries.range::<Key, _>(..end).map(|(_, it)| &it.shard.range);
+        assert!(earlier.next_back().is_none_or(|it| it.end <= *begin), "two shards overlap");
         self.write(shard_map::shard_key(begin), Some(entry.shard.encode().into()));
         for assignee in entry.shard.assignees() {
             self.write(shard_map::assignment_key(assignee.node, begin), Some(end.clone()));

@@ -100,7 +100,10 @@ impl Planner {
 
     /// The last batch that logs may forget.
     pub(super) fn forgettable(&self) -> BatchNumber {
-        self.retention.well_before(self.committed.trim, self.settings.chunked_versions_max())
+        let trim = self.committed.trim;
+        let forgettable = self.retention.well_before(trim, self.settings.chunked_versions_max());
+        assert!(forgettable <= trim, "logs would forget what storage may still ask for");
+        forgettable
     }
 
     /// The last batch that every owner and destination is known to have made durable.

@@ -84,6 +84,7 @@ impl Manifest {
     pub fn advance(&mut self, source: &Source) {
         match source {
             Source::Stream { position, dropped, ahead } => {
+                assert!(*position >= self.position, "the engine's position went back");
                 self.position = *position;
                 dropped.ranges().for_each(|range| self.held.remove(range));
                 ahead.iter().for_each(|(range, at)| self.held.insert(range.clone(), *at));
@@ -200,6 +201,8 @@ impl Store {
     pub fn begin_write(&mut self) -> Option<Unwritten> {
         let unwritten = self.due()?.clone();
         if let Source::Stream { position, .. } = unwritten.source {
+            assert!(position <= self.applied, "would persist what has not been applied");
+            assert!(position.version >= self.oldest, "would answer reads that the engine cannot");
             self.oldest = position.version;
             self.held.forget_up_to(self.oldest);
             self.formerly_held.retain(|(_, dropped)| dropped > self.oldest);
