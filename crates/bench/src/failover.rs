@@ -29,7 +29,7 @@ enum Fault {
     Freeze,
     /// The disk of its log and its coordinator hangs.
     Stall,
-    /// It loses [`LOSS_PERCENT`] of its packets.
+    /// The victim loses [`LOSS_PERCENT`] of its packets.
     Lossy,
     /// Each victim is cut off from everybody, clients too.
     Isolate,

@@ -35,13 +35,13 @@ impl Latencies {
         Self { kinds, counted, samples, span }
     }
 
-    /// Those that finished in this part of the drive, counted from its start.
+    /// The transactions that finished in this part of the drive, counted from its start.
     pub fn within(&self, part: Range<Duration>) -> Self {
         let samples = self.samples.iter().filter(|sample| part.contains(&sample.finished));
         Self { samples: samples.copied().collect(), span: part.end - part.start, ..*self }
     }
 
-    /// Those that were due from this moment of the drive on.
+    /// The transactions that were due from this moment of the drive on.
     pub fn begun_after(&self, moment: Duration) -> Self {
         let samples = self.samples.iter().filter(|it| it.finished >= moment + it.latency);
         Self { samples: samples.copied().collect(), ..*self }

@@ -24,15 +24,15 @@ struct DutyCycle {
     running: Range<u64>,
 }
 
-/// As under a container's quota.
+/// Pauses like those under a container's quota.
 const THROTTLED: DutyCycle = DutyCycle { stopped: 80..100, running: 8..12 };
-/// As behind many other programs. Half of the stops outlast the timeout.
+/// Pauses like those behind many other programs. Half of them outlast the failure timeout.
 const CROWDED: DutyCycle = DutyCycle { stopped: 100..900, running: 100..400 };
 /// Well for seconds, and then gone for longer than the timeout.
 const LONG_PAUSES: DutyCycle = DutyCycle { stopped: 500..1500, running: 1000..5000 };
 
 enum Throttling {
-    /// For the node that has this role at first, or for all.
+    /// Pauses the node that has this role at first, or all nodes.
     Stops(Option<Role>, DutyCycle),
     /// All nodes at the lowest priority, beside busy loops.
     BusyLoops,
@@ -142,7 +142,7 @@ impl DutyCycle {
 fn lower_priority(pid: u32) -> Result<()> {
     for thread in fs::read_dir(format!("/proc/{pid}/task"))? {
         let id = thread?.file_name().to_string_lossy().parse()?;
-        // It may just have ended.
+        // The thread may just have ended.
         _ = setpriority_process(Pid::from_raw(id), PRIORITY_LOWEST);
     }
     Ok(())

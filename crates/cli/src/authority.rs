@@ -69,7 +69,7 @@ impl Authority {
     pub fn issue(&self, kind: Trust, expiry: OffsetDateTime) -> Result<String> {
         let mut parameters = CertificateParams::new([certificate_name(kind).to_string()])?;
         parameters.distinguished_name = common_name(certificate_name(kind));
-        // A day early, for machines whose clocks are behind.
+        // The certificate is valid from a day early, for machines whose clocks are behind.
         parameters.not_before = expiry.min(OffsetDateTime::now_utc()) - DAY;
         parameters.not_after = expiry;
         parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];

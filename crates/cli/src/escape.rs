@@ -22,7 +22,8 @@ impl fmt::Display for Escaped<'_> {
 }
 
 impl Escaped<'_> {
-    /// For where something else marks the ends, such as in JSON. [`unescaped`] reads it back.
+    /// The escaped bytes without quotes, for where something else marks the ends, such as in JSON.
+    /// [`unescaped`] reads it back.
     pub fn unquoted(&self) -> String {
         let mut text = String::with_capacity(self.0.len());
         for &byte in self.0 {

@@ -16,7 +16,7 @@ use object_store::{
 use tokio::runtime::{Builder, Runtime};
 use url::Url;
 
-/// Short, because the backup tries again anyway, and until then cannot say what is wrong.
+/// Few retries, because the backup tries again anyway, and until then cannot say what is wrong.
 const RETRIES_MAX: usize = 4;
 const RETRY_TIMEOUT: Duration = Duration::from_secs(15);
 /// A restore has dozens of files on their way at once, so only silence is given up on soon.
@@ -24,7 +24,8 @@ const TIMEOUTS: [(ClientConfigKey, &str); 2] =
     [(ClientConfigKey::ReadTimeout, "30s"), (ClientConfigKey::Timeout, "15min")];
 const THREADS: usize = 4;
 
-/// Signing and encrypting megabytes must not hold up a node's event loop.
+/// A thread for the object store's I/O. Signing and encrypting megabytes must not hold up a node's
+/// event loop.
 static IO: LazyLock<Runtime> = LazyLock::new(|| {
     let mut builder = Builder::new_multi_thread();
     builder.worker_threads(THREADS).thread_name("object-store").enable_all();

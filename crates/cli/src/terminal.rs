@@ -39,7 +39,7 @@ impl Progress {
     pub fn show(&mut self, line: String) {
         let is_stale = |(old, at): &(String, Instant)| *old != line && at.elapsed() >= REPEAT_AFTER;
         if io::stderr().is_terminal() {
-            // Without wrapping, which would leave all but the last row behind.
+            // Turn off line wrapping, which would leave all but the last row behind.
             eprint!("\r\x1b[K\x1b[?7l{line}\x1b[?7h");
         } else if self.shown.as_ref().is_none_or(is_stale) {
             note(&line);

@@ -72,14 +72,15 @@ pub struct Interval {
 #[derive(Default, Serialize)]
 pub struct Cpu {
     pub client_cores: f64,
-    /// For each counted transaction, with the others and the load generator included.
+    /// The client's processor time for each counted transaction, with the others and the load
+    /// generator included.
     pub client_ms_each: f64,
     pub server_cores: Option<f64>,
     pub per_server_cpu_second: Option<f64>,
     /// A process's time cannot be split, so these are by combination of roles.
     pub cores_by_roles: BTreeMap<String, f64>,
     pub servers: Vec<ServerCpu>,
-    /// Of each process that makes the round trip.
+    /// The cores used by each process that makes the round trip.
     pub forwarder_cores: Vec<f64>,
     /// The mean by which they missed their time, on each leg.
     pub forwarder_lateness_ms: f64,

@@ -26,7 +26,7 @@ pub struct Tally {
 
 #[derive(Clone)]
 struct Counts {
-    /// In microseconds, of failures too.
+    /// Latencies in microseconds, of failed transactions too.
     latencies: Histogram<u64>,
     /// Successes that count towards throughput.
     in_time: u64,

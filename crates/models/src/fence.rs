@@ -27,7 +27,7 @@ enum Flaw {
     BlindWriteIsTimeless,
 }
 
-/// Each takes one version.
+/// What can happen to the attempt. Each event takes one version.
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
 enum Event {
     EmptyBatch,

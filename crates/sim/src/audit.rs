@@ -16,7 +16,7 @@ use crate::{
     model::{Row, difference},
 };
 
-/// Few enough to be read within even a short window.
+/// The rows in one transaction of the audit: few enough to be read within even a short window.
 const PAGE_ROWS: usize = 200;
 const PAGE_BYTES: usize = 100_000;
 const SHARDS_AT_ONCE: usize = 32;
@@ -85,7 +85,8 @@ async fn check_shard(
     Ok(None)
 }
 
-/// A scan may be answered from the cache, and a digest never is.
+/// Checks a replica's disk by its digest. A scan may be answered from the cache, and a digest never
+/// is.
 async fn is_on_disk(
     database: &Database,
     replica: &Address,

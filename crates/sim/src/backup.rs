@@ -53,7 +53,7 @@ impl BackupDrill {
         }
     }
 
-    /// Starts the backup, and meddles with it until it is dropped.
+    /// Starts the backup, and then stops, restarts and expires it at random until dropped.
     pub async fn disturb(&self) {
         let Self { cluster, database, rng, .. } = self;
         let duration = cluster.scenario.fault_mix.duration;
@@ -99,7 +99,8 @@ impl BackupDrill {
         Some(self.rng.pick(&[from, to, within, within]))
     }
 
-    /// For when nothing more can commit, and the cluster has these `contents`. Switches it off.
+    /// Stops the backup, restores it and checks the result. Call it once nothing more can commit,
+    /// and the cluster has these `contents`.
     pub async fn conclude(
         &self,
         story: &Story,

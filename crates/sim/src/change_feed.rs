@@ -22,7 +22,8 @@ pub struct Follower {
     database: Database,
     rng: SimRng,
     range: KeyRange,
-    /// A new one begins whenever the follower is told that it is too far behind.
+    /// The unbroken stretches of the feed. A new one begins whenever the follower is told that it
+    /// is too far behind.
     stretches: RefCell<Vec<Stretch>>,
 }
 

@@ -28,7 +28,7 @@ struct Running {
     process: Process,
     database: Database,
     file: ClusterFile,
-    /// Which of its workers are still at work.
+    /// Which of the client's workers are still at work.
     working: Signal<Vec<bool>>,
 }
 

@@ -30,11 +30,11 @@ pub struct Cluster {
     pub executor: Executor,
     pub network: Network,
     pub rng: SimRng,
-    /// Runs what nothing can stop: disks, faults and the operator.
+    /// The process that runs what no fault can stop: disks, faults and the operator.
     pub director: Process,
     /// Where backups go.
     pub bucket: Bucket,
-    /// What a process is given when it starts.
+    /// The cluster file that a process is given when it starts.
     file: RefCell<ClusterFile>,
     machines: RefCell<Vec<Rc<Machine>>>,
 }
@@ -56,7 +56,7 @@ pub struct Node {
     pub protocols: Cell<ProtocolRange>,
     machine: (protocol::Machine, MachineId),
     running: RefCell<Option<(Process, NodeHandle)>>,
-    /// How many faults keep it down. It starts again when the last is over.
+    /// How many faults keep the node down. It starts again when the last is over.
     holds: Cell<u32>,
     last_stopped: Cell<Option<Duration>>,
 }
@@ -111,7 +111,7 @@ impl Cluster {
         self.file.borrow_mut().seeds = seeds.to_vec();
     }
 
-    /// Those that have not been destroyed.
+    /// The machines that have not been destroyed.
     pub fn machines(&self) -> Vec<Rc<Machine>> {
         self.machines.borrow().iter().filter(|m| !m.is_destroyed()).cloned().collect()
     }
@@ -240,7 +240,8 @@ impl Cluster {
         machine.nodes.iter().for_each(|node| self.bring_up(node));
     }
 
-    /// It never comes back. The cluster file is kept up to date, for processes that start later.
+    /// Destroys a machine for good. The cluster file is kept up to date, for processes that start
+    /// later.
     pub fn destroy(self: &Rc<Self>, machine: &Machine) {
         self.cut_power(machine);
         machine.destroyed.set(true);

@@ -93,7 +93,8 @@ impl Operator {
         }
     }
 
-    /// Unless so, the promise of progress applies once the faults that pass have passed.
+    /// Whether more has gone wrong than the promise of progress covers. If not, it applies once the
+    /// passing faults are over.
     fn may_need_help(&self) -> bool {
         self.last_whole
             .get()
@@ -112,7 +113,7 @@ impl Operator {
         self.latest.borrow().1.as_ref().ok().map(look)
     }
 
-    /// The newest that the operator's client has heard of, or zero.
+    /// The newest generation that the operator's client has heard of, or zero.
     pub fn generation(&self) -> u64 {
         self.database.view().get().map_or(0, |view| view.cluster_state.ordinal())
     }

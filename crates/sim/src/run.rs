@@ -24,7 +24,7 @@ pub struct Report {
     pub seed: u64,
     /// What went wrong, if anything did.
     pub violation: Option<String>,
-    /// Of every poll of a task and every byte sent, with their times.
+    /// A hash of every poll of a task and every byte sent, with their times.
     pub hash: u64,
     pub simulated: Duration,
     pub polls: u64,

@@ -54,7 +54,7 @@ struct Lane {
 
 #[derive(Default)]
 struct Model {
-    /// Those that may be in the queue now.
+    /// The items that may be in the queue now.
     items: BTreeMap<u64, Item>,
     /// When each recent one was taken.
     taken: BTreeMap<u64, Version>,

@@ -45,7 +45,7 @@ impl Waits {
 #[derive(Serialize)]
 pub struct Breakdown {
     waits: [&'static str; NAMES.len()],
-    /// Of the tenth around the median.
+    /// The mean times of the tenth of transactions around the median.
     median: [f64; NAMES.len()],
     slowest_percent: [f64; NAMES.len()],
 }

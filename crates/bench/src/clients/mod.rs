@@ -33,9 +33,9 @@ const HOT_COUNTERS: usize = 100_000;
 pub struct Layout {
     pub library: PathBuf,
     pub processes: usize,
-    /// In each process.
+    /// The threads in each process.
     pub threads: usize,
-    /// In all.
+    /// The connections in all processes together.
     pub connections: usize,
     pub cores: Vec<usize>,
 }

@@ -97,7 +97,8 @@ async fn wait_until_drained(cluster: &Cluster, machines: &[Machine]) -> Result<(
 }
 
 fn describe_drain(status: &Status, machines: &[Machine]) -> String {
-    // The reason may advise `declare-lost`, which must not be taken for a step of an exclusion.
+    // Do not print the reason: it may advise `declare-lost`, which must not be taken for a step of
+    // an exclusion.
     if status.waiting_for.is_some() {
         return "The cluster is recovering. If this lasts, see `ledgerline status`".into();
     }
@@ -154,7 +155,7 @@ pub struct ConfigureCounts {
     log_teams: Option<Count>,
 }
 
-/// `None` is automatic.
+/// A number of roles, or `None` for automatic.
 type Count = Option<u32>;
 
 fn parse_count(text: &str) -> Result<Count, &'static str> {

@@ -25,7 +25,7 @@ use crate::{
 };
 
 const POLL_EVERY: Duration = Duration::from_millis(100);
-/// How long `start` waits for the worker's first word, and `stop` for it to reach the present.
+/// How long `start` waits for the worker's first report, and `stop` for it to reach the present.
 const WORKER_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Subcommand)]

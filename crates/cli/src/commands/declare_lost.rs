@@ -57,7 +57,8 @@ impl DeclareLost {
     }
 }
 
-/// A frozen process answers nobody, but its kernel still takes connections for it.
+/// Looks for a frozen process on `machine`. One answers nobody, but its kernel still takes
+/// connections for it.
 async fn sign_of_freeze(cluster: &Cluster, machine: &Machine) -> Option<String> {
     const LIMIT: Duration = Duration::from_secs(2);
     let is_mute = async |address: &Address| {

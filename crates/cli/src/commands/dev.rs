@@ -108,7 +108,8 @@ async fn host(plan: Plan) -> Result<()> {
     let hint = hint_if_slow(plan.nodes_cluster_file());
     let mut cluster = race(LocalCluster::start(plan), async { match hint.await {} }).await?;
     let file = files::read_cluster_file(&cluster.cluster_file())?;
-    // Served from here, it outlives whichever nodes its viewer kills.
+    // The console is served from this process, so that it outlives whichever nodes its viewer
+    // kills.
     let console_link = serve_to_operator(cluster.database().clone(), file, 0).await?;
     print_welcome(&cluster, &console_link);
 

@@ -1,4 +1,4 @@
-//! `ledgerline drill` and `ledgerline forward`: a local cluster's imperfect world.
+//! `ledgerline drill` and `ledgerline forward`: faults and network delay for a local cluster.
 
 use std::{
     path::{Path, PathBuf},
@@ -25,10 +25,11 @@ pub struct RunDrill {
     /// The folder that `ledgerline dev` runs in
     #[arg(long, default_value = "ledgerline-dev")]
     dir: PathBuf,
-    /// Lose this share of the packets to and from it. 100 cuts it off. Needs `dev --round-trip`
+    /// Lose this share of the packets to and from the node. 100 cuts it off. Needs `dev
+    /// --round-trip`
     #[arg(long, group = "trouble", value_name = "PERCENT", value_parser = parse_percent)]
     loss: Option<f64>,
-    /// Stop its process
+    /// Stop the node's process
     #[arg(long, group = "trouble")]
     freeze: bool,
     /// Make each write of its log and its coordinator take this much longer, such as 2s. Needs `dev -- --drills`

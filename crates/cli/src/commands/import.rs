@@ -20,7 +20,7 @@ use crate::{
     terminal::{Progress, say},
 };
 
-/// The keys are cut into about this many parts, but none smaller than the least.
+/// The keys are cut into about this many parts, unless those would be very small.
 const PARTS: u64 = 2048;
 const PART_BYTES_MIN: u64 = 4 << 20;
 const PARTS_AT_ONCE: usize = 32;
@@ -104,7 +104,8 @@ async fn read<T>(
     Ok(source.retry(attempt).await?)
 }
 
-/// Ordered so that those under way at any time are scattered over all keys.
+/// Cuts `range` into parts, ordered so that those under way at any time are scattered over all
+/// keys.
 async fn parts(source: &ForeignStore, range: &KeyRange) -> Result<Vec<KeyRange>> {
     let bytes = read(source, async |tx| tx.estimated_size(range).await).await?;
     let part_bytes = PART_BYTES_MIN.max(bytes / PARTS);

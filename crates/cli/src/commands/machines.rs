@@ -17,8 +17,9 @@ const MAP_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(200);
 
 impl Cluster {
-    /// A new controller never hears from a machine that is dead, so that one is known only from its
-    /// predecessor, the cluster state or the shard map. The map may be a few seconds in coming.
+    /// Finds the machines with these names. A new controller never hears from a dead one, which is
+    /// known only from its predecessor, the cluster state or the shard map. The map may be a few
+    /// seconds in coming.
     pub(super) async fn find_machines(&self, names: &[String]) -> Result<Vec<Machine>> {
         let began = Instant::now();
         loop {

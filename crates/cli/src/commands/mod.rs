@@ -95,7 +95,7 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> Result<()> {
         crate::resources::raise_open_files_limit();
-        // A node decides for itself, as its load changes.
+        // Huge pages for every command but a node, which decides for itself as its load changes.
         crate::heap::use_huge_pages(!matches!(self, Self::Node(_)));
         match self {
             Self::Dev(command) => block_on(command.run()),
@@ -131,7 +131,7 @@ fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
     block_with(Builder::new_current_thread(), command)
 }
 
-/// For commands that move much data: the tasks that it spawns get a few threads.
+/// Runs a command that moves much data: the tasks that it spawns get a few threads.
 fn block_on_threads(command: impl Future<Output = Result<()>>) -> Result<()> {
     let mut builder = Builder::new_multi_thread();
     builder.worker_threads(4);
@@ -178,8 +178,8 @@ impl ClusterArgs {
         Ok(Cluster { database: Database::connect_with(tls, &file), file })
     }
 
-    /// For commands that run transactions, which would wait for a missing cluster without a word.
-    /// One that answers, but is in a recovery, is waited for.
+    /// Connects, and fails if no node answers, where a transaction would wait in silence. A cluster
+    /// that answers, but is in a recovery, is waited for.
     async fn connect_available(&self) -> Result<Database> {
         let cluster = self.connect()?;
         if let Status { available: false, waiting_for, .. } = cluster.status().await? {

@@ -29,7 +29,7 @@ fn parse_key(text: &str) -> Result<Key> {
 }
 
 impl RangeArgs {
-    /// Within the user keys.
+    /// The range that the options name, which must be within the user keys.
     pub fn range(&self) -> Result<KeyRange> {
         let range = self.unchecked();
         ensure!(!range.is_empty(), "there is no key in {range}");

@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::files;
 
-/// What a node that was started with `--drills` is to suffer. It looks in its data folder.
+/// The faults that a node started with `--drills` is to inject. It looks for them in its data
+/// folder.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Drill {
     /// Storage applies everything this late, and goes on answering.

@@ -11,10 +11,12 @@ use parking_lot::Mutex;
 
 use super::{Plan, forwarder::Lateness, plan::pinned};
 
-/// More would wait for each other, and with thousands of clients would run out of descriptors.
+/// The most nodes behind one forwarder. More would wait for each other, and with thousands of
+/// clients would run out of descriptors.
 const NODES_IN_ONE_FORWARDER_MAX: usize = 4;
 
-/// Dropping this kills them. They also end by themselves if this process is killed.
+/// The forwarder processes. Dropping this kills them. They also end by themselves if this process
+/// is killed.
 #[derive(Default)]
 pub struct Forwarders(Vec<Process>);
 
@@ -27,7 +29,8 @@ impl Forwarders {
     /// Returns once they listen at these nodes' addresses.
     pub(super) fn start(&mut self, plan: &Plan, nodes: Range<usize>) -> Result<()> {
         let Some(delay) = &plan.delay else { return Ok(()) };
-        // Nodes in a row have like roles, so they are dealt out, unless a namespace ties them.
+        // Neighbouring nodes have similar roles, so they go to different forwarders, unless they
+        // share a namespace.
         let count = match plan.namespaces.is_empty() {
             true => nodes.len().div_ceil(NODES_IN_ONE_FORWARDER_MAX).max(delay.cores.len()),
             false => nodes.len(),
@@ -53,7 +56,7 @@ impl Forwarders {
         self.0.iter().map(|process| process.child.id())
     }
 
-    /// Of all together.
+    /// The lateness of all forwarders together.
     pub fn lateness(&self) -> Lateness {
         let each = self.0.iter().filter_map(|process| process.lateness().ok());
         each.fold(Lateness::default(), |sum, one| Lateness {

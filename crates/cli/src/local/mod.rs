@@ -51,7 +51,7 @@ const POLL: Duration = Duration::from_millis(20);
 /// How long a cluster that commits may take to reach full strength before we go on without.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(15);
 
-/// Dropping it kills its nodes, and leaves their data.
+/// A running local cluster. Dropping it kills its nodes, and leaves their data.
 pub struct LocalCluster {
     plan: Plan,
     nodes: Vec<LocalNode>,
@@ -68,7 +68,7 @@ impl LocalCluster {
         let lock = lock(&plan)?;
         plan.check()?;
         check_for_strangers(&plan)?;
-        // Were a port another cluster's, its node would be mistaken for ours.
+        // Check that the ports are free, or another cluster's node could be mistaken for ours.
         for index in (0..plan.nodes).filter(|&index| plan.namespace(index).is_none()) {
             let address = plan.public_address(index);
             resources::bind(address, || std::net::TcpListener::bind(address)).await?;
@@ -249,7 +249,7 @@ impl LocalCluster {
 }
 
 impl Drop for LocalCluster {
-    /// All at once, so that the survivors start no recovery.
+    /// Kills all nodes at once, so that the survivors start no recovery.
     fn drop(&mut self) {
         self.nodes.iter_mut().for_each(|node| node.signal(Signal::KILL));
         self.nodes.clear();
@@ -270,7 +270,8 @@ fn lock(plan: &Plan) -> Result<fs::File> {
     Ok(folder)
 }
 
-/// A start replaces these files. In a folder that it has not used before, they may be a real cluster's.
+/// Refuses a folder that has cluster files but was never used by a local cluster. A start would
+/// replace them, and they may be a real cluster's.
 fn check_for_strangers(plan: &Plan) -> Result<()> {
     let is_ours = plan.nodes_cluster_file().exists() || Plan::recall(&plan.dir).is_some();
     let files = [CLUSTER_FILE, CERTIFICATE_FILE].map(|name| plan.dir.join(name));

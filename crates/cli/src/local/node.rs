@@ -53,7 +53,7 @@ impl LocalNode {
         })
     }
 
-    /// Does nothing to a node that has ended, whose pid may be another's by now.
+    /// Sends a signal, unless the node has ended, since its pid may be another's by now.
     pub fn signal(&mut self, signal: Signal) {
         if self.exit_status().is_none() {
             _ = kill_process(Pid::from_child(&self.child), signal);
@@ -77,12 +77,12 @@ impl LocalNode {
         }
     }
 
-    /// `None` while it runs.
+    /// `None` while the node runs.
     pub fn exit_status(&mut self) -> Option<ExitStatus> {
         self.child.try_wait().ok().flatten()
     }
 
-    /// Fails with the node's last words if it has ended.
+    /// Fails, with the end of the node's log, if it has ended.
     pub fn check_running(&mut self) -> Result<()> {
         let Some(status) = self.exit_status() else { return Ok(()) };
         let log = fs::read_to_string(&self.log_file).unwrap_or_default();

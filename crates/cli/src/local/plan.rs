@@ -13,7 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::{authority, files, heap, resources};
 
 const PLAN_FILE: &str = "plan.json";
-/// More than there are coordinators, so that the cluster file outlives several lost machines.
+/// The most nodes in the cluster file: more than there are coordinators, so that the file outlives
+/// several lost machines.
 const SEEDS_MAX: usize = 9;
 const NODE_MEMORY_BYTES_MAX: u64 = 2 << 30;
 
@@ -37,7 +38,7 @@ pub struct Plan {
     pub metrics_base_port: Option<u16>,
     /// How many of the first nodes hold no shards, and are kept for the commit pipeline.
     pub pipeline_nodes: usize,
-    /// For each node. By default, they share half of the machine's.
+    /// Each node's memory budget. By default, they share half of the machine's memory.
     pub memory_bytes: Option<u64>,
     pub tls: bool,
     /// More arguments for every `ledgerline node`.
@@ -198,7 +199,8 @@ impl Plan {
         self.certificates().join(authority::file_name(kind))
     }
 
-    /// The nodes' own copy, which unlike the one for clients is there before the cluster is ready.
+    /// The nodes' own copy of the cluster file, which unlike the one for clients is there before
+    /// the cluster is ready.
     pub fn nodes_cluster_file(&self) -> PathBuf {
         self.dir.join("nodes.cluster")
     }

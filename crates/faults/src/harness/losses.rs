@@ -123,7 +123,7 @@ pub fn declare_living(rig: &mut Rig, victim: usize) -> Result<()> {
     Ok(())
 }
 
-/// With three storage machines, the data must go to stand-ins, and may end up on them alone.
+/// With three storage machines, the data must go to fallback servers, and may end up on them alone.
 pub fn replace(rig: &mut Rig) -> Result<()> {
     let shape = rig.cluster.shape;
     let mut victims: Vec<_> = (0..shape.storage_machines()).collect();
@@ -148,7 +148,7 @@ pub fn replace(rig: &mut Rig) -> Result<()> {
     rig.destroy(&victims[1..=spare])?;
     rig.demand_service(Promise::FailuresSurvivable, "after losing all that status allowed")?;
     rig.heal()?;
-    rig.await_status("the stand-ins gave their shards back", |_, status| {
+    rig.await_status("the fallback servers gave their shards back", |_, status| {
         status.fallback_servers.is_empty()
     })
 }

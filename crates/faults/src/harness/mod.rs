@@ -56,7 +56,7 @@ pub struct Settings {
     /// [default: 1, or for a third of seeds 2]
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..=16))]
     nodes_per_machine: Option<u8>,
-    /// How many of the machines are of the pipeline class, and hold shards only as stand-ins
+    /// How many of the machines are of the pipeline class, and hold shards only as fallback servers
     #[arg(long, default_value_t = 0)]
     pipeline_machines: usize,
     /// How many zones to spread the machines over

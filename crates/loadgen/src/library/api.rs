@@ -145,7 +145,7 @@ impl Pending {
         .await
     }
 
-    /// For a future without a result.
+    /// Waits for a future that has no result.
     pub async fn done(self) -> Result<()> {
         self.ready().await?;
         // SAFETY: the future is ready.

@@ -128,7 +128,8 @@ enum Action {
     Restart {
         machine: usize,
     },
-    /// Its disk is from before it had this batch. Several of these make it as old as need be.
+    /// A log restarts with its disk from before it had this batch. Several of these make it as old
+    /// as need be.
     RestartOld {
         machine: usize,
         number: u8,

@@ -90,7 +90,7 @@ enum Action {
         question: usize,
         node: usize,
     },
-    /// Its latest question reaches a node, whose answer is counted.
+    /// A controller's latest question reaches a node, whose answer is counted.
     Vote {
         term: usize,
         node: usize,
@@ -108,12 +108,13 @@ enum Action {
     Restart {
         node: usize,
     },
-    /// With nothing on its disk, and hearing first of the `known`th chosen cluster state.
+    /// A node restarts with nothing on its disk, and hears first of the `known`th chosen cluster
+    /// state.
     RestartEmpty {
         node: usize,
         known: usize,
     },
-    /// With its disk as it might have been just after that question.
+    /// A node restarts with its disk as it might have been just after that question.
     RestartOld {
         node: usize,
         term: usize,

@@ -16,7 +16,7 @@ const BOOTS_MAX: u64 = 8;
 #[derive(Clone, Debug, PartialEq)]
 pub struct State {
     pub nodes: Vec<Node>,
-    /// In the order of their ballots.
+    /// The controllers' terms, in the order of their ballots.
     pub terms: Vec<Term>,
     /// The cluster states that some controller has announced as chosen, by revision.
     pub chosen: Vec<Arc<ClusterState>>,
@@ -43,9 +43,9 @@ pub struct Node {
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Term {
-    /// Each with the chosen cluster state that names its register.
+    /// The questions asked, each with the chosen cluster state that names its register.
     pub asked: Vec<(Arc<ClusterState>, Question)>,
-    /// Of the last question, until that is carried.
+    /// The votes on the last question, until that is carried.
     pub votes: Option<Votes>,
 }
 

@@ -59,8 +59,9 @@ impl FaultInjector {
         victims
     }
 
-    /// Four machines count as healed while a fifth, which is gone, is still a coordinator. But a
-    /// record may be on three disks alone, so no cluster can bear the loss of three coordinators'.
+    /// Leaves out a victim that would be the third coordinator to lose its disk. Four machines
+    /// count as healed while a fifth, which is gone, is still a coordinator. But a cluster state
+    /// may be on three disks alone, so no cluster can bear the loss of three.
     fn sparing_a_third_coordinator(&self, mut victims: Victims, damaged: &Victims) -> Victims {
         let Some(view) = self.operator.database.view().get() else { return victims };
         let members = &view.cluster_state.coordinators.members;

@@ -15,15 +15,15 @@ pub(super) const HUNG: DiskTrouble = DiskTrouble::Slow(Duration::from_secs(3600)
 
 #[derive(Clone, Debug)]
 pub enum Misbehaviour {
-    /// Its processes die, and their connections close.
+    /// The machine's processes die, and their connections close.
     Crash,
     PowerCut,
     Pause,
     Starvation(DutyCycle),
     Cut(Vec<Link>),
-    /// It can dial others, but they cannot dial it.
+    /// The machine can dial others, but they cannot dial it.
     DialOutOnly(Barrier),
-    /// It can be dialled, but cannot dial.
+    /// The machine can be dialled, but cannot dial.
     DialInOnly(Barrier),
     PacketLoss(Vec<Link>, u32),
     SlowLinks(Vec<Link>, Duration),

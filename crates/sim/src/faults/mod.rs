@@ -76,7 +76,7 @@ enum Fault {
     Reconfiguration,
 }
 
-/// Each with its usual weight.
+/// Every fault, with its usual weight.
 const FAULTS: [(Fault, usize); 30] = [
     (Fault::Crash, 8),
     (Fault::PowerCut, 4),

@@ -10,7 +10,7 @@ pub struct History(pub(super) Rc<RefCell<Entries>>);
 
 #[derive(Default)]
 pub(super) struct Entries {
-    /// An attempt's index is its number in the ledger.
+    /// Every attempt. An attempt's index is its number in the ledger.
     pub attempts: Vec<Attempt>,
     /// The newest version that any client has been given, to read at or for a commit.
     pub version_seen: Version,
@@ -56,10 +56,10 @@ impl Query {
 /// What the client knows of an attempt.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(super) enum Outcome {
-    /// It has nothing to commit, or has not come that far.
+    /// The attempt has nothing to commit, or has not come that far.
     #[default]
     NotSent,
-    /// It may commit, but only above this version, which was seen before it was sent.
+    /// The attempt may commit, but only above this version, which was seen before it was sent.
     InDoubt(Version),
     Refused,
     Committed(Versionstamp),

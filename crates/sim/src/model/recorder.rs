@@ -55,12 +55,12 @@ impl History {
         result
     }
 
-    /// The newest that any client has been given.
+    /// The newest version that any client has been given.
     pub fn version_seen(&self) -> Version {
         self.0.borrow().version_seen
     }
 
-    /// For a read that was made without the client.
+    /// Records a read that was made without the client.
     pub fn record_answer(&self, now: Duration, version: Version, query: Query, rows: &[Row]) {
         self.with_attempt(self.begin(now), |attempt| {
             attempt.read_version = Some(version);
@@ -68,7 +68,7 @@ impl History {
         });
     }
 
-    /// For a commit that is made without the client, and only signs the ledger.
+    /// Records a commit that is made without the client, and only writes to the ledger.
     pub async fn record_commit(
         &self,
         now: Duration,
@@ -122,7 +122,7 @@ impl History {
 }
 
 impl Recorder {
-    /// For what the model does not follow, such as watches.
+    /// The transaction itself, for what the model does not follow, such as watches.
     pub fn transaction(&self) -> &Transaction {
         &self.transaction
     }

@@ -48,7 +48,7 @@ struct Shared {
 struct Task {
     process: Process,
     ticket: Arc<Ticket>,
-    /// Taken out while it is polled.
+    /// The task's future, which is taken out while it is polled.
     body: Option<(LocalBoxFuture<'static, ()>, Waker)>,
 }
 

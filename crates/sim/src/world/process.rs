@@ -66,7 +66,7 @@ struct State {
     last_poll: Duration,
     polls_in_this_instant: u32,
     polls: u64,
-    /// Without one, its work takes no time.
+    /// The process's core. Without one, its work takes no time.
     core: Option<Core>,
 }
 
@@ -111,7 +111,7 @@ impl Process {
         &self.0.name
     }
 
-    /// Not what its own clock says.
+    /// The simulation's true time, which is not what the process's own clock says.
     pub fn true_time(&self) -> Duration {
         self.0.timeline.now()
     }
@@ -187,7 +187,8 @@ impl Process {
         self.sleep_by_ticks(duration, self.0.scheduling.timer_tick)
     }
 
-    /// Only runs that measure speed keep the promise. The others show that nothing depends on it.
+    /// An exact sleep is exact only in runs that measure speed. The others show that nothing
+    /// depends on it.
     pub(super) fn sleep_exactly(&self, duration: Duration) -> BoxFuture<'static, ()> {
         match self.cpu_usage() {
             Some(_) => self.sleep_by_ticks(duration, Duration::from_nanos(1)),

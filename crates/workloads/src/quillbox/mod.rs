@@ -44,7 +44,7 @@ const RECONNECT_ROWS: usize = 16;
 #[derive(Clone, Copy, Debug)]
 pub struct Shape {
     pub users: usize,
-    /// In each folder. At most 64.
+    /// The notes in each folder. At most 64.
     pub notes: usize,
     pub note_bytes_max: usize,
     /// How often many devices reconnect at once.

@@ -40,7 +40,7 @@ struct Acknowledged {
 pub struct Folder {
     /// By note id. Revision 0 stands for none.
     latest: Box<[Acknowledged]>,
-    /// Each with the version by which it had been replaced.
+    /// Earlier revisions, each with the version by which it had been replaced.
     replaced: VecDeque<(Acknowledged, Version)>,
     /// Reads below this may see revisions that are no longer remembered.
     horizon: Version,

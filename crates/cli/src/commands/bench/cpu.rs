@@ -29,7 +29,8 @@ pub struct Reading {
 
 struct Server {
     name: String,
-    /// Differs after a restart, when the time starts again from zero.
+    /// The process's boot, which differs after a restart, when its processor time starts again from
+    /// zero.
     boot: String,
     roles: String,
     cpu: Duration,
@@ -45,7 +46,7 @@ impl Meter {
         Ok(cluster.flatten().map_or(Self::Processes(options.server_pids.clone()), Self::Status))
     }
 
-    /// Leaves out the servers that cannot be reached.
+    /// Reads every server's processor time, leaving out those that cannot be reached.
     pub async fn read(&self) -> Reading {
         let (at, client) = (Instant::now(), real::runtime(None).usage().cpu);
         let servers = match self {
@@ -89,7 +90,7 @@ fn node(node: &NodeStatus) -> Server {
     }
 }
 
-/// Its role is whatever follows `--class` in its command line.
+/// A local server process. Its role is whatever follows `--class` in its command line.
 fn process(pid: u32) -> Option<Server> {
     let command = fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap_or_default();
     let class = command.split('\0').skip_while(|word| *word != "--class").nth(1);

@@ -32,11 +32,13 @@ use crate::{
     terminal::{print, say},
 };
 
-/// Far more than one process can offer. With yet more, it could not even count the arrivals.
+/// The highest rate accepted: far more than one process can offer. With yet more, it could not even
+/// count the arrivals.
 const RATE_MAX: f64 = 1e7;
-/// Rates count the other transactions, so there must be some.
+/// The largest share of hot transactions. Rates count the other transactions, so there must be
+/// some.
 const HOT_SHARE_MAX: f64 = 0.99;
-/// Of clients, queues or transactions in flight, each of which takes memory.
+/// The most clients, queues or transactions in flight, each of which takes memory.
 const COUNT_MAX: usize = 1_000_000;
 const THREADS_MAX: usize = 1024;
 /// About what it takes to remember the right answers: for a key of the mix, and as a share of

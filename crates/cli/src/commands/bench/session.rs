@@ -184,7 +184,7 @@ impl<'a> Session<'a> {
         }
     }
 
-    /// Gives an order that works through the data's parts, and shows how far it has got.
+    /// Has the workers carry out `order` over the data's parts, and shows how far they have got.
     async fn watch(&self, doing: &'static str, order: Order) -> Result<()> {
         let show = async {
             let mut line = Progress::default();

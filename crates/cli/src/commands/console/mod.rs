@@ -88,12 +88,12 @@ pub async fn serve_to_operator(database: Database, file: ClusterFile, port: u16)
 
 pub struct Console {
     sampler: Sampler,
-    /// Whoever presents it sees keys.
+    /// The secret that a viewer must present to see keys.
     token: Option<String>,
 }
 
 impl Console {
-    /// One that shows no keys. It asks the cluster nothing until somebody looks.
+    /// A console that shows no keys. It asks the cluster nothing until somebody looks.
     pub fn public(database: Database, file: ClusterFile) -> Self {
         Self { sampler: Sampler::start(database, file), token: None }
     }

@@ -56,7 +56,8 @@ pub struct Samples {
     /// The nodes' totals at the last few samples, oldest first.
     totals: VecDeque<Metrics>,
     pub points: VecDeque<Point>,
-    /// By generation, each with its Unix time. A new controller knows of none before its own.
+    /// The recoveries by generation, each with its Unix time. They are kept here because a new
+    /// controller knows of none before its own.
     pub recoveries: BTreeMap<u64, (RecoveryStatus, f64)>,
 }
 

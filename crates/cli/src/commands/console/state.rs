@@ -18,7 +18,7 @@ use crate::{
 };
 
 const RANGES_MAX: usize = 6;
-/// Of a longer key, the rest is shown as bytes.
+/// The most of a key that is shown as a tuple. The rest is shown as bytes.
 const TUPLE_BYTES_MAX: usize = 256;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -52,7 +52,7 @@ fn as_tuple(key: &[u8]) -> Option<String> {
     Some(format!("({}){}", elements.join(", "), rest.escape_ascii()))
 }
 
-/// With the plots' points that are later than `after`.
+/// The page's state, with the plots' points that are later than `after`.
 pub fn json(samples: &Samples, after: f64, keys: Keys) -> Value {
     let points = samples.points.iter().filter(|point| point.time > after);
     let recoveries = samples.recoveries.values().rev().map(|(recovery, time)| {

@@ -1,4 +1,4 @@
-//! Trouble on request, for benchmarks: the kinds that a signal cannot cause from outside.
+//! Faults on request, for benchmarks: the kinds that a signal cannot cause from outside.
 
 use std::{io, path::PathBuf, sync::Arc, time::Duration};
 

@@ -36,12 +36,13 @@ use self::{logging::LogFormat, monitor::Monitored};
 use super::{ClusterArgs, parse_address};
 use crate::{authority, heap, object_stores::RealStores, resources};
 
-/// A node that runs gives up on its hand-over sooner. This is for one that is stuck starting.
+/// How long a node that is stuck starting may ignore SIGTERM. A running node gives up on its
+/// hand-over sooner.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(10);
 const SEEDS_TIMEOUT: Duration = Duration::from_millis(300);
 /// The roles cannot work with less, even if the budget need not be kept.
 const MEMORY_MIN_WITH_OVERRUN: ByteSize = ByteSize::mib(32);
-/// The least that the simulator tries.
+/// The least `--shard-size`, which is the least that the simulator tries.
 const SHARD_SIZE_MIN: ByteSize = ByteSize::kib(4);
 
 #[derive(Args)]
@@ -87,7 +88,7 @@ pub struct Node {
     /// Take a --memory that is too small to be kept, for tests that want tiny caches
     #[arg(long, hide = true)]
     overrun_memory: bool,
-    /// Suffer on request, for benchmarks
+    /// Inject faults when `ledgerline drill` asks, for benchmarks
     #[arg(long, hide = true)]
     drills: bool,
     #[command(flatten)]
@@ -317,8 +318,9 @@ fn restart() -> ! {
     exit(1)
 }
 
-/// Without waiting for the engine's background work, none of which is needed. An ordinary exit
-/// would run RocksDB's static destructors under its running threads, which then abort.
+/// Ends the process without waiting for the engine's background work, none of which is needed. An
+/// ordinary exit would run RocksDB's static destructors under its running threads, which then
+/// abort.
 #[allow(unsafe_code, reason = "the standard library has no exit that skips C's handlers")]
 fn exit(code: i32) -> ! {
     // SAFETY: `_exit` has no preconditions.

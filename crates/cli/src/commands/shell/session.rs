@@ -148,7 +148,7 @@ async fn perform(transaction: Transaction, operation: &Operation) -> Result<Stri
         Operation::Clear(key) => transaction.clear(key),
         Operation::ClearRange(begin, end) => transaction.clear_range(begin, end),
     }
-    // Otherwise a bad write would be blamed on the next statement.
+    // Report a bad write now, or it would be blamed on the next statement.
     transaction.failure().map_or(Ok(String::new()), Err)
 }
 

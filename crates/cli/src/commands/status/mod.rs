@@ -21,7 +21,8 @@ use super::{Cluster, ClusterArgs, is_refusal};
 use crate::terminal::{Progress, print, say};
 
 const POLL: Duration = Duration::from_millis(250);
-/// The controller's news can be a second old, so one good answer proves little.
+/// How many healthy answers in a row `--wait` wants. The controller's reports can be a second old,
+/// so one proves little.
 const HEALTHY_POLLS: u32 = 6;
 
 #[derive(Args)]

@@ -20,7 +20,7 @@ use super::{
 };
 use crate::escape::Escaped;
 
-/// Of more nodes than this, the table shows only the troubled and the busiest.
+/// In a cluster of more nodes than this, the table shows only the troubled and the busiest.
 const ROWS_MAX: usize = 40;
 const HOT_RANGES_MAX: usize = 3;
 /// A range with fewer conflicts a second is not worth anyone's attention.

@@ -12,7 +12,8 @@ use mio::{Interest, Registry, Token, event::Event, net::TcpStream};
 
 use super::loss::{self, Ends, Losses};
 
-/// Beyond this, the sender is made to wait. It is about the largest window of Linux's TCP.
+/// The most bytes in flight, beyond which the sender is made to wait. It is about the largest
+/// window of Linux's TCP.
 const IN_FLIGHT_BYTES_MAX: usize = 4 << 20;
 const CHUNKS_IN_ONE_WRITE_MAX: usize = 32;
 
@@ -32,7 +33,7 @@ struct Side {
     is_closing: bool,
     has_read_end: bool,
     has_written_end: bool,
-    /// In order of time. An empty chunk is the end of the stream.
+    /// The chunks on their way, in order of arrival time. An empty chunk is the end of the stream.
     in_flight: VecDeque<(Instant, Bytes)>,
     in_flight_bytes: usize,
     /// When the first bytes could arrive, had TCP's handshake crossed the network.

@@ -24,7 +24,7 @@ const POLL: Duration = Duration::from_millis(50);
 /// The address from which a connection was dialled, and the one that was dialled.
 pub type Ends = (SocketAddr, SocketAddr);
 
-/// In percent of packets, each way.
+/// Which connections lose packets, in percent each way.
 #[derive(Clone, Default, PartialEq)]
 pub struct Losses {
     pub(super) by_callee: BTreeMap<SocketAddr, f64>,

@@ -67,7 +67,8 @@ pub struct Forwarder {
     timer: OwnedFd,
     timer_due: Option<Instant>,
     one_way: Duration,
-    /// Creeps towards the median lateness of deadlines.
+    /// How long the forwarder takes to wake. It moves slowly toward the median lateness of
+    /// deadlines.
     wake_time: Duration,
     routes: Vec<Route>,
     connections: Slab<Connection>,

@@ -34,7 +34,7 @@ pub struct Monitored {
 
 struct Monitor {
     node: Monitored,
-    /// Made for its first visitor, since it is a client with connections of its own.
+    /// The console, made for its first visitor, since it is a client with connections of its own.
     console: OnceCell<Console>,
 }
 
@@ -76,7 +76,7 @@ impl Monitor {
         }
     }
 
-    /// Of the certificate that the next connection would use.
+    /// When the certificate that the next connection would use expires.
     async fn certificate_expiry(&self) -> Option<OffsetDateTime> {
         let tls = self.node.tls.as_ref()?;
         tls.refresh().await;

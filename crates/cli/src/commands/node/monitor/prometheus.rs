@@ -17,7 +17,7 @@ use time::OffsetDateTime;
 
 pub const MEDIA_TYPE: &str = "text/plain; version=0.0.4";
 
-/// Each is `NodeMetrics::counters` of the same name.
+/// The counters, each with its line of help. The names are those in `NodeMetrics::counters`.
 const COUNTERS: [(&str, &str); 6] = [
     ("committed_bytes", "Mutations committed, before copies."),
     ("read_versions", "Requests for a read version served."),
@@ -168,7 +168,7 @@ impl Page<'_> {
         self.gauges("cluster_storage_lag_seconds", help, "node", lags)
     }
 
-    /// Its name gains `_total`.
+    /// Writes a counter, whose name gains `_total`.
     fn counter(&mut self, name: &str, help: &str, value: f64) -> fmt::Result {
         let mut counter = self.0.encode_descriptor(name, help, None, MetricType::Counter)?;
         counter.encode_counter::<NoLabelSet, _, u64>(&value, None)
@@ -182,7 +182,7 @@ impl Page<'_> {
         self.0.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)
     }
 
-    /// One for each value of `label`.
+    /// Writes one gauge for each value of `label`.
     fn gauges<'a>(
         &mut self,
         name: &str,
