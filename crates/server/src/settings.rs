@@ -4,6 +4,11 @@ use ledgerline_protocol::limits::{VERSIONS_PER_SECOND, WINDOW_VERSIONS};
 
 use crate::memory::Share;
 
+/// A role that watches a system key also reads it this often, in case the watch stays silent.
+pub const WATCH_POLL: Duration = Duration::from_secs(8);
+/// What a role reads in one transaction of a long scan. It takes storage about a millisecond.
+pub const SCAN_PAGE_BYTES: usize = 256 << 10;
+
 /// The few numbers that are not constants: an operator sets the memory, and the simulator shrinks
 /// the others to reach in seconds what takes production hours.
 #[derive(Clone, Debug)]

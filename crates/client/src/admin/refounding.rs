@@ -10,7 +10,7 @@
 //! the result is a new [`Founding`]. A node moves to it with its data, and restarts, only if it
 //! knows no later cluster state than the one that was continued. All others are refused.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc};
 
 use futures::future::join_all;
 use ledgerline_protocol::{
@@ -19,9 +19,9 @@ use ledgerline_protocol::{
 };
 use ledgerline_rpc::Rpc;
 
-use super::requests::{AdminError, any_success, appoint, call, declare_lost, known_nodes, status};
-
-const POLL: Duration = Duration::from_millis(250);
+use super::requests::{
+    AdminError, POLL, any_success, appoint, call, declare_lost, known_nodes, status,
+};
 
 /// A plan, which changes nothing until it is carried out.
 pub struct Refounding {

@@ -29,6 +29,8 @@ const TIME_LIMIT: Duration = Duration::from_secs(4);
 const SECOND_OPINION: Duration = Duration::from_millis(300);
 const CONFIGURE_TIMEOUT: Duration = Duration::from_secs(10);
 const METRICS_TIMEOUT: Duration = Duration::from_millis(700);
+/// How often a command that waits for the cluster looks again.
+pub(super) const POLL: Duration = Duration::from_millis(250);
 const CONFIGURE_RETRY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -16,10 +16,9 @@ use ledgerline_protocol::{
     status::{NodeClass, NodeStatus, Status},
 };
 
-use super::requests::{AdminError, status};
+use super::requests::{AdminError, POLL, status};
 use crate::{Database, Error, Options, Transaction};
 
-const POLL: Duration = Duration::from_millis(250);
 /// For each transaction. Without the map's own servers, none can finish.
 const TIMEOUT: Duration = Duration::from_secs(30);
 const SHARDS_PER_TRANSACTION: usize = 50;

@@ -22,10 +22,8 @@ use ledgerline_client::{Database, Options};
 use ledgerline_protocol::status::BackupReport;
 use ledgerline_runtime::{Instant, ObjectStores, probe, race};
 
-use crate::host::Host;
+use crate::{host::Host, settings::WATCH_POLL};
 
-/// The job is read this often even if its watch stays silent.
-const POLL_EVERY: Duration = Duration::from_secs(8);
 /// The pause between sessions.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
@@ -82,7 +80,7 @@ impl Backup {
             match read.await {
                 Ok((job, _)) if job.as_ref() != known => return job,
                 Ok((_, changed)) => {
-                    if !matches!(self.host.runtime.timeout(POLL_EVERY, changed).await, Ok(Err(_))) {
+                    if !matches!(self.host.runtime.timeout(WATCH_POLL, changed).await, Ok(Err(_))) {
                         continue;
                     }
                 }

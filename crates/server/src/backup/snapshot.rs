@@ -11,10 +11,9 @@ use ledgerline_protocol::{
 };
 
 use super::session::Session;
+use crate::settings::SCAN_PAGE_BYTES;
 
 const UPLOADS_AT_ONCE: usize = 2;
-/// The size of one read, which keeps a storage server from its other work for about a millisecond.
-const PAGE_BYTES: usize = 256 << 10;
 /// A restore holds dozens of range files in memory, so they stay smaller than log files may be.
 const FILE_BYTES_MAX: usize = 4 << 20;
 /// A range file is closed after this fraction of the version window, well before its read version
@@ -78,7 +77,7 @@ impl Session<'_> {
         let mut file = DataFile::default();
         while next != SYSTEM_BEGIN && file.bytes() < bytes_max {
             let scan =
-                Scan::new(next.clone(), SYSTEM_BEGIN).bytes_target(PAGE_BYTES.min(bytes_max));
+                Scan::new(next.clone(), SYSTEM_BEGIN).bytes_target(SCAN_PAGE_BYTES.min(bytes_max));
             let page = match tx.snapshot().get_range(scan).await {
                 Err(_) if file.bytes() > 0 => break,
                 page => page?,

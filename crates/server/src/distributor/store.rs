@@ -14,8 +14,8 @@ use ledgerline_protocol::{
 };
 
 use super::plan::Edit;
+use crate::settings::SCAN_PAGE_BYTES;
 
-const PAGE_BYTES: usize = 256 << 10;
 /// The map is changed by nobody else, so there is no reason to back off far.
 const RETRY_DELAY_MAX: Duration = Duration::from_millis(200);
 
@@ -112,7 +112,7 @@ impl Store {
         begin: &Key,
     ) -> Result<ledgerline_client::Page, StoreError> {
         self.check_distributor_lock(tx).await?;
-        Ok(tx.get_range(Scan::new(begin.clone(), SHARDS.end).bytes_target(PAGE_BYTES)).await?)
+        Ok(tx.get_range(Scan::new(begin.clone(), SHARDS.end).bytes_target(SCAN_PAGE_BYTES)).await?)
     }
 
     async fn check_distributor_lock(&self, tx: &Transaction) -> Result<(), StoreError> {

@@ -16,10 +16,8 @@ use ledgerline_runtime::{Signal, probe};
 
 use super::range_map::RangeSet;
 use super::shared::{Ending, Shared};
-use crate::host::Host;
+use crate::{host::Host, settings::WATCH_POLL};
 
-/// The stamp is read this often even if its watch stays silent.
-const POLL_EVERY: Duration = Duration::from_secs(8);
 const FAILURE_RETRY_AFTER: Duration = Duration::from_secs(2);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
@@ -47,7 +45,7 @@ pub async fn track(host: Rc<Host>, database: Database, latest: Signal<Option<Ass
                 if known.as_ref() != Some(&assignment) {
                     latest.set(Some(assignment));
                 }
-                if let Ok(Err(_)) = host.runtime.timeout(POLL_EVERY, stamp_changed).await {
+                if let Ok(Err(_)) = host.runtime.timeout(WATCH_POLL, stamp_changed).await {
                     host.runtime.sleep(RETRY_AFTER).await;
                 }
             }
