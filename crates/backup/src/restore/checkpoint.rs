@@ -41,7 +41,7 @@ impl Checkpoint {
     }
 
     /// Fails if the target range has data, which the restore would destroy.
-    pub(super) async fn check_vacancy(tx: &Transaction, range: &KeyRange) -> Result<()> {
+    pub(super) async fn check_empty(tx: &Transaction, range: &KeyRange) -> Result<()> {
         if let Some(Self { goal: Goal { range, version, .. }, .. }) = Self::read(tx).await? {
             return Err(Error::OtherRestore { range, version });
         }
@@ -57,7 +57,7 @@ impl Checkpoint {
             } else if may_overwrite {
                 tx.clear_range(&range.begin, &range.end);
             } else {
-                Self::check_vacancy(&tx, range).await?;
+                Self::check_empty(&tx, range).await?;
             }
             tx.clear_range(LANES.begin, LANES.end);
             write_key(&tx, CHECKPOINT_KEY, self);

@@ -115,7 +115,7 @@ async fn begin(
     let plan = Plan::new(catalog, goal.clone())?;
     if !request.may_overwrite {
         // Checked again when the restore begins, but verifying may take hours.
-        database.try_run(async |tx| Checkpoint::check_vacancy(&tx, &goal.range).await).await?;
+        database.try_run(async |tx| Checkpoint::check_empty(&tx, &goal.range).await).await?;
     }
 
     let (runtime, total) = (database.runtime(), plan.stages.iter().map(Stage::bytes).sum());

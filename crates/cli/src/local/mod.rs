@@ -67,7 +67,7 @@ impl LocalCluster {
         plan.dir = std::path::absolute(&plan.dir)?;
         let lock = lock(&plan)?;
         plan.check()?;
-        check_for_strangers(&plan)?;
+        check_folder_is_ours(&plan)?;
         // Check that the ports are free, or another cluster's node could be mistaken for ours.
         for index in (0..plan.nodes).filter(|&index| plan.namespace(index).is_none()) {
             let address = plan.public_address(index);
@@ -272,7 +272,7 @@ fn lock(plan: &Plan) -> Result<fs::File> {
 
 /// Refuses a folder that has cluster files but was never used by a local cluster. A start would
 /// replace them, and they may be a real cluster's.
-fn check_for_strangers(plan: &Plan) -> Result<()> {
+fn check_folder_is_ours(plan: &Plan) -> Result<()> {
     let is_ours = plan.nodes_cluster_file().exists() || Plan::recall(&plan.dir).is_some();
     let files = [CLUSTER_FILE, CERTIFICATE_FILE].map(|name| plan.dir.join(name));
     match files.into_iter().chain([plan.certificates()]).find(|path| !is_ours && path.exists()) {

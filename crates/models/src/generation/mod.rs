@@ -278,13 +278,13 @@ impl Generations {
     }
 
     /// Where a machine files a generation's batches.
-    fn shelf(&self, state: &State, generation: u8) -> usize {
+    fn storage_slot(&self, state: &State, generation: u8) -> usize {
         let depth = state.attempts[generation as usize].depth;
         usize::from(if self.has(Flaw::IdIsOnlyOrdinal) { depth } else { generation })
     }
 
     fn log<'a>(&self, state: &'a mut State, generation: u8, machine: usize) -> &'a mut Log {
-        &mut state.logs[self.shelf(state, generation)][machine]
+        &mut state.logs[self.storage_slot(state, generation)][machine]
     }
 
     fn is_running(&self, state: &State, generation: u8) -> bool {
@@ -302,7 +302,7 @@ impl Generations {
         for number in self.own_numbers(attempt) {
             let acknowledgements = attempt.acknowledgements[number as usize];
             for machine in self.team_of(number).filter(|m| acknowledgements & 1 << m == 0) {
-                let log = &state.logs[self.shelf(state, generation)][machine];
+                let log = &state.logs[self.storage_slot(state, generation)][machine];
                 if log.received[number as usize] == Some(generation) {
                     actions.push(Action::SyncAndAcknowledge { generation, number, machine });
                     if log.is_open() && number <= attempt.watermark {
@@ -351,7 +351,7 @@ impl Generations {
             actions.push(Action::GetWatermark);
         }
         for machine in self.members(team).filter(|m| confirmed & 1 << m == 0 && (asked || joins)) {
-            if state.logs[self.shelf(state, generation)][machine].is_open() {
+            if state.logs[self.storage_slot(state, generation)][machine].is_open() {
                 actions.push(Action::ConfirmUnsealed { machine });
             }
         }
@@ -384,7 +384,7 @@ impl Generations {
     fn is_durable(&self, state: &State) -> bool {
         let promised = state.bad_disks.count_ones() < COPIES as u32;
         (1..=state.last_visible()).all(|number| {
-            let logs = &state.logs[self.shelf(state, state.homes[number as usize])];
+            let logs = &state.logs[self.storage_slot(state, state.homes[number as usize])];
             let mut copies = self.team_of(number).flat_map(|m| logs[m].durable[number as usize]);
             (copies.clone().next().is_some() || !promised)
                 && copies.all(|maker| Some(maker) == state.visible[number as usize])

@@ -32,7 +32,7 @@ use super::{tcp::exchange_openings, tls::Tls};
 use crate::{Accepted, ClientId, Listener, race};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-const STRANGERS_MAX: usize = 2048;
+const UNIDENTIFIED_MAX: usize = 2048;
 const BACKLOG: u32 = 4096;
 /// When accepting fails, as it does without file descriptors, trying again at once would spin.
 const ACCEPT_RETRY: Duration = Duration::from_millis(20);
@@ -74,7 +74,7 @@ impl TcpListener {
         socket.bind(address)?;
         let socket = socket.listen(BACKLOG)?.into_std()?;
         let address = socket.local_addr()?;
-        let (sender, admitted) = mpsc::channel(STRANGERS_MAX);
+        let (sender, admitted) = mpsc::channel(UNIDENTIFIED_MAX);
         let thread = thread::Builder::new().name("handshakes".into()).spawn(move || {
             // On Linux, `nice` changes this thread alone.
             _ = rustix::process::nice(NICENESS);
@@ -194,7 +194,7 @@ impl Unidentified {
             !line.handshakes.is_empty()
         });
         let longest = self.lines.values_mut().max_by_key(|line| line.handshakes.len());
-        match longest.filter(|_| self.count == STRANGERS_MAX) {
+        match longest.filter(|_| self.count == UNIDENTIFIED_MAX) {
             Some(line) => _ = line.handshakes.pop_front().inspect(AbortHandle::abort),
             None => self.count += 1,
         }

@@ -22,7 +22,7 @@ impl Session<'_> {
     /// leaves a gap.
     pub async fn copy_log(&self, after: Version) -> Result<()> {
         let open = async || CommitReader::after(&self.backup.host, after, &KeyRange::USER).await;
-        let Some(reader) = self.persist(open).await else { return Ok(()) };
+        let Some(reader) = self.retry_read(open).await else { return Ok(()) };
         let files = stream::unfold((reader, after), async |(mut reader, after)| {
             let (through, file) = self.fill_log_file(&mut reader, after).await?;
             Some(((after, through, file), (reader, through)))
@@ -51,7 +51,7 @@ impl Session<'_> {
         let span = self.checkpoint_interval() * CHECKPOINTS_PER_FILE;
         let mut file = DataFile::default();
         loop {
-            let commit = self.persist(async || reader.next().await).await?;
+            let commit = self.retry_read(async || reader.next().await).await?;
             assert!(commit.version > after, "a commit would be in two log files");
             file.push(commit.version, &commit.mutations);
             if file.bytes() >= self.file_bytes() || commit.version.time_since(after) >= span {
@@ -62,7 +62,7 @@ impl Session<'_> {
 
     /// Retries `read` until it succeeds. `None` if the commits that it wants are trimmed, or have
     /// not come through many checkpoints, in which case every log that had them has lost its disk.
-    async fn persist<T>(&self, mut read: impl AsyncFnMut() -> Result<T, NoEntry>) -> Option<T> {
+    async fn retry_read<T>(&self, mut read: impl AsyncFnMut() -> Result<T, NoEntry>) -> Option<T> {
         let reading = async {
             loop {
                 match read().await {

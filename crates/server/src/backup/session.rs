@@ -65,7 +65,7 @@ pub async fn run(backup: &Backup, job: &Job) -> Error {
 async fn work(backup: &Backup, job: &Job, progress: &Progress) -> Result<Infallible> {
     let (repository, epoch) =
         (Repository::new(backup.stores.open(&job.url).await?), progress.epoch);
-    check_place(&repository, job).await?;
+    check_store_id(&repository, job).await?;
     let manifest = match repository.manifest().await? {
         Some((written_by, _)) if written_by >= epoch => return Err(Error::Deposed),
         Some((_, manifest)) => manifest,
@@ -85,7 +85,7 @@ async fn work(backup: &Backup, job: &Job, progress: &Progress) -> Result<Infalli
 
 /// Checks that the store has this backup's id. A shared folder that is not mounted takes writes
 /// too, and would keep them on this machine.
-async fn check_place(repository: &Repository, job: &Job) -> Result<()> {
+async fn check_store_id(repository: &Repository, job: &Job) -> Result<()> {
     if repository.id().await? == job.id { Ok(()) } else { Err(Error::OtherBackup) }
 }
 
@@ -192,7 +192,7 @@ impl Session<'_> {
 
     async fn checkpoint(&self) -> Result<()> {
         let manifest = self.manifest.borrow().clone();
-        check_place(&self.repository, self.job).await?;
+        check_store_id(&self.repository, self.job).await?;
         self.writer.put_manifest(&manifest).await?;
         let windows = manifest.windows();
         let report = transact(self.backup, self.job, Some(self.epoch), async |tx, progress| {

@@ -24,7 +24,7 @@ use ledgerline_runtime::{Disk, Tasks, probe};
 use crate::{health::DiskHealth, host::Host, twin_file::TwinFile};
 
 /// How long a candidate's question waits for this node to notice that the controller is gone.
-const LOYALTY_WAIT: Duration = Duration::from_millis(150);
+const CONTROLLER_LOSS_WAIT: Duration = Duration::from_millis(150);
 /// The machines that stood for controller last are kept waiting this long, so that the office goes
 /// round. Otherwise one that fails in office could be elected again and again.
 const ROTATION_WAIT: Duration = Duration::from_secs(1);
@@ -109,7 +109,7 @@ impl Coordinator {
         }
         if let Question::Prepare(_) | Question::PreVote = question {
             let leaderless = self.host.controller.wait_until(Option::is_none);
-            if self.host.runtime.timeout(LOYALTY_WAIT, leaderless).await.is_err() {
+            if self.host.runtime.timeout(CONTROLLER_LOSS_WAIT, leaderless).await.is_err() {
                 return Some(CoordinatorReply::HasController);
             }
         }

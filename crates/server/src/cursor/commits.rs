@@ -26,12 +26,12 @@ pub struct CommitReader {
     assembler: Assembler<MutationsBuilder>,
     /// Entries that have been read, but not yet handed over.
     entries: VecDeque<Entry>,
-    reader: Unhurried,
+    reader: BackgroundReader,
 }
 
 /// A cursor's owner that never waits for a particular version, and so prompts no hedging.
 #[derive(Default)]
-struct Unhurried(Hedges);
+struct BackgroundReader(Hedges);
 
 impl CommitReader {
     pub async fn after(
@@ -39,7 +39,7 @@ impl CommitReader {
         version: Version,
         range: &KeyRange,
     ) -> Result<Self, NoEntry> {
-        let reader = Unhurried::default();
+        let reader = BackgroundReader::default();
         let position = seek::position_at(host, version, &reader).await?;
         let cursor = Cursor::after(host.clone(), position, RangeList::from_iter([range]));
         let (assembler, entries) = (Assembler::new(BUDGET_BYTES), VecDeque::new());
@@ -83,7 +83,7 @@ impl Chunks for MutationsBuilder {
     }
 }
 
-impl Reader for Unhurried {
+impl Reader for BackgroundReader {
     fn wanted_since(&self) -> Option<Instant> {
         None
     }

@@ -38,7 +38,7 @@ use ledgerline_runtime::{Signal, Tasks, probe, race};
 
 use self::{
     holds::Holds,
-    plan::{Cutting, Planner},
+    plan::{CutRequest, Planner},
     store::{Store, StoreError},
 };
 use crate::host::Host;
@@ -58,7 +58,7 @@ const INVENTORIES_PER_TURN: usize = 100;
 /// How often an idle distributor checks that it still has the lock. An operator may have written
 /// off shards meanwhile.
 const CONFIRM_INTERVAL: Duration = Duration::from_secs(5);
-const CUTTINGS_AT_ONCE: usize = 16;
+const CUT_REQUESTS_AT_ONCE: usize = 16;
 /// A server that takes longer to answer does not count as a copy until it answers again.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Gives the view time to settle, when two nodes both believe that they are the distributor.
@@ -66,36 +66,36 @@ const RESTART_DELAY: Duration = Duration::from_secs(1);
 
 /// Runs until it is dropped.
 pub async fn run(host: Rc<Host>, database: Database) {
-    let in_office = RefCell::default();
+    let active = RefCell::default();
     let hold_office = async {
         loop {
             // A distributor that is cut off from the controller may have been replaced without
             // knowing.
             host.controller.wait_until(Option::is_some).await;
             let serving = Tasks::run(&host.runtime, async |tasks| {
-                serve(&host, &database, &tasks, &in_office).await
+                serve(&host, &database, &tasks, &active).await
             });
             let Err(error) = serving.await;
-            in_office.take();
+            active.take();
             probe("distributor: had to take over again");
             tracing::warn!(%error, "the distributor is starting again");
             host.runtime.sleep(RESTART_DELAY).await;
         }
     };
-    race(hold_office, report(&host, &in_office)).await;
+    race(hold_office, report(&host, &active)).await;
 }
 
 /// Sends the controller summaries of the map, and gets the state of the nodes in reply.
-async fn report(host: &Host, in_office: &RefCell<Option<Rc<Distributor>>>) {
+async fn report(host: &Host, active: &RefCell<Option<Rc<Distributor>>>) {
     let Host { runtime, rpc, .. } = host;
-    let summary = || in_office.borrow().as_ref()?.planner.borrow_mut().summary(runtime.now());
+    let summary = || active.borrow().as_ref()?.planner.borrow_mut().summary(runtime.now());
     loop {
         let controller = host.controller.wait_for(Clone::clone).await;
         let interval = runtime.sleep(REPORT_INTERVAL);
         let report = ReportDistribution { from: host.info.process.boot, distribution: summary() };
         let answer = runtime.timeout(ANSWER_TIMEOUT, rpc.call(&controller, &report)).await;
         if let (Ok(Ok(membership)), Some(cluster_state)) = (answer, host.cluster_state())
-            && let Some(distributor) = &*in_office.borrow()
+            && let Some(distributor) = &*active.borrow()
         {
             distributor.holds.on_membership(host, &membership);
             let excluded = &cluster_state.configuration.excluded;
@@ -109,7 +109,7 @@ async fn serve(
     host: &Rc<Host>,
     database: &Database,
     tasks: &Tasks,
-    in_office: &RefCell<Option<Rc<Distributor>>>,
+    active: &RefCell<Option<Rc<Distributor>>>,
 ) -> Result<Infallible, StoreError> {
     let (mut store, mut planner) = take_over(host, database).await?;
     // Nothing is trimmed until the holds are known.
@@ -117,7 +117,7 @@ async fn serve(
     let (planner, asked, has_news) = (RefCell::new(planner), RefCell::default(), Signal::default());
     let holds = Holds::new(database);
     let distributor = Rc::new(Distributor { host: host.clone(), planner, holds, asked, has_news });
-    in_office.replace(Some(distributor.clone()));
+    active.replace(Some(distributor.clone()));
     tasks.spawn(distributor.clone().take_inventories(tasks.clone()));
     tasks.spawn(distributor.clone().survey());
     tasks.spawn(distributor.clone().enforce_holds());
@@ -218,16 +218,17 @@ impl Distributor {
                     answers.entry(range.clone()).or_default().push(measurement);
                 }
             }
-            let cuttings = self.planner.borrow_mut().on_survey(answers);
-            let cuttings = futures::stream::iter(cuttings);
-            let cutting = cuttings.for_each_concurrent(CUTTINGS_AT_ONCE, |of| self.find_cuts(of));
+            let cut_requests = self.planner.borrow_mut().on_survey(answers);
+            let cut_requests = futures::stream::iter(cut_requests);
+            let cut_request =
+                cut_requests.for_each_concurrent(CUT_REQUESTS_AT_ONCE, |of| self.find_cuts(of));
             // What is left undone comes up again in a later survey.
-            _ = self.host.runtime.timeout(2 * ANSWER_TIMEOUT, cutting).await;
+            _ = self.host.runtime.timeout(2 * ANSWER_TIMEOUT, cut_request).await;
             interval.await;
         }
     }
 
-    async fn find_cuts(&self, Cutting { server, range, cut }: Cutting) {
+    async fn find_cuts(&self, CutRequest { server, range, cut }: CutRequest) {
         let answer = self.measure(&server, std::slice::from_ref(&range), Some(cut)).await.pop();
         if let Some(measurement) = answer {
             self.planner.borrow_mut().on_cuts(range, measurement);

@@ -19,7 +19,7 @@ impl Node {
     pub(super) async fn check_address(&self) -> Result<bool, NodeError> {
         let own = &self.host.info.process;
         // Dial the address: the node's usual connections to itself never touch the network.
-        let answer = self.unaffiliated.call(&own.address, &Identify);
+        let answer = self.any_founding.call(&own.address, &Identify);
         let Ok(Ok(identity)) = self.host.runtime.timeout(TIMEOUT, answer).await else {
             return Ok(false);
         };

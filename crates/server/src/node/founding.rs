@@ -104,7 +104,7 @@ impl Node {
             self.refusal_logged.set(Some(now));
             tracing::error!("{by} {error}");
         }
-        let inquiry = self.unaffiliated.call(by, &Identify);
+        let inquiry = self.any_founding.call(by, &Identify);
         if let Ok(Ok(identity)) = host.runtime.timeout(INQUIRY_TIMEOUT, inquiry).await {
             identity.cluster_state.into_iter().for_each(|cluster_state| host.learn(cluster_state));
         }

@@ -16,7 +16,7 @@ use ledgerline_runtime::race;
 use super::Node;
 
 /// How long a node that is not the controller keeps a seeker waiting, in case it becomes it.
-const SIGHTING_HOLD: Duration = Duration::from_secs(1);
+const FIND_CONTROLLER_HOLD: Duration = Duration::from_secs(1);
 const REDIAL_DELAY: Duration = Duration::from_millis(100);
 /// If the coordinators that a node knows stay silent this long, they may all have been replaced.
 const WIDER_SEARCH_AFTER: Duration = Duration::from_secs(1);
@@ -91,7 +91,9 @@ impl Node {
         loop {
             let some = turns.by_ref().take(contacts.len().min(SEEDS_ASKED_MAX));
             let mut asked: FuturesUnordered<_> = some.map(|to| self.ask_until_found(to)).collect();
-            if let Ok(Some(found)) = self.host.runtime.timeout(SIGHTING_HOLD, asked.next()).await {
+            if let Ok(Some(found)) =
+                self.host.runtime.timeout(FIND_CONTROLLER_HOLD, asked.next()).await
+            {
                 return found;
             }
         }
@@ -124,7 +126,7 @@ impl Node {
                 }
                 Err(error @ RpcError::Refused(_)) => {
                     self.on_refused(address, error).await;
-                    self.host.runtime.sleep(SIGHTING_HOLD).await;
+                    self.host.runtime.sleep(FIND_CONTROLLER_HOLD).await;
                 }
                 Err(_) => self.host.runtime.sleep(REDIAL_DELAY).await,
             }
@@ -145,7 +147,7 @@ impl Node {
         if !is_behind() {
             let learned = async { _ = self.host.wait_for_cluster_state(newer).await };
             let news = race(self.controller.wait_until(Option::is_some), learned);
-            _ = self.host.runtime.timeout(SIGHTING_HOLD, news).await;
+            _ = self.host.runtime.timeout(FIND_CONTROLLER_HOLD, news).await;
         }
         FindControllerReply {
             cluster_state: self.host.cluster_state().as_ref().and_then(newer),

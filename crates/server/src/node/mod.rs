@@ -152,7 +152,7 @@ struct Node {
     /// The cluster state that is on disk.
     remembered: Signal<Option<Arc<ClusterState>>>,
     /// Connections that name no founding, and so reach nodes of other foundings.
-    unaffiliated: Rpc,
+    any_founding: Rpc,
     refusal_logged: Cell<Option<Instant>>,
     coordinator: Rc<Coordinator>,
     controller: Signal<Option<Rc<Controller>>>,
@@ -211,7 +211,7 @@ pub async fn run(
                 .favouring(&[Stage::TAG, Order::TAG, CheckBatch::TAG]),
             leaving: handle.leaving,
             remembered: Signal::default(),
-            unaffiliated: host.rpc.unaffiliated(),
+            any_founding: host.rpc.unaffiliated(),
             refusal_logged: Cell::default(),
             tasks: tasks.clone(),
             database: database.clone(),

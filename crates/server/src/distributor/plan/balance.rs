@@ -24,7 +24,7 @@ const MARGIN: Weight = Weight { bytes: 0.02, traffic: 0.08 };
 const BYTES_MAX: f64 = 1.15;
 /// A server with this many fair shares sheds whole shards, since one copy at a time would take
 /// three rounds. Below it, moves of one copy are cheaper, and bring the server new partners.
-const SWAMPED: f64 = 2.5;
+const OVERLOADED: f64 = 2.5;
 
 /// The search for one move looks at this many of a server's shards, and of the lightest servers.
 const SHARDS_TRIED: usize = 24;
@@ -38,7 +38,7 @@ const PAUSE: Duration = Duration::from_millis(500);
 #[derive(Default)]
 pub struct Balancer {
     /// The last turn made a move, so balancing goes on even within the tolerance.
-    engaged: bool,
+    is_active: bool,
     paused_until: Instant,
     /// Where the last look at each server's shards ended.
     cursors: BTreeMap<NodeId, Key>,
@@ -63,19 +63,20 @@ impl Planner {
         }
         let fair = self.fair_share();
         let scales = Scales { fair, slack: self.handoff_slack_bytes() as f64 / fair.bytes as f64 };
-        let eligible = self.roster.servers().filter(|it| it.is_sound() && it.takes_a_share());
+        let eligible = self.roster.servers().filter(|it| it.is_healthy() && it.takes_a_share());
         let mut servers: Vec<Replica> = eligible.map(|server| server.replica.clone()).collect();
         let (mut moves, mut failures) = (0, 0);
-        if self.balancer.engaged || self.is_lopsided(&servers, &scales) {
+        if self.balancer.is_active || self.is_lopsided(&servers, &scales) {
             while moves < MOVES_PER_TURN && failures < FAILURES_PER_TURN.min(servers.len()) {
                 servers.sort_by_cached_key(|server| scales.rank(self.map.load_of(server.node)));
                 let giver = servers[servers.len() - 1 - failures].node;
-                if self.relieve(giver, &servers, &scales) { moves += 1 } else { failures += 1 }
+                if self.offload(giver, &servers, &scales) { moves += 1 } else { failures += 1 }
             }
         }
         // Keep balancing if only the limits on moves may have stopped this turn.
-        self.balancer.engaged = moves > 0 || self.balancer.engaged && !self.map.moving().is_empty();
-        if !self.balancer.engaged {
+        self.balancer.is_active =
+            moves > 0 || self.balancer.is_active && !self.map.moving().is_empty();
+        if !self.balancer.is_active {
             self.balancer.paused_until = self.now + PAUSE;
             self.balancer.cursors.retain(|node, _| self.map.shares().contains_key(node));
         }
@@ -92,12 +93,12 @@ impl Planner {
 
     /// Makes the best move to be found for some of a server's shards. `servers` go from light to
     /// heavy.
-    fn relieve(&mut self, giver: NodeId, servers: &[Replica], scales: &Scales) -> bool {
+    fn offload(&mut self, giver: NodeId, servers: &[Replica], scales: &Scales) -> bool {
         let has_room = |server: &&Replica| self.has_room(server.node, 0, Urgency::Routine);
         let receivers: Vec<&Replica> = servers.iter().filter(has_room).collect();
         let receivers = &receivers[..receivers.len().min(RECEIVERS_TRIED)];
         let weight = scales.weigh(self.map.load_of(giver));
-        let is_swamped = weight.bytes.max(weight.traffic) > SWAMPED;
+        let is_swamped = weight.bytes.max(weight.traffic) > OVERLOADED;
         let mut best: Option<(f64, Key, Vec<Replica>)> = None;
         for begin in self.next_shards(giver) {
             let entry = self.map.entry(&begin);
@@ -107,7 +108,7 @@ impl Planner {
             for team in self.teams_to_try(entry, giver, receivers, scales) {
                 let copies = team.iter().filter(|to| !entry.shard.owners.contains(to)).count();
                 let cost = if is_swamped { 1.0 } else { (copies * copies) as f64 };
-                let gain = self.gain(entry, &team, scales) * self.novelty(&team) / cost;
+                let gain = self.gain(entry, &team, scales) * self.new_team_bonus(&team) / cost;
                 if gain > best.as_ref().map_or(0.0, |best| best.0) && self.may_go(entry, &team) {
                     best = Some((gain, begin.clone(), team));
                 }
@@ -152,11 +153,11 @@ impl Planner {
         let mut team = teams.first().cloned();
         for owner in owners.iter().filter(|owner| owner.node != giver) {
             let Some(base) = &team else { break };
-            let strangers = receivers.iter().filter(|receiver| !includes(owners, receiver.node));
-            let options = strangers.filter_map(|to| self.swapped(base, owner.node, to));
+            let new_pairs = receivers.iter().filter(|receiver| !includes(owners, receiver.node));
+            let options = new_pairs.filter_map(|to| self.swapped(base, owner.node, to));
             let pays =
                 |next: &Vec<_>| self.gain(entry, next, scales) > self.gain(entry, base, scales);
-            if let Some(next) = options.filter(pays).min_by_key(|next| self.familiarity(next)) {
+            if let Some(next) = options.filter(pays).min_by_key(|next| self.shared_teams(next)) {
                 teams.push(next.clone());
                 team = Some(next);
             }
@@ -173,8 +174,8 @@ impl Planner {
         let (owners, shard) = (&entry.shard.owners, scales.weigh(entry.load));
         let weight = |replica: &Replica| scales.weigh(self.map.load_of(replica.node));
         let mut gain = 0.0;
-        for leaver in owners.iter().filter(|owner| !includes(team, owner.node)) {
-            gain += shard.times(weight(leaver));
+        for leaving in owners.iter().filter(|owner| !includes(team, owner.node)) {
+            gain += shard.times(weight(leaving));
         }
         for newcomer in team.iter().filter(|member| !includes(owners, member.node)) {
             if weight(newcomer).bytes + shard.bytes > BYTES_MAX && shard.bytes > shard.traffic / 8.0
@@ -190,12 +191,12 @@ impl Planner {
     /// A bonus for teams whose members share no team yet. Without it, balancing puts the three
     /// lightest servers together again and again, and a lost one then has few partners to be copied
     /// from.
-    fn novelty(&self, team: &[Replica]) -> f64 {
-        1.0 + 1.0 / (1 + self.familiarity(team)) as f64
+    fn new_team_bonus(&self, team: &[Replica]) -> f64 {
+        1.0 + 1.0 / (1 + self.shared_teams(team)) as f64
     }
 
     /// How often two of the members are already in a team together.
-    fn familiarity(&self, team: &[Replica]) -> usize {
+    fn shared_teams(&self, team: &[Replica]) -> usize {
         let with_later_members = |(index, member): (usize, &Replica)| {
             let known = self.map.shares().get(&member.node).into_iter().flat_map(|of| &of.teams);
             let partners = known.flat_map(|known| known.iter());
@@ -214,16 +215,16 @@ impl Planner {
             })
     }
 
-    /// `team` with `newcomer` in the place of `leaver`, if that keeps the copies apart.
+    /// `team` with `newcomer` in the place of `leaving`, if that keeps the copies apart.
     fn swapped(
         &self,
         team: &[Replica],
-        leaver: NodeId,
+        leaving: NodeId,
         newcomer: &Replica,
     ) -> Option<Vec<Replica>> {
         let mut team: Vec<_> =
-            team.iter().filter(|member| member.node != leaver).cloned().collect();
-        (newcomer.node != leaver && self.is_apart(&team, newcomer)).then(|| {
+            team.iter().filter(|member| member.node != leaving).cloned().collect();
+        (newcomer.node != leaving && self.is_apart(&team, newcomer)).then(|| {
             team.push(newcomer.clone());
             team.sort();
             team

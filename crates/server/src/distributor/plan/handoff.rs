@@ -112,7 +112,7 @@ impl Planner {
     /// Moves the user keys off the team that holds the shard map. A new cluster's first load may
     /// put its one team far behind, and every step of spreading that load would then wait for the
     /// map.
-    pub(super) fn part_users_from_map(&mut self) {
+    pub(super) fn separate_users_from_map(&mut self) {
         let (Some(users), 2) = (self.map.get(&Key::new()), self.map.len()) else { return };
         let map_team = self.map.entry(&users.shard.range.end).target();
         if users.target() == map_team

@@ -310,11 +310,11 @@ impl Map {
         let team = entry.target();
         let shards = self.teams.get_mut(team).expect("every shard's team is indexed");
         shards.remove(begin);
-        let disbanded = shards.is_empty() && self.teams.remove(team).is_some();
+        let is_team_gone = shards.is_empty() && self.teams.remove(team).is_some();
         for member in team {
             let share = self.share_mut(member);
             share.load = share.load - entry.load;
-            if disbanded {
+            if is_team_gone {
                 share.teams.remove(team);
             }
         }

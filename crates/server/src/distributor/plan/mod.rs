@@ -30,7 +30,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::Instant;
 
-pub use self::{map::Edit, resize::Cutting};
+pub use self::{map::Edit, resize::CutRequest};
 use self::{
     map::{Entry, Load, Map},
     roster::Roster,
@@ -42,7 +42,7 @@ pub struct Planner {
     /// The time, as of the last call that gave it.
     now: Instant,
     /// Every server that is up has been asked what it holds. Until then nothing is decided.
-    is_acquainted: bool,
+    has_all_inventories: bool,
     map: Map,
     roster: Roster,
     /// How many failure domains each team must span.
@@ -69,7 +69,7 @@ impl Planner {
         Self {
             settings: settings.clone(),
             now,
-            is_acquainted: false,
+            has_all_inventories: false,
             map: Map::new(revision, trim),
             roster: Roster::new(settings),
             domains: 0,
@@ -84,7 +84,7 @@ impl Planner {
     }
 
     pub fn restore(&mut self, shard: Shard) {
-        shard.assignees().for_each(|replica| self.roster.enlist(replica, self.now));
+        shard.assignees().for_each(|replica| self.roster.register(replica, self.now));
         self.map.restore(Entry::new(shard, self.now));
     }
 
@@ -93,7 +93,7 @@ impl Planner {
         let mut owners = founders.to_vec();
         owners.sort();
         for owner in &owners {
-            self.roster.enlist(owner, self.now);
+            self.roster.register(owner, self.now);
             self.map.stamp(owner.node);
         }
         for range in [KeyRange::USER, KeyRange::SYSTEM] {
@@ -139,7 +139,7 @@ impl Planner {
     /// The most urgent changes first, as many as fit in one edit.
     pub fn plan(&mut self, now: Instant) -> Option<Edit> {
         self.review(now);
-        if !self.is_acquainted {
+        if !self.has_all_inventories {
             return None;
         }
         self.shorten_handoffs();
@@ -148,7 +148,7 @@ impl Planner {
         if self.surveyor.has_seen_all() {
             self.split();
             if !repairing {
-                self.part_users_from_map();
+                self.separate_users_from_map();
                 self.merge();
                 self.balance();
             }
@@ -168,7 +168,7 @@ impl Planner {
         let in_use = |node| shares.contains_key(&node) || committed.contains(&node);
         self.roster.review(in_use, self.retention.version(), now);
         self.domains = self.count_domains();
-        self.is_acquainted = self.is_acquainted || self.roster.has_asked_all();
+        self.has_all_inventories = self.has_all_inventories || self.roster.has_asked_all();
     }
 
     /// What each server would carry in a perfect balance. Never so small that evening out a

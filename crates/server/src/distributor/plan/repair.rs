@@ -47,24 +47,26 @@ impl Planner {
     /// Starts repairs. Says whether any are under way or waiting, and so need the cluster's
     /// capacity for moves.
     pub(super) fn repair(&mut self) -> bool {
-        let mut mended = false;
+        let mut repaired = false;
         let spoiled = |begin: &&Key| !self.is_on_course(self.map.entry(begin));
         for begin in self.map.moving().iter().filter(spoiled).cloned().collect::<Vec<_>>() {
-            mended |= self.mend(&begin);
+            repaired |= self.repair_shard(&begin);
         }
         // Nothing can be repaired without the map, so it goes first.
         let system = Key::from_static(SYSTEM_BEGIN);
         if !self.is_fit(self.map.entry(&system).target()) {
-            mended |= self.mend(&system);
+            repaired |= self.repair_shard(&system);
         }
         let mut teams: Vec<Team> = self.unfit_teams().cloned().collect();
         let waiting = !teams.is_empty() && !self.map.moving().is_empty();
         teams.sort_by_cached_key(|team| self.current_copies(team));
         while !teams.is_empty() {
-            teams.retain(|team| self.first_at_rest(team).is_some_and(|begin| self.mend(&begin)));
-            mended |= !teams.is_empty();
+            teams.retain(|team| {
+                self.first_at_rest(team).is_some_and(|begin| self.repair_shard(&begin))
+            });
+            repaired |= !teams.is_empty();
         }
-        mended || waiting
+        repaired || waiting
     }
 
     pub(super) fn unfit_teams(&self) -> impl Iterator<Item = &Team> {
@@ -105,7 +107,7 @@ impl Planner {
     }
 
     /// Sends one shard toward a better team. Says whether anything could be done.
-    fn mend(&mut self, begin: &Key) -> bool {
+    fn repair_shard(&mut self, begin: &Key) -> bool {
         if self.map.edit_is_full() {
             return false;
         }
@@ -168,10 +170,10 @@ impl Planner {
             |owner: &Replica| has_survivor && self.roster.server(owner.node).is_lost();
         // First keep only owners on other machines. A dead owner there makes the logs a third copy,
         // whereas a second node of a live owner's machine adds nothing.
-        for is_fussy in [true, false] {
+        for needs_own_machine in [true, false] {
             for &owner in ranked.iter().filter(|assignee| includes(&shard.owners, assignee.node)) {
                 let is_new = is_on_another_machine(&team, owner)
-                    || !is_fussy && !includes(&team, owner.node);
+                    || !needs_own_machine && !includes(&team, owner.node);
                 if team.len() < COPIES && is_new && !is_written_off(owner) {
                     team.push(owner.clone());
                 }

@@ -30,7 +30,7 @@ type Pair<'a> = (&'a Entry, &'a Entry);
 
 /// A question for a server: where would this range be cut?
 #[derive(Debug)]
-pub struct Cutting {
+pub struct CutRequest {
     pub server: Address,
     pub range: KeyRange,
     pub cut: Cut,
@@ -54,19 +54,19 @@ impl Resizer {
 
 impl Planner {
     /// Sorts freshly measured shards into those to cut, to merge, and to keep an eye on.
-    pub(super) fn size_up(&mut self, measured: Vec<Key>) -> Vec<Cutting> {
+    pub(super) fn classify(&mut self, measured: Vec<Key>) -> Vec<CutRequest> {
         let limit = self.shard_limit();
-        let mut cuttings = Vec::new();
+        let mut cut_requests = Vec::new();
         for begin in measured {
             let entry = self.map.entry(&begin);
-            cuttings.extend(self.cutting(entry, limit));
+            cut_requests.extend(self.cut_request(entry, limit));
             if entry.load.traffic > limit.traffic / 2 {
                 self.surveyor.watch(begin);
             } else if is_small(entry.load, limit) {
                 self.resizer.consider_merging(begin);
             }
         }
-        cuttings
+        cut_requests
     }
 
     pub fn on_cuts(&mut self, range: KeyRange, answer: Measurement) {
@@ -123,7 +123,7 @@ impl Planner {
         }
         for begin in apart {
             let pairs = self.mergeable_pairs(&begin, limit);
-            if let Some((mover, host)) = pairs.iter().find_map(|&pair| self.reunion(pair)) {
+            if let Some((mover, host)) = pairs.iter().find_map(|&pair| self.move_to_merge(pair)) {
                 probe("distributor: moved a shard to merge it");
                 self.send(&mover.shard.range.begin.clone(), host.shard.owners.clone());
             }
@@ -144,7 +144,7 @@ impl Planner {
         Load { bytes: bytes.max(1), traffic: fair.traffic / TRAFFIC_DIVISOR }
     }
 
-    fn cutting(&self, entry: &Entry, limit: Load) -> Option<Cutting> {
+    fn cut_request(&self, entry: &Entry, limit: Load) -> Option<CutRequest> {
         // Writes at the end of a range would otherwise shave off a cold sliver in every survey.
         let has_aged = self.now - entry.cut_at >= self.settings.replace_after / 4;
         let reserved_bytes = self.reserved_bytes(entry);
@@ -161,7 +161,7 @@ impl Planner {
         let shard = &entry.shard;
         let owner = shard.owners.iter().find(|owner| self.holds(owner, shard))?;
         let server = self.roster.server(owner.node).replica.address.clone();
-        Some(Cutting { server, range: shard.range.clone(), cut })
+        Some(CutRequest { server, range: shard.range.clone(), cut })
     }
 
     /// Splits a shard at `cuts`. If it is moving, each piece goes on moving by itself.
@@ -207,7 +207,7 @@ impl Planner {
 
     /// Which of two small neighbours should move to the other's team so that they can merge, if
     /// that can start now.
-    fn reunion<'a>(&self, (left, right): Pair<'a>) -> Option<Pair<'a>> {
+    fn move_to_merge<'a>(&self, (left, right): Pair<'a>) -> Option<Pair<'a>> {
         let (mover, host, beyond) = if left.load.bytes < right.load.bytes {
             (left, right, self.map.before(&left.shard.range.begin))
         } else {

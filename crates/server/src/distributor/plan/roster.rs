@@ -16,7 +16,7 @@ use crate::Settings;
 
 /// A server that was emptied for being stuck looks well again at once. For this multiple of
 /// `replace_after`, it gets data only in a repair.
-const SHUNNED_FACTOR: u32 = 30;
+const AVOIDED_FACTOR: u32 = 30;
 
 pub struct Server {
     /// The server's last known address, which the map may not have yet.
@@ -45,7 +45,7 @@ pub struct Server {
     /// The server is gone, or has been in trouble for so long that its copies are made anew
     /// elsewhere.
     failed: bool,
-    shunned_until: Option<Instant>,
+    avoided_until: Option<Instant>,
 }
 
 pub struct Roster {
@@ -74,7 +74,7 @@ impl Server {
             progressed_at: Version(0),
             troubled_since: Some(now),
             failed: false,
-            shunned_until: None,
+            avoided_until: None,
         }
     }
 
@@ -83,7 +83,7 @@ impl Server {
     }
 
     /// Whether the server works at this moment, as far as anyone knows.
-    pub fn is_sound(&self) -> bool {
+    pub fn is_healthy(&self) -> bool {
         self.troubled_since.is_none()
     }
 
@@ -107,12 +107,12 @@ impl Server {
 
     /// Whether data may be moved to the server.
     pub fn is_eligible(&self) -> bool {
-        self.is_sound() && self.is_staying()
+        self.is_healthy() && self.is_staying()
     }
 
     /// Whether balancing gives the server an equal part of the load.
     pub fn takes_a_share(&self) -> bool {
-        self.is_staying() && !self.is_fallback && self.shunned_until.is_none()
+        self.is_staying() && !self.is_fallback && self.avoided_until.is_none()
     }
 
     pub fn troubled_for(&self, now: Instant) -> Duration {
@@ -125,7 +125,7 @@ impl Server {
 
     /// Whether the server works, and the logs still have all that it has not made durable.
     pub fn is_current(&self, trim: BatchNumber) -> bool {
-        self.is_sound() && self.durable() >= Some(trim)
+        self.is_healthy() && self.durable() >= Some(trim)
     }
 
     /// Whether it has a whole, durable copy of a range that was assigned to it by `revision`.
@@ -197,7 +197,7 @@ impl Roster {
         up.peek().is_some() && up.all(|server| server.answering.is_some())
     }
 
-    pub fn enlist(&mut self, replica: &Replica, now: Instant) {
+    pub fn register(&mut self, replica: &Replica, now: Instant) {
         self.servers.entry(replica.node).or_insert_with(|| Server::new(replica.clone(), now));
     }
 
@@ -210,7 +210,7 @@ impl Roster {
                 *latest = status;
             }
             if status.down_for.is_none() {
-                self.enlist(&status.info.replica(), now);
+                self.register(&status.info.replica(), now);
             }
         }
         let taken = |replica: &Replica| {
@@ -277,9 +277,9 @@ impl Roster {
             server.troubled_since = if sound { None } else { server.troubled_since.or(Some(now)) };
             server.failed = server.gone || server.troubled_for(now) > self.replace_after;
             if server.failed && server.up && stuck {
-                server.shunned_until = Some(now + self.replace_after * SHUNNED_FACTOR);
+                server.avoided_until = Some(now + self.replace_after * AVOIDED_FACTOR);
             }
-            server.shunned_until.take_if(|end| *end <= now || !server.up);
+            server.avoided_until.take_if(|end| *end <= now || !server.up);
             in_use || server.up
         });
     }

@@ -42,7 +42,7 @@ impl Planner {
     /// to be asked.
     pub fn summary(&mut self, now: Instant) -> Option<Distribution> {
         self.review(now);
-        self.is_acquainted.then(|| self.distribution())
+        self.has_all_inventories.then(|| self.distribution())
     }
 
     fn distribution(&self) -> Distribution {

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ledgerline_protocol::{Address, Key, KeyRange, messages::storage::Measurement};
 
 use super::{
-    Cutting, Planner,
+    CutRequest, Planner,
     map::{Entry, Load},
 };
 
@@ -62,7 +62,7 @@ impl Batch {
 impl Planner {
     pub fn next_survey(&mut self) -> Survey {
         let mut batch = Batch::default();
-        if !self.is_acquainted {
+        if !self.has_all_inventories {
             return batch.survey;
         }
         while !batch.is_fuller_than(1)
@@ -93,7 +93,7 @@ impl Planner {
     }
 
     /// Takes in each owner's measurement of each range, and says which shards should be cut.
-    pub fn on_survey(&mut self, answers: BTreeMap<KeyRange, Vec<Measurement>>) -> Vec<Cutting> {
+    pub fn on_survey(&mut self, answers: BTreeMap<KeyRange, Vec<Measurement>>) -> Vec<CutRequest> {
         let mut measured = Vec::new();
         for (range, measurements) in answers {
             let Some(entry) = self.map.get(&range.begin) else { continue };
@@ -104,7 +104,7 @@ impl Planner {
             }
         }
         self.surveyor.has_seen_all |= self.surveyor.swept >= self.map.len();
-        if self.surveyor.has_seen_all { self.size_up(measured) } else { Vec::new() }
+        if self.surveyor.has_seen_all { self.classify(measured) } else { Vec::new() }
     }
 
     fn include(&self, entry: &Entry, batch: &mut Batch) {

@@ -21,7 +21,7 @@ const STEPS: u64 = 30;
 const STEP_BATCHES_MIN: u64 = 20;
 const IDLE_STEPS: u64 = 5;
 /// While the trim point is held back, expired samples beyond this many are thinned out.
-const MARKS_MAX: usize = 1024;
+const SAMPLES_MAX: usize = 1024;
 
 /// Finds the newest batch that clients have no more questions about.
 pub struct Retention {
@@ -61,7 +61,7 @@ impl Retention {
             self.expired = batch_id.number;
             self.batch_ids.push_back(batch_id);
         }
-        if self.batch_ids.len() > MARKS_MAX {
+        if self.batch_ids.len() > SAMPLES_MAX {
             self.batch_ids = self.batch_ids.iter().copied().step_by(2).collect();
         }
     }

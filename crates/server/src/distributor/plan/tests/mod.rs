@@ -475,8 +475,8 @@ fn an_owner_is_followed_even_while_a_shard_is_leaving_it() {
     model.servers[newcomer].deaf = true;
     let Shard { owners, moving, .. } =
         model.shards().into_iter().find(|shard| shard.moving.is_some()).unwrap();
-    let leaver = owners.iter().find(|owner| !moving.as_ref().unwrap().team.contains(owner));
-    model.servers[leaver.unwrap().node.0 as usize].replica.address = Address::new("elsewhere:1");
+    let leaving = owners.iter().find(|owner| !moving.as_ref().unwrap().team.contains(owner));
+    model.servers[leaving.unwrap().node.0 as usize].replica.address = Address::new("elsewhere:1");
     model.run(1);
     let owners = model.shards().into_iter().flat_map(|shard| shard.owners);
     let is_right = |owner| model.servers.iter().any(|server| server.replica == owner);

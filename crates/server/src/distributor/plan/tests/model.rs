@@ -253,13 +253,14 @@ impl Model {
                 ..Measurement::default()
             });
         }
-        for cutting in self.planner.on_survey(answers) {
-            let cuts = self.cuts(&cutting.range, cutting.cut);
-            let reach = self.growing_end.map(key).filter(|key| *key > cutting.range.begin);
-            let growing_end = reach.map(|reach| KeyRange::new(reach, cutting.range.end.clone()));
+        for cut_request in self.planner.on_survey(answers) {
+            let cuts = self.cuts(&cut_request.range, cut_request.cut);
+            let reach = self.growing_end.map(key).filter(|key| *key > cut_request.range.begin);
+            let growing_end =
+                reach.map(|reach| KeyRange::new(reach, cut_request.range.end.clone()));
             let growing_end = growing_end.filter(|end| !end.is_empty());
             let answer = Measurement { cuts, growing_end, ..Measurement::default() };
-            self.planner.on_cuts(cutting.range, answer);
+            self.planner.on_cuts(cut_request.range, answer);
         }
     }
 
