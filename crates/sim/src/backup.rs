@@ -163,7 +163,8 @@ impl BackupDrill {
         let all =
             Request { range: KeyRange::USER, version: Some(version), may_overwrite: false, sizes };
         let injector = FaultInjector::new(&cluster, &story.operator, &story.start_clients());
-        let stormy = join(injector.run_faults(), self.restore_by_fits(database, catalog, &all));
+        let stormy =
+            join(injector.run_faults(), self.restore_with_crashes(database, catalog, &all));
         let allowed = cluster.scenario.fault_mix.duration + 2 * TIME_LIMIT;
         story.within(allowed, "restore a backup", stormy).await?.1.map_err(failed)?;
         let read_all = async || {
@@ -205,7 +206,7 @@ impl BackupDrill {
     }
 
     /// Kills the restore again and again, and sometimes runs two at once.
-    async fn restore_by_fits(
+    async fn restore_with_crashes(
         &self,
         database: &Database,
         catalog: &Catalog,

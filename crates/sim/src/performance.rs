@@ -218,13 +218,13 @@ impl Bench {
         let generation = self.story.operator.generation();
         let meter = async {
             self.cluster.sleep(WARM_UP).await;
-            let before = self.efforts();
+            let before = self.cpu_usages();
             self.cluster.sleep(length).await;
-            let spent = self.efforts().into_iter().zip(before).map(|(now, then)| now - then);
+            let spent = self.cpu_usages().into_iter().zip(before).map(|(now, then)| now - then);
             Ok(spent.collect::<Vec<_>>())
         };
         let drive = self.on_all(move |worker| worker.drive_exactly(plan).boxed_local());
-        let (endings, efforts) = futures::try_join!(drive, meter)?;
+        let (endings, cpu_usages) = futures::try_join!(drive, meter)?;
 
         let (mut tally, mut step) =
             (Tally::new(self.job.kinds(), WARM_UP..plan.length, SECOND), Step::new(pace));
@@ -232,7 +232,7 @@ impl Bench {
         samples.for_each(|sample| tally.record(sample));
         tally.finish(plan.length, &mut step);
         let mut by_roles = BTreeMap::<String, Vec<CpuUsage>>::new();
-        for (roles, cpu_usage) in self.roles().into_iter().zip(efforts) {
+        for (roles, cpu_usage) in self.roles().into_iter().zip(cpu_usages) {
             by_roles.entry(roles).or_default().push(cpu_usage);
         }
         let (counted, ending) = (self.job.counted(), endings.into_iter().sum::<Ending>());
@@ -269,14 +269,14 @@ impl Bench {
     }
 
     /// Of the nodes, and then the clients.
-    fn efforts(&self) -> Vec<CpuUsage> {
+    fn cpu_usages(&self) -> Vec<CpuUsage> {
         let nodes =
             self.cluster.nodes().into_iter().map(|it| it.process().expect("none is killed"));
         let clients = self.clients.iter().map(|client| client.process.clone());
         nodes.chain(clients).map(|process| process.cpu_usage().unwrap_or_default()).collect()
     }
 
-    /// In the order of [`Self::efforts`].
+    /// In the order of [`Self::cpu_usages`].
     fn roles(&self) -> Vec<String> {
         let name = |roles: Vec<Role>| {
             let names: Vec<_> = roles.iter().map(|role| format!("{role:?}")).collect();
@@ -302,10 +302,10 @@ fn cpu(by_roles: &BTreeMap<String, Vec<CpuUsage>>, length: Duration) -> Cpu {
 fn print_traffic(by_roles: &BTreeMap<String, Vec<CpuUsage>>, length: Duration) {
     println!("  the mean process, each second:");
     println!("     wake-ups     polls     sends  receives    MB out     MB in");
-    for (roles, efforts) in by_roles {
+    for (roles, cpu_usages) in by_roles {
         let mean = |count: fn(&CpuUsage) -> u64| {
-            efforts.iter().map(count).sum::<u64>() as f64
-                / efforts.len() as f64
+            cpu_usages.iter().map(count).sum::<u64>() as f64
+                / cpu_usages.len() as f64
                 / length.as_secs_f64()
         };
         println!(

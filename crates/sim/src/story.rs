@@ -51,7 +51,9 @@ pub async fn tell(cluster: Rc<Cluster>, history: History) -> Result<(), String> 
     if cluster.scenario.lasting_fault {
         story.eventually("heal", async || Ok(story.fresh_complaint().await)).await?;
         if story.operator.with_status(|status| status.failures_survivable) == Some(2) {
-            story.demand_progress(injector.inflict_lasting_fault(story.hold_out())).await??;
+            story
+                .demand_progress(injector.inflict_lasting_fault(story.demand_stability()))
+                .await??;
         }
     }
     let (contents, snapshots) = story.audit(&clients).await?;
@@ -133,7 +135,7 @@ impl Story {
     }
 
     /// Demands reads and commits, and then a stretch without a recovery.
-    async fn hold_out(&self) -> Result<(), String> {
+    async fn demand_stability(&self) -> Result<(), String> {
         let database = &self.operator.database;
         let generation = || database.view().get().map(|view| view.cluster_state.ordinal());
         let unsettled = async || {

@@ -30,7 +30,7 @@ pub(super) struct Damage {
     last_degraded: Cell<Duration>,
     images: RefCell<BTreeMap<Address, Vec<DiskImage>>>,
     /// The nodes that run on a copy of another's folder.
-    twins: RefCell<BTreeSet<Address>>,
+    clones: RefCell<BTreeSet<Address>>,
 }
 
 /// As many of the victims as may join the `damaged`, or if none may, those that are damaged already.
@@ -88,7 +88,7 @@ impl FaultInjector {
     }
 
     fn has_bad_disk(&self, node: &Node) -> bool {
-        node.drive.borrow().is_corrupt() || self.damage.twins.borrow().contains(&node.address)
+        node.drive.borrow().is_corrupt() || self.damage.clones.borrow().contains(&node.address)
     }
 
     pub(super) async fn forgive_healed_damage(&self) {
@@ -136,7 +136,7 @@ impl FaultInjector {
     }
 
     fn take_image(&self, node: &Node) {
-        if self.damage.twins.borrow().contains(&node.address) {
+        if self.damage.clones.borrow().contains(&node.address) {
             return;
         }
         let mut images = self.damage.images.borrow_mut();
@@ -243,7 +243,7 @@ impl FaultInjector {
         let Some(image) = self.rng.pick_any(&others).map(|node| node.drive.borrow().image()) else {
             return;
         };
-        if !self.damage.twins.borrow_mut().insert(twin.address.clone()) {
+        if !self.damage.clones.borrow_mut().insert(twin.address.clone()) {
             return;
         }
         let restart_on = |image: &DiskImage| {
@@ -255,7 +255,7 @@ impl FaultInjector {
         restart_on(&image);
         self.cluster.sleep(self.rng.millis(500.0, 15_000.0)).await;
         restart_on(&DiskImage::default());
-        self.damage.twins.borrow_mut().remove(&twin.address);
+        self.damage.clones.borrow_mut().remove(&twin.address);
         self.damage.last_degraded.set(self.cluster.timeline().now());
     }
 

@@ -38,7 +38,7 @@ enum Fault {
     /// The network falls into two parts.
     Split,
     /// A proxy reaches only its clients, while generations pass.
-    Exile,
+    ProxyIsolation,
     BrokenLinks,
     SlowLinks,
     /// Connections are reset.
@@ -62,11 +62,11 @@ enum Fault {
     /// Machines are gone for good.
     Destruction,
     /// A machine's disks go on in a new one.
-    Transplant,
+    MovedDisks,
     /// Two nodes get each other's disks.
     Swap,
     /// A node runs on a copy of another's folder.
-    Twin,
+    ClonedDisk,
     /// A new machine is added.
     Join,
     /// Nodes hand their roles over, and restart.
@@ -85,7 +85,7 @@ const FAULTS: [(Fault, usize); 30] = [
     (Fault::Starvation, 2),
     (Fault::Isolation, 4),
     (Fault::Split, 3),
-    (Fault::Exile, 2),
+    (Fault::ProxyIsolation, 2),
     (Fault::BrokenLinks, 3),
     (Fault::SlowLinks, 3),
     (Fault::Resets, 3),
@@ -101,9 +101,9 @@ const FAULTS: [(Fault, usize); 30] = [
     (Fault::EmptyDisk, 4),
     (Fault::FlippedBit, 3),
     (Fault::Destruction, 2),
-    (Fault::Transplant, 1),
+    (Fault::MovedDisks, 1),
     (Fault::Swap, 2),
-    (Fault::Twin, 3),
+    (Fault::ClonedDisk, 3),
     (Fault::Join, 1),
     (Fault::Leave, 2),
     (Fault::Exclusion, 2),
@@ -222,7 +222,7 @@ impl FaultInjector {
             Fault::Starvation => self.starve(&victims).await,
             Fault::Isolation => self.isolate(&victims).await,
             Fault::Split => self.split(&victims).await,
-            Fault::Exile => self.isolate_proxy().await,
+            Fault::ProxyIsolation => self.isolate_proxy().await,
             Fault::BrokenLinks => self.break_links(&victims).await,
             Fault::SlowLinks => self.slow_links(&victims).await,
             Fault::Resets => self.reset_connections(&victims),
@@ -238,9 +238,9 @@ impl FaultInjector {
             Fault::EmptyDisk => self.wipe_disks(victims).await,
             Fault::FlippedBit => self.corrupt_disks(victims).await,
             Fault::Destruction => self.destroy(victims).await,
-            Fault::Transplant => self.move_disks(victims).await,
+            Fault::MovedDisks => self.move_disks(victims).await,
             Fault::Swap => self.swap_disks().await,
-            Fault::Twin => self.clone_disk(victims).await,
+            Fault::ClonedDisk => self.clone_disk(victims).await,
             Fault::Join => self.join(),
             Fault::Leave => self.leave(&victims),
             Fault::Exclusion => self.exclude(&victims[0]).await,

@@ -187,7 +187,7 @@ fn a_wiped_node_is_found_although_its_cluster_file_names_only_dead_machines() {
 
 /// The controller tells each seed the cluster state every few seconds, for ever.
 #[test]
-fn a_node_that_cannot_save_a_record_does_not_keep_those_who_tell_it_waiting() {
+fn a_node_that_cannot_save_a_cluster_state_does_not_keep_those_who_tell_it_waiting() {
     stage(Scenario::calm(5), async |cluster, story| {
         let node = &cluster.nodes()[0];
         node.drive.borrow().set_trouble(Some(DiskTrouble::Failing(1.0)));

@@ -99,14 +99,14 @@ impl BadMachines<'_> {
     async fn misbehave(&self, machine: &Machine) {
         let spells = async || {
             for _ in 0..self.rng.within(1..=2) {
-                self.fault_duration(machine).await;
+                self.one_fault(machine).await;
             }
         };
         join_all((0..self.rng.within(1..=2)).map(|_| spells())).await;
     }
 
     /// One misbehaviour, which lasts or flaps.
-    async fn fault_duration(&self, machine: &Machine) {
+    async fn one_fault(&self, machine: &Machine) {
         let (cluster, rng) = (self.cluster, &self.rng);
         cluster.sleep(rng.millis(1.0, 4000.0)).await;
         let misbehaviour = Misbehaviour::draw(cluster, rng, machine, self.story.operator.machine);

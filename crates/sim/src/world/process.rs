@@ -18,7 +18,7 @@ use super::{
 /// A process that is polled this often in one instant is made to wait, so that even a loop that
 /// never sleeps lets time pass.
 const POLLS_IN_AN_INSTANT_MAX: u32 = 200;
-const BREATHER: Duration = Duration::from_micros(200);
+const SPIN_PAUSE: Duration = Duration::from_micros(200);
 
 /// How a process's clock and scheduler behave while nothing is being done to them.
 #[derive(Clone, Copy, Debug)]
@@ -234,7 +234,7 @@ impl Process {
             }
         }
         if state.polls_in_this_instant == POLLS_IN_AN_INSTANT_MAX {
-            state.stalled_until = now + BREATHER;
+            state.stalled_until = now + SPIN_PAUSE;
         }
         if now < state.stalled_until {
             timeline.wake_at(state.stalled_until, waker.clone());
