@@ -29,11 +29,11 @@ const ADVISE_AFTER: Duration = Duration::from_secs(2);
 const WATCHES_MAX_DEFAULT: usize = 10_000;
 const WATCHES_MAX_LIMIT: i64 = 1_000_000;
 
-/// Its transactions keep it alive.
+/// A database handle. Its transactions keep it alive.
 pub struct FDBDatabase {
     pub client: Database,
     pub cluster: ClusterFile,
-    /// As it was given, which may be in FoundationDB's form.
+    /// The connection string as it was given, which may be in FoundationDB's form.
     pub connection_string: String,
     /// `None` if opened from a connection string.
     pub cluster_path: Option<PathBuf>,
@@ -140,7 +140,7 @@ impl FDBDatabase {
         last.share
     }
 
-    /// JSON. Healthy means that this client has heard from the cluster.
+    /// The client's status as JSON. Healthy means that this client has heard from the cluster.
     pub fn client_status(&self) -> String {
         let healthy = self.client.view().get().is_some();
         serde_json::json!({ "Healthy": healthy, "ConnectionRecord": self.connection_string })

@@ -48,7 +48,7 @@ pub struct RangeRead {
     pub reverse: bool,
 }
 
-/// `usize::MAX` for none.
+/// A batch's limits, with `usize::MAX` for none.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Limits {
     rows: usize,

@@ -31,7 +31,7 @@ const NO_LIMIT: f64 = 1e9;
 struct Survey {
     status: Status,
     totals: BTreeMap<Address, NodeMetrics>,
-    /// Over the last [`SAMPLE`].
+    /// Each node's metrics over the last [`SAMPLE`].
     recent: BTreeMap<Address, NodeMetrics>,
     latency_probe: Value,
 }
@@ -63,7 +63,7 @@ pub async fn json(database: &FDBDatabase) -> Value {
     document
 }
 
-/// As this client reaches them.
+/// The coordinators, and whether this client reaches them.
 async fn coordinators(database: &FDBDatabase) -> Value {
     let (rpc, view) = (database.client.rpc(), database.client.view().get());
     let known = view.map(|view| view.cluster_state.coordinators.addresses().cloned().collect());

@@ -49,7 +49,7 @@ pub enum ChangeFeedError {
 /// ```
 pub struct ChangeFeed {
     database: Database,
-    /// `after` is how far the caller has got.
+    /// What nodes are asked for. Its `after` is how far the caller has got.
     request: FollowChanges,
     stream: Option<Replies<Result<Changes, TooFarBehind>>>,
 }

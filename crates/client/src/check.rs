@@ -27,10 +27,10 @@ const MISMATCHES_LISTED_MAX: usize = 100;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Findings {
     pub shards: u64,
-    /// Of one copy.
+    /// The rows compared, counting one copy.
     pub rows: u64,
     pub bytes: u64,
-    /// The first few. Any at all is a bug, or damage that no checksum on disk caught.
+    /// The first few mismatches. Any at all is a bug, or damage that no checksum on disk caught.
     pub mismatches: Vec<Mismatch>,
     /// The owners that could not be compared throughout, and the last reason why.
     pub unverified: BTreeMap<Address, String>,

@@ -177,7 +177,7 @@ mod open {
             open().map_err(|reason| OpenError { path: path.into(), reason })
         }
 
-        /// Likewise, for a caller that has read the files.
+        /// Like [`Self::open`], for a caller that has read the files.
         pub fn connect_with(tls: Option<real::Tls>, cluster: &ClusterFile) -> Self {
             let database = Self::connect(real::runtime(tls), cluster);
             let zone = std::env::var(ZONE_VARIABLE).ok().filter(|zone| !zone.is_empty());

@@ -149,8 +149,8 @@ impl BodyError for anyhow::Error {
     }
 }
 
-/// An error, with the cluster's word on when to try again. The word stays inside the transaction,
-/// so that it is obeyed even by callers that hand back only an error code.
+/// An error, with the cluster's advice on when to try again. The advice stays inside the
+/// transaction, so that it is obeyed even by callers that hand back only an error code.
 #[derive(Clone, Debug)]
 pub(crate) struct Setback {
     pub error: Error,

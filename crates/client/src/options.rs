@@ -9,7 +9,7 @@ use crate::Priority;
 /// [`Transaction::configure`](crate::Transaction::configure).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Options {
-    /// For all attempts together. Without one, a transaction waits out any outage.
+    /// The time limit for all attempts together. Without one, a transaction waits out any outage.
     pub timeout: Option<Duration>,
     /// How many more attempts may follow the first.
     pub retry_limit: Option<u32>,
@@ -21,11 +21,11 @@ pub struct Options {
     pub system_keys: SystemKeys,
     /// Whether reads see the transaction's own earlier writes.
     pub read_your_writes: bool,
-    /// Whether snapshot reads do too.
+    /// Whether snapshot reads see the transaction's own earlier writes.
     pub snapshot_read_your_writes: bool,
     /// Lets reads see versionstamped writes as they were given, instead of failing.
     pub bypass_unreadable: bool,
-    /// For a pass over much data: its scans push nobody's rows out of the servers' caches.
+    /// Keeps scans from pushing other rows out of the servers' caches. For a pass over much data.
     pub bulk_scans: bool,
 }
 
@@ -56,7 +56,7 @@ impl Default for Options {
 }
 
 impl Options {
-    /// For the cluster's own transactions.
+    /// The options of the cluster's own transactions.
     pub fn system() -> Self {
         Self { priority: Priority::System, system_keys: SystemKeys::Write, ..Self::default() }
     }

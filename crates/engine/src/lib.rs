@@ -80,14 +80,14 @@ pub type Change<'a> = (&'a [u8], Option<&'a [u8]>);
 /// Changes to apply atomically: first the clears, then the rows. It is a trait so that the owner
 /// can share its own structure with the writing thread, and copy nothing on the event loop.
 pub trait Batch: Send + Sync {
-    /// A generous estimate of its size.
+    /// A generous estimate of the batch's size.
     fn bytes(&self) -> usize;
     /// Non-empty, disjoint ranges, in key order.
     fn clears(&self) -> Box<dyn Iterator<Item = Range<&[u8]>> + '_>;
     /// Distinct keys, in key order.
     fn rows(&self) -> Box<dyn Iterator<Item = Change<'_>> + '_>;
 
-    /// Whether it may change anything in a non-empty `range`. Some batches know faster.
+    /// Whether the batch may change anything in a non-empty `range`. Some batches know faster.
     fn touches(&self, range: Range<&[u8]>) -> bool {
         self.clears().any(|clear| clear.start < range.end && range.start < clear.end)
             || self.rows().any(|(key, _)| range.contains(&key))

@@ -53,7 +53,7 @@ pub enum Fault {
 }
 
 impl Fault {
-    /// Whether it is in the store, and not in the device.
+    /// Whether the fault is in the stored data, and not in the device.
     fn is_damage(&self) -> bool {
         !matches!(self, Self::Full | Self::Io)
     }

@@ -33,8 +33,8 @@ pub struct Refounding {
 }
 
 impl Refounding {
-    /// For a cluster whose nodes have moved. They are looked for at the addresses that the cluster
-    /// knows, in its file, and at `others`.
+    /// Plans a founding for a cluster whose nodes have moved. They are looked for at the addresses
+    /// that the cluster knows, in its file, and at `others`.
     pub async fn readdress(
         rpc: &Rpc,
         cluster: &ClusterFile,
@@ -54,7 +54,7 @@ impl Refounding {
         Ok(plan)
     }
 
-    /// Likewise, for a cluster that says that it has lost its quorum. It may lose commits.
+    /// Plans a founding for a cluster that says that it has lost its quorum. It may lose commits.
     pub async fn force(
         rpc: &Rpc,
         cluster: &ClusterFile,
@@ -89,7 +89,7 @@ impl Refounding {
     pub async fn carry_out(&self, rpc: &Rpc, cluster: &ClusterFile) -> Result<(), AdminError> {
         let learn = Learn(Arc::new(self.cluster_state.clone()));
         let moved = join_all(self.nodes.iter().map(|node| call(rpc, node, &learn))).await;
-        // One is enough: the others ask why it refuses them, and follow.
+        // One node is enough: the others ask why it refuses them, and follow.
         if !moved.contains(&Ok(true)) {
             any_success(moved)?;
             return Err(AdminError::Rejected("the cluster has changed meanwhile".into()));
@@ -188,7 +188,8 @@ impl Found {
         Err(not_found("coordinators", &missing))
     }
 
-    /// Afterwards, a log that has moved could only be declared lost.
+    /// Fails if some log has not been found. After the founding, one that has moved could only be
+    /// declared lost.
     fn check_logs(&self, logs: &LogSet) -> Result<(), AdminError> {
         let missing = logs.teams.iter().flatten().filter(|log| !self.answers_at(&log.address));
         let missing: Vec<_> = missing.map(|log| log.address.as_str()).collect();

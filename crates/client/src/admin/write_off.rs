@@ -19,13 +19,13 @@ use ledgerline_protocol::{
 use super::requests::{AdminError, POLL, status};
 use crate::{Database, Error, Options, Transaction};
 
-/// For each transaction. Without the map's own servers, none can finish.
+/// The time limit for each transaction. Without the map's own servers, none can finish.
 const TIMEOUT: Duration = Duration::from_secs(30);
 const SHARDS_PER_TRANSACTION: usize = 50;
 
 /// A plan, which changes nothing until it is carried out.
 pub struct WriteOff {
-    /// Each with its new owner.
+    /// The lost shards, each with its new owner.
     shards: Vec<(Shard, Replica)>,
 }
 

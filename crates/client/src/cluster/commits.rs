@@ -32,7 +32,7 @@ pub(crate) struct Commits {
     pipeline: Pipeline,
     client: u64,
     next_attempt: AtomicU64,
-    /// The doubts that no proxy has been asked about yet.
+    /// The attempts in doubt that no proxy has been asked about yet.
     unasked: Signal<Vec<Doubt>>,
 }
 

@@ -54,7 +54,7 @@ struct Health {
     watcher: Option<Waker>,
 }
 
-/// Lower is better.
+/// A sort key for choosing among servers. Lower is better.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Standing {
     pub is_suspect: bool,

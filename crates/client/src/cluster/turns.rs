@@ -23,7 +23,7 @@ pub(crate) type Turn = Arc<Replies<Version>>;
 #[derive(Clone)]
 pub(crate) struct Claim {
     pub request: AwaitTurn,
-    /// For when the resolver has no place in line.
+    /// How long to wait instead, if the resolver has no place in line.
     pub backoff: Duration,
     pub wait_max: Duration,
 }

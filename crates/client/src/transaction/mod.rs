@@ -181,12 +181,13 @@ impl Transaction {
         })
     }
 
-    /// In order, with those that touch merged.
+    /// The ranges read so far, in order, with those that touch merged.
     pub fn read_conflict_ranges(&self) -> Vec<KeyRange> {
         coalesce(&self.state().attempt.conflict_ranges()[0])
     }
 
-    /// In order, with those that touch merged. Versionstamped keys are not among them.
+    /// The ranges written so far, in order, with those that touch merged. Versionstamped keys are
+    /// not among them.
     pub fn write_conflict_ranges(&self) -> Vec<KeyRange> {
         coalesce(&self.state().attempt.conflict_ranges()[1])
     }

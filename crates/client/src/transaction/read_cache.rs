@@ -29,7 +29,8 @@ pub(super) struct ReadCache {
     bytes: Vec<u8>,
     /// Keys and values. Those of one segment are adjacent, and in key order.
     rows: Vec<(Place, Place)>,
-    /// They may overlap, but none covers another. So they are sorted by begin and by end alike.
+    /// The cached ranges. They may overlap, but none covers another, so they are sorted by begin
+    /// and by end alike.
     segments: Vec<Segment>,
 }
 

@@ -24,7 +24,7 @@ impl<T: Clone> Spans<T> {
         span.0.contains(key).then_some(span)
     }
 
-    /// Those that overlap `range`, whole and in order.
+    /// The spans that overlap `range`, whole and in order.
     pub fn touching(&self, range: &KeyRange) -> impl DoubleEndedIterator<Item = &(KeyRange, T)> {
         let spans = (!self.0.is_empty() && !range.is_empty()).then(|| {
             let begin = self.at(&range.begin).map_or(&range.begin, |(first, _)| &first.begin);
@@ -62,7 +62,7 @@ impl<T: Clone> Spans<T> {
     }
 }
 
-/// In order, with those that touch merged.
+/// The ranges in order, with those that touch merged.
 pub(super) fn coalesce(ranges: &ConflictRanges) -> Vec<KeyRange> {
     let mut ranges: Vec<_> = ranges.iter().map(ConflictRange::to_key_range).collect();
     ranges.sort();

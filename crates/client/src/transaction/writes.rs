@@ -94,7 +94,7 @@ impl Writes {
     }
 }
 
-/// Those that no later mutation wholly overwrites, in order.
+/// The mutations that no later one wholly overwrites, in order.
 fn surviving(mutations: &Mutations) -> impl Iterator<Item = Mutation<'_>> {
     use MutationKind::{Clear, ClearRange, Set, SetVersionstampedValue};
     let (mut keys_set, mut ranges_cleared) = (BTreeSet::new(), Spans::default());

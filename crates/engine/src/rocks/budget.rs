@@ -4,12 +4,12 @@ const MIB: usize = 1 << 20;
 
 /// Enough reads in flight to keep a solid-state disk busy.
 const READER_THREADS_MAX: usize = 8;
-/// Each keeps a few megabytes, so a small engine has fewer.
+/// Each reader thread keeps a few megabytes, so a small engine has fewer.
 const READER_THREADS_MIN: usize = 2;
 const BYTES_FOR_EACH_READER: usize = 3 * MIB;
 
-/// A third is for the block cache, a third for a memtable, and the rest for the batch that is being
-/// written, a step of the collector, and the readers' buffers.
+/// The engine's memory, in bytes. A third is for the block cache, a third for a memtable, and the
+/// rest for the batch that is being written, a step of the collector, and the readers' buffers.
 #[derive(Clone, Copy)]
 pub(super) struct Budget(pub usize);
 
@@ -18,7 +18,8 @@ impl Budget {
         (self.0 / 3).max(MIB)
     }
 
-    /// The owner makes its writes durable every few seconds, so a second memtable is rare and brief.
+    /// The size of a memtable. The owner makes its writes durable every few seconds, so a second
+    /// one is rare and brief.
     pub fn memtable_bytes(self) -> usize {
         (self.0 / 3).clamp(MIB, 256 * MIB)
     }
@@ -33,8 +34,8 @@ impl Budget {
         (self.0 / 4).clamp(MIB, 16 * MIB) as u64
     }
 
-    /// With more values than this, they would only push the index out of the kernel's cache, so
-    /// reads go around it. It is a little more than the whole node's memory.
+    /// The most bytes of values that are read through the kernel's cache: a little more than the
+    /// whole node's memory. More would only push the index out of it, so reads then go around it.
     pub fn cached_value_bytes_max(self) -> u64 {
         8 * self.0 as u64
     }

@@ -21,7 +21,7 @@ use rust_rocksdb::event_listener::{CompactionJobInfo, EventListener};
 use super::values::{Removed, ValueFile};
 
 const STEP_BYTES: u64 = 1 << 20;
-/// It rests this many times as long as each step took, so a busy disk slows it down.
+/// The deleter rests this many times as long as each step took, so a busy disk slows it down.
 const REST_FACTOR: u32 = 3;
 /// Files beyond this many are freed at once.
 const FILES_WAITING_MAX: usize = 256;
@@ -37,7 +37,8 @@ pub(super) struct Deleter {
 
 struct Job {
     file: File,
-    /// Of a value file. RocksDB deletes a table only when nothing can read it any more.
+    /// The readers of a value file. A table has none, since RocksDB deletes it only when nothing
+    /// can read it.
     readers: Weak<ValueFile>,
     deadline: Instant,
 }

@@ -4,12 +4,13 @@ use rust_rocksdb::{DB, properties};
 
 use crate::Result;
 
-/// In bytes.
+/// The memory that an open store needs, in bytes.
 #[derive(Clone, Copy, Debug)]
 pub struct Footprint {
     /// The index's files. Reads are quickest if the kernel can cache them.
     pub tables: u64,
-    /// The parts of those that every read passes through, which compete for the block cache.
+    /// The tables' own indexes and filters, which every read passes through, and which compete for
+    /// the block cache.
     pub table_indexes: u64,
     pub filters: u64,
     /// What cannot be evicted: open tables, and the top levels of their indexes and filters.

@@ -30,7 +30,7 @@ struct Shared(Mutex<Queue>);
 #[derive(Default)]
 struct Queue {
     jobs: VecDeque<Job>,
-    /// Each of these looks at the jobs again before it ends.
+    /// How many threads there are. Each looks at the jobs again before it ends.
     threads: usize,
     /// What each idle thread waits on, with the last to have worked at the end.
     idle: Vec<Arc<Condvar>>,

@@ -19,14 +19,15 @@ use crate::{Batch, Cached, Direction, EngineError, Limit, Result, Rows, Visitor}
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Condition {
     Sound,
-    /// It was quarantined. Nothing reads it unasked, since a bad block would then stop all writes.
+    /// The store was quarantined. Nothing reads it unasked, since a bad block would then stop all
+    /// writes.
     Damaged,
 }
 
 pub(super) struct Store {
     shared: Arc<(Disk, Collector)>,
     collecting: Option<JoinHandle<()>>,
-    /// Another release wrote it. Only its metadata can be read, which tells the owner so.
+    /// Another release wrote the store. Only its metadata can be read, which tells the owner so.
     is_foreign: bool,
 }
 
@@ -39,7 +40,7 @@ pub(super) struct Disk {
 }
 
 impl Store {
-    /// Returns its metadata too. RocksDB's threads call `tidy` after each job.
+    /// Opens the store, and returns its metadata too. RocksDB's threads call `tidy` after each job.
     pub fn open(
         path: &Path,
         budget: Budget,
@@ -67,7 +68,8 @@ impl Store {
         let disk = Disk { db, values: ValueFiles::open(path)?, deleter, budget };
         let writer = match condition {
             _ if is_foreign => Err(foreign()),
-            // Also on a full disk, which what a failed write has left may have filled.
+            // Recover on a full disk too: the leftovers of a failed write may be what has filled
+            // it.
             Condition::Sound => Ok(Writer::recover(&disk)?),
             Condition::Damaged => Ok(Writer::without_checks(&disk)?),
         };
@@ -88,7 +90,7 @@ impl Store {
         collector.make_durable(disk)
     }
 
-    /// `options` keep it to the block cache.
+    /// A get that `options` keep to the block cache.
     pub fn get_cached(
         &self,
         options: &ReadOptions,

@@ -24,7 +24,7 @@ pub type SealReplies = Vec<Option<SealReply>>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Ending {
-    /// Everything up to here has three copies in the old logs.
+    /// Every batch up to here has three copies in the old logs.
     pub watermark: BatchId,
     /// The batches after it, each with the members of its team that hold it.
     pub tail: Vec<(BatchId, Vec<usize>)>,
@@ -43,12 +43,13 @@ pub fn has_witness(team: &SealReplies) -> bool {
     is_blocking(unbroken) || (team.iter().all(Option::is_some) && is_blocking(unbroken + from_disk))
 }
 
-/// `None` until every team has a witness.
+/// Where the generation ends. `None` until every team has a witness.
 pub fn decide(logs: &LogSet, teams: &[SealReplies]) -> Option<Ending> {
     teams.iter().all(has_witness).then(|| of_what_is_held(logs, teams))
 }
 
-/// Without a witness in every team, this may drop batches that were acknowledged.
+/// The ending that the replies so far give. Without a witness in every team, it may drop batches
+/// that were acknowledged.
 pub fn of_what_is_held(logs: &LogSet, teams: &[SealReplies]) -> Ending {
     let heard = teams.iter().flatten().flatten().map(|seal_reply| seal_reply.watermark);
     let mut ending = Ending { watermark: heard.fold(logs.opening, BatchId::max), tail: Vec::new() };

@@ -43,14 +43,16 @@ const ATTEMPT_DELAY: Duration = Duration::from_millis(5);
 enum Setback {
     /// This node failed the attempt.
     Fault(Address, String),
-    /// A new log failed to get a batch of the tail from these, which may be the ones at fault.
+    /// A new log failed to get a batch of the tail from these old logs, which may be the ones at
+    /// fault.
     Tail(Vec<Address>, Address, String),
     /// Nothing can be done until the cluster changes. No log has heard of the attempt.
     Waiting(String),
 }
 
 impl Controller {
-    /// Gives up if the coordinators become depleted, since the cluster state would be on too few disks.
+    /// Replaces the generation. Gives up if too few coordinators are left, since the cluster state
+    /// would be on too few disks.
     /// The new generation is at the version to `finalize`, if nothing has come to speak against that.
     pub(super) async fn recover(
         &self,
@@ -107,7 +109,8 @@ impl Controller {
             let outcome =
                 self.attempt(cluster_state, id, self.timeouts(timeouts as f32), &doubted).await;
             if let Err(Setback::Tail(holders, ..)) = &outcome {
-                // At most two machines are at fault, and to doubt all would be to doubt none.
+                // Suspect at most two logs, the most that can be at fault. If all were suspects,
+                // none would be heard first.
                 doubted.retain(|log| !holders.contains(log));
                 doubted.extend(holders.iter().filter(|_| holders.len() < COPIES).cloned());
                 doubted.drain(..doubted.len().saturating_sub(COPIES - 1));
@@ -208,8 +211,8 @@ impl Controller {
         })
     }
 
-    /// `None` if all have answered, and some team still has no witness, unless an operator has
-    /// accepted that.
+    /// Gathers the logs' seal replies until they decide the ending. `None` if all have answered and
+    /// some team still has no witness, unless an operator has accepted that.
     async fn hear_witnesses(&self, logs: &LogSet, doubted: &[Address]) -> Option<Ending> {
         let ask = async |(team, member): (usize, usize)| {
             let seal = Seal { generation: logs.generation, team };
@@ -256,7 +259,7 @@ impl Controller {
         };
         let declared_lost = async {
             self.host.lost.wait_until(|lost| lost.logs.contains(&log.machine)).await;
-            // If the operator was wrong and it answers, its word is better than none.
+            // If the operator was wrong and the log answers, its reply is better than a blank one.
             self.host.runtime.sleep(self.failure_timeout()).await;
             probe("controller: did without a lost log");
             SealReply::BLANK

@@ -37,7 +37,7 @@ impl Directory {
         self.begins.get(index + 1).map(|end| &**end)
     }
 
-    /// The first and the last.
+    /// The first and the last bucket that `range` touches.
     pub fn touching(&mut self, range: ConflictRange<'_>) -> (usize, usize) {
         let first = self.index_of(range.begin());
         match range {

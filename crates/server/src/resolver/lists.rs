@@ -11,8 +11,8 @@ use ledgerline_runtime::probe;
 
 use super::history::search_cost;
 
-/// An old read searches every list. So beyond this many, only what is so many times the least
-/// size gets one.
+/// An old read searches every list. So beyond this many lists, only writes of several times the
+/// least size get one.
 const LISTS_USUAL: usize = 8;
 const ALWAYS_LISTED_FACTOR: usize = 4;
 
@@ -26,7 +26,7 @@ pub struct Lists {
 struct List {
     version: Version,
     writes: ConflictRanges,
-    /// Where some are packed, which are in order and disjoint. Never empty.
+    /// The offsets of the listed ranges, which are in order and disjoint. Never empty.
     places: Vec<u32>,
 }
 

@@ -99,8 +99,8 @@ impl<'s> Follower<'s> {
         }
     }
 
-    /// For a server that is stuck in the past. If nobody else has its shards as they are now, its
-    /// old data may be the last there is, and must stay.
+    /// Whether other servers answer for all of this one's shards. If not, its old data may be the
+    /// last there is, and must stay.
     async fn others_serve_all(&self, database: &Database) -> bool {
         let held: Vec<_> = self.shared.store.borrow().held().ranges().cloned().collect();
         let all = async {

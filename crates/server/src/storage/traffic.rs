@@ -11,13 +11,13 @@ use super::{hot_prefixes, window::Key};
 
 const HORIZON: Duration = Duration::from_secs(4);
 
-/// Traffic is weighed in written bytes. One read, and one write apart from its bytes, cost about:
+/// What one read, and one write apart from its bytes, cost. Traffic is weighed in written bytes.
 const READ_WEIGHT: u64 = 1024;
 const WRITE_WEIGHT: u64 = 512;
 
 /// The interval between samples follows the traffic, so as to keep about this many.
 const SAMPLES: usize = 2048;
-/// Or fewer, if their keys would take more than this much for each.
+/// Fewer samples are kept if their keys would take more than this much each.
 const SAMPLE_KEY_BYTES: usize = 256;
 /// Writes count as coming in key order if, of at least so many pairs of samples, all but this part
 /// ascend. Writes at random pass about once in a million.
@@ -39,7 +39,7 @@ pub struct Traffic {
 struct Sample {
     at: Instant,
     key: Key,
-    /// The traffic that it stands for.
+    /// The traffic that the sample stands for.
     weight: u64,
     reads: u64,
     written_bytes: u64,
@@ -105,7 +105,8 @@ impl Traffic {
         let scale = 1.0 / -(-(own_weight as f64) / self.interval as f64).exp_m1();
         let [weight, reads, written_bytes] =
             [own_weight, reads, bytes].map(|n| (n as f64 * scale).round() as u64);
-        // It may become a shard's bound, and a read or a clear can name a key of any length.
+        // Cut the key short: it may become a shard's bound, and a read or a clear can name a key of
+        // any length.
         let key = Key::from(&key[..key.len().min(KEY_BYTES_MAX)]);
         self.key_bytes += key.len();
         self.samples.push_back(Sample { at, key, weight, reads, written_bytes });
@@ -135,7 +136,7 @@ impl ByKey<'_> {
         rates(self.within(range))
     }
 
-    /// Among the applications' keys.
+    /// The hot prefixes among the applications' keys.
     pub fn hot_prefixes(&self) -> Vec<HotPrefix> {
         let keys =
             self.0.iter().map(|sample| &sample.key[..]).take_while(|key| *key < SYSTEM_BEGIN);

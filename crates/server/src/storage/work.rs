@@ -28,7 +28,7 @@ impl Work {
         self.spent += units;
     }
 
-    /// For one key or row of this size.
+    /// Counts the work for one key or row of this size.
     pub fn spend_on(&mut self, bytes: usize) {
         self.spent += 1 + bytes / UNIT_BYTES;
     }

@@ -20,12 +20,13 @@ const BLOCK_BYTES: usize = 4 << 10;
 const INDEX_PARTITION_BYTES: usize = 12 << 10;
 /// Only one key in so many of a table's index is stored whole.
 const INDEX_RESTART_KEYS: i32 = 8;
-/// Against the usual ten, rows are rewritten less often, for a tenth more disk.
+/// How much larger each level is than the last. Against the usual ten, rows are rewritten less
+/// often, for a tenth more disk.
 const LEVEL_GROWTH: f64 = 6.0;
-/// Against the usual four, the first level is rewritten less often, and a cold scan has more files
-/// to look in.
+/// How many flushed files start a compaction. Against the usual four, the first level is rewritten
+/// less often, and a cold scan has more files to look in.
 const FLUSHES_IN_A_MERGE: i32 = 6;
-/// Of a memtable, for a filter that spares most reads a search of it.
+/// The share of a memtable that goes to a filter, which spares most reads a search of it.
 const MEMTABLE_FILTER_SHARE: f64 = 0.02;
 
 pub fn options(budget: Budget) -> Options {

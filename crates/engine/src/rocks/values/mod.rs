@@ -39,7 +39,7 @@ pub(super) type FileNumber = u64;
 pub(super) struct Pointer {
     pub file: FileNumber,
     pub offset: u64,
-    /// Of the value alone.
+    /// The length of the value alone.
     pub bytes: usize,
 }
 
@@ -91,7 +91,7 @@ impl ValueFiles {
         self.open.read().get(&number).cloned()
     }
 
-    /// With the length of each.
+    /// The files, with the length of each.
     pub fn list(&self) -> io::Result<BTreeMap<FileNumber, u64>> {
         let open = self.open.read();
         open.iter().map(|(number, it)| Ok((*number, it.file.metadata()?.size()))).collect()
@@ -110,7 +110,8 @@ impl ValueFiles {
         File::options().write(true).open(self.path(number))?.set_len(bytes)
     }
 
-    /// Its space is freed once the result has been dropped, and its last reader has finished.
+    /// Removes a file. Its space is freed once the result has been dropped, and its last reader has
+    /// finished.
     pub fn remove(&self, number: FileNumber) -> io::Result<Removed> {
         let writable = File::options().write(true).open(self.path(number))?;
         fs::remove_file(self.path(number))?;

@@ -15,7 +15,8 @@ use crate::{EngineError, Result};
 
 /// Reading this much that nobody wants costs a disk about as much as another request does.
 const GAP_BYTES_MAX: u64 = 8 << 10;
-/// As with writes, this is the most that others can find ahead of them.
+/// The most that is read at once, which is the most that other requests to the disk can find ahead
+/// of them.
 const WAVE_BYTES: usize = 256 << 10;
 
 thread_local! {

@@ -47,9 +47,9 @@ impl<'a> Bases<'a> {
 
 pub(super) struct Partial {
     version: Version,
-    /// Where its next mutation is packed.
+    /// The offset of the entry's next mutation.
     next: usize,
-    /// Where its range clears have left tombstones in all that is held.
+    /// Where the entry's range clears have left tombstones in all that is held.
     cleared: Covered,
 }
 
@@ -64,7 +64,7 @@ impl Store {
         self.partial.is_some()
     }
 
-    /// No write to the window may have a lower version.
+    /// The version of the window's newest write. No later write may have a lower one.
     pub(super) fn newest_written(&self) -> Version {
         self.partial.as_ref().map_or(self.applied.version, |partial| partial.version)
     }
@@ -275,7 +275,7 @@ impl Store {
         true
     }
 
-    /// `None` if it is not known.
+    /// The key's latest value or absence, or `None` if that is not known.
     fn latest<'a>(&'a self, key: &[u8], bases: &'a Bases) -> Option<Option<&'a [u8]>> {
         self.window.get(key, LATEST).or_else(|| Some(bases.values.get(key)?.as_deref()))
     }

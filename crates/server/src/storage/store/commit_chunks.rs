@@ -14,7 +14,8 @@ use super::{Partial, Store};
 use crate::cursor::Chunks;
 use crate::storage::window::{LATEST, Segment};
 
-/// Each segment costs every read a search, so it takes this share of the window's budget to get one.
+/// Each segment costs every read a search, so a commit gets one of its own only if it takes this
+/// fraction of the window's budget.
 const SEGMENT_BUDGET_DIVISOR: usize = 256;
 /// Preparing cannot pause. What is not prepared is applied on delivery, which can.
 const PREPARED_AT_ONCE_MAX: usize = 16 << 10;
@@ -24,7 +25,7 @@ pub struct CommitChunks {
     commit_chunks: Vec<Mutations>,
     bytes: usize,
     segment_bytes_min: usize,
-    /// Has the first `prepared` chunks.
+    /// The segment that has the first `prepared` chunks.
     segment: Segment,
     prepared: usize,
     /// No chunk after those can be prepared.
@@ -74,7 +75,7 @@ impl CommitChunks {
         self.commit_chunks[..self.prepared].iter().flat_map(Mutations::iter)
     }
 
-    /// All the others, and then `last`.
+    /// The mutations that are not prepared, and then `last`.
     pub fn unprepared_and(&self, last: &Mutations) -> Mutations {
         let mut joined = MutationsBuilder::default();
         self.commit_chunks[self.prepared..]
@@ -117,7 +118,7 @@ impl Store {
         true
     }
 
-    /// For each of [`CommitChunks::prepared`].
+    /// Updates the watches and the size sample. Call it for each of [`CommitChunks::prepared`].
     pub fn note_adopted(&mut self, mutation: Mutation) {
         let (key, value) = written(mutation).expect("it was prepared");
         let version = self.newest_written();

@@ -21,7 +21,7 @@ const BASES_BUDGET_DIVISOR: usize = 8;
 pub struct SliceKeys<'a>(BTreeSet<&'a [u8]>);
 
 impl SliceKeys<'_> {
-    /// For a fresh start on their slice.
+    /// Empty bases for the slice that these keys span.
     pub fn into_bases<'a>(self) -> Bases<'a> {
         let ends = self.0.first().zip(self.0.last());
         Bases::for_slice(

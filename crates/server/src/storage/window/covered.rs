@@ -53,7 +53,7 @@ impl Covered {
         true
     }
 
-    /// Frees it an entry at a time.
+    /// Frees the set an entry at a time.
     pub fn dismantle(self) -> impl Iterator<Item = ()> {
         self.ends.into_iter().map(drop)
     }

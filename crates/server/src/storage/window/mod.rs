@@ -136,7 +136,7 @@ impl Window {
         self.retired += 1;
     }
 
-    /// For when rows reach the engine other than through the window.
+    /// Forgets all gaps. Call it when rows reach the engine other than through the window.
     pub fn forget_gaps(&mut self) {
         self.gaps = HidingRanges::default();
     }

@@ -19,7 +19,7 @@ const ENTRY_BYTES: usize = 96;
 #[derive(Default)]
 pub struct HidingRanges {
     by_begin: BTreeMap<Box<[u8]>, Hiding>,
-    /// Of all that was ever inserted.
+    /// The size of all that was ever inserted.
     bytes: usize,
 }
 
@@ -30,9 +30,9 @@ struct Hiding {
 
 /// The first part of a range, in the direction of a scan.
 pub struct Stretch<'a> {
-    /// Where it stops: its end going forward, its beginning in reverse.
+    /// Where the stretch stops: its end going forward, its beginning in reverse.
     pub until: &'a [u8],
-    /// How many adjacent ranges hide it. With none, it is exposed.
+    /// How many adjacent ranges hide the stretch. With none, it is exposed.
     pub hidden_by: usize,
 }
 
@@ -144,7 +144,7 @@ impl HidingRanges {
         self.by_begin = runs.into_iter().take(count).flatten().collect();
     }
 
-    /// Frees it a range at a time.
+    /// Frees the set a range at a time.
     pub fn dismantle(self) -> impl Iterator<Item = ()> {
         self.by_begin.into_iter().map(drop)
     }
