@@ -2,7 +2,7 @@
 //!
 //! The sweep advances in proportion to what is written, which spreads its work evenly and bounds the
 //! garbage. It rests after each step for at least as long as that took, so a busy disk slows it
-//! down. If it falls a whole lap behind, writes take steps themselves.
+//! down. If it falls too far behind, writes take steps themselves, which slows their owner.
 #![allow(clippy::disallowed_methods, reason = "it paces the real disk")]
 
 use std::time::{Duration, Instant};
@@ -16,6 +16,8 @@ use crate::{Batch, EngineError, Result};
 /// The live bytes that the sweep passes over for each byte written. So a lap ends before the files
 /// have grown by a sixth of the data.
 const SWEPT_FOR_EACH_WRITTEN: u64 = 6;
+/// The sweep may be behind by this part of a lap, for which the files grow by 3% of the data.
+const DEBT_LAP_DIVISOR: u64 = 6;
 /// Beyond this ratio of files to live data, as after a large clear, the sweep hurries unasked.
 const SPACE_RATIO_MAX: f64 = 1.45;
 /// When it has no need to hurry, it rests this many times as long as a step took.
@@ -43,8 +45,7 @@ impl State {
 
     /// Says whether there was anything to do.
     fn step(&mut self, disk: &Disk) -> Result<bool> {
-        let swept =
-            self.change(|it| it.has_garbage(disk)?.then(|| it.collect(disk)).transpose())?;
+        let swept = self.change(|writer| writer.collect(disk))?;
         self.debt_bytes = swept.map_or(0, |swept| self.debt_bytes.saturating_sub(swept));
         Ok(swept.is_some())
     }
@@ -67,8 +68,8 @@ impl Collector {
         let mut state = self.state.lock();
         let written_bytes = state.change(|writer| writer.write(disk, batch, metadata))?;
         if state.is_collecting {
-            let lap_bytes = state.change(|writer| writer.space(disk))?.live;
-            while state.debt_bytes > lap_bytes && state.step(disk)? {}
+            let debt_max = state.change(|writer| writer.space(disk))?.live / DEBT_LAP_DIVISOR;
+            while state.debt_bytes > debt_max && state.step(disk)? {}
             state.debt_bytes += SWEPT_FOR_EACH_WRITTEN * written_bytes;
             self.changed.notify_one();
         }

@@ -4,29 +4,27 @@
 //! value that lies in a *victim* is moved. That reads the index sequentially, and leaves the values
 //! of neighbouring keys side by side. A victim takes no new values, so it is empty once the sweep
 //! has passed over all its keys.
+//!
+//! Invariant: nothing points into a victim but from between the sweep's position and the victim's
+//! `empty_at`. Both are stored atomically with the moves, so a restart carries on in the same lap.
+//! That matters, since a lap of a terabyte takes hours.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
-use super::usage::Usage;
+use rust_rocksdb::DB;
+
+use super::index::{Changes, SWEEP_KEY};
+use super::usage::{Position, Usage};
 use super::values::FileNumber;
+use crate::Result;
 
 /// Victims are chosen while the other files have more garbage than this share of the live data.
 /// More would mean less to move, but more laps within the same space.
 const GARBAGE_SHARE_MAX: f64 = 0.25;
 
-/// A lap, and a key in it.
-type Position = (u64, Vec<u8>);
-
 #[derive(Default)]
 pub(super) struct Sweep {
     position: Position,
-    victims: BTreeMap<FileNumber, Victim>,
-}
-
-struct Victim {
-    keys: Range<Vec<u8>>,
-    empty_at: Position,
 }
 
 /// What victims are chosen by, in bytes.
@@ -38,19 +36,16 @@ pub(super) struct Room {
 }
 
 impl Sweep {
-    pub fn is_idle(&self) -> bool {
-        self.victims.is_empty()
-    }
-
-    pub fn is_victim(&self, file: FileNumber) -> bool {
-        self.victims.contains_key(&file)
+    pub fn load(db: &DB) -> Result<Self> {
+        let position = db.get(SWEEP_KEY)?.map(|stored| postcard::from_bytes(&stored));
+        Ok(Self { position: position.transpose()?.unwrap_or_default() })
     }
 
     /// Takes the emptiest files first. Their live values may be on the disk twice for a lap, so they
     /// must fit in half of what is free.
-    pub fn choose_victims(&mut self, usage: &Usage, room: Room) {
+    pub fn choose_victims(&self, usage: &mut Usage, room: Room, changes: &mut Changes) {
         let (victims, mut others): (Vec<_>, Vec<_>) =
-            usage.files.iter().partition(|(number, _)| self.is_victim(**number));
+            usage.files.iter_mut().partition(|(_, file)| file.is_victim());
         let mut to_move: u64 = victims.iter().map(|(_, file)| file.live_bytes()).sum();
         let mut garbage: u64 = others.iter().map(|(_, file)| file.garbage_bytes()).sum();
         let garbage_max = (room.live as f64 * GARBAGE_SHARE_MAX) as u64 + room.garbage_min;
@@ -64,29 +59,38 @@ impl Sweep {
                 break;
             }
             garbage -= file.garbage_bytes();
-            let ((lap, at), keys) = (&self.position, file.keys.clone());
-            let empty_at = match *at <= keys.start {
+            let ((lap, at), keys) = (&self.position, &file.keys);
+            file.empty_at = Some(match *at <= keys.start {
                 true => (*lap, keys.end.clone()),
                 false => (lap + 1, at.min(&keys.end).clone()),
-            };
-            self.victims.insert(*number, Victim { keys, empty_at });
+            });
+            file.store(*number, changes);
         }
     }
 
     /// What is left of this lap, without the ends in which no victim has keys.
-    pub fn ahead(&self) -> Option<Range<Vec<u8>>> {
+    pub fn ahead(&self, usage: &Usage) -> Option<Range<Vec<u8>>> {
         let at = &self.position.1;
-        let ahead = self.victims.values().map(|victim| &victim.keys).filter(|keys| keys.end > *at);
+        let victims = usage.files.values().filter(|file| file.is_victim());
+        let ahead = victims.map(|victim| &victim.keys).filter(|keys| keys.end > *at);
         let begin = ahead.clone().map(|keys| &keys.start).min()?.max(at);
         Some(begin.clone()..ahead.map(|keys| &keys.end).max()?.clone())
     }
 
     /// Goes on to `key`, or to the start of the next lap. All of [`Self::ahead`] before that must
     /// have been swept. Returns the files that are now empty.
-    pub fn advance(&mut self, key: Option<Vec<u8>>) -> Vec<FileNumber> {
+    pub fn advance(
+        &mut self,
+        key: Option<Vec<u8>>,
+        usage: &Usage,
+        changes: &mut Changes,
+    ) -> Vec<FileNumber> {
         let lap = self.position.0;
         self.position = key.map_or((lap + 1, Vec::new()), |key| (lap, key));
-        let empty = self.victims.extract_if(.., |_, victim| victim.empty_at <= self.position);
-        empty.map(|(number, _)| number).collect()
+        changes.put_own(SWEEP_KEY, &self.position);
+        let is_passed = |empty_at: &Position| *empty_at <= self.position;
+        let empty =
+            usage.files.iter().filter(|(_, it)| it.empty_at.as_ref().is_some_and(is_passed));
+        empty.map(|(number, _)| *number).collect()
     }
 }

@@ -23,6 +23,9 @@ const SAMPLES_IN_A_FILE: u64 = 64;
 /// What a file costs merely by existing, so that tiny ones are merged.
 const FILE_OVERHEAD_BYTES: u64 = 64 << 10;
 
+/// A lap of the [sweep](super::sweep), and a key in it.
+pub(super) type Position = (u64, Vec<u8>);
+
 #[derive(Default)]
 pub(super) struct Usage {
     pub files: BTreeMap<FileNumber, FileUsage>,
@@ -43,6 +46,8 @@ pub(super) struct FileUsage {
     /// Of all its samples, live or not. The next is taken when the records get that far.
     weight: u64,
     live_weight: u64,
+    /// Of a victim: where the sweep will have moved its last live value.
+    pub empty_at: Option<Position>,
 }
 
 struct Sample {
@@ -51,6 +56,26 @@ struct Sample {
 }
 
 impl FileUsage {
+    pub fn is_victim(&self) -> bool {
+        self.empty_at.is_some()
+    }
+
+    /// Only a victim's row has `empty_at`, at its end.
+    pub fn store(&self, number: FileNumber, changes: &mut Changes) {
+        let Self { bytes, record_bytes, keys, weight, .. } = self;
+        let row = (bytes, record_bytes, weight, &keys.start, &keys.end);
+        match &self.empty_at {
+            None => changes.put_own(&file_key(number), &row),
+            Some(empty_at) => changes.put_own(&file_key(number), &(row, empty_at)),
+        }
+    }
+
+    fn load(stored: &[u8]) -> Result<Self> {
+        let ((bytes, record_bytes, weight, begin, end), rest) = postcard::take_from_bytes(stored)?;
+        let empty_at = (!rest.is_empty()).then(|| postcard::from_bytes(rest)).transpose()?;
+        Ok(Self { bytes, record_bytes, keys: begin..end, weight, live_weight: 0, empty_at })
+    }
+
     pub fn live_bytes(&self) -> u64 {
         (self.record_bytes as f64 * self.live_weight as f64 / self.weight.max(1) as f64) as u64
     }
@@ -68,9 +93,7 @@ impl Usage {
     pub fn load(db: &DB) -> Result<Self> {
         let mut usage = Self::default();
         index::scan_prefix(db, FILE_PREFIX, |number, stored| {
-            let (bytes, record_bytes, weight, begin, end) = postcard::from_bytes(stored)?;
-            let file = FileUsage { bytes, record_bytes, keys: begin..end, weight, live_weight: 0 };
-            usage.files.insert(postcard::from_bytes(number)?, file);
+            usage.files.insert(postcard::from_bytes(number)?, FileUsage::load(stored)?);
             Ok(())
         })?;
         index::scan_prefix(db, SAMPLE_PREFIX, |key, stored| {
@@ -81,6 +104,10 @@ impl Usage {
             Ok(())
         })?;
         Ok(usage)
+    }
+
+    pub fn is_victim(&self, number: FileNumber) -> bool {
+        self.files.get(&number).is_some_and(FileUsage::is_victim)
     }
 
     pub fn file_bytes(&self) -> u64 {
@@ -117,6 +144,7 @@ impl Usage {
         changes: &mut Changes,
     ) {
         let file = self.files.entry(pointer.file).or_default();
+        assert!(!file.is_victim(), "the sweep would miss a value that is added to a victim");
         if file.record_bytes == 0 || key < &file.keys.start[..] {
             file.keys.start = key.to_vec();
         }
@@ -132,7 +160,7 @@ impl Usage {
             overdue + 1 + XxHash3_64::oneshot_with_seed(pointer.offset, key) % step + step / 2;
         file.weight += weight;
         file.live_weight += weight;
-        changes.batch.put([SAMPLE_PREFIX, key].concat(), encode(&(pointer.file, weight)));
+        changes.put_own(&[SAMPLE_PREFIX, key].concat(), &(pointer.file, weight));
         let old = self.samples.insert(key.to_vec(), Sample { file: pointer.file, weight });
         assert!(old.is_none(), "the key's last value was not noted as dead");
         self.unsampled = Range::default();
@@ -142,9 +170,7 @@ impl Usage {
     pub fn on_sync(&mut self, number: FileNumber, bytes: u64, changes: &mut Changes) {
         let file = self.files.get_mut(&number).expect("something was appended");
         file.bytes = bytes;
-        let FileUsage { record_bytes, keys, weight, .. } = &*file;
-        let stored = encode(&(bytes, record_bytes, weight, &keys.start, &keys.end));
-        changes.batch.put(file_key(number), stored);
+        file.store(number, changes);
     }
 
     /// Forgets a file that nothing points to any more, and returns its length.
@@ -164,9 +190,5 @@ impl Usage {
 }
 
 fn file_key(number: FileNumber) -> Vec<u8> {
-    [FILE_PREFIX, &encode(&number)].concat()
-}
-
-fn encode(value: &impl serde::Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("numbers and bytes always encode")
+    postcard::to_extend(&number, FILE_PREFIX.to_vec()).expect("a Vec takes any write")
 }

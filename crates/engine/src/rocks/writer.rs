@@ -15,7 +15,7 @@ use rust_rocksdb::{ReadTier, properties};
 use super::index::{self, Changes, Entry, LAYOUT, LAYOUT_KEY, METADATA_KEY};
 use super::store::Disk;
 use super::sweep::{Room, Sweep};
-use super::usage::Usage;
+use super::usage::{FileUsage, Usage};
 use super::values::{Appender, FileNumber, Reads};
 use crate::{Batch, Direction, EngineError, Limit, Result, Rows};
 
@@ -78,20 +78,20 @@ impl Writer {
                 Some(_) => {}
             }
         }
-        let writer = Self::new(disk, usage)?;
+        let writer = Self::new(disk, usage, Sweep::load(&disk.db)?)?;
         writer.choose_caching(disk);
         Ok(writer)
     }
 
     /// For a store that may have bad blocks, and so never collects garbage.
     pub fn without_checks(disk: &Disk) -> Result<Self> {
-        Self::new(disk, Usage::load(&disk.db).unwrap_or_default())
+        Self::new(disk, Usage::load(&disk.db).unwrap_or_default(), Sweep::default())
     }
 
-    fn new(disk: &Disk, usage: Usage) -> Result<Self> {
+    fn new(disk: &Disk, usage: Usage, sweep: Sweep) -> Result<Self> {
         let numbers = disk.values.list()?.into_keys().chain(usage.files.keys().copied());
         let next_file = numbers.max().unwrap_or(0) + 1;
-        let (sweep, heads, emptied) = Default::default();
+        let (heads, emptied) = Default::default();
         Ok(Self { usage, sweep, heads, next_file, emptied })
     }
 
@@ -133,25 +133,29 @@ impl Writer {
         Ok(Space { live: index + self.usage.live_bytes(), used: index + self.usage.file_bytes() })
     }
 
-    /// Says whether [`Self::collect`] has anything to do.
-    pub fn has_garbage(&mut self, disk: &Disk) -> Result<bool> {
+    /// Says whether there are any, old or new.
+    fn choose_victims(&mut self, disk: &Disk, changes: &mut Changes) -> Result<bool> {
         let volume = rustix::fs::statvfs(disk.values.folder()).map_err(std::io::Error::from)?;
         let room = Room {
             live: self.space(disk)?.live,
             garbage_min: disk.budget.value_file_bytes_min(),
             free_on_disk: volume.f_bavail * volume.f_frsize,
         };
-        self.sweep.choose_victims(&self.usage, room);
+        self.sweep.choose_victims(&mut self.usage, room, changes);
         for head in &mut self.heads {
-            head.take_if(|head| self.sweep.is_victim(head.appender.number));
+            head.take_if(|head| self.usage.is_victim(head.appender.number));
         }
-        Ok(!self.sweep.is_idle())
+        Ok(self.usage.files.values().any(FileUsage::is_victim))
     }
 
-    /// Takes one step of the sweep. Returns the size of the live data that it has passed over.
-    pub fn collect(&mut self, disk: &Disk) -> Result<u64> {
-        let (rows, next, passed_bytes) = self.read_ahead(disk)?;
+    /// Takes one step of the sweep, unless there is too little garbage. Returns the size of the live
+    /// data that it has passed over.
+    pub fn collect(&mut self, disk: &Disk) -> Result<Option<u64>> {
         let mut changes = Changes::default();
+        if !self.choose_victims(disk, &mut changes)? {
+            return Ok(None);
+        }
+        let (rows, next, passed_bytes) = self.read_ahead(disk)?;
         for (key, value) in rows.iter() {
             self.usage.on_change(key, &mut changes);
             self.append(disk, Origin::Moved, key, value, &mut changes)?;
@@ -159,7 +163,7 @@ impl Writer {
         self.sync(Origin::Moved, &mut changes)?;
         // A file with a narrow range of keys is emptied in a few steps, rather than in a lap.
         self.heads[Origin::Moved as usize].take_if(|_| next.is_none());
-        for number in self.sweep.advance(next) {
+        for number in self.sweep.advance(next, &self.usage, &mut changes) {
             self.emptied.push((number, self.usage.remove_file(number, &mut changes)));
         }
         changes.apply(&disk.db)?;
@@ -169,14 +173,14 @@ impl Writer {
         if emptied_bytes > waiting_max {
             self.make_durable(disk)?;
         }
-        Ok(passed_bytes)
+        Ok(Some(passed_bytes))
     }
 
     /// The next rows whose values are in victims, the key to go on from in this lap, and the size of
     /// all the rows before that.
     fn read_ahead(&self, disk: &Disk) -> Result<(Rows, Option<Vec<u8>>, u64)> {
         let (mut rows, mut reads) = (Rows::default(), Reads::default());
-        let Some(range) = self.sweep.ahead() else { return Ok((rows, None, 0)) };
+        let Some(range) = self.sweep.ahead(&self.usage) else { return Ok((rows, None, 0)) };
         let limit = Limit { rows: usize::MAX, bytes: disk.budget.collector_step_bytes() };
         let (mut passed_rows, mut passed_bytes, mut next) = (0, 0, None);
         let mut options = index::read_options(ReadTier::All);
@@ -191,7 +195,7 @@ impl Writer {
             passed_bytes += (key.len() + stored.len()) as u64;
             if let Entry::Pointer(pointer) = Entry::decode(stored)? {
                 passed_bytes += pointer.record_bytes();
-                if self.sweep.is_victim(pointer.file) {
+                if self.usage.is_victim(pointer.file) {
                     let file = disk.values.get(pointer.file).expect("a victim is open");
                     reads.add(rows.len(), key, pointer, file);
                     _ = rows.push_blank(key, pointer.bytes, limit);
@@ -240,5 +244,50 @@ impl Writer {
         // Halved on the way back, since each change empties the cache.
         let bytes_max = disk.budget.cached_value_bytes_max() >> u8::from(disk.values.is_direct());
         disk.values.set_direct(self.usage.live_bytes() > bytes_max);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::SimpleBatch;
+    use crate::rocks::{budget::Budget, deleter::Deleter, values::ValueFiles};
+
+    fn open(path: &std::path::Path) -> (Disk, Writer) {
+        let budget = Budget(4 << 20);
+        let db = rust_rocksdb::DB::open(&index::options(budget), path).unwrap();
+        let (values, deleter) = (ValueFiles::open(path).unwrap(), Deleter::start().unwrap());
+        let disk = Disk { db, values, deleter, budget };
+        let writer = Writer::recover(&disk).unwrap();
+        (disk, writer)
+    }
+
+    /// A lap of a large store takes hours, and a node may restart more often than that.
+    #[test]
+    fn a_lap_ends_although_the_store_restarts_after_each_step() {
+        let folder = tempfile::tempdir().unwrap();
+        let (disk, mut writer) = open(folder.path());
+        let mut write = |keys: &mut dyn Iterator<Item = u32>, value: Option<Vec<u8>>| {
+            let rows = keys.map(|key| (key.to_be_bytes().into(), value.clone())).collect();
+            writer.write(&disk, &SimpleBatch { clears: Vec::new(), rows }, &[]).unwrap();
+        };
+        // Each file has keys from all over, and two thirds of them die.
+        (0..10).for_each(|first| write(&mut (first..9000).step_by(10), Some(vec![7; 1000])));
+        write(&mut (0..9000).filter(|key| key % 3 > 0), None);
+        writer.make_durable(&disk).unwrap();
+        drop((writer, disk));
+
+        let mut positions = Vec::new();
+        while positions.len() < 20 {
+            let (disk, mut writer) = open(folder.path());
+            positions.extend(writer.sweep.ahead(&writer.usage).map(|ahead| ahead.start));
+            if writer.collect(&disk).unwrap().is_none() {
+                let Space { live, used } = writer.space(&disk).unwrap();
+                assert!(used < live * 3 / 2 + (1 << 20), "{used} bytes for {live}");
+                return assert!(positions.len() > 3 && positions.is_sorted_by(|a, b| a < b));
+            }
+            writer.make_durable(&disk).unwrap();
+        }
+        panic!("the lap never ended");
     }
 }

@@ -5,6 +5,7 @@
 //! KEY_END           the owner's metadata
 //! KEY_END f FILE    what a value file holds: see `usage`
 //! KEY_END l         the version of this layout
+//! KEY_END p         how far the sweep has come: see `sweep`
 //! KEY_END s key     a sample of the live values: see `usage`
 //! ```
 //!
@@ -24,6 +25,7 @@ use crate::{Direction, EngineError, KEY_END, Limit, Result, Rows};
 pub(super) const METADATA_KEY: &[u8] = KEY_END;
 pub(super) const FILE_PREFIX: &[u8] = b"\xff\xff\xfff";
 pub(super) const LAYOUT_KEY: &[u8] = b"\xff\xff\xffl";
+pub(super) const SWEEP_KEY: &[u8] = b"\xff\xff\xffp";
 pub(super) const SAMPLE_PREFIX: &[u8] = b"\xff\xff\xffs";
 /// The first layout had no such row, and no value files.
 pub(super) const LAYOUT: &[u8] = &[2];
@@ -78,6 +80,13 @@ impl Changes {
     pub fn put(&mut self, key: &[u8], entry: Entry) {
         self.encoded.clear();
         entry.encode(&mut self.encoded);
+        self.batch.put(key, &self.encoded);
+    }
+
+    /// For the engine's own rows, from [`KEY_END`] on.
+    pub fn put_own(&mut self, key: &[u8], value: &impl serde::Serialize) {
+        self.encoded.clear();
+        postcard::to_io(value, &mut self.encoded).expect("a Vec takes any write");
         self.batch.put(key, &self.encoded);
     }
 
