@@ -4,7 +4,7 @@
 //! Each machine runs one node, with all its data in memory. What this shows well is who waits for
 //! whom, and how messages grow with size. It has no compaction, and its prices are averages.
 
-use std::{collections::BTreeMap, rc::Rc, sync::Arc, time::Duration};
+use std::{cell::Cell, collections::BTreeMap, rc::Rc, sync::Arc, time::Duration};
 
 use clap::Args;
 use futures::{
@@ -19,9 +19,11 @@ use ledgerline_loadgen::{
 };
 use ledgerline_protocol::{
     Address, Trust,
+    limits::COPIES,
     messages::control::Configure,
     status::{NodeClass, Role},
 };
+use ledgerline_runtime::race;
 use ledgerline_server::{Settings, pipeline_nodes_wanted};
 use ledgerline_workloads::{
     Ending, Pace, Plan, Workload,
@@ -180,7 +182,7 @@ impl Bench {
         };
         let clients = (0..count).map(client).collect();
         let bench = Self { experiment, cluster, story, job, clients };
-        bench.on_all(|worker| worker.load().boxed_local()).await?;
+        bench.load().await?;
         // Twice, since the distributor takes a moment to notice that shards should move.
         for _ in 0..2 {
             bench.cluster.sleep(3 * SECOND).await;
@@ -190,6 +192,39 @@ impl Bench {
         let (megabytes, shards) = (bytes / 1_000_000, shards.flatten().unwrap_or(0));
         println!("{count} clients loaded {megabytes} MB, which lie in {shards} shards");
         Ok(bench)
+    }
+
+    /// Prints how fast that went, and how evenly the data lay once half of it was in.
+    async fn load(&self) -> Result<(), String> {
+        let (began, bytes) = (self.cluster.timeline().now(), self.experiment.data * 1_000_000);
+        let unevenness = Cell::new(0.0);
+        let watch = async {
+            loop {
+                self.price_by_role();
+                self.cluster.sleep(SECOND / 10).await;
+                let stored = self.stored_bytes();
+                let (total, most) = (stored.iter().sum::<u64>(), stored.iter().max().unwrap_or(&0));
+                tracing::info!(total, most, "loading");
+                if 2 * total >= bytes * COPIES as u64 {
+                    let ratio = (most * stored.len() as u64) as f64 / total as f64;
+                    unevenness.update(|worst| ratio.max(worst));
+                }
+            }
+        };
+        race(self.on_all(|worker| worker.load().boxed_local()), watch).await?;
+        let speed = bytes as f64 / 1e6 / (self.cluster.timeline().now() - began).as_secs_f64();
+        let unevenness = unevenness.get();
+        println!("loaded {speed:.0} MB/s; the fullest server had {unevenness:.2} times the mean");
+        Ok(())
+    }
+
+    /// Of each node that may hold shards.
+    fn stored_bytes(&self) -> Vec<u64> {
+        let stored = self.story.operator.with_status(|status| {
+            let servers = status.nodes.iter().filter(|it| it.info.class != NodeClass::Pipeline);
+            servers.map(|it| it.report.storage.as_ref().map_or(0, |it| it.bytes)).collect()
+        });
+        stored.unwrap_or_default()
     }
 
     /// Runs `work` in every client's own process.

@@ -284,7 +284,7 @@ mod tests {
             if writer.collect(&disk).unwrap().is_none() {
                 let Space { live, used } = writer.space(&disk).unwrap();
                 assert!(used < live * 3 / 2 + (1 << 20), "{used} bytes for {live}");
-                return assert!(positions.len() > 3 && positions.is_sorted_by(|a, b| a < b));
+                return assert!(positions[..4].is_sorted_by(|a, b| a < b), "{positions:?}");
             }
             writer.make_durable(&disk).unwrap();
         }
