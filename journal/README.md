@@ -13,5 +13,21 @@ Figures belong to the commit and the machine named beside them.
 | clients | [client-transactions](client-transactions.md), [client-routing](client-routing.md), [read-versions](read-versions.md), [round-trips](round-trips.md), [c-api-threads](c-api-threads.md), [c-api-conformance](c-api-conformance.md), [outside-programs](outside-programs.md), [read-cache](read-cache.md) |
 | operating | [security](security.md), [hostile-clients](hostile-clients.md), [zones](zones.md), [operating](operating.md), [upgrades](upgrades.md), [footprint](footprint.md), [console](console.md) |
 | reading the logs | [log-cursor](log-cursor.md), [backup](backup.md) |
-| knowing that it works | [simulator](simulator.md), [model-check](model-check.md), [independent-check](independent-check.md), [bugs](bugs.md) |
+| knowing that it works | [simulator](simulator.md), [model-check](model-check.md), [independent-check](independent-check.md), [bugs](bugs.md), [source-tree](source-tree.md) |
 | measuring | [quillbox-benchmark](quillbox-benchmark.md), [test-bed](test-bed.md), [cost-model](cost-model.md), [baseline](baseline.md), [loopback](loopback.md) |
+
+## Old names
+
+The histories keep the words of their day. The code now says:
+
+| then | now | then | now |
+|---|---|---|---|
+| record | cluster state | patience | failure timeout |
+| mark | batch id | attendance | heartbeats |
+| freight, parcel | chunked commit, chunk | trial | probe |
+| sieve | mutation filter | aside | quarantine |
+| valve | rate limiter | stand-in | fallback server |
+| drag | queueing delay | shredder | deleter |
+| vigil | busy polling | famine | CPU throttling |
+| holding | a log's replica | testimony | seal reply |
+| orders | directives | tenure | the distributor's lock |

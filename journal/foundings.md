@@ -1,6 +1,6 @@
 # Foundings, and going on without proof
 
-**As it stands:** each `init` begins a *founding*, whose id is in every record, data folder and connection. Processes of different
+**As it stands:** each `init` begins a *founding*, whose id is in every cluster state, data folder and connection. Processes of different
 foundings refuse each other. Coordinators stop when three of them are empty or lost, and `force-recover` then continues from what is
 left *as a new founding*. So one fence keeps out both a former cluster and a dropped history.
 

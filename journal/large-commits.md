@@ -1,6 +1,6 @@
 # Large commits as freight
 
-**As it stands:** a large commit's mutations go ahead in parcels of 256 kB, each sent when the one before has committed (de69ce2). There is no
+**As it stands:** a large commit's mutations go ahead in chunks of 256 kB, each sent when the one before has committed (de69ce2). There is no
 other pace. If they take over a second, the commit is sent whole.
 
 ## The problem

@@ -1,6 +1,6 @@
 # The length of one round trip
 
-**As it stands:** all that this entry added is gone: vigils, alerts, rushed and early turns, and the near proxy. They saved tens of
+**As it stands:** all that this entry added is gone: busy polling, alerts, rushed and early turns, and the near proxy. They saved tens of
 microseconds on loopback, and nothing on the main job across a network. See [batching](batching.md).
 
 Two targets were missed for the same reason. At light load, a read version, a get and a commit took 0.54, 0.62 and 0.57 of

@@ -1,6 +1,6 @@
 # Three stalls that nobody could explain
 
-**As it stands:** a lull of 0.3 s lets a valve open again. Hedges back off, subscribers that are behind share their reads of a log's disk, and an accuser does not count time that it lost itself.
+**As it stands:** 0.3 s without requests lets a rate limiter open again. Hedges back off, subscribers that are behind share their reads of a log's disk, and an accuser does not count time that it lost itself.
 The hedges of storage are now [the cursor's](log-cursor.md), and elections are in [failure-detection.md](failure-detection.md). The runs are of [the earlier pipeline](commit-pipeline.md).
 
 [The comparison](loopback.md) left three: the first load after a rest, a thousand nodes at 1,500 saves a second, and the worst

@@ -1,7 +1,7 @@
 # What to do with a bad block
 
-**As it stands:** a damaged or outdated store is set aside, and goes on answering while a fresh one is filled. It is discarded when the fresh one is complete or, if the disk has no room for both,
-on the word of two intact replicas (`storage/aside.rs`). Data that is intact but not understood [stops the node](disk-formats.md).
+**As it stands:** a damaged or outdated store is quarantined, and goes on answering while a fresh one is filled. It is discarded when the fresh one is complete or, if the disk has no room for both,
+on the word of two intact replicas (`storage/quarantine.rs`). Data that is intact but not understood [stops the node](disk-formats.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # A dead server, the logs, and memory
 
-**As it stands:** a dead owner holds back the trim point until its shards have been given to others, if need be to a *stand-in*, or it is declared lost. Logs are never compacted.
+**As it stands:** a dead owner holds back the trim point until its shards have been given to others, if need be to a *fallback server*, or it is declared lost. Logs are never compacted.
 Backups and change feeds can [hold](log-cursor.md) them for a limited time too. Memory is divided into shares that add up (`server/src/memory.rs`), which have replaced the percentages below.
 
 ## What a dead server pins
