@@ -1,18 +1,17 @@
-//! The commands, from founding a cluster to taking a machine out of it.
+//! The first commands that a user meets: `dev`, `init` and `shell`.
 
 use std::{fs, path::Path, process::Stdio, time::Duration};
 
 use ledgerline_cli::local::{Plan, Signal};
-use ledgerline_protocol::status::{Role, Status};
 use rustix::process::{Pid, kill_process, test_kill_process};
-use serde_json::{Value, json};
+use serde_json::Value;
 use tempfile::TempDir;
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
     process::Child,
 };
 
-use crate::{Fixture, LEDGERLINE, command, eventually, increment, run};
+use crate::{Fixture, LEDGERLINE, command, eventually, run};
 
 fn pid(number: u64) -> Pid {
     Pid::from_raw(number as i32).unwrap()
@@ -123,112 +122,4 @@ async fn the_shell_reads_writes_and_fails_loudly() {
     fixture.shell(r"range \xff").await.fails_with(&["system"]);
     assert!(fixture.shell(r"system on; range \xff/").await.output().starts_with(r"\xff/"));
     check("range a f", "c = 3\nd = 4\n").await;
-}
-
-#[tokio::test]
-async fn status_tells_of_a_lost_node_and_of_a_lost_cluster() {
-    let mut fixture = Fixture::start(|plan| plan.nodes = 5).await;
-    let status_json = async |fixture: &Fixture| -> Value {
-        serde_json::from_str(&fixture.run(&["status", "--json"]).await.stdout).unwrap()
-    };
-    eventually(fixture.cluster.wait_for_full_strength()).await;
-    let status = status_json(&fixture).await;
-    assert_eq!([&status["available"], &status["failures_survivable"]], [&json!(true), &json!(2)]);
-    assert!(status["shards_moving"].is_u64());
-    let nodes = status["nodes"].as_array().unwrap();
-    let roles: Vec<_> = nodes.iter().flat_map(|node| node["roles"].as_array().unwrap()).collect();
-    for role in ["coordinator", "controller", "sequencer", "proxy", "resolver", "log", "storage"] {
-        assert!(roles.contains(&&json!(role)), "no {role} in {status:#}");
-    }
-
-    fixture.cluster.node(4).kill();
-    eventually(fixture.cluster.wait_for(|s| s.available && s.failures_survivable == 1)).await;
-    let text = fixture.run(&["status"]).await.output();
-    assert!(text.contains("DEGRADED") && text.contains("1 more machine"), "{text}");
-
-    let impatient = fixture.run(&["status", "--wait", "--timeout", "1s"]).await;
-    assert!(!impatient.success && impatient.stderr.contains("healthy within 1s"), "{impatient:#?}");
-
-    // Two nodes still answer.
-    (2..4).for_each(|index| fixture.cluster.node(index).kill());
-    eventually(fixture.cluster.wait_for(|s| !s.available)).await;
-    let outcome = fixture.run(&["status"]).await;
-    assert!(!outcome.success && outcome.stdout.contains("UNAVAILABLE"), "{outcome:#?}");
-
-    (0..2).for_each(|index| fixture.cluster.node(index).kill());
-    assert_eq!(status_json(&fixture).await["available"], false);
-    assert!(!fixture.run(&["status"]).await.success);
-}
-
-#[tokio::test]
-async fn an_excluded_machine_is_drained_unless_the_cluster_needs_it() {
-    let mut fixture = Fixture::start(|plan| plan.nodes = 6).await;
-    assert_eq!(increment(fixture.cluster.database()).await, 1);
-    fixture.run(&["exclude", "nobody"]).await.fails_with(&["no machine called nobody"]);
-    assert!(!fixture.run(&["exclude", "node-0", "node-1", "node-2", "node-3"]).await.success);
-    fixture.run(&["declare-lost", "node-0"]).await.fails_with(&["is up"]);
-
-    let by_address = fixture.cluster.plan().address(0);
-    let said = fixture.run(&["exclude", by_address.as_str()]).await.output();
-    assert!(said.contains("safe to remove node-0"), "{said}");
-    (0..3).for_each(|index| fixture.cluster.node(index).kill());
-    assert_eq!(increment(fixture.cluster.database()).await, 2);
-
-    fixture.run(&["include", "node-0"]).await.output();
-    let counts =
-        fixture.run(&["configure", "--proxies", "2", "--resolvers", "auto"]).await.output();
-    assert_eq!(counts, "proxies    2\nresolvers  auto\nlog teams  auto\n");
-}
-
-#[tokio::test]
-async fn a_frozen_machine_cannot_be_declared_lost() {
-    let mut fixture = Fixture::start(|plan| plan.nodes = 5).await;
-    let declare = ["declare-lost", "--yes", "node-4"];
-    fixture.cluster.node(4).signal(Signal::STOP);
-    eventually(fixture.cluster.wait_for(|s| s.available && s.failures_survivable == 1)).await;
-    fixture.run(&declare).await.fails_with(&["still running"]);
-    fixture.cluster.node(4).kill();
-    assert!(fixture.run(&declare).await.output().contains("is lost"));
-}
-
-#[tokio::test]
-async fn a_machine_that_a_new_controller_has_never_heard_from_can_be_named() {
-    let mut fixture = Fixture::start(|plan| plan.nodes = 7).await;
-    let status = eventually(fixture.cluster.wait_for(|s| s.failures_survivable == 2)).await;
-    let with = |role| status.nodes.iter().position(|node| node.roles.contains(&role)).unwrap();
-    let dead = [with(Role::Controller), with(Role::Distributor)];
-    dead.iter().for_each(|&index| fixture.cluster.node(index).kill());
-    let has_forgotten = |s: &Status| s.available && s.nodes.len() < status.nodes.len();
-    eventually(fixture.cluster.wait_for(has_forgotten)).await;
-    fixture.run(&["exclude", "--no-wait", &format!("node-{}", dead[0])]).await.output();
-}
-
-#[tokio::test]
-async fn nodes_restart_in_turn_without_an_error_or_a_lost_commit() {
-    let Fixture { cluster, _dir } = &mut Fixture::start(|plan| plan.nodes = 5).await;
-    let database = cluster.database().clone();
-    let count = async {
-        for expected in 1.. {
-            assert_eq!(increment(&database).await, expected);
-        }
-    };
-    let restart = async {
-        for index in 0..5 {
-            assert!(eventually(cluster.node(index).stop()).await.success());
-            eventually(cluster.restart(index)).await.unwrap();
-            eventually(cluster.wait_for_full_strength()).await;
-        }
-    };
-    ledgerline_runtime::race(count, restart).await;
-}
-
-#[tokio::test]
-async fn status_is_not_healthy_while_a_disk_is_nearly_full() {
-    // With three times the reserve free, commits still go on.
-    let free = rustix::fs::statvfs(std::env::temp_dir()).unwrap();
-    let reserve = format!("--disk-reserve={}", free.f_bavail * free.f_frsize / 3);
-    let fixture = Fixture::start(|plan| plan.node_arguments.push(reserve)).await;
-    eventually(fixture.cluster.wait_for_full_strength()).await;
-    let text = fixture.run(&["status"]).await.output();
-    assert!(text.contains("DEGRADED") && text.contains("is nearly full"), "{text}");
 }

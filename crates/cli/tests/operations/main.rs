@@ -14,12 +14,14 @@ mod formats;
 mod foundings;
 mod hostile_port;
 mod import;
+mod machines;
 mod mistakes;
 mod monitoring;
 mod odd_requests;
 mod package;
 mod round_trip;
 mod startup;
+mod status;
 mod upgrade;
 mod zones;
 

@@ -1,8 +1,11 @@
 //! The client against a fake cluster, on virtual time. The simulator runs it against the real
 //! roles; these tests stage one situation each, and compare it with a plain model.
 
+mod background;
 mod errors;
-mod failures;
+mod failing_pipeline;
+mod failing_storage;
 mod fake_cluster;
+mod helpers;
 mod read_cache;
 mod read_your_writes;
