@@ -1,6 +1,6 @@
 # Machines that are slow, and not dead
 
-**As it stands:** a node measures its own stalls, and loses its roles if it is starved while most machines are not. [failure-detection.md](failure-detection.md) has the present design. False alarms, famines
+**As it stands:** a node measures its own stalls, and loses its roles if it is starved while most machines are not. [failure-detection.md](failure-detection.md) has the present design. The rules for false alarms, general CPU throttling
 and sitting still are gone, and seeds 601 and 670 pass.
 
 One overload run on a starved machine had 9 recoveries and 21% goodput ([admission.md](admission.md)). The aim: when detection
