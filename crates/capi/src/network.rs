@@ -50,7 +50,7 @@ pub fn is_current_thread() -> bool {
 pub struct Network {
     pub tokio: Handle,
     pub tasks: Tasks,
-    /// Waits here for the thread that will run it.
+    /// The event loop, which waits here for the thread that will run it.
     event_loop: Mutex<Option<Runtime>>,
     stopped: SetOnce<()>,
     hooks: Mutex<Vec<Hook>>,

@@ -44,7 +44,7 @@ pub struct Session {
     progress: Progress,
     /// Below API version 700, a commit forgets its read version. This gives the next one.
     after_commit: Option<Transaction>,
-    /// From a call that cannot return an error. The attempt's later calls return it instead.
+    /// The error of a call that cannot return one. The attempt's later calls return it instead.
     deferred: Result<()>,
 }
 

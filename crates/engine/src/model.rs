@@ -95,12 +95,12 @@ impl ModelDisk {
     }
 
     /// Closes the engine and loses the newest of the writes that are not durable. Any random
-    /// number will do for `luck`, which picks how many survive; with 0, none does.
-    pub fn crash(&self, luck: u64) {
+    /// number will do for `random`, which picks how many survive; with 0, none does.
+    pub fn crash(&self, random: u64) {
         let mut disk = self.0.borrow_mut();
-        let survivors = luck % (disk.unsynced.len() as u64 + 1);
+        let survivors = random % (disk.unsynced.len() as u64 + 1);
         disk.close(survivors as usize);
-        disk.quarantine.iter().for_each(|quarantine| quarantine.crash(luck));
+        disk.quarantine.iter().for_each(|quarantine| quarantine.crash(random));
     }
 
     /// An independent disk that holds what is durable on this one now.

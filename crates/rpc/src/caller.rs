@@ -101,7 +101,7 @@ impl Rpc {
         Self::new(self.runtime().clone(), self.cluster_identity().cluster)
     }
 
-    /// Keep the result to spare a hot path the lookup.
+    /// The peer at `address`. Keep the result to spare a hot path the lookup.
     pub fn peer(&self, address: &Address) -> Peer {
         let mut peers = self.peers.lock();
         let peer = peers.entry(address.clone()).or_insert_with(|| {
@@ -246,7 +246,7 @@ pub(crate) struct Calls {
     pub failure: Option<RpcError>,
     last_id: u64,
     silent_ticks: u32,
-    /// Since the last tick.
+    /// How many times something has arrived since the last tick.
     arrivals: u64,
     /// Nothing has arrived since the last request, even if its caller has given up. Such a
     /// connection may be deep in TCP's back-off, and of no use long after the network has healed.
@@ -267,7 +267,7 @@ impl Calls {
 /// What has arrived for one call or stream.
 #[derive(Default)]
 pub(crate) struct Slot {
-    /// Apart from the rest, so that a plain call allocates nothing.
+    /// The first reply, apart from the rest, so that a plain call allocates nothing.
     first: Option<Bytes>,
     rest: VecDeque<Bytes>,
     pub end: Option<RpcError>,
@@ -312,7 +312,8 @@ impl Connection {
         }
     }
 
-    /// Call it under the peer's lock, so that no request overtakes it.
+    /// Tells the callee our founding. Call it under the peer's lock, so that no request overtakes
+    /// it.
     fn name_founding(&self, cluster_identity: &ClusterIdentity) {
         if !self.has_named_founding.load(Relaxed)
             && let Some(founding) = cluster_identity.founding()

@@ -44,7 +44,7 @@ pub(crate) enum Kind {
     Reply,
     /// There will be no reply, or no more.
     End,
-    /// With a reason. Under id zero, for the whole connection.
+    /// A refusal, with its reason. Under id zero, it is for the whole connection.
     Refuse,
     /// The caller's founding, for all frames from here on.
     Founding,
@@ -66,7 +66,8 @@ impl Kind {
     }
 }
 
-/// Its layout must never change, or old and new builds could not tell each other why they differ.
+/// The first frame of a connection. Its layout must never change, or old and new builds could not
+/// tell each other why they differ.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Hello {
     /// The oldest version that the caller speaks. The frame's id is how many newer ones it does.
@@ -137,7 +138,8 @@ pub(crate) fn invalid(what: &str) -> io::Error {
 pub(crate) struct FrameReader<R> {
     socket: R,
     buffer: BytesMut,
-    /// Follows the traffic, so that a quiet connection holds little memory.
+    /// How much to read at once. It follows the traffic, so that a quiet connection holds little
+    /// memory.
     read_bytes: usize,
     lease: Lease,
 }

@@ -2,7 +2,7 @@
 //! begun to arrive, in replies that are not read, and in being open at all.
 //!
 //! At the bound we hang up on one caller rather than make all wait, since whoever holds the memory
-//! may never let go. First to go are frames that have dawdled. Next is the client that holds most,
+//! may never let go. First to go are frames that arrive too slowly. Next is the client that holds most,
 //! and of its connections the largest, or of equal ones the newest, so that of many large commits
 //! some finish. Callers that have sent a *vital* request, whose loss would cost a recovery, go last.
 //!
@@ -24,8 +24,8 @@ use parking_lot::Mutex;
 
 use crate::{CallerId, Quota, time_slice::TimeSlice};
 
-const DAWDLING: Duration = Duration::from_secs(2);
-const VITAL_DAWDLING: Duration = Duration::from_secs(10);
+const FRAME_TIME_MAX: Duration = Duration::from_secs(2);
+const VITAL_FRAME_TIME_MAX: Duration = Duration::from_secs(10);
 /// The bound may be passed by this part of it between audits.
 const AUDITS_IN_THE_BOUND: usize = 8;
 /// About what an idle connection with TLS takes. Clients' connections have a bound of their own.
@@ -168,7 +168,7 @@ fn excess(mut holdings: Vec<(CallerId, Holding)>, bytes_max: usize) -> Vec<Calle
     let mut ranked = Vec::from_iter(holdings.iter().map(|(caller, holding)| {
         let held = by_client.entry(caller.client).or_default();
         *held += size(holding);
-        let allowed = if holding.is_vital { VITAL_DAWDLING } else { DAWDLING };
+        let allowed = if holding.is_vital { VITAL_FRAME_TIME_MAX } else { FRAME_TIME_MAX };
         ((holding.frame_age > allowed, !holding.is_vital, *held), *caller, holding.bytes)
     }));
     ranked.sort_unstable();
@@ -198,7 +198,7 @@ mod tests {
     }
 
     #[test]
-    fn dawdlers_go_first_then_the_largest_then_the_newest() {
+    fn slow_frames_go_first_then_the_largest_then_the_newest() {
         assert_eq!(victims(&[(0, 500, 600, 0)]), [0; 0], "a frame that is alone may be any size");
         assert_eq!(victims(&[(0, 40, 50, 5), (0, 40, 90, 0), (0, 40, 90, 0)]), [0]);
         assert_eq!(victims(&[(0, 40, 90, 0), (0, 40, 90, 0), (0, 30, 35, 0)]), [1]);

@@ -23,7 +23,7 @@ impl Lease {
         Self { end: None, is_brief: trust == Trust::Client }
     }
 
-    /// Begins, unless it is running or a buffer of this size needs none.
+    /// Begins the lease, unless it is running or a buffer of this size needs none.
     pub fn cover(&mut self, runtime: &Runtime, bytes: usize) {
         if bytes > FREE_BYTES_MAX && self.end.is_none() {
             let end = if self.is_brief { Box::pin(async {}) } else { runtime.sleep(LENGTH) };

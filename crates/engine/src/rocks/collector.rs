@@ -20,7 +20,7 @@ const SWEPT_FOR_EACH_WRITTEN: u64 = 6;
 const DEBT_LAP_DIVISOR: u64 = 6;
 /// Beyond this ratio of files to live data, as after a large clear, the sweep hurries unasked.
 const SPACE_RATIO_MAX: f64 = 1.45;
-/// When it has no need to hurry, it rests this many times as long as a step took.
+/// When the collector has no need to hurry, it rests this many times as long as a step took.
 const IDLE_REST_FACTOR: u32 = 30;
 const REST_MAX: Duration = Duration::from_secs(1);
 
@@ -30,7 +30,8 @@ pub(super) struct Collector {
 }
 
 struct State {
-    /// After a failure, what the writer knows may differ from the disk, so it is dropped.
+    /// The writer, or the error that ended it. After a failure, what it knows may differ from the
+    /// disk.
     writer: Result<Writer>,
     /// How far the sweep is behind the writes.
     debt_bytes: u64,

@@ -18,8 +18,8 @@ mod collector;
 mod deleter;
 mod folder;
 mod footprint;
+mod hit_rate;
 mod index;
-mod odds;
 mod pool;
 mod store;
 mod sweep;
@@ -38,7 +38,7 @@ use rust_rocksdb::{ErrorKind, ReadOptions, ReadTier};
 use self::budget::Budget;
 use self::folder::Slot;
 pub use self::footprint::Footprint;
-use self::odds::Odds;
+use self::hit_rate::HitRate;
 use self::pool::Pool;
 use self::store::{Condition, Store};
 use crate::{Batch, Cached, Direction, Engine, EngineError, Limit, Pending, Result, Rows, Visitor};
@@ -51,7 +51,7 @@ pub struct RocksEngine {
     /// One thread, so that opening waits for a write that its caller has given up on.
     writer: Arc<Pool>,
     cache_only: ReadOptions,
-    odds: Odds,
+    hit_rate: HitRate,
 }
 
 impl RocksEngine {
@@ -72,7 +72,7 @@ impl RocksEngine {
             urgent_readers: Arc::new(Pool::new("engine-urgent", budget.reader_threads())),
             writer: Arc::new(Pool::new("engine-write", 1)),
             cache_only: index::read_options(ReadTier::BlockCache),
-            odds: Odds::default(),
+            hit_rate: HitRate::default(),
         }
     }
 
@@ -92,10 +92,10 @@ impl RocksEngine {
     fn run_inline<T>(&self, job: impl FnOnce(&Store) -> Result<Cached<T>>) -> Result<Cached<T>> {
         let store = self.own.store.try_read().ok_or(EngineError::Closed)?;
         let store = store.as_ref().ok_or(EngineError::Closed)?;
-        if !self.odds.is_worth_trying() {
+        if !self.hit_rate.is_worth_trying() {
             return Ok(Cached::Cold);
         }
-        job(store).inspect(|found| self.odds.record(found))
+        job(store).inspect(|found| self.hit_rate.record(found))
     }
 }
 
@@ -123,7 +123,7 @@ impl Engine for RocksEngine {
             urgent_readers: self.urgent_readers.clone(),
             writer: self.writer.clone(),
             cache_only: index::read_options(ReadTier::BlockCache),
-            odds: Odds::default(),
+            hit_rate: HitRate::default(),
         });
         let quarantine = self.quarantine.clone();
         let exists = self.writer.run(move || Ok(!quarantine.all_quarantined()?.is_empty()));

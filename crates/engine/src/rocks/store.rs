@@ -50,7 +50,7 @@ impl Store {
         let deleter = Deleter::start()?;
         let mut options = index::options(budget);
         options.add_event_listener(deleter.for_tables());
-        options.add_event_listener(Tidier(tidy));
+        options.add_event_listener(AfterJob(tidy));
         options.set_disable_auto_compactions(condition == Condition::Damaged);
         options.create_if_missing(condition == Condition::Sound);
         let (db, is_full) = match DB::open(&options, path).map_err(EngineError::from) {
@@ -210,9 +210,9 @@ fn foreign() -> EngineError {
     EngineError::Io("the store has the layout of another release".into())
 }
 
-struct Tidier(fn());
+struct AfterJob(fn());
 
-impl EventListener for Tidier {
+impl EventListener for AfterJob {
     fn on_flush_completed(&self, _: &FlushJobInfo) {
         self.0();
     }

@@ -29,7 +29,7 @@ pub(super) struct Sweep {
 
 /// What victims are chosen by, in bytes.
 pub(super) struct Room {
-    /// The index's and the values'.
+    /// The live bytes of the index and the values.
     pub live: u64,
     pub garbage_min: u64,
     pub free_on_disk: u64,

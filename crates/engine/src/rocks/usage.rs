@@ -18,7 +18,7 @@ use super::index::{self, Changes, FILE_PREFIX, SAMPLE_PREFIX};
 use super::values::{FileNumber, Pointer};
 use crate::{EngineError, Result};
 
-/// A file's live share is then known to about 6%.
+/// With this many samples, a file's live share is known to about 6%.
 const SAMPLES_IN_A_FILE: u64 = 64;
 /// What a file costs merely by existing, so that tiny ones are merged.
 const FILE_OVERHEAD_BYTES: u64 = 64 << 10;
@@ -37,13 +37,14 @@ pub(super) struct Usage {
 
 #[derive(Default)]
 pub(super) struct FileUsage {
-    /// Its durable length.
+    /// The file's durable length.
     pub bytes: u64,
-    /// The same without padding.
+    /// The file's durable length without padding.
     record_bytes: u64,
-    /// Has all its keys.
+    /// A range that has all the file's keys.
     pub keys: Range<Vec<u8>>,
-    /// Of all its samples, live or not. The next is taken when the records get that far.
+    /// The weight of all the file's samples, live or not. The next is taken when the records get
+    /// that far.
     weight: u64,
     live_weight: u64,
     /// Of a victim: where the sweep will have moved its last live value.

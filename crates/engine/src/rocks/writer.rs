@@ -33,7 +33,7 @@ const EMPTIED_SHARE_MAX: f64 = 0.04;
 pub(super) struct Writer {
     usage: Usage,
     sweep: Sweep,
-    /// By [`Origin`].
+    /// The value files that are growing, by [`Origin`].
     heads: [Option<Head>; 2],
     next_file: FileNumber,
     /// Empty files and their lengths, until the index is durable without them.
@@ -53,7 +53,7 @@ struct Head {
     bytes_max: u64,
 }
 
-/// In bytes, with the index counted as live.
+/// The store's disk space in bytes, with the index counted as live.
 #[derive(Clone, Copy)]
 pub(super) struct Space {
     pub live: u64,

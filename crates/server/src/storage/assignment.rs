@@ -130,7 +130,7 @@ impl Shards {
     }
 
     /// Goes by each new assignment, until there has been nothing to hold for a while.
-    pub async fn obey(&self, latest: &Signal<Option<Assignment>>) -> Ending {
+    pub async fn follow_assignments(&self, latest: &Signal<Option<Assignment>>) -> Ending {
         // Transactions under way may still read what has been dropped.
         let linger = Duration::from_micros(self.shared.host.settings.window_versions / 5);
         loop {

@@ -130,7 +130,7 @@ impl<'s> Follower<'s> {
                 }
             };
             let last = entries.last().expect("the cursor has no end");
-            self.suffer_drill(last.batch_id.version).await;
+            self.delay_for_drill(last.batch_id.version).await;
             let mut applied = 0;
             for (index, entry) in entries.iter().enumerate() {
                 self.count_traffic(entry);
@@ -147,7 +147,7 @@ impl<'s> Follower<'s> {
     }
 
     /// Waits until `version` is as late as a drill asks for. Versions keep time in microseconds.
-    async fn suffer_drill(&self, version: Version) {
+    async fn delay_for_drill(&self, version: Version) {
         let Host { runtime, storage_lag, .. } = &*self.shared.host;
         let (lag, now) = (storage_lag.get(), runtime.now());
         if lag.is_zero() {

@@ -157,7 +157,7 @@ impl Storage {
         Some([parked, cold, ("storage_window_bytes", server.shared.store.borrow().window.bytes())])
     }
 
-    /// Whether it is still opening, or refuses readers for lack of their versions.
+    /// Whether storage is still opening, or refuses readers for lack of their versions.
     pub fn is_behind(&self) -> bool {
         match self.server() {
             Ok(server) => server.reads.is_behind(),
@@ -257,21 +257,21 @@ impl Storage {
     async fn run(self: Rc<Self>) {
         let mut may_found = true;
         loop {
-            let quarantine = self.persevere(|| self.engine.quarantine()).await;
+            let quarantine = self.retry_forever(|| self.engine.quarantine()).await;
             let new = || self.server().ok();
             let ending = race(
                 self.quarantine.keep(quarantine, &new),
-                self.serve_until_spoiled(&mut may_found),
+                self.serve_until_unusable(&mut may_found),
             )
             .await;
             tracing::warn!(reason = %ending, "storage quarantines its store, and starts afresh");
             self.quarantine.expect_store();
-            self.persevere(|| self.engine.put_in_quarantine()).await;
+            self.retry_forever(|| self.engine.put_in_quarantine()).await;
         }
     }
 
     /// Starts one server after another, until the engine holds something that none can go on from.
-    async fn serve_until_spoiled(&self, may_found: &mut bool) -> Ending {
+    async fn serve_until_unusable(&self, may_found: &mut bool) -> Ending {
         loop {
             let (Ok(ending) | Err(ending)) = self.live(*may_found).await;
             let error =
@@ -281,7 +281,7 @@ impl Storage {
             match &ending {
                 Ending::Emptied => {
                     probe("storage: gave up its last shard");
-                    self.persevere(|| self.engine.wipe()).await;
+                    self.retry_forever(|| self.engine.wipe()).await;
                     continue;
                 }
                 Ending::Trimmed => {
@@ -301,8 +301,8 @@ impl Storage {
         }
     }
 
-    /// For when no server is running.
-    async fn persevere<T>(&self, attempt: impl Fn() -> Pending<T>) -> T {
+    /// Repeats an operation on the engine until it succeeds. Only for when no server is running.
+    async fn retry_forever<T>(&self, attempt: impl Fn() -> Pending<T>) -> T {
         loop {
             match attempt().await {
                 Ok(done) => return done,

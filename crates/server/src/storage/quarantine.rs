@@ -57,7 +57,7 @@ pub struct Quarantine {
     database: Database,
     /// The engine of the new store, which keeps the old ones.
     engine: Rc<Cache>,
-    /// Only asked how full it is.
+    /// The node's disk, which is only asked how full it is.
     disk: Arc<dyn Disk>,
     assignment: Signal<Option<Assignment>>,
     /// Set while the disk has no room for more beside the old store.
@@ -69,8 +69,9 @@ enum State {
     None,
     Opening,
     Serving(Rc<Server>),
-    /// It cannot be opened, or the logs no longer reach back to it. A person might still save it.
-    Mute,
+    /// The old store cannot be opened, or the logs no longer reach back to it. A person might still
+    /// save it.
+    Unreadable,
 }
 
 /// Gives the server of the new store, while there is one.
@@ -92,12 +93,12 @@ impl Quarantine {
         if let State::Serving(server) = &*self.state.borrow() { Some(server.clone()) } else { None }
     }
 
-    /// Whether it is not known yet what the old store holds.
+    /// Whether it is still unknown what the old store holds.
     pub fn is_opening(&self) -> bool {
         matches!(*self.state.borrow(), State::Opening)
     }
 
-    /// For just before a store is put in quarantine.
+    /// Call this just before a store is put in quarantine.
     pub fn expect_store(&self) {
         self.state.replace(State::Opening);
     }
@@ -122,9 +123,9 @@ impl Quarantine {
             if let Ok(Some(metadata)) = engine.open().await {
                 _ = load_manifest(&self.host.halt, &metadata).await;
             }
-            let needless = race(self.rebuilt(new), self.vouched_for());
+            let needless = race(self.rebuilt(new), self.confirmed_by_others());
             race(needless, race(self.watch_free_space(), self.serve(&engine))).await;
-            self.state.replace(State::Mute);
+            self.state.replace(State::Unreadable);
             while self.engine.discard_quarantined().await.is_err() {
                 self.host.runtime.sleep(DISK_RETRY_AFTER).await;
             }
@@ -140,19 +141,20 @@ impl Quarantine {
         // A founder holds all the keys from the start, but as they were before the first commit.
         let present = cursor::watermark(&self.host).await;
         let first = self.assignment.wait_for(Clone::clone).await;
-        // It only shrinks, so that shards which keep arriving cannot put off the end for ever.
-        let mut owed = RangeSet::clone(&first.ranges);
+        // The set of ranges to wait for only shrinks, so that shards which keep arriving cannot put
+        // off the end for ever.
+        let mut awaited = RangeSet::clone(&first.ranges);
         loop {
             if let Some(latest) = self.assignment.get() {
-                owed = owed.without(owed.without(latest.ranges.ranges()).ranges());
+                awaited = awaited.without(awaited.without(latest.ranges.ranges()).ranges());
             }
             let holds_all = |server: Rc<Server>| {
                 let durable = server.persister.safely_held();
                 server.shared.check_engine().is_ok()
                     && durable.position >= present
-                    && owed.without(durable.held.ranges()).is_empty()
+                    && awaited.without(durable.held.ranges()).is_empty()
             };
-            if owed.is_empty() || new().is_some_and(holds_all) {
+            if awaited.is_empty() || new().is_some_and(holds_all) {
                 return;
             }
             self.host.runtime.sleep(LOOK_EVERY).await;
@@ -171,10 +173,10 @@ impl Quarantine {
         }
     }
 
-    async fn vouched_for(&self) {
+    async fn confirmed_by_others(&self) {
         loop {
             self.is_copying_halted.wait_until(|is_halted| *is_halted).await;
-            // All of it, since the new store may itself be quarantined meanwhile.
+            // Check the whole assignment, since the new store may itself be quarantined meanwhile.
             let assignment = self.assignment.wait_for(Clone::clone).await;
             let ranges = futures::stream::iter(assignment.ranges.ranges());
             if ranges.all(|range| self.others_can_read(range.clone())).await {
@@ -198,7 +200,7 @@ impl Quarantine {
         range.is_empty()
     }
 
-    /// The key up to which two others have read.
+    /// The key up to which two other servers have read `range`.
     async fn others_read_start_of(&self, range: &KeyRange) -> Option<Key> {
         let job = self.database.run(|tx| copy::look_up(tx, range.clone())).await.ok()??;
         let request = Digest { version: job.version, range: job.range };
@@ -217,7 +219,7 @@ impl Quarantine {
         let mut last = None;
         loop {
             let (Ok(ending) | Err(ending)) = self.live(engine).await;
-            let has_served = matches!(self.state.replace(State::Mute), State::Serving(_));
+            let has_served = matches!(self.state.replace(State::Unreadable), State::Serving(_));
             if last.replace(ending.to_string()) != last {
                 tracing::warn!(reason = %ending, "storage cannot serve what it has quarantined");
             }

@@ -75,8 +75,11 @@ impl Server {
         shared.store.borrow_mut().stagger(shared.host.runtime.random_fraction());
         let copier = Copier::new(shared.clone(), shards.clone(), is_copying_halted);
         self.tasks.spawn(copier.run(database.clone()));
-        race(race(shared.corruption(), shards.obey(assignment)), self.keep_up(database, on_disk))
-            .await
+        race(
+            race(shared.corruption(), shards.follow_assignments(assignment)),
+            self.keep_up(database, on_disk),
+        )
+        .await
     }
 
     /// Only follows the logs and writes the engine: it neither copies nor drops ranges.
@@ -94,7 +97,7 @@ impl Server {
         let store = self.shared.store.borrow();
         let (reads_per_second, written_bytes_per_second) =
             self.shared.traffic.borrow_mut().totals();
-        let (read_age_min, is_refusing_reads) = self.reads.strain();
+        let (read_age_min, is_refusing_reads) = self.reads.pressure();
         StorageReport {
             read_age_min,
             is_refusing_reads,

@@ -27,13 +27,14 @@ pub struct Watches {
 
 #[derive(Default)]
 struct Groups {
-    /// The armed ones, by whether their keys exist. A range clear cannot change an absent key.
+    /// The armed groups, by whether their keys exist. A range clear cannot change an absent key.
     present: BTreeMap<Key, Weak<Group>>,
     absent: BTreeMap<Key, Weak<Group>>,
     touched: VecDeque<Weak<Group>>,
 }
 
-/// Lives for as long as a watch is in it, and is never armed again once it has been woken.
+/// The watches of one key and value. A group lives for as long as a watch is in it, and is never
+/// armed again once it has been woken.
 struct Group {
     key: Key,
     value: Option<Value>,
@@ -59,7 +60,8 @@ impl Watches {
         touched.extend(present.remove(key).into_iter().chain(absent.remove(key)));
     }
 
-    /// Says whether it got to the end. If not, the same call goes on from there.
+    /// Marks the groups in a cleared range. Says whether it got to the end. If not, the same call
+    /// goes on from there.
     pub fn on_clear(&self, range: Range<&[u8]>, work: &mut Work) -> bool {
         let Groups { present, touched, .. } = &mut *self.groups.borrow_mut();
         let bounds = || Key::copy_from_slice(range.start)..Key::copy_from_slice(range.end);
@@ -100,7 +102,7 @@ impl Watches {
         groups.filter_map(|group| group.upgrade()).for_each(|group| group.is_woken.set(true));
     }
 
-    /// For a watch whose key has been seen to have its value, at a version that is still readable.
+    /// Adds a watch whose key has been seen to have its value, at a version that is still readable.
     pub fn join(
         &self,
         Watch { key, value, .. }: &Watch,

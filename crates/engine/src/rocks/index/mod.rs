@@ -27,7 +27,8 @@ pub(super) const FILE_PREFIX: &[u8] = b"\xff\xff\xfff";
 pub(super) const LAYOUT_KEY: &[u8] = b"\xff\xff\xffl";
 pub(super) const SWEEP_KEY: &[u8] = b"\xff\xff\xffp";
 pub(super) const SAMPLE_PREFIX: &[u8] = b"\xff\xff\xffs";
-/// The first layout had no such row, and no value files.
+/// The value of the row that names the store's layout. The first layout had no such row, and no
+/// value files.
 pub(super) const LAYOUT: &[u8] = &[2];
 
 const INLINE: u8 = 0;

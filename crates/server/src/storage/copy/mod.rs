@@ -69,10 +69,10 @@ struct Claims {
 pub struct Job {
     pub range: KeyRange,
     pub shard: Shard,
-    /// The version at which the map said so.
+    /// The version at which the shard map was read.
     pub version: Version,
     /// The server that is to start the shard empty, because an operator has written it off.
-    pub heir: Option<NodeId>,
+    pub new_owner: Option<NodeId>,
 }
 
 pub struct Copier {
@@ -80,7 +80,7 @@ pub struct Copier {
     shards: Rc<Shards>,
     claims: RefCell<Claims>,
     silent: Silent,
-    /// Nothing is copied while it is set.
+    /// Nothing is copied while this is set.
     is_halted: Signal<bool>,
 }
 
@@ -143,8 +143,8 @@ impl Copier {
         self.shared.changed.set(());
     }
 
-    /// The best first. Destinations come after owners, and this node is among them: it may have the
-    /// range in a store that it has quarantined.
+    /// The servers to copy from, the best first. Destinations come after owners, and this node is
+    /// among them: it may have the range in a store that it has quarantined.
     fn sources(&self, shard: &Shard) -> VecDeque<Address> {
         let address = |replica: &Replica| replica.address.clone();
         let mut sources: Vec<_> = shard.assignees().map(address).collect();
@@ -167,7 +167,7 @@ impl Copier {
     ///
     /// Each source may have a bad block in a different part of one chunk. So after a failure it
     /// asks for one row, and gives up only when no source has that.
-    async fn copy_range(&self, Job { range, shard, heir, .. }: Job) -> bool {
+    async fn copy_range(&self, Job { range, shard, new_owner, .. }: Job) -> bool {
         self.shared.between_entries().await;
         // The stream carries all that is assigned, and a copy is cancelled when it no longer is.
         if self.shards.assigned().max_over(&range).is_none() {
@@ -186,7 +186,7 @@ impl Copier {
             let Some(request) = self.shared.store.borrow_mut().next_fetch(&range, bytes_max) else {
                 return false;
             };
-            let chunk = if heir == Some(self.shared.host.info.id) {
+            let chunk = if new_owner == Some(self.shared.host.info.id) {
                 Some(Chunk {
                     version: request.version,
                     range: request.range.clone(),
@@ -259,11 +259,14 @@ pub async fn look_up(tx: Transaction, wanted: KeyRange) -> ledgerline_client::Re
     let version = tx.read_version().await?;
     let shard = page.rows.first().and_then(|(_, value)| Shard::decode(value).ok());
     let Some(shard) = shard else { return Ok(None) };
-    let heir = heir_of(&tx, &shard).await?;
-    Ok(shard.range.intersection(&wanted).map(|range| Job { range, shard, version, heir }))
+    let new_owner = new_owner_of(&tx, &shard).await?;
+    Ok(shard.range.intersection(&wanted).map(|range| Job { range, shard, version, new_owner }))
 }
 
-async fn heir_of(tx: &Transaction, shard: &Shard) -> ledgerline_client::Result<Option<NodeId>> {
+async fn new_owner_of(
+    tx: &Transaction,
+    shard: &Shard,
+) -> ledgerline_client::Result<Option<NodeId>> {
     let [owner] = &shard.owners[..] else { return Ok(None) };
     let named = tx.get(shard_map::written_off_key(&shard.range.begin)).await?;
     let named = named.and_then(|value| shard_map::decode_number(&value).ok());

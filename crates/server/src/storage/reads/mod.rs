@@ -29,7 +29,7 @@ use crate::storage::window::{Progress, Scan};
 /// A read is parked only if its version is this close. It is generous because an idle cluster's
 /// batches are a quarter of a second apart, and a recovery's may be more.
 const PARK_VERSIONS_MAX: u64 = VERSIONS_PER_SECOND / 2;
-/// Parked reads are refused after one to two of these.
+/// Parked reads are refused after one to two such ticks.
 const PARK_TICK: Duration = Duration::from_millis(15);
 const PARKED_MAX: usize = 20_000;
 /// Those not answered in this time become tasks, between which the node does other work.
@@ -47,7 +47,7 @@ const COLD_BYTES_MAX: RangeInclusive<usize> = 6 << 20..=12 << 20;
 /// Cold gets that arrive together share a trip to the engine's threads, up to this many.
 const COLD_GETS_IN_A_GROUP: usize = 24;
 
-const STRAIN_INTERVAL: Duration = Duration::from_millis(80);
+const PRESSURE_INTERVAL: Duration = Duration::from_millis(80);
 
 const SCAN_BYTES_MAX: usize = 1 << 20;
 const SCAN_ROWS_MAX: usize = 10_000;
@@ -64,7 +64,7 @@ pub struct Reads {
     cold_bytes: RefCell<Quota>,
     /// Paused scans take their steps one at a time, so other tasks wait for one step at most.
     stepping: Mutex<()>,
-    strain: Cell<Strain>,
+    pressure: Cell<ReadPressure>,
     /// Buffers that inline reads reuse.
     value: RefCell<Vec<u8>>,
     rows: RefCell<Rows>,
@@ -72,7 +72,7 @@ pub struct Reads {
 
 /// What reads have met with since some moment, and in the interval before.
 #[derive(Clone, Copy, Default)]
-struct Strain {
+struct ReadPressure {
     since: Instant,
     age_versions_min: Option<u64>,
     any_refused: bool,
@@ -90,7 +90,7 @@ impl Reads {
             cold_gets: RefCell::default(),
             cold_bytes: RefCell::default(),
             stepping: Mutex::default(),
-            strain: Cell::default(),
+            pressure: Cell::default(),
             value: RefCell::default(),
             rows: RefCell::default(),
         }
@@ -110,16 +110,16 @@ impl Reads {
         self.still_lacks(wanted).then_some(since)
     }
 
-    /// Ends once one does.
+    /// Ends once a reader wants a version that is not applied.
     pub async fn wants_more(&self) {
         self.wanted.wait_until(|wanted| self.still_lacks(*wanted)).await;
     }
 
     pub fn on_read(self: &Rc<Self>, read: Read) {
         let age = self.shared.store.borrow().applied().version.since(read.version());
-        self.strain.update(|strain| Strain {
-            age_versions_min: Some(strain.age_versions_min.map_or(age, |least| least.min(age))),
-            ..strain
+        self.pressure.update(|pressure| ReadPressure {
+            age_versions_min: Some(pressure.age_versions_min.map_or(age, |least| least.min(age))),
+            ..pressure
         });
         match self.admit(&read) {
             Ok(()) => self.answer(read),
@@ -161,17 +161,17 @@ impl Reads {
     }
 
     /// The least age of a recent read, and whether any was refused for want of disk.
-    pub fn strain(&self) -> (Duration, bool) {
-        let (strain, now) = (self.strain.get(), self.shared.host.runtime.now());
-        if now - strain.since >= STRAIN_INTERVAL {
-            let age = strain.age_versions_min.unwrap_or(0) as f64 / VERSIONS_PER_SECOND as f64;
-            let before = (Duration::from_secs_f64(age), strain.any_refused);
-            self.strain.set(Strain { since: now, before, ..Strain::default() });
+    pub fn pressure(&self) -> (Duration, bool) {
+        let (pressure, now) = (self.pressure.get(), self.shared.host.runtime.now());
+        if now - pressure.since >= PRESSURE_INTERVAL {
+            let age = pressure.age_versions_min.unwrap_or(0) as f64 / VERSIONS_PER_SECOND as f64;
+            let before = (Duration::from_secs_f64(age), pressure.any_refused);
+            self.pressure.set(ReadPressure { since: now, before, ..ReadPressure::default() });
         }
-        self.strain.get().before
+        self.pressure.get().before
     }
 
-    /// Whether it refuses readers at once for lack of their versions.
+    /// Whether the server refuses readers at once for lack of their versions.
     pub fn is_behind(&self) -> bool {
         self.wanted_since()
             .is_some_and(|since| self.shared.host.runtime.now() - since >= LAG_SERIOUS)
@@ -221,8 +221,9 @@ impl Reads {
                 let scan = Scan::new(range, Direction::Forward, version, limit);
                 self.scan(scan.skipping_caches(), read);
             }
-            // It is no traffic, or moving a shard would make it look hot. And the engine's threads
-            // do the reading, so that clients neither wait for it nor lose their pages to it.
+            // A copy's fetch does not count as traffic, or moving a shard would make it look hot.
+            // And the engine's threads do the reading, so that clients neither wait for it nor lose
+            // their pages to it.
             Read::Fetch(Fetch { version, ref range, reverse, bytes_max }, _) => {
                 let direction = if reverse { Direction::Reverse } else { Direction::Forward };
                 let bytes = SCAN_BYTES_MAX.min(bytes_max as usize);
@@ -396,7 +397,7 @@ impl Reads {
         let (least, most) = COLD_BYTES_MAX.into_inner();
         let bytes_max = self.shared.host.settings.memory(Share::ColdReads).clamp(least, most);
         let has_room = self.cold_bytes.borrow_mut().take(caller, bytes, bytes_max);
-        self.strain.update(|s| Strain { any_refused: s.any_refused || !has_room, ..s });
+        self.pressure.update(|s| ReadPressure { any_refused: s.any_refused || !has_room, ..s });
         has_room
     }
 }

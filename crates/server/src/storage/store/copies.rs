@@ -21,7 +21,7 @@ use super::{Source, Store, Unwritten};
 use crate::storage::range_map::RangeSet;
 use crate::storage::window::Segment;
 
-/// Copying waits for the engine when this many chunks do.
+/// Copying waits for the engine while this many chunks are unwritten.
 const UNWRITTEN_CHUNKS_MAX: usize = 4;
 /// The share of the window's budget that all backlogs together may take.
 const BACKLOG_BUDGET_DIVISOR: usize = 4;
@@ -30,7 +30,7 @@ const CHASE_FACTOR: usize = 8;
 
 /// A copy under way.
 pub struct Transfer {
-    /// The range with which it began, which names it.
+    /// The range with which the copy began, which names it.
     whole: KeyRange,
     rest: KeyRange,
     /// The backlog has every mutation of `rest` after this version, up to the applied one.
@@ -151,7 +151,7 @@ impl Store {
         };
         let (range, version) = (chunk.range.clone(), chunk.version.max(self.applied.version));
         let rows = transfer.advance(chunk);
-        // Of a shard that is being written fast, the far end may be all that the move needs.
+        // In a shard that is being written fast, the far end may be all that the move needs.
         let is_far_end = transfer.is_reverse && range.end == transfer.whole.end;
         let is_awaited = is_far_end || transfer.rest.is_empty();
         self.transfers.retain(|transfer| !transfer.rest.is_empty());

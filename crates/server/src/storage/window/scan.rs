@@ -47,7 +47,7 @@ pub enum Progress {
     Stopped,
     /// Scan the engine over [`Scan::rest`], and give the rows to [`Scan::resume`].
     Cold,
-    /// It has done a step's work. Let other tasks in, and [`Scan::run`] it again.
+    /// The scan has done a step's work. Let other tasks in, and [`Scan::run`] it again.
     Paused,
 }
 
@@ -224,7 +224,7 @@ impl Scan {
         }
     }
 
-    /// All is done up to the bound `reached`.
+    /// Pauses the scan, which is complete up to the bound `reached`.
     fn pause_at(&mut self, reached: &[u8], rows: &Rows) {
         let direction = self.direction;
         match (self.note_gap(rows), direction) {
@@ -257,7 +257,7 @@ struct Merge<'s, 'w> {
     /// Newest segment first.
     cursors: SmallVec<[Cursor<'w>; 4]>,
     rows: &'s mut Rows,
-    /// Why it has ended before its piece has.
+    /// Why the merge has ended before its piece has.
     end: Option<Progress>,
 }
 
@@ -352,7 +352,7 @@ impl<'w> Merge<'_, 'w> {
         ControlFlow::Continue(false)
     }
 
-    /// All is done up to and including `key`.
+    /// Pauses the scan if its step is over. It is complete up to and including `key`.
     fn pause_if_due(&mut self, key: &[u8]) -> ControlFlow<()> {
         if !self.scan.work.renew_if_spent() {
             return ControlFlow::Continue(());

@@ -14,12 +14,12 @@ const LOSSES_MAX: u32 = 64;
 const READS_FOR_EACH_TRY: u32 = 16;
 
 #[derive(Default)]
-pub(super) struct Odds {
+pub(super) struct HitRate {
     losses: Cell<u32>,
     reads: Cell<u32>,
 }
 
-impl Odds {
+impl HitRate {
     pub fn is_worth_trying(&self) -> bool {
         self.reads.update(|reads| reads.wrapping_add(1));
         self.losses.get() < LOSSES_MAX / 2 || self.reads.get().is_multiple_of(READS_FOR_EACH_TRY)
@@ -39,9 +39,12 @@ mod tests {
 
     #[test]
     fn tries_become_rare_while_they_fail_and_return_when_they_succeed() {
-        let odds = Odds::default();
+        let hit_rate = HitRate::default();
         let tries = |outcome: Cached<()>| {
-            (0..1600).filter(|_| odds.is_worth_trying()).map(|_| odds.record(&outcome)).count()
+            (0..1600)
+                .filter(|_| hit_rate.is_worth_trying())
+                .map(|_| hit_rate.record(&outcome))
+                .count()
         };
         assert!(tries(Cached::Cold) < 150);
         assert!(tries(Cached::Hit(())) > 1400);
