@@ -52,6 +52,7 @@ pub struct Flaws {
 #[derive(Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Doubts {
     is_unwelcome: bool,
+    /// Only a log needs room on its disk.
     is_cramped: bool,
     is_absent: bool,
     has_problem: bool,
@@ -77,7 +78,7 @@ impl Placement {
         let mut assignment = Assignment::new(roster, controller, &incumbents);
         let doubts = |member: &Member| Doubts {
             is_unwelcome: member.is_unwelcome(&cluster_state.configuration),
-            is_cramped: roster.is_cramped(member),
+            is_cramped: false,
             is_absent: member.is_overdue(time_limit, now) || member.report.is_loading,
             has_problem: member.problem.is_some(),
             blame: roster.probations.blame_of(&member.process().machine),
@@ -87,7 +88,12 @@ impl Placement {
             (doubts(member), class == NodeClass::Storage, roles, class == NodeClass::Any)
         };
 
-        let shape = Shape::wanted(roster, cluster_state);
+        let is_slowness_common = roster.is_slowness_common();
+        let is_fit = |member: &&Member| {
+            doubts(member) < Doubts { is_absent: true, ..Doubts::default() }
+                && member.problem.is_none_or(|it| it.is_slowness() && is_slowness_common)
+        };
+        let shape = Shape::wanted(roster, cluster_state).within(roster.up().filter(is_fit).count());
         // With one proxy, its sequencer and resolver are best on the same node: no hop at all.
         let together = shape.proxies == 1;
         // Logs have the first choice, for their disks, unless that node has much more to do.
@@ -97,10 +103,18 @@ impl Placement {
         // Each node that shares a hung disk would cost an attempt.
         let stuck = roster.machines_with_stuck_disks(time_limit);
         let is_stuck = |member: &Member| stuck.contains(&member.process().machine);
-        let rank_as_log = |member: &Member, roles| (is_stuck(member), rank(member, roles));
+        let rank_as_log = |member: &Member, roles| {
+            let doubts = Doubts { is_cramped: roster.is_cramped(member), ..doubts(member) };
+            (is_stuck(member), doubts, rank(member, roles))
+        };
+        // If some log must go on a cramped disk anyway, only a full one is worse.
+        let roomy = roster.up().filter(|member| !roster.is_cramped(member));
+        let is_room_scarce =
+            BTreeSet::from_iter(roomy.map(|it| &it.process().machine)).len() < COPIES;
         // Fewer teams are better than one that cannot work.
         let is_spare = |member: &Member| {
             !is_stuck(member)
+                && (!roster.is_cramped(member) || is_room_scarce && !roster.is_full(member))
                 && doubts(member) < Doubts { blame: BLAME_OF_A_FAULT, ..Doubts::default() }
         };
         let mut teams = assignment.assign_teams(shape.teams, rank_as_log, is_spare)?;
@@ -155,9 +169,7 @@ impl Placement {
         let logs = self.teams.iter().flatten().filter_map(|log| roster.get(&log.address));
         Flaws {
             unwelcome: members().filter(|member| member.is_unwelcome(configuration)).count(),
-            full_logs: logs
-                .filter(|m| m.report.disk_free_bytes < roster.disk_reserve_bytes)
-                .count(),
+            full_logs: logs.filter(|member| roster.is_full(member)).count(),
             unspread: self.teams.iter().filter(|team| !zones::is_spread(roster, team)).count(),
             misshapen: shape.proxies.abs_diff(self.proxies.len())
                 + shape.resolvers.abs_diff(self.resolvers.len())

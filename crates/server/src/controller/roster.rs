@@ -281,6 +281,11 @@ impl Roster {
             && self.get(&process.address).is_some_and(|member| member.report.links.are_tested)
     }
 
+    /// Whether a log there would stop all but clears and system transactions.
+    pub fn is_full(&self, member: &Member) -> bool {
+        member.report.disk_free_bytes < self.disk_reserve_bytes
+    }
+
     /// With a margin, so that a log that made way for being full is not soon called back.
     pub fn is_cramped(&self, member: &Member) -> bool {
         member.report.disk_free_bytes < 2 * self.disk_reserve_bytes

@@ -67,21 +67,20 @@ impl Shape {
                 shape.resolvers = shape.resolvers.max(load.calls_for(&resolvers, 1));
             }
         }
-        // A node has at most one role of a kind, so any more would have to go to unfit nodes.
-        let is_slowness_common = roster.is_slowness_common();
-        let is_fit = |member: &&Member| {
-            member.problem.is_none_or(|problem| problem.is_slowness() && is_slowness_common)
-                && !roster.is_cramped(member)
-        };
-        let fit = welcome().filter(is_fit).count();
         let count = |configured: Option<u32>, automatic| {
-            configured.map_or(automatic, |count| count as usize).min(fit).max(1)
+            configured.map_or(automatic, |count| count as usize)
         };
         Self {
             proxies: count(configuration.proxies, shape.proxies),
             resolvers: count(configuration.resolvers, shape.resolvers),
             teams: count(configuration.log_teams, shape.teams),
         }
+    }
+
+    /// A node has at most one role of a kind, so any more than `fit` would go to unfit nodes.
+    pub fn within(self, fit: usize) -> Self {
+        let count = |wanted: usize| wanted.min(fit).max(1);
+        Self { proxies: count(self.proxies), resolvers: count(self.resolvers), ..self }
     }
 }
 

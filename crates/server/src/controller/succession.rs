@@ -4,6 +4,7 @@
 //! without a disk is *replaced* if there is a spare machine, but only an operator makes them fewer,
 //! by an exclusion or by declaring a machine lost. So any two machines can fail and leave a majority,
 //! even if the controller was wrong about which are well. No zone has three, if that can be helped.
+//! An excluded machine is appointed only if lost ones would otherwise leave fewer than three.
 
 use std::collections::BTreeSet;
 
@@ -28,6 +29,12 @@ enum Claim {
     /// It has been unable to vote for longer than `replace_after`.
     Unfit,
     SpareWithProblem,
+}
+
+impl Claim {
+    fn can_vote(self) -> bool {
+        !matches!(self, Self::Awaited | Self::Unfit)
+    }
 }
 
 impl Controller {
@@ -71,10 +78,16 @@ impl Controller {
         }
         claims.sort_by_key(|&(claim, it)| (claim, roster.probations.blame_of(&it.machine)));
         let mut machines = BTreeSet::new();
-        claims.retain(|(_, it)| {
-            !cluster_state.configuration.excluded.contains(&it.machine)
-                && machines.insert(&it.machine)
-        });
+        claims.retain(|(_, it)| machines.insert(&it.machine));
+        let is_excluded = |(_, it): &mut (Claim, &Process)| {
+            cluster_state.configuration.excluded.contains(&it.machine)
+        };
+        let excluded = Vec::from_iter(claims.extract_if(.., is_excluded));
+        // Survivors can choose nothing until they are three again, not even to end an exclusion.
+        if self.host.lost.read(|lost| lost.depletes(cluster_state)) {
+            let voters = claims.iter().filter(|(claim, _)| claim.can_vote()).count();
+            claims.extend(excluded.into_iter().take(COPIES.saturating_sub(voters)));
+        }
         // A third in one zone gives way to a healthy node elsewhere.
         let mut seats = Partitions::default();
         let mut ranked = Vec::from_iter(claims.iter().map(|&(claim, process)| {
@@ -93,7 +106,7 @@ impl Controller {
             }
         };
 
-        let voters = claims.iter().filter(|(it, _)| ![Claim::Awaited, Claim::Unfit].contains(it));
+        let voters = claims.iter().filter(|(it, _)| it.can_vote());
         // Three cannot spare one, so they do not wait to become more.
         let is_urgent = old.len() == COPIES && claims.len() > COPIES;
         (voters.count() >= COPIES && (is_urgent || roster.has_settled(now)))

@@ -287,3 +287,30 @@ fn configured_counts_of_roles_force_none_onto_an_unreachable_node() {
     assert_eq!((placement.proxies.len(), placement.resolvers.len()), (4, 4));
     assert!(!placement.processes().contains(&cut_off));
 }
+
+#[test]
+fn configured_counts_of_roles_force_none_onto_a_node_that_is_loading_or_overdue() {
+    let (mut roster, now) = (roster(5, 5), Instant(Duration::from_millis(300)));
+    for node in 1..5 {
+        let mut heartbeat = heartbeat(process(node, node), NodeClass::Any);
+        heartbeat.report.is_loading = node == 1;
+        roster.hear(heartbeat, now);
+    }
+    let five = Configuration { proxies: Some(5), resolvers: Some(5), ..Configuration::default() };
+    let placement = place_at(&roster, &cluster_state(five), now).unwrap();
+    assert_eq!(Vec::from_iter(placement.processes().iter().map(|it| it.boot.0)), [2, 3, 4]);
+}
+
+#[test]
+fn a_cluster_whose_disks_are_all_cramped_keeps_its_roles() {
+    let mut roster = Roster::new(1000);
+    for node in 0..12 {
+        let mut heartbeat = heartbeat(process(node, node), NodeClass::Any);
+        heartbeat.report.disk_free_bytes = 1500;
+        roster.hear(heartbeat, Instant::default());
+    }
+    let (proxies, resolvers, log_teams) = (Some(3), Some(2), Some(2));
+    let configuration = Configuration { proxies, resolvers, log_teams, ..Default::default() };
+    let Placement { proxies, resolvers, teams, .. } = place(&roster, configuration).unwrap();
+    assert_eq!((proxies.len(), resolvers.len(), teams.concat().len()), (3, 2, 8));
+}

@@ -52,6 +52,26 @@ fn a_lost_machine_may_be_erased_and_join_again_under_its_name() {
 }
 
 #[test]
+fn an_excluded_machine_stands_in_for_lost_coordinators_and_can_be_included_again() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        let machines = cluster.machines();
+        let excluded = vec![machines[4].name.clone()];
+        assert!(story.operator.configure(Configure::Exclude(excluded.clone())).await);
+        story.heal().await.unwrap();
+        cluster.sleep(3 * SECOND).await;
+        assert_eq!(cluster_state(story).coordinators.members.len(), 4);
+        machines[..2].iter().for_each(|machine| cluster.destroy(machine));
+        cluster.sleep(2 * SECOND).await;
+        for machine in &machines[..2] {
+            declare_lost(cluster, story, machine).await;
+        }
+        story.within(10 * SECOND, "commit", story.commit()).await.unwrap();
+        assert!(story.operator.configure(Configure::Include(excluded)).await);
+        story.heal().await.unwrap();
+    });
+}
+
+#[test]
 fn a_declaration_reaches_the_distributor_even_if_there_was_no_controller() {
     let mut scenario = Scenario::calm(5);
     scenario.settings.replace_after = HOUR;
@@ -183,6 +203,43 @@ fn a_wiped_node_is_found_although_its_cluster_file_names_only_dead_machines() {
         cluster.sleep(5 * SECOND).await;
         assert!(node.handle().unwrap().observe().await.unwrap().generation > 0);
     });
+}
+
+#[test]
+fn a_wiped_coordinator_is_found_although_its_cluster_file_names_only_dead_machines() {
+    // On seven machines it has been replaced by the time that it returns.
+    for (machines, failing) in [(5, 0), (5, 1), (5, 4), (7, 0), (7, 1), (7, 2)] {
+        let mut scenario = Scenario::calm(machines);
+        scenario.settings.replace_after = 2 * SECOND;
+        stage(scenario, async move |cluster, story| {
+            let (file, dead) = (cluster.file(), cluster.add_machine(&[NodeClass::Any]));
+            cluster.destroy(&dead);
+            let members = cluster_state(story).coordinators.members.clone();
+            let member =
+                members.iter().rfind(|it| machines == 5 || !file.seeds.contains(&it.address));
+            let wiped = cluster.machine_at(&member.unwrap_or(&members[4]).address).unwrap();
+            cluster.cut_power(&wiped);
+            wiped.nodes[0].drive.borrow_mut().restore(&DiskImage::default());
+            cluster.sleep(10 * SECOND).await;
+
+            // Controllers come and go meanwhile, or all the other machines lose power.
+            let controller = || story.operator.database.view().get().unwrap().controller.clone();
+            let mut others = cluster.machines();
+            others.retain(|machine| machine.id != wiped.id);
+            others.sort_by_key(|it| Some(&it.nodes[0].address) != controller().as_ref());
+            others[..failing].iter().for_each(|machine| cluster.cut_power(machine));
+            cluster.sleep(2 * SECOND).await;
+            others[..failing].iter().for_each(|machine| cluster.restore_power(machine));
+            cluster.sleep(5 * SECOND).await;
+
+            cluster.set_seeds(&[dead.nodes[0].address.clone()]);
+            cluster.restore_power(&wiped);
+            cluster.set_seeds(&file.seeds);
+            cluster.sleep(10 * SECOND).await;
+            let seen = wiped.nodes[0].handle().unwrap().observe().await.unwrap();
+            assert_eq!(seen.unready, None, "{machines} machines, {failing} failing");
+        });
+    }
 }
 
 /// The controller tells each seed the cluster state every few seconds, for ever.
