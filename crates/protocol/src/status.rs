@@ -72,6 +72,8 @@ pub struct NodeReport {
     pub write_wait: Duration,
     /// Its log's second longest write of the last minute.
     pub recurring_write: Duration,
+    /// From the sequencer: the logs that have long been far slower than their teams.
+    pub slow_logs: Vec<Address>,
     /// If the node is a coordinator that may vote: in which epoch, and what it has promised.
     pub voting: Option<(u64, crate::Ballot)>,
     /// The highest watermark that the node has seen.
@@ -117,8 +119,8 @@ pub struct Links {
     pub broken: Vec<Process>,
     /// Whether it has found out about all its peers.
     pub are_tested: bool,
-    /// The machines to or from which packets have just been lost.
-    pub losing: Vec<Machine>,
+    /// Whether some link has lately lost packets.
+    pub has_lost_packets: bool,
     /// That keeps happening, with more peers than could be at fault themselves.
     pub is_lossy: bool,
     pub round_trip: Duration,
@@ -133,7 +135,7 @@ pub struct Packets {
 }
 
 /// Why a node that is up is unfit for a role.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Problem {
     /// Its links to three machines or more are broken, so it counts as down.
@@ -143,12 +145,13 @@ pub enum Problem {
     PacketLoss,
     Stalls,
     HungDisk,
+    SlowLog,
 }
 
 impl Problem {
     /// Whether the node does all its work, but late.
     pub fn is_slowness(self) -> bool {
-        matches!(self, Self::PacketLoss | Self::Stalls)
+        matches!(self, Self::PacketLoss | Self::Stalls | Self::SlowLog)
     }
 }
 
@@ -161,6 +164,7 @@ impl fmt::Display for Problem {
             Self::PacketLoss => "loses packets",
             Self::Stalls => "is starved of processor time",
             Self::HungDisk => "has a disk that hangs",
+            Self::SlowLog => "is far slower than its team, as log",
         })
     }
 }

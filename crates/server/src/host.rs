@@ -1,4 +1,8 @@
-use std::{cell::Cell, sync::Arc, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    sync::Arc,
+    time::Duration,
+};
 
 use ledgerline_protocol::{
     Address, ClusterState, GenerationId, Machine, View,
@@ -6,7 +10,7 @@ use ledgerline_protocol::{
         control::Directives,
         coordinator::{AskCoordinator, Question},
     },
-    status::{NodeInfo, Stalls},
+    status::{Links, NodeInfo, Stalls},
 };
 use ledgerline_rpc::Rpc;
 use ledgerline_runtime::{Runtime, Signal};
@@ -14,7 +18,6 @@ use ledgerline_runtime::{Runtime, Signal};
 use crate::{
     Histogram, Metrics, Settings,
     halt::{Halt, Reason},
-    health::{self, Prober},
     lost::Lost,
 };
 
@@ -37,7 +40,7 @@ pub struct Host {
     pub lost: Signal<Lost>,
     pub halt: Halt,
     pub stalls: Cell<Stalls>,
-    pub prober: Prober,
+    pub links: RefCell<Links>,
     /// How late storage applies batches. Zero except in drills.
     pub storage_lag: Signal<Duration>,
 }
@@ -50,7 +53,7 @@ impl Host {
     /// The length of `count` failure timeouts.
     pub fn timeouts(&self, count: f32) -> Duration {
         let current = self.directives.read(|directives| directives.failure_timeout);
-        health::timeouts(count, self.settings.failure_timeout, current)
+        self.settings.timeouts(count, current)
     }
 
     /// The newest chosen cluster state that the node knows.

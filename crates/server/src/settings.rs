@@ -58,6 +58,12 @@ impl Settings {
     pub fn chunked_versions_max(&self) -> u64 {
         self.window_versions / 5
     }
+
+    /// The length of `count` failure timeouts. The `current` one is the setting plus an allowance for
+    /// a slow cluster, which counts only once, or a few in a row would break the promise of progress.
+    pub(crate) fn timeouts(&self, count: f32, current: Duration) -> Duration {
+        self.failure_timeout.mul_f32(count) + current.saturating_sub(self.failure_timeout)
+    }
 }
 
 impl Default for Settings {

@@ -136,8 +136,6 @@ pub struct Directives {
     pub failure_timeout: Duration,
     /// Nodes that are missing, on probation or in doubt. They and the role holders probe each other.
     pub suspects: Vec<Process>,
-    /// The pipeline is busy, so its nodes should probe more often.
-    pub is_under_load: bool,
     /// As in [`Membership::lost`], for the next controller.
     pub lost: BTreeSet<Machine>,
     /// Logs may forget every batch up to here.
@@ -166,7 +164,7 @@ pub enum Space {
     Spent,
 }
 
-/// To the controller: this generation is stuck or slow, and here is who seems to be at fault.
+/// To the controller: this generation is stuck, and here is who seems to be at fault.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Complain {
     pub generation: GenerationId,
@@ -174,17 +172,6 @@ pub struct Complain {
     pub accused: Address,
     /// What the accused did, as in "did not make a batch durable".
     pub symptom: String,
-    pub harm: Harm,
-}
-
-/// What a symptom does to commits. The graver compares greater.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Harm {
-    /// They take a few times as long. Near saturation, some node or other always does that.
-    Slowed,
-    /// They take ten times as long, or more.
-    Crawling,
-    Stopped,
 }
 
 /// To any node, which pings the asker. If that works, it says what its connection has sent and lost.

@@ -23,9 +23,9 @@ pub fn is_nearly_full(status: &Status, node: &NodeStatus) -> bool {
 pub fn is_healthy(status: &Status) -> bool {
     let in_trouble = |node: &NodeStatus| {
         node.down_for.is_some()
-            // A machine that is short of CPU keeps its data and its vote, so stalls alone do not
+            // A machine that is merely slow keeps its data and its vote, so that alone does not
             // make the cluster unhealthy.
-            || node.problem.is_some_and(|problem| problem != Problem::Stalls)
+            || node.problem.is_some_and(|problem| !matches!(problem, Problem::Stalls | Problem::SlowLog))
             || node.report.disk_error.is_some()
             || is_nearly_full(status, node)
             || is_rebuilding(node)

@@ -6,49 +6,25 @@ use std::{
 };
 
 use ledgerline_protocol::{
-    Address, BatchNumber, ClusterState, Machine, Process, limits::COPIES, status::Problem,
+    Address, ClusterState, Machine, Process, limits::COPIES, status::Problem,
 };
-use ledgerline_runtime::Instant;
 
 use super::{
     Controller,
     roster::{Member, Roster},
 };
 use crate::health::{
-    self, TIMEOUTS_UNHURRIED,
+    recent,
+    timing::TIMEOUTS_UNHURRIED,
     verdicts::{self, Limits},
 };
 
-/// A node that has been silent for longer has no say in the norm.
-const REPORT_LASTS: Duration = Duration::from_secs(10);
 /// Of nodes that are up, and again of machines that are missing. Every role holder probes them all.
 const SUSPECTS_MAX: usize = 16;
-/// The pipeline is under load with so many batches in the period.
-const BATCHES_UNDER_LOAD: u64 = 100;
-const LOAD_PERIOD: Duration = Duration::from_secs(1);
 
 pub struct Assessment {
     pub failure_timeout: Duration,
     pub suspects: Vec<Process>,
-    pub is_under_load: bool,
-    /// The watermark when `is_under_load` was decided.
-    watermark: (BatchNumber, Instant),
-}
-
-impl Assessment {
-    /// The predecessor's `failure_timeout` holds until enough nodes have reported.
-    pub fn inherit(failure_timeout: Duration) -> Self {
-        let (suspects, is_under_load, watermark) = Default::default();
-        Self { failure_timeout, suspects, is_under_load, watermark }
-    }
-
-    fn note_watermark(&mut self, watermark: BatchNumber, now: Instant) {
-        let (before, since) = self.watermark;
-        if now - since >= LOAD_PERIOD {
-            self.is_under_load = before.0 > 0 && watermark.0 >= before.0 + BATCHES_UNDER_LOAD;
-            self.watermark = (watermark, now);
-        }
-    }
 }
 
 impl Controller {
@@ -57,13 +33,13 @@ impl Controller {
     }
 
     pub(super) fn timeouts(&self, count: f32) -> Duration {
-        health::timeouts(count, self.host.settings.failure_timeout, self.failure_timeout())
+        self.host.settings.timeouts(count, self.failure_timeout())
     }
 
     pub(super) fn assess(&self, cluster_state: &ClusterState) {
         let now = self.host.runtime.now();
         let has_news = self.roster.update(|roster| {
-            let recent = roster.members().filter(|member| now - member.heard < REPORT_LASTS);
+            let recent = roster.members().filter(|member| now - member.heard < recent::PERIOD);
             let norm = verdicts::norm(recent.map(Member::as_report));
             if let Some(norm) = norm {
                 self.adapt_timeout(roster, cluster_state, norm);
@@ -77,9 +53,7 @@ impl Controller {
             roster.forget_missing(is_given_up);
             let has_news = roster.set_problems(problems, now);
 
-            let mut assessment = self.assessment.borrow_mut();
-            assessment.suspects = suspects(roster);
-            assessment.note_watermark(roster.highest_watermark().number, now);
+            self.assessment.borrow_mut().suspects = suspects(roster);
             has_news
         });
         if has_news {
@@ -115,10 +89,16 @@ fn problems(
         let is_idle = !cluster_state.pipeline().any(is_there);
         (unfit.contains(machine), roster.probations.blame_of(machine), is_idle, !leads)
     });
+    let sequencer =
+        cluster_state.generation.as_ref().and_then(|it| roster.get(&it.sequencer.address));
+    let slow_logs = sequencer.map_or(&[][..], |sequencer| &sequencer.report.slow_logs);
     let problem = |member: &Member| {
-        let machine = &member.process().machine;
+        let Process { address, machine, .. } = member.process();
         if !blamed.contains(&machine) {
-            return verdicts::own_problem(&member.report, limits);
+            let is_slow = slow_logs.contains(address).then_some(Problem::SlowLog);
+            let own = verdicts::own_problem(&member.report, limits);
+            // Stalls alone do not cost a fourth log its place.
+            return own.filter(|&it| it != Problem::Stalls).or(is_slow).or(own);
         }
         // Two other machines could account for fewer.
         let is_cut_off = edges.iter().filter(|edge| edge.contains(&machine)).count() >= COPIES;
@@ -136,7 +116,7 @@ fn problems(
 fn suspects(roster: &Roster) -> Vec<Process> {
     let blame = |member: &Member| roster.probations.blame_of(&member.process().machine);
     let mut up: Vec<_> =
-        roster.up().filter(|it| blame(it) > 0 || !it.report.links.losing.is_empty()).collect();
+        roster.up().filter(|it| blame(it) > 0 || it.report.links.has_lost_packets).collect();
     up.sort_by_key(|member| (member.problem.is_none(), blame(member) == 0));
     let up = up.into_iter().map(Member::process).take(SUSPECTS_MAX);
     up.chain(roster.missing().take(SUSPECTS_MAX)).cloned().collect()

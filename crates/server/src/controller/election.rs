@@ -20,42 +20,28 @@ const HANDICAP: Duration = Duration::from_millis(100);
 const RETRY_DELAY: Duration = Duration::from_millis(40);
 const TIMEOUT_MIN: Duration = Duration::from_millis(600);
 pub const TIMEOUT_MAX: Duration = Duration::from_secs(10);
+const BACKOFF_MAX: Duration = Duration::from_secs(1);
 
-/// Contests that follow each other within this time count as one row.
-const CONTEST_REMEMBERED: Duration = Duration::from_secs(2);
-const CONTESTS_COUNTED_MAX: u32 = 5;
-/// The crowd is as large as the cluster, of which the number of roles is a measure.
-const HOLD_BACK_FOR_EACH_ROLE: Duration = Duration::from_millis(4);
-const HOLD_BACK_MAX: Duration = Duration::from_secs(1);
-
-/// The elections in a row that this node has won, lost, or seen a rival stand in.
+/// Doubles with each election in a row that this node has won, lost, or seen a rival stand in.
 ///
 /// After each, every node comes to the winner at once. With many nodes or slow ones, the other
 /// coordinators may wait so long in that crowd that they stand again, so they must learn to wait.
 #[derive(Default)]
-pub struct Contests {
-    count: u32,
-    last: Instant,
+pub struct Backoff {
+    delay: Duration,
+    last_election: Instant,
 }
 
-impl Contests {
-    fn note(&mut self, now: Instant) {
-        (self.count, self.last) = (CONTESTS_COUNTED_MAX.min(self.recent(now) + 1), now);
+impl Backoff {
+    fn note_election(&mut self, host: &Host) {
+        // The crowd is as large as the cluster, of which the number of roles is a measure.
+        let roles = host.cluster_state().map_or(0, |it| it.pipeline().count());
+        let (first, now) = (RETRY_DELAY.max(STAGGER * roles as u32 / 2), host.runtime.now());
+        (self.delay, self.last_election) = ((2 * self.delay(now)).max(first).min(BACKOFF_MAX), now);
     }
 
-    fn recent(&self, now: Instant) -> u32 {
-        if now - self.last < CONTEST_REMEMBERED { self.count } else { 0 }
-    }
-
-    async fn hold_back(&self, host: &Host) {
-        let runtime = &host.runtime;
-        if let Some(doublings) = self.recent(runtime.now()).checked_sub(1) {
-            let roles =
-                host.cluster_state().and_then(|r| Some(r.generation.as_ref()?.processes().count()));
-            let first = RETRY_DELAY.max(HOLD_BACK_FOR_EACH_ROLE * roles.unwrap_or(0) as u32);
-            let delay = HOLD_BACK_MAX.min(first * (1 << doublings));
-            runtime.sleep(delay.mul_f64(0.5 + runtime.random_fraction())).await;
-        }
+    fn delay(&self, now: Instant) -> Duration {
+        if now - self.last_election < 2 * BACKOFF_MAX { self.delay } else { Duration::ZERO }
     }
 }
 
@@ -64,7 +50,7 @@ impl Contests {
 pub async fn win(
     host: &Host,
     mut highest: Ballot,
-    contests: &mut Contests,
+    backoff: &mut Backoff,
 ) -> (Ballot, Arc<ClusterState>) {
     let mut timeout = TIMEOUT_MIN;
     loop {
@@ -76,15 +62,16 @@ pub async fn win(
             host.runtime.sleep(RETRY_DELAY).await;
             continue;
         }
-        let delay = STAGGER * place + handicap(host);
+        let backed_off =
+            backoff.delay(host.runtime.now()).mul_f64(0.5 + host.runtime.random_fraction());
+        let delay = STAGGER * place + handicap(host) + backed_off;
         if !delay.is_zero() {
             host.runtime.sleep(delay).await;
         }
-        contests.hold_back(host).await;
         // A promise made meanwhile means that somebody else is standing.
         let after = own_promise(host).await;
         if after != before {
-            contests.note(host.runtime.now());
+            backoff.note_election(host);
         } else if let Some(promised) = after
             && let Some(known) = host.cluster_state()
             && host.controller.read(Option::is_none)
@@ -97,12 +84,12 @@ pub async fn win(
                     host.learn(cluster_state.clone());
                     // A cluster state that names new coordinators closes the register that it came from.
                     if cluster_state.coordinators.epoch == known.coordinators.epoch {
-                        contests.note(host.runtime.now());
+                        backoff.note_election(host);
                         return (ballot, cluster_state);
                     }
                 }
                 Err(Deposed::Outbid(higher)) => {
-                    contests.note(host.runtime.now());
+                    backoff.note_election(host);
                     highest = higher;
                 }
                 Err(Deposed::TimedOut) => timeout = TIMEOUT_MAX.min(timeout * 2),
@@ -148,8 +135,8 @@ fn handicap(host: &Host) -> Duration {
     let suspects = host.directives.read(|directives| directives.suspects.clone());
     let is_suspect = |node: &Process| suspects.iter().any(|it| it.machine == node.machine);
     // Nobody reaches a machine that is missing, and its loss must not delay every election.
-    let broken = host.prober.report(host.runtime.now()).broken;
-    let unexplained = broken.iter().filter(|peer| !is_suspect(peer)).count().min(2);
+    let links = host.links.borrow();
+    let unexplained = links.broken.iter().filter(|peer| !is_suspect(peer)).count().min(2);
     HANDICAP * (unexplained as u32 + u32::from(is_suspect(&host.info.process)))
 }
 

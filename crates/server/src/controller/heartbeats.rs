@@ -14,17 +14,16 @@ use ledgerline_protocol::{
 use ledgerline_rpc::Responder;
 use ledgerline_runtime::{probe, race};
 
-use super::{Controller, roster::Health};
-use crate::health::{TIMEOUTS_UNHURRIED, probation::Charge};
+use super::{Controller, ROLL_CALL_WAIT, roster::Health};
+use crate::health::{
+    probation::Charge,
+    timing::{INTERVAL, INTERVAL_IDLE, TIMEOUTS_UNHURRIED},
+};
 
-const HOLD: Duration = Duration::from_millis(100);
 /// For the nodes that every commit waits for. A freeze is noticed after this and one timeout.
 const HOLD_SHORT: Duration = Duration::from_millis(50);
 /// In a cluster this large, nodes without a role are heard from less often.
 const LARGE_CLUSTER_NODES: usize = 64;
-const HOLD_LONG: Duration = Duration::from_secs(1);
-/// The coordinators have already waited a whole timeout for the last controller's machine.
-const PREDECESSOR_TIMEOUT: Duration = Duration::from_millis(30);
 const MISSING_AFTER: Duration = Duration::from_secs(5);
 
 impl Controller {
@@ -86,7 +85,7 @@ impl Controller {
     async fn wait_while_commits_go_on(&self) {
         let runtime = &self.host.runtime;
         let stop = async {
-            let is_fresh = |at| runtime.now() - at < HOLD + HOLD / 4;
+            let is_fresh = |at| runtime.now() - at < INTERVAL + INTERVAL / 4;
             while self.roster.read(|roster| roster.last_commit.is_some_and(is_fresh)) {
                 probe("controller: waited for a silent node, since commits went on");
                 runtime.sleep(HOLD_SHORT).await;
@@ -103,9 +102,9 @@ impl Controller {
             (HOLD_SHORT, self.failure_timeout())
         } else if !is_large || cluster_state.processes().any(|process| process.address == *address)
         {
-            (HOLD, unhurried)
+            (INTERVAL, unhurried)
         } else {
-            (HOLD_LONG, unhurried + HOLD_LONG)
+            (INTERVAL_IDLE, unhurried + INTERVAL_IDLE)
         }
     }
 
@@ -115,7 +114,6 @@ impl Controller {
             hold,
             failure_timeout: assessment.failure_timeout,
             suspects: assessment.suspects.clone(),
-            is_under_load: assessment.is_under_load,
             lost: self.lost.borrow().clone(),
             trim: self.trim.get(),
             admission: self.throttle.borrow().admission.clone(),
@@ -150,12 +148,12 @@ impl Controller {
     pub(super) async fn call_roll(self: Rc<Self>, process: Process, predecessor: Option<Machine>) {
         let (runtime, address) = (&self.host.runtime, &process.address);
         let limit = match Some(&process.machine) == predecessor.as_ref() {
-            true if is_on_every_path(&self.cluster_state(), address) => PREDECESSOR_TIMEOUT,
+            true if is_on_every_path(&self.cluster_state(), address) => ROLL_CALL_WAIT,
             _ => self.schedule_for(address).1,
         };
         let identity = runtime.patiently(limit, self.host.rpc.call(address, &Identify)).await;
         if matches!(identity, Ok(Ok(_))) {
-            runtime.sleep_patiently(HOLD_LONG + self.timeouts(TIMEOUTS_UNHURRIED)).await;
+            runtime.sleep_patiently(INTERVAL_IDLE + self.timeouts(TIMEOUTS_UNHURRIED)).await;
         }
         if self.roster.read(|roster| roster.health(&process)) == Health::Unheard {
             self.mark_down(&process, "does not answer the new controller", Charge::Suspect);

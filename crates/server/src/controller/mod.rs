@@ -64,13 +64,12 @@ use self::{
     quorum::{Deposed, Quorum},
     roster::{Health, Roster},
 };
-use crate::host::Host;
+use crate::{health::timing::INTERVAL, host::Host};
 
-/// The controller looks things over this often even when it hears no news.
-const TICK: Duration = Duration::from_millis(100);
 /// After looking, it rests this long for each node, so that a thousand arrivals are one event.
 const REST_FOR_EACH_NODE: Duration = Duration::from_micros(20);
-/// How long a new controller waits for the nodes that matter before it places any role.
+/// How long a new controller waits for the nodes that matter before it places any role. It is
+/// also all that its predecessor's machine gets, for which the coordinators have waited already.
 const ROLL_CALL_WAIT: Duration = Duration::from_millis(40);
 const RECOVERIES_REMEMBERED: usize = 16;
 const CHANGES_WAITING_MAX: usize = 16;
@@ -99,16 +98,18 @@ pub struct Controller {
     /// Set while a recovery is under way.
     recovering_since: Cell<Option<Instant>>,
     last_recovery: Cell<Instant>,
+    /// Set while the roles could be placed better.
+    improvable_since: Cell<Option<Instant>>,
     recoveries: RefCell<VecDeque<(Instant, RecoveryStatus)>>,
 }
 
 /// Stands for election whenever there is no controller. `office` holds the controller while this
 /// node is it. Ends once the node is `leaving` and has handed over what it can.
 pub async fn run(host: Rc<Host>, office: Signal<Option<Rc<Controller>>>, leaving: Signal<bool>) {
-    let (mut last_ballot, mut contests) = (Ballot::default(), election::Contests::default());
+    let (mut last_ballot, mut backoff) = (Ballot::default(), election::Backoff::default());
     loop {
         let left = leaving.wait_until(|leaving| *leaving).map(|()| None);
-        let won = election::win(&host, last_ballot, &mut contests).map(Some);
+        let won = election::win(&host, last_ballot, &mut backoff).map(Some);
         let Some((ballot, cluster_state)) = race(left, won).await else { return };
         last_ballot = ballot;
         probe("controller: elected");
@@ -151,13 +152,17 @@ impl Controller {
             complaint: Cell::default(),
             changes: RefCell::default(),
             lost: directives.lost.clone().into(),
-            assessment: Assessment::inherit(directives.failure_timeout).into(),
+            assessment: RefCell::new(Assessment {
+                failure_timeout: directives.failure_timeout,
+                suspects: Vec::new(),
+            }),
             distribution: RefCell::default(),
             trim: Cell::new(directives.trim),
             throttle: RefCell::default(),
             waiting_for: RefCell::new(Some("a new controller to hear from the nodes".into())),
             recovering_since: Cell::default(),
             last_recovery: Cell::new(now),
+            improvable_since: Cell::default(),
             recoveries: RefCell::default(),
             host,
         });
@@ -244,13 +249,13 @@ impl Controller {
         self.news.update(|news| *news += 1);
     }
 
-    /// Waits for news after `seen`, or for a tick.
+    /// Waits for news after `seen`, or for a moment.
     async fn await_news(&self, seen: &mut u64) {
         let nodes = self.roster.read(|roster| roster.members().len()) as u32;
         if REST_FOR_EACH_NODE * nodes > Duration::from_millis(1) {
             self.host.runtime.sleep(REST_FOR_EACH_NODE * nodes).await;
         }
-        _ = self.host.runtime.timeout(TICK, self.news.wait_until(|news| news != seen)).await;
+        _ = self.host.runtime.timeout(INTERVAL, self.news.wait_until(|news| news != seen)).await;
         *seen = self.news.get();
     }
 

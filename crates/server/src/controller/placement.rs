@@ -10,7 +10,7 @@ use ledgerline_protocol::{
     limits::{COPIES, LOG_TEAM_SIZE},
     shard_map::Replica,
     spread,
-    status::NodeClass,
+    status::{NodeClass, Problem},
 };
 use ledgerline_runtime::Instant;
 
@@ -19,7 +19,7 @@ use super::{
     shape::Shape,
     zones,
 };
-use crate::health::probation::BLAME_OF_A_FAULT;
+use crate::health::probation::Charge;
 
 /// The *front* is the proxies, the resolvers and the sequencer. A node that is busy with them for
 /// more of its time than this would not bear shards as well.
@@ -55,6 +55,8 @@ struct Doubts {
     /// Only a log needs room on its disk.
     is_cramped: bool,
     is_absent: bool,
+    /// Stalls are the least of problems: they may have ended a minute ago.
+    has_worse_than_stalls: bool,
     has_problem: bool,
     blame: u32,
 }
@@ -79,7 +81,8 @@ impl Placement {
         let doubts = |member: &Member| Doubts {
             is_unwelcome: member.is_unwelcome(&cluster_state.configuration),
             is_cramped: false,
-            is_absent: member.is_overdue(time_limit, now) || member.report.is_loading,
+            is_absent: member.is_absent(time_limit, now),
+            has_worse_than_stalls: member.problem.is_some_and(|it| it != Problem::Stalls),
             has_problem: member.problem.is_some(),
             blame: roster.probations.blame_of(&member.process().machine),
         };
@@ -88,10 +91,9 @@ impl Placement {
             (doubts(member), class == NodeClass::Storage, roles, class == NodeClass::Any)
         };
 
-        let is_slowness_common = roster.is_slowness_common();
         let is_fit = |member: &&Member| {
             doubts(member) < Doubts { is_absent: true, ..Doubts::default() }
-                && member.problem.is_none_or(|it| it.is_slowness() && is_slowness_common)
+                && roster.problem_to_avoid(member).is_none()
         };
         let shape = Shape::wanted(roster, cluster_state).within(roster.up().filter(is_fit).count());
         // With one proxy, its sequencer and resolver are best on the same node: no hop at all.
@@ -115,7 +117,7 @@ impl Placement {
         let is_spare = |member: &Member| {
             !is_stuck(member)
                 && (!roster.is_cramped(member) || is_room_scarce && !roster.is_full(member))
-                && doubts(member) < Doubts { blame: BLAME_OF_A_FAULT, ..Doubts::default() }
+                && doubts(member) < Doubts { blame: Charge::Stuck.blame(), ..Doubts::default() }
         };
         let mut teams = assignment.assign_teams(shape.teams, rank_as_log, is_spare)?;
 
@@ -158,9 +160,7 @@ impl Placement {
     pub fn flaws(&self, roster: &Roster, cluster_state: &ClusterState) -> Flaws {
         let configuration = &cluster_state.configuration;
         let shape = Shape::wanted(roster, cluster_state);
-        let resolvers = self.resolvers.iter().map(|partition| &partition.process);
-        let front: BTreeSet<_> =
-            self.proxies.iter().chain(resolvers).chain([&self.sequencer]).collect();
+        let front: BTreeSet<_> = self.front().collect();
         let mut roles = BTreeMap::<&Address, usize>::new();
         for process in self.teams.iter().flatten().chain(front) {
             *roles.entry(&process.address).or_default() += 1;
@@ -181,19 +181,14 @@ impl Placement {
         }
     }
 
-    /// Every process with a role, once for each role.
-    pub fn roles(&self) -> impl Iterator<Item = &Process> {
+    /// Every process with a role other than a log's, once for each role.
+    pub fn front(&self) -> impl Iterator<Item = &Process> {
         let resolvers = self.resolvers.iter().map(|partition| &partition.process);
-        let logs = self.teams.iter().flatten();
-        logs.chain(&self.proxies).chain(resolvers).chain([&self.sequencer])
+        self.proxies.iter().chain(resolvers).chain([&self.sequencer])
     }
 
     pub fn processes(&self) -> BTreeSet<&Process> {
-        self.roles().collect()
-    }
-
-    pub fn has_log_at(&self, address: &Address) -> bool {
-        self.teams.iter().flatten().any(|log| log.address == *address)
+        self.teams.iter().flatten().chain(self.front()).collect()
     }
 }
 

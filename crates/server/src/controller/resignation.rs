@@ -14,13 +14,10 @@ use super::{
     Controller,
     roster::{Health, Member, Roster},
 };
+use crate::health::timing::TIMEOUTS_UNHURRIED;
 
-/// A recovery that has taken this long is left to a coordinator that might do better.
-const RECOVERY_TIME_MAX: Duration = Duration::from_secs(1);
-/// Otherwise another must have done better for this long: probes notice changes at different times.
+/// Another coordinator must have done better for this long: probes notice changes at different times.
 const OUTDONE_TIME_MAX: Duration = Duration::from_secs(3);
-/// A controller with a broken link is as good as stuck after more recoveries than this in that time.
-const RECOVERIES_IN_VAIN: usize = 3;
 
 impl Controller {
     /// `outdone_since` is kept from one call to the next.
@@ -50,19 +47,20 @@ impl Controller {
         let own = roster.get(self.host.address())?;
         let can_lead = |it: &&Member| it.report.voting.is_some() && it.report.links.are_tested;
         let rivals: Vec<_> = members.into_iter().filter(can_lead).collect();
-        let is_stuck = self.recovering_since.get().is_some_and(|it| now - it > RECOVERY_TIME_MAX);
-        let earlier = self.recoveries.borrow().iter().rev().nth(RECOVERIES_IN_VAIN).map(|it| it.0);
-        let is_stuck = is_stuck
-            || (!own.is_connected() && earlier.is_some_and(|at| now - at < OUTDONE_TIME_MAX));
+        let last_commit = roster.last_commit.unwrap_or(self.elected);
+        let troubled_since = self.recovering_since.get().unwrap_or(now).min(last_commit);
+        let is_stuck = now - troubled_since > self.timeouts(TIMEOUTS_UNHURRIED);
         if is_stuck && rivals.iter().any(|rival| !unreached(own).is_subset(&unreached(rival))) {
             probe("controller: left a recovery to another");
-            return Some("its recovery is stuck, and others reach nodes that it cannot");
+            return Some(
+                "commits or its recovery are stuck, and others reach nodes that it cannot",
+            );
         }
 
         let sound = || rivals.iter().filter(|rival| !is_slow(rival));
         // If the office itself makes a node slow, it soon runs out of successors.
         if is_slow(own)
-            && !roster.is_slowness_common()
+            && roster.problem_to_avoid(own).is_some()
             && sound().count() >= coordinators.majority()
         {
             probe("controller: made way, being slow");
@@ -82,5 +80,5 @@ fn unreached(member: &Member) -> BTreeSet<&Machine> {
 }
 
 fn is_slow(member: &Member) -> bool {
-    member.problem.is_some_and(Problem::is_slowness)
+    matches!(member.problem, Some(Problem::Stalls | Problem::PacketLoss))
 }

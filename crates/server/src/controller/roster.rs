@@ -100,6 +100,11 @@ impl Member {
         now - self.heard > self.hold + failure_timeout / 3
     }
 
+    /// Whether a recovery that gave it a role might have to wait for it.
+    pub fn is_absent(&self, failure_timeout: Duration, now: Instant) -> bool {
+        self.is_overdue(failure_timeout, now) || self.report.is_loading
+    }
+
     /// Whether it is up, and is blamed for no broken link.
     pub fn is_connected(&self) -> bool {
         self.is_up() && !matches!(self.problem, Some(Problem::Unreachable | Problem::BrokenLinks))
@@ -203,7 +208,15 @@ impl Roster {
     pub fn set_problems(&mut self, problems: BTreeMap<Address, Problem>, now: Instant) -> bool {
         let mut has_changed = false;
         for (address, member) in &mut self.members {
-            let problem = problems.get(address).copied();
+            let (reported, machine) =
+                (problems.get(address).copied(), &member.info.process.machine);
+            // Only a log's work shows whether it is slow, so that verdict stands for the whole term.
+            let was_slow_log =
+                member.problem == Some(Problem::SlowLog) && self.probations.blame_of(machine) > 0;
+            let problem = match reported {
+                None | Some(Problem::Stalls) if was_slow_log => Some(Problem::SlowLog),
+                _ => reported,
+            };
             if std::mem::replace(&mut member.problem, problem) != problem {
                 problem.inspect(|problem| tracing::warn!(node = %address, "a node {problem}"));
                 has_changed = true;
@@ -211,12 +224,12 @@ impl Roster {
             let is_unreachable = problem == Some(Problem::Unreachable);
             member.unreachable_since =
                 is_unreachable.then(|| member.unreachable_since.unwrap_or(now));
-            let charge = match problem {
+            let charge = match reported {
                 None => continue,
                 Some(Problem::Unreachable | Problem::BrokenLinks) => Charge::Stuck,
-                Some(Problem::PacketLoss | Problem::Stalls | Problem::HungDisk) => Charge::Slow,
+                Some(problem) => Charge::Slow(problem),
             };
-            self.probations.extend(&member.info.process.machine, charge, now);
+            self.probations.extend(machine, charge, now);
         }
         // So that a machine that comes back has its links tested before it gets a role.
         self.missing
@@ -262,17 +275,12 @@ impl Roster {
         }
     }
 
-    pub fn note_accusation(&mut self, accuser: &Address, now: Instant) {
-        if let Some(member) = self.members.get(accuser) {
-            self.probations.note_accusation(&member.process().machine, now);
-        }
-    }
-
-    /// Whether so many machines have lately been slow that the load or the network is to blame. Roles
-    /// would then only chase whichever look well at the moment.
-    pub fn is_slowness_common(&self) -> bool {
+    /// The node's problem, unless so many machines have lately been slow in the same way that the
+    /// load or the network is to blame. Roles would then only chase whichever look well at the moment.
+    pub fn problem_to_avoid(&self, member: &Member) -> Option<Problem> {
         let tolerated = (self.members.len() / NODES_PER_SLOW_MACHINE).max(COPIES - 1);
-        self.probations.count_for_slowness() > tolerated
+        let is_common = |problem| self.probations.count(Charge::Slow(problem)) > tolerated;
+        member.problem.filter(|&problem| !(problem.is_slowness() && is_common(problem)))
     }
 
     /// Whether it is worth a recovery to give the process a role.

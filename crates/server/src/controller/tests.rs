@@ -13,10 +13,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::Instant;
 
-use super::{
-    complaints::can_do_without, ending, placement::Placement, roster::Roster, shape::Shape,
-    upkeep::configured,
-};
+use super::{ending, placement::Placement, roster::Roster, shape::Shape, upkeep::configured};
 use crate::health::probation::Charge;
 
 fn process(node: u64, machine: u64) -> Process {
@@ -142,9 +139,9 @@ fn every_team_spans_three_machines_and_no_log_is_in_two() {
 #[test]
 fn a_blamed_node_is_avoided() {
     let mut roster = roster(5, 5);
-    let log = place(&roster, Configuration::default()).unwrap().teams[0][0].address.clone();
-    roster.charge(&log, Charge::Stuck, Instant::default());
-    assert!(!place(&roster, Configuration::default()).unwrap().has_log_at(&log));
+    let log = place(&roster, Configuration::default()).unwrap().teams[0][0].clone();
+    roster.charge(&log.address, Charge::Stuck, Instant::default());
+    assert!(!place(&roster, Configuration::default()).unwrap().teams.concat().contains(&log));
 }
 
 #[test]
@@ -185,31 +182,6 @@ fn roles_go_to_the_idlest_storage_node_and_come_back_from_it() {
     let makeshift = place_at(&roster, &cluster_state, Instant::default()).unwrap();
     assert!(makeshift.processes().contains(&process(6, 6)));
     assert!(whole.flaws(&roster, &cluster_state) < makeshift.flaws(&roster, &cluster_state));
-}
-
-#[test]
-fn a_second_slow_log_is_replaced_only_by_a_spare_pipeline_node() {
-    let replaces_a_second = |pipeline_nodes| {
-        let mut roster = Roster::default();
-        for node in 0..11 {
-            let class =
-                if node < pipeline_nodes { NodeClass::Pipeline } else { NodeClass::Storage };
-            roster.hear(heartbeat(process(node, node), class), Instant::default());
-        }
-        let accuse_a_log = |roster: &mut Roster| {
-            let Placement { sequencer, proxies, resolvers, teams } =
-                place(roster, Configuration::default()).unwrap();
-            let log = teams[0][0].address.clone();
-            let logs = LogSet { teams, ..logs(1) };
-            let generation = Generation { sequencer, proxies, resolvers, logs };
-            let is_replaced = can_do_without(roster, &generation, &log);
-            roster.charge(&log, Charge::Slow, Instant::default());
-            is_replaced
-        };
-        assert!(accuse_a_log(&mut roster));
-        accuse_a_log(&mut roster)
-    };
-    assert_eq!([5, 6, 7].map(replaces_a_second), [false, false, true]);
 }
 
 #[test]

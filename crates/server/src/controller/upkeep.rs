@@ -15,6 +15,7 @@ use super::{
     placement::Placement,
     roster::{Health, Member, Roster},
 };
+use crate::health::probation;
 
 const ROLES_MAX: u32 = 256;
 /// Resolvers' ranges are cut anew when the busiest has this much work, and nearly all there is
@@ -31,14 +32,15 @@ impl Controller {
         };
         let failure = self.roster.read(|roster| failure(roster, generation));
         // Beside a failure, a complaint most likely names only an effect, and is dropped.
-        let complaint = self.complaint.take();
+        let complaint = self.complaint.take().filter(|it| it.generation == generation.id());
         failure
-            .or_else(|| self.judge(complaint?, cluster_state, generation))
+            .or_else(|| Some(self.judge(complaint?)))
             .or_else(|| self.improvement(cluster_state, generation))
     }
 
     /// Why a generation in which nothing has failed is worth replacing, if it is.
     fn improvement(&self, cluster_state: &ClusterState, generation: &Generation) -> Option<String> {
+        let improvable_since = self.improvable_since.take();
         let (better, now) = (self.placement(cluster_state)?, self.host.runtime.now());
         let allowance = self.failure_timeout().saturating_sub(self.host.settings.failure_timeout);
         let is_rested = now - self.last_recovery.get() >= allowance * REST_PER_ALLOWANCE;
@@ -61,7 +63,11 @@ impl Controller {
             } else if !roster.has_settled(now) || is_risky || !is_rested {
                 None
             } else if new < old {
-                Some("the roles can be placed better".into())
+                // Machines that failed together return one by one, and one recovery should do for all.
+                let since = improvable_since.unwrap_or(now);
+                let waits = now - since < 2 * probation::TERM && self.is_any_returning(roster);
+                self.improvable_since.set(waits.then_some(since));
+                (!waits).then(|| "the roles can be placed better".into())
             } else {
                 let rested = now - self.last_recovery.get() > RECUT_INTERVAL;
                 let mut partitions = better.resolvers.iter().zip(&generation.resolvers);
@@ -70,6 +76,15 @@ impl Controller {
                     .then(|| "one resolver has most of the work".into())
             }
         })
+    }
+
+    /// Whether some node is up and has no problem, but is not ready for a role yet.
+    fn is_any_returning(&self, roster: &Roster) -> bool {
+        let (timeout, now) = (self.failure_timeout(), self.host.runtime.now());
+        roster
+            .up()
+            .filter(|member| member.problem.is_none())
+            .any(|member| !roster.is_trusted(member.process()) || member.is_absent(timeout, now))
     }
 
     /// Forgets the retired logs whose batches are all trimmed.
@@ -99,12 +114,17 @@ fn problem_avoided<'a>(
     current: &'a Placement,
     better: &'a Placement,
 ) -> Option<(&'a Address, Problem)> {
-    let is_slowness_common = roster.is_slowness_common();
-    let counts = |problem: &Problem| !(problem.is_slowness() && is_slowness_common);
     let troubled = |placement: &'a Placement| -> Vec<_> {
-        let problem =
-            |it: &'a Process| Some((&it.address, roster.get(&it.address)?.problem.filter(counts)?));
-        placement.roles().filter_map(problem).collect()
+        let problem = |it: &'a Process| {
+            Some((&it.address, roster.problem_to_avoid(roster.get(&it.address)?)?))
+        };
+        let teams = placement.teams.iter().flat_map(|team| {
+            let troubled = Vec::from_iter(team.iter().filter_map(problem));
+            // Three logs are enough. If the fourth is mostly late, that will become its problem.
+            let is_harmless = team.len() > COPIES && matches!(troubled[..], [(_, Problem::Stalls)]);
+            troubled.into_iter().filter(move |_| !is_harmless)
+        });
+        teams.chain(placement.front().filter_map(problem)).collect()
     };
     let (before, after) = (troubled(current), troubled(better));
     let relieved = before.iter().min_by_key(|role| after.contains(role));

@@ -3,17 +3,13 @@
 //! The other detectors each look for one kind of fault. A role that is kept waiting notices any
 //! kind, and knows whom to name.
 
-use std::{convert::Infallible, rc::Rc, time::Duration};
+use std::{convert::Infallible, rc::Rc};
 
-use ledgerline_protocol::{
-    Address, GenerationId,
-    messages::control::{Complain, Harm},
-};
+use ledgerline_protocol::{Address, GenerationId, messages::control::Complain};
 use ledgerline_runtime::race;
 
+use super::timing::INTERVAL;
 use crate::host::Host;
-
-const REPEAT_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
 pub struct Complainer {
@@ -44,15 +40,7 @@ impl Complainer {
             let told = controller.wait_for(Option::clone).await;
             drop(rpc.call(&told, &self.complaint(accused, symptom)));
             let replaced = controller.wait_until(|now| now.as_ref() != Some(&told));
-            _ = runtime.timeout(REPEAT_EVERY, replaced).await;
-        }
-    }
-
-    /// Says once that `accused` works, but holds the others back.
-    pub fn report_slowness(&self, accused: &Address, symptom: &str, harm: Harm) {
-        if let Some(controller) = self.host.controller.get() {
-            let complaint = Complain { harm, ..self.complaint(accused, symptom) };
-            drop(self.host.rpc.call(&controller, &complaint));
+            _ = runtime.timeout(INTERVAL, replaced).await;
         }
     }
 
@@ -62,7 +50,6 @@ impl Complainer {
             accuser: self.host.address().clone(),
             accused: accused.clone(),
             symptom: symptom.into(),
-            harm: Harm::Stopped,
         }
     }
 }

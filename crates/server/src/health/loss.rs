@@ -11,101 +11,105 @@ use std::{
 use ledgerline_protocol::{Machine, limits::COPIES, status::Packets};
 use ledgerline_runtime::{Instant, probe};
 
-/// A node probes at most a hundred times a second, which bounds the samples.
-const SAMPLE_LASTS: Duration = Duration::from_secs(5);
-/// A link that loses fewer than one packet in so many is sound.
-const PACKETS_PER_LOSS: i64 = 200;
-/// So many losses on the remaining links, and so many moments with a loss, make a verdict.
-const LOSSES_MIN: usize = 3;
-const MOMENT: Duration = Duration::from_millis(250);
-const VERDICT_LASTS: Duration = Duration::from_secs(10);
+/// How long samples and verdicts last. A node probes at most a hundred times a second, which bounds
+/// the samples.
+const WINDOW: Duration = Duration::from_secs(5);
+/// To lose fewer than one packet in so many is normal on a busy network.
+const PACKETS_PER_LOSS: i64 = 100;
+/// A verdict takes so many losses, and as many tenths of the window with one.
+const LOSSES_MIN: i64 = 3;
 
-/// What one link has carried, in both directions, since its last probe.
-pub struct Sample {
-    at: Instant,
-    peer: Machine,
-    took: Duration,
+/// What a connection has carried since its last probe.
+#[derive(Clone, Copy, Default)]
+struct Traffic {
     sent: i64,
     lost: i64,
 }
 
-impl Sample {
-    pub fn between(
-        before: [Packets; 2],
-        after: [Packets; 2],
-        peer: Machine,
-        took: Duration,
-        at: Instant,
-    ) -> Self {
-        let (mut sent, mut lost) = (0, 0);
+impl Traffic {
+    fn between(before: Packets, after: Packets) -> Self {
         // A count that has fallen is of a new connection.
-        for (before, after) in before.iter().zip(after).filter(|(old, new)| old.sent <= new.sent) {
-            sent += i64::from(after.sent - before.sent);
-            lost += i64::from(after.lost) - i64::from(before.lost);
-        }
-        Self { at, peer, took, sent, lost }
+        let Some(sent) = after.sent.checked_sub(before.sent) else { return Self::default() };
+        Self { sent: sent.into(), lost: i64::from(after.lost) - i64::from(before.lost) }
     }
+
+    fn plus(self, other: Self) -> Self {
+        Self { sent: self.sent + other.sent, lost: self.lost + other.lost }
+    }
+
+    fn is_lossy(self) -> bool {
+        self.lost > 0 && self.lost * PACKETS_PER_LOSS >= self.sent
+    }
+}
+
+struct Sample {
+    at: Instant,
+    peer: Machine,
+    /// From this node, and to it.
+    traffic: [Traffic; 2],
 }
 
 #[derive(Default)]
-pub struct Samples {
+pub struct PacketLoss {
+    /// Only since the loss began, so that the calm before it does not dilute it.
     samples: VecDeque<Sample>,
-    /// The peers whose links were losing packets at the last loss.
-    losing: Vec<Machine>,
-    last_loss: Instant,
+    loaded_until: Instant,
+    suspected_until: Instant,
     lossy_until: Instant,
 }
 
-impl Samples {
-    pub fn add(&mut self, sample: Sample) {
-        let (now, has_loss) = (sample.at, sample.lost > 0);
-        while self.samples.pop_front_if(|old| now - old.at > SAMPLE_LASTS).is_some() {}
-        self.samples.push_back(sample);
-        if has_loss {
-            self.judge(now);
+impl PacketLoss {
+    /// Takes the counts of this node's connection and of the peer's, at two probes in a row.
+    pub fn add(&mut self, peer: &Machine, before: [Packets; 2], after: [Packets; 2], now: Instant) {
+        let traffic = [0, 1].map(|way| Traffic::between(before[way], after[way]));
+        if traffic.iter().any(|it| it.sent >= PACKETS_PER_LOSS) {
+            self.loaded_until = now + WINDOW;
+        }
+        if traffic.into_iter().any(Traffic::is_lossy) {
+            self.suspected_until = now + WINDOW;
+        }
+        while self.samples.pop_front_if(|old| now - old.at > WINDOW).is_some() {}
+        if self.is_suspected(now) {
+            self.samples.push_back(Sample { at: now, peer: peer.clone(), traffic });
+        }
+        if (0..2).any(|way| traffic[way].is_lossy() && self.is_own_fault(way)) {
+            probe("health: a node loses packets");
+            self.lossy_until = now + WINDOW;
         }
     }
 
-    fn judge(&mut self, now: Instant) {
-        let mut links = BTreeMap::<_, (i64, i64)>::new();
+    fn is_own_fault(&self, way: usize) -> bool {
+        let mut links = BTreeMap::<_, Traffic>::new();
         for sample in &self.samples {
-            let (sent, lost) = links.entry(&sample.peer).or_default();
-            (*sent, *lost) = (*sent + sample.sent, *lost + sample.lost);
+            let link = links.entry(&sample.peer).or_default();
+            *link = link.plus(sample.traffic[way]);
         }
-        links.retain(|_, (sent, lost)| *lost > 0 && *lost * PACKETS_PER_LOSS >= *sent);
-        if links.is_empty() {
-            return;
-        }
-        (self.losing, self.last_loss) = (links.keys().copied().cloned().collect(), now);
-        let mut losses = Vec::from_iter(links.values().map(|&(_, lost)| lost as usize));
-        losses.sort_unstable();
-        let remaining: usize = losses.iter().rev().skip(COPIES - 1).sum();
-        let lossy = self.samples.iter().filter(|it| it.lost > 0 && links.contains_key(&it.peer));
-        let moments: BTreeSet<_> =
-            lossy.map(|it| it.at.0.as_millis() / MOMENT.as_millis()).collect();
-        if remaining.min(moments.len()) >= LOSSES_MIN {
-            probe("health: a node loses packets");
-            self.lossy_until = now + VERDICT_LASTS;
-        }
+        let mut links = Vec::from_iter(links);
+        links.sort_by_key(|(_, traffic)| -traffic.lost);
+        let others = links.into_iter().skip(COPIES - 1).map(|(_, traffic)| traffic);
+        let total = others.fold(Traffic::default(), Traffic::plus);
+        let lossy = self.samples.iter().filter(|it| it.traffic[way].is_lossy());
+        let tenths =
+            BTreeSet::from_iter(lossy.map(|it| it.at.0.div_duration_f64(WINDOW / 10) as u64));
+        total.is_lossy() && total.lost.min(tenths.len() as i64) >= LOSSES_MIN
     }
 
     pub fn forget(&mut self) {
         self.samples.clear();
     }
 
-    /// The peers whose links have lately lost packets. While there are any, more samples are wanted.
-    pub fn losing(&self, now: Instant) -> &[Machine] {
-        if now - self.last_loss < SAMPLE_LASTS { &self.losing } else { &[] }
+    /// Whether some link has lately carried enough for a loss to be felt.
+    pub fn is_under_load(&self, now: Instant) -> bool {
+        now < self.loaded_until
+    }
+
+    /// Whether some link has lately lost packets, so that more samples are wanted.
+    pub fn is_suspected(&self, now: Instant) -> bool {
+        now < self.suspected_until
     }
 
     pub fn is_lossy(&self, now: Instant) -> bool {
         now < self.lossy_until
-    }
-
-    /// The least of the last few, which no bad peer can raise. A probe takes two round trips.
-    pub fn round_trip(&self) -> Duration {
-        let last = self.samples.iter().rev().take(2 * COPIES);
-        last.map(|sample| sample.took / 2).min().unwrap_or_default()
     }
 }
 
@@ -113,22 +117,28 @@ impl Samples {
 mod tests {
     use super::*;
 
-    /// Of five seconds of probes to six peers, each with `sent` packets, and so many `lost`.
-    fn is_lossy(sent: i64, lost: impl Fn(u32, u32) -> bool) -> bool {
-        let mut samples = Samples::default();
+    /// Of five seconds of probes to `peers`, each with `sent` packets, and so many `lost`.
+    fn is_lossy(peers: u32, sent: u32, lost: impl Fn(u32, u32) -> bool) -> bool {
+        let mut loss = PacketLoss::default();
         for count in 0..500 {
-            let (at, peer) = (Instant(count * Duration::from_millis(10)), count % 6);
-            let (lost, peer) = (i64::from(lost(count, peer)), Machine::new(peer.to_string()));
-            samples.add(Sample { at, peer, took: Duration::ZERO, sent, lost });
+            let (now, peer) = (Instant(count * Duration::from_millis(10)), count % peers);
+            let after = [Packets { sent, lost: lost(count, peer).into() }, Packets::default()];
+            loss.add(&Machine::new(peer.to_string()), Default::default(), after, now);
         }
-        samples.is_lossy(Instant(SAMPLE_LASTS))
+        loss.is_lossy(Instant(WINDOW))
     }
 
     #[test]
     fn only_a_lasting_loss_of_a_fair_share_on_many_links_counts() {
-        assert!(is_lossy(2, |count, _| count % 31 == 0));
-        assert!(!is_lossy(2, |_, peer| peer < 2));
-        assert!(!is_lossy(2, |count, _| (100..120).contains(&count)));
-        assert!(!is_lossy(1000, |count, _| count % 31 == 0));
+        assert!(is_lossy(6, 2, |count, _| count % 31 == 0));
+        assert!(!is_lossy(6, 2, |_, peer| peer < 2));
+        assert!(!is_lossy(6, 2, |count, _| (100..120).contains(&count)));
+        assert!(!is_lossy(6, 1000, |count, _| count % 31 == 0));
+    }
+
+    /// Each of those links alone has lost over 1%.
+    #[test]
+    fn single_losses_on_a_few_of_many_quiet_links_do_not_count() {
+        assert!(!is_lossy(30, 4, |count, _| count % 71 == 0));
     }
 }

@@ -7,27 +7,26 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use ledgerline_protocol::Machine;
+use ledgerline_protocol::{Machine, status::Problem};
 use ledgerline_runtime::Instant;
 
-/// What a machine gets for failing. A mere suspect gets half.
-pub const BLAME_OF_A_FAULT: u32 = 2;
-const TERM_SHORT: Duration = Duration::from_secs(2);
-const TERM_LONG: Duration = Duration::from_secs(15);
+pub const TERM: Duration = Duration::from_secs(2);
+const TERM_FOR_SLOWNESS: Duration = Duration::from_secs(15);
 const DOUBLINGS_MAX: u32 = 5;
-/// One doubling is forgotten for each time this long, or its last term, that a machine stays well.
-const RELAPSE_WITHIN: Duration = Duration::from_secs(20);
-const ACCUSATION_LASTS: Duration = Duration::from_secs(4);
+/// One doubling is forgotten for each time that a machine stays well for so many undoubled terms,
+/// or for as long as its last term.
+const TERMS_TO_FORGET: u32 = 10;
 
 /// The graver compares greater.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Charge {
     /// It has kept nobody waiting, as far as is known: it has crashed, or accuses others.
+    #[default]
     Suspect,
     /// It has kept others waiting.
     Stuck,
     /// It answers, but slowly.
-    Slow,
+    Slow(Problem),
 }
 
 #[derive(Default)]
@@ -37,11 +36,10 @@ pub struct Probations(BTreeMap<Machine, Probation>);
 struct Probation {
     /// Orders the machines on probation. Zero once the term is over.
     blame: u32,
-    gravest: Option<Charge>,
+    /// Of the present term, or the last.
+    gravest: Charge,
     doublings: u32,
-    term: Duration,
     until: Instant,
-    last_accusation: Option<Instant>,
 }
 
 impl Probations {
@@ -58,30 +56,15 @@ impl Probations {
     pub fn extend(&mut self, machine: &Machine, charge: Charge, now: Instant) {
         let probation = self.0.entry(machine.clone()).or_default();
         if probation.blame == 0 {
-            let well = (now - probation.until).div_duration_f32(RELAPSE_WITHIN.max(probation.term));
-            let relapse = u32::from(probation.gravest.take() > Some(Charge::Suspect));
-            probation.doublings =
-                (probation.doublings + relapse).saturating_sub(well as u32).min(DOUBLINGS_MAX);
-            probation.term = Duration::ZERO;
+            let last = std::mem::take(&mut probation.gravest);
+            let memory = (last.term(0) * TERMS_TO_FORGET).max(last.term(probation.doublings));
+            let forgotten = (now - probation.until).div_duration_f32(memory) as u32;
+            let doublings = probation.doublings + u32::from(last > Charge::Suspect);
+            probation.doublings = doublings.saturating_sub(forgotten).min(DOUBLINGS_MAX);
         }
-        let term = match charge {
-            Charge::Suspect => TERM_SHORT,
-            Charge::Stuck => TERM_SHORT * (1 << probation.doublings),
-            Charge::Slow => TERM_LONG * (1 << probation.doublings),
-        };
         probation.blame = probation.blame.max(charge.blame());
-        probation.gravest = probation.gravest.max(Some(charge));
-        probation.term = probation.term.max(term);
-        probation.until = probation.until.max(now + term);
-    }
-
-    /// For a machine that says that another is stuck. Once proves nothing against it, but one that
-    /// keeps accusing may be at fault itself.
-    pub fn note_accusation(&mut self, accuser: &Machine, now: Instant) {
-        let last = self.0.entry(accuser.clone()).or_default().last_accusation.replace(now);
-        if last.is_some_and(|last| now - last < ACCUSATION_LASTS) {
-            self.charge(accuser, Charge::Suspect, now);
-        }
+        probation.gravest = probation.gravest.max(charge);
+        probation.until = probation.until.max(now + charge.term(probation.doublings));
     }
 
     /// Says whether any term has ended.
@@ -94,20 +77,23 @@ impl Probations {
         self.0.get(machine).map_or(0, |probation| probation.blame)
     }
 
-    /// Whether the machine is on probation, and for being slow.
-    pub fn is_for_slowness(&self, machine: &Machine) -> bool {
-        self.0.get(machine).is_some_and(|it| it.blame > 0 && it.gravest == Some(Charge::Slow))
-    }
-
-    /// How many are.
-    pub fn count_for_slowness(&self) -> usize {
-        self.0.keys().filter(|machine| self.is_for_slowness(machine)).count()
+    /// How many machines are on probation for this charge.
+    pub fn count(&self, charge: Charge) -> usize {
+        self.0.values().filter(|it| it.blame > 0 && it.gravest == charge).count()
     }
 }
 
 impl Charge {
-    fn blame(self) -> u32 {
-        if self == Self::Suspect { BLAME_OF_A_FAULT / 2 } else { BLAME_OF_A_FAULT }
+    pub fn blame(self) -> u32 {
+        if self == Self::Suspect { 1 } else { 2 }
+    }
+
+    fn term(self, doublings: u32) -> Duration {
+        match self {
+            Self::Suspect => TERM,
+            Self::Stuck => TERM * (1 << doublings),
+            Self::Slow(_) => TERM_FOR_SLOWNESS * (1 << doublings),
+        }
     }
 }
 
@@ -132,7 +118,7 @@ mod tests {
     #[test]
     fn terms_double_for_a_machine_that_soon_fails_again() {
         assert_eq!(terms(Charge::Stuck, 1), [2, 4, 8, 16]);
-        assert_eq!(terms(Charge::Slow, 12), [15, 30, 60, 120]);
+        assert_eq!(terms(Charge::Slow(Problem::SlowLog), 40), [15, 30, 60, 120]);
         assert_eq!(terms(Charge::Stuck, 25), [2; 4]);
         assert_eq!(terms(Charge::Suspect, 1), [2; 4]);
     }

@@ -1,39 +1,39 @@
+//! A node's recent delays, of which only repeated ones count.
+
 use std::time::Duration;
 
 use ledgerline_runtime::Instant;
 
-const PERIOD_SECONDS: u64 = 10;
-const PERIODS: usize = 6;
+/// A delay is remembered for this long, and at most for twice as long.
+pub const PERIOD: Duration = Duration::from_secs(30);
 
-/// The delays of about the last minute.
 #[derive(Default)]
 pub struct RecentDelays {
-    /// Each period's number, and its two longest delays.
-    periods: [(u64, [Duration; 2]); PERIODS],
+    /// The number of the last two periods, and the two longest delays of each.
+    periods: [(u64, [Duration; 2]); 2],
 }
 
 impl RecentDelays {
     pub fn add(&mut self, delay: Duration, now: Instant) {
         let number = period_of(now);
-        let period = &mut self.periods[number as usize % PERIODS];
-        let [first, second] = if period.0 == number { period.1 } else { Default::default() };
-        *period = (number, [first.max(delay), second.max(first.min(delay))]);
+        let period = &mut self.periods[number as usize % 2];
+        let longest = if period.0 == number { period.1 } else { Default::default() };
+        *period = (number, two_longest(longest, delay));
     }
 
     /// The second longest, since one delay alone, however long, is no habit.
     pub fn recurring(&self, now: Instant) -> Duration {
-        let recent =
-            self.periods.iter().filter(|(number, _)| period_of(now) - number < PERIODS as u64);
-        let (mut first, mut second) = (Duration::ZERO, Duration::ZERO);
-        for &delay in recent.flat_map(|(_, longest)| longest) {
-            (first, second) = (first.max(delay), second.max(first.min(delay)));
-        }
-        second
+        let recent = self.periods.iter().filter(|(number, _)| period_of(now) - number < 2);
+        recent.flat_map(|&(_, longest)| longest).fold(Default::default(), two_longest)[1]
     }
 }
 
+fn two_longest([first, second]: [Duration; 2], delay: Duration) -> [Duration; 2] {
+    [first.max(delay), second.max(first.min(delay))]
+}
+
 fn period_of(now: Instant) -> u64 {
-    now.0.as_secs() / PERIOD_SECONDS
+    now.0.as_secs() / PERIOD.as_secs()
 }
 
 #[cfg(test)]

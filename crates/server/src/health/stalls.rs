@@ -8,16 +8,17 @@ use std::{collections::VecDeque, rc::Rc, time::Duration};
 
 use ledgerline_protocol::status::Stalls;
 
-use super::recent::RecentDelays;
+use super::{
+    recent::RecentDelays,
+    timing::{INTERVAL, INTERVAL_IDLE},
+};
 use crate::host::Host;
 
 /// Timers are late by less than this on any busy machine.
 const STALL_MIN: Duration = Duration::from_millis(15);
 const SLEEPS_REMEMBERED: usize = 20;
-const SLEEP_MAX: Duration = Duration::from_millis(100);
 /// A node that takes less than this share of a core, and has not just stalled, sleeps longer.
 const IDLE: f32 = 0.02;
-const SLEEP_MAX_IDLE: Duration = Duration::from_secs(1);
 
 pub async fn watch(host: Rc<Host>) {
     let (runtime, mut sleeps, mut delays) =
@@ -26,15 +27,15 @@ pub async fn watch(host: Rc<Host>) {
     loop {
         // Of no fixed length, or they would keep step with a quota's period and never be late.
         let fraction = 0.1 + 0.9 * runtime.random_fraction();
-        let sleep = if is_idle { SLEEP_MAX_IDLE } else { SLEEP_MAX }.mul_f64(fraction);
+        let sleep = if is_idle { INTERVAL_IDLE } else { INTERVAL }.mul_f64(fraction);
         let (start, cpu) = (runtime.now(), runtime.usage().cpu);
         runtime.sleep(sleep).await;
         let now = runtime.now();
         let (late, worked) = (now - (start + sleep), runtime.usage().cpu - cpu);
         delays.add(late, now);
         // A node that is late because it works is saturated, and its role would be as heavy anywhere.
-        sleeps.add(SLEEP_MAX.mul_f64(fraction), late.saturating_sub(worked));
-        is_idle = worked < SLEEP_MAX.max(sleep).mul_f32(IDLE) && sleeps.longest_stall().is_zero();
+        sleeps.add(INTERVAL.mul_f64(fraction), late.saturating_sub(worked));
+        is_idle = worked < INTERVAL.max(sleep).mul_f32(IDLE) && sleeps.longest_stall().is_zero();
         host.stalls.set(Stalls { share: sleeps.share_stalled(), recurring: delays.recurring(now) });
     }
 }
@@ -61,7 +62,7 @@ impl Sleeps {
             self.0.iter().map(|&(_, stall)| stall).sum::<Duration>() - self.longest_stall();
         let slept: Duration = self.0.iter().map(|&(sleep, _)| sleep).sum();
         // A few sleeps prove little.
-        stalled.div_duration_f32(stalled + slept.max(Duration::from_secs(1)))
+        stalled.div_duration_f32(stalled + slept.max(INTERVAL_IDLE))
     }
 }
 

@@ -15,9 +15,9 @@ use ledgerline_protocol::{
     status::{NodeReport, Problem},
 };
 
-/// The failure timeout is at least so many times the norm.
-const NORM_MARGIN: u32 = 3;
-/// But no more than this, of which a few may pass before commits resume.
+use super::timing::OUTLIER_FACTOR;
+
+/// The failure timeout grows to no more than this, of which a few may pass before commits resume.
 const FAILURE_TIMEOUT_MAX: Duration = Duration::from_secs(3);
 /// A node that loses more than this share of its time to stalls is unfit, however short they are.
 const STALLED_SHARE_MAX: f32 = 0.25;
@@ -38,7 +38,7 @@ pub fn norm<'a>(reports: impl Iterator<Item = Report<'a>>) -> Option<Duration> {
 
 /// `log_write` is the habitual write of the fastest log: if all are slow, none is to blame.
 pub fn failure_timeout(least: Duration, norm: Duration, log_write: Duration) -> Duration {
-    (norm * NORM_MARGIN).max(log_write).min(FAILURE_TIMEOUT_MAX).max(least)
+    (norm * OUTLIER_FACTOR).max(log_write).min(FAILURE_TIMEOUT_MAX).max(least)
 }
 
 pub struct Limits {
@@ -51,7 +51,7 @@ pub struct Limits {
 pub fn own_problem(report: &NodeReport, limits: &Limits) -> Option<Problem> {
     let stalls = report.stalls;
     let is_harmful = stalls.share > STALLED_SHARE_MAX || stalls.recurring > limits.stall;
-    if is_harmful && stalls.recurring > limits.norm * NORM_MARGIN {
+    if is_harmful && stalls.recurring > limits.norm * OUTLIER_FACTOR {
         Some(Problem::Stalls)
     } else if report.write_wait > limits.write {
         Some(Problem::HungDisk)

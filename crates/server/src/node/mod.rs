@@ -47,7 +47,7 @@ use crate::{
     coordinator::Coordinator,
     distributor,
     halt::Reason,
-    health::{Prober, stalls},
+    health::{probes, stalls},
     host::Host,
     log::Log,
     memory::Share,
@@ -224,7 +224,7 @@ pub async fn run(
         node.check_address().await?;
         tasks.spawn(node.clone().stay_member());
         tasks.spawn(stalls::watch(node.host.clone()));
-        tasks.spawn(Prober::run(node.host.clone(), tasks.clone()));
+        tasks.spawn(probes::run(node.host.clone(), tasks.clone()));
         tasks.spawn(node.clone().keep_seeds_informed());
         tasks.spawn(node.clone().follow_generations());
         tasks.spawn(node.clone().distribute_when_named(database));
@@ -272,7 +272,6 @@ fn new_host(rpc: Rpc, info: NodeInfo, settings: Settings, storage_lag: Signal<Du
         hold: Duration::ZERO,
         failure_timeout: settings.failure_timeout,
         suspects: Vec::new(),
-        is_under_load: false,
         lost: Default::default(),
         trim: BatchNumber(0),
         admission: Admission::default(),
@@ -290,7 +289,7 @@ fn new_host(rpc: Rpc, info: NodeInfo, settings: Settings, storage_lag: Signal<Du
         lost: Signal::default(),
         halt: Default::default(),
         stalls: Cell::default(),
-        prober: Prober::default(),
+        links: Default::default(),
         storage_lag,
     }
 }

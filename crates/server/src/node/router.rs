@@ -22,7 +22,7 @@ use ledgerline_protocol::{
 use ledgerline_rpc::{Feed, Incoming, Responder};
 
 use super::{Node, pipeline::Pipeline, relay::Relayable};
-use crate::{health::Prober, proxy::Proxy};
+use crate::{health::probes, proxy::Proxy};
 
 const BACKED_UP_RETRY: Duration = Duration::from_millis(100);
 
@@ -156,7 +156,7 @@ impl Node {
                 self.tasks.spawn(async move { reply.send(&this.on_find_controller(ask).await) })
             }),
             Probe::TAG => incoming.call().map(|(ask, reply)| {
-                self.tasks.spawn(async move { reply.send(&Prober::answer(&this.host, ask).await) })
+                self.tasks.spawn(async move { reply.send(&probes::answer(&this.host, ask).await) })
             }),
             Seek::TAG => incoming.call().map(|(ask, reply)| {
                 self.tasks.spawn(async move { reply.send(&this.on_seek(ask).await) })

@@ -14,7 +14,6 @@
 //!   Nothing above it is acknowledged, read or delivered to storage, so no recovery ever has to
 //!   take anything back.
 
-mod laggard;
 mod pending;
 mod round;
 
@@ -35,11 +34,11 @@ use ledgerline_protocol::{
 use ledgerline_rpc::{Feed, Peer, Responder};
 use ledgerline_runtime::{Instant, Pacer, Signal, Tasks, probe, provoke};
 
-use self::{
-    laggard::Laggards,
-    pending::{Pending, Request},
+use self::pending::{Pending, Request};
+use crate::{
+    health::{Complainer, Laggards},
+    host::Host,
 };
-use crate::{health::Complainer, host::Host};
 
 /// Rounds are this far apart, and further for every team that there is, since each round costs every
 /// storage server a message from each team.
@@ -104,7 +103,11 @@ impl Sequencer {
             watermark: Signal::new(logs.opening),
             announced: logs.opening.into(),
             version_min: Cell::default(),
-            laggards: RefCell::default(),
+            laggards: Laggards::new(
+                logs.teams.iter().flatten().map(|log| &log.address),
+                IDLE_INTERVAL,
+            )
+            .into(),
             fault: Signal::default(),
             logs,
             host,
@@ -120,6 +123,10 @@ impl Sequencer {
 
     pub fn watermark(&self) -> BatchId {
         self.watermark.get()
+    }
+
+    pub fn slow_logs(&self) -> Vec<Address> {
+        self.laggards.borrow().slow_logs()
     }
 
     pub fn on_order(&self, order: Order, reply: Responder<Order>) {

@@ -155,9 +155,7 @@ impl Sequencer {
             }
             let address = |&(member, time): &(usize, _)| (this.teams[team][member].address(), time);
             let (times, now) = (Vec::from_iter(times.iter().map(address)), this.host.runtime.now());
-            if let Some((log, harm)) = this.laggards.borrow_mut().observe(&times, now) {
-                this.complainer.report_slowness(log, "is far slower than its team, as log", harm);
-            }
+            this.laggards.borrow_mut().observe(&times, now);
         });
     }
 }

@@ -184,6 +184,7 @@ impl Report<'_> {
             None if node.problem == Some(Problem::BrokenLinks) => "BROKEN LINK".into(),
             None if node.problem == Some(Problem::PacketLoss) => "PACKET LOSS".into(),
             None if node.problem == Some(Problem::Stalls) => "STARVED".into(),
+            None if node.problem == Some(Problem::SlowLog) => "SLOW LOG".into(),
             None if is_nearly_full(self.0, node) => "NEARLY FULL".into(),
             None if is_rebuilding(node) => "REBUILDING".into(),
             None if is_excluded(self.0, node) => "draining".into(),
@@ -246,6 +247,7 @@ impl Report<'_> {
                 format!("check the network card, cable and switch port of {machine}.")
             }
             Problem::Stalls => "check its CPU quota, and what else runs there.".into(),
+            Problem::SlowLog => "check its disk, its network, and what else runs there.".into(),
             Problem::HungDisk => "check or replace the disk.".into(),
         }
     }

@@ -1,0 +1,93 @@
+//! Finding a log that is much slower than its team, batch after batch.
+//!
+//! Commits wait for three logs. So one slow log of four delays nobody, and a recovery to replace it
+//! would do more harm than it does. It is reported only once its team seems to have lost its spare
+//! for good. A slow log that commits do wait for is reported within seconds.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use ledgerline_protocol::{Address, limits::COPIES};
+use ledgerline_runtime::Instant;
+
+use super::timing::OUTLIER_FACTOR;
+
+/// Added to what is normal for a batch, so that quick disks may differ by a few milliseconds.
+const LATE_MARGIN: Duration = Duration::from_millis(5);
+/// For how much longer a log may have been late than punctual: while commits wait, and at all.
+const LATENESS_TOLERATED: [Duration; 2] = [Duration::from_millis(1500), Duration::from_secs(30)];
+
+pub struct Laggards {
+    /// No batch stands for more time than this, however long the pause before it.
+    batch_interval_max: Duration,
+    logs: BTreeMap<Address, Lateness>,
+}
+
+#[derive(Default)]
+struct Lateness {
+    observed: Option<Instant>,
+    /// As in [`LATENESS_TOLERATED`].
+    balances: [Duration; 2],
+}
+
+impl Laggards {
+    pub fn new<'a>(logs: impl Iterator<Item = &'a Address>, batch_interval_max: Duration) -> Self {
+        let logs = logs.map(|log| (log.clone(), Lateness::default())).collect();
+        Self { batch_interval_max, logs }
+    }
+
+    /// Takes what one batch took each log of its team, fastest first.
+    pub fn observe(&mut self, times: &[(&Address, Duration)], now: Instant) {
+        assert!(times.len() >= COPIES, "a batch was durable on fewer than three logs");
+        let limit = times[1].1 * OUTLIER_FACTOR + LATE_MARGIN;
+        let was_commit_late = times[COPIES - 1].1 > limit;
+        for &(log, time) in times {
+            let log = self.logs.get_mut(log).expect("a log of this generation");
+            let elapsed = now - log.observed.replace(now).unwrap_or(now);
+            let elapsed = elapsed.min(self.batch_interval_max);
+            let is_late = [time > limit && was_commit_late, time > limit];
+            for (at, balance) in log.balances.iter_mut().enumerate() {
+                *balance = match is_late[at] {
+                    true => (*balance + elapsed).min(2 * LATENESS_TOLERATED[at]),
+                    false => balance.saturating_sub(elapsed),
+                };
+            }
+        }
+    }
+
+    pub fn slow_logs(&self) -> Vec<Address> {
+        let is_slow =
+            |log: &Lateness| log.balances.iter().zip(LATENESS_TOLERATED).any(|it| *it.0 >= it.1);
+        self.logs.iter().filter(|(_, log)| is_slow(log)).map(|(log, _)| log.clone()).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// After how many batches, 10 ms apart, how many logs are reported. `pattern` has the number of
+    /// late logs in each batch.
+    fn reported(team: usize, pattern: &str) -> Option<(usize, usize)> {
+        let logs = ["a", "b", "c", "d"].map(Address::new);
+        let mut laggards = Laggards::new(logs.iter(), Duration::from_millis(250));
+        (0..30_000).zip(pattern.bytes().cycle()).find_map(|(batch, late)| {
+            let millis = |place| if place + usize::from(late - b'0') >= team { 30 } else { 2 };
+            let times = (0..team).map(|place| (&logs[place], Duration::from_millis(millis(place))));
+            laggards.observe(&Vec::from_iter(times), Instant(Duration::from_millis(10) * batch));
+            Some((batch as usize, laggards.slow_logs().len())).filter(|&(_, count)| count > 0)
+        })
+    }
+
+    #[test]
+    fn a_log_that_is_mostly_late_is_reported_and_one_with_hiccups_is_not() {
+        assert_eq!(reported(3, "1"), Some((150, 1)));
+        assert_eq!(reported(3, "1111111000"), Some((366, 1)));
+        assert_eq!(reported(3, "11111000000"), None);
+    }
+
+    #[test]
+    fn a_fourth_log_is_reported_only_after_half_a_minute_unless_another_is_late_too() {
+        assert_eq!(reported(4, "1"), Some((3000, 1)));
+        assert_eq!(reported(4, "2"), Some((150, 2)));
+    }
+}
