@@ -10,7 +10,9 @@ use ledgerline_runtime::race;
 
 use super::{SECOND, stage};
 use crate::{
+    cluster::Cluster,
     scenario::Scenario,
+    story::Story,
     world::{DiskTrouble, Latency},
 };
 
@@ -62,39 +64,73 @@ fn attempts_to_recover_that_fail_leave_only_one_copy_of_the_tail() {
     });
 }
 
+fn logs(story: &Story) -> Vec<Process> {
+    let view = story.operator.database.view().get().unwrap();
+    view.cluster_state.generation.as_ref().unwrap().logs.teams[0].clone()
+}
+
+fn slow_down(cluster: &Cluster, log: &Process, delay: Option<Duration>) {
+    let node = &cluster.machine_at(&log.address).unwrap().nodes[0];
+    node.drive.borrow().set_trouble(delay.map(DiskTrouble::Slow));
+}
+
 #[test]
-fn a_second_somewhat_slow_log_is_put_up_with_unless_there_is_a_spare() {
-    for (pipeline_machines, recoveries) in [(5, 1), (7, 2)] {
-        let mut scenario = Scenario::calm(10);
-        scenario.machines.fill(vec![NodeClass::Storage]);
-        scenario.machines[..pipeline_machines].fill(vec![NodeClass::Pipeline]);
-        scenario.hardware.disk = Latency::steady(Duration::from_millis(5));
-        stage(scenario, async move |cluster, story| {
+fn one_slow_log_delays_nobody_and_is_replaced_only_if_it_stays_slow() {
+    const DELAY: Duration = Duration::from_millis(50);
+    for (machines, place) in [(6, 0), (5, 2)] {
+        stage(Scenario::calm(machines), async move |cluster, story| {
+            let work = async {
+                loop {
+                    let began = cluster.timeline().now();
+                    story.commit().await;
+                    let took = cluster.timeline().now() - began;
+                    assert!(took < DELAY / 2, "a commit took {took:?}");
+                    cluster.sleep(DELAY).await;
+                }
+            };
             let before = story.operator.generation();
-            for _ in 0..2 {
-                let cluster_state =
-                    story.operator.database.view().get().unwrap().cluster_state.clone();
-                let logs = cluster_state.generation.as_ref().unwrap().logs.teams[0].iter();
-                let mut nodes =
-                    logs.map(|log| cluster.machine_at(&log.address).unwrap().nodes[0].clone());
-                let node = nodes.find(|node| node.class == NodeClass::Pipeline).unwrap();
-                node.drive.borrow().set_trouble(Some(DiskTrouble::Slow(Duration::from_millis(30))));
-                cluster.sleep(5 * SECOND).await;
-            }
-            assert_eq!(story.operator.generation(), before + recoveries);
+            let trouble = async {
+                for log in &logs(story)[..3] {
+                    slow_down(cluster, log, Some(DELAY));
+                    cluster.sleep(4 * SECOND).await;
+                    slow_down(cluster, log, None);
+                    cluster.sleep(SECOND).await;
+                }
+                let slow = logs(story)[place].clone();
+                slow_down(cluster, &slow, Some(DELAY));
+                cluster.sleep(25 * SECOND).await;
+                slow
+            };
+            let slow = race(trouble, work).await;
+            assert_eq!(story.operator.generation(), before);
+            cluster.sleep(7 * SECOND).await;
+            assert!(!logs(story).contains(&slow));
+            assert_eq!(story.operator.generation(), before + 1);
         });
     }
 }
 
+/// Then the load is to blame, and roles would fare no better elsewhere.
 #[test]
-fn false_alarms_do_not_keep_a_slow_log_in_its_place() {
-    // Of five machines, both spares are on probation, and the slow one must first earn more blame.
+fn slow_logs_are_put_up_with_once_many_machines_have_been_slow() {
+    let mut scenario = Scenario::calm(10);
+    scenario.hardware.disk = Latency::steady(Duration::from_millis(5));
+    stage(scenario, async move |cluster, story| {
+        let before = story.operator.generation();
+        for _ in 0..2 {
+            let delay = Some(Duration::from_millis(50));
+            logs(story)[..2].iter().for_each(|log| slow_down(cluster, log, delay));
+            cluster.sleep(5 * SECOND).await;
+            assert_eq!(story.operator.generation(), before + 1);
+        }
+    });
+}
+
+#[test]
+fn false_alarms_do_not_keep_slow_logs_that_commits_wait_for_in_their_places() {
     for (machines, place, limit) in (0..3).flat_map(|place| [(6, place, 2), (5, place, 5)]) {
         stage(Scenario::calm(machines), async move |cluster, story| {
             let view = || story.operator.database.view().get().unwrap();
-            let logs = || view().cluster_state.generation.as_ref().unwrap().logs.teams[0].clone();
-            let node_of =
-                |log: &Process| cluster.machine_at(&log.address).unwrap().nodes[0].clone();
             let work = async {
                 loop {
                     story.commit().await;
@@ -104,18 +140,18 @@ fn false_alarms_do_not_keep_a_slow_log_in_its_place() {
                 for _ in 0..2 {
                     let is_ordinary =
                         |log: &Process| view().controller != Some(log.address.clone());
-                    let log = logs().into_iter().find(is_ordinary).unwrap();
-                    let process = node_of(&log).process().unwrap();
+                    let log = logs(story).into_iter().find(is_ordinary).unwrap();
+                    let process =
+                        cluster.machine_at(&log.address).unwrap().nodes[0].process().unwrap();
                     process.pause();
                     cluster.sleep(Duration::from_millis(600)).await;
                     process.resume();
                     cluster.sleep(4 * SECOND).await;
                 }
-                let slow = logs()[place].clone();
-                let delay = DiskTrouble::Slow(Duration::from_millis(50));
-                node_of(&slow).drive.borrow().set_trouble(Some(delay));
+                let slow = logs(story)[place..place + 2].to_vec();
+                slow.iter().for_each(|log| slow_down(cluster, log, Some(SECOND / 20)));
                 cluster.sleep(limit * SECOND).await;
-                assert!(!logs().contains(&slow));
+                assert!(slow.iter().all(|log| !logs(story).contains(log)));
             };
             race(trouble, work).await;
         });
