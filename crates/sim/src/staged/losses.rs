@@ -208,19 +208,26 @@ fn a_wiped_node_is_found_although_its_cluster_file_names_only_dead_machines() {
 #[test]
 fn a_wiped_coordinator_is_found_although_its_cluster_file_names_only_dead_machines() {
     // On seven machines it has been replaced by the time that it returns.
-    for (machines, failing) in [(5, 0), (5, 1), (5, 4), (7, 0), (7, 1), (7, 2)] {
+    for (machines, failing) in [(3, 0), (5, 1), (5, 4), (7, 0), (7, 2)] {
         let mut scenario = Scenario::calm(machines);
-        scenario.settings.replace_after = 2 * SECOND;
+        (scenario.seeds, scenario.settings.replace_after) = (3, 2 * SECOND);
         stage(scenario, async move |cluster, story| {
-            let (file, dead) = (cluster.file(), cluster.add_machine(&[NodeClass::Any]));
-            cluster.destroy(&dead);
+            let file = cluster.file();
             let members = cluster_state(story).coordinators.members.clone();
-            let member =
-                members.iter().rfind(|it| machines == 5 || !file.seeds.contains(&it.address));
-            let wiped = cluster.machine_at(&member.unwrap_or(&members[4]).address).unwrap();
+            let member = members.iter().rfind(|it| !file.seeds.contains(&it.address));
+            let wiped = cluster.machine_at(&member.or(members.last()).unwrap().address).unwrap();
             cluster.cut_power(&wiped);
             wiped.nodes[0].drive.borrow_mut().restore(&DiskImage::default());
             cluster.sleep(10 * SECOND).await;
+
+            // More machines go missing after it than the controller tells at once.
+            let mut dead = Vec::new();
+            for _ in 0..if machines == 7 { 9 } else { 1 } {
+                let machine = cluster.add_machine(&[NodeClass::Pipeline]);
+                cluster.sleep(SECOND / 2).await;
+                cluster.destroy(&machine);
+                dead.push(machine.nodes[0].address.clone());
+            }
 
             // Controllers come and go meanwhile, or all the other machines lose power.
             let controller = || story.operator.database.view().get().unwrap().controller.clone();
@@ -232,7 +239,7 @@ fn a_wiped_coordinator_is_found_although_its_cluster_file_names_only_dead_machin
             others[..failing].iter().for_each(|machine| cluster.restore_power(machine));
             cluster.sleep(5 * SECOND).await;
 
-            cluster.set_seeds(&[dead.nodes[0].address.clone()]);
+            cluster.set_seeds(&dead);
             cluster.restore_power(&wiped);
             cluster.set_seeds(&file.seeds);
             cluster.sleep(10 * SECOND).await;

@@ -217,6 +217,39 @@ fn a_lossy_machine_loses_its_roles_once_and_status_names_it() {
     }
 }
 
+#[test]
+fn roles_return_to_two_machines_by_one_recovery() {
+    stage(twelve_machines(), async |cluster, story| {
+        let pair = &cluster.machines()[7..9];
+        pair.iter().for_each(|machine| cluster.cut_power(machine));
+        cluster.sleep(8 * SECOND).await;
+        let before = story.operator.generation();
+        for machine in pair {
+            cluster.restore_power(machine);
+            cluster.sleep(SECOND * 3 / 2).await;
+        }
+        cluster.sleep(8 * SECOND).await;
+        assert!(pair.iter().all(|machine| has_pipeline_role(story, machine)));
+        assert_eq!(story.operator.generation(), before + 1);
+    });
+}
+
+#[test]
+fn a_fourth_log_that_stalls_now_and_then_keeps_its_place() {
+    stage(twelve_machines(), async |cluster, story| {
+        let before = view(story);
+        let logs = &before.cluster_state.generation.as_ref().unwrap().logs.teams[0];
+        let log = logs.iter().find(|log| Some(&log.address) != before.controller.as_ref());
+        let machine = machine_at(cluster, &log.unwrap().address);
+        for _ in 0..10 {
+            Misbehaviour::Pause.during(cluster, &machine, cluster.sleep(SECOND * 2 / 5)).await;
+            cluster.sleep(SECOND).await;
+        }
+        assert_eq!(problems(story).await, [(log.unwrap().address.clone(), Problem::Stalls)]);
+        assert_eq!(story.operator.generation(), before.cluster_state.ordinal());
+    });
+}
+
 /// Hiccups are no failures, however many machines have them.
 #[test]
 fn a_large_noisy_cluster_has_no_recovery_and_no_election() {
