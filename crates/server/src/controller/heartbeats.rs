@@ -14,7 +14,10 @@ use ledgerline_protocol::{
 use ledgerline_rpc::Responder;
 use ledgerline_runtime::{probe, race};
 
-use super::{Controller, ROLL_CALL_WAIT, roster::Health};
+use super::{
+    Controller, ROLL_CALL_WAIT,
+    roster::{Health, Member},
+};
 use crate::health::{
     probation::Charge,
     timing::{INTERVAL, INTERVAL_IDLE, TIMEOUTS_UNHURRIED},
@@ -24,7 +27,6 @@ use crate::health::{
 const HOLD_SHORT: Duration = Duration::from_millis(50);
 /// In a cluster this large, nodes without a role are heard from less often.
 const LARGE_CLUSTER_NODES: usize = 64;
-const MISSING_AFTER: Duration = Duration::from_secs(5);
 
 impl Controller {
     pub fn on_heartbeat(self: &Rc<Self>, heartbeat: Heartbeat, responder: Responder<Heartbeat>) {
@@ -120,17 +122,14 @@ impl Controller {
         }
     }
 
-    /// Those that have had time to come back by themselves, the latest to go first.
-    pub fn missing_nodes(&self) -> Vec<Address> {
-        let (now, distribution) = (self.host.runtime.now(), self.distribution.borrow());
+    /// Every node that is known of and silent, since any of them may be unable to find the cluster.
+    pub fn missing_nodes(&self) -> BTreeSet<Address> {
+        let distribution = self.distribution.borrow();
         let servers = distribution.iter().flat_map(|it| &it.servers_in_use);
         self.roster.read(|roster| {
-            let down = roster.members().filter_map(|m| Some((m.down_since?, &m.process().address)));
-            let named = servers.map(|server| &server.address).chain(roster.absent());
-            let unheard = named.filter(|node| roster.get(node).is_none());
-            let missing = down.chain(unheard.map(|node| (self.elected, node)));
-            let missing = missing.filter(|&(since, _)| now - since >= MISSING_AFTER);
-            BTreeSet::from_iter(missing).into_iter().rev().map(|(_, node)| node.clone()).collect()
+            let members = roster.members().map(|member| &member.process().address);
+            let known = members.chain(servers.map(|it| &it.address)).chain(roster.absent());
+            known.filter(|node| !roster.get(node).is_some_and(Member::is_up)).cloned().collect()
         })
     }
 

@@ -38,11 +38,16 @@ impl Node {
     /// cluster. Nor then can anybody who has only the cluster file. So the controller finds the
     /// seed, and also any missing node, whose own file may name only machines that have left.
     pub(super) async fn keep_seeds_informed(self: Rc<Self>) {
+        let mut told = 0;
         loop {
             let missing = self.controller.wait_for(|it| Some(it.as_ref()?.missing_nodes())).await;
+            let count = missing.len().min(SEEDS_ASKED_MAX);
+            // In turn, or machines that are gone for good would crowd out the one that is back.
+            let missing = missing.iter().cycle().skip(told % missing.len().max(1)).take(count);
+            told += count;
             if let Some(cluster_state) = self.host.cluster_state() {
                 let seeds = self.cluster.seeds.iter().take(SEEDS_ASKED_MAX);
-                for node in BTreeSet::from_iter(seeds.chain(missing.iter().take(SEEDS_ASKED_MAX))) {
+                for node in BTreeSet::from_iter(seeds.chain(missing)) {
                     drop(self.host.rpc.call(node, &Learn(cluster_state.clone())));
                 }
             }
