@@ -134,11 +134,8 @@ impl Links {
     /// What retransmissions add to a packet's delay. Only a caller's are counted for [`Network::packets`].
     pub fn draw_loss(&self, link: Link, is_callers: bool) -> Duration {
         let percent = self.troubles.get(&link).map_or(0, |trouble| trouble.loss_percent);
-        if percent == 0 {
-            return Duration::ZERO;
-        }
-        let lost =
-            (0..5).take_while(|_| self.rng.chance(f64::from(percent) / 100.0)).count() as u32;
+        let is_lost = |_: &u32| percent > 0 && self.rng.chance(f64::from(percent) / 100.0);
+        let lost = (0..5).take_while(is_lost).count() as u32;
         if is_callers {
             let mut packets = self.packets.borrow_mut();
             let packets = packets.entry(link).or_default();
