@@ -59,7 +59,7 @@ impl Resolution {
                         read_version,
                         holds_turn: false,
                         reads: key.clone(),
-                        writes: none,
+                        writes: none.into(),
                     };
                     committed = checker.check(version, &[attempt]) == [Verdict::Pass];
                 }
@@ -68,7 +68,7 @@ impl Resolution {
                         read_version: None,
                         holds_turn: false,
                         reads: none,
-                        writes: key.clone(),
+                        writes: key.clone().into(),
                     };
                     checker.check(version, &[fence]);
                 }

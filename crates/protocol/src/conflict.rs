@@ -51,6 +51,22 @@ impl<'a> ConflictRange<'a> {
         }
     }
 
+    /// One for a key, and two for a span.
+    pub(crate) fn bounds(self) -> impl Iterator<Item = &'a [u8]> {
+        let end = if let Self::Span { end, .. } = self { Some(end) } else { None };
+        [self.begin()].into_iter().chain(end)
+    }
+
+    /// Its bounds must agree in their first `length` bytes.
+    pub(crate) fn without_prefix(self, length: usize) -> Self {
+        match self {
+            Self::Key(key) => Self::Key(&key[length..]),
+            Self::Span { begin, end } => {
+                Self::Span { begin: &begin[length..], end: &end[length..] }
+            }
+        }
+    }
+
     #[inline]
     fn unpack(bytes: &'a [u8]) -> Option<(Self, &'a [u8])> {
         let (&[b0, b1, e0, e1], rest) = bytes.split_first_chunk()?;
@@ -142,7 +158,7 @@ impl ConflictRanges {
     }
 }
 
-fn unpack_all(mut packed: &[u8]) -> impl Iterator<Item = ConflictRange<'_>> + Clone {
+pub(crate) fn unpack_all(mut packed: &[u8]) -> impl Iterator<Item = ConflictRange<'_>> + Clone {
     std::iter::from_fn(move || {
         let (range, rest) = ConflictRange::unpack(packed)?;
         packed = rest;
@@ -157,7 +173,8 @@ impl TryFrom<Bytes> for ConflictRanges {
         let mut rest = &packed[..];
         while !rest.is_empty() {
             rest = match ConflictRange::unpack(rest) {
-                Some((range, after)) if range.reaches(range.begin()) => after,
+                Some((ConflictRange::Key(_), after)) => after,
+                Some((ConflictRange::Span { begin, end }, after)) if begin < end => after,
                 _ => return Err(DecodeError::Malformed),
             };
         }
@@ -180,7 +197,7 @@ impl fmt::Debug for ConflictRanges {
 }
 
 #[derive(Clone, Default)]
-pub struct ConflictRangesBuilder(Vec<u8>);
+pub struct ConflictRangesBuilder(pub(crate) Vec<u8>);
 
 impl ConflictRangesBuilder {
     pub fn with_capacity(bytes: usize) -> Self {
@@ -189,17 +206,25 @@ impl ConflictRangesBuilder {
 
     /// Adds a range, whose bounds the caller has cut to the longest that a key can be.
     pub fn push(&mut self, range: ConflictRange<'_>) {
-        let bounds = match range {
-            ConflictRange::Key(key) => [key, &[]],
+        self.push_prefixed(&[], range);
+    }
+
+    #[inline]
+    pub(crate) fn push_prefixed(&mut self, prefix: &[u8], suffix: ConflictRange<'_>) {
+        let bounds: [[&[u8]; 2]; 2] = match suffix {
+            ConflictRange::Key(key) => [[prefix, key], [&[], &[]]],
             ConflictRange::Span { begin, end } => {
                 assert!(begin < end, "empty conflict range");
-                [begin, end]
+                [[prefix, begin], [prefix, end]]
             }
         };
-        for bound in bounds {
-            self.0.extend(u16::try_from(bound.len()).expect("bound within limits").to_le_bytes());
+        for [prefix, suffix] in bounds {
+            let length = u16::try_from(prefix.len() + suffix.len()).expect("bound within limits");
+            self.0.extend(length.to_le_bytes());
         }
-        bounds.iter().for_each(|bound| self.0.extend_from_slice(bound));
+        for part in bounds.as_flattened().iter().filter(|part| !part.is_empty()) {
+            self.0.extend_from_slice(part);
+        }
     }
 
     pub fn extend(&mut self, ranges: &ConflictRanges) {

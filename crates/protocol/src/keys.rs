@@ -20,6 +20,12 @@ pub fn key_after(key: &[u8]) -> Key {
     [key, &[0]].concat().into()
 }
 
+/// The first key that sorts after all that begin with `prefix`, if there is one.
+pub fn prefix_end(prefix: &[u8]) -> Option<Vec<u8>> {
+    let last = prefix.iter().rposition(|&byte| byte != 0xff)?;
+    Some([&prefix[..last], &[prefix[last] + 1]].concat())
+}
+
 /// The keys from `begin` up to, but not including, `end`.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct KeyRange {
@@ -48,8 +54,8 @@ impl KeyRange {
 
     /// The keys that start with `prefix`. The empty prefix gives all but the system's.
     pub fn prefix(prefix: &[u8]) -> Self {
-        let end = match prefix.iter().rposition(|&byte| byte != 0xff) {
-            Some(last) => [&prefix[..last], &[prefix[last] + 1]].concat(),
+        let end = match prefix_end(prefix) {
+            Some(end) => end,
             None if prefix.is_empty() => SYSTEM_BEGIN.to_vec(),
             None => prefix.max(KEYSPACE_END).to_vec(),
         };

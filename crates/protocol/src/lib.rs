@@ -14,9 +14,11 @@ pub mod limits;
 pub mod messages;
 pub mod metrics;
 mod mutation;
+mod prefixed;
 mod range_list;
 pub mod release;
 pub mod shard_map;
+pub mod share;
 pub mod status;
 pub mod stored;
 
@@ -31,7 +33,10 @@ pub use ids::{
     Address, BatchId, BatchNumber, BootId, ClusterId, CommitId, FoundingId, Machine, NodeId,
     Process, Trust, Version, Versionstamp, Zone,
 };
-pub use keys::{KEYSPACE_END, Key, KeyRange, METADATA_VERSION_KEY, SYSTEM_BEGIN, Value, key_after};
+pub use keys::{
+    KEYSPACE_END, Key, KeyRange, METADATA_VERSION_KEY, SYSTEM_BEGIN, Value, key_after, prefix_end,
+};
 pub use mutation::{Mutation, MutationKind, Mutations, MutationsBuilder};
+pub use prefixed::{Prefixed, PrefixedRanges};
 pub use range_list::RangeList;
 pub use release::{ProtocolRange, ProtocolVersion, Release};

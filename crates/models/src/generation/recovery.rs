@@ -154,7 +154,7 @@ impl Generations {
             read_version: Some(Version(read.into())),
             holds_turn: false,
             reads: [ConflictRange::Key(b"key")].into_iter().collect(),
-            writes: ConflictRanges::default(),
+            writes: ConflictRanges::default().into(),
         });
         let mut checker = Checker::new(batch_id(start).version, WINDOW_VERSIONS, u64::MAX);
         !checker

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{BatchId, ConflictRanges, GenerationId, Key, KeyRange, Version};
+use crate::{BatchId, ConflictRanges, GenerationId, KeyRange, PrefixedRanges, Version};
 
 /// Every resolver gets every batch, in any order, and checks them in number order. It answers with
 /// the transactions that must abort, by the index in their versionstamps.
@@ -11,25 +11,13 @@ use crate::{BatchId, ConflictRanges, GenerationId, Key, KeyRange, Version};
 pub struct CheckBatch {
     pub generation: GenerationId,
     pub batch_id: BatchId,
-    /// For each payload, the index of its first transaction, and this resolver's encoded [`Share`].
+    /// For each payload, the index of its first transaction, and this resolver's
+    /// [share](crate::share).
     pub shares: Vec<(u16, Bytes)>,
 }
 
-/// The transactions of one payload that touch one resolver's keys.
-pub type Share = Vec<Check>;
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Check {
-    /// The transaction's index in its payload.
-    pub place: u16,
-    pub footprint: Footprint,
-    /// The templates of the versionstamped keys that the transaction writes, which the resolver
-    /// fills in.
-    pub stamped_keys: Vec<Key>,
-}
-
 /// Those of a transaction's ranges that touch one resolver's keys.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Footprint {
     /// `None` only for a fence, which reads nothing and so always passes.
     pub read_version: Option<Version>,
@@ -37,7 +25,7 @@ pub struct Footprint {
     /// [`AwaitTurn::is_exclusive`].
     pub holds_turn: bool,
     pub reads: ConflictRanges,
-    pub writes: ConflictRanges,
+    pub writes: PrefixedRanges,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -24,7 +24,7 @@ pub struct Order {
     pub is_chunked: bool,
     /// The last version at which the payload may commit.
     pub deadline: Option<Version>,
-    /// For each resolver, an encoded [`Share`](super::resolver::Share), which only that one opens.
+    /// For each resolver, a [share](crate::share), which only that one opens.
     pub shares: Vec<Bytes>,
 }
 

@@ -1,4 +1,4 @@
-//! How many transactions one core can check, with five seconds of history.
+//! How many transactions one core can decode and check, with five seconds of history.
 //!
 //!     cargo bench -p ledgerline-server --bench resolver [-- MIX...]
 //!
@@ -12,9 +12,10 @@ mod mixes;
 use std::time::{Duration, Instant};
 
 use ledgerline_protocol::{
-    Version,
+    Version, Versionstamp,
     limits::{VERSIONS_PER_SECOND, WINDOW_VERSIONS},
-    messages::resolver::{Footprint, Verdict},
+    messages::resolver::Verdict,
+    share,
 };
 use ledgerline_server::resolver::Checker;
 use mixes::{Generator, MIXES, Mix};
@@ -28,7 +29,7 @@ const BATCHES_PER_SECOND: u64 = 2_000;
 
 fn main() {
     let wanted: Vec<String> = std::env::args().skip(1).filter(|arg| arg != "--bench").collect();
-    println!("mix         checked/s  conflicts  batch p50      p99.9        max");
+    println!("mix         checked/s  bytes  conflicts  batch p50      p99.9        max");
     for mix in &MIXES {
         if wanted.is_empty() || wanted.iter().any(|name| name == mix.name) {
             measure(mix);
@@ -40,25 +41,30 @@ fn measure(mix: &Mix) {
     let mut checker = Checker::new(Version(0), WINDOW_VERSIONS, u64::MAX);
     let mut generator = Generator::default();
     let mut pauses = Vec::new();
-    let (mut checked, mut conflicts) = (0, 0);
+    let (mut checked, mut conflicts, mut bytes) = (0, 0, 0);
     let step = VERSIONS_PER_SECOND / BATCHES_PER_SECOND;
     for version in (1..=2 * WINDOW_VERSIONS / step).map(|batch| Version(batch * step)) {
-        let batch: Vec<Footprint> = (0..TRANSACTIONS_PER_SECOND / BATCHES_PER_SECOND)
-            .map(|_| (mix.transaction)(&mut generator, version))
-            .collect();
+        let checks = (0..TRANSACTIONS_PER_SECOND / BATCHES_PER_SECOND)
+            .map(|_| (mix.transaction)(&mut generator, version));
+        let share = share::encode(&Vec::from_iter(checks));
         let began = Instant::now();
+        let mut batch = Vec::new();
+        share::decode(&share, Versionstamp { version, index: 0 }, |_, it| batch.push(it)).unwrap();
         let verdicts = checker.check(version, &batch);
+        drop(batch);
         if version.0 > WINDOW_VERSIONS {
             pauses.push(began.elapsed());
             checked += verdicts.len();
+            bytes += share.len();
             conflicts += verdicts.iter().filter(|verdict| **verdict != Verdict::Pass).count();
         }
     }
     pauses.sort();
     println!(
-        "{:10} {:10.0} {conflicts:10} {:10.1?} {:10.1?} {:10.1?}",
+        "{:10} {:10.0} {:6} {conflicts:10} {:10.1?} {:10.1?} {:10.1?}",
         mix.name,
         checked as f64 / pauses.iter().sum::<Duration>().as_secs_f64(),
+        bytes / checked,
         pauses[pauses.len() / 2],
         pauses[pauses.len() * 999 / 1000],
         pauses[pauses.len() - 1],

@@ -1,14 +1,14 @@
 //! The footprints to check. Keys are shaped as the tuple layer and the record store make them.
 
 use ledgerline_protocol::{
-    CommitId, ConflictRange, ConflictRanges, KeyRange, Version, messages::resolver::Footprint,
+    CommitId, ConflictRange, ConflictRanges, KeyRange, Version, share::Check,
 };
 
 const USERS: u64 = 1_000_000;
 
 pub struct Mix {
     pub name: &'static str,
-    pub transaction: fn(&mut Generator, Version) -> Footprint,
+    pub transaction: fn(&mut Generator, Version) -> Check,
 }
 
 pub const MIXES: [Mix; 4] = [
@@ -19,7 +19,7 @@ pub const MIXES: [Mix; 4] = [
 ];
 
 /// Quillbox's save: 3 point reads and a span read, 13 point writes and now and then a span write.
-fn save(generator: &mut Generator, now: Version) -> Footprint {
+fn save(generator: &mut Generator, now: Version) -> Check {
     let (user, note) = (generator.user(), generator.below(200));
     let key = |part: &str, numbers: &[u64]| tuple(user, part, numbers);
     let record = prefixed(key("records", &[note]));
@@ -42,7 +42,7 @@ fn save(generator: &mut Generator, now: Version) -> Footprint {
 }
 
 /// 4 span reads, one of them over several users, and 4 span writes, in all parts of the store.
-fn spans(generator: &mut Generator, now: Version) -> Footprint {
+fn spans(generator: &mut Generator, now: Version) -> Check {
     let mut span = || {
         let (user, first) = (generator.user(), generator.below(200));
         KeyRange::new(tuple(user, "records", &[first]), tuple(user, "records", &[first + 10]))
@@ -54,7 +54,7 @@ fn spans(generator: &mut Generator, now: Version) -> Footprint {
 }
 
 /// As many keys as a save, but no two of them near each other.
-fn scattered(generator: &mut Generator, now: Version) -> Footprint {
+fn scattered(generator: &mut Generator, now: Version) -> Check {
     let mut key = |_| single(tuple(generator.below(USERS), "records", &[generator.below(200)]));
     let (reads, writes): (Vec<_>, _) = ((0..3).map(&mut key).collect(), (0..13).map(key).collect());
     generator.footprint(now, &reads, writes)
@@ -62,7 +62,7 @@ fn scattered(generator: &mut Generator, now: Version) -> Footprint {
 
 /// An append to one of a few queues and an add to its length: keys that never stop moving, beside
 /// keys that never move. One in fifty also takes from the head.
-fn queues(generator: &mut Generator, now: Version) -> Footprint {
+fn queues(generator: &mut Generator, now: Version) -> Check {
     let queue = generator.below(16);
     let item = tuple(queue, "items", &[now.0, generator.below(125)]);
     let mut writes = vec![single(item), single(tuple(queue, "length", &[]))];
@@ -94,20 +94,15 @@ impl Generator {
 
     /// Adds the fence key, and a read version that is 2 to 12 ms old, or for one transaction in a
     /// hundred, up to 4 s.
-    fn footprint(
-        &mut self,
-        now: Version,
-        reads: &[KeyRange],
-        mut writes: Vec<KeyRange>,
-    ) -> Footprint {
+    fn footprint(&mut self, now: Version, reads: &[KeyRange], mut writes: Vec<KeyRange>) -> Check {
         let spread = if self.below(100) == 0 { 4_000_000 } else { 10_000 };
         let id = CommitId { client: self.below(4000), attempt: now.0 };
         writes.sort();
-        Footprint {
+        Check {
             read_version: Some(now.minus(2_000 + self.below(spread))),
-            holds_turn: false,
             reads: pack(reads.iter().chain([&KeyRange::single(&id.fence_key())])),
             writes: pack(writes.iter()),
+            ..Check::default()
         }
     }
 }

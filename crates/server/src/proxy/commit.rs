@@ -7,13 +7,14 @@
 use std::rc::Rc;
 
 use ledgerline_protocol::{
-    Versionstamp, codec,
+    Versionstamp,
     limits::COPIES,
     messages::{
         log::{Payload, PayloadId, Stage, StagedChunk},
         proxy::{CommitOutcome, Refusal},
         sequencer::{Dropped, Order, Ordered},
     },
+    share,
 };
 use ledgerline_rpc::Peer;
 use ledgerline_runtime::{probe, provoke};
@@ -111,7 +112,7 @@ impl Proxy {
             is_urgent: transactions.iter().any(|transaction| transaction.holds_turn),
             is_chunked,
             deadline,
-            shares: shares.map(|share| codec::encode(&share).into()).collect(),
+            shares: shares.map(|checks| share::encode(&checks)).collect(),
         });
 
         let this = self.clone();

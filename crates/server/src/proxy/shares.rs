@@ -12,8 +12,7 @@
 use std::ops::RangeInclusive;
 
 use ledgerline_protocol::{
-    ConflictRange, ConflictRanges, KEYSPACE_END, Key, Mutation, Version, Versionstamp,
-    messages::resolver::{Check, Footprint, Share},
+    ConflictRange, ConflictRanges, KEYSPACE_END, Key, Mutation, Version, Versionstamp, share::Check,
 };
 
 /// The first key of each resolver, in order, beginning with the empty key.
@@ -21,27 +20,25 @@ pub(super) struct Partitions(pub Vec<Key>);
 
 impl Partitions {
     /// One share for each partition.
-    pub fn partition(&self, checks: impl Iterator<Item = Check>) -> Vec<Share> {
-        let mut shares = vec![Share::new(); self.0.len()];
+    pub fn partition(&self, checks: impl Iterator<Item = Check>) -> Vec<Vec<Check>> {
+        let mut shares = vec![Vec::new(); self.0.len()];
         for whole in checks {
             let (home, last) = self.visited_by(&whole).into_inner();
             if home == last {
                 shares[home].push(whole);
                 continue;
             }
-            let Check { place, footprint, stamped_keys } = whole;
             for (partition, share) in shares.iter_mut().enumerate().take(last + 1).skip(home) {
-                let reads = keep(&footprint.reads, |read| {
+                let reads = keep(&whole.reads, |read| {
                     self.of_read(read)
                         .map_or(partition == home, |partitions| partitions.contains(&partition))
                 });
-                let writes =
-                    keep(&footprint.writes, |write| self.of_write(write).contains(&partition));
+                let writes = keep(&whole.writes, |write| self.of_write(write).contains(&partition));
                 let is_here = |template: &&Key| self.of_template(template).contains(&partition);
-                let stamped_keys = Vec::from_iter(stamped_keys.iter().filter(is_here).cloned());
+                let stamped_keys =
+                    Vec::from_iter(whole.stamped_keys.iter().filter(is_here).cloned());
                 if !(reads.is_empty() && writes.is_empty() && stamped_keys.is_empty()) {
-                    let footprint = Footprint { reads, writes, ..footprint.clone() };
-                    share.push(Check { place, footprint, stamped_keys });
+                    share.push(Check { reads, writes, stamped_keys, ..whole });
                 }
             }
         }
@@ -49,12 +46,15 @@ impl Partitions {
     }
 
     /// From the first partition that a transaction needs to the last.
-    fn visited_by(&self, Check { footprint, stamped_keys, .. }: &Check) -> RangeInclusive<usize> {
+    fn visited_by(
+        &self,
+        Check { reads, writes, stamped_keys, .. }: &Check,
+    ) -> RangeInclusive<usize> {
         if self.0.len() == 1 {
             return 0..=0;
         }
-        let reads = footprint.reads.iter().filter_map(|read| self.of_read(read));
-        let all = reads.chain(footprint.writes.iter().map(|write| self.of_write(write)));
+        let reads = reads.iter().filter_map(|read| self.of_read(read));
+        let all = reads.chain(writes.iter().map(|write| self.of_write(write)));
         let all = all.chain(stamped_keys.iter().map(|template| self.of_template(template)));
         all.reduce(|a, b| *a.start().min(b.start())..=*a.end().max(b.end())).unwrap_or(0..=0)
     }
@@ -107,7 +107,7 @@ mod tests {
         })
     }
 
-    fn clash(reader: &Footprint, writer: &Footprint) -> bool {
+    fn clash(reader: &Check, writer: &Check) -> bool {
         reader.reads.iter().any(|read| writer.writes.iter().any(|write| write.intersects(read)))
     }
 
@@ -119,15 +119,10 @@ mod tests {
         ) {
             begins.insert(Vec::new());
             let partitions = Partitions(begins.into_iter().map(Key::from).collect());
-            let pair = pair.map(|(reads, writes)| {
-                Footprint { read_version: None, holds_turn: false, reads, writes }
-            });
-            let checks = (0..).zip(pair.clone());
-            let shares = partitions.partition(checks.map(|(place, footprint)| {
-                Check { place, footprint, stamped_keys: Vec::new() }
-            }));
-            let meet =
-                |share: &Share| matches!(&share[..], [a, b] if clash(&a.footprint, &b.footprint));
+            let mut pair = pair.map(|(reads, writes)| Check { reads, writes, ..Check::default() });
+            pair[1].place = 1;
+            let shares = partitions.partition(pair.clone().into_iter());
+            let meet = |share: &Vec<Check>| matches!(&share[..], [a, b] if clash(a, b));
             prop_assert_eq!(shares.iter().any(meet), clash(&pair[0], &pair[1]));
             for place in 0..2 {
                 prop_assert!(shares.iter().flatten().any(|check| check.place == place));
@@ -139,9 +134,7 @@ mod tests {
     fn a_versionstamped_key_goes_wherever_it_could_fall() {
         let partitions = Partitions([&b""[..], b"log/", b"log/\x01", b"m"].map(Key::from).into());
         let template = [&b"log/"[..], &[0; Versionstamp::BYTES], &4u32.to_le_bytes()].concat();
-        let (reads, writes) = Default::default();
-        let footprint = Footprint { read_version: None, holds_turn: false, reads, writes };
-        let check = Check { place: 0, footprint, stamped_keys: vec![template.into()] };
+        let check = Check { stamped_keys: vec![template.into()], ..Check::default() };
         let shares = partitions.partition([check].into_iter());
         assert_eq!(Vec::from_iter(shares.iter().map(Vec::len)), [0, 1, 1, 0]);
     }

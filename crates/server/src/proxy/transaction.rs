@@ -6,10 +6,8 @@ use ledgerline_protocol::{
     METADATA_VERSION_KEY, Mutation, MutationKind, Mutations, SYSTEM_BEGIN, Trust, Version,
     Versionstamp,
     limits::{self, TRANSACTION_BYTES_MAX, TRANSACTION_ITEMS_MAX, VALUE_BYTES_MAX},
-    messages::{
-        proxy::{Commit, CommitOutcome, Priority},
-        resolver::{Check, Footprint},
-    },
+    messages::proxy::{Commit, CommitOutcome, Priority},
+    share::Check,
 };
 use ledgerline_rpc::Responder;
 use ledgerline_runtime::Instant;
@@ -152,16 +150,17 @@ impl Transaction {
         if let Some((id, _)) = self.attempt {
             reads.push(ConflictRange::Key(&id.fence_key()));
         }
-        let footprint = Footprint {
+        let unsent = self.mutations.iter_from(self.sent_bytes);
+        let stamped = unsent.filter(|it| it.kind == MutationKind::SetVersionstampedKey);
+        let stamped_keys = stamped.map(|it| self.mutations.packed().slice_ref(it.key)).collect();
+        Check {
+            place,
             read_version: self.attempt.map(|(_, read_version)| read_version),
             holds_turn: self.holds_turn,
             reads: reads.finish(),
             writes: self.writes.clone(),
-        };
-        let unsent = self.mutations.iter_from(self.sent_bytes);
-        let stamped = unsent.filter(|it| it.kind == MutationKind::SetVersionstampedKey);
-        let stamped_keys = stamped.map(|it| self.mutations.packed().slice_ref(it.key)).collect();
-        Check { place, footprint, stamped_keys }
+            stamped_keys,
+        }
     }
 }
 

@@ -1,7 +1,7 @@
 use std::collections::VecDeque;
 
 use ledgerline_protocol::{
-    ConflictRange, KeyRange, Version,
+    ConflictRange, KeyRange, PrefixedRanges, Version,
     messages::resolver::{Footprint, Verdict},
 };
 use ledgerline_runtime::probe;
@@ -71,19 +71,28 @@ impl Checker {
                 refusal => refusal,
             };
             if verdict == Verdict::Pass {
-                let file = |write: ConflictRange<'_>| self.history.record(write, version);
-                self.lists.record(&transaction.writes, version, file);
-                recorded_bytes += transaction.writes.packed().len() as u64;
+                recorded_bytes += self.record(&transaction.writes, version);
             }
             verdicts.push(verdict);
         }
-        self.window.charge(recorded_bytes);
+        self.window.charge((recorded_bytes + self.history.take_growth()) as u64);
         verdicts
     }
 
     /// Whether a write to `range` has passed since `version`, as far as the history tells.
     pub fn written_after(&mut self, range: ConflictRange<'_>, version: Version) -> bool {
         self.conflict(&[range], version, &mut 0, usize::MAX).is_some()
+    }
+
+    /// Returns the bytes that the writes take.
+    fn record(&mut self, writes: &PrefixedRanges, version: Version) -> usize {
+        let group = writes.borrowed();
+        if group.bytes() < self.lists.bytes_min && self.history.record_group(group, version) {
+            return group.bytes();
+        }
+        let writes = writes.expand();
+        self.lists.record(&writes, version, |write| self.history.record(write, version));
+        writes.packed().len()
     }
 
     fn conflict<'r>(

@@ -10,12 +10,19 @@
 //!
 //! A span is listed, uncut, in every bucket that it touches. A write that covers a whole bucket
 //! replaces all that was in it, so a hot key ends up alone in a bucket of one write.
+//!
+//! If all keys with the prefix of a transaction's writes lie in one bucket, those writes are listed
+//! as one *group*, which a read passes over by its prefix. Buckets are split between groups, until
+//! one prefix fills a bucket alone. Only then are its groups taken apart.
 
-use ledgerline_protocol::{ConflictRange, Version, key_after};
+use ledgerline_protocol::{
+    ConflictRange, KEYSPACE_END, Prefixed, SYSTEM_BEGIN, Version, key_after, prefix_end,
+};
+use ledgerline_runtime::probe;
 
 use super::{
     directory::Directory,
-    writes::{Write, Writes},
+    writes::{Keys, Write, Writes},
 };
 
 /// A bucket with more is split.
@@ -34,6 +41,10 @@ pub struct History {
     floor: Version,
     /// The bucket to tidy next.
     prune_cursor: usize,
+    /// Of the last write beyond the stored keys. Every transaction reads a fence key there.
+    newest_fence: Version,
+    /// The bytes that taking groups apart has added.
+    growth: usize,
 }
 
 impl History {
@@ -43,6 +54,8 @@ impl History {
             buckets: vec![Writes::default()],
             floor,
             prune_cursor: 0,
+            newest_fence: Version(0),
+            growth: 0,
         }
     }
 
@@ -57,6 +70,9 @@ impl History {
     ) -> Option<ConflictRange<'r>> {
         let (mut unseen, write_cost) = (0, search_cost(reads.len()));
         for (index, &read) in reads.iter().enumerate() {
+            if self.newest_fence <= version && read.begin() >= KEYSPACE_END {
+                break;
+            }
             let (first, last) = self.directory.touching(read);
             let buckets = &self.buckets[first.max(unseen)..last + 1];
             unseen = last + 1;
@@ -65,7 +81,12 @@ impl History {
                 // Earlier reads lie wholly in earlier buckets.
                 let conflict = bucket.after(version).find_map(|write| {
                     *cost += write_cost;
-                    first_overlap(&reads[index..], write.range)
+                    match write.keys {
+                        Keys::Range(range) => first_overlap(&reads[index..], range),
+                        Keys::Group(group) => {
+                            first_overlap_with_group(&reads[index..], group, cost)
+                        }
+                    }
                 });
                 if conflict.is_some() || *cost > cost_max {
                     return conflict;
@@ -77,6 +98,9 @@ impl History {
 
     /// `version` must not be below any recorded before.
     pub fn record(&mut self, range: ConflictRange<'_>, version: Version) {
+        if range.reaches(KEYSPACE_END) {
+            self.newest_fence = version;
+        }
         let (first, mut last) = self.directory.touching(range);
         if last > first + 2 {
             // One bucket will do for all those that the span covers.
@@ -86,9 +110,28 @@ impl History {
         }
         // Backwards, because a split renumbers the buckets after it.
         for index in (first..=last).rev() {
-            self.push(index, Write { range, version });
+            self.push(index, Write { keys: Keys::Range(range), version });
             self.split_while_large(index);
         }
+    }
+
+    /// As [`Self::record`] for each of its ranges, if they can be a group. Returns whether they can.
+    pub fn record_group(&mut self, group: Prefixed<'_>, version: Version) -> bool {
+        if group.prefix.is_empty() || group.prefix >= SYSTEM_BEGIN {
+            return false;
+        }
+        let (index, _) = self.directory.touching(ConflictRange::Key(group.prefix));
+        if self.directory.end(index).is_some_and(|end| end.starts_with(group.prefix)) {
+            return false;
+        }
+        self.buckets[index].push(Write { keys: Keys::Group(group), version });
+        self.split_while_large(index);
+        true
+    }
+
+    /// How many more bytes old writes have come to take, since the last call.
+    pub fn take_growth(&mut self) -> usize {
+        std::mem::take(&mut self.growth)
     }
 
     /// Raises the floor, and does a matching share of the tidying.
@@ -108,9 +151,12 @@ impl History {
 
     fn push(&mut self, index: usize, write: Write<'_>) {
         let begin = self.directory.begin(index);
-        let covers = self.directory.end(index).is_some_and(|end| match write.range {
-            ConflictRange::Key(key) => end.split_last() == Some((&0, key)) && key == begin,
-            ConflictRange::Span { begin: from, end: to } => from <= begin && end <= to,
+        let covers = self.directory.end(index).is_some_and(|end| match write.keys {
+            Keys::Range(ConflictRange::Key(key)) => {
+                end.split_last() == Some((&0, key)) && key == begin
+            }
+            Keys::Range(ConflictRange::Span { begin: from, end: to }) => from <= begin && end <= to,
+            Keys::Group(_) => false,
         });
         if covers {
             self.buckets[index].clear();
@@ -130,33 +176,58 @@ impl History {
         let middle = self.middle(index, &writes);
         self.directory.insert(index + 1, &middle);
         self.buckets.insert(index + 1, Writes::default());
-        for &write in writes.iter().rev() {
-            if write.range.begin() < &*middle {
-                self.push(index, write);
-            }
-            if write.range.reaches(&middle) {
-                self.push(index + 1, write);
-            }
-        }
+        writes.iter().rev().for_each(|&write| self.push_either_side(index, &middle, write));
         self.split_while_large(index + 1);
         self.split_while_large(index);
     }
 
+    /// For a bucket that has just been split at `middle`.
+    fn push_either_side(&mut self, index: usize, middle: &[u8], write: Write<'_>) {
+        match write.keys {
+            Keys::Range(range) => {
+                if range.begin() < middle {
+                    self.push(index, write);
+                }
+                if range.reaches(middle) {
+                    self.push(index + 1, write);
+                }
+            }
+            Keys::Group(group) if group.prefix >= middle => self.push(index + 1, write),
+            Keys::Group(group) if !middle.starts_with(group.prefix) => self.push(index, write),
+            Keys::Group(group) => {
+                let ranges = group.expand();
+                self.growth += ranges.packed().len().saturating_sub(group.bytes());
+                for keys in ranges.iter().map(Keys::Range) {
+                    self.push_either_side(index, middle, Write { keys, ..write });
+                }
+            }
+        }
+    }
+
     /// The median of the bounds of `writes` that lie strictly inside the bucket. All but the
-    /// oldest write have such a bound, or they would have covered the bucket.
-    fn middle(&self, index: usize, writes: &[Write<'_>]) -> Box<[u8]> {
+    /// oldest range have such a bound, or they would have covered the bucket. A group offers the
+    /// ends of its prefix, and a bound of its own only if those are the bucket's.
+    fn middle(&self, index: usize, writes: &[Write<'_>]) -> Vec<u8> {
         const SAMPLES: usize = 32;
         let inside = |key: &[u8]| {
             self.directory.begin(index) < key
                 && self.directory.end(index).is_none_or(|end| key < end)
         };
-        let mut bounds: Vec<Box<[u8]>> = Vec::new();
+        let mut bounds: Vec<Vec<u8>> = Vec::new();
         for write in writes.iter().step_by(writes.len().div_ceil(SAMPLES)) {
-            let (begin, end) = match write.range {
-                ConflictRange::Key(key) => (key, &*key_after(key)),
-                ConflictRange::Span { begin, end } => (begin, end),
+            let own = match write.keys {
+                Keys::Range(range) => {
+                    bounds_of(range).into_iter().filter(|key| inside(key)).collect()
+                }
+                Keys::Group(group) => {
+                    let around = [group.prefix.into()].into_iter().chain(prefix_end(group.prefix));
+                    let within = [group].into_iter().flat_map(|group| {
+                        bounds_of(group.expand().iter().next().expect("a group is not empty"))
+                    });
+                    Vec::from_iter(around.chain(within).find(|key| inside(key)))
+                }
             };
-            bounds.extend([begin, end].into_iter().filter(|key| inside(key)).map(Box::from));
+            bounds.extend(own);
         }
         bounds.sort_unstable();
         bounds.swap_remove(bounds.len() / 2)
@@ -194,6 +265,33 @@ fn first_overlap<'r>(
         _ => reads.get(reads.partition_point(|read| !read.reaches(write.begin())))?,
     };
     intersect(write, *read).then_some(*read)
+}
+
+fn first_overlap_with_group<'r>(
+    reads: &[ConflictRange<'r>],
+    group: Prefixed<'_>,
+    cost: &mut usize,
+) -> Option<ConflictRange<'r>> {
+    let nearest = match reads {
+        [only] => only,
+        _ => reads.get(reads.partition_point(|read| !read.reaches(group.prefix)))?,
+    };
+    if !group.may_meet(*nearest) {
+        return None;
+    }
+    let conflict = group.expand().iter().find_map(|write| {
+        // One more for putting its prefix back.
+        *cost += search_cost(reads.len()) + 1;
+        first_overlap(reads, write)
+    });
+    conflict.inspect(|_| probe("resolver: found a write in a group"))
+}
+
+fn bounds_of(range: ConflictRange<'_>) -> [Vec<u8>; 2] {
+    match range {
+        ConflictRange::Key(key) => [key.to_vec(), key_after(key).to_vec()],
+        ConflictRange::Span { begin, end } => [begin.to_vec(), end.to_vec()],
+    }
 }
 
 /// Two single keys, the commonest case by far, mostly differ in length and need no comparing.

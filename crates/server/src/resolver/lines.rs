@@ -16,7 +16,7 @@ use std::{
 };
 
 use futures::channel::oneshot;
-use ledgerline_protocol::{ConflictRange, Key, KeyRange, Version};
+use ledgerline_protocol::{ConflictRange, Key, KeyRange, PrefixedRanges, Version, prefix_end};
 
 /// In all lines together. Whoever finds no place backs off instead.
 const BYTES_MAX: usize = 32 << 20;
@@ -98,14 +98,17 @@ impl Lines {
         self.0.borrow().claims.is_empty()
     }
 
-    /// Tells the holders of the lines that `writes` fall in.
-    pub fn on_writes<'a>(&self, writes: impl Iterator<Item = ConflictRange<'a>>) {
+    /// Tells the holders of the lines that the writes of `transactions` fall in.
+    pub fn on_writes<'a>(&self, transactions: impl Iterator<Item = &'a PrefixedRanges>) {
         let State { lines, claims, .. } = &mut *self.0.borrow_mut();
         if lines.is_empty() {
             return;
         }
-        for holder in writes.filter_map(|write| holder_at(lines, write)) {
-            claims.get_mut(&holder).expect("a holder has a claim").watcher = None;
+        for writes in transactions.filter(|writes| any_line_under(lines, writes.borrowed().prefix))
+        {
+            for holder in writes.expand().iter().filter_map(|write| holder_at(lines, write)) {
+                claims.get_mut(&holder).expect("a holder has a claim").watcher = None;
+            }
         }
     }
 
@@ -118,6 +121,14 @@ impl Lines {
         let state = self.0.borrow();
         holder_at(&state.lines, range).is_some_and(|holder| state.claims[&holder].is_exclusive)
     }
+}
+
+/// Whether any line has a key that begins with `prefix`.
+fn any_line_under(lines: &BTreeMap<Key, Line>, prefix: &[u8]) -> bool {
+    let end = prefix_end(prefix);
+    let upto = end.as_deref().map_or(Bound::Unbounded, Bound::Excluded);
+    let nearest = lines.range::<[u8], _>((Bound::Unbounded, upto)).next_back();
+    nearest.is_some_and(|(_, line)| *line.end > *prefix)
 }
 
 /// Whose turn it is in the last line that `range` meets.
@@ -243,7 +254,10 @@ mod tests {
         let (first, other, _second) =
             (join(&lines, "b", 1), join(&lines, "d", 2), join(&lines, "b", 3));
         let written = [first.next_write(), other.next_write()];
-        lines.on_writes([b"a", b"b", b"e"].into_iter().map(|key| ConflictRange::Key(key)));
+        let writes = [b"a", b"b", b"e"].map(|key| ConflictRange::Key(key));
+        lines.on_writes(
+            [&ledgerline_protocol::ConflictRanges::from_iter(writes).into()].into_iter(),
+        );
         assert_eq!(written.map(futures::FutureExt::now_or_never), [Some(()), None]);
     }
 

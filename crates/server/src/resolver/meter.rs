@@ -88,7 +88,8 @@ impl Meter {
 
     fn sample(&mut self, transaction: &Footprint) {
         // Fence keys lie beyond all stored keys, and are no guide to where partitions should begin.
-        let keys = (transaction.reads.iter().chain(transaction.writes.iter()))
+        let writes = transaction.writes.expand();
+        let keys = (transaction.reads.iter().chain(writes.iter()))
             .map(|range| range.begin().max(&self.partition_begin))
             .filter(|&key| key < KEYSPACE_END);
         let count = keys.clone().count();

@@ -30,12 +30,12 @@ use std::{
 pub use checker::Checker;
 use fairness::Penalties;
 use ledgerline_protocol::{
-    BatchId, BatchNumber, ConflictRange, ConflictRangesBuilder, Generation, GenerationId, Mutation,
-    Versionstamp, codec,
+    BatchId, BatchNumber, Generation, GenerationId, Versionstamp,
     messages::{
         proxy::Abort,
-        resolver::{Check, CheckBatch, Footprint, Verdict},
+        resolver::{CheckBatch, Footprint, Verdict},
     },
+    share,
     status::ResolverReport,
 };
 use ledgerline_rpc::{Peer, Responder};
@@ -132,7 +132,7 @@ impl Resolver {
             state.meter.observe(&transactions, &verdicts);
             state.checked = batch.batch_id;
             let passed = judged.filter(|(_, verdict)| **verdict == Verdict::Pass);
-            self.lines.on_writes(passed.flat_map(|(transaction, _)| transaction.writes.iter()));
+            self.lines.on_writes(passed.map(|(transaction, _)| &transaction.writes));
         }
     }
 
@@ -151,32 +151,15 @@ impl Resolver {
     }
 }
 
-/// The batch's footprints, with versionstamped keys filled in, and the index of each. `None` if a
-/// share is malformed.
+/// The batch's footprints, and the index of each. `None` if a share is malformed.
 fn unpack(batch: &CheckBatch) -> Option<(Vec<u16>, Vec<Footprint>)> {
-    let (mut indexes, mut footprints) = (Vec::new(), Vec::new());
-    for (first_index, share) in &batch.shares {
-        for Check { place, mut footprint, stamped_keys } in
-            codec::decode::<Vec<Check>>(share).ok()?
-        {
-            let index = first_index.checked_add(place)?;
-            if !stamped_keys.is_empty() {
-                let stamp = Versionstamp { version: batch.batch_id.version, index };
-                let bytes = footprint.writes.packed().len() + 2 * stamped_keys[0].len();
-                let mut writes = ConflictRangesBuilder::with_capacity(bytes);
-                writes.extend(&footprint.writes);
-                for template in &stamped_keys {
-                    let key = Mutation::stamped(template, stamp)?;
-                    u16::try_from(key.len()).ok()?;
-                    writes.push(ConflictRange::Key(&key));
-                }
-                footprint.writes = writes.finish();
-            }
-            indexes.push(index);
-            footprints.push(footprint);
-        }
+    let mut unpacked = (Vec::new(), Vec::new());
+    for &(index, ref share) in &batch.shares {
+        let first = Versionstamp { version: batch.batch_id.version, index };
+        share::decode(share, first, |index, footprint| unpacked.extend([(index, footprint)]))
+            .ok()?;
     }
-    Some((indexes, footprints))
+    Some(unpacked)
 }
 
 fn abort(batch: BatchId, transaction: &Footprint, verdict: &Verdict) -> Option<Abort> {

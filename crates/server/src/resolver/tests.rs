@@ -3,7 +3,8 @@ use std::time::Duration;
 use ledgerline_protocol::{
     BatchId, BatchNumber, CommitId, ConflictRange, ConflictRanges, GenerationId, Key, KeyRange,
     Mutation, Version, Versionstamp,
-    messages::resolver::{Check, CheckBatch, Footprint, Verdict},
+    messages::resolver::{CheckBatch, Footprint, Verdict},
+    share::{self, Check},
 };
 use proptest::{collection::vec, prelude::*};
 
@@ -17,13 +18,23 @@ fn pack(ranges: &[KeyRange]) -> ConflictRanges {
     ranges.iter().filter_map(|range| ConflictRange::between(&range.begin, &range.end)).collect()
 }
 
+fn check(read_version: u64, reads: &[KeyRange], writes: &[KeyRange]) -> Check {
+    let read_version = Some(Version(read_version));
+    Check { read_version, reads: pack(reads), writes: pack(writes), ..Check::default() }
+}
+
+/// As the resolver gets it, at `Version(7)` and behind three others.
+fn received(check: &Check) -> Footprint {
+    let batch = CheckBatch {
+        generation: GenerationId { ordinal: 1, attempt: 0 },
+        batch_id: BatchId { number: BatchNumber(1), version: Version(7) },
+        shares: vec![(3, share::encode(std::slice::from_ref(check)))],
+    };
+    super::unpack(&batch).unwrap().1.remove(0)
+}
+
 fn footprint(read_version: u64, reads: &[KeyRange], writes: &[KeyRange]) -> Footprint {
-    Footprint {
-        read_version: Some(Version(read_version)),
-        holds_turn: false,
-        reads: pack(reads),
-        writes: pack(writes),
-    }
+    received(&check(read_version, reads, writes))
 }
 
 /// Keeps every write, and compares each read with all of them.
@@ -33,7 +44,7 @@ struct Naive {
 }
 
 impl Naive {
-    fn check(&mut self, version: Version, transaction: &Footprint) -> Verdict {
+    fn check(&mut self, version: Version, transaction: &Check) -> Verdict {
         if let Some(read_version) = transaction.read_version {
             if read_version < self.opening.max(version.minus(WINDOW)) {
                 return Verdict::TooOld;
@@ -65,35 +76,46 @@ fn any_range() -> impl Strategy<Value = KeyRange> {
     ]
 }
 
+/// Mostly with a common prefix.
+fn any_writes() -> impl Strategy<Value = Vec<KeyRange>> {
+    (any_key(), 0..4usize, vec(any_range(), 0..6)).prop_map(|(mut prefix, length, ranges)| {
+        prefix.truncate(length);
+        let under = |key: &[u8]| [&prefix[..], key].concat();
+        ranges.iter().map(|range| KeyRange::new(under(&range.begin), under(&range.end))).collect()
+    })
+}
+
 proptest! {
     #[test]
     fn verdicts_match_a_naive_model(
         batches in vec((1..12u64, vec((
             prop_oneof![0..20u64, 0..WINDOW + 20],
             prop_oneof![4 => vec(any_range(), 0..3), 1 => vec(any_range(), 0..12)],
-            vec(any_range(), 0..6),
+            any_writes(),
             any::<bool>(),
         ), 0..5)), 1..200),
+        list_bytes_min in prop::sample::select(&[LIST_BYTES_MIN, 1000][..]),
     ) {
         let mut version = Version(1000);
-        let mut checker = Checker::new(version, WINDOW, u64::MAX).listing_from(LIST_BYTES_MIN);
+        let mut checker = Checker::new(version, WINDOW, u64::MAX).listing_from(list_bytes_min);
         let mut naive = Naive { opening: version, writes: Vec::new() };
         for (step, batch) in batches {
             version = version.plus(step);
             let batch: Vec<_> = batch
                 .iter()
                 .map(|(age, reads, writes, is_ordered)| {
-                    let plain = footprint(version.0 - age, reads, writes);
+                    let plain = check(version.0 - age, reads, writes);
                     let (reads, writes) = (plain.reads.ordered(), plain.writes.ordered());
-                    if *is_ordered { Footprint { reads, writes, ..plain } } else { plain }
+                    if *is_ordered { Check { reads, writes, ..plain } } else { plain }
                 })
                 .collect();
-            for (transaction, verdict) in batch.iter().zip(checker.check(version, &batch)) {
+            let footprints = Vec::from_iter(batch.iter().map(received));
+            for (transaction, verdict) in batch.iter().zip(checker.check(version, &footprints)) {
                 // Of several conflicts, any may be named.
                 if let Verdict::Conflict(range) = &verdict {
                     prop_assert!(transaction.reads.iter().any(|read| read.to_key_range() == *range));
                     let reads = pack(std::slice::from_ref(range));
-                    prop_assert_eq!(naive.check(version, &Footprint { reads, ..transaction.clone() }), verdict);
+                    prop_assert_eq!(naive.check(version, &Check { reads, ..transaction.clone() }), verdict);
                 } else {
                     prop_assert_eq!(naive.check(version, transaction), verdict);
                 }
@@ -189,13 +211,12 @@ fn the_report_has_rates_quantiles_and_the_hottest_range() {
 fn a_versionstamped_key_counts_as_a_write_where_it_falls() {
     let template = [&b"log/"[..], &[0; Versionstamp::BYTES], &4u32.to_le_bytes()].concat();
     let stamped_keys = vec![template.clone().into()];
-    let share = vec![Check { place: 2, footprint: footprint(1, &[], &[]), stamped_keys }];
-    let batch = CheckBatch {
-        generation: GenerationId { ordinal: 1, attempt: 0 },
-        batch_id: BatchId { number: BatchNumber(1), version: Version(7) },
-        shares: vec![(3, super::codec::encode(&share).into())],
-    };
-    let (_, footprints) = super::unpack(&batch).unwrap();
     let key = Mutation::stamped(&template, Versionstamp { version: Version(7), index: 5 }).unwrap();
-    assert_eq!(Vec::from_iter(footprints[0].writes.iter()), [ConflictRange::Key(&key)]);
+    // The other write agrees with the template beyond where the stamp begins.
+    for other in [&b"log"[..], b"log/\0\0", b"m"] {
+        let plain = check(1, &[], &[KeyRange::single(other)]);
+        let stamped = Check { place: 2, stamped_keys: stamped_keys.clone(), ..plain };
+        let writes = received(&stamped).writes.expand();
+        assert_eq!(Vec::from_iter(writes.iter()), [other, &key].map(ConflictRange::Key));
+    }
 }

@@ -1,22 +1,30 @@
 //! A list of writes in version order, packed into slabs so that it can be read from its newest
 //! end and dropped from its oldest.
 //!
-//! A packed write is its two bounds, their lengths (2 bytes each) and its version (8 bytes). A
-//! single key has an end of length zero.
+//! A packed write is two strings, their lengths (2 bytes each), whether it is a group (1 byte) and
+//! its version (8 bytes). The strings are a span's bounds, a key and nothing, or a group's prefix and
+//! suffixes.
 
 use std::collections::VecDeque;
 
-use ledgerline_protocol::{ConflictRange, Version};
+use ledgerline_protocol::{ConflictRange, Prefixed, Version};
 use ledgerline_runtime::provoke;
 
 /// A write that is larger gets a slab to itself. Tests use tiny slabs, so as to fill many.
-const SLAB_BYTES: usize = if cfg!(test) { 40 } else { 2048 };
-const TRAILER_BYTES: usize = 12;
+const SLAB_BYTES: usize = if cfg!(test) { 42 } else { 2048 };
+const TRAILER_BYTES: usize = 13;
 
 #[derive(Clone, Copy)]
 pub struct Write<'a> {
-    pub range: ConflictRange<'a>,
+    pub keys: Keys<'a>,
     pub version: Version,
+}
+
+#[derive(Clone, Copy)]
+pub enum Keys<'a> {
+    Range(ConflictRange<'a>),
+    /// All that one transaction wrote.
+    Group(Prefixed<'a>),
 }
 
 #[derive(Default)]
@@ -38,9 +46,10 @@ impl Writes {
     }
 
     pub fn push(&mut self, write: Write<'_>) {
-        let (begin, end): (&[u8], &[u8]) = match write.range {
-            ConflictRange::Key(key) => (key, &[]),
-            ConflictRange::Span { begin, end } => (begin, end),
+        let (begin, end): (&[u8], &[u8]) = match write.keys {
+            Keys::Range(ConflictRange::Key(key)) => (key, &[]),
+            Keys::Range(ConflictRange::Span { begin, end }) => (begin, end),
+            Keys::Group(Prefixed { prefix, suffixes }) => (prefix, suffixes),
         };
         let bytes = begin.len() + end.len() + TRAILER_BYTES;
         if self.open.len() + bytes > self.open.capacity() {
@@ -53,7 +62,8 @@ impl Writes {
         let mut trailer = [0; TRAILER_BYTES];
         trailer[..2].copy_from_slice(&(begin.len() as u16).to_le_bytes());
         trailer[2..4].copy_from_slice(&(end.len() as u16).to_le_bytes());
-        trailer[4..].copy_from_slice(&write.version.0.to_le_bytes());
+        trailer[4] = matches!(write.keys, Keys::Group(_)).into();
+        trailer[5..].copy_from_slice(&write.version.0.to_le_bytes());
         self.open.extend_from_slice(begin);
         self.open.extend_from_slice(end);
         self.open.extend_from_slice(&trailer);
@@ -91,10 +101,14 @@ impl Writes {
 }
 
 fn unpack_last(slab: &[u8]) -> Option<(&[u8], Write<'_>)> {
-    let (rest, &[b0, b1, e0, e1, ref version @ ..]) = slab.split_last_chunk::<TRAILER_BYTES>()?;
+    let (rest, &[b0, b1, e0, e1, is_group, ref version @ ..]) =
+        slab.split_last_chunk::<TRAILER_BYTES>()?;
     let (rest, end) = rest.split_at(rest.len() - usize::from(u16::from_le_bytes([e0, e1])));
     let (rest, begin) = rest.split_at(rest.len() - usize::from(u16::from_le_bytes([b0, b1])));
-    let range =
-        if end.is_empty() { ConflictRange::Key(begin) } else { ConflictRange::Span { begin, end } };
-    Some((rest, Write { range, version: Version(u64::from_le_bytes(*version)) }))
+    let keys = match (is_group, end) {
+        (0, []) => Keys::Range(ConflictRange::Key(begin)),
+        (0, _) => Keys::Range(ConflictRange::Span { begin, end }),
+        _ => Keys::Group(Prefixed { prefix: begin, suffixes: end }),
+    };
+    Some((rest, Write { keys, version: Version(u64::from_le_bytes(*version)) }))
 }

@@ -1,0 +1,102 @@
+//! The transactions of one payload that touch one resolver's keys, as they travel.
+//!
+//! There are many proxies, but every byte of every share passes through the one sequencer, and
+//! mostly goes to one resolver. So the proxy does the work: it takes the common prefix out of each
+//! transaction's writes, and lays all ranges in one buffer, with room for the versionstamps. The
+//! resolver fills those in, and cuts the buffer up without copying.
+
+use bytes::{Bytes, BytesMut};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ConflictRange, ConflictRanges, ConflictRangesBuilder, Key, Mutation, PrefixedRanges, Version,
+    Versionstamp,
+    codec::{self, DecodeError},
+    messages::resolver::Footprint,
+};
+
+/// What a proxy asks a resolver about one transaction. [`Footprint`] explains the fields.
+#[derive(Clone, Debug, Default)]
+pub struct Check {
+    /// In its payload.
+    pub place: u16,
+    pub read_version: Option<Version>,
+    pub holds_turn: bool,
+    pub reads: ConflictRanges,
+    pub writes: ConflictRanges,
+    /// The valid templates of the versionstamped keys that it writes.
+    pub stamped_keys: Vec<Key>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Share {
+    headers: Vec<Header>,
+    /// For each versionstamp, the place of its transaction and its offset in `ranges`.
+    stamps: Vec<(u16, usize)>,
+    /// For each transaction: its reads, the prefix of its writes, and their suffixes.
+    ranges: Bytes,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Header {
+    place: u16,
+    read_version: Option<Version>,
+    holds_turn: bool,
+    /// Of its three parts of [`Share::ranges`].
+    lengths: [usize; 3],
+}
+
+pub fn encode(checks: &[Check]) -> Bytes {
+    let bytes = checks.iter().map(|check| check.reads.packed().len() + check.writes.packed().len());
+    let mut ranges = ConflictRangesBuilder::with_capacity(bytes.sum());
+    let (mut headers, mut stamps) = (Vec::with_capacity(checks.len()), Vec::new());
+    for &Check { place, read_version, holds_turn, ref reads, ref writes, ref stamped_keys } in
+        checks
+    {
+        let templates =
+            stamped_keys.iter().map(|key| Mutation::stamp_template(key).expect("it is valid"));
+        let bounds = writes.iter().flat_map(ConflictRange::bounds);
+        let bounds = bounds.chain(templates.clone().map(|(key, offset)| &key[..offset]));
+        // A template is four bytes longer than its key, just as a packed key is.
+        let bytes = writes.packed().len() + stamped_keys.iter().map(Key::len).sum::<usize>();
+        let prefix = PrefixedRanges::prefix_of(bounds, bytes);
+
+        ranges.extend(reads);
+        ranges.0.extend_from_slice(prefix);
+        let suffixes_begin = ranges.len();
+        writes.iter().for_each(|write| ranges.push(write.without_prefix(prefix.len())));
+        for (key, offset) in templates {
+            ranges.push(ConflictRange::Key(&key[prefix.len()..]));
+            stamps.push((place, ranges.len() - (key.len() - offset)));
+        }
+        let lengths = [reads.packed().len(), prefix.len(), ranges.len() - suffixes_begin];
+        headers.push(Header { place, read_version, holds_turn, lengths });
+    }
+    codec::encode(&Share { headers, stamps, ranges: ranges.0.into() }).into()
+}
+
+/// Hands `take` each transaction's index in its batch, and its footprint. `first` is the
+/// versionstamp of the payload's first transaction.
+pub fn decode(
+    share: &[u8],
+    first: Versionstamp,
+    mut take: impl FnMut(u16, Footprint),
+) -> Result<(), DecodeError> {
+    use DecodeError::Malformed;
+    let Share { headers, stamps, ranges } = codec::decode(share)?;
+    let index_of = |place| first.index.checked_add(place).ok_or(Malformed);
+    let mut ranges = BytesMut::from(ranges);
+    for (place, offset) in stamps {
+        let room = ranges.get_mut(offset..).and_then(<[u8]>::first_chunk_mut).ok_or(Malformed)?;
+        *room = Versionstamp { index: index_of(place)?, ..first }.to_bytes();
+    }
+    let mut rest = ranges.freeze();
+    let mut cut = |length| (length <= rest.len()).then(|| rest.split_to(length)).ok_or(Malformed);
+    for Header { place, read_version, holds_turn, lengths: [reads, prefix, suffixes] } in headers {
+        let reads = cut(reads)?.try_into()?;
+        let writes = PrefixedRanges::new(cut(prefix)?, cut(suffixes)?.try_into()?);
+        let writes = writes.ok_or(Malformed)?;
+        take(index_of(place)?, Footprint { read_version, holds_turn, reads, writes });
+    }
+    Ok(())
+}
