@@ -13,7 +13,7 @@ use ledgerline_protocol::{
 use super::roster::{Member, Roster};
 
 /// A role's nodes are overworked or underworked beyond these shares of their time.
-const LOAD_HIGH: f32 = 0.85;
+pub const LOAD_HIGH: f32 = 0.85;
 const LOAD_LOW: f32 = 0.3;
 /// What a change aims for.
 const LOAD_WANTED: f32 = 0.6;
@@ -33,7 +33,7 @@ impl Shape {
     fn for_size(nodes: usize) -> Self {
         let count = |nodes_for_each: usize, cap: usize| (nodes / nodes_for_each).clamp(1, cap);
         let proxies = count(14, 24).max(if nodes >= NODES_FOR_TWO_PROXIES { 2 } else { 1 });
-        Self { proxies, resolvers: count(40, 8), teams: count(28, 16) }
+        Self { proxies, resolvers: count(200, 8), teams: count(28, 16) }
     }
 
     /// As [`Self::for_size`], but a cluster keeps what it has until a quarter of its nodes are
@@ -65,6 +65,11 @@ impl Shape {
             // A resolver that shares the only proxy's node gets its own when a second proxy comes.
             if generation.proxies.len() > 1 {
                 shape.resolvers = shape.resolvers.max(load.calls_for(&resolvers, 1));
+                // A lone resolver shares the sequencer's node, which must have room for both.
+                let both = resolvers.iter().chain([&generation.sequencer]);
+                if resolvers.len() > 1 && load.total(both).is_some_and(|it| it > LOAD_WANTED) {
+                    shape.resolvers = shape.resolvers.max(2);
+                }
             }
         }
         let count = |configured: Option<u32>, automatic| {
@@ -99,16 +104,19 @@ struct Load<'a> {
 }
 
 impl Load<'_> {
+    fn total<'p>(&self, holders: impl Iterator<Item = &'p Process>) -> Option<f32> {
+        holders.map(|holder| self.roster.get(&holder.address)?.load.average()).sum()
+    }
+
     /// How many groups of `group` nodes should do the work of `holders`. Zero if there is no
     /// telling.
     fn calls_for(&mut self, holders: &[Process], group: usize) -> usize {
         let members = holders.iter().map(|holder| self.roster.get(&holder.address));
-        if members.clone().flatten().any(|member| !is_dedicated(member)) {
+        if members.flatten().any(|member| !is_dedicated(member)) {
             return 0;
         }
         let now = holders.len().div_ceil(group);
-        let loads = members.map(|member| member?.load.average());
-        let Some(total) = loads.sum::<Option<f32>>() else { return now };
+        let Some(total) = self.total(holders.iter()) else { return now };
         let fitting = (total / group as f32 / LOAD_WANTED).ceil() as usize;
         match total / holders.len() as f32 {
             LOAD_HIGH.. => {

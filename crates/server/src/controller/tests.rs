@@ -223,6 +223,29 @@ fn proxies_follow_the_load_while_dedicated_nodes_are_idle() {
 }
 
 #[test]
+fn a_resolver_returns_to_the_sequencer_only_if_one_node_has_room_for_both() {
+    let resolvers_after = |sequencer_busy: f32| {
+        let mut roster = Roster::default();
+        for (second, node) in (0..=30).flat_map(|second| (0..12).map(move |node| (second, node))) {
+            let mut heartbeat = heartbeat(process(node, node), NodeClass::Pipeline);
+            heartbeat.report.busy = if node == 3 { sequencer_busy } else { 0.2 };
+            roster.hear(heartbeat, Instant(Duration::from_secs(second)));
+        }
+        let partition =
+            |node| ResolverPartition { begin: Key::new(), process: process(node, node) };
+        let generation = Some(Generation {
+            sequencer: process(3, 3),
+            proxies: vec![process(4, 4), process(5, 5)],
+            resolvers: vec![partition(6), partition(7)],
+            logs: logs(1),
+        });
+        let cluster_state = ClusterState { generation, ..cluster_state(Configuration::default()) };
+        Shape::wanted(&roster, &cluster_state).resolvers
+    };
+    assert_eq!([0.1, 0.5].map(resolvers_after), [1, 2]);
+}
+
+#[test]
 fn a_cluster_that_loses_two_machines_keeps_its_proxies() {
     let Placement { sequencer, proxies, resolvers, teams } =
         place(&roster(30, 15), Configuration::default()).unwrap();

@@ -14,12 +14,13 @@ use super::{
     Controller,
     placement::Placement,
     roster::{Health, Member, Roster},
+    shape::LOAD_HIGH,
 };
 use crate::health::probation;
 
 const ROLES_MAX: u32 = 256;
-/// Resolvers' ranges are cut anew when the busiest has this much work, and nearly all there is
-/// or twice its share.
+/// Resolvers' ranges are cut anew when one's node is overworked, and it has at least this much work,
+/// and nearly all there is or twice its share.
 const RESOLVER_BUSY_RANGES_PER_SECOND: u64 = 300_000;
 const RECUT_INTERVAL: Duration = Duration::from_secs(10);
 /// Where the failure timeout has had to grow, recoveries are slow too, and roles are tidied less often.
@@ -132,14 +133,17 @@ fn problem_avoided<'a>(
 }
 
 fn resolvers_are_lopsided(roster: &Roster, generation: &Generation) -> bool {
-    let report = |process: &Process| roster.get(&process.address)?.report.resolver.as_ref();
-    let reports = generation.resolvers.iter().filter_map(|partition| report(&partition.process));
-    let work: Vec<_> = reports.map(|report| report.ranges_per_second).collect();
-    let (busiest, total) = (work.iter().max().copied().unwrap_or(0), work.iter().sum::<u64>());
+    let members = generation.resolvers.iter().filter_map(|it| roster.get(&it.process.address));
+    let work = |it: &Member| Some((it.report.resolver.as_ref()?.ranges_per_second, it.recent_load));
+    let work = Vec::from_iter(members.filter_map(work));
+    let total = work.iter().map(|(ranges, _)| ranges).sum::<u64>() as f64;
     let share_max = (2.0 / work.len() as f64).min(0.85);
-    work.len() > 1
-        && busiest > RESOLVER_BUSY_RANGES_PER_SECOND
-        && busiest as f64 > total as f64 * share_max
+    let is_swamped = |&(ranges, load): &(u64, f32)| {
+        load >= LOAD_HIGH
+            && ranges > RESOLVER_BUSY_RANGES_PER_SECOND
+            && ranges as f64 > total * share_max
+    };
+    work.len() > 1 && work.iter().any(is_swamped)
 }
 
 /// The configuration after an operator's change, or the reason to refuse it.
