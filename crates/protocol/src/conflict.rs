@@ -40,8 +40,13 @@ impl<'a> ConflictRange<'a> {
         }
     }
 
+    #[inline]
     pub fn intersects(self, other: Self) -> bool {
-        self.reaches(other.begin()) && other.reaches(self.begin())
+        match (self, other) {
+            // The commonest case by far. Most pairs differ in length, and need no comparing.
+            (Self::Key(key), Self::Key(other)) => key == other,
+            _ => self.reaches(other.begin()) && other.reaches(self.begin()),
+        }
     }
 
     pub fn to_key_range(self) -> KeyRange {

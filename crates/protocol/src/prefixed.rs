@@ -75,10 +75,28 @@ impl Prefixed<'_> {
     }
 
     /// Whether `range` holds any key that begins with the prefix.
-    pub fn may_meet(self, range: ConflictRange<'_>) -> bool {
+    pub fn may_intersect(self, range: ConflictRange<'_>) -> bool {
         let begin = range.begin();
         begin.starts_with(self.prefix)
             || matches!(range, ConflictRange::Span { end, .. } if begin < self.prefix && self.prefix < end)
+    }
+
+    pub fn intersects(self, range: ConflictRange<'_>) -> bool {
+        let mut suffixes = crate::conflict::unpack_all(self.suffixes);
+        match range {
+            ConflictRange::Key(key) => key.strip_prefix(self.prefix).is_some_and(|key| {
+                suffixes.any(|suffix| suffix.intersects(ConflictRange::Key(key)))
+            }),
+            ConflictRange::Span { begin, end } => {
+                // A bound that lacks the prefix lies beyond all keys that have it.
+                let [begin, end] = [begin, end].map(|bound| bound.strip_prefix(self.prefix));
+                self.may_intersect(range)
+                    && suffixes.any(|suffix| {
+                        begin.is_none_or(|begin| suffix.reaches(begin))
+                            && end.is_none_or(|end| suffix.begin() < end)
+                    })
+            }
+        }
     }
 
     /// The ranges themselves.

@@ -3,7 +3,8 @@
 //!     cargo bench -p ledgerline-server --bench resolver [-- MIX...]
 //!
 //! Versions advance as if 250,000 transactions arrived each second, however fast they are in fact
-//! checked. Five such seconds fill the history, and the next five are timed.
+//! checked. Five such seconds fill the history, and the next five are timed. So is the first
+//! second, as after a recovery, when the history has few buckets and all its writes are recent.
 
 #![allow(clippy::disallowed_methods, reason = "it measures real time")]
 
@@ -29,7 +30,7 @@ const BATCHES_PER_SECOND: u64 = 2_000;
 
 fn main() {
     let wanted: Vec<String> = std::env::args().skip(1).filter(|arg| arg != "--bench").collect();
-    println!("mix         checked/s  bytes  conflicts  batch p50      p99.9        max");
+    println!("mix         at first  checked/s  bytes  conflicts  batch p50      p99.9        max");
     for mix in &MIXES {
         if wanted.is_empty() || wanted.iter().any(|name| name == mix.name) {
             measure(mix);
@@ -40,7 +41,7 @@ fn main() {
 fn measure(mix: &Mix) {
     let mut checker = Checker::new(Version(0), WINDOW_VERSIONS, u64::MAX);
     let mut generator = Generator::default();
-    let mut pauses = Vec::new();
+    let (mut pauses, mut first_second) = (Vec::new(), Duration::ZERO);
     let (mut checked, mut conflicts, mut bytes) = (0, 0, 0);
     let step = VERSIONS_PER_SECOND / BATCHES_PER_SECOND;
     for version in (1..=2 * WINDOW_VERSIONS / step).map(|batch| Version(batch * step)) {
@@ -52,7 +53,9 @@ fn measure(mix: &Mix) {
         share::decode(&share, Versionstamp { version, index: 0 }, |_, it| batch.push(it)).unwrap();
         let verdicts = checker.check(version, &batch);
         drop(batch);
-        if version.0 > WINDOW_VERSIONS {
+        if version.0 <= VERSIONS_PER_SECOND {
+            first_second += began.elapsed();
+        } else if version.0 > WINDOW_VERSIONS {
             pauses.push(began.elapsed());
             checked += verdicts.len();
             bytes += share.len();
@@ -61,8 +64,9 @@ fn measure(mix: &Mix) {
     }
     pauses.sort();
     println!(
-        "{:10} {:10.0} {:6} {conflicts:10} {:10.1?} {:10.1?} {:10.1?}",
+        "{:10} {:9.0} {:10.0} {:6} {conflicts:10} {:10.1?} {:10.1?} {:10.1?}",
         mix.name,
+        TRANSACTIONS_PER_SECOND as f64 / first_second.as_secs_f64(),
         checked as f64 / pauses.iter().sum::<Duration>().as_secs_f64(),
         bytes / checked,
         pauses[pauses.len() / 2],

@@ -11,8 +11,9 @@ pub struct Mix {
     pub transaction: fn(&mut Generator, Version) -> Check,
 }
 
-pub const MIXES: [Mix; 4] = [
+pub const MIXES: [Mix; 5] = [
     Mix { name: "saves", transaction: save },
+    Mix { name: "late", transaction: late_save },
     Mix { name: "spans", transaction: spans },
     Mix { name: "scattered", transaction: scattered },
     Mix { name: "queues", transaction: queues },
@@ -39,6 +40,12 @@ fn save(generator: &mut Generator, now: Version) -> Check {
         writes.push(record);
     }
     generator.footprint(now, &reads, writes)
+}
+
+/// A save in a cluster that has a backlog.
+fn late_save(generator: &mut Generator, now: Version) -> Check {
+    let read_version = now.minus(200_000 + generator.below(600_000));
+    Check { read_version: Some(read_version), ..save(generator, now) }
 }
 
 /// 4 span reads, one of them over several users, and 4 span writes, in all parts of the store.

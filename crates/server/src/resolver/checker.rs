@@ -6,7 +6,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::probe;
 
-use super::{history::History, lists::Lists};
+use super::{history::History, lists::Lists, writes::OVERHEAD_BYTES};
 use crate::Settings;
 
 /// Every later commit waits while a batch is checked, and a read with an old version may have to be
@@ -88,11 +88,15 @@ impl Checker {
     fn record(&mut self, writes: &PrefixedRanges, version: Version) -> usize {
         let group = writes.borrowed();
         if group.bytes() < self.lists.bytes_min && self.history.record_group(group, version) {
-            return group.bytes();
+            return group.bytes() + OVERHEAD_BYTES;
         }
         let writes = writes.expand();
-        self.lists.record(&writes, version, |write| self.history.record(write, version));
-        writes.packed().len()
+        let mut bytes = writes.packed().len();
+        self.lists.record(&writes, version, |write| {
+            self.history.record(write, version);
+            bytes += OVERHEAD_BYTES;
+        });
+        bytes
     }
 
     fn conflict<'r>(

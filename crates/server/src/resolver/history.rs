@@ -1,10 +1,10 @@
 //! The recent writes, arranged to answer one question: was this range written after that version?
 //!
-//! Writes far outnumber reads, and nearly all reads ask only about the last few milliseconds. So
-//! nothing is kept in key order but a directory of *buckets*, which tile the key space. Inside a
-//! bucket, writes are in version order. Recording a write is an append, and a read looks only at
-//! the writes that its bucket has had since its read version. A bucket that grows is split, which
-//! bounds the cost of even the oldest read.
+//! Writes far outnumber reads, and most reads ask only about the last few milliseconds. So nothing
+//! is kept in key order but a directory of *buckets*, which tile the key space. Inside a bucket,
+//! writes are in version order. Recording a write is an append, and a read looks only at the writes
+//! that its bucket has had since its read version. A bucket that grows is split, which bounds the
+//! cost of even the oldest read.
 //!
 //! Invariant: for every key last written above the floor, its bucket lists that write.
 //!
@@ -22,7 +22,7 @@ use ledgerline_runtime::probe;
 
 use super::{
     directory::Directory,
-    writes::{Keys, Write, Writes},
+    writes::{Digest, Keys, OVERHEAD_BYTES, Write, Writes},
 };
 
 /// A bucket with more is split.
@@ -31,6 +31,8 @@ const BUCKET_SLABS_MAX: usize = if cfg!(test) { 8 } else { 24 };
 const JOIN_SLABS_MAX: usize = BUCKET_SLABS_MAX / 4;
 /// Every bucket is tidied once in this many versions, a few with each batch.
 const SWEEP_VERSIONS: u64 = if cfg!(test) { 50 } else { 1_000_000 };
+/// So many digests take as long to compare as two keys.
+const DIGESTS_IN_A_COMPARISON: usize = 8;
 /// Keeps the batch after a long silence from paying for a whole sweep.
 const SWEEP_STEP_BUCKETS_MAX: usize = 256;
 
@@ -74,20 +76,24 @@ impl History {
                 break;
             }
             let (first, last) = self.directory.touching(read);
-            let buckets = &self.buckets[first.max(unseen)..last + 1];
+            let touched = first.max(unseen)..last + 1;
             unseen = last + 1;
-            *cost += buckets.len();
-            for bucket in buckets.iter().filter(|bucket| bucket.newest() > version) {
-                // Earlier reads lie wholly in earlier buckets.
-                let conflict = bucket.after(version).find_map(|write| {
+            *cost += touched.len();
+            // Earlier reads lie wholly in earlier buckets.
+            let reads = &reads[index..];
+            for bucket in touched.filter(|&bucket| self.buckets[bucket].newest() > version) {
+                let mut digest = self.digest(bucket, Keys::Range(read));
+                if reads.len() > 1 {
+                    digest.high = u32::MAX;
+                }
+                let (conflict, count) = self.buckets[bucket].find_map(version, digest, |keys| {
                     *cost += write_cost;
-                    match write.keys {
-                        Keys::Range(range) => first_overlap(&reads[index..], range),
-                        Keys::Group(group) => {
-                            first_overlap_with_group(&reads[index..], group, cost)
-                        }
+                    match keys {
+                        Keys::Range(range) => first_overlap(reads, range),
+                        Keys::Group(group) => first_overlap_with_group(reads, group, cost),
                     }
                 });
+                *cost += count / DIGESTS_IN_A_COMPARISON;
                 if conflict.is_some() || *cost > cost_max {
                     return conflict;
                 }
@@ -124,7 +130,7 @@ impl History {
         if self.directory.end(index).is_some_and(|end| end.starts_with(group.prefix)) {
             return false;
         }
-        self.buckets[index].push(Write { keys: Keys::Group(group), version });
+        self.push(index, Write { keys: Keys::Group(group), version });
         self.split_while_large(index);
         true
     }
@@ -161,7 +167,32 @@ impl History {
         if covers {
             self.buckets[index].clear();
         }
-        self.buckets[index].push(write);
+        if self.buckets[index].is_empty() {
+            let end = self.directory.end(index).unwrap_or_default();
+            self.buckets[index].shared = begin.iter().zip(end).take_while(|(a, b)| a == b).count();
+        }
+        let digest = self.digest(index, write.keys);
+        self.buckets[index].push(write, digest);
+    }
+
+    /// Of the part of `keys` that lies in a bucket, which they must touch.
+    #[inline]
+    fn digest(&self, index: usize, keys: Keys<'_>) -> Digest {
+        let of = |prefix| Digest::of_prefix(prefix, self.buckets[index].shared);
+        match keys {
+            Keys::Group(group) => of(group.prefix),
+            Keys::Range(ConflictRange::Key(key)) => Digest { high: of(key).low, ..of(key) },
+            Keys::Range(ConflictRange::Span { begin, end }) => {
+                let mut digest = Digest::ALL;
+                if begin > self.directory.begin(index) {
+                    digest.low = of(begin).low;
+                }
+                if self.directory.end(index).is_none_or(|own| end < own) {
+                    digest.high = of(end).low;
+                }
+                digest
+            }
+        }
     }
 
     fn split_while_large(&mut self, index: usize) {
@@ -195,9 +226,8 @@ impl History {
             Keys::Group(group) if group.prefix >= middle => self.push(index + 1, write),
             Keys::Group(group) if !middle.starts_with(group.prefix) => self.push(index, write),
             Keys::Group(group) => {
-                let ranges = group.expand();
-                self.growth += ranges.packed().len().saturating_sub(group.bytes());
-                for keys in ranges.iter().map(Keys::Range) {
+                for keys in group.expand().iter().map(Keys::Range) {
+                    self.growth += group.prefix.len() + OVERHEAD_BYTES;
                     self.push_either_side(index, middle, Write { keys, ..write });
                 }
             }
@@ -264,7 +294,7 @@ fn first_overlap<'r>(
         [only] => only,
         _ => reads.get(reads.partition_point(|read| !read.reaches(write.begin())))?,
     };
-    intersect(write, *read).then_some(*read)
+    write.intersects(*read).then_some(*read)
 }
 
 fn first_overlap_with_group<'r>(
@@ -272,18 +302,19 @@ fn first_overlap_with_group<'r>(
     group: Prefixed<'_>,
     cost: &mut usize,
 ) -> Option<ConflictRange<'r>> {
-    let nearest = match reads {
-        [only] => only,
-        _ => reads.get(reads.partition_point(|read| !read.reaches(group.prefix)))?,
+    let conflict = if let [only] = *reads {
+        // A suffix takes at least four bytes, and is compared sooner than a whole key.
+        *cost += group.suffixes.len() / 16;
+        group.intersects(only).then_some(only)
+    } else {
+        let nearest = reads.get(reads.partition_point(|read| !read.reaches(group.prefix)))?;
+        let writes = group.may_intersect(*nearest).then(|| group.expand())?;
+        writes.iter().find_map(|write| {
+            // One more for putting its prefix back.
+            *cost += search_cost(reads.len()) + 1;
+            first_overlap(reads, write)
+        })
     };
-    if !group.may_meet(*nearest) {
-        return None;
-    }
-    let conflict = group.expand().iter().find_map(|write| {
-        // One more for putting its prefix back.
-        *cost += search_cost(reads.len()) + 1;
-        first_overlap(reads, write)
-    });
     conflict.inspect(|_| probe("resolver: found a write in a group"))
 }
 
@@ -291,13 +322,5 @@ fn bounds_of(range: ConflictRange<'_>) -> [Vec<u8>; 2] {
     match range {
         ConflictRange::Key(key) => [key.to_vec(), key_after(key).to_vec()],
         ConflictRange::Span { begin, end } => [begin.to_vec(), end.to_vec()],
-    }
-}
-
-/// Two single keys, the commonest case by far, mostly differ in length and need no comparing.
-fn intersect(a: ConflictRange<'_>, b: ConflictRange<'_>) -> bool {
-    match (a, b) {
-        (ConflictRange::Key(a), ConflictRange::Key(b)) => a == b,
-        _ => a.intersects(b),
     }
 }

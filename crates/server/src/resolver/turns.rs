@@ -145,8 +145,7 @@ impl Resolver {
         }
         let reserved = transaction.reads.iter().filter(|&read| self.lines.is_reserved(read));
         let mut reserved = reserved.take(AwaitTurn::RANGES_MAX);
-        let read = reserved
-            .find(|&read| transaction.writes.expand().iter().any(|w| w.intersects(read)))?;
+        let read = reserved.find(|&read| transaction.writes.borrowed().intersects(read))?;
         probe("resolver: refused a transaction that jumped a line");
         Some(read.to_key_range())
     }

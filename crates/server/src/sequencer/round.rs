@@ -82,7 +82,12 @@ impl Sequencer {
                 resolver.call(&CheckBatch { generation: self.generation(), batch_id, shares });
             async move {
                 let late = "keeps the sequencer waiting, as resolver";
-                match self.complainer.watch(resolver.address(), late, 1.0, reply).await {
+                // A resolver in this process is late only for its work, and would be so anywhere.
+                let reply = match resolver.address() == self.host.address() {
+                    true => reply.await,
+                    false => self.complainer.watch(resolver.address(), late, 1.0, reply).await,
+                };
+                match reply {
                     Ok(aborts) => return aborts,
                     Err(error) => self.on_fault(resolver, format!("{error}, as resolver")),
                 }
