@@ -19,6 +19,7 @@
 
 mod fence;
 mod generation;
+mod known_rows;
 mod register;
 mod subscription;
 

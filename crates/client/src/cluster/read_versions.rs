@@ -15,7 +15,7 @@ use futures::{
     stream::FuturesUnordered,
 };
 use ledgerline_protocol::{
-    Version,
+    Value, Version,
     messages::proxy::{GetReadVersion, Priority},
 };
 use ledgerline_runtime::{Pacer, Runtime, Signal, probe, race};
@@ -42,7 +42,7 @@ const HEDGE: Duration = Duration::from_millis(20);
 pub(crate) enum ReadVersion {
     Given(Version),
     Asked(Arc<Answer>),
-    InTurn(Shared<BoxFuture<'static, (Outcome, Option<Turn>)>>),
+    InTurn(Shared<BoxFuture<'static, (Outcome, Option<Arc<Turn>>)>>),
 }
 
 impl ReadVersion {
@@ -73,6 +73,13 @@ impl ReadVersion {
             Self::Asked(round) if let Some(Ok(version)) = round.peek() => Self::Given(*version),
             _ => self.clone(),
         }
+    }
+
+    /// The value of `key`, if it came with a turn.
+    pub(super) fn known_value(&self, key: &[u8]) -> Option<Value> {
+        let Self::InTurn(called) = self else { return None };
+        let rows = &called.peek()?.1.as_ref()?.snapshot.rows;
+        rows.iter().find(|(known, _)| known == key).map(|(_, value)| value.clone())
     }
 
     pub fn holds_turn(&self) -> bool {
@@ -122,7 +129,10 @@ impl ReadVersions {
                 refused => return (refused, None),
             };
             match this.runtime().timeout(claim.wait_max, await_turn(&this.pipeline, &claim)).await {
-                Ok(Some((version, turn))) => (Ok(ordinary.max(version)), Some(turn)),
+                Ok(Some(mut turn)) => {
+                    turn.snapshot.advance_to(ordinary);
+                    (Ok(turn.snapshot.version), Some(turn.into()))
+                }
                 _ => {
                     probe("client: went without a turn");
                     (this.ask_again(priority).outcome().await, None)

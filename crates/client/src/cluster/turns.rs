@@ -7,17 +7,20 @@
 //! The ordinary one comes first. Under overload it can take a second, for which a transaction that
 //! already had its turn would hold up the whole line.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use futures::FutureExt;
-use ledgerline_protocol::{Version, messages::resolver::AwaitTurn};
+use ledgerline_protocol::messages::resolver::{AwaitTurn, Snapshot};
 use ledgerline_rpc::Replies;
 use ledgerline_runtime::race;
 
 use super::{pipeline::Pipeline, server::InFlight};
 
-/// The resolver's stream, which keeps the turn for as long as the attempt has its read version.
-pub(crate) type Turn = Arc<Replies<Version>>;
+pub(crate) struct Turn {
+    pub snapshot: Snapshot,
+    /// Keeps the turn for as long as the attempt has its read version.
+    _stream: Replies<Snapshot>,
+}
 
 /// What a transaction that has lost a conflict should wait for.
 #[derive(Clone)]
@@ -29,7 +32,7 @@ pub(crate) struct Claim {
 }
 
 /// `None`, after the claim's back-off, if the resolver has no place in line.
-pub(super) async fn await_turn(pipeline: &Pipeline, claim: &Claim) -> Option<(Version, Turn)> {
+pub(super) async fn await_turn(pipeline: &Pipeline, claim: &Claim) -> Option<Turn> {
     let proxies = pipeline.proxies().await.ok()?;
     let resolver = proxies.resolver_for(&claim.request.ranges[0].begin)?;
     if resolver.is_cut_off() {
@@ -48,5 +51,5 @@ pub(super) async fn await_turn(pipeline: &Pipeline, claim: &Claim) -> Option<(Ve
         turn
     };
     let lost = pipeline.server_lost(proxies.ordinal, resolver).map(|()| None);
-    Some((race(called, lost).await?, Arc::new(stream)))
+    Some(Turn { snapshot: race(called, lost).await?, _stream: stream })
 }
