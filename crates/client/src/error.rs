@@ -152,12 +152,12 @@ impl BodyError for anyhow::Error {
 /// An error, with the cluster's advice on when to try again. The advice stays inside the
 /// transaction, so that it is obeyed even by callers that hand back only an error code.
 #[derive(Clone, Debug)]
-pub(crate) struct Setback {
+pub(crate) struct Rejection {
     pub error: Error,
     pub retry_after: Option<Duration>,
 }
 
-impl From<Error> for Setback {
+impl From<Error> for Rejection {
     fn from(error: Error) -> Self {
         Self { error, retry_after: None }
     }

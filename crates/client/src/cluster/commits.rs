@@ -20,13 +20,13 @@ use super::{
     pipeline::{Pipeline, overloaded},
     server::InFlight,
 };
-use crate::{Error, backoff::Backoff, error::Setback};
+use crate::{Error, backoff::Backoff, error::Rejection};
 
 /// A search of the logs is slow and costly, so a second proxy is not asked soon.
 const RESOLVE_HEDGE: Duration = Duration::from_millis(250);
 const RESOLVE_RETRY: Backoff = Backoff::from_millis(10, 500);
 
-type Outcome = Result<Versionstamp, Setback>;
+type Outcome = Result<Versionstamp, Rejection>;
 
 pub(crate) struct Commits {
     pipeline: Pipeline,
@@ -83,8 +83,8 @@ impl Commits {
                 race(late_answer, self.resolve(attempt)).await
             }
         };
-        if matches!(outcome, Err(Setback { error: Error::Interrupted, .. })) {
-            proxy.shun(self.runtime().now());
+        if matches!(outcome, Err(Rejection { error: Error::Interrupted, .. })) {
+            proxy.avoid(self.runtime().now());
         }
         outcome
     }
@@ -157,13 +157,13 @@ impl Commits {
 fn definite(reply: Result<CommitOutcome, RpcError>) -> Option<Outcome> {
     Some(match reply {
         Ok(CommitOutcome::Committed(stamp)) => Ok(stamp),
-        Ok(CommitOutcome::NotCommitted(abort)) => Err(setback(abort)),
+        Ok(CommitOutcome::NotCommitted(abort)) => Err(rejection(abort)),
         Err(RpcError::NotSent(_) | RpcError::Refused(_)) => Err(Error::Interrupted.into()),
         Ok(CommitOutcome::Unknown) | Err(RpcError::Lost) => return None,
     })
 }
 
-fn setback(abort: Abort) -> Setback {
+fn rejection(abort: Abort) -> Rejection {
     match abort {
         Abort::Conflict(range) => Error::Conflict(Some(range)).into(),
         Abort::TooOld => Error::TooOld.into(),

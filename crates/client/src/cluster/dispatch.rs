@@ -90,8 +90,10 @@ impl<'a, R: Request> Lane<'a, R> {
         // A transaction's reads follow each other, and are mostly of one shard.
         let mut last: Option<Arc<Team>> = None;
         for read in reads.drain(..) {
-            let spot = read.request.spot();
-            last = last.filter(|team| spot.is_in(&team.range)).or_else(|| locations.cached(spot));
+            let position = read.request.position();
+            last = last
+                .filter(|team| position.is_in(&team.range))
+                .or_else(|| locations.cached(position));
             let Some(team) = last.clone() else {
                 self.retry(read, None);
                 continue;
@@ -110,16 +112,16 @@ impl<'a, R: Request> Lane<'a, R> {
     fn poll_replies(&mut self, now: Instant, cx: &mut Context<'_>) {
         while let Poll::Ready(Some((first, reply))) = self.first_tries.poll_next_unpin(cx) {
             let FirstTry { read, team, flight, .. } = first;
-            let excuse = match reply.map(R::unwrap) {
+            let failure = match reply.map(R::unwrap) {
                 Ok(Ok(found)) => {
                     flight.succeed(now);
                     _ = read.reply.send(Ok(read.request.finish(found, &team.range)));
                     continue;
                 }
-                Ok(Err(excuse)) => Some(excuse),
+                Ok(Err(failure)) => Some(failure),
                 Err(_) => None,
             };
-            let miss = Miss::Failed { index: flight.fail(now), excuse };
+            let miss = Miss::Failed { index: flight.fail(now), failure };
             self.retry(read, Some((team, miss)));
         }
     }

@@ -19,7 +19,7 @@ use ledgerline_rpc::{PendingReply, RpcError};
 use ledgerline_runtime::{Instant, Runtime, probe};
 use smallvec::SmallVec;
 
-use super::server::{InFlight, Server, Standing};
+use super::server::{InFlight, Rank, Server};
 
 /// How many times the next server's usual latency the wait for a hedge is.
 const LATENCIES_BEFORE_HEDGE: u32 = 4;
@@ -31,14 +31,14 @@ const SUSPECT_DELAY: Duration = Duration::from_millis(20);
 pub(super) enum Reply<T, E> {
     /// No other server would say better.
     Answer(T),
-    Excuse(E),
+    Failure(E),
 }
 
 pub(super) struct Outcome<T, E> {
     /// With the index of the server that gave it.
     pub answer: Option<(T, usize)>,
     /// One for each server that failed: `None` if it could not be reached.
-    pub excuses: Vec<Option<E>>,
+    pub failures: Vec<Option<E>>,
 }
 
 #[derive(Clone, Copy)]
@@ -50,13 +50,13 @@ pub(super) struct Timeouts {
     pub renewals: u32,
     /// The wait for silent servers once all the others have failed. Failures may mean that the
     /// list of servers is stale, and then it is better to get a new one than to wait.
-    pub last_hope: Duration,
+    pub final_wait: Duration,
 }
 
 /// How a request that the caller sent by itself came to nothing.
 pub(super) enum Miss<R: Call, E> {
     Overdue(Flight<R>),
-    Failed { index: usize, excuse: Option<E> },
+    Failed { index: usize, failure: Option<E> },
 }
 
 pub(super) async fn ask<R: Call, T, E>(
@@ -71,16 +71,16 @@ pub(super) async fn ask<R: Call, T, E>(
     let mut now = runtime.now();
     let mut queue = worst_first(servers, home, now);
     let mut flights = Flights::<R> { runtime, flights: SmallVec::new() };
-    let mut excuses = Vec::new();
+    let mut failures = Vec::new();
     match miss {
         Some(Miss::Overdue(flight)) => {
             queue.retain(|(_, other)| *other != flight.index);
             flights.flights.push(flight);
             flights.mark_overdue();
         }
-        Some(Miss::Failed { index, excuse }) => {
+        Some(Miss::Failed { index, failure }) => {
             queue.retain(|(_, other)| *other != index);
-            excuses.push(excuse);
+            failures.push(failure);
         }
         None => {}
     }
@@ -88,14 +88,14 @@ pub(super) async fn ask<R: Call, T, E>(
         if let Some((_, index)) = queue.pop() {
             flights.flights.push(Flight::send(servers, index, request, now));
         } else if flights.flights.is_empty() {
-            return Outcome { answer: None, excuses };
+            return Outcome { answer: None, failures };
         }
         let wait = match queue.last() {
             Some((next, _)) => {
                 let doublings = (flights.flights.len() - 1).min(HEDGE_DOUBLINGS_MAX);
                 Some(time_limit.hedge * (1 << doublings) + delay_before(next))
             }
-            None => (!excuses.is_empty()).then_some(time_limit.last_hope),
+            None => (!failures.is_empty()).then_some(time_limit.final_wait),
         };
         let landed = match wait {
             Some(wait) => flights.next_before(Deadline::new(now, wait, time_limit.renewals)).await,
@@ -105,15 +105,15 @@ pub(super) async fn ask<R: Call, T, E>(
         let Some((flight, reply)) = landed else {
             flights.mark_overdue();
             if queue.is_empty() {
-                return Outcome { answer: None, excuses };
+                return Outcome { answer: None, failures };
             }
             continue;
         };
-        excuses.push(match reply.map(&judge) {
+        failures.push(match reply.map(&judge) {
             Ok(Reply::Answer(answer)) => {
-                return Outcome { answer: Some((answer, flight.succeed(now))), excuses };
+                return Outcome { answer: Some((answer, flight.succeed(now))), failures };
             }
-            Ok(Reply::Excuse(excuse)) => Some(excuse),
+            Ok(Reply::Failure(failure)) => Some(failure),
             Err(_) => None,
         });
         flight.fail(now);
@@ -125,16 +125,16 @@ pub(super) fn worst_first(
     servers: &[Arc<Server>],
     home: Option<usize>,
     now: Instant,
-) -> SmallVec<[(Standing, usize); 4]> {
+) -> SmallVec<[(Rank, usize); 4]> {
     let mut queue: SmallVec<[_; 4]> =
-        servers.iter().map(|server| server.standing(now)).zip(0..).collect();
+        servers.iter().map(|server| server.rank(now)).zip(0..).collect();
     home.into_iter().for_each(|home| queue[home].0.favour_as_home());
     queue.sort_unstable_by_key(|&entry| Reverse(entry));
     queue
 }
 
 /// What the wait for a hedge grows by, given the server that would be asked.
-pub(super) fn delay_before(next: &Standing) -> Duration {
+pub(super) fn delay_before(next: &Rank) -> Duration {
     let doubt = if next.is_suspect { SUSPECT_DELAY } else { Duration::ZERO };
     next.latency * LATENCIES_BEFORE_HEDGE + doubt
 }

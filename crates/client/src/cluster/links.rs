@@ -64,7 +64,7 @@ async fn is_heard(runtime: &Runtime, server: &Server, time_limit: Duration) -> b
     let before = peer.signs_of_life();
     runtime.sleep(SILENCE_BEFORE_PING).await;
     if peer.signs_of_life() == before {
-        let time_limit = time_limit + server.standing(runtime.now()).latency * PING_LATENCIES;
+        let time_limit = time_limit + server.rank(runtime.now()).latency * PING_LATENCIES;
         _ = runtime.patiently(time_limit, peer.ping()).await;
     }
     peer.signs_of_life() != before

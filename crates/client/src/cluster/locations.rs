@@ -63,13 +63,13 @@ impl Team {
 
 /// A place in the key space.
 #[derive(Clone, Copy)]
-pub(super) enum Spot<'a> {
+pub(super) enum Position<'a> {
     At(&'a [u8]),
     /// Where a reverse scan that ends at this key starts.
     Before(&'a [u8]),
 }
 
-impl<'a> Spot<'a> {
+impl<'a> Position<'a> {
     fn key(self) -> &'a [u8] {
         match self {
             Self::At(key) | Self::Before(key) => key,
@@ -112,17 +112,17 @@ struct Cache {
 }
 
 impl Cache {
-    fn find(&self, spot: Spot<'_>) -> Option<&Arc<Team>> {
-        let is_system = !spot.is_below(SYSTEM_BEGIN);
+    fn find(&self, position: Position<'_>) -> Option<&Arc<Team>> {
+        let is_system = !position.is_below(SYSTEM_BEGIN);
         if is_system || self.is_unmapped {
             return Some(&self.map_holders.as_ref()?[usize::from(is_system)]);
         }
-        let bound = match spot {
-            Spot::At(key) => Bound::Included(key),
-            Spot::Before(key) => Bound::Excluded(key),
+        let bound = match position {
+            Position::At(key) => Bound::Included(key),
+            Position::Before(key) => Bound::Excluded(key),
         };
         let (_, team) = self.teams.range::<[u8], _>((Bound::Unbounded, bound)).next_back()?;
-        spot.is_below(&team.range.end).then_some(team)
+        position.is_below(&team.range.end).then_some(team)
     }
 
     fn insert(&mut self, team: Team) {
@@ -160,51 +160,52 @@ impl Locations {
         self.rpc.runtime()
     }
 
-    pub(super) fn cached(&self, spot: Spot<'_>) -> Option<Arc<Team>> {
-        self.cache.read(|cache| cache.find(spot).cloned())
+    pub(super) fn cached(&self, position: Position<'_>) -> Option<Arc<Team>> {
+        self.cache.read(|cache| cache.find(position).cloned())
     }
 
-    pub(super) async fn locate(&self, spot: Spot<'_>) -> Result<Arc<Team>> {
+    pub(super) async fn locate(&self, position: Position<'_>) -> Result<Arc<Team>> {
         let mut first_round = None;
         let look = |cache: &Cache| {
-            if let Some(team) = cache.find(spot) {
+            if let Some(team) = cache.find(position) {
                 return Some(Ok(team.clone()));
             }
             if *first_round.get_or_insert(cache.rounds) < cache.rounds && cache.failure.is_some() {
                 return cache.failure.clone().map(Err);
             }
-            self.want(spot);
+            self.want(position);
             None
         };
         self.cache.wait_for(look).await
     }
 
-    /// Has the map checked again, and ends when the cache names another team for `spot`.
-    pub(super) async fn relocate(&self, spot: Spot<'_>, stale: &Arc<Team>) {
-        if spot.is_below(SYSTEM_BEGIN) {
-            self.want(spot);
+    /// Has the map checked again, and ends when the cache names another team for `position`.
+    pub(super) async fn relocate(&self, position: Position<'_>, stale: &Arc<Team>) {
+        if position.is_below(SYSTEM_BEGIN) {
+            self.want(position);
         }
-        let moved = |cache: &Cache| cache.find(spot).is_none_or(|team| !Arc::ptr_eq(team, stale));
+        let moved =
+            |cache: &Cache| cache.find(position).is_none_or(|team| !Arc::ptr_eq(team, stale));
         self.cache.wait_until(moved).await;
         probe("client: followed a shard that had moved");
     }
 
     /// For a team with a member that fails, and so may have been replaced.
-    pub(super) fn recheck(&self, spot: Spot<'_>, team: &Team) {
+    pub(super) fn recheck(&self, position: Position<'_>, team: &Team) {
         let now = self.runtime().now();
         let mut checked = team.checked.lock();
-        if now - *checked >= RECHECK_INTERVAL && spot.is_below(SYSTEM_BEGIN) {
+        if now - *checked >= RECHECK_INTERVAL && position.is_below(SYSTEM_BEGIN) {
             *checked = now;
             drop(checked);
-            self.want(spot);
+            self.want(position);
         }
     }
 
-    fn want(&self, spot: Spot<'_>) {
+    fn want(&self, position: Position<'_>) {
         let is_news =
-            |wanted: &BTreeSet<Key>| wanted.len() < WANTED_MAX && !wanted.contains(spot.key());
+            |wanted: &BTreeSet<Key>| wanted.len() < WANTED_MAX && !wanted.contains(position.key());
         if self.wanted.read(is_news) {
-            self.wanted.update(|wanted| wanted.insert(Key::copy_from_slice(spot.key())));
+            self.wanted.update(|wanted| wanted.insert(Key::copy_from_slice(position.key())));
         }
     }
 
@@ -279,7 +280,7 @@ impl Locations {
         if !self.cache.read(|cache| cache.is_unmapped) {
             any_wanted.await;
         } else if self.runtime().timeout(RECHECK_INTERVAL, any_wanted).await.is_err() {
-            self.want(Spot::At(b""));
+            self.want(Position::At(b""));
         }
     }
 

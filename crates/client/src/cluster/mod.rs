@@ -40,9 +40,9 @@ use ledgerline_rpc::Rpc;
 use ledgerline_runtime::{Runtime, Signal};
 pub use locations::Location;
 pub(crate) use read_versions::ReadVersion;
-pub(crate) use request::Stretch;
+pub(crate) use request::ScanPart;
 pub(crate) use storage::Wanted;
-pub(crate) use turns::Claim;
+pub(crate) use turns::TurnWait;
 
 use self::{
     commits::Commits, locations::Locations, pipeline::Pipeline, read_versions::ReadVersions,

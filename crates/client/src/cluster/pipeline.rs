@@ -22,11 +22,11 @@ use super::{
     hedge::{self, Reply, Timeouts},
     server::Server,
 };
-use crate::{Error, Result, backoff::Backoff, error::Setback};
+use crate::{Error, Result, backoff::Backoff, error::Rejection};
 
 /// A new generation ends the wait early, so this matters only if the same proxies come back.
 const RETRY: Backoff = Backoff::from_millis(10, 200);
-const LAST_HOPE: Duration = Duration::from_secs(2);
+const FINAL_WAIT: Duration = Duration::from_secs(2);
 
 /// Clones share their state.
 #[derive(Clone)]
@@ -171,13 +171,13 @@ impl Pipeline {
         &self,
         hedge: Duration,
         request: impl Fn(u64) -> R,
-    ) -> Result<T, Setback> {
+    ) -> Result<T, Rejection> {
         let judge = |reply| match reply {
             Ok(answer) => Reply::Answer(Ok(answer)),
             Err(Refusal::Overloaded { retry_after }) => Reply::Answer(Err(overloaded(retry_after))),
-            Err(Refusal::Unavailable) => Reply::Excuse(()),
+            Err(Refusal::Unavailable) => Reply::Failure(()),
         };
-        let time_limit = Timeouts { hedge, renewals: 0, last_hope: LAST_HOPE };
+        let time_limit = Timeouts { hedge, renewals: 0, final_wait: FINAL_WAIT };
         let mut backoff = RETRY;
         loop {
             let proxies = self.proxies().await?;
@@ -231,6 +231,6 @@ impl State {
     }
 }
 
-pub(super) fn overloaded(retry_after: Duration) -> Setback {
-    Setback { error: Error::Overloaded, retry_after: Some(retry_after) }
+pub(super) fn overloaded(retry_after: Duration) -> Rejection {
+    Rejection { error: Error::Overloaded, retry_after: Some(retry_after) }
 }

@@ -23,7 +23,7 @@ use ledgerline_runtime::{Pacer, Runtime, Signal, probe, race};
 use super::{
     pipeline::Pipeline,
     read_queue::ReadQueue,
-    turns::{Claim, Turn, await_turn},
+    turns::{Turn, TurnWait, await_turn},
     waiting::{Answer, Outcome, Round, Waiting},
 };
 use crate::Result;
@@ -47,7 +47,7 @@ pub(crate) enum ReadVersion {
 
 impl ReadVersion {
     pub async fn get(self) -> Result<Version> {
-        self.outcome().await.map_err(|setback| setback.error)
+        self.outcome().await.map_err(|rejection| rejection.error)
     }
 
     async fn outcome(self) -> Outcome {
@@ -121,14 +121,18 @@ impl ReadVersions {
     }
 
     /// Likewise, and no earlier than the version that comes with its turn at a hot range.
-    pub fn ask_in_turn(self: &Arc<Self>, claim: Claim, priority: Priority) -> ReadVersion {
+    pub fn ask_in_turn(self: &Arc<Self>, turn_wait: TurnWait, priority: Priority) -> ReadVersion {
         let (this, ordinary) = (self.clone(), self.ask_again(priority));
         let version = async move {
             let ordinary = match ordinary.outcome().await {
                 Ok(ordinary) => ordinary,
                 refused => return (refused, None),
             };
-            match this.runtime().timeout(claim.wait_max, await_turn(&this.pipeline, &claim)).await {
+            match this
+                .runtime()
+                .timeout(turn_wait.wait_max, await_turn(&this.pipeline, &turn_wait))
+                .await
+            {
                 Ok(Some(mut turn)) => {
                     turn.snapshot.advance_to(ordinary);
                     (Ok(turn.snapshot.version), Some(turn.into()))

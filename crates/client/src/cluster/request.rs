@@ -10,7 +10,7 @@ use ledgerline_protocol::{
     },
 };
 
-use super::locations::Spot;
+use super::locations::Position;
 
 pub(super) trait Request: Call + Clone + Send + Sync + 'static {
     /// What a replica that can serve it replies.
@@ -18,7 +18,7 @@ pub(super) trait Request: Call + Clone + Send + Sync + 'static {
     type Output: Send + 'static;
 
     /// Where its shard is.
-    fn spot(&self) -> Spot<'_>;
+    fn position(&self) -> Position<'_>;
 
     /// The part of it that lies in `shard`.
     fn within(&self, _shard: &KeyRange) -> Cow<'_, Self> {
@@ -31,7 +31,7 @@ pub(super) trait Request: Call + Clone + Send + Sync + 'static {
 }
 
 /// All the rows of the first part of a range.
-pub(crate) struct Stretch {
+pub(crate) struct ScanPart {
     /// In the order of the scan.
     pub rows: Vec<(Key, Value)>,
     /// The bound at which the rest of the range begins, or in reverse, ends.
@@ -43,8 +43,8 @@ impl Request for Get {
     /// The key comes back, which spares its reader a copy.
     type Output = (Key, Option<Value>);
 
-    fn spot(&self) -> Spot<'_> {
-        Spot::At(&self.key)
+    fn position(&self) -> Position<'_> {
+        Position::At(&self.key)
     }
 
     fn unwrap(reply: Self::Reply) -> Result<Self::Found, ReadError> {
@@ -58,10 +58,14 @@ impl Request for Get {
 
 impl Request for Scan {
     type Found = Rows;
-    type Output = Stretch;
+    type Output = ScanPart;
 
-    fn spot(&self) -> Spot<'_> {
-        if self.reverse { Spot::Before(&self.range.end) } else { Spot::At(&self.range.begin) }
+    fn position(&self) -> Position<'_> {
+        if self.reverse {
+            Position::Before(&self.range.end)
+        } else {
+            Position::At(&self.range.begin)
+        }
     }
 
     fn within(&self, shard: &KeyRange) -> Cow<'_, Self> {
@@ -80,7 +84,7 @@ impl Request for Scan {
         reply
     }
 
-    fn finish(self, found: Rows, shard: &KeyRange) -> Stretch {
+    fn finish(self, found: Rows, shard: &KeyRange) -> ScanPart {
         let KeyRange { begin, end } = self.range;
         let reached = match (found.rows.last().filter(|_| found.more), self.reverse) {
             (Some((last, _)), false) => key_after(last),
@@ -90,7 +94,7 @@ impl Request for Scan {
             (None, true) if shard.begin > begin => shard.begin.clone(),
             (None, true) => begin,
         };
-        Stretch { rows: found.rows, reached }
+        ScanPart { rows: found.rows, reached }
     }
 }
 
@@ -99,8 +103,8 @@ impl Request for Measure {
     type Found = Measurement;
     type Output = (KeyRange, Measurement);
 
-    fn spot(&self) -> Spot<'_> {
-        Spot::At(&self.ranges[0].begin)
+    fn position(&self) -> Position<'_> {
+        Position::At(&self.ranges[0].begin)
     }
 
     fn unwrap(mut reply: Self::Reply) -> Result<Measurement, ReadError> {

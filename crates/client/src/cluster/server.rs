@@ -25,8 +25,8 @@ const OWN_WRITE_FACTOR: u64 = 4;
 /// A range's home is asked until it costs this many times as much as another replica, so a hot
 /// range still spills over.
 const HOME_FACTOR: u64 = 8 * OWN_WRITE_FACTOR;
-const SHUN_FIRST: Duration = Duration::from_millis(10);
-const SHUN_DOUBLINGS_MAX: u32 = 6;
+const AVOID_FIRST: Duration = Duration::from_millis(10);
+const AVOID_DOUBLINGS_MAX: u32 = 6;
 
 pub(super) struct Server {
     pub peer: Peer,
@@ -43,7 +43,7 @@ struct Health {
     /// Requests that were hedged and are still unanswered. A frozen server thus gets no more
     /// requests, and its first sign of life brings it back.
     overdue: u32,
-    shunned_until: Instant,
+    avoided_until: Instant,
     failures_in_a_row: u32,
     is_cut_off: bool,
     /// Known only of the owners of shards.
@@ -56,14 +56,14 @@ struct Health {
 
 /// A sort key for choosing among servers. Lower is better.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Standing {
+pub(super) struct Rank {
     pub is_suspect: bool,
     is_remote: bool,
     cost: u64,
     pub latency: Duration,
 }
 
-impl Standing {
+impl Rank {
     pub fn favour_as_home(&mut self) {
         self.cost /= HOME_FACTOR;
     }
@@ -74,15 +74,15 @@ impl Server {
         Arc::new(Self { peer, health: Mutex::default() })
     }
 
-    pub fn standing(&self, now: Instant) -> Standing {
+    pub fn rank(&self, now: Instant) -> Rank {
         let shares_a_write = self.peer.unsent_bytes() > 0;
         let health = self.health.lock();
         let halvings =
             (now - health.last_tried).as_millis() as u64 / LATENCY_HALF_LIFE.as_millis() as u64;
         let believed = (health.latency.as_nanos() as u64 + 1) >> halvings.min(63);
         let believed = believed * if shares_a_write { 1 } else { OWN_WRITE_FACTOR };
-        Standing {
-            is_suspect: health.overdue > 0 || now < health.shunned_until,
+        Rank {
+            is_suspect: health.overdue > 0 || now < health.avoided_until,
             is_remote: health.is_remote,
             cost: believed * u64::from(IN_FLIGHT_TO_DOUBLE + health.in_flight),
             latency: health.latency,
@@ -122,17 +122,17 @@ impl Server {
     }
 
     /// Puts the server last in line for a while, which doubles as long as it keeps failing.
-    pub fn shun(&self, now: Instant) {
+    pub fn avoid(&self, now: Instant) {
         let mut health = self.health.lock();
         // Requests that were sent together fail together, and count once.
-        if now >= health.shunned_until {
-            health.shunned_until = now + SHUN_FIRST * (1 << health.failures_in_a_row);
-            health.failures_in_a_row = (health.failures_in_a_row + 1).min(SHUN_DOUBLINGS_MAX);
+        if now >= health.avoided_until {
+            health.avoided_until = now + AVOID_FIRST * (1 << health.failures_in_a_row);
+            health.failures_in_a_row = (health.failures_in_a_row + 1).min(AVOID_DOUBLINGS_MAX);
         }
     }
 }
 
-/// One request's entry in its server's books.
+/// Counts one request as in flight at its server.
 pub(super) struct InFlight {
     server: Arc<Server>,
     sent: Instant,
@@ -171,7 +171,7 @@ impl InFlight {
     }
 
     pub fn fail(self, now: Instant) {
-        self.server.shun(now);
+        self.server.avoid(now);
     }
 }
 

@@ -12,7 +12,7 @@ use ledgerline_protocol::{
 };
 
 use super::{
-    locations::{Location, Locations, Spot},
+    locations::{Location, Locations, Position},
     read_versions::{ReadVersion, ReadVersions},
     storage::{Storage, Wanted},
 };
@@ -88,7 +88,7 @@ impl ShardMap {
             let mut found = self.shards_around(version, &next).await?;
             self.locations.remember(&found);
             if found.is_empty() {
-                let holders = self.locations.locate(Spot::At(SYSTEM_BEGIN)).await?;
+                let holders = self.locations.locate(Position::At(SYSTEM_BEGIN)).await?;
                 let addresses = holders.addresses().cloned().collect();
                 found.push(Location { range: KeyRange::ALL, addresses });
             }

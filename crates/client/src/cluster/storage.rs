@@ -14,11 +14,11 @@ use ledgerline_runtime::{Runtime, probe, race};
 
 use super::{
     hedge::{self, Miss, Reply, Timeouts, worst_first},
-    locations::{Location, Locations, Spot, Team},
+    locations::{Location, Locations, Position, Team},
     pipeline::Pipeline,
     read_queue::{Read, ReadQueue, Reads},
     read_versions::{ReadVersion, ReadVersions},
-    request::{Request, Stretch},
+    request::{Request, ScanPart},
 };
 use crate::{Error, ErrorKind, Result, backoff::Backoff};
 
@@ -26,10 +26,10 @@ pub(super) const HEDGE: Duration = Duration::from_millis(4);
 const HEDGE_FROM_FIRST: Duration = Duration::from_millis(100);
 pub(super) const HEDGE_RENEWALS: u32 = 3;
 /// Doubles with each round, in case the silent replica is only slow and is the only one left.
-const LAST_HOPE_FIRST: Duration = Duration::from_millis(20);
+const FINAL_WAIT_FIRST: Duration = Duration::from_millis(20);
 const RETRY: Backoff = Backoff::from_millis(2, 200);
-/// When replicas keep making excuses for this long, a new read version is the better bet.
-const EXCUSES_MAX: Duration = Duration::from_secs(1);
+/// When replicas keep failing for this long, a new read version is the better bet.
+const FAILING_MAX: Duration = Duration::from_secs(1);
 /// Keeps one scan from holding up a server, or the other replies on its connection.
 const SCAN_BYTES_MAX: usize = 256 << 10;
 const MEASURES_AT_ONCE: usize = 32;
@@ -118,7 +118,7 @@ impl Storage {
         version: &ReadVersion,
         range: KeyRange,
         Wanted { reverse, rows, bytes, is_bulk }: Wanted,
-    ) -> impl Future<Output = Result<Stretch>> + Unpin + use<> {
+    ) -> impl Future<Output = Result<ScanPart>> + Unpin + use<> {
         let rows_max = u32::try_from(rows).unwrap_or(u32::MAX);
         let bytes_max = bytes.min(SCAN_BYTES_MAX) as u32;
         self.submit(version, move |reads, version, reply| {
@@ -183,16 +183,16 @@ impl Storage {
         prefer: Prefer,
         mut tried: Option<Tried<R>>,
     ) -> Result<R::Output> {
-        let judge = |reply| R::unwrap(reply).map_or_else(Reply::Excuse, Reply::Answer);
-        let spot = request.spot();
+        let judge = |reply| R::unwrap(reply).map_or_else(Reply::Failure, Reply::Answer);
+        let position = request.position();
         let hedge = if prefer == Prefer::First { HEDGE_FROM_FIRST } else { HEDGE };
         let mut time_limit =
-            Timeouts { hedge, renewals: HEDGE_RENEWALS, last_hope: LAST_HOPE_FIRST };
+            Timeouts { hedge, renewals: HEDGE_RENEWALS, final_wait: FINAL_WAIT_FIRST };
         let (mut backoff, mut failing_since) = (RETRY, None);
         loop {
             let (team, miss) = match tried.take() {
                 Some((team, miss)) => (team, Some(miss)),
-                None => (self.locations.locate(spot).await?, None),
+                None => (self.locations.locate(position).await?, None),
             };
             let home = if prefer == Prefer::First { Some(0) } else { self.locations.home(&team) };
             let in_flight = self.queue().begin_read();
@@ -201,30 +201,30 @@ impl Storage {
                 hedge::ask(self.runtime(), servers, home, &*part, miss, time_limit, judge);
             let outcome = outcome.await;
             drop(in_flight);
-            if !outcome.excuses.is_empty() {
-                self.locations.recheck(spot, &team);
+            if !outcome.failures.is_empty() {
+                self.locations.recheck(position, &team);
             }
             if let Some((answer, _)) = outcome.answer {
                 return Ok(request.finish(answer, &team.range));
             }
             // Not on the first replica's word: one that is short of memory keeps a shorter window.
-            if outcome.excuses.contains(&Some(ReadError::TooOld)) {
+            if outcome.failures.contains(&Some(ReadError::TooOld)) {
                 return Err(Error::TooOld);
             }
             probe("client: no replica could serve a read");
             self.pipeline.check_welcome()?;
             let now = self.runtime().now();
-            if now - *failing_since.get_or_insert(now) >= EXCUSES_MAX
-                && let Some(error) = explain(&outcome.excuses)
+            if now - *failing_since.get_or_insert(now) >= FAILING_MAX
+                && let Some(error) = explain(&outcome.failures)
             {
                 return Err(error);
             }
-            time_limit.last_hope = (time_limit.last_hope * 2).min(EXCUSES_MAX * 4);
+            time_limit.final_wait = (time_limit.final_wait * 2).min(FAILING_MAX * 4);
             let pause = backoff.wait(self.runtime());
             let may_have_moved =
-                outcome.excuses.iter().any(|e| matches!(e, None | Some(ReadError::NotHere)));
+                outcome.failures.iter().any(|e| matches!(e, None | Some(ReadError::NotHere)));
             if may_have_moved {
-                race(self.locations.relocate(spot, &team), pause).await
+                race(self.locations.relocate(position, &team), pause).await
             } else {
                 pause.await
             }
@@ -236,8 +236,8 @@ impl Storage {
         let mut request = Watch { version, key, value };
         let mut backoff = WATCH_RETRY;
         loop {
-            let spot = Spot::At(&request.key);
-            let team = self.locations.locate(spot).await?;
+            let position = Position::At(&request.key);
+            let team = self.locations.locate(position).await?;
             let best = worst_first(&team.servers, None, self.runtime().now()).pop();
             let server = &team.servers[best.ok_or(Error::CorruptShardMap)?.1];
             let mut replies = server.peer.stream(&request);
@@ -246,15 +246,16 @@ impl Storage {
                 Ok(Ok(Err(ReadError::TooOld))) | Err(_) => backoff = WATCH_RETRY,
                 Ok(_) => {
                     probe("client: a watch lost its replica");
-                    server.shun(self.runtime().now());
-                    race(self.locations.relocate(spot, &team), backoff.wait(self.runtime())).await;
+                    server.avoid(self.runtime().now());
+                    race(self.locations.relocate(position, &team), backoff.wait(self.runtime()))
+                        .await;
                 }
             }
             drop(replies);
             match self.read_versions.ask_again(Priority::Normal).get().await {
                 Ok(version) => request.version = version,
                 Err(error) if error.kind() == ErrorKind::Fatal => return Err(error),
-                Err(_) => self.runtime().sleep(EXCUSES_MAX).await,
+                Err(_) => self.runtime().sleep(FAILING_MAX).await,
             }
         }
     }
@@ -262,9 +263,9 @@ impl Storage {
 
 /// The error for a read that no replica would serve. If none could be reached there is none, since
 /// another read version would not help.
-fn explain(excuses: &[Option<ReadError>]) -> Option<Error> {
-    let (_, error) = (excuses.iter().flatten())
-        .map(|excuse| match excuse {
+fn explain(failures: &[Option<ReadError>]) -> Option<Error> {
+    let (_, error) = (failures.iter().flatten())
+        .map(|failure| match failure {
             ReadError::Behind(_) => (0, Error::FutureVersion),
             ReadError::Overloaded => (1, Error::Overloaded),
             // The shard's new owners copied it after the read version.

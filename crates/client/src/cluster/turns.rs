@@ -24,29 +24,29 @@ pub(crate) struct Turn {
 
 /// What a transaction that has lost a conflict should wait for.
 #[derive(Clone)]
-pub(crate) struct Claim {
+pub(crate) struct TurnWait {
     pub request: AwaitTurn,
     /// How long to wait instead, if the resolver has no place in line.
     pub backoff: Duration,
     pub wait_max: Duration,
 }
 
-/// `None`, after the claim's back-off, if the resolver has no place in line.
-pub(super) async fn await_turn(pipeline: &Pipeline, claim: &Claim) -> Option<Turn> {
+/// `None`, after the back-off, if the resolver has no place in line.
+pub(super) async fn await_turn(pipeline: &Pipeline, turn_wait: &TurnWait) -> Option<Turn> {
     let proxies = pipeline.proxies().await.ok()?;
-    let resolver = proxies.resolver_for(&claim.request.ranges[0].begin)?;
+    let resolver = proxies.resolver_for(&turn_wait.request.ranges[0].begin)?;
     if resolver.is_cut_off() {
-        pipeline.runtime().sleep(claim.backoff).await;
+        pipeline.runtime().sleep(turn_wait.backoff).await;
         return None;
     }
-    let request = AwaitTurn { ordinal: proxies.ordinal, ..claim.request.clone() };
+    let request = AwaitTurn { ordinal: proxies.ordinal, ..turn_wait.request.clone() };
     let mut stream = resolver.peer.stream(&request);
     // A link is watched only while a request is out on it.
     let _in_flight = InFlight::begin(resolver, pipeline.runtime().now());
     let called = async {
         let turn = stream.next().await.ok();
         if turn.is_none() {
-            pipeline.runtime().sleep(claim.backoff).await;
+            pipeline.runtime().sleep(turn_wait.backoff).await;
         }
         turn
     };

@@ -16,13 +16,13 @@ use ledgerline_protocol::{
 use parking_lot::Mutex;
 
 use super::read_queue::{ReadQueue, Reads};
-use crate::{Error, error::Setback};
+use crate::{Error, error::Rejection};
 
 /// A round's transactions all read at once, and others queue behind them, so rounds of batch
 /// priority are small.
 const BATCH_TRANSACTIONS_MAX: u32 = 8;
 
-pub(super) type Outcome = Result<Version, Setback>;
+pub(super) type Outcome = Result<Version, Rejection>;
 
 /// The read version that a group of transactions will get.
 #[derive(Default)]
@@ -131,7 +131,7 @@ impl Round {
             let reads = group.answer.set(outcome.clone());
             match outcome {
                 Ok(version) => queue.add_at(*version, reads),
-                Err(setback) => reads.fail(&setback.error),
+                Err(rejection) => reads.fail(&rejection.error),
             }
         }
     }

@@ -17,8 +17,8 @@ use super::{
 };
 use crate::{
     Error, ErrorKind, Key, KeyRange, Options, Result, Value, Version, Versionstamp,
-    cluster::{Claim, Cluster, ReadVersion},
-    error::Setback,
+    cluster::{Cluster, ReadVersion, TurnWait},
+    error::Rejection,
 };
 
 const READ_BYTES_FIRST: usize = 256;
@@ -29,7 +29,7 @@ pub(super) struct Attempt {
     pub read_version: Option<ReadVersion>,
     pub is_retry: bool,
     /// The turn for which the read version must wait.
-    pub claim: Option<Claim>,
+    pub turn_wait: Option<TurnWait>,
     reads: ConflictRangesBuilder,
     /// All that each range read in flight may come to depend on. A commit counts these as read
     /// instead of waiting for them, since their caller may never poll them again.
@@ -51,7 +51,7 @@ pub(super) enum Phase {
     Sealed {
         reads: ConflictRanges,
         writes: ConflictRanges,
-        outcome: Option<Result<Option<Versionstamp>, Setback>>,
+        outcome: Option<Result<Option<Versionstamp>, Rejection>>,
     },
 }
 
@@ -76,8 +76,8 @@ impl Attempt {
     }
 
     pub fn read_version(&mut self, cluster: &Cluster, options: &Options) -> ReadVersion {
-        let ask = || match self.claim.clone() {
-            Some(claim) => cluster.read_versions.ask_in_turn(claim, options.priority),
+        let ask = || match self.turn_wait.clone() {
+            Some(turn_wait) => cluster.read_versions.ask_in_turn(turn_wait, options.priority),
             None if self.is_retry => cluster.read_versions.ask_again(options.priority),
             None => cluster.read_versions.ask(options.priority),
         };
@@ -173,7 +173,7 @@ impl Attempt {
         }
     }
 
-    pub fn outcome(&self) -> Option<&Result<Option<Versionstamp>, Setback>> {
+    pub fn outcome(&self) -> Option<&Result<Option<Versionstamp>, Rejection>> {
         match &self.phase {
             Phase::Open => None,
             Phase::Sealed { outcome, .. } => outcome.as_ref(),
@@ -184,13 +184,13 @@ impl Attempt {
     pub fn may_commit(&self) -> bool {
         match (&self.phase, self.outcome()) {
             (Phase::Open, _) => false,
-            (_, Some(Err(setback))) => setback.error.kind() == ErrorKind::Unknown,
+            (_, Some(Err(rejection))) => rejection.error.kind() == ErrorKind::Unknown,
             _ => true,
         }
     }
 
     /// What the cluster said when it turned the attempt down, if it did.
-    pub fn setback(&self) -> Option<Setback> {
+    pub fn rejection(&self) -> Option<Rejection> {
         let refused = self.read_version.as_ref().and_then(|version| version.peek()?.err());
         refused.or_else(|| self.outcome()?.clone().err())
     }
@@ -198,10 +198,10 @@ impl Attempt {
     /// If the attempt lost a conflict over a range that it also wrote: that range, the others that
     /// it read and wrote, and its read version. Those that only read have no cause to take turns.
     pub fn contested(&self) -> Option<(Vec<KeyRange>, Version)> {
-        let Phase::Sealed { reads, writes, outcome: Some(Err(setback)) } = &self.phase else {
+        let Phase::Sealed { reads, writes, outcome: Some(Err(rejection)) } = &self.phase else {
             return None;
         };
-        let Error::Conflict(Some(range)) = &setback.error else { return None };
+        let Error::Conflict(Some(range)) = &rejection.error else { return None };
         let lost = ConflictRange::between(&range.begin, &range.end)?;
         let version = self.read_version.as_ref()?.peek()?.ok()?;
         let is_written =

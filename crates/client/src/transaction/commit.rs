@@ -12,19 +12,19 @@ use super::{
     Transaction,
     attempt::{Attempt, Phase, UnarmedWatch},
     reads::value_of,
-    state::Ticket,
+    state::CallContext,
     writes::check_key,
 };
 use crate::{
     Error, Key, KeyRange, Options, Pending, Priority, Result, Value, Versionstamp,
-    cluster::ReadVersion, error::Setback,
+    cluster::ReadVersion, error::Rejection,
 };
 
-type Outcome = Result<Option<Versionstamp>, Setback>;
+type Outcome = Result<Option<Versionstamp>, Rejection>;
 
 /// An attempt on its way to being committed.
 struct Sealed {
-    ticket: Ticket,
+    context: CallContext,
     priority: Priority,
     version: ReadVersion,
     reads: ConflictRanges,
@@ -62,7 +62,7 @@ impl Transaction {
 
     /// After a commit has failed with a conflict: a range that it read and another then wrote.
     pub fn conflicting_range(&self) -> Option<KeyRange> {
-        match self.state().attempt.setback()?.error {
+        match self.state().attempt.rejection()?.error {
             Error::Conflict(range) => range,
             _ => None,
         }
@@ -112,7 +112,7 @@ impl Transaction {
 }
 
 /// Closes the attempt to further operations. `None` if that is all that its commit takes.
-fn seal(ticket: Ticket, attempt: &mut Attempt, options: &Options) -> Result<Option<Sealed>> {
+fn seal(context: CallContext, attempt: &mut Attempt, options: &Options) -> Result<Option<Sealed>> {
     let is_read_only = attempt.writes.bytes() == 0;
     if !is_read_only {
         attempt.fit_within(options.size_limit)?;
@@ -124,10 +124,10 @@ fn seal(ticket: Ticket, attempt: &mut Attempt, options: &Options) -> Result<Opti
         conclude(attempt, Ok(None));
         return Ok(None);
     }
-    let version = attempt.read_version(ticket.cluster(), options);
+    let version = attempt.read_version(context.cluster(), options);
     let watches = std::mem::take(&mut attempt.watches);
     Ok(Some(Sealed {
-        ticket,
+        context,
         priority: options.priority,
         version,
         reads,
@@ -139,14 +139,14 @@ fn seal(ticket: Ticket, attempt: &mut Attempt, options: &Options) -> Result<Opti
 
 impl Sealed {
     async fn commit(self) -> Result<Option<Versionstamp>> {
-        let Self { ticket, priority, version, reads, writes, mutations, watches } = self;
+        let Self { context, priority, version, reads, writes, mutations, watches } = self;
         let (mut is_sent, mut watched) = (false, None);
-        let outcome = ticket
+        let outcome = context
             .in_time(pin!(async {
                 let read_version = version.clone().get().await?;
-                watched = Some((read_version, watched_values(&ticket, &version, &watches).await?));
+                watched = Some((read_version, watched_values(&context, &version, &watches).await?));
                 // An attempt that was abandoned meanwhile must not land behind its successor's back.
-                ticket.with_attempt(|_| {})?;
+                context.with_attempt(|_| {})?;
                 if mutations.is_empty() && writes.is_empty() {
                     return Ok(Ok(None));
                 }
@@ -163,7 +163,7 @@ impl Sealed {
                         mutations,
                     }
                 };
-                Ok(ticket.cluster().commits.commit(build).await.map(Some))
+                Ok(context.cluster().commits.commit(build).await.map(Some))
             }))
             .await;
         let outcome = match outcome {
@@ -171,29 +171,29 @@ impl Sealed {
             other => other.unwrap_or_else(|error| Err(error.into())),
         };
 
-        let result = outcome.clone().map_err(|setback| setback.error);
+        let result = outcome.clone().map_err(|rejection| rejection.error);
         let (read_version, mut values) = watched.unwrap_or_default();
         for watch in watches.into_iter().rev() {
             let from =
                 result.clone().map(|stamp| stamp.map_or(read_version, |stamp| stamp.version));
             _ = watch.arm.send(from.map(|version| (version, values.pop().flatten())));
         }
-        _ = ticket.with_attempt(|attempt| conclude(attempt, outcome));
+        _ = context.with_attempt(|attempt| conclude(attempt, outcome));
         result
     }
 }
 
 async fn watched_values(
-    ticket: &Ticket,
+    context: &CallContext,
     version: &ReadVersion,
     watches: &[UnarmedWatch],
 ) -> Result<Vec<Option<Value>>> {
     if watches.is_empty() {
         return Ok(Vec::new());
     }
-    let values = ticket.with_attempt(|attempt| {
+    let values = context.with_attempt(|attempt| {
         let value = |watch: &UnarmedWatch| {
-            value_of(ticket.clone(), attempt, version, &watch.key, watch.effect.clone())
+            value_of(context.clone(), attempt, version, &watch.key, watch.effect.clone())
         };
         Vec::from_iter(watches.iter().map(value))
     });
@@ -208,5 +208,5 @@ fn conclude(attempt: &mut Attempt, result: Outcome) {
 }
 
 fn stamp_of(outcome: &Outcome) -> Result<Versionstamp> {
-    outcome.clone().map_err(|setback| setback.error)?.ok_or(Error::NoVersionstamp)
+    outcome.clone().map_err(|rejection| rejection.error)?.ok_or(Error::NoVersionstamp)
 }

@@ -4,7 +4,7 @@ use std::iter::Peekable;
 
 use super::{
     overlay::{Effect, Overlay},
-    state::Ticket,
+    state::CallContext,
     writes::shorten,
 };
 use crate::{
@@ -20,7 +20,7 @@ const OWN_ROWS_PER_FETCH_MAX: usize = 4096;
 type Row = (Key, Value);
 
 /// The key space as one read sees it.
-pub(super) struct Lens {
+pub(super) struct ReadView {
     pub version: ReadVersion,
     /// `None` if the read sees no writes.
     pub overlay: Option<Overlay>,
@@ -34,10 +34,14 @@ pub(super) struct Cursor {
     pub reverse: bool,
 }
 
-impl Lens {
+impl ReadView {
     /// The key that `selector` picks, and the range on which that depends. Beyond either end of
     /// the key space, that end is the key.
-    pub async fn select(&self, ticket: &Ticket, selector: &KeySelector) -> Result<(Key, KeyRange)> {
+    pub async fn select(
+        &self,
+        context: &CallContext,
+        selector: &KeySelector,
+    ) -> Result<(Key, KeyRange)> {
         let (pivot, reverse) = (pivot(selector, &self.end), selector.offset <= 0);
         let (range, mut to_pass) = match reverse {
             true => (KeyRange::new(Key::new(), pivot), selector.offset.unsigned_abs() as usize + 1),
@@ -46,7 +50,7 @@ impl Lens {
         let mut cursor = Cursor { unread: range.clone(), reverse };
         let key = loop {
             let mut page =
-                self.read_page(ticket, &mut cursor, to_pass, SELECTOR_PAGE_BYTES).await?;
+                self.read_page(context, &mut cursor, to_pass, SELECTOR_PAGE_BYTES).await?;
             to_pass -= page.rows.len();
             match page.rows.pop() {
                 Some((key, _)) if to_pass == 0 => break key,
@@ -61,7 +65,7 @@ impl Lens {
     /// just past the last thing on which the page depends.
     pub async fn read_page(
         &self,
-        ticket: &Ticket,
+        context: &CallContext,
         cursor: &mut Cursor,
         rows_max: usize,
         bytes_target: usize,
@@ -81,9 +85,9 @@ impl Lens {
                         reverse: cursor.reverse,
                         rows: page.rows_left.saturating_add(rows_wasted),
                         bytes: if rows_wasted == 0 { page.bytes_left } else { usize::MAX },
-                        is_bulk: ticket.bulk_scans,
+                        is_bulk: context.bulk_scans,
                     };
-                    let stored = ticket.stored_rows(&self.version, &range, wanted).await?;
+                    let stored = context.stored_rows(&self.version, &range, wanted).await?;
                     let fetched = stored.rows.len();
                     let rows =
                         self.merge(stored.rows, cursor.up_to(&stored.reached), cursor.reverse);

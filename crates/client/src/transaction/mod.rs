@@ -24,7 +24,7 @@ use parking_lot::MutexGuard;
 use self::{
     attempt::Attempt,
     spans::coalesce,
-    state::{Shared, State, Ticket},
+    state::{CallContext, Shared, State},
     writes::{admit, admit_range, written_by},
 };
 use crate::{
@@ -204,7 +204,7 @@ impl Transaction {
     /// Starts an operation. `prepare` runs now, and returns the part that waits.
     fn operate<T, F>(
         &self,
-        prepare: impl FnOnce(Ticket, &mut Attempt, &Options) -> Result<F>,
+        prepare: impl FnOnce(CallContext, &mut Attempt, &Options) -> Result<F>,
     ) -> Pending<T>
     where
         T: Send + 'static,
@@ -218,22 +218,22 @@ impl Transaction {
 
     fn prepare<P>(
         &self,
-        prepare: impl FnOnce(Ticket, &mut Attempt, &Options) -> Result<P>,
+        prepare: impl FnOnce(CallContext, &mut Attempt, &Options) -> Result<P>,
     ) -> Result<P> {
         let state = &mut *self.state();
-        let ticket = self.ticket(state)?;
+        let context = self.context(state)?;
         state.attempt.check_open()?;
-        prepare(ticket, &mut state.attempt, &state.options)
+        prepare(context, &mut state.attempt, &state.options)
     }
 
-    fn ticket(&self, state: &State) -> Result<Ticket> {
+    fn context(&self, state: &State) -> Result<CallContext> {
         let deadline = state.options.timeout.map(|timeout| state.begun + timeout);
         if deadline.is_some_and(|deadline| self.shared.runtime().now() >= deadline) {
             return Err(Error::TimedOut);
         }
         let (attempt_number, caches_reads) = (state.attempt_number, state.options.read_your_writes);
         let (shared, bulk_scans) = (self.shared.clone(), state.options.bulk_scans);
-        Ok(Ticket { shared, attempt_number, deadline, caches_reads, bulk_scans })
+        Ok(CallContext { shared, attempt_number, deadline, caches_reads, bulk_scans })
     }
 
     fn state(&self) -> MutexGuard<'_, State> {

@@ -11,7 +11,7 @@ use std::ops::Range;
 
 use crate::{
     Key, KeyRange, Value,
-    cluster::{Stretch, Wanted},
+    cluster::{ScanPart, Wanted},
     key_after,
 };
 
@@ -50,7 +50,7 @@ impl ReadCache {
     }
 
     /// The first part of `range` in the order of the scan, or `None` if that has not been fetched.
-    pub fn scan(&self, range: &KeyRange, wanted: Wanted) -> Option<Stretch> {
+    pub fn scan(&self, range: &KeyRange, wanted: Wanted) -> Option<ScanPart> {
         let segment = match wanted.reverse {
             true => self.segment_before(&range.end)?,
             false => self.segment_at(&range.begin)?,
@@ -68,11 +68,11 @@ impl ReadCache {
             rows.push((key.clone(), self.copy(value)));
             if rows.len() >= wanted.rows || bytes >= wanted.bytes {
                 let reached = if wanted.reverse { key } else { key_after(&key) };
-                return Some(Stretch { rows, reached });
+                return Some(ScanPart { rows, reached });
             }
         }
         let reached = Key::copy_from_slice(if wanted.reverse { begin } else { end });
-        Some(Stretch { rows, reached })
+        Some(ScanPart { rows, reached })
     }
 
     pub fn insert_key(&mut self, key: &[u8], value: Option<&[u8]>) {
@@ -91,8 +91,8 @@ impl ReadCache {
     }
 
     /// Takes what a scan of `range` returned.
-    pub fn insert_scan(&mut self, range: &KeyRange, found: &Stretch, reverse: bool) {
-        let Stretch { rows, reached } = found;
+    pub fn insert_scan(&mut self, range: &KeyRange, found: &ScanPart, reverse: bool) {
+        let ScanPart { rows, reached } = found;
         let (begin, end) = if reverse { (reached, &range.end) } else { (&range.begin, reached) };
         let bytes: usize = rows.iter().map(|(key, value)| key.len() + value.len()).sum();
         if !self.make_room(begin.len() + end.len() + bytes, rows.len()) {

@@ -16,9 +16,9 @@ use smallvec::SmallVec;
 use super::{
     Transaction,
     attempt::Attempt,
-    cursor::{Cursor, Lens, pivot},
+    cursor::{Cursor, ReadView, pivot},
     overlay::{Effect, Overlay},
-    state::Ticket,
+    state::CallContext,
     writes::{admit_range, check_key},
 };
 use crate::{
@@ -37,10 +37,10 @@ impl Transaction {
     }
 
     fn get_value(&self, key: &[u8]) -> Pending<Option<Value>> {
-        let started = self.prepare(|ticket, attempt, options| {
+        let started = self.prepare(|context, attempt, options| {
             let effect = self.read_key(key, attempt, options)?;
-            let version = attempt.read_version(ticket.cluster(), options);
-            Ok(value_of(ticket, attempt, &version, key, effect))
+            let version = attempt.read_version(context.cluster(), options);
+            Ok(value_of(context, attempt, &version, key, effect))
         });
         started.unwrap_or_else(|error| Box::pin(ready(Err(error))))
     }
@@ -73,12 +73,12 @@ impl Transaction {
     /// The key that `selector` picks. Before the first key that is `""`, and after the last it is
     /// `"\xff"`, or `"\xff\xff"` with access to system keys.
     pub fn get_key(&self, selector: KeySelector) -> Pending<Key> {
-        self.operate(|ticket, attempt, options| {
+        self.operate(|context, attempt, options| {
             let reach = reach([&selector], options)?;
-            let mut read = self.range_read(ticket, reach, attempt, options);
+            let mut read = self.range_read(context, reach, attempt, options);
             Ok(async move {
-                let selecting = read.lens.select(&read.ticket, &selector);
-                let key = read.ticket.in_time(pin!(selecting)).await.map(|(key, seen)| {
+                let selecting = read.view.select(&read.context, &selector);
+                let key = read.context.in_time(pin!(selecting)).await.map(|(key, seen)| {
                     read.seen.push(seen);
                     key
                 });
@@ -90,9 +90,9 @@ impl Transaction {
     /// All the rows of a scan, up to its limit or byte target.
     pub fn get_range(&self, scan: impl Into<Scan>) -> Pending<Page> {
         let scan = scan.into();
-        self.operate(|ticket, attempt, options| {
+        self.operate(|context, attempt, options| {
             let mut read =
-                self.range_read(ticket, reach_of_scan(&scan, options)?, attempt, options);
+                self.range_read(context, reach_of_scan(&scan, options)?, attempt, options);
             Ok(async move { read.next_page(&scan, &mut None).await })
         })
     }
@@ -101,9 +101,9 @@ impl Transaction {
     pub fn scan(&self, scan: impl Into<Scan>) -> BoxStream<'static, Result<(Key, Value)>> {
         let mut scan = scan.into();
         scan.bytes_target = scan.bytes_target.min(STREAM_PAGE_BYTES.0);
-        let read = self.prepare(|ticket, attempt, options| {
+        let read = self.prepare(|context, attempt, options| {
             let mut read =
-                self.range_read(ticket, reach_of_scan(&scan, options)?, attempt, options);
+                self.range_read(context, reach_of_scan(&scan, options)?, attempt, options);
             // The caller learns nothing until it polls, and then only of the pages that it got.
             read.finish(attempt);
             Ok(read)
@@ -123,9 +123,9 @@ impl Transaction {
     /// The version of the snapshot that the transaction reads.
     pub fn read_version(&self) -> Pending<Version> {
         let state = &mut *self.state();
-        let ticket = self.ticket(state);
+        let context = self.context(state);
         let version = state.attempt.read_version(self.shared.cluster(), &state.options);
-        Box::pin(async move { ticket?.in_time(pin!(version.get())).await })
+        Box::pin(async move { context?.in_time(pin!(version.get())).await })
     }
 
     /// Reads at `version`, which must be from the last five seconds, instead of at the newest.
@@ -141,8 +141,8 @@ impl Transaction {
 
     /// Roughly how many bytes `range` holds now. Like the next two, it is no part of the snapshot.
     pub fn estimated_size(&self, range: KeyRange) -> Pending<u64> {
-        self.survey(range, |ticket, range| async move {
-            let parts = ticket.measure(&range, None).await?;
+        self.survey(range, |context, range| async move {
+            let parts = context.measure(&range, None).await?;
             Ok(parts.iter().map(|(_, part)| part.bytes).sum())
         })
     }
@@ -150,10 +150,10 @@ impl Transaction {
     /// Keys that cut `range` into pieces of about `chunk_bytes`, from its begin to its end.
     pub fn split_points(&self, range: KeyRange, chunk_bytes: u64) -> Pending<Vec<Key>> {
         let (begin, end) = (range.begin.clone(), range.end.clone());
-        self.survey(range, move |ticket, range| async move {
+        self.survey(range, move |context, range| async move {
             let cut = Some(Cut::EveryBytes(chunk_bytes.max(1)));
             let mut points = vec![begin];
-            for (part, measurement) in ticket.measure(&range, cut).await? {
+            for (part, measurement) in context.measure(&range, cut).await? {
                 points.extend(measurement.cuts);
                 points.extend((part.end < range.end).then_some(part.end));
             }
@@ -164,21 +164,21 @@ impl Transaction {
 
     /// The shards that touch `range`, in order.
     pub fn locations(&self, range: KeyRange) -> Pending<Vec<Location>> {
-        self.survey(range, |ticket, range| async move {
-            ticket.cluster().shard_map.shards(&range).await
+        self.survey(range, |context, range| async move {
+            context.cluster().shard_map.shards(&range).await
         })
     }
 
     fn survey<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
         &self,
         range: KeyRange,
-        survey: impl FnOnce(Ticket, KeyRange) -> F,
+        survey: impl FnOnce(CallContext, KeyRange) -> F,
     ) -> Pending<T> {
-        self.operate(|ticket, _, _| {
+        self.operate(|context, _, _| {
             let (begin, end) = admit_range(&range.begin, &range.end, &range.end)?;
             let [begin, end] = [begin, end].map(|bound| bound.min(&KeyRange::ALL.end).to_vec());
-            let survey = survey(ticket.clone(), KeyRange::new(begin, end));
-            Ok(async move { ticket.in_time(pin!(survey)).await })
+            let survey = survey(context.clone(), KeyRange::new(begin, end));
+            Ok(async move { context.in_time(pin!(survey)).await })
         })
     }
 
@@ -194,17 +194,17 @@ impl Transaction {
 
     fn range_read(
         &self,
-        ticket: Ticket,
+        context: CallContext,
         reach: KeyRange,
         attempt: &mut Attempt,
         options: &Options,
     ) -> RangeRead {
         let overlay = ConflictRange::between(&reach.begin, &reach.end)
             .and_then(|reach| self.overlay(reach, attempt, options));
-        let version = attempt.read_version(ticket.cluster(), options);
+        let version = attempt.read_version(context.cluster(), options);
         RangeRead {
-            ticket,
-            lens: Lens { version, overlay, end: Key::from_static(options.read_end()) },
+            context,
+            view: ReadView { version, overlay, end: Key::from_static(options.read_end()) },
             conflicts: !self.is_snapshot,
             unfinished: (!self.is_snapshot).then(|| attempt.unfinished_reads.insert(reach)),
             seen: SmallVec::new(),
@@ -215,7 +215,7 @@ impl Transaction {
 /// The value of `key` with the transaction's `effect` on it. If that takes a read from storage, it
 /// begins now.
 pub(super) fn value_of(
-    ticket: Ticket,
+    context: CallContext,
     attempt: &Attempt,
     version: &ReadVersion,
     key: &[u8],
@@ -227,13 +227,13 @@ pub(super) fn value_of(
         None => stored,
     };
     if let Some(stored) = if is_settled { Some(None) } else { attempt.cache.get(key) } {
-        return Box::pin(async move { ticket.with_attempt(|_| apply(stored)) });
+        return Box::pin(async move { context.with_attempt(|_| apply(stored)) });
     }
-    let fetch = ticket.cluster().storage.get(version, Key::copy_from_slice(key));
+    let fetch = context.cluster().storage.get(version, Key::copy_from_slice(key));
     Box::pin(async move {
-        let fetched = ticket.in_time(fetch).await;
-        let (_, stored) = ticket.end_read(fetched, |attempt, (key, stored)| {
-            if ticket.caches_reads {
+        let fetched = context.in_time(fetch).await;
+        let (_, stored) = context.end_read(fetched, |attempt, (key, stored)| {
+            if context.caches_reads {
                 attempt.cache.insert_key(key, stored.as_deref());
             }
         })?;
@@ -242,8 +242,8 @@ pub(super) fn value_of(
 }
 
 struct RangeRead {
-    ticket: Ticket,
-    lens: Lens,
+    context: CallContext,
+    view: ReadView,
     conflicts: bool,
     /// Its entry among the attempt's unfinished reads.
     unfinished: Option<usize>,
@@ -254,8 +254,8 @@ struct RangeRead {
 impl RangeRead {
     /// The cursor is `None` before the first page.
     async fn next_page(&mut self, scan: &Scan, cursor: &mut Option<Cursor>) -> Result<Page> {
-        let Self { ticket, lens, seen, .. } = self;
-        let page = ticket
+        let Self { context, view, seen, .. } = self;
+        let page = context
             .in_time(pin!(async {
                 if scan.rows_max == 0 {
                     return Ok(Page::default());
@@ -263,8 +263,8 @@ impl RangeRead {
                 let cursor = match cursor {
                     Some(cursor) => cursor,
                     None => {
-                        let begin = bound(lens, ticket, &scan.begin, seen).await?;
-                        let end = bound(lens, ticket, &scan.end, seen).await?;
+                        let begin = bound(view, context, &scan.begin, seen).await?;
+                        let end = bound(view, context, &scan.end, seen).await?;
                         cursor.insert(Cursor {
                             unread: KeyRange::new(begin, end),
                             reverse: scan.reverse,
@@ -272,7 +272,8 @@ impl RangeRead {
                     }
                 };
                 let ahead = cursor.unread.clone();
-                let page = lens.read_page(ticket, cursor, scan.rows_max, scan.bytes_target).await?;
+                let page =
+                    view.read_page(context, cursor, scan.rows_max, scan.bytes_target).await?;
                 seen.push(cursor.read_part_of(ahead));
                 Ok(page)
             }))
@@ -282,7 +283,7 @@ impl RangeRead {
 
     fn end<T>(&mut self, result: Result<T>) -> Result<T> {
         let mut is_counted = !self.conflicts || self.unfinished.is_some();
-        let output = self.ticket.clone().end_read(result, |attempt, _| {
+        let output = self.context.clone().end_read(result, |attempt, _| {
             self.finish(attempt);
             is_counted = true;
         })?;
@@ -295,23 +296,23 @@ impl RangeRead {
             attempt.unfinished_reads.remove(entry);
         }
         for range in self.seen.drain(..).filter(|_| self.conflicts) {
-            attempt.note_range_read(&range, self.lens.overlay.as_ref());
+            attempt.note_range_read(&range, self.view.overlay.as_ref());
         }
     }
 }
 
 /// The key at which a selector makes a range begin or end.
 async fn bound(
-    lens: &Lens,
-    ticket: &Ticket,
+    view: &ReadView,
+    context: &CallContext,
     selector: &KeySelector,
     seen: &mut SmallVec<[KeyRange; 1]>,
 ) -> Result<Key> {
     // No key lies between the pivot and the first key from it on, so there is no need to look.
     if selector.offset == 1 {
-        return Ok(pivot(selector, &lens.end));
+        return Ok(pivot(selector, &view.end));
     }
-    let (key, range) = Box::pin(lens.select(ticket, selector)).await?;
+    let (key, range) = Box::pin(view.select(context, selector)).await?;
     seen.push(range);
     Ok(key)
 }

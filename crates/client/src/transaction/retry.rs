@@ -6,7 +6,7 @@ use futures::FutureExt;
 use ledgerline_protocol::messages::resolver::AwaitTurn;
 
 use super::{Transaction, state::State};
-use crate::{Error, ErrorKind, Pending, Result, cluster::Claim};
+use crate::{Error, ErrorKind, Pending, Result, cluster::TurnWait};
 
 /// After this long in a line, a transaction tries without a turn, and then takes its place again.
 const TURN_WAIT_MAX: Duration = Duration::from_secs(4);
@@ -23,13 +23,13 @@ impl Transaction {
         let state = &mut *self.state();
         state.attempt.fail_waiters(&error);
         let prepared =
-            self.next_attempt(state, error).and_then(|delay| Ok((self.ticket(state)?, delay)));
+            self.next_attempt(state, error).and_then(|delay| Ok((self.context(state)?, delay)));
         Box::pin(async move {
-            let (ticket, delay) = prepared?;
+            let (context, delay) = prepared?;
             if delay.is_zero() {
                 return Ok(());
             }
-            ticket.in_time(pin!(ticket.shared.runtime().sleep(delay).map(Ok))).await
+            context.in_time(pin!(context.shared.runtime().sleep(delay).map(Ok))).await
         })
     }
 
@@ -39,27 +39,27 @@ impl Transaction {
             return Err(error);
         }
         // The caller may have rebuilt the error from its code, and lost the details.
-        let known = state.attempt.setback().filter(|known| known.error.code() == error.code());
-        let setback = known.unwrap_or_else(|| error.into());
-        let delay = state.retries.next_delay(&setback, self.shared.runtime());
+        let known = state.attempt.rejection().filter(|known| known.error.code() == error.code());
+        let rejection = known.unwrap_or_else(|| error.into());
+        let delay = state.retries.next_delay(&rejection, self.shared.runtime());
         let delay_max = state.options.retry_delay_max.unwrap_or(Duration::MAX);
         let (failed, delay) = (std::mem::take(&mut state.attempt), delay.min(delay_max));
         state.attempt.is_retry = true;
         state.attempt_number += 1;
         let Some((ranges, version)) = failed.contested() else {
-            state.attempt.claim =
-                failed.claim.filter(|_| !matches!(setback.error, Error::Conflict(_)));
+            state.attempt.turn_wait =
+                failed.turn_wait.filter(|_| !matches!(rejection.error, Error::Conflict(_)));
             return Ok(delay);
         };
-        let is_exclusive = failed.claim.is_some();
+        let is_exclusive = failed.turn_wait.is_some();
         // Some, such as a queue's consumers, want another range each time. No line holds those apart.
-        let has_moved_on = failed.claim.as_ref().is_some_and(|claim| {
-            !claim.request.ranges.iter().any(|old| old.intersects(&ranges[0]))
+        let has_moved_on = failed.turn_wait.as_ref().is_some_and(|turn_wait| {
+            !turn_wait.request.ranges.iter().any(|old| old.intersects(&ranges[0]))
         });
-        let seniority = failed.claim.map_or(version, |claim| claim.request.seniority);
+        let seniority = failed.turn_wait.map_or(version, |turn_wait| turn_wait.request.seniority);
         let request = AwaitTurn { ordinal: 0, ranges, seniority, is_exclusive, lost_with: version };
         let wait_max = TURN_WAIT_MAX.min(delay_max);
-        state.attempt.claim = Some(Claim { request, backoff: delay, wait_max });
+        state.attempt.turn_wait = Some(TurnWait { request, backoff: delay, wait_max });
         Ok(if has_moved_on { delay } else { Duration::ZERO })
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ledgerline_runtime::Runtime;
 
-use crate::{Error, backoff::Backoff, error::Setback};
+use crate::{Error, backoff::Backoff, error::Rejection};
 
 /// A recovery fails all transactions in flight, through no fault of theirs. Getting the next read
 /// version takes until it is over, so more waiting would only lengthen the pause. This bounds the
@@ -20,9 +20,9 @@ pub(super) struct Retries {
 impl Retries {
     pub const NONE: Self = Self { count: 0, prompt: 0, backoff: Backoff::from_millis(4, 1000) };
 
-    pub fn next_delay(&mut self, setback: &Setback, runtime: &Runtime) -> Duration {
+    pub fn next_delay(&mut self, rejection: &Rejection, runtime: &Runtime) -> Duration {
         self.count = self.count.saturating_add(1);
-        match (&setback.error, setback.retry_after) {
+        match (&rejection.error, rejection.retry_after) {
             // Most conflicts are chance, and the loser is told only once the winner can be read.
             (Error::Conflict(_), _) if self.count == 1 => Duration::ZERO,
             // Many were told the same time, and must not all come back at it.

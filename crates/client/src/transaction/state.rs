@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     Error, KeyRange, Options, Result,
-    cluster::{Cluster, ReadVersion, Stretch, Wanted},
+    cluster::{Cluster, ReadVersion, ScanPart, Wanted},
     connection::Connection,
 };
 
@@ -35,7 +35,7 @@ pub(super) struct State {
 
 /// What an operation keeps from the moment of its call.
 #[derive(Clone)]
-pub(super) struct Ticket {
+pub(super) struct CallContext {
     pub shared: Arc<Shared>,
     pub attempt_number: u64,
     pub deadline: Option<Instant>,
@@ -61,7 +61,7 @@ impl State {
     }
 }
 
-impl Ticket {
+impl CallContext {
     pub fn cluster(&self) -> &Cluster {
         self.shared.cluster()
     }
@@ -96,7 +96,7 @@ impl Ticket {
         version: &ReadVersion,
         range: &KeyRange,
         wanted: Wanted,
-    ) -> Result<Stretch> {
+    ) -> Result<ScanPart> {
         if let Some(found) = self.with_attempt(|attempt| attempt.cache.scan(range, wanted))? {
             return Ok(found);
         }
