@@ -32,7 +32,7 @@ const ROUND_INTERVAL: Duration = Duration::from_millis(1);
 const ROUNDS_IN_FLIGHT_MAX: usize = 64;
 /// With this many reads unanswered, more transactions would only queue behind them and grow old.
 /// They wait here instead, but not for ever, since those reads may all be for one dead shard.
-const READS_IN_FLIGHT_MAX: usize = 512;
+const READS_IN_FLIGHT_MAX: usize = 2048;
 const HOLD_BACK_MAX: Duration = Duration::from_millis(100);
 const HOLD_BACK_TICK: Duration = Duration::from_millis(1);
 const HEDGE: Duration = Duration::from_millis(20);
@@ -174,7 +174,7 @@ impl ReadVersions {
 
     async fn hold_back(&self, priority: Priority) {
         let reads_max = match priority {
-            Priority::Batch => READS_IN_FLIGHT_MAX / 2,
+            Priority::Batch => READS_IN_FLIGHT_MAX / 8,
             Priority::Normal => READS_IN_FLIGHT_MAX,
             Priority::System => return,
         };

@@ -21,7 +21,7 @@ const LATENCY_SAMPLE_MAX: Duration = Duration::from_millis(200);
 /// stays together: a message costs a server much less than a system call does.
 const IN_FLIGHT_TO_DOUBLE: u32 = 16;
 /// A server costs this many times as much if no other request is about to leave for it.
-const OWN_WRITE_FACTOR: u64 = 4;
+const OWN_WRITE_FACTOR: u64 = 2;
 /// A range's home is asked until it costs this many times as much as another replica, so a hot
 /// range still spills over.
 const HOME_FACTOR: u64 = 8 * OWN_WRITE_FACTOR;
