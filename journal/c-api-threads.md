@@ -1,7 +1,7 @@
 # Which thread does a C call's work
 
 **As it stands:** a C call does its work on the caller's thread, and polls its future once there. Only sending wakes the network thread. A chain of callbacks
-moves to that thread at a depth of 16. The naps are gone, and link-time optimisation is the `dist` profile.
+moves to that thread at a depth of 16. The naps are gone, and link-time optimisation is the `dist` profile. [client-cpu.md](client-cpu.md) has the later work on what a future costs.
 
 ## The problem
 

@@ -85,6 +85,8 @@ the transaction's: an old snapshot of the map would name the old owners for as l
 
 ## Replicas that share a write
 
+The factor below is now two, and reads now share one timer: see [client-cpu.md](client-cpu.md).
+
 With twelve storage servers, the reads of one round scattered over nearly all of them. Now a replica costs four times as much
 unless another request is already waiting to be written to it (eb4c298). Client CPU at 13,000 saves a second went from 0.24 or 0.25 ms
 a save to 0.23. The servers' CPU varied too much between steps to show a difference.

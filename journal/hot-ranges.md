@@ -1,6 +1,6 @@
 # Hot ranges
 
-**As it stands:** a transaction that loses a conflict waits in a line at the resolver, and gets a committed version when its turn comes. A client whose turns are slow,
+**As it stands:** a transaction that loses a conflict waits in a line at the resolver, and gets a committed version when its turn comes, with the key's value if the last holder set it ([below](#the-value-comes-with-the-turn)). A client whose turns are slow,
 come to nothing or hold up bystanders gets at most a sixth of the time ([below](#a-slow-or-hostile-holder)). Early and rushed turns are gone ([batching](batching.md)).
 
 ## The problem
@@ -172,3 +172,39 @@ What is left: the penalty falls on all of a process's transactions, since they s
 
 One round is four round trips and a sync: the turn to the client, its read, and a commit as far as the third log's answer. To do 250 a second it would have to be three. The turn could carry
 the key's new value, and so save the read. But that helps only a transaction that reads nothing else, and we did not build it.
+
+## The value comes with the turn
+
+With the front of the pipeline on three nodes, a turn was eight one-way hops and a sync, and took 6.3 ms: the turn to the client, a read there and back, the commit to a proxy,
+the payload to the logs, their word to the sequencer, its decision, and their answer. With proxy and sequencer on one node it is six. The read is two of them, and the only ones that are not part of a commit.
+
+| how to lose the read | hops saved | why not |
+|---|---|---|
+| An early turn, whose read waits at storage | none | The data reaches storage two hops after the commit, and so does a read that leaves with an ordinary turn |
+| Storage counts the logs' syncs itself, and answers a waiting read | 2 | Storage would hold batches that may never commit. That is another pipeline |
+| The next holder reads the last one's writes before they are durable | 4 and the sync | An application could see a state that never was |
+| The client reads an older version ahead of time, and the rest from the logs | 2 | It works for scans too, but each client would need a cursor |
+| The resolver keeps the value, and knows from conflict ranges that it still holds | 2 | Wrong: a write need not have a conflict range, and another resolver may abort the writer |
+| **Proxy and sequencer vouch for the value at the version of its batch** | 2 | chosen |
+
+The proxy notes the values that a payload's last holder sets, unless a later mutation in the payload may touch their keys. The sequencer keeps them if that payload is its batch's last and
+the holder was not aborted, and sends them with the watermark. So each is a plain fact: *at this committed version, this key has this value.* The resolver only chooses
+which fact to pass on, and the client forgets it if it reads at any other version (`server/src/known_rows.rs`).
+
+| rule | model check (`known_rows`) | mutant |
+|---|---|---|
+| The holder was not aborted | `IgnoresAborts` | `turn-row-aborted` |
+| No later transaction of its payload may touch the key | `IgnoresLaterTransactions` | `turn-row-overwritten` |
+| No payload follows it in the batch | `IgnoresLaterPayloads` | `turn-row-not-last-payload` |
+| The rows hold at that version only | a unit test | `turn-row-later-version` |
+
+It helps a transaction that sets every key that it reads, up to four. One that scans, or reads other keys too, still goes to storage, and for those the proxy sends nothing.
+
+`ledgerline-bench hot`, 16 nodes, 1 ms, a real disk, through the C API, one run of 4 s on half the cores:
+
+| hot commits a second | 512 clients | beside 25,000 others a second |
+|---|---|---|
+| three nodes in front, and a read from storage | 159 | |
+| one node in front, and the value in the turn | 303 | 266 |
+
+Each took 2.00 attempts. In the open loop the others kept all their throughput, at 0.83 times their calm p99.
