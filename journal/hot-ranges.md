@@ -193,7 +193,7 @@ which fact to pass on, and the client forgets it if it reads at any other versio
 
 | rule | model check (`known_rows`) | mutant |
 |---|---|---|
-| The holder was not aborted | `IgnoresAborts` | `turn-row-aborted` |
+| The holder was not aborted | `AbortedHolderCounts` | `turn-row-aborted` |
 | No later transaction of its payload may touch the key | `IgnoresLaterTransactions` | `turn-row-overwritten` |
 | No payload follows it in the batch | `IgnoresLaterPayloads` | `turn-row-not-last-payload` |
 | The rows hold at that version only | a unit test | `turn-row-later-version` |

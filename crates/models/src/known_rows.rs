@@ -24,7 +24,7 @@ struct Batch {
 
 #[derive(Clone, Copy, PartialEq)]
 enum Flaw {
-    IgnoresAborts,
+    AbortedHolderCounts,
     IgnoresLaterTransactions,
     IgnoresLaterPayloads,
 }
@@ -113,8 +113,9 @@ impl Batch {
         if self.flaw == Some(Flaw::IgnoresLaterPayloads) {
             orders.retain(|(order, _)| order.holder_writes.is_some());
         }
-        let is_aborted =
-            |index| batch[usize::from(index)].is_aborted && self.flaw != Some(Flaw::IgnoresAborts);
+        let is_aborted = |index| {
+            batch[usize::from(index)].is_aborted && self.flaw != Some(Flaw::AbortedHolderCounts)
+        };
         let rows = of_batch(orders.iter().map(|(order, first)| (order, *first)), is_aborted)?;
         rows.into_iter().find(|(key, _)| key == KEY).map(|(_, value)| value)
     }
@@ -169,7 +170,9 @@ fn a_known_row_is_the_stored_one() {
 
 #[test]
 fn its_transaction_must_commit_and_be_the_last_to_touch_it() {
-    for flaw in [Flaw::IgnoresAborts, Flaw::IgnoresLaterTransactions, Flaw::IgnoresLaterPayloads] {
+    for flaw in
+        [Flaw::AbortedHolderCounts, Flaw::IgnoresLaterTransactions, Flaw::IgnoresLaterPayloads]
+    {
         Batch { flaw: Some(flaw) }.assert_breaks(TRUE);
     }
 }
