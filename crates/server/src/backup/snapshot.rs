@@ -34,6 +34,7 @@ impl Session<'_> {
                     return Ok::<_, Error>(None);
                 }
                 let (end, version, file) = self.read_range_file(&begin).await?;
+                assert!(begin < end, "a range file covers no keys");
                 Ok(Some(((KeyRange::new(begin, end.clone()), version, file), end)))
             });
             let uploads = files.map_ok(async |(range, version, file)| {

@@ -60,6 +60,7 @@ impl Proxy {
             let (sender, committed) = oneshot::channel();
             self.tasks.spawn(async { _ = sender.send(ordered.await) });
             let batch_id = committed.await.ok()?.ok()?.batch_id;
+            assert!(first < Some(batch_id), "chunks were committed out of order");
             elapsed = batch_id.version.since(first.get_or_insert(batch_id).version);
             if is_last {
                 return first;

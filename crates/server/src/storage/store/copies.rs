@@ -151,6 +151,8 @@ impl Store {
         };
         let (range, version) = (chunk.range.clone(), chunk.version.max(self.applied.version));
         let rows = transfer.advance(chunk);
+        let mut ends = rows.first_key_value().into_iter().chain(rows.last_key_value());
+        assert!(ends.all(|(key, _)| range.contains(key)), "a chunk has rows beyond its range");
         // In a shard that is being written fast, the far end may be all that the move needs.
         let is_far_end = transfer.is_reverse && range.end == transfer.whole.end;
         let is_awaited = is_far_end || transfer.rest.is_empty();

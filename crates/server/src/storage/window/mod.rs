@@ -132,7 +132,7 @@ impl Window {
 
     /// Lets go of the oldest segment, which the engine now has.
     pub fn retire_oldest(&mut self) {
-        self.frozen.pop_front();
+        assert!(self.frozen.pop_front().is_some(), "retired a segment that was not frozen");
         self.retired += 1;
     }
 
