@@ -1,6 +1,7 @@
 //! Tests of the source tree itself. They build in seconds, and need no other crate of ours.
 #![allow(clippy::disallowed_methods, reason = "these tests read the real source tree")]
 
+mod cycles;
 mod documents;
 
 use std::{
