@@ -40,6 +40,9 @@ which are the same in every version, and it then uses the version of their repli
 Finalizing is refused while any node is down, unless it is excluded and drained. That is for availability, and not for safety: a node that is too old
 stops when it is shown the new cluster state, before it saves or acts on it. So the race with a rollback needs no lock.
 
+`readdress` and `force-recover` build a cluster state in the operator's program, from one that it was sent. An older program would drop the new
+fields, so it refuses. The first design missed that.
+
 ## How it is tested
 
 - **Two builds** (`crates/cli/tests/operations/upgrade.rs`). The second is this tree with `next-release.patch`, which adds a field to `Commit` and to

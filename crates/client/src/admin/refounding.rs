@@ -141,6 +141,17 @@ impl Found {
         addresses.extend(others.iter().cloned());
         let answers = join_all(addresses.iter().map(|node| call(rpc, node, &Survey))).await;
         any_success(answers.clone())?;
+        // This program would leave out whatever it does not know of the cluster state.
+        let own = rpc.runtime().protocols();
+        let known = answers.iter().flatten().filter_map(|it| it.cluster_state.as_ref());
+        if let Some(version) =
+            known.map(|it| it.cluster_version).max().filter(|&it| it > own.newest)
+        {
+            return Err(AdminError::Rejected(format!(
+                "the cluster is at version {version}, and this program speaks {own}: use the \
+                 release that the nodes run"
+            )));
+        }
         let mut disks = BTreeSet::new();
         Ok(Self(answers.into_iter().flatten().filter(|it| disks.insert(it.info.id)).collect()))
     }

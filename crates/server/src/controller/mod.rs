@@ -330,6 +330,11 @@ impl Controller {
 
     async fn change_cluster_state(&self, next: ClusterState) -> Result<(), Deposed> {
         let known = self.cluster_state();
+        assert!(
+            next.cluster_version == known.cluster_version
+                || next.cluster_version > known.cluster_version && next.ordinal() > known.ordinal(),
+            "the cluster version only rises, and only with a new generation"
+        );
         let quorum =
             Quorum { host: &self.host, ballot: self.ballot, timeout: election::TIMEOUT_MAX };
         let cluster_state =

@@ -17,14 +17,14 @@ pub fn describe(status: &Status) -> Option<String> {
 }
 
 /// `None` unless an upgrade is under way.
-pub fn next_step(status: &Status) -> Option<String> {
-    Some(match &upgrade::obstacles(status, upgrade::target(status)?)[..] {
-        [] => "All nodes are upgraded, and can still be rolled back. When you are satisfied, run \
-               `ledgerline upgrade finalize`."
-            .into(),
-        obstacles => format!(
-            "Finish the upgrade, or roll it back. It cannot be finalized yet: {}.",
-            upgrade::describe(obstacles)
-        ),
+pub fn next_step(status: &Status) -> Option<&'static str> {
+    Some(match upgrade::obstacles(status, upgrade::target(status)?).is_empty() {
+        true => {
+            "All nodes are upgraded, and can still be rolled back. When you are satisfied, run \
+             `ledgerline upgrade finalize`."
+        }
+        false => {
+            "Finish the upgrade, or roll it back. `ledgerline upgrade status` says what is left."
+        }
     })
 }

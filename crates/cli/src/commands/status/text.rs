@@ -215,7 +215,7 @@ impl Report<'_> {
                 "Stop no machine yet: `ledgerline status --wait` returns when it is safe.".into(),
             );
         }
-        steps.extend(super::releases::next_step(self.0));
+        steps.extend(super::releases::next_step(self.0).map(String::from));
         let backup_trouble = self.0.backup().and_then(|backup| backup.trouble.as_ref());
         steps.extend(backup_trouble.map(|trouble| format!("See to the backup: {trouble}")));
         if !self.hot_ranges().is_empty() {

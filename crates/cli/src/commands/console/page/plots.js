@@ -12,7 +12,7 @@ const PLOTS = [
   {
     title: "Commit latency",
     format: latency,
-    series: { commit_p50: "p50", commit_p99: "p99", read_version_p99: "read version p99" },
+    series: { commit_p50: "p50", commit_p99: "p99", read_version_p99: "version p99" },
     colors: ["--blue", "--violet", "--teal"],
   },
   {
