@@ -8,7 +8,11 @@ use std::{
     process::Stdio,
 };
 
-use ledgerline_protocol::codec::PROTOCOL_VERSION;
+use ledgerline_protocol::{
+    Process,
+    codec::PROTOCOL_VERSION,
+    status::{NodeStatus, Status},
+};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tokio::{
@@ -50,17 +54,34 @@ impl Build {
         finish(self.command(fixture, arguments)).await
     }
 
-    /// Restarts one node with this build, as the operator's guide says to.
+    /// Restarts one node with this build, and waits only until it is back. `status --wait`, which the
+    /// guide advises, would add ten seconds for the cluster to be able to lose two more.
     async fn take_over(&self, fixture: &mut Fixture, node: usize) {
+        let before = wait_until_all_are_up(fixture, None).await.nodes.into_iter();
+        let address = &fixture.cluster.nodes()[node].address;
+        let old_boot = before.map(|it| it.info.process).find(|it| it.address == *address);
         assert!(eventually(fixture.cluster.node(node).stop()).await.success());
         self.restart(fixture, node).await;
-        self.run(fixture, "status --wait").await.output();
+        wait_until_all_are_up(fixture, old_boot).await;
     }
 
     async fn restart(&self, fixture: &mut Fixture, node: usize) {
         fixture.cluster.set_program(self.program());
         eventually(fixture.cluster.restart(node)).await.unwrap();
     }
+}
+
+async fn wait_until_all_are_up(fixture: &Fixture, old_boot: Option<Process>) -> Status {
+    let is_back = |node: &&NodeStatus| {
+        node.down_for.is_none()
+            && Some(&node.info.process) != old_boot.as_ref()
+            && node.report.voting.is_some()
+    };
+    let are_back = |status: &Status| {
+        status.nodes.iter().filter(is_back).count() == NODES
+            && (status.available && status.waiting_for.is_none())
+    };
+    eventually(fixture.cluster.wait_for(are_back)).await
 }
 
 /// Quillbox, which checks every answer, through one build's C library.
@@ -110,7 +131,9 @@ fn frame_versions(fixture: &Fixture) -> BTreeSet<u8> {
     let mut versions = BTreeSet::new();
     // A running node may delete one.
     for bytes in segments.filter_map(|segment| fs::read(segment.path()).ok()) {
-        let frames = bytes.windows(HEADER_BYTES + 1).filter(|it| it.starts_with(b"LLog"));
+        // The length that follows is under a megabyte, which tells a frame from random bytes.
+        let is_frame = |it: &&[u8]| it.starts_with(b"LLog") && it[6] < 16 && it[7] == 0;
+        let frames = bytes.windows(HEADER_BYTES + 1).filter(is_frame);
         versions.extend(frames.map(|frame| frame[HEADER_BYTES]).filter(|&version| version > 0));
     }
     versions
@@ -151,7 +174,7 @@ async fn nodes_are_upgraded_rolled_back_and_finalized_under_load() {
 
     // The last old node counts although it is down.
     assert!(eventually(fixture.cluster.node(0).stop()).await.success());
-    let is_down = |status: &ledgerline_protocol::status::Status| {
+    let is_down = |status: &Status| {
         let is_missed = status.nodes.iter().any(|it| it.down_for.is_some());
         (is_missed || !status.unheard.is_empty()) && status.distribution.is_some()
     };
@@ -169,9 +192,12 @@ async fn nodes_are_upgraded_rolled_back_and_finalized_under_load() {
     assert_eq!(frame_versions(&fixture), old_frames);
     let finalized = new.run(&fixture, "upgrade finalize").await.output();
     assert!(finalized.contains(&format!("at version {new_version}")), "{finalized}");
-    old.run(&fixture, "status --wait").await.output();
-    let progress = new.run(&fixture, "upgrade status").await.output();
-    assert!(progress.contains(std::env::consts::ARCH), "{progress}");
+    let shows_processors = async {
+        while !new.run(&fixture, "upgrade status").await.output().contains(std::env::consts::ARCH) {
+        }
+    };
+    eventually(shows_processors).await;
+    old.run(&fixture, "upgrade status").await.output();
     assert_eq!(increment(fixture.cluster.database()).await, count + 1);
     count += 1;
     assert!(frame_versions(&fixture).last() > old_frames.last());
