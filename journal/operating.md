@@ -50,3 +50,12 @@ the seeds, and now start fifty at a time and found after the first wave (4459a23
 whole story: 1,000 on six cores failed again, and 330 on two committed, then lost the controller and
 did not get one back while we watched. Idling alone takes about 70% of the processors in both.
 One cause of endless elections was [found later](bugs.md#a-thousand-nodes-elected-controllers-without-end).
+
+## The files in deploy/, when they were first run
+
+| file | how | found |
+|---|---|---|
+| the systemd unit | Five instances with TLS, under systemd 252 in `systemd-nspawn` on a fresh Debian 12. Restarts, `kill -9`, an upgrade of the package under load, and a purge | `ProtectSystem=strict` made every backup to a folder fail, with "read-only file system". It is now `full` |
+| the container file | Built by buildah. Docker's registry was out of reach, so both base images were a fresh Debian 12, with a `cargo` that copied built binaries | It builds. **It has not been started:** podman could not set its limit on open files on that machine |
+| the dashboard | Its 22 queries, against Prometheus 2.42 scraping six nodes under load | All gave sensible values. **Grafana itself has not shown it**, since Debian has no package of it |
+| the alerts | The same cluster lost a zone, and then its quorum | `LedgerlineNodeDown` and `LedgerlineUnavailable` fired. No other was seen firing |
