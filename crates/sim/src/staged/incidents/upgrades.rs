@@ -2,7 +2,7 @@
 //! versions that they claim. So these test the rules of an upgrade, and not its encodings, for which
 //! the command line's tests have a second build.
 
-use std::rc::Rc;
+use std::{cell::Cell, collections::BTreeSet, rc::Rc, time::Duration};
 
 use ledgerline_client::{
     Database, Error, Transaction,
@@ -179,8 +179,45 @@ fn a_release_that_is_too_far_away_is_refused() {
     });
 }
 
+/// Either the rollback wins and the finalization is refused, or the node stops. Which, depends on
+/// when it strikes.
+#[test]
+fn a_rollback_that_races_with_finalizing_harms_nothing() {
+    let mut outcomes = BTreeSet::new();
+    // In microseconds. Finding the controller takes about one millisecond, and the recovery a few more.
+    for (seed, delay) in (6 * seed()..).zip([0, 1000, 2000, 3000, 4000, 50_000]) {
+        let scenario =
+            Scenario { clients: scenario_of(seed).clients, pace: SECOND / 2, ..Scenario::calm(5) };
+        let was_finalized = Rc::new(Cell::new(false));
+        let outcome = was_finalized.clone();
+        let report = run(seed, scenario, async move |cluster, history| {
+            let story = Story::found(cluster.clone(), history).await?;
+            upgrade_all(&cluster, &story, release(1)).await;
+            let (clients, node) = (story.start_clients(), cluster.rng.pick(&cluster.nodes()));
+            let roll_back = async {
+                cluster.sleep(Duration::from_micros(delay)).await;
+                node.protocols.set(release(0));
+                cluster.take_down(&node);
+                cluster.bring_up(&node);
+            };
+            _ = futures::join!(finalize(&cluster, &story.operator.database, 1), roll_back);
+            story.within(TIME_LIMIT, "commit", story.commit()).await?;
+            cluster.sleep(2 * SECOND).await;
+            outcome.set(cluster_version(&story) > PROTOCOL_VERSION);
+            let since = cluster.timeline().now();
+            cluster.sleep(2 * SECOND).await;
+            assert_eq!(cluster.machines_stopped_since(since), usize::from(outcome.get()));
+            upgrade_all(&cluster, &story, release(1)).await;
+            story.conclude(&clients).await
+        });
+        assert_eq!(report.violation, None, "seed {seed}");
+        outcomes.insert(was_finalized.get());
+    }
+    assert_eq!(outcomes.len(), 2);
+}
+
 /// While a seed's faults rage, nodes are upgraded and rolled back at random, and the operator keeps
-/// trying to finalize. So some are rolled back just too late.
+/// trying to finalize.
 #[test]
 fn an_upgrade_in_a_storm_loses_nothing() {
     for seed in (0..5).map(|run| 5 * seed() + run) {
