@@ -48,7 +48,8 @@ fields, so it refuses. The first design missed that.
 - **Two builds** (`crates/cli/tests/operations/upgrade.rs`). The second is this tree with `next-release.patch`, which adds a field to `Commit` and to
   heartbeats, and a version to the logs' frames. Under Quillbox through both C libraries, five nodes go forward, all go back, go forward again and are finalized.
   A Cargo feature would have put test code in the hot path's source, and an older commit has nothing to differ in yet. The price is a patch to keep up to date.
-- **The simulator** cannot hold two builds, so its nodes only claim different versions. It tests the rules: finalizing amid faults and rollbacks, and releases too far apart.
+  Unoptimised, and with the dependencies copied, it builds in about 80 CPU-seconds. The test takes 40 s on two cores.
+- **The simulator** cannot hold two builds, so its nodes only claim different versions. It tests the rules: mixed versions amid faults, a rollback that races with finalizing, and releases too far apart.
 - **`ledgerline-faults --upgrade-to`** makes the upgrade a fault among the others.
 - **The list of messages** (`crates/protocol/tests/wire`) is read from the source with `syn`. `serde-reflection`, which stored formats use, cannot get past a
   check on decoding, such as that a team has three or four logs, and takes all `Result`s for one type.
