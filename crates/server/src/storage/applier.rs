@@ -106,7 +106,7 @@ impl<'s> Applier<'s> {
             count += store.borrow_mut().apply_step(unfinished, &bases, &mut self.work);
         }
         self.reads.unpark();
-        if has_paused || store.borrow().due().is_some() {
+        if has_paused || store.borrow().wants_write() {
             changed.set(());
         }
         // The ranges may have changed in a pause, and then the cursor's next entries are stale.

@@ -5,6 +5,7 @@
 //! that all share, as a number. The heads lie together, and only ties are settled by the keys.
 
 use std::cmp::Ordering;
+use std::ops::Range;
 
 /// The length of the prefix that `a` and `b` share.
 pub fn shared(a: &[u8], b: &[u8]) -> usize {
@@ -22,36 +23,81 @@ pub fn head(key: &[u8], shared: usize) -> u64 {
     }
 }
 
-/// Like [`slice::binary_search`], among the keys that share `prefix` and have `heads`.
-#[inline]
-pub fn search<'a>(
-    prefix: &[u8],
-    heads: &[u64],
-    key_at: impl Fn(usize) -> &'a [u8],
-    key: &[u8],
-) -> Result<usize, usize> {
-    let shared = prefix.len();
-    match key[..shared.min(key.len())].cmp(prefix) {
-        Ordering::Less => return Err(0),
-        Ordering::Greater => return Err(heads.len()),
-        Ordering::Equal => {}
-    }
-    search_past(shared, heads, |head| *head, key_at, key)
+/// The heads of a tree's node, in order. The unused ones are as high as can be, so that a search
+/// always takes the same steps: a mispredicted branch costs as much as all of them.
+pub struct Heads {
+    len: usize,
+    heads: [u64; Self::CAPACITY],
 }
 
-/// Likewise, for a `key` that is known to have the same first `shared` bytes as all the others.
+impl Default for Heads {
+    fn default() -> Self {
+        Self { len: 0, heads: [u64::MAX; Self::CAPACITY] }
+    }
+}
+
+impl Heads {
+    pub const CAPACITY: usize = 32;
+    const RUN: usize = 4;
+
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn insert(&mut self, index: usize, head: u64) {
+        if index < self.len {
+            self.heads.copy_within(index..self.len, index + 1);
+        }
+        self.heads[index] = head;
+        self.len += 1;
+    }
+
+    pub fn remove(&mut self, index: usize) {
+        self.heads.copy_within(index + 1..self.len, index);
+        self.len -= 1;
+        self.heads[self.len] = u64::MAX;
+    }
+
+    /// Like [`slice::binary_search`], among the keys that have these heads after `prefix`.
+    #[inline]
+    pub fn search<'a>(
+        &self,
+        prefix: &[u8],
+        key_at: impl Fn(usize) -> &'a [u8],
+        key: &[u8],
+    ) -> Result<usize, usize> {
+        let shared = prefix.len();
+        match key[..shared.min(key.len())].cmp(prefix) {
+            Ordering::Less => return Err(0),
+            Ordering::Greater => return Err(self.len),
+            Ordering::Equal => {}
+        }
+        let wanted = head(key, shared);
+        let is_below = |index: usize| usize::from(self.heads[index] < wanted);
+        let runs = (1..Self::CAPACITY / Self::RUN).map(|run| is_below(run * Self::RUN - 1));
+        let first = runs.sum::<usize>() * Self::RUN;
+        let low = first + (0..Self::RUN).map(|index| is_below(first + index)).sum::<usize>();
+        let ties = self.heads[low..self.len].iter().take_while(|head| **head == wanted).count();
+        settle_ties(low..low + ties, shared, key_at, key)
+    }
+}
+
+impl FromIterator<u64> for Heads {
+    fn from_iter<I: IntoIterator<Item = u64>>(heads: I) -> Self {
+        let mut all = Self::default();
+        heads.into_iter().for_each(|head| all.insert(all.len, head));
+        all
+    }
+}
+
+/// Like [`slice::binary_search`], among the keys that have the same head as `key`.
 #[inline]
-pub fn search_past<'a, T>(
+pub fn settle_ties<'a>(
+    Range { start: mut low, end: mut high }: Range<usize>,
     shared: usize,
-    items: &[T],
-    head_of: impl Fn(&T) -> u64,
     key_at: impl Fn(usize) -> &'a [u8],
     key: &[u8],
 ) -> Result<usize, usize> {
-    let wanted = head(key, shared);
-    // Counting has no branch to wait for, so all the lines are fetched at once.
-    let mut low = items.iter().filter(|item| head_of(item) < wanted).count();
-    let mut high = low + items[low..].iter().take_while(|item| head_of(item) == wanted).count();
     while low < high {
         let middle = low.midpoint(high);
         match key_at(middle)[shared..].cmp(&key[shared..]) {
@@ -74,15 +120,15 @@ mod tests {
         #[test]
         fn agrees_with_a_binary_search(
             prefix in vec(0..2u8, 0..12),
-            tails in btree_set(vec(0..2u8, 0..12), 1..40),
-            (cut, tail) in (0..24usize, vec(0..2u8, 0..12)),
+            tails in btree_set(vec(prop::sample::select(vec![0, 255]), 0..12), 1..=Heads::CAPACITY),
+            (cut, tail) in (0..24usize, vec(prop::sample::select(vec![0, 255]), 0..12)),
         ) {
             let keys: Vec<_> = tails.iter().map(|tail| [&prefix[..], tail].concat()).collect();
             let shared = shared(&keys[0], &keys[keys.len() - 1]);
-            let heads: Vec<_> = keys.iter().map(|key| head(key, shared)).collect();
+            let heads: Heads = keys.iter().map(|key| head(key, shared)).collect();
             let other = [&prefix[..cut.min(prefix.len())], &tail].concat();
             for key in keys.iter().chain([&other]) {
-                let found = search(&keys[0][..shared], &heads, |index| &keys[index], key);
+                let found = heads.search(&keys[0][..shared], |index| &keys[index], key);
                 prop_assert_eq!(found, keys.binary_search(key));
             }
         }

@@ -67,7 +67,7 @@ impl Persister {
     pub async fn run(&self, mut on_disk: Option<Vec<u8>>) -> Ending {
         let mut written = self.durable.borrow().clone();
         loop {
-            self.shared.wait_for(|store| store.due().map(drop)).await;
+            self.shared.wait_for(|store| store.wants_write().then_some(())).await;
             let unwritten = self.shared.store.borrow_mut().begin_write().expect("it is due");
             written.advance(&unwritten.source);
             let metadata = encode_manifest(&written);

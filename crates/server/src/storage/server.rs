@@ -18,7 +18,7 @@ use ledgerline_engine::Engine;
 use ledgerline_protocol::KeyRange;
 use ledgerline_protocol::messages::storage::{Measure, Measurement};
 use ledgerline_protocol::status::StorageReport;
-use ledgerline_runtime::{Signal, Tasks, race};
+use ledgerline_runtime::{Signal, Tasks};
 
 use super::assignment::{Assignment, Shards};
 use super::cache::Cache;
@@ -65,27 +65,35 @@ impl Server {
 
     /// Does every job. `on_disk` is the metadata that the engine was opened with.
     pub async fn run(
-        &self,
+        self: &Rc<Self>,
         database: &Database,
         on_disk: Option<Vec<u8>>,
         assignment: &Signal<Option<Assignment>>,
         is_copying_halted: Signal<bool>,
     ) -> Ending {
-        let Self { shared, shards, .. } = self;
+        let Self { shared, shards, .. } = &**self;
         shared.store.borrow_mut().stagger(shared.host.runtime.random_fraction());
         let copier = Copier::new(shared.clone(), shards.clone(), is_copying_halted);
         self.tasks.spawn(copier.run(database.clone()));
-        race(
-            race(shared.corruption(), shards.follow_assignments(assignment)),
-            self.keep_up(database, on_disk),
-        )
-        .await
+        let assignment = assignment.clone();
+        self.spawn(async move |server| server.shards.follow_assignments(&assignment).await);
+        self.keep_up(database, on_disk).await
     }
 
     /// Only follows the logs and writes the engine: it neither copies nor drops ranges.
-    pub async fn keep_up(&self, database: &Database, on_disk: Option<Vec<u8>>) -> Ending {
-        let follower = Follower::new(&self.shared, &self.reads, &self.shards);
-        race(follower.run(database), self.persister.run(on_disk)).await
+    pub async fn keep_up(self: &Rc<Self>, database: &Database, on_disk: Option<Vec<u8>>) -> Ending {
+        let database = database.clone();
+        self.spawn(async move |Self { shared, reads, shards, .. }| {
+            Follower::new(shared, reads, shards).run(&database).await
+        });
+        self.spawn(async move |server| server.persister.run(on_disk).await);
+        self.shared.ended().await
+    }
+
+    /// Each job is a task of its own, so that waking one does not poll the others.
+    fn spawn(self: &Rc<Self>, job: impl AsyncFnOnce(&Self) -> Ending + 'static) {
+        let server = self.clone();
+        self.tasks.spawn(async move { server.shared.end(job(&server).await) });
     }
 
     pub fn measure(&self, request: &Measure) -> Vec<Measurement> {

@@ -73,13 +73,17 @@ impl Shared {
     pub fn on_read_error(&self, error: EngineError) -> ReadError {
         if matches!(error, EngineError::Corrupt(_)) && !self.is_quarantined {
             self.is_suspect.set(true);
-            self.ending.set(Some(error.into()));
+            self.end(error.into());
         }
         ReadError::Overloaded
     }
 
-    /// Ends once a read has found the engine corrupt.
-    pub async fn corruption(&self) -> Ending {
+    /// Has the server stopped soon. The first reason counts.
+    pub fn end(&self, reason: Ending) {
+        self.ending.update(|ending| _ = ending.get_or_insert(reason));
+    }
+
+    pub async fn ended(&self) -> Ending {
         self.ending.wait_for(Option::clone).await
     }
 }

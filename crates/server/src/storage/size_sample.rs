@@ -43,6 +43,8 @@ pub struct SizeSample {
     sizes: BTreeMap<Vec<u8>, u64>,
     /// The hashes of the keys in `sizes`, which spare nearly every write a search of it.
     hashes: FxHashSet<u64>,
+    /// No row in the sample is larger, which spares most writes a search of `hashes`.
+    size_max: u64,
     total: u64,
     key_bytes: usize,
 }
@@ -59,6 +61,7 @@ impl SizeSample {
             unit: UNIT_BYTES_MIN,
             sizes: BTreeMap::new(),
             hashes: FxHashSet::default(),
+            size_max: 0,
             total: 0,
             key_bytes: 0,
         }
@@ -88,7 +91,7 @@ impl SizeSample {
         if self.admits(hash, size) {
             self.insert(key, size);
             write(&[ROW_PREFIX, key].concat(), Some(&size.to_le_bytes()));
-        } else if self.hashes.contains(&hash) {
+        } else if self.admits(hash, self.size_max) && self.hashes.contains(&hash) {
             self.remove(key, write);
         }
     }
@@ -143,6 +146,7 @@ impl SizeSample {
 
     fn insert(&mut self, key: &[u8], size: u64) {
         self.total += self.unit.max(size);
+        self.size_max = self.size_max.max(size);
         match self.sizes.insert(key.to_vec(), size) {
             Some(old) => self.total -= self.unit.max(old),
             None => self.key_bytes += key.len(),

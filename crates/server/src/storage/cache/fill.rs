@@ -14,7 +14,7 @@ use super::{Moment, Shared};
 use crate::storage::window::{Key, successor};
 
 /// How far a fill goes on each side of the key that was missed, and the most that a scan keeps.
-const FILL: Limit = Limit { rows: if cfg!(test) { 8 } else { 128 }, bytes: 64 << 10 };
+const FILL: Limit = Limit { rows: if cfg!(test) { 8 } else { 128 }, bytes: 32 << 10 };
 
 /// What a scan has shown.
 pub struct Found<'a> {
@@ -89,9 +89,13 @@ impl Shared {
 
     /// The read began at `since`.
     pub(super) fn keep(&self, since: Moment, found: Found) {
-        if found.rows.len() <= 2 * FILL.rows && found.rows.data().len() <= 2 * FILL.bytes {
-            self.add(since, &found);
+        // A pass over much data must not push out all else, and a busy range soon gets the rest.
+        if found.rows.len() <= FILL.rows && found.rows.data().len() <= FILL.bytes {
+            return self.add(since, &found);
         }
+        let mut first = Rows::default();
+        _ = found.rows.iter().try_for_each(|(key, value)| first.push(key, value, FILL));
+        self.add(since, &Found { rows: &first, is_partial: true, ..found });
     }
 
     pub(super) fn keep_row(&self, since: Moment, key: &[u8], value: Option<&[u8]>) {

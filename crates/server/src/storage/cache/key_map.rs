@@ -5,10 +5,10 @@
 //! [`heads`]. A branch knows each child by exactly its first key, so no search turns back. Nodes are
 //! not merged: one goes when it is empty.
 
-use crate::storage::heads;
+use crate::storage::heads::{self, Heads};
 use crate::storage::window::Key;
 
-const GROUP_ENTRIES_MAX: usize = if cfg!(test) { 3 } else { 48 };
+const GROUP_ENTRIES_MAX: usize = if cfg!(test) { 3 } else { Heads::CAPACITY - 1 };
 
 pub struct KeyMap<V>(Node<V>);
 
@@ -20,7 +20,7 @@ enum Node<V> {
 struct Group<V> {
     /// Shared by all its keys, though they may share more.
     prefix: Key,
-    heads: Vec<u64>,
+    heads: Heads,
     entries: Vec<(Key, V)>,
 }
 
@@ -162,7 +162,7 @@ impl<V> Group<V> {
     }
 
     fn search(&self, key: &[u8]) -> Result<usize, usize> {
-        heads::search(&self.prefix, &self.heads, |index| &self.entries[index].0, key)
+        self.heads.search(&self.prefix, |index| &self.entries[index].0, key)
     }
 
     fn up_to_mut(&mut self, key: &[u8]) -> Option<&mut V> {
@@ -174,7 +174,7 @@ impl<V> Group<V> {
         let head =
             entry.0.starts_with(&self.prefix).then(|| heads::head(&entry.0, self.prefix.len()));
         if self.entries.len() == self.entries.capacity() {
-            self.entries.reserve_exact(GROUP_ENTRIES_MAX / 6);
+            self.entries.reserve_exact(GROUP_ENTRIES_MAX / 4);
         }
         self.entries.insert(index, entry);
         match head {

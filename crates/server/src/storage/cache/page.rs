@@ -236,8 +236,11 @@ impl Page {
 
     /// The last entry at or before `key`, and whether it is at it.
     fn locate(&self, key: &[u8]) -> (usize, bool) {
-        let head = |entry: &Entry| entry.head;
-        match heads::search_past(self.shared, &self.entries, head, |index| self.key(index), key) {
+        let wanted = heads::head(key, self.shared);
+        // Counting has no branch to wait for, so all the lines are fetched at once.
+        let low = self.entries.iter().filter(|entry| entry.head < wanted).count();
+        let ties = self.entries[low..].iter().take_while(|entry| entry.head == wanted).count();
+        match heads::settle_ties(low..low + ties, self.shared, |index| self.key(index), key) {
             Ok(index) => (index, true),
             Err(index) => (index - 1, false),
         }

@@ -76,6 +76,8 @@ pub struct Store {
     drain_through: Option<Version>,
     /// In the order of their making, but for chunks that have taken over a drop: see [`drops`].
     unwritten: VecDeque<Unwritten>,
+    /// The engine is being given one of them.
+    is_writing: bool,
     transfers: Vec<Transfer>,
 }
 
@@ -117,6 +119,7 @@ impl Store {
             top_dropped: RangeSet::default(),
             drain_through: None,
             unwritten: VecDeque::new(),
+            is_writing: false,
             transfers: Vec::new(),
         }
     }
@@ -197,9 +200,15 @@ impl Store {
             || self.window.bytes() >= self.budget_bytes / 2
     }
 
+    /// Whether a write should begin now.
+    pub fn wants_write(&self) -> bool {
+        !self.is_writing && self.due().is_some()
+    }
+
     /// Takes [`Self::due`], and refuses from now on the reads that writing it would spoil.
     pub fn begin_write(&mut self) -> Option<Unwritten> {
         let unwritten = self.due()?.clone();
+        self.is_writing = true;
         if let Source::Stream { position, .. } = unwritten.source {
             assert!(position <= self.applied, "would persist what has not been applied");
             assert!(position.version >= self.oldest, "would answer reads that the engine cannot");
@@ -211,6 +220,7 @@ impl Store {
     }
 
     pub fn finish_write(&mut self, written: &Unwritten) {
+        self.is_writing = false;
         self.unwritten.retain(|other| !Arc::ptr_eq(&other.segment, &written.segment));
         if let Source::Stream { .. } = written.source {
             self.window.retire_oldest();

@@ -42,6 +42,8 @@ struct Writes {
     count: usize,
     bytes: usize,
     slabs: Vec<Vec<u8>>,
+    /// The newest version, and its first write. Asking a write for its version would miss the cache.
+    newest: (Version, WriteId),
 }
 
 struct Write {
@@ -79,6 +81,7 @@ impl Segment {
     pub fn date(&mut self, version: Version) {
         assert!(self.tombstones.is_empty(), "a range clear cannot be dated");
         self.writes.blocks.iter_mut().flatten().for_each(|write| write.version = version);
+        self.writes.newest = (version, 0);
     }
 
     /// Adds to the end of a value that `version` itself wrote, if there is room where it lies.
@@ -219,8 +222,12 @@ impl Writes {
         value: Option<&[u8]>,
         version: Version,
     ) -> WriteId {
+        if version != self.newest.0 {
+            assert!(version > self.newest.0, "a write's version went down");
+            self.newest = (version, self.count as WriteId);
+        }
         // Nobody can read between two writes of one version, so a hot key's history stays short.
-        if let Some(id) = previous.filter(|id| self.get(*id).version == version) {
+        if let Some(id) = previous.filter(|id| *id >= self.newest.1) {
             let value = value.map(|value| self.store_over(self.get(id).value, value));
             self.get_mut(id).value = value;
             return id;

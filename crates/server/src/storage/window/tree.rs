@@ -4,13 +4,17 @@
 //! thing in the cluster. Here a node is searched by its [`heads`], and holds its keys in one piece.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use ledgerline_engine::Direction;
 
 use super::Key;
-use crate::storage::{heads, work::Work};
+use crate::storage::{
+    heads::{self, Heads},
+    work::Work,
+};
 
-const FANOUT: usize = if cfg!(test) { 4 } else { 32 };
+const FANOUT: usize = if cfg!(test) { 4 } else { Heads::CAPACITY };
 const KEYS_SWEPT_IN_A_UNIT: usize = 4;
 const NODES_FREED_IN_A_STEP: usize = 128;
 
@@ -26,13 +30,14 @@ pub struct Tree {
     /// The levels above the leaves.
     height: usize,
     bytes: usize,
+    /// The parent of the leaf that was found last. A transaction's keys tend to lie together.
+    finger: AtomicU32,
 }
 
 /// In a leaf, each key has its number. Above, it has the child whose keys begin with it.
 #[derive(Default)]
 #[repr(C)]
 struct Node {
-    len: usize,
     /// A sweep has had all the keys in or below it since their last update.
     is_swept: bool,
     prefix: Key,
@@ -41,7 +46,7 @@ struct Node {
     /// For a leaf, its neighbours. Above, `before` is the child below the first key.
     before: Option<NodeId>,
     after: Option<NodeId>,
-    heads: [u64; FANOUT],
+    heads: Heads,
     slots: [Slot; FANOUT],
 }
 
@@ -64,7 +69,13 @@ pub struct Keys<'a> {
 
 impl Default for Tree {
     fn default() -> Self {
-        Self { nodes: vec![Box::default()], root: 0, height: 0, bytes: 0 }
+        Self {
+            nodes: vec![Box::default()],
+            root: 0,
+            height: 0,
+            bytes: 0,
+            finger: AtomicU32::new(0),
+        }
     }
 }
 
@@ -75,19 +86,21 @@ impl Tree {
     }
 
     pub fn get(&self, key: &[u8]) -> Option<u32> {
-        let leaf = self.node(self.descend(key, 0));
+        let leaf = self.node(self.leaf_for(key));
         leaf.search(key).ok().map(|index| leaf.slots[index].number)
     }
 
     /// Gives `key` the number that `next` makes of its present one.
     pub fn update(&mut self, key: &[u8], next: impl FnOnce(Option<u32>) -> u32) {
-        let id = (0..self.height).fold(self.root, |id, _| {
-            let node = &mut self.nodes[id as usize];
-            node.is_swept = false;
-            node.child(node.child_index(key))
-        });
+        let id = self.leaf_for(key);
+        // Above a node that is not marked as swept, none is.
+        if self.node(id).is_swept {
+            for level in 0..=self.height {
+                let above = self.descend(key, level);
+                self.nodes[above as usize].is_swept = false;
+            }
+        }
         let leaf = &mut self.nodes[id as usize];
-        leaf.is_swept = false;
         match leaf.search(key) {
             Ok(index) => leaf.slots[index].number = next(Some(leaf.slots[index].number)),
             Err(index) => self.insert(id, 0, index, key, next(None)),
@@ -122,12 +135,12 @@ impl Tree {
         if level == 0 {
             let (first, last) = (node.rank(range.start), node.rank(range.end));
             node.slots[first..last].iter_mut().for_each(|slot| slot.number = next(slot.number));
-            node.is_swept = last - first == node.len;
+            node.is_swept = last - first == node.len();
             work.spend(1 + (last - first) / KEYS_SWEPT_IN_A_UNIT);
             return !(node.is_swept && work.is_spent());
         }
         let children = node.child_index(range.start)..=node.child_index(range.end);
-        let mut is_swept = children == (0..=node.len);
+        let mut is_swept = children == (0..=node.len());
         for index in children {
             let child = self.node(id).child(index);
             if !self.sweep_below(child, level - 1, range.clone(), work, next) {
@@ -144,7 +157,7 @@ impl Tree {
             Direction::Forward => (range.start, range.end),
             Direction::Reverse => (range.end, range.start),
         };
-        let leaf = self.node(self.descend(from, 0));
+        let leaf = self.node(self.leaf_for(from));
         Keys { tree: self, direction, leaf, index: leaf.rank(from), bound }
     }
 
@@ -156,6 +169,21 @@ impl Tree {
 
     fn node(&self, id: NodeId) -> &Node {
         &self.nodes[id as usize]
+    }
+
+    fn leaf_for(&self, key: &[u8]) -> NodeId {
+        if self.height == 0 {
+            return self.root;
+        }
+        let finger = self.node(self.finger.load(Relaxed));
+        let index = finger.child_index(key);
+        // Beyond its first or last key, another node may begin.
+        if self.height == 1 || (1..finger.len()).contains(&index) {
+            return finger.child(index);
+        }
+        let parent = self.descend(key, 1);
+        self.finger.store(parent, Relaxed);
+        self.node(parent).child(self.node(parent).child_index(key))
     }
 
     /// The node that `key` belongs in, at `level` above the leaves.
@@ -171,14 +199,14 @@ impl Tree {
         self.bytes -= node.bytes.capacity();
         node.insert(index, key, number);
         self.bytes += node.bytes.capacity();
-        if node.len == FANOUT {
+        if node.len() == FANOUT {
             self.split(id, level);
         }
     }
 
     fn split(&mut self, id: NodeId, level: usize) {
         let (full, right_id) = (self.node(id), self.nodes.len() as NodeId);
-        let (middle, separator) = (FANOUT / 2, full.key(FANOUT / 2).to_vec());
+        let (middle, separator) = (FANOUT / 2, Key::from_slice(full.key(FANOUT / 2)));
         let mut left = Node { before: full.before, ..full.part(0..middle) };
         let right = if level == 0 {
             left.after = Some(right_id);
@@ -198,6 +226,9 @@ impl Tree {
         if level == self.height {
             self.nodes.push(Box::new(Node { before: Some(id), ..Node::default() }));
             (self.root, self.height) = (right_id + 1, level + 1);
+            if level == 0 {
+                self.finger.store(self.root, Relaxed);
+            }
         }
         let parent = self.descend(&separator, level + 1);
         self.insert(parent, level + 1, self.node(parent).rank(&separator), &separator, right_id);
@@ -205,12 +236,16 @@ impl Tree {
 }
 
 impl Node {
+    fn len(&self) -> usize {
+        self.heads.len()
+    }
+
     fn key(&self, index: usize) -> &[u8] {
         &self.bytes[self.slots[index].start as usize..self.slots[index].end as usize]
     }
 
     fn search(&self, key: &[u8]) -> Result<usize, usize> {
-        heads::search(&self.prefix, &self.heads[..self.len], |at| self.key(at), key)
+        self.heads.search(&self.prefix, |at| self.key(at), key)
     }
 
     /// Which child `key` belongs under, counting `before` as the first.
@@ -231,29 +266,29 @@ impl Node {
     }
 
     fn insert(&mut self, index: usize, key: &[u8], number: u32) {
-        if self.len == 0 {
+        if self.len() == 0 {
             self.prefix = Key::from_slice(key);
-        } else if index == 0 || index == self.len {
+        } else if index == 0 || index == self.len() {
             self.share(heads::shared(&self.prefix, key));
         }
-        self.heads.copy_within(index..self.len, index + 1);
-        self.slots.copy_within(index..self.len, index + 1);
+        let len = self.len();
+        self.slots.copy_within(index..len, index + 1);
         self.set(index, key, number);
     }
 
+    /// The slot at `index` must be free.
     fn set(&mut self, index: usize, key: &[u8], number: u32) {
         let start = self.bytes.len() as u32;
         self.bytes.extend_from_slice(key);
-        self.heads[index] = heads::head(key, self.prefix.len());
+        self.heads.insert(index, heads::head(key, self.prefix.len()));
         self.slots[index] = Slot { start, end: self.bytes.len() as u32, number };
-        self.len += 1;
     }
 
     /// Shortens the prefix, if it is longer than `shared`.
     fn share(&mut self, shared: usize) {
         if shared < self.prefix.len() {
             self.prefix.truncate(shared);
-            (0..self.len).for_each(|at| self.heads[at] = heads::head(self.key(at), shared));
+            self.heads = (0..self.len()).map(|at| heads::head(self.key(at), shared)).collect();
         }
     }
 
@@ -263,7 +298,7 @@ impl Node {
         let bytes: usize = indexes.clone().map(|index| self.key(index).len()).sum();
         let prefix = Key::from_slice(&self.key(indexes.start)[..shared]);
         let mut part = Self { prefix, bytes: Vec::with_capacity(bytes * 9 / 4), ..Self::default() };
-        indexes.for_each(|index| part.set(part.len, self.key(index), self.slots[index].number));
+        indexes.for_each(|index| part.set(part.len(), self.key(index), self.slots[index].number));
         part
     }
 }
@@ -274,7 +309,7 @@ impl<'a> Iterator for Keys<'a> {
     fn next(&mut self) -> Option<Self::Item> {
         let index = match self.direction {
             Direction::Forward => {
-                if self.index == self.leaf.len {
+                if self.index == self.leaf.len() {
                     (self.leaf, self.index) = (self.tree.node(self.leaf.after?), 0);
                 }
                 self.index += 1;
@@ -283,7 +318,7 @@ impl<'a> Iterator for Keys<'a> {
             Direction::Reverse => {
                 if self.index == 0 {
                     self.leaf = self.tree.node(self.leaf.before?);
-                    self.index = self.leaf.len;
+                    self.index = self.leaf.len();
                 }
                 self.index -= 1;
                 Some(self.index).filter(|index| self.leaf.key(*index) >= self.bound)
