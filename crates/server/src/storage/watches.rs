@@ -57,7 +57,13 @@ pub struct Reservation {
 impl Watches {
     pub fn on_write(&self, key: &[u8]) {
         let Groups { present, absent, touched } = &mut *self.groups.borrow_mut();
-        touched.extend(present.remove(key).into_iter().chain(absent.remove(key)));
+        for armed in [present, absent] {
+            if !armed.is_empty()
+                && let Some(group) = armed.remove(key)
+            {
+                touched.push_back(group);
+            }
+        }
     }
 
     /// Marks the groups in a cleared range. Says whether it got to the end. If not, the same call

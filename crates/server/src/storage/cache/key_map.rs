@@ -157,7 +157,8 @@ impl<V> Group<V> {
         entries.shrink_to_fit();
         let ends = entries.first().zip(entries.last());
         let prefix = ends.map_or(&[][..], |((a, _), (b, _))| &a[..heads::shared(a, b)]);
-        let heads = entries.iter().map(|(key, _)| heads::head(key, prefix.len())).collect();
+        let mut heads = Heads::default();
+        entries.iter().for_each(|(key, _)| heads.insert(heads.len(), key, prefix.len(), 0));
         Self { prefix: Key::from_slice(prefix), heads, entries }
     }
 
@@ -171,15 +172,15 @@ impl<V> Group<V> {
     }
 
     fn insert(&mut self, index: usize, entry: (Key, V)) {
-        let head =
-            entry.0.starts_with(&self.prefix).then(|| heads::head(&entry.0, self.prefix.len()));
         if self.entries.len() == self.entries.capacity() {
             self.entries.reserve_exact(GROUP_ENTRIES_MAX / 4);
         }
         self.entries.insert(index, entry);
-        match head {
-            Some(head) => self.heads.insert(index, head),
-            None => *self = Self::new(std::mem::take(&mut self.entries)),
+        let (key, _) = &self.entries[index];
+        if key.starts_with(&self.prefix) {
+            self.heads.insert(index, key, self.prefix.len(), 0);
+        } else {
+            *self = Self::new(std::mem::take(&mut self.entries));
         }
     }
 

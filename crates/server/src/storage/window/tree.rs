@@ -16,16 +16,14 @@ use crate::storage::{
 
 const FANOUT: usize = if cfg!(test) { 4 } else { Heads::CAPACITY };
 const KEYS_SWEPT_IN_A_UNIT: usize = 4;
-const NODES_FREED_IN_A_STEP: usize = 128;
+const BLOCK_NODES: usize = if cfg!(test) { 2 } else { 64 };
 
 type NodeId = u32;
 
 pub struct Tree {
-    #[expect(
-        clippy::vec_box,
-        reason = "growing a vector of whole nodes would stall the event loop"
-    )]
-    nodes: Vec<Box<Node>>,
+    /// In blocks: growing one long vector would stall the event loop, and a box for each would cost
+    /// every search another cache miss.
+    nodes: Vec<Vec<Node>>,
     root: NodeId,
     /// The levels above the leaves.
     height: usize,
@@ -38,39 +36,40 @@ pub struct Tree {
 #[derive(Default)]
 #[repr(C)]
 struct Node {
+    prefix: Key,
+    heads: Heads,
     /// A sweep has had all the keys in or below it since their last update.
     is_swept: bool,
-    prefix: Key,
-    /// The keys, in the order of their arrival.
-    bytes: Vec<u8>,
     /// For a leaf, its neighbours. Above, `before` is the child below the first key.
     before: Option<NodeId>,
     after: Option<NodeId>,
-    heads: Heads,
-    slots: [Slot; FANOUT],
+    /// The keys, in the order of their arrival.
+    bytes: Vec<u8>,
+    places: [Place; FANOUT],
 }
 
+/// Of a key in its node's bytes.
 #[derive(Clone, Copy, Default)]
-struct Slot {
+struct Place {
     start: u32,
     end: u32,
-    number: u32,
 }
 
 /// The keys of a range with their numbers, in one direction.
 pub struct Keys<'a> {
     tree: &'a Tree,
     direction: Direction,
-    /// A place between two keys of a leaf.
     leaf: &'a Node,
-    index: usize,
+    /// The keys of the range in that leaf that have yet to come.
+    indexes: Range<usize>,
+    /// The far end of the range.
     bound: &'a [u8],
 }
 
 impl Default for Tree {
     fn default() -> Self {
         Self {
-            nodes: vec![Box::default()],
+            nodes: vec![vec![Node::default()]],
             root: 0,
             height: 0,
             bytes: 0,
@@ -87,7 +86,7 @@ impl Tree {
 
     pub fn get(&self, key: &[u8]) -> Option<u32> {
         let leaf = self.node(self.leaf_for(key));
-        leaf.search(key).ok().map(|index| leaf.slots[index].number)
+        leaf.search(key).ok().map(|index| leaf.heads.number(index))
     }
 
     /// Gives `key` the number that `next` makes of its present one.
@@ -97,12 +96,12 @@ impl Tree {
         if self.node(id).is_swept {
             for level in 0..=self.height {
                 let above = self.descend(key, level);
-                self.nodes[above as usize].is_swept = false;
+                self.node_mut(above).is_swept = false;
             }
         }
-        let leaf = &mut self.nodes[id as usize];
+        let leaf = self.node_mut(id);
         match leaf.search(key) {
-            Ok(index) => leaf.slots[index].number = next(Some(leaf.slots[index].number)),
+            Ok(index) => leaf.heads.set_number(index, next(Some(leaf.heads.number(index)))),
             Err(index) => self.insert(id, 0, index, key, next(None)),
         }
     }
@@ -128,13 +127,13 @@ impl Tree {
         work: &mut Work,
         next: &mut impl FnMut(u32) -> u32,
     ) -> bool {
-        let node = &mut self.nodes[id as usize];
+        let node = self.node_mut(id);
         if node.is_swept {
             return true;
         }
         if level == 0 {
             let (first, last) = (node.rank(range.start), node.rank(range.end));
-            node.slots[first..last].iter_mut().for_each(|slot| slot.number = next(slot.number));
+            (first..last).for_each(|at| node.heads.set_number(at, next(node.heads.number(at))));
             node.is_swept = last - first == node.len();
             work.spend(1 + (last - first) / KEYS_SWEPT_IN_A_UNIT);
             return !(node.is_swept && work.is_spent());
@@ -148,7 +147,7 @@ impl Tree {
             }
             is_swept &= self.node(child).is_swept;
         }
-        self.nodes[id as usize].is_swept = is_swept;
+        self.node_mut(id).is_swept = is_swept;
         true
     }
 
@@ -158,17 +157,34 @@ impl Tree {
             Direction::Reverse => (range.end, range.start),
         };
         let leaf = self.node(self.leaf_for(from));
-        Keys { tree: self, direction, leaf, index: leaf.rank(from), bound }
+        let indexes = match direction {
+            Direction::Forward => leaf.rank(from)..leaf.rank(bound),
+            Direction::Reverse => leaf.rank(bound)..leaf.rank(from),
+        };
+        Keys { tree: self, direction, leaf, indexes, bound }
     }
 
     /// Frees the tree in short steps.
     pub fn dismantle(self) -> impl Iterator<Item = ()> {
-        let mut nodes = self.nodes.into_iter();
-        std::iter::from_fn(move || nodes.nth(NODES_FREED_IN_A_STEP).map(drop))
+        self.nodes.into_iter().map(drop)
     }
 
     fn node(&self, id: NodeId) -> &Node {
-        &self.nodes[id as usize]
+        &self.nodes[id as usize / BLOCK_NODES][id as usize % BLOCK_NODES]
+    }
+
+    fn node_mut(&mut self, id: NodeId) -> &mut Node {
+        &mut self.nodes[id as usize / BLOCK_NODES][id as usize % BLOCK_NODES]
+    }
+
+    fn add_node(&mut self, node: Node) -> NodeId {
+        if self.nodes.last().is_some_and(|block| block.len() == BLOCK_NODES) {
+            self.nodes.push(Vec::with_capacity(BLOCK_NODES));
+        }
+        self.bytes += size_of::<Node>() + node.bytes.capacity();
+        let last = self.nodes.len() - 1;
+        self.nodes[last].push(node);
+        (last * BLOCK_NODES + self.nodes[last].len() - 1) as NodeId
     }
 
     fn leaf_for(&self, key: &[u8]) -> NodeId {
@@ -195,37 +211,35 @@ impl Tree {
     }
 
     fn insert(&mut self, id: NodeId, level: usize, index: usize, key: &[u8], number: u32) {
-        let node = &mut self.nodes[id as usize];
-        self.bytes -= node.bytes.capacity();
+        let node = self.node_mut(id);
+        let before = node.bytes.capacity();
         node.insert(index, key, number);
-        self.bytes += node.bytes.capacity();
-        if node.len() == FANOUT {
+        let (grown, is_full) = (node.bytes.capacity() - before, node.len() == FANOUT);
+        self.bytes += grown;
+        if is_full {
             self.split(id, level);
         }
     }
 
     fn split(&mut self, id: NodeId, level: usize) {
-        let (full, right_id) = (self.node(id), self.nodes.len() as NodeId);
+        let full = self.node(id);
         let (middle, separator) = (FANOUT / 2, Key::from_slice(full.key(FANOUT / 2)));
+        let (after, freed) = (full.after, full.bytes.capacity());
         let mut left = Node { before: full.before, ..full.part(0..middle) };
-        let right = if level == 0 {
-            left.after = Some(right_id);
-            Node { before: Some(id), after: full.after, ..full.part(middle..FANOUT) }
-        } else {
-            Node { before: Some(full.slots[middle].number), ..full.part(middle + 1..FANOUT) }
-        };
-        let freed = full.bytes.capacity();
-        self.bytes += size_of::<Node>() + left.bytes.capacity() + right.bytes.capacity();
-        self.bytes -= freed;
-        if let Some(next) = right.after {
-            self.nodes[next as usize].before = Some(right_id);
+        let right_id = self.add_node(match level {
+            0 => Node { before: Some(id), after, ..full.part(middle..FANOUT) },
+            _ => Node { before: Some(full.heads.number(middle)), ..full.part(middle + 1..FANOUT) },
+        });
+        left.after = (level == 0).then_some(right_id);
+        self.bytes = self.bytes + left.bytes.capacity() - freed;
+        *self.node_mut(id) = left;
+        if let Some(next) = after {
+            self.node_mut(next).before = Some(right_id);
         }
-        *self.nodes[id as usize] = left;
-        self.nodes.push(Box::new(right));
 
         if level == self.height {
-            self.nodes.push(Box::new(Node { before: Some(id), ..Node::default() }));
-            (self.root, self.height) = (right_id + 1, level + 1);
+            self.root = self.add_node(Node { before: Some(id), ..Node::default() });
+            self.height += 1;
             if level == 0 {
                 self.finger.store(self.root, Relaxed);
             }
@@ -241,7 +255,7 @@ impl Node {
     }
 
     fn key(&self, index: usize) -> &[u8] {
-        &self.bytes[self.slots[index].start as usize..self.slots[index].end as usize]
+        &self.bytes[self.places[index].start as usize..self.places[index].end as usize]
     }
 
     fn search(&self, key: &[u8]) -> Result<usize, usize> {
@@ -255,7 +269,7 @@ impl Node {
 
     fn child(&self, index: usize) -> NodeId {
         match index.checked_sub(1) {
-            Some(slot) => self.slots[slot].number,
+            Some(slot) => self.heads.number(slot),
             None => self.before.expect("it is above the leaves"),
         }
     }
@@ -272,23 +286,26 @@ impl Node {
             self.share(heads::shared(&self.prefix, key));
         }
         let len = self.len();
-        self.slots.copy_within(index..len, index + 1);
+        self.places.copy_within(index..len, index + 1);
         self.set(index, key, number);
     }
 
-    /// The slot at `index` must be free.
+    /// The place at `index` must be free.
     fn set(&mut self, index: usize, key: &[u8], number: u32) {
         let start = self.bytes.len() as u32;
         self.bytes.extend_from_slice(key);
-        self.heads.insert(index, heads::head(key, self.prefix.len()));
-        self.slots[index] = Slot { start, end: self.bytes.len() as u32, number };
+        self.heads.insert(index, key, self.prefix.len(), number);
+        self.places[index] = Place { start, end: self.bytes.len() as u32 };
     }
 
     /// Shortens the prefix, if it is longer than `shared`.
     fn share(&mut self, shared: usize) {
         if shared < self.prefix.len() {
             self.prefix.truncate(shared);
-            self.heads = (0..self.len()).map(|at| heads::head(self.key(at), shared)).collect();
+            let mut heads = Heads::default();
+            (0..self.len())
+                .for_each(|at| heads.insert(at, self.key(at), shared, self.heads.number(at)));
+            self.heads = heads;
         }
     }
 
@@ -298,7 +315,7 @@ impl Node {
         let bytes: usize = indexes.clone().map(|index| self.key(index).len()).sum();
         let prefix = Key::from_slice(&self.key(indexes.start)[..shared]);
         let mut part = Self { prefix, bytes: Vec::with_capacity(bytes * 9 / 4), ..Self::default() };
-        indexes.for_each(|index| part.set(part.len(), self.key(index), self.slots[index].number));
+        indexes.for_each(|index| part.set(part.len(), self.key(index), self.heads.number(index)));
         part
     }
 }
@@ -309,22 +326,21 @@ impl<'a> Iterator for Keys<'a> {
     fn next(&mut self) -> Option<Self::Item> {
         let index = match self.direction {
             Direction::Forward => {
-                if self.index == self.leaf.len() {
-                    (self.leaf, self.index) = (self.tree.node(self.leaf.after?), 0);
+                if self.indexes.is_empty() && self.indexes.end == self.leaf.len() {
+                    self.leaf = self.tree.node(self.leaf.after?);
+                    self.indexes = 0..self.leaf.rank(self.bound);
                 }
-                self.index += 1;
-                Some(self.index - 1).filter(|index| self.leaf.key(*index) < self.bound)
+                self.indexes.next()
             }
             Direction::Reverse => {
-                if self.index == 0 {
+                if self.indexes.is_empty() && self.indexes.start == 0 {
                     self.leaf = self.tree.node(self.leaf.before?);
-                    self.index = self.leaf.len();
+                    self.indexes = self.leaf.rank(self.bound)..self.leaf.len();
                 }
-                self.index -= 1;
-                Some(self.index).filter(|index| self.leaf.key(*index) >= self.bound)
+                self.indexes.next_back()
             }
         }?;
-        Some((self.leaf.key(index), self.leaf.slots[index].number))
+        Some((self.leaf.key(index), self.leaf.heads.number(index)))
     }
 }
 
