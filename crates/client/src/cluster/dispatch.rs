@@ -98,7 +98,7 @@ impl<'a, R: Request> Lane<'a, R> {
                 self.retry(read, None);
                 continue;
             };
-            let mut ranked = worst_first(&team.servers, locations.home(&team), now);
+            let mut ranked = worst_first(&team.servers, locations.home(&team, position), now);
             let (_, best) = ranked.pop().expect("a team has a server");
             let flight = Flight::send(&team.servers, best, &*read.request.within(&team.range), now);
             let hedge = ranked.last().map(|(next, _)| {

@@ -9,13 +9,13 @@ use std::{
     ops::Bound,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
 
 use ledgerline_protocol::{
-    Address, Key, KeyRange, SYSTEM_BEGIN, Value, View, Zone, codec, shard_map::Shard,
+    Address, Key, KeyRange, SYSTEM_BEGIN, Value, View, Zone, shard_map::Shard,
 };
 use ledgerline_rpc::Rpc;
 use ledgerline_runtime::{Instant, Runtime, Signal, probe};
@@ -31,6 +31,9 @@ const WANTED_MAX: usize = 1024;
 /// How often a shard that is still readable is looked up for one failing replica, and how often
 /// a cluster with no map is checked for one.
 const RECHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// A split that moves nothing makes no read fail. But clients agree on homes only if they know the
+/// same shards, so each looks a shard up again after so many reads.
+const RECHECK_READS: usize = 4096;
 
 /// A shard, and the storage servers that own it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -43,8 +46,11 @@ pub struct Location {
 pub(super) struct Team {
     pub range: KeyRange,
     pub servers: Vec<Arc<Server>>,
-    /// The index of the server that all clients prefer for this range, if data is beyond memory.
-    home: Option<usize>,
+    /// The servers' indexes, in an order on which all clients agree.
+    homes: Vec<usize>,
+    /// The length of the prefix that all keys of the range share.
+    shared: usize,
+    reads: AtomicUsize,
     /// When the map last said so, or was last asked.
     checked: Mutex<Instant>,
 }
@@ -190,7 +196,7 @@ impl Locations {
         probe("client: followed a shard that had moved");
     }
 
-    /// For a team with a member that fails, and so may have been replaced.
+    /// For a team that may be out of date, though it can still be read.
     pub(super) fn recheck(&self, position: Position<'_>, team: &Team) {
         let now = self.runtime().now();
         let mut checked = team.checked.lock();
@@ -209,9 +215,20 @@ impl Locations {
         }
     }
 
-    /// While everything is cached anyway, it is better for requests to travel together.
-    pub(super) fn home(&self, team: &Team) -> Option<usize> {
-        team.home.filter(|_| self.uses_homes.load(Relaxed))
+    /// The index of the server that all clients prefer for `position`, if data is beyond memory. While
+    /// everything is cached anyway, it is better for requests to travel together.
+    ///
+    /// The servers take turns by the first byte in which the range's keys differ. One home for each
+    /// shard would give some servers three times the reads of others, unless there are thousands.
+    pub(super) fn home(&self, team: &Team, position: Position<'_>) -> Option<usize> {
+        if !self.uses_homes.load(Relaxed) {
+            return None;
+        }
+        if (team.reads.fetch_add(1, Relaxed) + 1).is_multiple_of(RECHECK_READS) {
+            self.recheck(position, team);
+        }
+        let stripe = position.key().get(team.shared).copied().map_or(0, usize::from);
+        Some(team.homes[stripe % team.homes.len()])
     }
 
     pub(super) fn adopt(&self, view: &View) {
@@ -267,11 +284,11 @@ impl Locations {
         // Ties go to the first, and all clients must not start with the same one.
         let first = self.runtime().random_below(servers.len());
         servers.rotate_left(first);
-        let salt = codec::checksum(&range.begin);
-        let rank =
-            |server: &Server| codec::salted_checksum(salt, &codec::encode(server.peer.address()));
-        let home = (0..servers.len()).max_by_key(|index| rank(&servers[*index]));
-        Team { range, servers, home, checked: Mutex::new(self.runtime().now()) }
+        let mut homes = Vec::from_iter(0..servers.len());
+        homes.sort_by_key(|index| servers[*index].peer.address());
+        let shared = range.begin.iter().zip(&range.end).take_while(|(a, b)| a == b).count();
+        let checked = Mutex::new(self.runtime().now());
+        Team { range, servers, homes, shared, reads: AtomicUsize::new(0), checked }
     }
 
     /// Waits until some key is wanted. A cluster with no map is checked for one now and then.

@@ -194,7 +194,11 @@ impl Storage {
                 Some((team, miss)) => (team, Some(miss)),
                 None => (self.locations.locate(position).await?, None),
             };
-            let home = if prefer == Prefer::First { Some(0) } else { self.locations.home(&team) };
+            let home = if prefer == Prefer::First {
+                Some(0)
+            } else {
+                self.locations.home(&team, position)
+            };
             let in_flight = self.queue().begin_read();
             let (servers, part) = (&team.servers, request.within(&team.range));
             let outcome =

@@ -133,3 +133,18 @@ async fn a_watch_outlasts_moves_and_failures_and_fires_only_on_a_change() {
     let (fired, took) = timed(watch).await;
     assert!(fired.unwrap().is_ok() && took < millis(5));
 }
+
+#[tokio::test(start_paused = true)]
+async fn beyond_memory_a_shard_has_several_homes_even_for_a_client_that_missed_its_split() {
+    let (cluster, db) = stage([]);
+    cluster.world.update(|world| world.is_beyond_memory = true);
+    cluster.place(&[(b"", [0, 1, 2])]);
+    counter(&db).await;
+    cluster.place(&[(b"", [0, 1, 2]), (b"user0", [0, 1, 2]), (b"user9", [0, 1, 2])]);
+    let mut reads = [0; 3];
+    for round in 0..6000 {
+        db.run(|tx| tx.get(format!("user{}/name", round % 9))).await.unwrap();
+        reads[last_to_get::<storage::Get>(&cluster)] += usize::from(round >= 5100);
+    }
+    assert!(reads.iter().all(|count| (250..350).contains(count)), "{reads:?}");
+}
