@@ -6,16 +6,22 @@
 //! commits are in doubt. A wrong verdict costs those a retry, and ends with the first sign of life.
 //! It also doubles the timeout: otherwise, where all machines are slow, no request would finish.
 //!
+//! A proxy that is overloaded holds back the requests of all its clients. If thousands of them then
+//! pinged it every few milliseconds, it would have time for nothing else. So pings back off.
+//!
 //! Relays, and resolvers that are asked for turns, are watched in the same way.
 
 use std::time::Duration;
 
 use futures::future::join_all;
-use ledgerline_runtime::{Runtime, probe, race};
+use ledgerline_runtime::{probe, race};
 
 use super::{pipeline::Pipeline, server::Server};
 
-const SILENCE_BEFORE_PING: Duration = Duration::from_millis(20);
+/// The silence before a ping doubles with each ping that is answered, and shrinks again by an eighth
+/// whenever none is needed.
+const SILENCE_MIN: Duration = Duration::from_millis(20);
+const SILENCE_MAX: Duration = Duration::from_millis(250);
 /// A ping may take this long, and a few of the server's usual latencies.
 const PING_TIMEOUT: Duration = Duration::from_millis(40);
 const PING_LATENCIES: u32 = 4;
@@ -36,12 +42,22 @@ pub(super) async fn watch_links(pipeline: &Pipeline) {
 async fn watch_link(pipeline: &Pipeline, server: &Server) {
     let runtime = pipeline.runtime();
     let (mut time_limit, mut last_verdict) = (PING_TIMEOUT, runtime.now());
+    let mut silence = SILENCE_MIN;
     loop {
         server.in_use().await;
         if runtime.now() - last_verdict > WRONG_VERDICT_LASTS {
             time_limit = PING_TIMEOUT;
         }
-        if is_heard(runtime, server, time_limit).await {
+        let before = server.peer.signs_of_life();
+        runtime.sleep(silence).await;
+        if server.peer.signs_of_life() != before {
+            silence = SILENCE_MIN.max(silence - silence / 8);
+            continue;
+        }
+        let latency = server.rank(runtime.now()).latency;
+        _ = runtime.patiently(time_limit + latency * PING_LATENCIES, server.peer.ping()).await;
+        if server.peer.signs_of_life() != before {
+            silence = SILENCE_MAX.min(silence * 2);
             continue;
         }
         probe("client: was cut off from a part of the pipeline");
@@ -57,15 +73,4 @@ async fn watch_link(pipeline: &Pipeline, server: &Server) {
         server.set_cut_off(false);
         pipeline.reroute();
     }
-}
-
-async fn is_heard(runtime: &Runtime, server: &Server, time_limit: Duration) -> bool {
-    let peer = &server.peer;
-    let before = peer.signs_of_life();
-    runtime.sleep(SILENCE_BEFORE_PING).await;
-    if peer.signs_of_life() == before {
-        let time_limit = time_limit + server.rank(runtime.now()).latency * PING_LATENCIES;
-        _ = runtime.patiently(time_limit, peer.ping()).await;
-    }
-    peer.signs_of_life() != before
 }

@@ -8,7 +8,7 @@ use ledgerline_protocol::messages::{
 };
 use tokio::time::sleep;
 
-use crate::fake_cluster::{Health, Mishap};
+use crate::fake_cluster::{Health, Mishap, address};
 use crate::helpers::{counter, increment, last_to_get, millis, stage, timed};
 
 #[tokio::test(start_paused = true)]
@@ -65,6 +65,18 @@ async fn a_client_that_is_cut_off_from_its_proxies_goes_round_and_comes_back() {
         assert!(proxies.contains(&last_to_get::<Commit>(&cluster)));
         assert_eq!(counter(&db).await, 103, "the commit that was held up must not land late");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_proxy_that_keeps_a_request_waiting_is_pinged_only_a_few_times_a_second() {
+    let (cluster, db) = stage([Mishap::Silence]);
+    let mut committing = increment(&db).boxed();
+    assert!(tokio::time::timeout(millis(1000), &mut committing).await.is_err());
+    let proxy = db.rpc().peer(&address(last_to_get::<Commit>(&cluster)));
+    let before = proxy.signs_of_life();
+    assert!(tokio::time::timeout(millis(2000), &mut committing).await.is_err());
+    let pongs = proxy.signs_of_life() - before;
+    assert!((4..=12).contains(&pongs), "{pongs}");
 }
 
 #[tokio::test(start_paused = true)]

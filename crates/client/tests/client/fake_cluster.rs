@@ -346,7 +346,7 @@ pub fn apply(data: &mut Data, Mutation { kind, key, operand }: Mutation<'_>, sta
     };
 }
 
-fn address(node: usize) -> Address {
+pub fn address(node: usize) -> Address {
     Address::new(node.to_string())
 }
 
