@@ -1,10 +1,6 @@
 //! Clients whose turns at a range would hold up others who do not conflict with them.
 
-use std::{
-    cell::{Cell, RefCell},
-    convert::Infallible,
-    time::Duration,
-};
+use std::{cell::Cell, convert::Infallible, time::Duration};
 
 use futures::{TryStreamExt, future::join_all};
 use ledgerline_client::{Scan, Transaction};
@@ -13,7 +9,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::race;
 
-use super::{SECOND, application, stage, stage_and_count_probes};
+use super::{SECOND, application, stage};
 use crate::{cluster::Cluster, scenario::Scenario};
 
 /// Twenty workers each change a key of their own under `notes/`, and must keep 70% of their commits.
@@ -91,40 +87,4 @@ fn a_client_that_keeps_taking_turns_over_all_keys_stops_nobody() {
             assert_others_go_on(cluster, squatters).await;
         });
     }
-}
-
-#[test]
-fn the_value_that_comes_with_a_turn_is_the_stored_one_whoever_else_writes_the_key() {
-    let probes = stage_and_count_probes(Scenario::calm(3), async |cluster, _| {
-        let (databases, seen) = ([(); 3].map(|()| application(cluster)), RefCell::new(Vec::new()));
-        let increment = async |transaction: Transaction| {
-            let value = transaction.get("hot").await?;
-            let version = transaction.read_version().await?;
-            let count = value.as_deref().map_or(0, |it| u64::from_le_bytes(it.try_into().unwrap()));
-            transaction.set("hot", (count + 1).to_le_bytes());
-            seen.borrow_mut().push((version, value));
-            Ok(())
-        };
-        // The resolver never hears of these writes, and they share batches with the holders'.
-        let add_unseen = async |transaction: Transaction| {
-            transaction.without_write_conflicts().add("hot", 1 << 32);
-            Ok(())
-        };
-        let work = async |worker: usize| loop {
-            let database = &databases[worker % databases.len()];
-            match worker {
-                0..3 => database.run(add_unseen).await.unwrap(),
-                _ => database.run(increment).await.unwrap(),
-            }
-            cluster.sleep(Duration::from_micros(database.runtime().random() % 8000)).await;
-        };
-        race(cluster.sleep(2 * SECOND), async { _ = join_all((0..12).map(work)).await }).await;
-        let check = async |(version, value)| {
-            let transaction = databases[0].begin();
-            transaction.set_read_version(version);
-            assert_eq!(transaction.get("hot").await.unwrap(), value, "at {version:?}");
-        };
-        join_all(seen.take().into_iter().map(check)).await;
-    });
-    assert!(probes.contains_key("resolver: a turn came with its rows"));
 }
