@@ -1,6 +1,6 @@
 # Hot ranges
 
-**As it stands:** a transaction that loses a conflict waits in a line at the resolver, and gets a committed version when its turn comes, with the key's value if the last holder set it ([below](#the-value-comes-with-the-turn)). A client whose turns are slow,
+**As it stands:** a transaction that loses a conflict waits in a line at the resolver, and gets a committed version when its turn comes. Sending the key's value with it was [built, and removed](#sending-the-value-with-the-turn). A client whose turns are slow,
 come to nothing or hold up bystanders gets at most a sixth of the time ([below](#a-slow-or-hostile-holder)). Early and rushed turns are gone ([batching](batching.md)).
 
 ## The problem
@@ -173,7 +173,7 @@ What is left: the penalty falls on all of a process's transactions, since they s
 One round is four round trips and a sync: the turn to the client, its read, and a commit as far as the third log's answer. To do 250 a second it would have to be three. The turn could carry
 the key's new value, and so save the read. But that helps only a transaction that reads nothing else, and we did not build it.
 
-## The value comes with the turn
+## Sending the value with the turn
 
 With the front of the pipeline on three nodes, a turn was eight one-way hops and a sync, and took 6.3 ms: the turn to the client, a read there and back, the commit to a proxy,
 the payload to the logs, their word to the sequencer, its decision, and their answer. With proxy and sequencer on one node it is six. The read is two of them, and the only ones that are not part of a commit.
@@ -185,26 +185,24 @@ the payload to the logs, their word to the sequencer, its decision, and their an
 | The next holder reads the last one's writes before they are durable | 4 and the sync | An application could see a state that never was |
 | The client reads an older version ahead of time, and the rest from the logs | 2 | It works for scans too, but each client would need a cursor |
 | The resolver keeps the value, and knows from conflict ranges that it still holds | 2 | Wrong: a write need not have a conflict range, and another resolver may abort the writer |
-| **Proxy and sequencer vouch for the value at the version of its batch** | 2 | chosen |
+| **Proxy and sequencer vouch for the value at the version of its batch** | 2 | built in 7f20b4e, and removed again |
 
 The proxy notes the values that a payload's last holder sets, unless a later mutation in the payload may touch their keys. The sequencer keeps them if that payload is its batch's last and
 the holder was not aborted, and sends them with the watermark. So each is a plain fact: *at this committed version, this key has this value.* The resolver only chooses
-which fact to pass on, and the client forgets it if it reads at any other version (`server/src/known_rows.rs`).
+which fact to pass on, and the client forgets it if it reads at any other version.
 
-| rule | model check (`known_rows`) | mutant |
+That took four new safety rules, which had a model check, mutants (dd3b84f) and a story (9c08c93). The simulator gave rows with turns in 86 of 400 seeds, and found no wrong read.
+
+`ledgerline-bench hot`, 16 nodes, 1 ms, through the C API, one short run each:
+
+| hot commits a second (target 250) | 512 clients | beside 25,000 others a second |
 |---|---|---|
-| The holder was not aborted | `AbortedHolderCounts` | `turn-row-aborted` |
-| No later transaction of its payload may touch the key | `IgnoresLaterTransactions` | `turn-row-overwritten` |
-| No payload follows it in the batch | `IgnoresLaterPayloads` | `turn-row-not-last-payload` |
-| The rows hold at that version only | a unit test | `turn-row-later-version` |
+| three nodes in front | 159 | |
+| one node in front, and a holder's commit waits for its round like any other | 190 | 184 |
+| **one node in front** | **216** | **203** |
+| and the value in the turn | 303 | 266 |
 
-It helps a transaction that sets every key that it reads, up to four. One that scans, or reads other keys too, still goes to storage, and for those the proxy sends nothing.
+With the value, each took 2.00 attempts, and in the open loop the others kept all their throughput at 0.83 times their calm p99.
 
-`ledgerline-bench hot`, 16 nodes, 1 ms, a real disk, through the C API, one run of 4 s on half the cores:
-
-| hot commits a second | 512 clients | beside 25,000 others a second |
-|---|---|---|
-| three nodes in front, and a read from storage | 159 | |
-| one node in front, and the value in the turn | 303 | 266 |
-
-Each took 2.00 attempts. In the open loop the others kept all their throughput, at 0.83 times their calm p99.
+**We removed it, and so miss the target by a seventh.** It served only a transaction that sets every key that it reads: one that scans, or reads anything else, waits for storage as before.
+For that it was a second way for a value to reach an application, past the one rule by which storage makes every read right, and it ran through four roles. Urgent rounds for turns stay, since doing without them saved no CPU.

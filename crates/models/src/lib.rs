@@ -19,7 +19,6 @@
 
 mod fence;
 mod generation;
-mod known_rows;
 mod register;
 mod subscription;
 

@@ -16,7 +16,6 @@ pub mod fuzzing;
 mod halt;
 mod health;
 mod host;
-mod known_rows;
 mod log;
 mod lost;
 pub mod memory;
@@ -38,9 +37,6 @@ pub use settings::Settings;
 /// The decisions that are plain functions, which `ledgerline-models` drives through every history.
 #[doc(hidden)]
 pub mod modelled {
-    pub mod known_rows {
-        pub use crate::known_rows::{Member, of_batch, of_payload};
-    }
     pub use crate::{
         controller::{ending, votes},
         coordinator::acceptor,

@@ -15,7 +15,7 @@ use futures::{
     stream::FuturesUnordered,
 };
 use ledgerline_protocol::{
-    Value, Version,
+    Version,
     messages::proxy::{GetReadVersion, Priority},
 };
 use ledgerline_runtime::{Pacer, Runtime, Signal, probe, race};
@@ -42,7 +42,7 @@ const HEDGE: Duration = Duration::from_millis(20);
 pub(crate) enum ReadVersion {
     Given(Version),
     Asked(Arc<Answer>),
-    InTurn(Shared<BoxFuture<'static, (Outcome, Option<Arc<Turn>>)>>),
+    InTurn(Shared<BoxFuture<'static, (Outcome, Option<Turn>)>>),
 }
 
 impl ReadVersion {
@@ -73,13 +73,6 @@ impl ReadVersion {
             Self::Asked(round) if let Some(Ok(version)) = round.peek() => Self::Given(*version),
             _ => self.clone(),
         }
-    }
-
-    /// The value of `key`, if it came with a turn.
-    pub(super) fn known_value(&self, key: &[u8]) -> Option<Value> {
-        let Self::InTurn(called) = self else { return None };
-        let rows = &called.peek()?.1.as_ref()?.snapshot.rows;
-        rows.iter().find(|(known, _)| known == key).map(|(_, value)| value.clone())
     }
 
     pub fn holds_turn(&self) -> bool {
@@ -128,15 +121,9 @@ impl ReadVersions {
                 Ok(ordinary) => ordinary,
                 refused => return (refused, None),
             };
-            match this
-                .runtime()
-                .timeout(turn_wait.wait_max, await_turn(&this.pipeline, &turn_wait))
-                .await
-            {
-                Ok(Some(mut turn)) => {
-                    turn.snapshot.advance_to(ordinary);
-                    (Ok(turn.snapshot.version), Some(turn.into()))
-                }
+            let turn = await_turn(&this.pipeline, &turn_wait);
+            match this.runtime().timeout(turn_wait.wait_max, turn).await {
+                Ok(Some((version, turn))) => (Ok(ordinary.max(version)), Some(turn)),
                 _ => {
                     probe("client: went without a turn");
                     (this.ask_again(priority).outcome().await, None)

@@ -92,23 +92,9 @@ impl Storage {
         version: &ReadVersion,
         key: Key,
     ) -> impl Future<Output = Result<(Key, Option<Value>)>> + Unpin + use<> {
-        let submit = |this: &Self, version: &_, key| {
-            this.submit(version, |reads, version, reply| {
-                reads.gets.push(Read { request: Get { version, key }, reply });
-            })
-        };
-        if !matches!(version, ReadVersion::InTurn(_)) {
-            return Either::Left(submit(self, version, key));
-        }
-        let (this, version) = (self.clone(), version.clone());
-        let in_turn = async move {
-            version.clone().get().await?;
-            match version.known_value(&key) {
-                Some(value) => Ok((key, Some(value))),
-                None => submit(&this, &version, key).await,
-            }
-        };
-        Either::Right(in_turn.boxed())
+        self.submit(version, |reads, version, reply| {
+            reads.gets.push(Read { request: Get { version, key }, reply });
+        })
     }
 
     /// Likewise, one request's worth of `range`, which must not be empty. It ends at a shard's

@@ -7,20 +7,17 @@
 //! The ordinary one comes first. Under overload it can take a second, for which a transaction that
 //! already had its turn would hold up the whole line.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use futures::FutureExt;
-use ledgerline_protocol::messages::resolver::{AwaitTurn, Snapshot};
+use ledgerline_protocol::{Version, messages::resolver::AwaitTurn};
 use ledgerline_rpc::Replies;
 use ledgerline_runtime::race;
 
 use super::{pipeline::Pipeline, server::InFlight};
 
-pub(crate) struct Turn {
-    pub snapshot: Snapshot,
-    /// Keeps the turn for as long as the attempt has its read version.
-    _stream: Replies<Snapshot>,
-}
+/// The resolver's stream, which keeps the turn for as long as the attempt has its read version.
+pub(crate) type Turn = Arc<Replies<Version>>;
 
 /// What a transaction that has lost a conflict should wait for.
 #[derive(Clone)]
@@ -32,7 +29,10 @@ pub(crate) struct TurnWait {
 }
 
 /// `None`, after the back-off, if the resolver has no place in line.
-pub(super) async fn await_turn(pipeline: &Pipeline, turn_wait: &TurnWait) -> Option<Turn> {
+pub(super) async fn await_turn(
+    pipeline: &Pipeline,
+    turn_wait: &TurnWait,
+) -> Option<(Version, Turn)> {
     let proxies = pipeline.proxies().await.ok()?;
     let resolver = proxies.resolver_for(&turn_wait.request.ranges[0].begin)?;
     if resolver.is_cut_off() {
@@ -51,5 +51,5 @@ pub(super) async fn await_turn(pipeline: &Pipeline, turn_wait: &TurnWait) -> Opt
         turn
     };
     let lost = pipeline.server_lost(proxies.ordinal, resolver).map(|()| None);
-    Some(Turn { snapshot: race(called, lost).await?, _stream: stream })
+    Some((race(called, lost).await?, Arc::new(stream)))
 }

@@ -99,11 +99,11 @@ requests! {
 
     40 Node     Call   sequencer::Order => Result<sequencer::Ordered, sequencer::Dropped>;
     42 Node     Call   sequencer::GetWatermark => crate::BatchId;
-    43 Node     Stream sequencer::FollowWatermark => sequencer::Watermark;
+    43 Node     Stream sequencer::FollowWatermark => crate::BatchId;
     49 Operator Call   sequencer::AdvanceVersion => ();
 
     50 Node     Call   resolver::CheckBatch => Vec<(u16, proxy::Abort)>;
-    51 Client   Stream resolver::AwaitTurn => resolver::Snapshot;
+    51 Client   Stream resolver::AwaitTurn => crate::Version;
 
     57 Node     Notice log::Stage => ();
     58 Node     Stream log::FollowStaged => Vec<log::PayloadId>;

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{BatchId, ConflictRanges, GenerationId, Key, KeyRange, PrefixedRanges, Value, Version};
+use crate::{BatchId, ConflictRanges, GenerationId, KeyRange, PrefixedRanges, Version};
 
 /// Every resolver gets every batch, in any order, and checks them in number order. It answers with
 /// the transactions that must abort, by the index in their versionstamps.
@@ -55,36 +55,6 @@ pub struct AwaitTurn {
     pub lost_with: Version,
 }
 
-/// A committed version, and some of the rows that a read at exactly that version finds.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Snapshot {
-    pub version: Version,
-    pub rows: Vec<(Key, Value)>,
-}
-
-impl Snapshot {
-    /// Moves on to `version`, if that is later. Nothing is known of the rows there.
-    pub fn advance_to(&mut self, version: Version) {
-        if version > self.version {
-            *self = Self { version, rows: Vec::new() };
-        }
-    }
-}
-
 impl AwaitTurn {
     pub const RANGES_MAX: usize = 64;
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_snapshots_rows_hold_only_at_its_own_version() {
-        let mut snapshot = Snapshot { version: Version(5), rows: vec![("k".into(), "v".into())] };
-        for (to, expected) in [(4, (5, 1)), (5, (5, 1)), (6, (6, 0))] {
-            snapshot.advance_to(Version(to));
-            assert_eq!((snapshot.version.0, snapshot.rows.len()), expected);
-        }
-    }
 }

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{log::PayloadId, proxy::Abort, resolver::Snapshot};
-use crate::{Address, BatchId, GenerationId, Key, Value, Version};
+use super::{log::PayloadId, proxy::Abort};
+use crate::{Address, BatchId, GenerationId, Version};
 
 /// Asks for a payload to be put in a batch, once three of its team's logs hold it. Sent once, and
 /// answered when the watermark has reached that batch.
@@ -19,7 +19,6 @@ pub struct Order {
     pub bytes: usize,
     /// Others wait in line for one of the payload's transactions.
     pub is_urgent: bool,
-    pub holder_writes: Option<HolderWrites>,
     /// The payload is part of a chunked commit. It comes first in its batch, which takes no second
     /// such payload.
     pub is_chunked: bool,
@@ -27,14 +26,6 @@ pub struct Order {
     pub deadline: Option<Version>,
     /// For each resolver, a [share](crate::share), which only that one opens.
     pub shares: Vec<Bytes>,
-}
-
-/// Rows that a turn's holder sets, and that nothing after it in its payload touches.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct HolderWrites {
-    /// The holder's, in the payload.
-    pub place: u16,
-    pub rows: Vec<(Key, Value)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -63,13 +54,6 @@ pub struct GetWatermark {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FollowWatermark {
     pub generation: GenerationId,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Watermark {
-    pub version: Version,
-    /// What the holders of turns wrote in the batches that it has just passed.
-    pub known: Vec<Snapshot>,
 }
 
 /// Gives the next batch at least this version. The jump survives a recovery only once that batch

@@ -20,7 +20,7 @@ use ledgerline_rpc::Peer;
 use ledgerline_runtime::{probe, provoke};
 
 use super::{Failed, Proxy, queue::Queue, refused, transaction::Transaction};
-use crate::{known_rows, memory::Share};
+use crate::memory::Share;
 
 /// The sequencer has better evidence of who holds a commit up, so it gets to complain first.
 const ORDER_TIMEOUTS: f32 = 6.0;
@@ -110,7 +110,6 @@ impl Proxy {
             transactions: transactions.len().try_into().expect("a payload is within its limit"),
             bytes,
             is_urgent: transactions.iter().any(|transaction| transaction.holds_turn),
-            holder_writes: known_rows::of_payload(transactions.iter().map(Transaction::as_member)),
             is_chunked,
             deadline,
             shares: shares.map(|checks| share::encode(&checks)).collect(),

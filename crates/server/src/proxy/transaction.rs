@@ -12,7 +12,7 @@ use ledgerline_protocol::{
 use ledgerline_rpc::Responder;
 use ledgerline_runtime::Instant;
 
-use crate::{host::Host, known_rows::Member};
+use crate::host::Host;
 
 /// What a transaction costs a queue or a batch beyond its own bytes.
 pub(super) const OVERHEAD_BYTES: usize = 256;
@@ -136,10 +136,6 @@ impl Transaction {
             }
             Asker::Proxy(sender) => _ = sender.send(outcome),
         }
-    }
-
-    pub fn as_member(&self) -> Member<'_> {
-        Member { holds_turn: self.holds_turn, reads: &self.reads, mutations: &self.mutations }
     }
 
     /// The transaction's part of a payload.

@@ -12,19 +12,18 @@
 //! A slow cluster has thousands of short lines. So a batch or a watermark wakes only those whom it
 //! concerns: otherwise the lines slow the resolver, which makes more conflicts and more lines.
 //!
-//! No promise rests on any of this. A turn gives only a committed version, perhaps with
-//! [rows](crate::known_rows) that the sequencer vouches for, and the holder is checked like anyone
-//! else. The client's `turns` has the rest.
+//! No promise rests on any of this. A turn gives only a committed version, and the holder is
+//! checked like anyone else. The client's `turns` has the rest.
 
 use std::{rc::Rc, time::Duration};
 
 use futures::channel::oneshot;
 use ledgerline_protocol::{
-    ConflictRange, KEYSPACE_END, Key, KeyRange, SYSTEM_BEGIN, Trust, Value, Version,
+    ConflictRange, KEYSPACE_END, KeyRange, SYSTEM_BEGIN, Trust, Version,
     limits::SYSTEM_KEY_BYTES_MAX,
     messages::{
-        resolver::{AwaitTurn, Footprint, Snapshot},
-        sequencer::{FollowWatermark, Watermark},
+        resolver::{AwaitTurn, Footprint},
+        sequencer::FollowWatermark,
     },
 };
 use ledgerline_rpc::Feed;
@@ -47,8 +46,6 @@ const COMMITS_AWAITED_MAX: usize = 3;
 #[derive(Default)]
 pub(super) struct Horizon {
     watermark: Option<Version>,
-    /// What came with it.
-    known: Vec<Snapshot>,
     /// With the least watermark that each will take.
     waiting: Vec<(Version, oneshot::Sender<Version>)>,
 }
@@ -80,7 +77,7 @@ impl Resolver {
         let version = feed.while_open(self.version_at_rest(ranges)).await.ok()??;
         // Once a range is written, this transaction has either won or is sure to lose.
         let (began, written) = (runtime.now(), place.next_write());
-        feed.send(&self.snapshot_for(ranges, version)).await.ok()?;
+        feed.send(&version).await.ok()?;
         probe("resolver: gave a turn");
 
         let length = last_took.saturating_mul(TURN_ATTEMPTS).clamp(TURN_BOUNDS.0, TURN_BOUNDS.1);
@@ -114,18 +111,6 @@ impl Resolver {
         Some(version)
     }
 
-    /// Rather than `at_rest`, an earlier version at which `ranges` are at rest too, and known.
-    fn snapshot_for(&self, ranges: &[KeyRange], at_rest: Version) -> Snapshot {
-        let is_wanted = |(key, _): &(Key, Value)| ranges.iter().any(|range| range.contains(key));
-        let known = self.horizon.read(|horizon| {
-            horizon.known.iter().rfind(|known| known.rows.iter().all(is_wanted)).cloned()
-        });
-        known
-            .filter(|known| self.checked_if_written_after(ranges, known.version).is_none())
-            .inspect(|_| probe("resolver: a turn came with its rows"))
-            .unwrap_or(Snapshot { version: at_rest, rows: Vec::new() })
-    }
-
     /// The version of the newest batch, if any of `ranges` has been written since `version`.
     fn checked_if_written_after(&self, ranges: &[KeyRange], version: Version) -> Option<Version> {
         let state = &mut *self.state.borrow_mut();
@@ -139,14 +124,14 @@ impl Resolver {
         let request = FollowWatermark { generation: self.generation };
         loop {
             self.horizon.wait_until(|horizon| !horizon.waiting.is_empty()).await;
-            let mut watermarks = self.sequencer.stream(&request);
-            while let Ok(Watermark { version, known: rows }) = watermarks.next().await
+            let mut batch_ids = self.sequencer.stream(&request);
+            while let Ok(batch_id) = batch_ids.next().await
                 && !self.lines.is_empty()
             {
-                self.horizon.update(|Horizon { watermark, known, waiting }| {
-                    (*watermark, *known) = (Some(version), rows);
-                    let reached = waiting.extract_if(.., |(least, _)| *least <= version);
-                    reached.for_each(|(_, waiter)| _ = waiter.send(version));
+                self.horizon.update(|Horizon { watermark, waiting }| {
+                    *watermark = Some(batch_id.version);
+                    let reached = waiting.extract_if(.., |(least, _)| *least <= batch_id.version);
+                    reached.for_each(|(_, waiter)| _ = waiter.send(batch_id.version));
                 });
             }
             self.horizon.set(Horizon::default());

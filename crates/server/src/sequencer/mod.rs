@@ -28,10 +28,7 @@ use ledgerline_protocol::{
     Address, BatchId, Generation, GenerationId, LogSet, Process, Version,
     messages::{
         log::{Advance, FollowStaged},
-        resolver::Snapshot,
-        sequencer::{
-            AdvanceVersion, Dropped, FollowWatermark, GetWatermark, Order, Ordered, Watermark,
-        },
+        sequencer::{AdvanceVersion, Dropped, FollowWatermark, GetWatermark, Order, Ordered},
     },
 };
 use ledgerline_rpc::{Feed, Peer, Responder};
@@ -66,8 +63,6 @@ pub struct Sequencer {
     /// The rounds above the watermark, oldest first.
     in_flight: Signal<VecDeque<InFlight>>,
     watermark: Signal<BatchId>,
-    /// From the batches that the watermark passed in its last step.
-    known: RefCell<Vec<Snapshot>>,
     /// The highest watermark that the logs have been sent.
     announced: Cell<BatchId>,
     /// The least version to give out, if an operator has asked for a leap.
@@ -88,8 +83,6 @@ struct InFlight {
 struct Answer {
     reply: Responder<Order>,
     ordered: Ordered,
-    /// The rows that a holder of a turn wrote in it.
-    known: Option<Snapshot>,
     durable_since: Instant,
 }
 
@@ -108,7 +101,6 @@ impl Sequencer {
             pending: Signal::new(pending.with_local_proxy(is_local)),
             in_flight: Signal::default(),
             watermark: Signal::new(logs.opening),
-            known: RefCell::default(),
             announced: logs.opening.into(),
             version_min: Cell::default(),
             laggards: Laggards::new(
@@ -159,10 +151,7 @@ impl Sequencer {
             loop {
                 let sent = this.announce_watermark();
                 let advanced = this.watermark.wait_until(|batch_id| *batch_id > sent);
-                let watermark =
-                    Watermark { version: sent.version, known: this.known.borrow().clone() };
-                if feed.send(&watermark).await.is_err() || feed.while_open(advanced).await.is_err()
-                {
+                if feed.send(&sent).await.is_err() || feed.while_open(advanced).await.is_err() {
                     return;
                 }
             }
@@ -240,10 +229,7 @@ impl Sequencer {
             self.announce_watermark();
         }
         let now = self.host.runtime.now();
-        let mut known = self.known.borrow_mut();
-        known.clear();
         for answer in committed.into_iter().flat_map(|round| round.answers).flatten() {
-            known.extend(answer.known);
             self.host.metrics.stages.watermark.record(now - answer.durable_since);
             assert!(answer.ordered.batch_id <= watermark, "acknowledged an uncommitted batch");
             answer.reply.send(&Ok(answer.ordered));

@@ -186,7 +186,6 @@ mod tests {
             transactions: 1,
             bytes: 100,
             is_urgent: false,
-            holder_writes: None,
             is_chunked,
             deadline: None,
             shares: Vec::new(),

@@ -13,7 +13,7 @@ use ledgerline_protocol::{
     messages::{
         log::{Append, Decision, LogError},
         proxy::Abort,
-        resolver::{CheckBatch, Snapshot},
+        resolver::CheckBatch,
         sequencer::{Dropped, Order, Ordered},
     },
 };
@@ -21,7 +21,6 @@ use ledgerline_rpc::Responder;
 use ledgerline_runtime::probe;
 
 use super::{Answer, Sequencer, pending};
-use crate::known_rows;
 
 /// How many failure timeouts a batch waits for its third log. A disk may take longer than a node.
 const LOG_TIMEOUTS: f32 = 2.0;
@@ -59,17 +58,12 @@ impl Sequencer {
         let decision = Decision { batch_id, payloads, aborted: aborts.keys().copied().collect() };
         self.host.timed(&stages.append, self.append(decision)).await;
 
-        let orders = requests.iter().map(|request| &request.order);
-        let known = known_rows::of_batch(orders.zip(first_indexes.iter().copied()), |index| {
-            aborts.contains_key(&index)
-        });
-        let mut known = known.map(|rows| Snapshot { version: batch_id.version, rows });
         let durable_since = self.host.runtime.now();
         let last_first = requests.into_iter().zip(first_indexes).rev();
         let answer = |(request, first_index): (Request, u16)| {
             let aborts = aborts.split_off(&first_index).into_iter().collect();
             let ordered = Ordered { batch_id, first_index, aborts };
-            Answer { reply: request.reply, ordered, known: known.take(), durable_since }
+            Answer { reply: request.reply, ordered, durable_since }
         };
         last_first.map(answer).collect()
     }
