@@ -24,7 +24,7 @@ fn cluster_state(story: &Story) -> Arc<ClusterState> {
     story.operator.database.view().get().unwrap().cluster_state.clone()
 }
 
-async fn declare_lost(cluster: &Cluster, story: &Story, machine: &Machine) {
+pub(super) async fn declare_lost(cluster: &Cluster, story: &Story, machine: &Machine) {
     let rpc = story.operator.database.rpc();
     admin::declare_lost(rpc, &cluster.file(), machine.name.clone()).await.unwrap();
 }
@@ -132,29 +132,6 @@ fn a_coordinator_with_a_hung_disk_is_not_replaced_by_its_neighbour_on_that_disk(
     }
 }
 
-#[test]
-fn status_does_not_advise_declaring_three_coordinators_lost() {
-    stage(Scenario::calm(5), async |cluster, story| {
-        let advice = async || {
-            cluster.sleep(5 * SECOND).await;
-            story.operator.with_status(|status| status.waiting_for.clone()).flatten().unwrap()
-        };
-        let machines = cluster.machines();
-        machines.iter().for_each(|machine| cluster.cut_power(machine));
-        machines[3..].iter().for_each(|machine| cluster.restore_power(machine));
-        let said = advice().await;
-        assert!(said.contains("At least 1 of those") && !said.contains("declare-lost"), "{said}");
-
-        cluster.restore_power(&machines[2]);
-        let said = advice().await;
-        assert!(said.contains("declare-lost"), "{said}");
-        for machine in &machines[..2] {
-            declare_lost(cluster, story, machine).await;
-        }
-        story.commit().await;
-    });
-}
-
 /// What the guide tells an operator to make use of.
 #[test]
 fn a_generation_outlives_three_coordinators() {
@@ -259,19 +236,5 @@ fn a_node_that_cannot_save_a_cluster_state_does_not_keep_those_who_tell_it_waiti
         cluster.sleep(SECOND).await;
         let told = story.operator.database.rpc().call(&node.address, &Learn(cluster_state(story)));
         assert!(told.await.is_err());
-    });
-}
-
-#[test]
-fn status_names_the_logs_even_if_none_answers() {
-    stage(Scenario::calm(5), async |cluster, story| {
-        let logs = [(); 3].map(|()| cluster.add_machine(&[NodeClass::Pipeline]));
-        cluster.sleep(5 * SECOND).await;
-        logs.iter().for_each(|machine| cluster.cut_power(machine));
-        cluster.sleep(10 * SECOND).await;
-        let said = story.operator.with_status(|status| status.waiting_for.clone());
-        let said = said.flatten().unwrap();
-        let is_named = |log: &Rc<Machine>| said.contains(&format!("(machine {})", log.name));
-        assert!(logs.iter().all(is_named), "{said}");
     });
 }

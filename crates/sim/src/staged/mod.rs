@@ -5,19 +5,25 @@
 //! - `throttling`: machines are starved of processor time for minutes.
 //! - `scale`: a cluster of up to a thousand nodes forms, works and loses a log.
 //! - `two_bad_machines`: the promise of progress, against anything that two machines can do.
-//! - `foundings`, `incidents`, `losses` and `progress`: many short ones, as tests.
+//! - The others: many short ones by subject, as tests.
 
 mod bad_blocks;
 mod dead_owner;
+#[cfg(test)]
+mod failure_detection;
 #[cfg(test)]
 mod foundings;
 #[cfg(test)]
 mod incidents;
 #[cfg(test)]
+mod inspect;
+#[cfg(test)]
 mod losses;
 #[cfg(test)]
 mod progress;
 mod scale;
+#[cfg(test)]
+mod status;
 mod throttling;
 mod two_bad_machines;
 

@@ -1,0 +1,125 @@
+//! Which faults cost a machine its roles, and which cost no recovery at all.
+
+use std::{rc::Rc, time::Duration};
+
+use futures::future::join_all;
+use ledgerline_protocol::{
+    View,
+    status::{NodeClass, Problem},
+};
+use ledgerline_runtime::race;
+
+use super::{
+    incidents::{SECOND, stage},
+    inspect::{has_pipeline_role, machine_at, problems, view},
+};
+use crate::{
+    cluster::Machine,
+    faults::Misbehaviour,
+    scenario::Scenario,
+    world::{Latency, Link},
+};
+
+/// Twelve machines, a millisecond apart, of which the last five are for the pipeline.
+fn twelve_machines() -> Scenario {
+    let mut scenario = Scenario::calm(12);
+    scenario.machines[7..].fill(vec![NodeClass::Pipeline]);
+    scenario.hardware.network = Latency::steady(Duration::from_micros(500));
+    scenario
+}
+
+#[test]
+fn a_lossy_machine_loses_its_roles_once_and_status_names_it() {
+    let sequencer =
+        |view: &View| view.cluster_state.generation.as_ref().unwrap().sequencer.address.clone();
+    let log = |view: &View| view.cluster_state.pipeline().last().unwrap().address.clone();
+    let controller = |view: &View| view.controller.clone().unwrap();
+    let storage = |view: &View| view.cluster_state.founders[2].address.clone();
+    for victim in [sequencer, log, controller, storage] {
+        stage(twelve_machines(), async move |cluster, story| {
+            let (address, before) = (victim(&view(story)), story.operator.generation());
+            let lossy = machine_at(cluster, &address);
+            let links =
+                cluster.network.machines().into_iter().map(|to| Link { from: lossy.id, to });
+            cluster.network.lose_packets(&links.collect::<Vec<_>>(), 3);
+            let work = async {
+                loop {
+                    story.commit().await;
+                }
+            };
+            let watch = async {
+                cluster.sleep(5 * SECOND).await;
+                assert!(!has_pipeline_role(story, &lossy));
+                cluster.sleep(25 * SECOND).await;
+            };
+            race(watch, work).await;
+            assert!(story.operator.generation() <= before + 1);
+            assert!(!has_pipeline_role(story, &lossy));
+            assert_ne!(view(story).controller.as_ref(), Some(&address));
+            assert_eq!(problems(story).await, [(address, Problem::PacketLoss)]);
+        });
+    }
+}
+
+#[test]
+fn roles_return_to_two_machines_by_one_recovery() {
+    stage(twelve_machines(), async |cluster, story| {
+        let pair = &cluster.machines()[7..9];
+        pair.iter().for_each(|machine| cluster.cut_power(machine));
+        cluster.sleep(8 * SECOND).await;
+        let before = story.operator.generation();
+        for machine in pair {
+            cluster.restore_power(machine);
+            cluster.sleep(SECOND * 3 / 2).await;
+        }
+        cluster.sleep(8 * SECOND).await;
+        assert!(pair.iter().all(|machine| has_pipeline_role(story, machine)));
+        assert_eq!(story.operator.generation(), before + 1);
+    });
+}
+
+#[test]
+fn a_fourth_log_that_stalls_now_and_then_keeps_its_place() {
+    stage(twelve_machines(), async |cluster, story| {
+        let before = view(story);
+        let logs = &before.cluster_state.generation.as_ref().unwrap().logs.teams[0];
+        let log = logs.iter().find(|log| Some(&log.address) != before.controller.as_ref());
+        let machine = machine_at(cluster, &log.unwrap().address);
+        for _ in 0..10 {
+            Misbehaviour::Pause.during(cluster, &machine, cluster.sleep(SECOND * 2 / 5)).await;
+            cluster.sleep(SECOND).await;
+        }
+        assert_eq!(problems(story).await, [(log.unwrap().address.clone(), Problem::Stalls)]);
+        assert_eq!(story.operator.generation(), before.cluster_state.ordinal());
+    });
+}
+
+/// Hiccups are no failures, however many machines have them.
+#[test]
+fn a_large_noisy_cluster_has_no_recovery_and_no_election() {
+    let mut scenario = Scenario::calm(120);
+    scenario.machines[96..].fill(vec![NodeClass::Pipeline]);
+    let (typical, spike_max) = (Duration::from_micros(1250), Duration::from_millis(20));
+    scenario.hardware.network = Latency { typical, spike_chance: 0.01, spike_max };
+    scenario.hardware.disk = Latency { typical, spike_chance: 0.01, spike_max: SECOND / 10 };
+    stage(scenario, async |cluster, story| {
+        let (rng, before) = (cluster.rng.fork(), view(story));
+        let hiccups = async |machine: Rc<Machine>| {
+            loop {
+                cluster.sleep((6 * SECOND).mul_f64(rng.fraction())).await;
+                let hiccup = cluster.sleep(rng.millis(50.0, 120.0));
+                Misbehaviour::Pause.during(cluster, &machine, hiccup).await;
+            }
+        };
+        let work = async {
+            loop {
+                story.commit().await;
+            }
+        };
+        let noise = async { _ = join_all(cluster.machines().into_iter().map(hiccups)).await };
+        race(cluster.sleep(20 * SECOND), race(work, noise)).await;
+        let after = view(story);
+        assert_eq!(after.cluster_state.ordinal(), before.cluster_state.ordinal());
+        assert_eq!(after.edition.0, before.edition.0);
+    });
+}
