@@ -100,13 +100,13 @@ pub(crate) struct Locations {
     wanted: Signal<BTreeSet<Key>>,
     servers: Mutex<BTreeMap<Address, Arc<Server>>>,
     uses_homes: AtomicBool,
-    /// The client's own.
+    /// The client's own zone.
     zone: Mutex<Option<Zone>>,
 }
 
 #[derive(Default)]
 struct Cache {
-    /// By the first key of each. They never overlap.
+    /// The teams by the first key of each one's range. The ranges never overlap.
     teams: BTreeMap<Key, Arc<Team>>,
     /// The map's holders, as the team of the user keys and as that of the system keys.
     map_holders: Option<[Arc<Team>; 2]>,

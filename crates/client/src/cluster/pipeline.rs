@@ -47,7 +47,7 @@ struct State {
 pub(super) struct Proxies {
     pub ordinal: u64,
     routes: Arc<Routes>,
-    /// Those to ask: proxies, or else relays.
+    /// The servers to ask: proxies, or else relays.
     servers: Vec<Arc<Server>>,
     last_to_answer: AtomicUsize,
 }
@@ -57,7 +57,7 @@ struct Routes {
     proxies: Vec<Arc<Server>>,
     /// Other nodes, which pass requests on.
     relays: Vec<Arc<Server>>,
-    /// Each with its first key. A client asks them only for turns.
+    /// The resolvers, each with its first key. A client asks them only for turns.
     resolvers: Vec<(Key, Arc<Server>)>,
 }
 

@@ -148,7 +148,7 @@ impl Attempt {
     /// The number of its mutations, reads or written ranges, if that is too many.
     fn excess_items(&self) -> Option<usize> {
         let count = || self.reads.count().max(self.writes.items());
-        // Each takes more than a byte.
+        // Each item takes more than a byte, so a small attempt needs no counting.
         (self.bytes() > TRANSACTION_ITEMS_MAX).then(count).filter(|&it| it > TRANSACTION_ITEMS_MAX)
     }
 

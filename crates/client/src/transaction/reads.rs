@@ -245,7 +245,7 @@ struct RangeRead {
     context: CallContext,
     view: ReadView,
     conflicts: bool,
-    /// Its entry among the attempt's unfinished reads.
+    /// The read's entry among the attempt's unfinished reads.
     unfinished: Option<usize>,
     /// What it has depended on, and the attempt has not been told yet.
     seen: SmallVec<[KeyRange; 1]>,

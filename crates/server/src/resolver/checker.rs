@@ -51,7 +51,8 @@ impl Checker {
         self.check_unless(version, transactions, |_| None)
     }
 
-    /// Likewise, but a transaction also conflicts over any range that `reserved_range` names.
+    /// Like [`Self::check`], but a transaction also conflicts over any range that `reserved_range`
+    /// names.
     pub fn check_unless(
         &mut self,
         version: Version,

@@ -18,7 +18,7 @@ use std::{
 use futures::channel::oneshot;
 use ledgerline_protocol::{ConflictRange, Key, KeyRange, PrefixedRanges, Version, prefix_end};
 
-/// In all lines together. Whoever finds no place backs off instead.
+/// The memory of all lines together. A transaction that finds no place backs off instead.
 const BYTES_MAX: usize = 32 << 20;
 /// What a place in a line takes beyond its range, of which there are two copies.
 const PLACE_BYTES: usize = 512;
@@ -28,7 +28,7 @@ pub struct Lines(Rc<RefCell<State>>);
 
 #[derive(Default)]
 struct State {
-    /// By the beginnings of their ranges, which are disjoint.
+    /// The lines, by the beginnings of their ranges, which are disjoint.
     lines: BTreeMap<Key, Line>,
     claims: BTreeMap<Rank, Claim>,
     bytes: usize,
@@ -50,7 +50,7 @@ struct Claim {
     bytes: usize,
     is_exclusive: bool,
     is_called: bool,
-    /// Taken when it is called, or sent away.
+    /// Tells the transaction that its turn has come. Taken when it is called, or sent away.
     call: Option<oneshot::Sender<()>>,
     /// Dropped at the next write to any of its lines.
     watcher: Option<oneshot::Sender<()>>,
@@ -199,7 +199,7 @@ impl State {
 }
 
 impl Place {
-    /// For one that has been called: ends when any of its lines is next written.
+    /// Ends when any line of a transaction whose turn it is gets its next write.
     pub fn next_write(&self) -> impl Future<Output = ()> + use<> {
         let (watcher, dropped) = oneshot::channel();
         let claims = &mut self.lines.0.borrow_mut().claims;

@@ -63,7 +63,7 @@ impl Shared {
         self.wait_for(|store| (!store.is_mid_entry()).then_some(())).await;
     }
 
-    /// Ask before using anything read from the engine.
+    /// Fails if the engine cannot be trusted. Call it before using anything read from the engine.
     pub fn check_engine(&self) -> Result<(), EngineError> {
         if self.is_suspect.get() { Err(EngineError::Closed) } else { Ok(()) }
     }

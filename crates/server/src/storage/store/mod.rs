@@ -74,7 +74,8 @@ pub struct Store {
     top_dropped: RangeSet,
     /// Segments up to this version are due, however young.
     drain_through: Option<Version>,
-    /// In the order of their making, but for chunks that have taken over a drop: see [`drops`].
+    /// The segments that the engine does not have yet, in the order of their making, but for chunks
+    /// that have taken over a drop: see [`drops`].
     unwritten: VecDeque<Unwritten>,
     /// The engine is being given one of them.
     is_writing: bool,
