@@ -38,7 +38,7 @@ pub use settings::Settings;
 #[doc(hidden)]
 pub mod modelled {
     pub use crate::{
-        controller::{ending, votes},
+        controller::{ending, paxos::votes},
         coordinator::acceptor,
     };
 }

@@ -47,7 +47,7 @@ pub struct Throttle {
 
 /// What holds one node back. The worse compares greater.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Strain<'a> {
+struct Bottleneck<'a> {
     space: Space,
     backlog: Duration,
     /// Goes before "on" and the address.
@@ -56,7 +56,7 @@ struct Strain<'a> {
 }
 
 /// A node that is up, and what holds back its storage.
-type Server<'a> = (NodeId, &'a Machine, Option<Strain<'a>>);
+type Server<'a> = (NodeId, &'a Machine, Option<Bottleneck<'a>>);
 
 /// `teams` are unknown while a distributor takes over.
 pub fn assess(
@@ -68,8 +68,8 @@ pub fn assess(
 ) -> Throttle {
     let watermark = roster.highest_watermark().version;
     let servers = roster.up().map(|member| {
-        let strain = storage_strain(member, settings, watermark, now);
-        (member.info.id, &member.process().machine, strain)
+        let bottleneck = storage_bottleneck(member, settings, watermark, now);
+        (member.info.id, &member.process().machine, bottleneck)
     });
     let storage = decisive(&Vec::from_iter(servers), teams);
 
@@ -82,7 +82,7 @@ pub fn assess(
     let beside_sequencer = lag_beside_sequencer(roster, cluster_state, watermark, now);
     let others =
         [commit_queues(roster, cluster_state), storage, beside_sequencer].into_iter().flatten();
-    let Some(Strain { space, backlog, cause, node }) =
+    let Some(Bottleneck { space, backlog, cause, node }) =
         full_logs.chain(pipeline).chain(others).max()
     else {
         return Throttle::default();
@@ -93,52 +93,53 @@ pub fn assess(
 }
 
 /// The strain on storage that the cluster is slowed for.
-fn decisive<'a>(servers: &[Server<'a>], teams: Option<&[Vec<NodeId>]>) -> Option<Strain<'a>> {
+fn decisive<'a>(servers: &[Server<'a>], teams: Option<&[Vec<NodeId>]>) -> Option<Bottleneck<'a>> {
     let mut by_machine = BTreeMap::new();
-    for &(_, machine, strain) in servers {
+    for &(_, machine, bottleneck) in servers {
         let worst = by_machine.entry(machine).or_insert(None);
-        *worst = strain.max(*worst);
+        *worst = bottleneck.max(*worst);
     }
-    let mut strains: Vec<_> = by_machine.into_values().collect();
-    strains.sort_unstable_by(|a, b| b.cmp(a));
+    let mut bottlenecks: Vec<_> = by_machine.into_values().collect();
+    bottlenecks.sort_unstable_by(|a, b| b.cmp(a));
     // No whole team is worse off than this. A full disk is not cured by waiting, so it stays.
-    let third = (*strains.get(COPIES - 1)?)?;
+    let third = (*bottlenecks.get(COPIES - 1)?)?;
     let Some(teams) = teams.filter(|_| third.space == Space::Enough) else { return Some(third) };
 
-    let by_node: BTreeMap<_, _> = servers.iter().map(|&(node, _, strain)| (node, strain)).collect();
+    let by_node: BTreeMap<_, _> =
+        servers.iter().map(|&(node, _, bottleneck)| (node, bottleneck)).collect();
     let best = |team: &Vec<NodeId>| *team.iter().filter_map(|node| by_node.get(node)).min()?;
-    let widespread = strains[strains.len() / MACHINES_PER_STRAGGLER];
+    let widespread = bottlenecks[bottlenecks.len() / MACHINES_PER_STRAGGLER];
     teams.iter().filter_map(best).chain(widespread).max().min(Some(third))
 }
 
-fn strain<'a>(member: &'a Member, backlog: Duration, cause: &'static str) -> Strain<'a> {
-    Strain { space: Space::Enough, backlog, cause, node: &member.process().address }
+fn bottleneck<'a>(member: &'a Member, backlog: Duration, cause: &'static str) -> Bottleneck<'a> {
+    Bottleneck { space: Space::Enough, backlog, cause, node: &member.process().address }
 }
 
-fn full_disk<'a>(member: &'a Member, settings: &Settings) -> Option<Strain<'a>> {
+fn full_disk<'a>(member: &'a Member, settings: &Settings) -> Option<Bottleneck<'a>> {
     let space = match member.report.disk_free_bytes {
         free if free < settings.disk_reserve_bytes / RESERVE_SPENT_DIVISOR => Space::Spent,
         free if free < settings.disk_reserve_bytes => Space::Low,
         _ => return None,
     };
-    Some(Strain { space, ..strain(member, Duration::ZERO, "the disk is nearly full") })
+    Some(Bottleneck { space, ..bottleneck(member, Duration::ZERO, "the disk is nearly full") })
 }
 
-fn saturation(member: &Member) -> Option<Strain<'_>> {
-    let busy = strain(member, Duration::ZERO, "the commit pipeline's processor is saturated");
+fn saturation(member: &Member) -> Option<Bottleneck<'_>> {
+    let busy = bottleneck(member, Duration::ZERO, "the commit pipeline's processor is saturated");
     (member.report.busy > BUSY_CROWDED).then_some(busy)
 }
 
 /// What holds commits up makes queues at all proxies, so the middle one decides. Clients leave
 /// a proxy that is alone with its queue.
-fn commit_queues<'a>(roster: &'a Roster, cluster_state: &ClusterState) -> Option<Strain<'a>> {
+fn commit_queues<'a>(roster: &'a Roster, cluster_state: &ClusterState) -> Option<Bottleneck<'a>> {
     let proxies = cluster_state.generation.iter().flat_map(|generation| &generation.proxies);
     let mut proxies: Vec<_> = proxies.filter_map(|proxy| roster.get(&proxy.address)).collect();
     proxies.sort_by_key(|proxy| proxy.report.commit_wait);
     let middle = proxies.get(proxies.len() / 2)?;
     let wait = middle.report.commit_wait;
     (wait > WAIT_NEGLIGIBLE)
-        .then(|| strain(middle, wait, "commits are queueing for the logs, at the proxy"))
+        .then(|| bottleneck(middle, wait, "commits are queueing for the logs, at the proxy"))
 }
 
 fn lag_beside_sequencer<'a>(
@@ -146,13 +147,13 @@ fn lag_beside_sequencer<'a>(
     cluster_state: &ClusterState,
     watermark: Version,
     now: Instant,
-) -> Option<Strain<'a>> {
+) -> Option<Bottleneck<'a>> {
     let member = roster.get(&cluster_state.generation.as_ref()?.sequencer.address)?;
     let storage = member.report.storage.as_ref().filter(|storage| storage.holds_shards)?;
     let lag = lag(member, storage, watermark, now);
     let backlog = lag.saturating_sub(LAGS_BESIDE_SEQUENCER.start) / LAG_DIVISOR;
     (member.report.busy > BUSY_CROWDED && LAGS_BESIDE_SEQUENCER.contains(&lag))
-        .then(|| strain(member, backlog, "storage is behind, beside the sequencer"))
+        .then(|| bottleneck(member, backlog, "storage is behind, beside the sequencer"))
 }
 
 /// The least that it can be, given the age of the report.
@@ -160,12 +161,12 @@ fn lag(member: &Member, storage: &StorageReport, watermark: Version, now: Instan
     watermark.time_since(storage.applied.version).saturating_sub(now - member.heard)
 }
 
-fn storage_strain<'a>(
+fn storage_bottleneck<'a>(
     member: &'a Member,
     settings: &Settings,
     watermark: Version,
     now: Instant,
-) -> Option<Strain<'a>> {
+) -> Option<Bottleneck<'a>> {
     let storage = member.report.storage.as_ref().filter(|storage| storage.holds_shards)?;
     let lag = lag(member, storage, watermark, now).saturating_sub(LAG_NEGLIGIBLE);
     let (low, high) = FULLNESS_SHARES;
@@ -184,8 +185,8 @@ fn storage_strain<'a>(
     let saturated = (member.report.busy > BUSY_CROWDED)
         .then(|| (wait.unwrap_or_default(), "storage's processors are saturated, as"));
     let causes = backlogs.into_iter().filter(|(backlog, _)| !backlog.is_zero()).chain(saturated);
-    let strains = causes.map(|(backlog, cause)| strain(member, backlog, cause));
-    strains.chain(full_disk(member, settings)).max()
+    let bottlenecks = causes.map(|(backlog, cause)| bottleneck(member, backlog, cause));
+    bottlenecks.chain(full_disk(member, settings)).max()
 }
 
 #[cfg(test)]
@@ -199,12 +200,12 @@ mod tests {
         let servers = (0..count).zip(&machines).filter(|(n, _)| !down.contains(n));
         let servers = servers.map(|(n, machine)| {
             let (space, backlog) = (Space::Enough, Duration::from_secs(n));
-            let strain = Strain { space, backlog, cause: "", node };
-            (NodeId(n), machine, behind.contains(&n).then_some(strain))
+            let bottleneck = Bottleneck { space, backlog, cause: "", node };
+            (NodeId(n), machine, behind.contains(&n).then_some(bottleneck))
         });
         let teams = Vec::from_iter((2..count).map(|n| (n - 2..=n).map(NodeId).collect()));
-        let strain = decisive(&Vec::from_iter(servers), knows_teams.then_some(&teams));
-        strain.map(|strain| strain.backlog.as_secs())
+        let bottleneck = decisive(&Vec::from_iter(servers), knows_teams.then_some(&teams));
+        bottleneck.map(|bottleneck| bottleneck.backlog.as_secs())
     }
 
     #[test]

@@ -10,32 +10,19 @@ use ledgerline_protocol::{
 };
 
 use super::{
-    Controller,
     roster::{Member, Roster},
+    state::Controller,
 };
 use crate::health::{
     recent,
-    timing::TIMEOUTS_UNHURRIED,
+    timing::TIMEOUTS_NONCRITICAL,
     verdicts::{self, Limits},
 };
 
 /// Of nodes that are up, and again of machines that are missing. Every role holder probes them all.
 const SUSPECTS_MAX: usize = 16;
 
-pub struct Assessment {
-    pub failure_timeout: Duration,
-    pub suspects: Vec<Process>,
-}
-
 impl Controller {
-    pub(super) fn failure_timeout(&self) -> Duration {
-        self.assessment.borrow().failure_timeout
-    }
-
-    pub(super) fn timeouts(&self, count: f32) -> Duration {
-        self.host.settings.timeouts(count, self.failure_timeout())
-    }
-
     pub(super) fn assess(&self, cluster_state: &ClusterState) {
         let now = self.host.runtime.now();
         let has_news = self.roster.update(|roster| {
@@ -44,7 +31,7 @@ impl Controller {
             if let Some(norm) = norm {
                 self.adapt_timeout(roster, cluster_state, norm);
             }
-            let (stall, write) = (self.failure_timeout(), self.timeouts(TIMEOUTS_UNHURRIED));
+            let (stall, write) = (self.failure_timeout(), self.timeouts(TIMEOUTS_NONCRITICAL));
             let limits = Limits { norm: norm.unwrap_or(stall), stall, write };
             let problems = problems(roster, cluster_state, self.host.address(), &limits);
             let is_given_up = |machine: &Machine| {
@@ -57,7 +44,7 @@ impl Controller {
             has_news
         });
         if has_news {
-            self.stir();
+            self.notify();
         }
     }
 
@@ -68,7 +55,7 @@ impl Controller {
         let timeout = verdicts::failure_timeout(least, norm, writes.min().unwrap_or_default());
         let current = &mut self.assessment.borrow_mut().failure_timeout;
         // The first to report are the quickest.
-        *current = if self.is_new_in_office() { timeout.max(*current) } else { timeout };
+        *current = if self.is_newly_elected() { timeout.max(*current) } else { timeout };
     }
 }
 

@@ -3,7 +3,7 @@
 
 use ledgerline_protocol::{Generation, messages::control::Complain};
 
-use super::Controller;
+use super::state::Controller;
 use crate::health::probation::{self, Charge};
 
 impl Controller {
@@ -13,7 +13,7 @@ impl Controller {
         if generation == Some(complaint.generation) {
             let first = self.complaint.take().filter(|it| it.generation == complaint.generation);
             self.complaint.set(first.or(Some(complaint)));
-            self.stir();
+            self.notify();
         }
     }
 
@@ -21,7 +21,8 @@ impl Controller {
     pub(super) fn judge(&self, Complain { accuser, accused, symptom, .. }: Complain) -> String {
         let (timeout, now) = (self.failure_timeout(), self.host.runtime.now());
         let last_recovery = self.recoveries.borrow().back().map(|&(at, _)| at);
-        let was_last_in_vain = last_recovery.is_some_and(|at| now - at < probation::TERM + timeout);
+        let has_just_recovered =
+            last_recovery.is_some_and(|at| now - at < probation::TERM + timeout);
         self.roster.update(|roster| {
             let is_overdue = |node| roster.get(node).is_some_and(|it| it.is_overdue(timeout, now));
             // If only one of the two is late with its heartbeat too, the fault is its own.
@@ -30,7 +31,7 @@ impl Controller {
                 (false, true) => roster.charge(&accused, Charge::Stuck, now),
                 _ => {
                     roster.charge(&accused, Charge::Stuck, now);
-                    if was_last_in_vain {
+                    if has_just_recovered {
                         roster.charge(&accuser, Charge::Suspect, now);
                     }
                 }

@@ -10,13 +10,13 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::{Instant, race};
 
-use super::quorum::{Deposed, Quorum};
+use super::paxos::{Deposed, Proposer};
 use crate::host::Host;
 
 /// Coordinators stand one after another, so that the first usually wins unopposed.
 const STAGGER: Duration = Duration::from_millis(8);
 /// For each reason to think that another coordinator would do better.
-const HANDICAP: Duration = Duration::from_millis(100);
+const EXTRA_WAIT: Duration = Duration::from_millis(100);
 const RETRY_DELAY: Duration = Duration::from_millis(40);
 const TIMEOUT_MIN: Duration = Duration::from_millis(600);
 pub const TIMEOUT_MAX: Duration = Duration::from_secs(10);
@@ -64,7 +64,7 @@ pub async fn win(
         }
         let backed_off =
             backoff.delay(host.runtime.now()).mul_f64(0.5 + host.runtime.random_fraction());
-        let delay = STAGGER * place + handicap(host) + backed_off;
+        let delay = STAGGER * place + extra_wait(host) + backed_off;
         if !delay.is_zero() {
             host.runtime.sleep(delay).await;
         }
@@ -79,7 +79,7 @@ pub async fn win(
             let round = promised.max(highest).round + 1;
             let ballot = Ballot { round, boot: host.info.process.boot };
             highest = ballot;
-            match (Quorum { host, ballot, timeout }).take_over(&known).await {
+            match (Proposer { host, ballot, timeout }).take_over(&known).await {
                 Ok(cluster_state) => {
                     host.learn(cluster_state.clone());
                     // A cluster state that names new coordinators closes the register that it came from.
@@ -131,13 +131,13 @@ async fn has_support(host: &Host) -> bool {
     host.runtime.timeout(TIMEOUT_MAX, race(needless, count)).await.unwrap_or(false)
 }
 
-fn handicap(host: &Host) -> Duration {
+fn extra_wait(host: &Host) -> Duration {
     let suspects = host.directives.read(|directives| directives.suspects.clone());
     let is_suspect = |node: &Process| suspects.iter().any(|it| it.machine == node.machine);
     // Nobody reaches a machine that is missing, and its loss must not delay every election.
     let links = host.links.borrow();
     let unexplained = links.broken.iter().filter(|peer| !is_suspect(peer)).count().min(2);
-    HANDICAP * (unexplained as u32 + u32::from(is_suspect(&host.info.process)))
+    EXTRA_WAIT * (unexplained as u32 + u32::from(is_suspect(&host.info.process)))
 }
 
 /// `None` if this node is no coordinator.

@@ -8,25 +8,29 @@
 use std::{collections::BTreeSet, rc::Rc, time::Duration};
 
 use ledgerline_protocol::{
-    Address, Ballot, BootId, ClusterState, Machine, Process, View,
+    Address, Ballot, ClusterState, Machine, Process, View,
     messages::control::{Directives, Heartbeat, HeartbeatReply, Identify},
 };
 use ledgerline_rpc::Responder;
 use ledgerline_runtime::{probe, race};
 
 use super::{
-    Controller, ROLL_CALL_WAIT,
     roster::{Health, Member},
+    state::Beats,
+    state::Controller,
 };
 use crate::health::{
     probation::Charge,
-    timing::{INTERVAL, INTERVAL_IDLE, TIMEOUTS_UNHURRIED},
+    timing::{INTERVAL, INTERVAL_IDLE, TIMEOUTS_NONCRITICAL},
 };
 
 /// For the nodes that every commit waits for. A freeze is noticed after this and one timeout.
 const HOLD_SHORT: Duration = Duration::from_millis(50);
 /// In a cluster this large, nodes without a role are heard from less often.
 const LARGE_CLUSTER_NODES: usize = 64;
+/// How long a new controller waits for the nodes that matter before it places any role. It is
+/// also all that its predecessor's machine gets, for which the coordinators have waited already.
+const ROLL_CALL_WAIT: Duration = Duration::from_millis(40);
 
 impl Controller {
     pub fn on_heartbeat(self: &Rc<Self>, heartbeat: Heartbeat, responder: Responder<Heartbeat>) {
@@ -41,7 +45,7 @@ impl Controller {
         }
         let now = self.host.runtime.now();
         if self.roster.update(|roster| roster.hear(heartbeat, now)) {
-            self.stir();
+            self.notify();
         }
         let beat = beats.update(|beats| {
             *beats = Beats { count: beats.count + 1, last: Some((boot, sent)) };
@@ -93,20 +97,21 @@ impl Controller {
                 runtime.sleep(HOLD_SHORT).await;
             }
         };
-        _ = runtime.timeout(self.timeouts(TIMEOUTS_UNHURRIED), stop).await;
+        _ = runtime.timeout(self.timeouts(TIMEOUTS_NONCRITICAL), stop).await;
     }
 
     /// How long the node's heartbeats are held, and how long it may then be silent.
     fn schedule_for(&self, address: &Address) -> (Duration, Duration) {
-        let (cluster_state, unhurried) = (self.cluster_state(), self.timeouts(TIMEOUTS_UNHURRIED));
+        let (cluster_state, noncritical) =
+            (self.cluster_state(), self.timeouts(TIMEOUTS_NONCRITICAL));
         let is_large = self.roster.read(|roster| roster.members().len()) >= LARGE_CLUSTER_NODES;
         if is_on_every_path(&cluster_state, address) {
             (HOLD_SHORT, self.failure_timeout())
         } else if !is_large || cluster_state.processes().any(|process| process.address == *address)
         {
-            (INTERVAL, unhurried)
+            (INTERVAL, noncritical)
         } else {
-            (INTERVAL_IDLE, unhurried + INTERVAL_IDLE)
+            (INTERVAL_IDLE, noncritical + INTERVAL_IDLE)
         }
     }
 
@@ -140,11 +145,41 @@ impl Controller {
             roster.mark_down(process, now);
             roster.probations.charge(&process.machine, charge, now);
         });
-        self.stir();
+        self.notify();
     }
 
     /// A new controller cannot wait for heartbeats that will never come, so it asks.
-    pub(super) async fn call_roll(self: Rc<Self>, process: Process, predecessor: Option<Machine>) {
+    pub(super) fn call_roll(self: &Rc<Self>, last_controller: Option<&Address>) {
+        let (cluster_state, suspects) = (self.cluster_state(), self.host.directives.get().suspects);
+        // The last controller has been given up, so its machine is probably in trouble.
+        let mut coordinators = cluster_state.coordinators.members.iter();
+        let predecessor = coordinators.find(|it| Some(&it.address) == last_controller);
+        let suspect = predecessor.map(|it| it.machine.clone());
+        let suspect = suspect.filter(|machine| *machine != self.host.info.process.machine);
+        // The suspects include the machines that were missing, which status must not forget.
+        for process in BTreeSet::from_iter(cluster_state.processes().chain(&suspects)) {
+            self.tasks.spawn(self.clone().check_on(process.clone(), suspect.clone()));
+        }
+    }
+
+    /// Ends once a new controller has heard from enough nodes to say how the cluster is.
+    pub async fn await_roll_call(&self) {
+        let left = (self.elected + 2 * ROLL_CALL_WAIT) - self.host.runtime.now();
+        if !left.is_zero() {
+            self.host.runtime.sleep(left).await;
+        }
+    }
+
+    /// Ends once it has heard from all nodes with a role, or will wait no longer for them.
+    pub(super) async fn await_role_holders(&self) {
+        let cluster_state = self.cluster_state();
+        let all_heard = self.roster.wait_until(|roster| {
+            cluster_state.processes().all(|process| roster.health(process) != Health::Unheard)
+        });
+        _ = self.host.runtime.timeout(ROLL_CALL_WAIT, all_heard).await;
+    }
+
+    async fn check_on(self: Rc<Self>, process: Process, predecessor: Option<Machine>) {
         let (runtime, address) = (&self.host.runtime, &process.address);
         let limit = match Some(&process.machine) == predecessor.as_ref() {
             true if is_on_every_path(&self.cluster_state(), address) => ROLL_CALL_WAIT,
@@ -152,7 +187,7 @@ impl Controller {
         };
         let identity = runtime.patiently(limit, self.host.rpc.call(address, &Identify)).await;
         if matches!(identity, Ok(Ok(_))) {
-            runtime.sleep_patiently(INTERVAL_IDLE + self.timeouts(TIMEOUTS_UNHURRIED)).await;
+            runtime.sleep_patiently(INTERVAL_IDLE + self.timeouts(TIMEOUTS_NONCRITICAL)).await;
         }
         if self.roster.read(|roster| roster.health(&process)) == Health::Unheard {
             self.mark_down(&process, "does not answer the new controller", Charge::Suspect);
@@ -168,12 +203,4 @@ fn is_on_every_path(cluster_state: &ClusterState, address: &Address) -> bool {
         let mut nodes = resolvers.chain(only_proxy).chain([&generation.sequencer]);
         nodes.any(|process| process.address == *address)
     })
-}
-
-/// One node's heartbeats.
-#[derive(Default)]
-pub(super) struct Beats {
-    count: u64,
-    /// Who sent the latest, and when.
-    last: Option<(BootId, Duration)>,
 }

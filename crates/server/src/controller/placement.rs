@@ -37,7 +37,7 @@ pub struct Placement {
 /// which lowers it is not undone a moment later.
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Flaws {
-    pub unwelcome: usize,
+    pub draining: usize,
     pub full_logs: usize,
     /// Teams of logs that would not survive the loss of some zone.
     unspread: usize,
@@ -50,10 +50,10 @@ pub struct Flaws {
 
 /// What speaks against giving a node a role, worst first.
 #[derive(Default, PartialEq, Eq, PartialOrd, Ord)]
-struct Doubts {
-    is_unwelcome: bool,
+struct Drawbacks {
+    is_draining: bool,
     /// Only a log needs room on its disk.
-    is_cramped: bool,
+    is_low_on_disk: bool,
     is_absent: bool,
     /// Stalls are the least of problems: they may have ended a minute ago.
     has_worse_than_stalls: bool,
@@ -78,9 +78,9 @@ impl Placement {
         let incumbents = cluster_state.generation.iter().flat_map(Generation::processes);
         let incumbents: BTreeSet<_> = incumbents.collect();
         let mut assignment = Assignment::new(roster, controller, &incumbents);
-        let doubts = |member: &Member| Doubts {
-            is_unwelcome: member.is_unwelcome(&cluster_state.configuration),
-            is_cramped: false,
+        let drawbacks = |member: &Member| Drawbacks {
+            is_draining: member.is_draining(&cluster_state.configuration),
+            is_low_on_disk: false,
             is_absent: member.is_absent(time_limit, now),
             has_worse_than_stalls: member.problem.is_some_and(|it| it != Problem::Stalls),
             has_problem: member.problem.is_some(),
@@ -88,11 +88,11 @@ impl Placement {
         };
         let rank = |member: &Member, roles: usize| {
             let class = member.info.class;
-            (doubts(member), class == NodeClass::Storage, roles, class == NodeClass::Any)
+            (drawbacks(member), class == NodeClass::Storage, roles, class == NodeClass::Any)
         };
 
         let is_fit = |member: &&Member| {
-            doubts(member) < Doubts { is_absent: true, ..Doubts::default() }
+            drawbacks(member) < Drawbacks { is_absent: true, ..Drawbacks::default() }
                 && roster.problem_to_avoid(member).is_none()
         };
         let shape = Shape::wanted(roster, cluster_state).within(roster.up().filter(is_fit).count());
@@ -106,25 +106,27 @@ impl Placement {
         let stuck = roster.machines_with_stuck_disks(time_limit);
         let is_stuck = |member: &Member| stuck.contains(&member.process().machine);
         let rank_as_log = |member: &Member, roles| {
-            let doubts = Doubts { is_cramped: roster.is_cramped(member), ..doubts(member) };
-            (is_stuck(member), doubts, rank(member, roles))
+            let drawbacks =
+                Drawbacks { is_low_on_disk: roster.is_low_on_disk(member), ..drawbacks(member) };
+            (is_stuck(member), drawbacks, rank(member, roles))
         };
-        // If some log must go on a cramped disk anyway, only a full one is worse.
-        let roomy = roster.up().filter(|member| !roster.is_cramped(member));
+        // If some log must go on a nearly full disk anyway, only a full disk is worse.
+        let roomy = roster.up().filter(|member| !roster.is_low_on_disk(member));
         let is_room_scarce =
             BTreeSet::from_iter(roomy.map(|it| &it.process().machine)).len() < COPIES;
         // Fewer teams are better than one that cannot work.
         let is_spare = |member: &Member| {
             !is_stuck(member)
-                && (!roster.is_cramped(member) || is_room_scarce && !roster.is_full(member))
-                && doubts(member) < Doubts { blame: Charge::Stuck.blame(), ..Doubts::default() }
+                && (!roster.is_low_on_disk(member) || is_room_scarce && !roster.is_full(member))
+                && drawbacks(member)
+                    < Drawbacks { blame: Charge::Stuck.blame(), ..Drawbacks::default() }
         };
         let mut teams = assignment.assign_teams(shape.teams, rank_as_log, is_spare)?;
 
         // A cluster that needs several proxies would be held back by a node with two roles.
         let rank = |member: &Member, roles: usize| {
-            let (doubts, is_storage, roles, is_any) = rank(member, roles);
-            (doubts, if together { 0 } else { roles }, is_storage, roles, is_any)
+            let (drawbacks, is_storage, roles, is_any) = rank(member, roles);
+            (drawbacks, if together { 0 } else { roles }, is_storage, roles, is_any)
         };
         // A proxy sends every byte four times, so two are too many for one machine's network.
         assignment.sort(rank);
@@ -168,7 +170,7 @@ impl Placement {
         let members = || roles.keys().filter_map(|address| roster.get(address));
         let logs = self.teams.iter().flatten().filter_map(|log| roster.get(&log.address));
         Flaws {
-            unwelcome: members().filter(|member| member.is_unwelcome(configuration)).count(),
+            draining: members().filter(|member| member.is_draining(configuration)).count(),
             full_logs: logs.filter(|member| roster.is_full(member)).count(),
             unspread: self.teams.iter().filter(|team| !zones::is_spread(roster, team)).count(),
             misshapen: shape.proxies.abs_diff(self.proxies.len())

@@ -22,10 +22,10 @@ use ledgerline_protocol::{
 use ledgerline_runtime::{probe, race};
 
 use super::{
-    Controller,
     ending::{self, Ending, SealReplies},
+    paxos::Deposed,
     placement::{self, Placement},
-    quorum::Deposed,
+    state::Controller,
 };
 use crate::health::probation::Charge;
 
@@ -40,7 +40,7 @@ const ATTEMPT_TIMEOUTS_MAX: u32 = 32;
 /// Keeps a fault that fails every attempt at once from taking a whole core.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(5);
 
-enum Setback {
+enum AttemptError {
     /// This node failed the attempt.
     Fault(Address, String),
     /// A new log failed to get a batch of the tail from these old logs, which may be the ones at
@@ -108,7 +108,7 @@ impl Controller {
         loop {
             let outcome =
                 self.attempt(cluster_state, id, self.timeouts(timeouts as f32), &doubted).await;
-            if let Err(Setback::Tail(holders, ..)) = &outcome {
+            if let Err(AttemptError::Tail(holders, ..)) = &outcome {
                 // Suspect at most two logs, the most that can be at fault. If all were suspects,
                 // none would be heard first.
                 doubted.retain(|log| !holders.contains(log));
@@ -117,7 +117,7 @@ impl Controller {
             }
             match outcome {
                 Ok(prepared) => return prepared,
-                Err(Setback::Fault(node, fault) | Setback::Tail(_, node, fault)) => {
+                Err(AttemptError::Fault(node, fault) | AttemptError::Tail(_, node, fault)) => {
                     probe("controller: an attempt to recover failed");
                     tracing::warn!(%node, fault, "an attempt to recover has failed");
                     self.waiting_for.replace(Some(format!("a recovery, but {node} {fault}")));
@@ -127,7 +127,7 @@ impl Controller {
                     timeouts = ATTEMPT_TIMEOUTS_MAX.min(timeouts * 2);
                     id = id.retry();
                 }
-                Err(Setback::Waiting(what)) => {
+                Err(AttemptError::Waiting(what)) => {
                     if self.waiting_for.replace(Some(what.clone())).as_ref() != Some(&what) {
                         tracing::error!("recovery is waiting for {what}");
                     }
@@ -144,7 +144,7 @@ impl Controller {
         id: GenerationId,
         limit: Duration,
         doubted: &[Address],
-    ) -> Result<(ClusterState, Duration), Setback> {
+    ) -> Result<(ClusterState, Duration), AttemptError> {
         // Sealing stops the old generation for good, so first make sure that there can be a new
         // one.
         self.place(cluster_state)?;
@@ -179,7 +179,7 @@ impl Controller {
         if old.is_none() {
             let founders = self.roster.read(placement::founders);
             next.founders =
-                founders.ok_or(Setback::Waiting("three machines for storage".into()))?;
+                founders.ok_or(AttemptError::Waiting("three machines for storage".into()))?;
         }
         probe("controller: about to copy the tail");
         try_join(self.open(&logs, limit), self.copy_tail(old, &ending, &logs, limit)).await?;
@@ -187,10 +187,10 @@ impl Controller {
         Ok((next, seal))
     }
 
-    fn place(&self, cluster_state: &ClusterState) -> Result<Placement, Setback> {
+    fn place(&self, cluster_state: &ClusterState) -> Result<Placement, AttemptError> {
         self.placement(cluster_state).ok_or_else(|| {
             let trouble = self.roster.read(|roster| roster.describe_unusable());
-            Setback::Waiting(format!(
+            AttemptError::Waiting(format!(
                 "three machines that are up and can write their disks{trouble}"
             ))
         })
@@ -198,12 +198,12 @@ impl Controller {
 
     /// Seals every log that can be reached, until each team has a witness. The `doubted` are heard
     /// last, so that a batch which only they hold, and may be unable to hand over, is left out.
-    async fn seal(&self, logs: &LogSet, doubted: &[Address]) -> Result<Ending, Setback> {
+    async fn seal(&self, logs: &LogSet, doubted: &[Address]) -> Result<Ending, AttemptError> {
         let waited_for = self.waiting_for.borrow().clone();
         let ending = self.hear_witnesses(logs, doubted).await;
         self.waiting_for.replace(waited_for);
         ending.ok_or_else(|| {
-            Setback::Waiting(
+            AttemptError::Waiting(
                 "a log's disk: three logs of a team have come back without their data, which \
                  is more than the cluster can survive. Put one of those disks back"
                     .into(),
@@ -223,8 +223,8 @@ impl Controller {
             (team, member, self.seal_reply(log, &seal).await)
         };
         let members = logs.teams.iter().enumerate();
-        let seats = members.flat_map(|(team, logs)| (0..logs.len()).map(move |at| (team, at)));
-        let mut answers: FuturesUnordered<_> = seats.map(ask).collect();
+        let places = members.flat_map(|(team, logs)| (0..logs.len()).map(move |at| (team, at)));
+        let mut answers: FuturesUnordered<_> = places.map(ask).collect();
         let mut teams = Vec::from_iter(logs.teams.iter().map(|team| vec![None; team.len()]));
         loop {
             let answer = self.host.runtime.timeout(ADVISE_AFTER, answers.next()).await;
@@ -268,19 +268,19 @@ impl Controller {
     }
 
     /// Failures beyond what the cluster is built for must stop it, not shorten its history.
-    fn check_nothing_lost(&self, end: BatchId) -> Result<(), Setback> {
+    fn check_nothing_lost(&self, end: BatchId) -> Result<(), AttemptError> {
         let seen = self.roster.read(|roster| roster.highest_watermark());
         if seen.number <= end.number {
             return Ok(());
         }
-        Err(Setback::Waiting(format!(
+        Err(AttemptError::Waiting(format!(
             "a log's disk: the logs end at batch {}, but batch {} was committed, so more disks were \
              lost or put back in time than the cluster can survive. Restore the newest of them",
             end.number, seen.number
         )))
     }
 
-    async fn open(&self, logs: &LogSet, limit: Duration) -> Result<(), Setback> {
+    async fn open(&self, logs: &LogSet, limit: Duration) -> Result<(), AttemptError> {
         let stride = NonZeroU64::new(logs.teams.len() as u64).expect("at least one team");
         let opened = (0..stride.get()).map(|offset| logs.first.plus(offset)).flat_map(|first| {
             let stripe = Stripe { generation: logs.generation, first, stride };
@@ -297,7 +297,7 @@ impl Controller {
         ending: &Ending,
         new: &LogSet,
         limit: Duration,
-    ) -> Result<(), Setback> {
+    ) -> Result<(), AttemptError> {
         let Some(old) = old else { return Ok(()) };
         let copy = |(batch_id, holders): &(BatchId, Vec<usize>)| {
             probe("controller: copied a batch of the tail");
@@ -315,8 +315,8 @@ impl Controller {
             };
             let team = &new.teams[new.team_of(batch_id.number)];
             let copied = try_join_all(team.iter().map(|log| self.tell(log, &inherit, limit)));
-            copied.map_ok(drop).map_err(move |setback| match setback {
-                Setback::Fault(log, fault) => Setback::Tail(inherit.holders, log, fault),
+            copied.map_ok(drop).map_err(move |error| match error {
+                AttemptError::Fault(log, fault) => AttemptError::Tail(inherit.holders, log, fault),
                 other => other,
             })
         };
@@ -333,7 +333,7 @@ impl Controller {
         log: &'a Process,
         request: &R,
         limit: Duration,
-    ) -> impl Future<Output = Result<(), Setback>> + use<'a, R> {
+    ) -> impl Future<Output = Result<(), AttemptError>> + use<'a, R> {
         let reply = self.host.rpc.call(&log.address, request);
         async move {
             let fault = match self.host.runtime.patiently(limit, reply).await {
@@ -342,7 +342,7 @@ impl Controller {
                 Ok(Err(error)) => error.to_string(),
                 Err(_) => format!("did not answer within {limit:?}"),
             };
-            Err(Setback::Fault(log.address.clone(), fault))
+            Err(AttemptError::Fault(log.address.clone(), fault))
         }
     }
 }

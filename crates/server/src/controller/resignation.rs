@@ -1,4 +1,4 @@
-//! When a controller should leave office.
+//! When a controller should resign.
 //!
 //! Coordinators elect no other while they hear from one. So a controller with broken links of its
 //! own would take healthy machines for dead, or wait for ever in a recovery that any other could
@@ -11,10 +11,10 @@ use ledgerline_protocol::{ClusterState, Machine, status::Problem};
 use ledgerline_runtime::{Instant, probe};
 
 use super::{
-    Controller,
     roster::{Health, Member, Roster},
+    state::Controller,
 };
-use crate::health::timing::TIMEOUTS_UNHURRIED;
+use crate::health::timing::TIMEOUTS_NONCRITICAL;
 
 /// Another coordinator must have done better for this long: probes notice changes at different times.
 const OUTDONE_TIME_MAX: Duration = Duration::from_secs(3);
@@ -49,7 +49,7 @@ impl Controller {
         let rivals: Vec<_> = members.into_iter().filter(can_lead).collect();
         let last_commit = roster.last_commit.unwrap_or(self.elected);
         let troubled_since = self.recovering_since.get().unwrap_or(now).min(last_commit);
-        let is_stuck = now - troubled_since > self.timeouts(TIMEOUTS_UNHURRIED);
+        let is_stuck = now - troubled_since > self.timeouts(TIMEOUTS_NONCRITICAL);
         if is_stuck && rivals.iter().any(|rival| !unreached(own).is_subset(&unreached(rival))) {
             probe("controller: left a recovery to another");
             return Some(
@@ -58,7 +58,7 @@ impl Controller {
         }
 
         let sound = || rivals.iter().filter(|rival| !is_slow(rival));
-        // If the office itself makes a node slow, it soon runs out of successors.
+        // If being the controller is what makes a node slow, the cluster soon runs out of successors.
         if is_slow(own)
             && roster.problem_to_avoid(own).is_some()
             && sound().count() >= coordinators.majority()

@@ -123,7 +123,7 @@ impl Member {
         &self.info.process
     }
 
-    pub fn is_unwelcome(&self, configuration: &Configuration) -> bool {
+    pub fn is_draining(&self, configuration: &Configuration) -> bool {
         self.leaving || configuration.excluded.contains(&self.process().machine)
     }
 
@@ -295,7 +295,7 @@ impl Roster {
     }
 
     /// With a margin, so that a log that made way for being full is not soon called back.
-    pub fn is_cramped(&self, member: &Member) -> bool {
+    pub fn is_low_on_disk(&self, member: &Member) -> bool {
         member.report.disk_free_bytes < 2 * self.disk_reserve_bytes
     }
 

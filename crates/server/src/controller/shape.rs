@@ -49,13 +49,13 @@ impl Shape {
 
     pub fn wanted(roster: &Roster, cluster_state: &ClusterState) -> Self {
         let configuration = &cluster_state.configuration;
-        let welcome = || roster.up().filter(|member| !member.is_unwelcome(configuration));
-        let nodes = welcome().count();
+        let staying = || roster.up().filter(|member| !member.is_draining(configuration));
+        let nodes = staying().count();
         let mut shape = Self::for_size(nodes);
         if let Some(generation) = &cluster_state.generation {
             shape = Self::following(generation, nodes);
             let employed: BTreeSet<_> = generation.processes().collect();
-            let idle = welcome().filter(|m| is_dedicated(m) && !employed.contains(m.process()));
+            let idle = staying().filter(|m| is_dedicated(m) && !employed.contains(m.process()));
             let mut load = Load { roster, idle: idle.count() };
             let resolvers: Vec<_> =
                 generation.resolvers.iter().map(|s| s.process.clone()).collect();

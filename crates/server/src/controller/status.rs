@@ -11,8 +11,8 @@ use ledgerline_protocol::{
 };
 
 use super::{
-    Controller,
     roster::{Health, Member, Roster},
+    state::Controller,
     zones,
 };
 

@@ -12,15 +12,15 @@ use ledgerline_protocol::{ClusterState, Coordinators, NodeId, Process, limits::C
 use ledgerline_runtime::Instant;
 
 use super::{
-    Controller,
     roster::{Member, Roster},
+    state::Controller,
     zones::Partitions,
 };
 
-/// Who gets a seat, the first first.
+/// Why a node might be a coordinator. The earlier is preferred.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Claim {
-    Sitting,
+enum Preference {
+    Current,
     /// It is down, but may be back in a moment.
     Awaited,
     Spare,
@@ -31,7 +31,7 @@ enum Claim {
     SpareWithProblem,
 }
 
-impl Claim {
+impl Preference {
     fn can_vote(self) -> bool {
         !matches!(self, Self::Awaited | Self::Unfit)
     }
@@ -44,8 +44,8 @@ impl Controller {
         cluster_state: &ClusterState,
     ) -> Option<ClusterState> {
         let old = &cluster_state.coordinators;
-        let seats = self.roster.read(|roster| self.best_coordinators(roster, cluster_state))?;
-        let (members, disks) = seats.into_iter().unzip();
+        let places = self.roster.read(|roster| self.best_coordinators(roster, cluster_state))?;
+        let (members, disks) = places.into_iter().unzip();
         let coordinators = Coordinators { epoch: old.epoch + 1, members, disks };
         let is_due = BTreeSet::from_iter(coordinators.addresses()) != old.addresses().collect()
             || self.host.lost.read(|lost| lost.depletes(cluster_state));
@@ -59,45 +59,50 @@ impl Controller {
         cluster_state: &ClusterState,
     ) -> Option<Vec<(Process, NodeId)>> {
         let (old, now) = (&cluster_state.coordinators.members, self.host.runtime.now());
-        let mut claims: Vec<_> =
-            old.iter().filter_map(|it| self.claim_of(roster, it, now)).collect();
+        let mut candidates: Vec<_> =
+            old.iter().filter_map(|it| self.preference_for(roster, it, now)).collect();
         // A change that cannot be chosen would only depose this controller.
-        let sitting = claims.iter().filter(|(claim, _)| *claim == Claim::Sitting).count();
-        if sitting < self.host.lost.read(|lost| lost.quorum(cluster_state).1) {
+        let current =
+            candidates.iter().filter(|(preference, _)| *preference == Preference::Current).count();
+        if current < self.host.lost.read(|lost| lost.quorum(cluster_state).1) {
             return None;
         }
-        let unfit = claims.iter().filter(|(claim, _)| *claim == Claim::Unfit);
+        let unfit = candidates.iter().filter(|(preference, _)| *preference == Preference::Unfit);
         let unfit: Vec<_> = unfit.map(|(_, process)| &process.machine).collect();
         for spare in roster.up().filter(|member| could_vote(member)) {
-            let claim = match spare.problem {
-                Some(_) => Claim::SpareWithProblem,
-                None if unfit.contains(&&spare.process().machine) => Claim::SpareBesideUnfit,
-                None => Claim::Spare,
+            let preference = match spare.problem {
+                Some(_) => Preference::SpareWithProblem,
+                None if unfit.contains(&&spare.process().machine) => Preference::SpareBesideUnfit,
+                None => Preference::Spare,
             };
-            claims.push((claim, spare.process()));
+            candidates.push((preference, spare.process()));
         }
-        claims.sort_by_key(|&(claim, it)| (claim, roster.probations.blame_of(&it.machine)));
+        candidates
+            .sort_by_key(|&(preference, it)| (preference, roster.probations.blame_of(&it.machine)));
         let mut machines = BTreeSet::new();
-        claims.retain(|(_, it)| machines.insert(&it.machine));
-        let is_excluded = |(_, it): &mut (Claim, &Process)| {
+        candidates.retain(|(_, it)| machines.insert(&it.machine));
+        let is_excluded = |(_, it): &mut (Preference, &Process)| {
             cluster_state.configuration.excluded.contains(&it.machine)
         };
-        let excluded = Vec::from_iter(claims.extract_if(.., is_excluded));
+        let excluded = Vec::from_iter(candidates.extract_if(.., is_excluded));
         // Survivors can choose nothing until they are three again, not even to end an exclusion.
         if self.host.lost.read(|lost| lost.depletes(cluster_state)) {
-            let voters = claims.iter().filter(|(claim, _)| claim.can_vote()).count();
-            claims.extend(excluded.into_iter().take(COPIES.saturating_sub(voters)));
+            let voters = candidates.iter().filter(|(preference, _)| preference.can_vote()).count();
+            candidates.extend(excluded.into_iter().take(COPIES.saturating_sub(voters)));
         }
         // A third in one zone gives way to a healthy node elsewhere.
-        let mut seats = Partitions::default();
-        let mut ranked = Vec::from_iter(claims.iter().map(|&(claim, process)| {
+        let mut places = Partitions::default();
+        let mut ranked = Vec::from_iter(candidates.iter().map(|&(preference, process)| {
             let is_surplus =
-                roster.get(&process.address).is_some_and(|it| seats.is_surplus(&it.info));
-            ((claim.max(Claim::Spare), claim <= Claim::Spare && is_surplus), (claim, process))
+                roster.get(&process.address).is_some_and(|it| places.is_surplus(&it.info));
+            (
+                (preference.max(Preference::Spare), preference <= Preference::Spare && is_surplus),
+                (preference, process),
+            )
         }));
         ranked.sort_by_key(|&(rank, _)| rank);
-        let mut claims = Vec::from_iter(ranked.into_iter().map(|(_, claim)| claim));
-        claims.truncate(Coordinators::WANTED);
+        let mut candidates = Vec::from_iter(ranked.into_iter().map(|(_, preference)| preference));
+        candidates.truncate(Coordinators::WANTED);
         let disk_of = |process: &Process| match roster.get(&process.address) {
             Some(member) => member.info.id,
             None => {
@@ -106,31 +111,31 @@ impl Controller {
             }
         };
 
-        let voters = claims.iter().filter(|(it, _)| it.can_vote());
+        let voters = candidates.iter().filter(|(it, _)| it.can_vote());
         // Three cannot spare one, so they do not wait to become more.
-        let is_urgent = old.len() == COPIES && claims.len() > COPIES;
+        let is_urgent = old.len() == COPIES && candidates.len() > COPIES;
         (voters.count() >= COPIES && (is_urgent || roster.has_settled(now)))
-            .then(|| claims.into_iter().map(|(_, it)| (it.clone(), disk_of(it))).collect())
+            .then(|| candidates.into_iter().map(|(_, it)| (it.clone(), disk_of(it))).collect())
     }
 
     /// `None` if the coordinator has been declared lost. One that is down is named by the boot that
     /// was last known, so a later boot catches up before it votes.
-    fn claim_of<'a>(
+    fn preference_for<'a>(
         &self,
         roster: &'a Roster,
         coordinator: &'a Process,
         now: Instant,
-    ) -> Option<(Claim, &'a Process)> {
+    ) -> Option<(Preference, &'a Process)> {
         let is_long_ago = |since: Instant| now - since >= self.host.settings.replace_after;
         let member = roster.get(&coordinator.address);
-        let claim = match member.map_or(Some(self.elected), Member::out_of_reach_since) {
+        let preference = match member.map_or(Some(self.elected), Member::out_of_reach_since) {
             Some(_) if self.is_lost(&coordinator.machine) => return None,
-            Some(since) if is_long_ago(since) => Claim::Unfit,
-            Some(_) => Claim::Awaited,
-            None if member?.disabled_since.is_some_and(is_long_ago) => Claim::Unfit,
-            None => Claim::Sitting,
+            Some(since) if is_long_ago(since) => Preference::Unfit,
+            Some(_) => Preference::Awaited,
+            None if member?.disabled_since.is_some_and(is_long_ago) => Preference::Unfit,
+            None => Preference::Current,
         };
-        Some((claim, member.map_or(coordinator, Member::process)))
+        Some((preference, member.map_or(coordinator, Member::process)))
     }
 }
 

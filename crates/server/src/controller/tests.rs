@@ -297,7 +297,7 @@ fn configured_counts_of_roles_force_none_onto_a_node_that_is_loading_or_overdue(
 }
 
 #[test]
-fn a_cluster_whose_disks_are_all_cramped_keeps_its_roles() {
+fn a_cluster_whose_disks_are_all_low_on_disk_keeps_its_roles() {
     let mut roster = Roster::new(1000);
     for node in 0..12 {
         let mut heartbeat = heartbeat(process(node, node), NodeClass::Any);

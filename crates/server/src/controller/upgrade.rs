@@ -8,7 +8,7 @@
 use ledgerline_protocol::{ProtocolVersion, status::upgrade};
 use ledgerline_runtime::probe;
 
-use super::{Controller, quorum::Deposed};
+use super::{paxos::Deposed, state::Controller};
 
 impl Controller {
     /// The inner result is the operator's answer.

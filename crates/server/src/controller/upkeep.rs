@@ -11,10 +11,10 @@ use ledgerline_protocol::{
 use ledgerline_runtime::probe;
 
 use super::{
-    Controller,
     placement::Placement,
     roster::{Health, Member, Roster},
     shape::LOAD_HIGH,
+    state::Controller,
 };
 use crate::health::probation;
 
@@ -54,7 +54,7 @@ impl Controller {
                 (current.flaws(roster, cluster_state), better.flaws(roster, cluster_state));
             let (before, after) = (current.processes(), better.processes());
             let is_risky = after.difference(&before).any(|process| !roster.is_trusted(process));
-            if new.unwelcome < old.unwelcome {
+            if new.draining < old.draining {
                 Some("a node with a role is leaving or excluded".into())
             } else if let Some((node, problem)) = problem_avoided(roster, &current, &better) {
                 probe("controller: moving roles off a node with a problem");
@@ -168,7 +168,7 @@ pub fn configured(
             new.excluded.extend(machines);
             new.excluded.sort();
             new.excluded.dedup();
-            let stores = |m: &&Member| m.info.class != NodeClass::Pipeline && !m.is_unwelcome(&new);
+            let stores = |m: &&Member| m.info.class != NodeClass::Pipeline && !m.is_draining(&new);
             let left: BTreeSet<_> =
                 roster.up().filter(stores).map(|m| &m.process().machine).collect();
             if left.len() < COPIES {

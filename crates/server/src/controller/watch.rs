@@ -2,20 +2,18 @@
 //! it assesses the nodes, keeps the view's hints and the admission current, and notices when it should
 //! resign.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeSet;
 
 use ledgerline_protocol::{Address, Process, View};
 
 use super::{
-    Controller, admission,
+    admission,
     roster::{Health, Member, Roster},
+    state::Controller,
 };
 
-/// How long a controller keeps its predecessor's hints about nodes that it has not heard from.
-const HINTS_INHERITED_FOR: Duration = Duration::from_secs(3);
-
 impl Controller {
-    /// Ends with the reason to leave office.
+    /// Ends with the reason to resign.
     pub(super) async fn keep_watch(&self) -> String {
         let (mut seen, mut outdone_since) = (0, None);
         loop {
@@ -54,27 +52,23 @@ impl Controller {
         }
     }
 
-    pub(super) fn is_new_in_office(&self) -> bool {
-        self.host.runtime.now() - self.elected < HINTS_INHERITED_FOR
-    }
-
     fn map_holders(&self, roster: &Roster, view: &View) -> Vec<Address> {
         let is_unheard = |address: &&Address| roster.get(address).is_none();
         let inherited =
-            view.map_holders.iter().filter(|_| self.is_new_in_office()).filter(is_unheard);
+            view.map_holders.iter().filter(|_| self.is_newly_elected()).filter(is_unheard);
         let heard = roster.up().filter(|it| it.holds_map()).map(|it| &it.process().address);
         BTreeSet::from_iter(heard.chain(inherited)).into_iter().cloned().collect()
     }
 
     /// The present one if it will do, or else a node without another role if there is one.
     fn distributor(&self, roster: &Roster, view: &View) -> Option<Process> {
-        let is_welcome = |member: &&Member| !member.is_unwelcome(&view.cluster_state.configuration);
-        let candidates = || roster.up().filter(is_welcome);
+        let is_staying = |member: &&Member| !member.is_draining(&view.cluster_state.configuration);
+        let candidates = || roster.up().filter(is_staying);
         let is_fit =
             |member: &Member| member.is_connected() || !candidates().any(Member::is_connected);
         let will_do = |process: &&Process| match roster.health(process) {
-            Health::Up => roster.get(&process.address).filter(is_welcome).is_some_and(is_fit),
-            Health::Unheard => self.is_new_in_office(),
+            Health::Up => roster.get(&process.address).filter(is_staying).is_some_and(is_fit),
+            Health::Unheard => self.is_newly_elected(),
             Health::Gone => false,
         };
         let successor = || {

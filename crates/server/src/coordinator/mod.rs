@@ -25,8 +25,8 @@ use crate::{health::DiskHealth, host::Host, twin_file::TwinFile};
 
 /// How long a candidate's question waits for this node to notice that the controller is gone.
 const CONTROLLER_LOSS_WAIT: Duration = Duration::from_millis(150);
-/// The machines that stood for controller last are kept waiting this long, so that the office goes
-/// round. Otherwise one that fails in office could be elected again and again.
+/// The machines that stood for controller last are kept waiting this long, so that each gets a
+/// turn. Otherwise one that fails as controller could be elected again and again.
 const ROTATION_WAIT: Duration = Duration::from_secs(1);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
 const SAVE_RETRY: Duration = Duration::from_secs(2);

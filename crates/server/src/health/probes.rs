@@ -22,7 +22,7 @@ use ledgerline_runtime::{Instant, Tasks, probe};
 
 use super::{
     loss::PacketLoss,
-    timing::{INTERVAL, INTERVAL_IDLE, TIMEOUTS_UNHURRIED},
+    timing::{INTERVAL, INTERVAL_IDLE, TIMEOUTS_NONCRITICAL},
 };
 use crate::host::Host;
 
@@ -79,7 +79,7 @@ pub async fn answer(host: &Host, Probe { from }: Probe) -> Option<Packets> {
 
 /// Ends when the peer has answered, or is no longer wanted.
 async fn probe_link(host: Rc<Host>, prober: Rc<RefCell<Prober>>, peer: Address) {
-    let (runtime, limit) = (&host.runtime, host.timeouts(TIMEOUTS_UNHURRIED));
+    let (runtime, limit) = (&host.runtime, host.timeouts(TIMEOUTS_NONCRITICAL));
     let mut attempts = pin!(async {
         while prober.borrow().links.contains_key(&peer) {
             let (sent, from) = (runtime.now(), host.address().clone());

@@ -8,6 +8,6 @@ pub const INTERVAL: Duration = Duration::from_millis(100);
 pub const INTERVAL_IDLE: Duration = Duration::from_secs(1);
 /// The failure timeouts given to what only some commits wait for, or none: a link, a disk, or a node
 /// other than the sequencer's and the resolvers'.
-pub const TIMEOUTS_UNHURRIED: f32 = 4.0;
+pub const TIMEOUTS_NONCRITICAL: f32 = 4.0;
 /// A delay is abnormal if it is this many times what most others have.
 pub const OUTLIER_FACTOR: u32 = 3;

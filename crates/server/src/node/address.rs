@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ledgerline_protocol::messages::control::Identify;
 
-use super::{Node, NodeError};
+use super::{setup::NodeError, state::Node};
 
 /// The first check delays the node's start by this at most.
 const TIMEOUT: Duration = Duration::from_millis(200);

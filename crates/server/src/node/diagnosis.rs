@@ -14,7 +14,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_rpc::RpcError;
 
-use super::Node;
+use super::state::Node;
 use crate::advice;
 
 const TIMEOUT: Duration = Duration::from_millis(700);

@@ -13,7 +13,7 @@ use ledgerline_protocol::{
 use ledgerline_rpc::RpcError;
 use ledgerline_runtime::race;
 
-use super::Node;
+use super::state::Node;
 
 /// How long a node that is not the controller keeps a seeker waiting, in case it becomes it.
 const FIND_CONTROLLER_HOLD: Duration = Duration::from_secs(1);

@@ -7,21 +7,22 @@
 mod address;
 mod diagnosis;
 mod founding;
+mod load;
 mod membership;
 mod observation;
 mod pipeline;
 mod relay;
 mod report;
 mod router;
+mod setup;
+mod state;
 
-use std::{cell::Cell, io, rc::Rc, sync::Arc, time::Duration};
+use std::{cell::Cell, rc::Rc, sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt};
 use ledgerline_client::Database;
-use ledgerline_engine::Engine;
 use ledgerline_protocol::{
-    Address, BatchNumber, BootId, ClusterFile, ClusterId, ClusterState, FoundingId, Machine,
-    NodeId, Process, Release, Trust, View, Zone,
+    BatchNumber, BootId, ClusterId, ClusterState, NodeId, Process, Release, Trust, View,
     messages::{
         Request,
         control::{Admission, Directives},
@@ -29,24 +30,24 @@ use ledgerline_protocol::{
         resolver::CheckBatch,
         sequencer::Order,
     },
-    release::Incompatible,
-    status::{NodeClass, NodeInfo},
+    status::NodeInfo,
 };
 use ledgerline_rpc::{Intake, Rpc};
-use ledgerline_runtime::{
-    Accepted, Disk, Instant, Listener, ObjectStores, Runtime, Signal, Tasks, race,
-};
+use ledgerline_runtime::{Accepted, Disk, Listener, Runtime, Signal, Tasks, race};
 
-pub use self::observation::Observation;
-use self::{observation::Observers, pipeline::Pipeline, report::Load};
+pub(crate) use self::founding::Identity;
+use self::{load::Load, pipeline::Pipelines, state::Node};
+pub use self::{
+    observation::{NodeHandle, Observation},
+    setup::{Exit, Hardware, NodeError, NodeOptions},
+};
 use crate::{
     Settings,
     backup::Backup,
     change_feed::ChangeFeeds,
-    controller::{self, Controller},
+    controller::{self},
     coordinator::Coordinator,
     distributor,
-    halt::Reason,
     health::{probes, stalls},
     host::Host,
     log::Log,
@@ -63,116 +64,6 @@ const LEAVE_LINGER: Duration = Duration::from_millis(100);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The least memory for requests that are arriving: a few of the largest must fit.
 const INTAKE_BYTES_MIN: usize = 32 << 20;
-
-pub struct NodeOptions {
-    pub cluster: ClusterFile,
-    /// Where others reach this node.
-    pub address: Address,
-    pub machine: Machine,
-    pub zone: Option<Zone>,
-    pub class: NodeClass,
-    pub settings: Settings,
-}
-
-/// All that a node touches of the world.
-pub struct Hardware {
-    pub runtime: Runtime,
-    pub listener: Box<dyn Listener>,
-    pub disk: Arc<dyn Disk>,
-    pub engine: Rc<dyn Engine>,
-    pub object_stores: Arc<dyn ObjectStores>,
-}
-
-/// Reaches a running node from outside, from any thread.
-#[derive(Clone, Default)]
-pub struct NodeHandle {
-    observers: Observers,
-    leaving: Signal<bool>,
-    storage_lag: Signal<Duration>,
-}
-
-impl NodeHandle {
-    /// For drills: has storage apply everything this late, while it goes on answering.
-    pub fn hold_storage_back(&self, lag: Duration) {
-        self.storage_lag.set(lag);
-    }
-
-    /// Has the node hand over its roles and stop.
-    pub fn leave(&self) {
-        self.leaving.set(true);
-    }
-}
-
-#[derive(Debug, thiserror::Error)]
-pub enum NodeError {
-    #[error("cannot use the data folder")]
-    Disk(#[from] io::Error),
-    #[error(
-        "the data folder belongs to cluster {found}, but the cluster file names {expected}: \
-         use that cluster's file, or another folder"
-    )]
-    WrongCluster { found: ClusterId, expected: ClusterId },
-    #[error(
-        "another node, on machine {machine}, already answers at {address}: \
-         give each node an --address of its own"
-    )]
-    AddressTaken { address: Address, machine: Machine },
-    #[error(transparent)]
-    Incompatible(#[from] Incompatible),
-}
-
-impl From<Reason> for NodeError {
-    fn from(reason: Reason) -> Self {
-        match reason {
-            Reason::Unreadable(unreadable) => Self::Disk(unreadable.into()),
-            Reason::Incompatible(incompatible) => incompatible.into(),
-        }
-    }
-}
-
-/// What a node remembers of itself.
-pub(crate) struct Identity {
-    pub cluster: ClusterId,
-    /// The node's founding. `None` until it has joined one, and the folder holds nothing else until
-    /// then.
-    pub founding: Option<FoundingId>,
-    pub node: NodeId,
-    /// A cluster state that was chosen, perhaps long ago. It helps to find the cluster when the
-    /// seeds have left it.
-    pub cluster_state: Option<Arc<ClusterState>>,
-}
-
-struct Node {
-    host: Rc<Host>,
-    tasks: Tasks,
-    cluster: ClusterFile,
-    disk: Arc<dyn Disk>,
-    intake: Intake,
-    leaving: Signal<bool>,
-    /// The cluster state that is on disk.
-    remembered: Signal<Option<Arc<ClusterState>>>,
-    /// Connections that name no founding, and so reach nodes of other foundings.
-    any_founding: Rpc,
-    refusal_logged: Cell<Option<Instant>>,
-    coordinator: Rc<Coordinator>,
-    controller: Signal<Option<Rc<Controller>>>,
-    pipeline: Signal<Rc<Pipeline>>,
-    log: Rc<Log>,
-    storage: Rc<Storage>,
-    database: Database,
-    backup: Backup,
-    change_feeds: Rc<ChangeFeeds>,
-    load: Cell<Load>,
-}
-
-/// Why a node has stopped.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Exit {
-    /// The node was told to stop.
-    Left,
-    /// The node's folder has moved to a new founding, and it must be started again.
-    Restart,
-}
 
 /// Runs a node until it stops, fails to start, or finds data that it cannot understand.
 pub async fn run(
@@ -202,11 +93,11 @@ pub async fn run(
         let node = Rc::new(Node {
             coordinator,
             controller: Signal::default(),
-            pipeline: Signal::default(),
+            pipeline: Pipelines::new(host.clone(), tasks.clone()),
             log: Log::start(host.clone(), tasks.clone(), disk.clone()),
             backup: Backup::new(host.clone(), &database, object_stores),
             change_feeds: ChangeFeeds::new(host.clone(), tasks.clone(), &database),
-            load: Cell::new(Load::new(&runtime)),
+            load: Load::new(&runtime).into(),
             intake: Intake::new(host.settings.memory(Share::Intake).max(INTAKE_BYTES_MIN))
                 .favouring(&[Stage::TAG, Order::TAG, CheckBatch::TAG]),
             leaving: handle.leaving,
@@ -226,7 +117,7 @@ pub async fn run(
         tasks.spawn(stalls::watch(node.host.clone()));
         tasks.spawn(probes::run(node.host.clone(), tasks.clone()));
         tasks.spawn(node.clone().keep_seeds_informed());
-        tasks.spawn(node.clone().follow_generations());
+        tasks.spawn(node.pipeline.clone().follow_generations());
         tasks.spawn(node.clone().distribute_when_named(database));
         tasks.spawn(node.clone().answer_observers(handle.observers));
         let own = node.clone();

@@ -1,6 +1,6 @@
-//! A look at a running node, for monitoring.
+//! Reaching a running node from outside: to monitor it, or to stop it.
 
-use std::rc::Rc;
+use std::{rc::Rc, time::Duration};
 
 use futures::channel::oneshot;
 use ledgerline_protocol::{
@@ -9,7 +9,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::Signal;
 
-use super::{Node, NodeHandle};
+use super::state::Node;
 
 #[derive(Debug)]
 pub struct Observation {
@@ -25,7 +25,25 @@ pub struct Observation {
 
 pub(super) type Observers = Signal<Vec<oneshot::Sender<Observation>>>;
 
+/// Reaches a running node from outside, from any thread.
+#[derive(Clone, Default)]
+pub struct NodeHandle {
+    pub(super) observers: Observers,
+    pub(super) leaving: Signal<bool>,
+    pub(super) storage_lag: Signal<Duration>,
+}
+
 impl NodeHandle {
+    /// For drills: has storage apply everything this late, while it goes on answering.
+    pub fn hold_storage_back(&self, lag: Duration) {
+        self.storage_lag.set(lag);
+    }
+
+    /// Has the node hand over its roles and stop.
+    pub fn leave(&self) {
+        self.leaving.set(true);
+    }
+
     /// Answered by the node's own event loop, so not before it has started, nor while it is stuck.
     pub async fn observe(&self) -> Option<Observation> {
         let (sender, observation) = oneshot::channel();

@@ -4,10 +4,9 @@
 use std::{rc::Rc, time::Duration};
 
 use ledgerline_protocol::{Generation, GenerationId};
-use ledgerline_runtime::{Scope, yield_now};
+use ledgerline_runtime::{Scope, Signal, Tasks, yield_now};
 
-use super::Node;
-use crate::{proxy::Proxy, resolver::Resolver, sequencer::Sequencer};
+use crate::{host::Host, proxy::Proxy, resolver::Resolver, sequencer::Sequencer};
 
 /// How long a request waits for this node to hear of the generation that it names.
 const NEWS_TIMEOUT: Duration = Duration::from_secs(1);
@@ -27,12 +26,27 @@ impl Pipeline {
     }
 }
 
-impl Node {
+/// Starts each generation's roles on this node, and hands them their requests.
+pub struct Pipelines {
+    host: Rc<Host>,
+    tasks: Tasks,
+    current: Signal<Rc<Pipeline>>,
+}
+
+impl Pipelines {
+    pub fn new(host: Rc<Host>, tasks: Tasks) -> Rc<Self> {
+        Rc::new(Self { host, tasks, current: Signal::default() })
+    }
+
+    pub fn get(&self) -> Rc<Pipeline> {
+        self.current.get()
+    }
+
     /// Roles start only from a chosen cluster state, and only in the boot that it names: a restarted node
     /// has forgotten what its sequencer gave out and what its resolver saw.
     pub(super) async fn follow_generations(self: Rc<Self>) {
         loop {
-            let ordinal = self.pipeline.read(|pipeline| pipeline.ordinal());
+            let ordinal = self.current.read(|pipeline| pipeline.ordinal());
             let generation = self.host.wait_for_cluster_state(|cluster_state| {
                 cluster_state
                     .generation
@@ -41,7 +55,7 @@ impl Node {
                     .cloned()
             });
             let pipeline = Rc::new(self.start_roles(&generation.await));
-            self.pipeline.set(pipeline);
+            self.current.set(pipeline);
         }
     }
 
@@ -65,11 +79,11 @@ impl Node {
     /// reaches nodes in no order, so this may wait a moment; after that it passes whatever roles
     /// the node has.
     pub(super) fn with_pipeline(&self, ordinal: u64, action: impl FnOnce(&Pipeline) + 'static) {
-        let current = self.pipeline.get();
+        let current = self.current.get();
         if current.ordinal() >= ordinal {
             return action(&current);
         }
-        let (pipeline, runtime) = (self.pipeline.clone(), self.host.runtime.clone());
+        let (pipeline, runtime) = (self.current.clone(), self.host.runtime.clone());
         self.tasks.spawn(async move {
             _ = runtime
                 .timeout(NEWS_TIMEOUT, pipeline.wait_until(|p| p.ordinal() >= ordinal))

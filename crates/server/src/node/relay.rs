@@ -9,7 +9,7 @@ use ledgerline_protocol::messages::{
 use ledgerline_rpc::{Peer, Responder, RpcError};
 use ledgerline_runtime::probe;
 
-use super::Node;
+use super::state::Node;
 use crate::proxy::{permitted, validate};
 
 /// With this much waiting to be sent to the proxy, a relay takes no more.

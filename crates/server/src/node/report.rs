@@ -1,29 +1,8 @@
 //! What a node says of itself, in heartbeats and to monitoring.
 
-use std::time::Duration;
-
 use ledgerline_protocol::status::{NodeClass, NodeReport};
-use ledgerline_runtime::{Instant, Runtime};
 
-use super::Node;
-
-const LOAD_INTERVAL: Duration = Duration::from_millis(200);
-
-/// Measures how busy the event loop is, one interval at a time.
-#[derive(Clone, Copy)]
-pub(super) struct Load {
-    /// When this interval began, and for how long the loop had been busy by then.
-    since: Instant,
-    busy_before: Duration,
-    /// How busy the loop was in the interval before this one, from 0 to 1.
-    busy_share: f32,
-}
-
-impl Load {
-    pub fn new(runtime: &Runtime) -> Self {
-        Self { since: runtime.now(), busy_before: runtime.usage().busy, busy_share: 0.0 }
-    }
-}
+use super::state::Node;
 
 impl Node {
     pub(super) fn report(&self) -> NodeReport {
@@ -38,7 +17,7 @@ impl Node {
         let (log, coordinator) = (&self.log.disk_health, &self.coordinator.disk_health);
         NodeReport {
             cpu: self.host.runtime.usage().cpu,
-            busy: self.busy(),
+            busy: self.load.borrow_mut().busy_share(&self.host.runtime),
             stalls: self.host.stalls.get(),
             links: self.host.links.borrow().clone(),
             disk_free_bytes: self.disk.free_bytes(),
@@ -58,15 +37,5 @@ impl Node {
             backup: self.backup.report(),
             resolver: pipeline.resolver.as_ref().map(|resolver| resolver.report()),
         }
-    }
-
-    fn busy(&self) -> f32 {
-        let (now, Load { since, busy_before, .. }) = (self.host.runtime.now(), self.load.get());
-        if now - since >= LOAD_INTERVAL {
-            let busy = self.host.runtime.usage().busy;
-            let share = busy.saturating_sub(busy_before).div_duration_f32(now - since);
-            self.load.set(Load { since: now, busy_before: busy, busy_share: share.min(1.0) });
-        }
-        self.load.get().busy_share
     }
 }

@@ -21,7 +21,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_rpc::{Feed, Incoming, Responder};
 
-use super::{Node, pipeline::Pipeline, relay::Relayable};
+use super::{pipeline::Pipeline, relay::Relayable, state::Node};
 use crate::{health::probes, proxy::Proxy};
 
 const BACKED_UP_RETRY: Duration = Duration::from_millis(100);
@@ -41,10 +41,14 @@ impl Node {
                 Some(())
             }
             CheckBatch::TAG => incoming.call().map(|(batch, reply): (CheckBatch, _)| {
-                self.with_role(batch.generation, |p| &p.resolver, |r| r.on_check(batch, reply))
+                self.pipeline.with_role(
+                    batch.generation,
+                    |p| &p.resolver,
+                    |r| r.on_check(batch, reply),
+                )
             }),
             AwaitTurn::TAG => incoming.stream().map(|(ask, feed): (AwaitTurn, _)| {
-                self.with_pipeline(ask.ordinal, |pipeline| {
+                self.pipeline.with_pipeline(ask.ordinal, |pipeline| {
                     pipeline.resolver.as_ref().map_or((), |r| r.on_await_turn(ask, feed))
                 })
             }),
@@ -68,19 +72,20 @@ impl Node {
         let role: fn(&Pipeline) -> &_ = |pipeline| &pipeline.sequencer;
         match incoming.tag() {
             Order::TAG => incoming.call().map(|(order, reply): (Order, _)| {
-                self.with_role(order.generation, role, |s| s.on_order(order, reply))
+                self.pipeline.with_role(order.generation, role, |s| s.on_order(order, reply))
             }),
             GetWatermark::TAG => incoming.call().map(|(GetWatermark { generation }, reply)| {
-                self.with_role(generation, role, |s| s.on_get_watermark(reply))
+                self.pipeline.with_role(generation, role, |s| s.on_get_watermark(reply))
             }),
             AdvanceVersion::TAG => {
                 incoming.call().map(|(AdvanceVersion { generation, to }, reply)| {
-                    self.with_role(generation, role, move |s| s.on_advance_version(to, reply))
+                    self.pipeline
+                        .with_role(generation, role, move |s| s.on_advance_version(to, reply))
                 })
             }
             FollowWatermark::TAG => {
                 incoming.stream().map(|(FollowWatermark { generation }, feed)| {
-                    self.with_role(generation, role, |s| s.on_follow(feed))
+                    self.pipeline.with_role(generation, role, |s| s.on_follow(feed))
                 })
             }
             _ => None,
@@ -110,7 +115,7 @@ impl Node {
         handle: fn(&Rc<Proxy>, R, Responder<R>),
     ) {
         let this = self.clone();
-        self.with_pipeline(ordinal, move |pipeline| match &pipeline.proxy {
+        self.pipeline.with_pipeline(ordinal, move |pipeline| match &pipeline.proxy {
             Some(proxy) => handle(proxy, request, reply),
             None => this.relay(ordinal, request, reply),
         })

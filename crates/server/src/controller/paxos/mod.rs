@@ -1,5 +1,7 @@
-//! The proposer's side of the coordinators' register. The rules are in [`votes`]; this gives them
+//! Paxos, the proposer's side: `crate::coordinator` has the acceptors. The rules are in [`votes`]; this gives them
 //! a network.
+
+pub mod votes;
 
 use std::{sync::Arc, time::Duration};
 
@@ -10,7 +12,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::probe;
 
-use super::votes::{self, Progress, Votes};
+use self::votes::{Progress, Votes};
 use crate::host::Host;
 
 /// Why a ballot is of no further use.
@@ -24,13 +26,13 @@ pub enum Deposed {
     TimedOut,
 }
 
-pub struct Quorum<'a> {
+pub struct Proposer<'a> {
     pub host: &'a Host,
     pub ballot: Ballot,
     pub timeout: Duration,
 }
 
-impl Quorum<'_> {
+impl Proposer<'_> {
     /// Takes over the register that `known` names, and returns a cluster state that is certainly chosen
     /// and that no lower ballot can replace.
     pub async fn take_over(&self, known: &Arc<ClusterState>) -> Result<Arc<ClusterState>, Deposed> {

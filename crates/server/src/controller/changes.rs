@@ -1,0 +1,75 @@
+//! The one task that changes the cluster state, a change at a time, the most urgent first.
+
+use std::{convert::Infallible, rc::Rc};
+
+use ledgerline_protocol::{ClusterState, messages::control::Configure};
+use ledgerline_runtime::probe;
+
+use super::{paxos::Deposed, state::Controller, upkeep};
+
+impl Controller {
+    /// Ends with the reason to resign.
+    pub(super) async fn keep_cluster_state(self: &Rc<Self>) -> String {
+        self.await_role_holders().await;
+        self.waiting_for.replace(None);
+        let Err(why) = self.change_as_needed().await;
+        why
+    }
+
+    async fn change_as_needed(self: &Rc<Self>) -> Result<Infallible, String> {
+        let deposed = |why: Deposed| format!("the coordinators did not accept a change ({why:?})");
+        let mut seen = 0;
+        loop {
+            let cluster_state = self.cluster_state();
+            let change = || self.changes.borrow_mut().pop_front();
+            // Survivors start no generation: its cluster state would be on too few disks.
+            let depleted = self.host.lost.read(|lost| lost.depletes(&cluster_state));
+            if depleted && self.with_better_coordinators(&cluster_state).is_none() {
+                self.waiting_for.replace(Some("three machines to be coordinators".into()));
+                self.await_news(&mut seen).await;
+            } else if !depleted && let Some(reason) = self.reason_to_recover(&cluster_state) {
+                self.recovering_since.set(Some(self.host.runtime.now()));
+                self.recover(reason, None).await.map_err(deposed)?;
+                self.recovering_since.set(None);
+            } else if self.is_leaving() {
+                return Err("this node is leaving".into());
+            } else if let Some((change, responder)) = change() {
+                responder.send(&self.configure(&cluster_state, change).await.map_err(deposed)?);
+            } else if let Some(next) = self.without_trimmed(&cluster_state) {
+                probe("controller: forgot a retired generation");
+                self.change_cluster_state(next).await.map_err(deposed)?;
+            } else if let Some(next) = self.with_better_coordinators(&cluster_state) {
+                probe("controller: changing the coordinators");
+                self.change_cluster_state(next).await.map_err(deposed)?;
+                return Err("there are new coordinators".into());
+            } else {
+                self.await_news(&mut seen).await;
+            }
+        }
+    }
+
+    fn is_leaving(&self) -> bool {
+        self.roster.read(|roster| roster.get(self.host.address()).is_some_and(|own| own.leaving))
+    }
+
+    /// The inner result is the operator's answer.
+    async fn configure(
+        &self,
+        cluster_state: &ClusterState,
+        change: Configure,
+    ) -> Result<Result<(), String>, Deposed> {
+        if let Configure::Finalize(version) = change {
+            return self.finalize(version).await;
+        }
+        match self
+            .roster
+            .read(|roster| upkeep::configured(roster, &cluster_state.configuration, change))
+        {
+            Ok(configuration) => self
+                .change_cluster_state(ClusterState { configuration, ..cluster_state.clone() })
+                .await
+                .map(Ok),
+            Err(reason) => Ok(Err(reason)),
+        }
+    }
+}

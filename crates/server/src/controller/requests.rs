@@ -1,0 +1,56 @@
+//! What operators and the distributor tell the controller.
+
+use ledgerline_protocol::{
+    Machine,
+    messages::control::{Configure, Membership, ReportDistribution},
+    status::Distribution,
+};
+use ledgerline_rpc::Responder;
+
+use super::state::Controller;
+
+const CHANGES_WAITING_MAX: usize = 16;
+
+impl Controller {
+    pub fn on_configure(&self, change: Configure, responder: Responder<Configure>) {
+        if self.changes.borrow().len() < CHANGES_WAITING_MAX {
+            self.changes.borrow_mut().push_back((change, responder));
+            self.notify();
+        }
+    }
+
+    pub fn on_distribution(
+        &self,
+        ReportDistribution { from, distribution }: ReportDistribution,
+    ) -> Membership {
+        let trim = distribution.as_ref().map(|distribution| distribution.trim);
+        self.trim.set(self.trim.get().max(trim.unwrap_or_default()));
+        if self.view.read(|view| view.distributor.as_ref().is_some_and(|it| it.boot == from)) {
+            distribution.iter().for_each(|distribution| self.forget_replaced(distribution));
+            self.distribution.replace(distribution);
+        }
+        let lost = self.lost.borrow().iter().cloned().collect();
+        Membership {
+            nodes: self.nodes(),
+            listening_for: self.host.runtime.now() - self.elected,
+            lost,
+        }
+    }
+
+    pub fn on_declared_lost(&self, machine: Machine) {
+        self.lost.borrow_mut().insert(machine);
+    }
+
+    /// Forgets the lost machines that nothing waits for any more.
+    fn forget_replaced(&self, distribution: &Distribution) {
+        let cluster_state = self.cluster_state();
+        self.lost.borrow_mut().retain(|machine| {
+            distribution.servers_in_use.iter().any(|server| server.machine == *machine)
+                || cluster_state
+                    .coordinators
+                    .members
+                    .iter()
+                    .any(|member| member.machine == *machine)
+        });
+    }
+}

@@ -1,0 +1,196 @@
+//! What the controller's tasks share, for one term of one node.
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    rc::Rc,
+    sync::Arc,
+    time::Duration,
+};
+
+use ledgerline_protocol::{
+    Address, Ballot, BatchNumber, BootId, ClusterState, Machine, Process, View,
+    messages::control::{Complain, Configure},
+    status::{Distribution, RecoveryStatus},
+};
+use ledgerline_rpc::Responder;
+use ledgerline_runtime::{Instant, Signal, Tasks};
+
+use super::{
+    admission::Throttle,
+    election,
+    paxos::{Deposed, Proposer},
+    placement::Placement,
+    roster::Roster,
+};
+use crate::{health::timing::INTERVAL, host::Host};
+
+/// After each look at the roster, a task rests this long for each node, so that a thousand arrivals are one event.
+const REST_FOR_EACH_NODE: Duration = Duration::from_micros(20);
+const RECOVERIES_REMEMBERED: usize = 16;
+/// How long a controller keeps its predecessor's hints about nodes that it has not heard from.
+const HINTS_INHERITED_FOR: Duration = Duration::from_secs(3);
+
+pub struct Controller {
+    pub(super) host: Rc<Host>,
+    pub(super) tasks: Tasks,
+    pub(super) ballot: Ballot,
+    pub(super) elected: Instant,
+    pub(super) view: Signal<Rc<View>>,
+    pub(super) roster: Signal<Roster>,
+    pub(super) beats: RefCell<BTreeMap<Address, Signal<Beats>>>,
+    /// Counts events that call for a fresh look.
+    pub(super) news: Signal<u64>,
+    /// Waiting to be judged.
+    pub(super) complaint: Cell<Option<Complain>>,
+    pub(super) changes: RefCell<VecDeque<(Configure, Responder<Configure>)>>,
+    /// Declared lost, and silent ever since: a new machine may take the name of a lost one.
+    pub(super) lost: RefCell<BTreeSet<Machine>>,
+    pub(super) assessment: RefCell<Assessment>,
+    pub(super) distribution: RefCell<Option<Distribution>>,
+    pub(super) trim: Cell<BatchNumber>,
+    pub(super) throttle: RefCell<Throttle>,
+    /// For status. `None` while no change to the cluster state is needed.
+    pub(super) waiting_for: RefCell<Option<String>>,
+    /// Set while a recovery is under way.
+    pub(super) recovering_since: Cell<Option<Instant>>,
+    pub(super) last_recovery: Cell<Instant>,
+    /// Set while the roles could be placed better.
+    pub(super) improvable_since: Cell<Option<Instant>>,
+    pub(super) recoveries: RefCell<VecDeque<(Instant, RecoveryStatus)>>,
+}
+
+pub struct Assessment {
+    pub failure_timeout: Duration,
+    pub suspects: Vec<Process>,
+}
+
+/// One node's heartbeats.
+#[derive(Default)]
+pub(super) struct Beats {
+    pub(super) count: u64,
+    /// Who sent the latest, and when.
+    pub(super) last: Option<(BootId, Duration)>,
+}
+
+impl Controller {
+    pub(super) fn new(
+        host: Rc<Host>,
+        tasks: Tasks,
+        ballot: Ballot,
+        cluster_state: Arc<ClusterState>,
+    ) -> Rc<Self> {
+        let inherited = host.view.get().expect("the cluster state was learned");
+        let (edition, controller) = ((ballot, 0), Some(host.address().clone()));
+        let view = View {
+            cluster_state: cluster_state.clone(),
+            edition,
+            controller,
+            ..View::clone(&inherited)
+        };
+        let (now, directives) = (host.runtime.now(), host.directives.get());
+        Rc::new(Self {
+            tasks,
+            ballot,
+            elected: now,
+            view: Signal::new(Rc::new(view)),
+            roster: Signal::new(Roster::new(host.settings.disk_reserve_bytes)),
+            beats: RefCell::default(),
+            news: Signal::default(),
+            complaint: Cell::default(),
+            changes: RefCell::default(),
+            lost: directives.lost.clone().into(),
+            assessment: RefCell::new(Assessment {
+                failure_timeout: directives.failure_timeout,
+                suspects: Vec::new(),
+            }),
+            distribution: RefCell::default(),
+            trim: Cell::new(directives.trim),
+            throttle: RefCell::default(),
+            waiting_for: RefCell::new(Some("a new controller to hear from the nodes".into())),
+            recovering_since: Cell::default(),
+            last_recovery: Cell::new(now),
+            improvable_since: Cell::default(),
+            recoveries: RefCell::default(),
+            host,
+        })
+    }
+
+    pub(super) fn cluster_state(&self) -> Arc<ClusterState> {
+        self.view.read(|view| view.cluster_state.clone())
+    }
+
+    pub(super) fn is_lost(&self, machine: &Machine) -> bool {
+        self.lost.borrow().contains(machine)
+            || self.host.lost.read(|lost| lost.coordinators.contains(machine))
+    }
+
+    pub(super) fn placement(&self, cluster_state: &ClusterState) -> Option<Placement> {
+        let (own, timeout, now) =
+            (self.host.address(), self.failure_timeout(), self.host.runtime.now());
+        self.roster.read(|roster| Placement::choose(roster, cluster_state, own, timeout, now))
+    }
+
+    /// Has both tasks take a fresh look.
+    pub(super) fn notify(&self) {
+        self.news.update(|news| *news += 1);
+    }
+
+    /// Waits for news after `seen`, or for a moment.
+    pub(super) async fn await_news(&self, seen: &mut u64) {
+        let nodes = self.roster.read(|roster| roster.members().len()) as u32;
+        if REST_FOR_EACH_NODE * nodes > Duration::from_millis(1) {
+            self.host.runtime.sleep(REST_FOR_EACH_NODE * nodes).await;
+        }
+        _ = self.host.runtime.timeout(INTERVAL, self.news.wait_until(|news| news != seen)).await;
+        *seen = self.news.get();
+    }
+
+    pub(super) async fn change_cluster_state(&self, next: ClusterState) -> Result<(), Deposed> {
+        let known = self.cluster_state();
+        assert!(
+            next.cluster_version == known.cluster_version
+                || next.cluster_version > known.cluster_version && next.ordinal() > known.ordinal(),
+            "the cluster version only rises, and only with a new generation"
+        );
+        let quorum =
+            Proposer { host: &self.host, ballot: self.ballot, timeout: election::TIMEOUT_MAX };
+        let cluster_state =
+            quorum.choose(&known, ClusterState { revision: known.revision + 1, ..next }).await?;
+        let mut view = View { cluster_state, ..View::clone(&self.view.get()) };
+        if view.cluster_state.coordinators.epoch > known.coordinators.epoch {
+            // Ballots start again in the new register, and its first controller must outrank us.
+            view.edition = Default::default();
+        }
+        self.publish(view);
+        Ok(())
+    }
+
+    pub(super) fn publish(&self, mut view: View) {
+        view.edition.1 += 1;
+        self.view.set(Rc::new(view.clone()));
+        self.host.learn_view(view);
+    }
+
+    pub(super) fn note_recovery(&self, recovery: RecoveryStatus) {
+        self.last_recovery.set(self.host.runtime.now());
+        self.roster.update(Roster::forget_load);
+        let mut recoveries = self.recoveries.borrow_mut();
+        if recoveries.len() == RECOVERIES_REMEMBERED {
+            recoveries.pop_front();
+        }
+        recoveries.push_back((self.host.runtime.now(), recovery));
+    }
+
+    pub(super) fn is_newly_elected(&self) -> bool {
+        self.host.runtime.now() - self.elected < HINTS_INHERITED_FOR
+    }
+
+    pub(super) fn failure_timeout(&self) -> Duration {
+        self.assessment.borrow().failure_timeout
+    }
+
+    pub(super) fn timeouts(&self, count: f32) -> Duration {
+        self.host.settings.timeouts(count, self.failure_timeout())
+    }
+}

@@ -1,0 +1,66 @@
+//! What a node is started with, and how it can end.
+
+use std::{io, rc::Rc, sync::Arc};
+
+use ledgerline_engine::Engine;
+use ledgerline_protocol::{
+    Address, ClusterFile, ClusterId, Machine, Zone, release::Incompatible, status::NodeClass,
+};
+use ledgerline_runtime::{Disk, Listener, ObjectStores, Runtime};
+
+use crate::{Settings, halt::Reason};
+
+pub struct NodeOptions {
+    pub cluster: ClusterFile,
+    /// Where others reach this node.
+    pub address: Address,
+    pub machine: Machine,
+    pub zone: Option<Zone>,
+    pub class: NodeClass,
+    pub settings: Settings,
+}
+
+/// All that a node touches of the world.
+pub struct Hardware {
+    pub runtime: Runtime,
+    pub listener: Box<dyn Listener>,
+    pub disk: Arc<dyn Disk>,
+    pub engine: Rc<dyn Engine>,
+    pub object_stores: Arc<dyn ObjectStores>,
+}
+
+/// Why a node has stopped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Exit {
+    /// The node was told to stop.
+    Left,
+    /// The node's folder has moved to a new founding, and it must be started again.
+    Restart,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    #[error("cannot use the data folder")]
+    Disk(#[from] io::Error),
+    #[error(
+        "the data folder belongs to cluster {found}, but the cluster file names {expected}: \
+         use that cluster's file, or another folder"
+    )]
+    WrongCluster { found: ClusterId, expected: ClusterId },
+    #[error(
+        "another node, on machine {machine}, already answers at {address}: \
+         give each node an --address of its own"
+    )]
+    AddressTaken { address: Address, machine: Machine },
+    #[error(transparent)]
+    Incompatible(#[from] Incompatible),
+}
+
+impl From<Reason> for NodeError {
+    fn from(reason: Reason) -> Self {
+        match reason {
+            Reason::Unreadable(unreadable) => Self::Disk(unreadable.into()),
+            Reason::Incompatible(incompatible) => incompatible.into(),
+        }
+    }
+}

@@ -1,0 +1,41 @@
+//! What the node's tasks share.
+
+use std::{
+    cell::{Cell, RefCell},
+    rc::Rc,
+    sync::Arc,
+};
+
+use ledgerline_client::Database;
+use ledgerline_protocol::{ClusterFile, ClusterState};
+use ledgerline_rpc::{Intake, Rpc};
+use ledgerline_runtime::{Disk, Instant, Signal, Tasks};
+
+use super::{load::Load, pipeline::Pipelines};
+use crate::{
+    backup::Backup, change_feed::ChangeFeeds, controller::Controller, coordinator::Coordinator,
+    host::Host, log::Log, storage::Storage,
+};
+
+pub(super) struct Node {
+    pub(super) host: Rc<Host>,
+    pub(super) tasks: Tasks,
+    pub(super) cluster: ClusterFile,
+    pub(super) disk: Arc<dyn Disk>,
+    pub(super) intake: Intake,
+    pub(super) leaving: Signal<bool>,
+    /// The cluster state that is on disk.
+    pub(super) remembered: Signal<Option<Arc<ClusterState>>>,
+    /// Connections that name no founding, and so reach nodes of other foundings.
+    pub(super) any_founding: Rpc,
+    pub(super) refusal_logged: Cell<Option<Instant>>,
+    pub(super) coordinator: Rc<Coordinator>,
+    pub(super) controller: Signal<Option<Rc<Controller>>>,
+    pub(super) pipeline: Rc<Pipelines>,
+    pub(super) log: Rc<Log>,
+    pub(super) storage: Rc<Storage>,
+    pub(super) database: Database,
+    pub(super) backup: Backup,
+    pub(super) change_feeds: Rc<ChangeFeeds>,
+    pub(super) load: RefCell<Load>,
+}
