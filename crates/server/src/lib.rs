@@ -21,6 +21,7 @@ mod lost;
 pub mod memory;
 mod metrics;
 mod node;
+mod pacing;
 mod proxy;
 pub mod resolver;
 mod sequencer;

@@ -11,11 +11,10 @@
 //!   [`placement`] what the next generation is to be, and [`recovery`] brings that about.
 //!   [`succession`] replaces coordinators, and [`upgrade`] raises the cluster version.
 //! - The other keeps [`watch`] over the nodes' health ([`assessment`]), the view's hints and the
-//!   [`admission`], and decides on the controller's own [`resignation`].
+//!   [backlog](crate::pacing::backlog), and decides on the controller's own [`resignation`].
 //!
 //! They share one [`state`], which [`requests`] feed too. [`crate::health`] explains failure detection as a whole.
 
-mod admission;
 mod assessment;
 mod changes;
 mod complaints;

@@ -17,13 +17,12 @@ use ledgerline_rpc::Responder;
 use ledgerline_runtime::{Instant, Signal, Tasks};
 
 use super::{
-    admission::Throttle,
     election,
     paxos::{Deposed, Proposer},
     placement::Placement,
     roster::Roster,
 };
-use crate::{health::timing::INTERVAL, host::Host};
+use crate::{health::timing::INTERVAL, host::Host, pacing::backlog::Throttle};
 
 /// After each look at the roster, a task rests this long for each node, so that a thousand arrivals are one event.
 const REST_FOR_EACH_NODE: Duration = Duration::from_micros(20);

@@ -7,10 +7,10 @@ use std::collections::BTreeSet;
 use ledgerline_protocol::{Address, Process, View};
 
 use super::{
-    admission,
     roster::{Health, Member, Roster},
     state::Controller,
 };
+use crate::pacing::backlog;
 
 impl Controller {
     /// Ends with the reason to resign.
@@ -29,12 +29,15 @@ impl Controller {
             let hinted = self.roster.read(|roster| {
                 let (distribution, settings) = (self.distribution.borrow(), &self.host.settings);
                 let teams = distribution.as_ref().map(|distribution| &distribution.teams[..]);
-                self.throttle.replace(admission::assess(
-                    roster,
+                let nodes = roster.up().map(|Member { info, report, heard, .. }| {
+                    (&info.process.address, backlog::Node { info, report, age: now - *heard })
+                });
+                self.throttle.replace(backlog::assess(
+                    &nodes.collect(),
                     cluster_state,
                     teams,
+                    roster.highest_watermark().version,
                     settings,
-                    now,
                 ));
                 View {
                     distributor: self.distributor(roster, &view),

@@ -27,14 +27,18 @@ use ledgerline_runtime::{Instant, Signal, probe, race};
 
 use super::{
     Proxy,
-    heavy_hitter::{HeavyHitter, Weight},
     queue::Queue,
-    queueing_delay::QueueingDelay,
-    rate_limiter::{self, RateLimiter},
     refused,
     transaction::{OVERHEAD_BYTES, Transaction, validate},
 };
-use crate::memory::Share;
+use crate::{
+    memory::Share,
+    pacing::{
+        heavy_hitter::{HeavyHitter, Weight},
+        queueing_delay::QueueingDelay,
+        rate_limiter::{self, RateLimiter},
+    },
+};
 
 /// Those that have a rate limiter.
 const PRIORITIES: [Priority; 2] = [Priority::Batch, Priority::Normal];

@@ -11,10 +11,7 @@
 mod admission;
 mod chunked_commit;
 mod commit;
-mod heavy_hitter;
 mod queue;
-mod queueing_delay;
-mod rate_limiter;
 mod read_version;
 mod resolve;
 mod shares;

@@ -18,7 +18,8 @@ use ledgerline_protocol::{
 use ledgerline_rpc::Responder;
 use ledgerline_runtime::{Signal, probe};
 
-use super::{Proxy, heavy_hitter::Weight, transaction::Transaction};
+use super::{Proxy, transaction::Transaction};
+use crate::pacing::heavy_hitter::Weight;
 
 /// A request's search of the logs counts as this many attempts, however few it names.
 const SEARCH_WEIGHT: usize = 64;

@@ -11,11 +11,9 @@ use ledgerline_protocol::{
     Address, ClusterState, Machine, NodeId, Version,
     limits::COPIES,
     messages::control::{Admission, Space},
-    status::StorageReport,
+    status::{NodeInfo, NodeReport, StorageReport},
 };
-use ledgerline_runtime::Instant;
 
-use super::roster::{Member, Roster};
 use crate::Settings;
 
 /// An event loop that is busy for more of the time has nothing to spare for batch work.
@@ -39,6 +37,15 @@ const BACKLOG_WHEN_REFUSING_READS: Duration = Duration::from_millis(200);
 /// This share of the disk's reserve is kept even from transactions that only clear.
 const RESERVE_SPENT_DIVISOR: u64 = 4;
 
+/// A node that is up, with its last report.
+pub struct Node<'a> {
+    pub info: &'a NodeInfo,
+    pub report: &'a NodeReport,
+    pub age: Duration,
+}
+
+pub type Nodes<'a> = BTreeMap<&'a Address, Node<'a>>;
+
 #[derive(Default)]
 pub struct Throttle {
     pub admission: Admission,
@@ -60,28 +67,27 @@ type Server<'a> = (NodeId, &'a Machine, Option<Bottleneck<'a>>);
 
 /// `teams` are unknown while a distributor takes over.
 pub fn assess(
-    roster: &Roster,
+    nodes: &Nodes,
     cluster_state: &ClusterState,
     teams: Option<&[Vec<NodeId>]>,
+    watermark: Version,
     settings: &Settings,
-    now: Instant,
 ) -> Throttle {
-    let watermark = roster.highest_watermark().version;
-    let servers = roster.up().map(|member| {
-        let bottleneck = storage_bottleneck(member, settings, watermark, now);
-        (member.info.id, &member.process().machine, bottleneck)
+    let servers = nodes.values().map(|node| {
+        let bottleneck = storage_bottleneck(node, settings, watermark);
+        (node.info.id, &node.info.process.machine, bottleneck)
     });
     let storage = decisive(&Vec::from_iter(servers), teams);
 
     let generation = cluster_state.generation.iter();
     let logs = generation.clone().flat_map(|generation| generation.logs.teams.iter().flatten());
-    let full_logs = logs.filter_map(|log| full_disk(roster.get(&log.address)?, settings));
+    let full_logs = logs.filter_map(|log| full_disk(nodes.get(&log.address)?, settings));
     let pipeline = generation.flat_map(|generation| generation.processes());
-    let pipeline = pipeline.filter_map(|process| saturation(roster.get(&process.address)?));
+    let pipeline = pipeline.filter_map(|process| saturation(nodes.get(&process.address)?));
 
-    let beside_sequencer = lag_beside_sequencer(roster, cluster_state, watermark, now);
+    let beside_sequencer = lag_beside_sequencer(nodes, cluster_state, watermark);
     let others =
-        [commit_queues(roster, cluster_state), storage, beside_sequencer].into_iter().flatten();
+        [commit_queues(nodes, cluster_state), storage, beside_sequencer].into_iter().flatten();
     let Some(Bottleneck { space, backlog, cause, node }) =
         full_logs.chain(pipeline).chain(others).max()
     else {
@@ -112,29 +118,29 @@ fn decisive<'a>(servers: &[Server<'a>], teams: Option<&[Vec<NodeId>]>) -> Option
     teams.iter().filter_map(best).chain(widespread).max().min(Some(third))
 }
 
-fn bottleneck<'a>(member: &'a Member, backlog: Duration, cause: &'static str) -> Bottleneck<'a> {
-    Bottleneck { space: Space::Enough, backlog, cause, node: &member.process().address }
+fn bottleneck<'a>(node: &Node<'a>, backlog: Duration, cause: &'static str) -> Bottleneck<'a> {
+    Bottleneck { space: Space::Enough, backlog, cause, node: &node.info.process.address }
 }
 
-fn full_disk<'a>(member: &'a Member, settings: &Settings) -> Option<Bottleneck<'a>> {
-    let space = match member.report.disk_free_bytes {
+fn full_disk<'a>(node: &Node<'a>, settings: &Settings) -> Option<Bottleneck<'a>> {
+    let space = match node.report.disk_free_bytes {
         free if free < settings.disk_reserve_bytes / RESERVE_SPENT_DIVISOR => Space::Spent,
         free if free < settings.disk_reserve_bytes => Space::Low,
         _ => return None,
     };
-    Some(Bottleneck { space, ..bottleneck(member, Duration::ZERO, "the disk is nearly full") })
+    Some(Bottleneck { space, ..bottleneck(node, Duration::ZERO, "the disk is nearly full") })
 }
 
-fn saturation(member: &Member) -> Option<Bottleneck<'_>> {
-    let busy = bottleneck(member, Duration::ZERO, "the commit pipeline's processor is saturated");
-    (member.report.busy > BUSY_CROWDED).then_some(busy)
+fn saturation<'a>(node: &Node<'a>) -> Option<Bottleneck<'a>> {
+    let busy = bottleneck(node, Duration::ZERO, "the commit pipeline's processor is saturated");
+    (node.report.busy > BUSY_CROWDED).then_some(busy)
 }
 
 /// What holds commits up makes queues at all proxies, so the middle one decides. Clients leave
 /// a proxy that is alone with its queue.
-fn commit_queues<'a>(roster: &'a Roster, cluster_state: &ClusterState) -> Option<Bottleneck<'a>> {
+fn commit_queues<'a>(nodes: &Nodes<'a>, cluster_state: &ClusterState) -> Option<Bottleneck<'a>> {
     let proxies = cluster_state.generation.iter().flat_map(|generation| &generation.proxies);
-    let mut proxies: Vec<_> = proxies.filter_map(|proxy| roster.get(&proxy.address)).collect();
+    let mut proxies: Vec<_> = proxies.filter_map(|proxy| nodes.get(&proxy.address)).collect();
     proxies.sort_by_key(|proxy| proxy.report.commit_wait);
     let middle = proxies.get(proxies.len() / 2)?;
     let wait = middle.report.commit_wait;
@@ -143,32 +149,30 @@ fn commit_queues<'a>(roster: &'a Roster, cluster_state: &ClusterState) -> Option
 }
 
 fn lag_beside_sequencer<'a>(
-    roster: &'a Roster,
+    nodes: &Nodes<'a>,
     cluster_state: &ClusterState,
     watermark: Version,
-    now: Instant,
 ) -> Option<Bottleneck<'a>> {
-    let member = roster.get(&cluster_state.generation.as_ref()?.sequencer.address)?;
-    let storage = member.report.storage.as_ref().filter(|storage| storage.holds_shards)?;
-    let lag = lag(member, storage, watermark, now);
+    let node = nodes.get(&cluster_state.generation.as_ref()?.sequencer.address)?;
+    let storage = node.report.storage.as_ref().filter(|storage| storage.holds_shards)?;
+    let lag = lag(node, storage, watermark);
     let backlog = lag.saturating_sub(LAGS_BESIDE_SEQUENCER.start) / LAG_DIVISOR;
-    (member.report.busy > BUSY_CROWDED && LAGS_BESIDE_SEQUENCER.contains(&lag))
-        .then(|| bottleneck(member, backlog, "storage is behind, beside the sequencer"))
+    (node.report.busy > BUSY_CROWDED && LAGS_BESIDE_SEQUENCER.contains(&lag))
+        .then(|| bottleneck(node, backlog, "storage is behind, beside the sequencer"))
 }
 
 /// The least that it can be, given the age of the report.
-fn lag(member: &Member, storage: &StorageReport, watermark: Version, now: Instant) -> Duration {
-    watermark.time_since(storage.applied.version).saturating_sub(now - member.heard)
+fn lag(node: &Node, storage: &StorageReport, watermark: Version) -> Duration {
+    watermark.time_since(storage.applied.version).saturating_sub(node.age)
 }
 
 fn storage_bottleneck<'a>(
-    member: &'a Member,
+    node: &Node<'a>,
     settings: &Settings,
     watermark: Version,
-    now: Instant,
 ) -> Option<Bottleneck<'a>> {
-    let storage = member.report.storage.as_ref().filter(|storage| storage.holds_shards)?;
-    let lag = lag(member, storage, watermark, now).saturating_sub(LAG_NEGLIGIBLE);
+    let storage = node.report.storage.as_ref().filter(|storage| storage.holds_shards)?;
+    let lag = lag(node, storage, watermark).saturating_sub(LAG_NEGLIGIBLE);
     let (low, high) = FULLNESS_SHARES;
     let fullness = ((storage.window_fullness - low) / (high - low)).clamp(0.0, 1.0);
     let refusals = BACKLOG_WHEN_REFUSING_READS * u32::from(storage.is_refusing_reads);
@@ -182,11 +186,11 @@ fn storage_bottleneck<'a>(
     ];
     // Old reads at a server with time to spare are only those of long transactions.
     let wait = Some(storage.read_age_min).filter(|&wait| wait > WAIT_NEGLIGIBLE);
-    let saturated = (member.report.busy > BUSY_CROWDED)
+    let saturated = (node.report.busy > BUSY_CROWDED)
         .then(|| (wait.unwrap_or_default(), "storage's processors are saturated, as"));
     let causes = backlogs.into_iter().filter(|(backlog, _)| !backlog.is_zero()).chain(saturated);
-    let bottlenecks = causes.map(|(backlog, cause)| bottleneck(member, backlog, cause));
-    bottlenecks.chain(full_disk(member, settings)).max()
+    let bottlenecks = causes.map(|(backlog, cause)| bottleneck(node, backlog, cause));
+    bottlenecks.chain(full_disk(node, settings)).max()
 }
 
 #[cfg(test)]

@@ -1,0 +1,13 @@
+//! Pacing: how much work the cluster lets in, and whose. `docs/pacing.md` has the whole picture.
+//!
+//! The controller works out the cluster's [`backlog`] from the nodes' reports. Each proxy holds back
+//! read versions with a [`rate_limiter`], which steers by that and by the proxy's own
+//! [`queueing_delay`]. A [`heavy_hitter`] waits behind other clients.
+//!
+//! Nothing here does I/O: `controller/watch.rs` and `proxy/admission.rs` apply these rules. Batching
+//! has one rule for clients and servers alike, which is [`ledgerline_runtime::Pacer`].
+
+pub mod backlog;
+pub mod heavy_hitter;
+pub mod queueing_delay;
+pub mod rate_limiter;
