@@ -33,9 +33,8 @@ const EASING_MIN: f64 = 0.1;
 /// How much of its way to the rate just seen the estimate of capacity goes in one step.
 const SMOOTHING: f64 = 0.1;
 const SMOOTHING_WHILE_OPEN: f64 = 0.3;
-/// A step of the estimate while there is room. For normal work, each in a row is that much larger.
+/// A step of the estimate while there is room.
 const RAISE: f64 = 1.1;
-const RAISES_COMPOUNDED_MAX: i32 = 6;
 /// The factor by which the limit on batch work falls in each step while the cluster has no room.
 const YIELD: f64 = 0.75;
 const BATCH_RATE_FIRST: f64 = 1000.0;
@@ -55,7 +54,6 @@ pub struct RateLimiter<T> {
     /// The rate when the limiter was last open. After a stall, the estimate of capacity starts from
     /// half of that.
     capacity_when_open: f64,
-    raises_in_a_row: i32,
     /// How many times normal work has been steered.
     steps: f64,
     /// The token bucket. It may go below zero, so that a large request need not wait for more than
@@ -96,7 +94,6 @@ impl<T> RateLimiter<T> {
             limit,
             capacity: limit.unwrap_or(0.0),
             capacity_when_open: 0.0,
-            raises_in_a_row: 0,
             steps: 0.0,
             credit: 0.0,
             credited: now,
@@ -186,18 +183,18 @@ impl<T> RateLimiter<T> {
 
     /// The backlog sets how far the limit is from the capacity, and the capacity follows the rate.
     fn steer_normal(&mut self, rate: f64, period: &Period, backlog: Duration) -> Option<f64> {
-        let raises_before = std::mem::take(&mut self.raises_in_a_row);
         // A new generation's rate limiter often meets a backlog at once, and must not start from nothing.
         self.steps += 1.0;
         let first_steps = self.steps.recip();
+        if self.steps == 1.0 {
+            self.capacity_when_open = rate;
+        }
         if backlog.max(period.delay_min) < BACKLOG_WANTED && !period.any_waited {
             self.capacity += (rate - self.capacity) * SMOOTHING_WHILE_OPEN.max(first_steps);
             self.capacity_when_open = self.capacity;
             return None;
         } else if backlog < BACKLOG_WANTED / 3 && period.delay_max < DELAY_WANTED {
-            self.raises_in_a_row = raises_before + 1;
-            // The first few raises are made before the effect of the very first is known.
-            self.capacity *= RAISE.powi((raises_before - 3).clamp(1, RAISES_COMPOUNDED_MAX));
+            self.capacity *= RAISE;
             if self.capacity < self.capacity_when_open / 2.0 {
                 self.capacity_when_open /= 2.0;
                 self.capacity = self.capacity_when_open;
@@ -293,6 +290,23 @@ mod tests {
         assert!(first_backlog < 1.5 && share > 0.97 && backlog < 0.2, "{share} {backlog}");
         plant.run(2, [0.0, 0.5]);
         assert_eq!((plant.rate_limiters[1].limit, plant.rate_limiters[1].waiting()), (None, 0));
+    }
+
+    #[test]
+    fn the_limiter_opens_within_two_seconds_of_a_stall_even_if_it_began_in_one() {
+        for seconds_before in [0, 5] {
+            let mut plant = Plant::new(true);
+            plant.news.iter_mut().for_each(|news| news.backlog = Duration::from_secs(2));
+            plant.run(seconds_before, [0.0, 0.7]);
+            for _ in 0..5 {
+                plant.backlog = 2.0;
+                plant.run(1, [0.0, 0.7]);
+            }
+            plant.backlog = 0.0;
+            plant.run(1, [0.0, 0.7]);
+            let ([_, share], _) = plant.run(1, [0.0, 0.7]);
+            assert!(share > 0.69, "{share}");
+        }
     }
 
     #[test]
