@@ -11,7 +11,7 @@ use std::{
 use ledgerline_protocol::{Machine, limits::COPIES, status::Packets};
 use ledgerline_runtime::{Instant, probe};
 
-/// How long samples and verdicts last. A node probes at most a hundred times a second, which bounds
+/// How long samples and verdicts last. A node probes at most 200 times a second, which bounds
 /// the samples.
 const WINDOW: Duration = Duration::from_secs(5);
 /// To lose fewer than one packet in so many is normal on a busy network.
@@ -54,7 +54,7 @@ pub struct PacketLoss {
     /// Only since the loss began, so that the calm before it does not dilute it.
     samples: VecDeque<Sample>,
     loaded_until: Instant,
-    suspected_until: Instant,
+    last_loss: Option<Instant>,
     lossy_until: Instant,
 }
 
@@ -66,7 +66,7 @@ impl PacketLoss {
             self.loaded_until = now + WINDOW;
         }
         if traffic.into_iter().any(Traffic::is_lossy) {
-            self.suspected_until = now + WINDOW;
+            self.last_loss = Some(now);
         }
         while self.samples.pop_front_if(|old| now - old.at > WINDOW).is_some() {}
         if self.is_suspected(now) {
@@ -105,7 +105,11 @@ impl PacketLoss {
 
     /// Whether some link has lately lost packets, so that more samples are wanted.
     pub fn is_suspected(&self, now: Instant) -> bool {
-        now < self.suspected_until
+        self.has_lost_within(WINDOW, now)
+    }
+
+    pub fn has_lost_within(&self, time: Duration, now: Instant) -> bool {
+        self.last_loss.is_some_and(|at| now - at < time)
     }
 
     pub fn is_lossy(&self, now: Instant) -> bool {

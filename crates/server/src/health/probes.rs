@@ -26,10 +26,10 @@ use super::{
 };
 use crate::host::Host;
 
-/// Between probes under load, when a few percent of loss must show within seconds.
+/// Between probes under load or suspicion, when a few percent of loss must show within seconds.
 const INTERVAL_UNDER_LOAD: Duration = Duration::from_millis(25);
-/// Between probes after a lost packet, and while some peer is new.
-const INTERVAL_ALERT: Duration = Duration::from_millis(10);
+/// Between probes for a second after a lost packet, and while some peer is new.
+const INTERVAL_ALERT: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
 struct Prober {
@@ -156,9 +156,9 @@ impl Prober {
         } else if self.is_bystander {
             // They all probe one node, so they must never hurry.
             usual
-        } else if self.loss.is_suspected(now) {
+        } else if self.loss.has_lost_within(INTERVAL_IDLE, now) {
             usual.min(INTERVAL_ALERT)
-        } else if self.loss.is_under_load(now) {
+        } else if self.loss.is_under_load(now) || self.loss.is_suspected(now) {
             usual.min(INTERVAL_UNDER_LOAD)
         } else {
             usual
