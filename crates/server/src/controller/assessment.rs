@@ -59,7 +59,7 @@ impl Controller {
     }
 }
 
-fn problems(
+pub(super) fn problems(
     roster: &Roster,
     cluster_state: &ClusterState,
     controller: &Address,
@@ -69,12 +69,16 @@ fn problems(
     let edges = verdicts::broken_links(roster.up().map(Member::as_report), is_up);
     let unfit = roster.up().filter(|it| verdicts::own_problem(&it.report, limits).is_some());
     let unfit = BTreeSet::from_iter(unfit.map(|member| &member.process().machine));
-    // It is cheapest to do without a machine that is unfit anyway, or else one that has no role.
+    let blamed_before = roster.up().filter(|member| !member.is_connected());
+    let blamed_before = BTreeSet::from_iter(blamed_before.map(|member| &member.process().machine));
+    // It is cheapest to do without a machine that is unfit anyway, or else one that has no role. But
+    // blame must not follow the roles that it moves, or they would go back and forth.
     let blamed = verdicts::to_blame(&edges, |machine| {
         let is_there = |process: &Process| process.machine == *machine;
         let leads = roster.get(controller).is_some_and(|member| is_there(member.process()));
         let is_idle = !cluster_state.pipeline().any(is_there);
-        (unfit.contains(machine), roster.probations.blame_of(machine), is_idle, !leads)
+        let blame = roster.probations.blame_of(machine);
+        (unfit.contains(machine), blame, blamed_before.contains(machine), is_idle, !leads)
     });
     let sequencer =
         cluster_state.generation.as_ref().and_then(|it| roster.get(&it.sequencer.address));

@@ -20,9 +20,7 @@ impl Controller {
     /// Puts whoever is at fault on probation, and gives the reason to recover.
     pub(super) fn judge(&self, Complain { accuser, accused, symptom, .. }: Complain) -> String {
         let (timeout, now) = (self.failure_timeout(), self.host.runtime.now());
-        let last_recovery = self.recoveries.borrow().back().map(|&(at, _)| at);
-        let has_just_recovered =
-            last_recovery.is_some_and(|at| now - at < probation::TERM + timeout);
+        let has_just_recovered = self.has_recovered_within(probation::TERM + timeout);
         self.roster.update(|roster| {
             let is_overdue = |node| roster.get(node).is_some_and(|it| it.is_overdue(timeout, now));
             // If only one of the two is late with its heartbeat too, the fault is its own.

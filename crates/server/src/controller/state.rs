@@ -181,6 +181,10 @@ impl Controller {
         recoveries.push_back((self.host.runtime.now(), recovery));
     }
 
+    pub(super) fn has_recovered_within(&self, time: Duration) -> bool {
+        self.recoveries.borrow().back().is_some_and(|&(at, _)| self.host.runtime.now() - at < time)
+    }
+
     pub(super) fn is_newly_elected(&self) -> bool {
         self.host.runtime.now() - self.elected < HINTS_INHERITED_FOR
     }

@@ -13,8 +13,11 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::Instant;
 
-use super::{ending, placement::Placement, roster::Roster, shape::Shape, upkeep::configured};
-use crate::health::probation::Charge;
+use super::{
+    assessment::problems, ending, placement::Placement, roster::Roster, shape::Shape,
+    upkeep::configured,
+};
+use crate::health::{probation::Charge, verdicts::Limits};
 
 fn process(node: u64, machine: u64) -> Process {
     let (address, machine) = (format!("n{node:02}:1"), format!("m{machine}"));
@@ -308,4 +311,23 @@ fn a_cluster_whose_disks_are_all_low_on_disk_keeps_its_roles() {
     let configuration = Configuration { proxies, resolvers, log_teams, ..Default::default() };
     let Placement { proxies, resolvers, teams, .. } = place(&roster, configuration).unwrap();
     assert_eq!((proxies.len(), resolvers.len(), teams.concat().len()), (3, 2, 8));
+}
+
+#[test]
+fn the_blame_for_a_broken_link_does_not_follow_the_roles() {
+    let (mut roster, now) = (roster(5, 5), Instant::default());
+    let ends = [process(3, 3), process(4, 4)];
+    let mut heartbeat = heartbeat(ends[0].clone(), NodeClass::Any);
+    heartbeat.report.links.broken = vec![ends[1].clone()];
+    roster.hear(heartbeat, now);
+    ends.iter().for_each(|end| roster.charge(&end.address, Charge::Stuck, now));
+    let limits = Limits { norm: Duration::ZERO, stall: Duration::MAX, write: Duration::MAX };
+    for sequencer in ends {
+        let (proxies, resolvers) = Default::default();
+        let generation = Some(Generation { sequencer, proxies, resolvers, logs: logs(1) });
+        let cluster_state = ClusterState { generation, ..cluster_state(Configuration::default()) };
+        let problems = problems(&roster, &cluster_state, &process(0, 0).address, &limits);
+        assert!(problems.keys().eq([&process(4, 4).address]));
+        roster.set_problems(problems, now);
+    }
 }

@@ -56,6 +56,9 @@ impl Controller {
             let is_risky = after.difference(&before).any(|process| !roster.is_trusted(process));
             if new.draining < old.draining {
                 Some("a node with a role is leaving or excluded".into())
+            } else if self.has_recovered_within(self.host.settings.failure_timeout) {
+                // Even if verdicts go back and forth, each generation gets time to commit.
+                None
             } else if let Some((node, problem)) = problem_avoided(roster, &current, &better) {
                 probe("controller: moving roles off a node with a problem");
                 Some(format!("{node} {problem}"))
