@@ -69,7 +69,7 @@ One rule went. A proxy used to answer its clients from its generation's end. It 
 | and four proxies | 24, 51 | |
 
 The tail halves, and on a calm network the median does not. A small cluster of the old kind had its whole front on one node, so its commit took two round trips, and ours takes three and a half.
-That is why a proxy in the sequencer's process does not wait for the logs' word. But that node is full at 20,000 saves a second, so from twelve nodes up the roles part.
+That is why a proxy in the sequencer's process does not wait for the logs' word. But that node was full at 20,000 saves a second, so from twelve nodes up the roles parted, until [we made it cheaper](one-node-orders.md).
 
 With 3% packet loss for 6 s on a storage machine, a log or a proxy, p99 could not be told from the noise (80-140 ms). On the sequencer it rose to 600 ms, until a recovery moved it.
 

@@ -2,7 +2,8 @@
 //!
 //! Its size sets the least. Load adds to that only where it can be read and helped: on nodes that
 //! do nothing but the pipeline, and only while more such nodes stand idle. Every change costs a
-//! recovery, so the thresholds are far apart and the load is a long average.
+//! recovery, so the thresholds are far apart and the load is a long average. Proxies cannot wait
+//! that long: see [`Load::proxies`].
 
 use std::collections::BTreeSet;
 
@@ -17,8 +18,6 @@ pub const LOAD_HIGH: f32 = 0.85;
 const LOAD_LOW: f32 = 0.3;
 /// What a change aims for.
 const LOAD_WANTED: f32 = 0.6;
-/// A lone proxy shares its node with the sequencer and the resolver, so it is full sooner.
-const NODES_FOR_TWO_PROXIES: usize = 12;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Shape {
@@ -32,8 +31,7 @@ impl Shape {
     /// messages that one batch costs.
     fn for_size(nodes: usize) -> Self {
         let count = |nodes_for_each: usize, cap: usize| (nodes / nodes_for_each).clamp(1, cap);
-        let proxies = count(14, 24).max(if nodes >= NODES_FOR_TWO_PROXIES { 2 } else { 1 });
-        Self { proxies, resolvers: count(200, 8), teams: count(28, 16) }
+        Self { proxies: count(14, 24), resolvers: count(200, 8), teams: count(28, 16) }
     }
 
     /// As [`Self::for_size`], but a cluster keeps what it has until a quarter of its nodes are
@@ -55,11 +53,15 @@ impl Shape {
         if let Some(generation) = &cluster_state.generation {
             shape = Self::following(generation, nodes);
             let employed: BTreeSet<_> = generation.processes().collect();
-            let idle = staying().filter(|m| is_dedicated(m) && !employed.contains(m.process()));
-            let mut load = Load { roster, idle: idle.count() };
+            let free = || staying().filter(|member| !employed.contains(member.process()));
+            let mut load = Load { roster, idle: free().filter(|it| is_dedicated(it)).count() };
+            let has_time =
+                |it: &&Member| it.info.class == NodeClass::Any && it.recent_load < LOAD_WANTED;
             let resolvers: Vec<_> =
                 generation.resolvers.iter().map(|s| s.process.clone()).collect();
-            shape.proxies = shape.proxies.max(load.calls_for(&generation.proxies, 1));
+            shape.proxies = shape
+                .proxies
+                .max(load.proxies(&generation.proxies, free().filter(has_time).count()));
             shape.teams =
                 shape.teams.max(load.calls_for(&generation.logs.teams.concat(), LOG_TEAM_SIZE));
             // A resolver that shares the only proxy's node gets its own when a second proxy comes.
@@ -93,7 +95,8 @@ impl Shape {
 /// few for storage, but from ten nodes up, commits that queue behind reads cost more.
 pub fn pipeline_nodes_wanted(nodes: usize) -> usize {
     let Shape { proxies, resolvers, teams } = Shape::for_size(nodes);
-    let front = if proxies == 1 { 1 } else { proxies + resolvers + usize::from(resolvers > 1) };
+    // With room for the second proxy that load may call for.
+    let front = proxies.max(2) + resolvers + usize::from(resolvers > 1);
     if nodes < 10 { 0 } else { (front + teams * LOG_TEAM_SIZE).min(nodes / 2) }
 }
 
@@ -108,6 +111,24 @@ impl Load<'_> {
         holders.map(|holder| self.roster.get(&holder.address)?.load.average()).sum()
     }
 
+    /// How many proxies there should be, if so many nodes that are not dedicated can take one.
+    ///
+    /// A full proxy holds back the whole cluster, and a lone one fills first. So proxies grow on the
+    /// load of the last few seconds, and on nodes of any class.
+    fn proxies(&mut self, proxies: &[Process], borrowable: usize) -> usize {
+        let members = proxies.iter().filter_map(|proxy| self.roster.get(&proxy.address));
+        let (now, recent) = (proxies.len(), members.map(|it| it.recent_load).sum::<f32>());
+        if recent < LOAD_HIGH * now as f32 {
+            let total = self.total(proxies.iter()).map(|average| average.max(recent));
+            return total.filter(|&it| it < LOAD_LOW * now as f32).map_or(now, nodes_for);
+        }
+        // A lone proxy must leave the sequencer's node when a second comes.
+        let moved = usize::from(now == 1);
+        let more = (nodes_for(recent) - now).min((self.idle + borrowable).saturating_sub(moved));
+        self.idle = self.idle.saturating_sub(more + moved);
+        now + more
+    }
+
     /// How many groups of `group` nodes should do the work of `holders`. Zero if there is no
     /// telling.
     fn calls_for(&mut self, holders: &[Process], group: usize) -> usize {
@@ -117,7 +138,7 @@ impl Load<'_> {
         }
         let now = holders.len().div_ceil(group);
         let Some(total) = self.total(holders.iter()) else { return now };
-        let fitting = (total / group as f32 / LOAD_WANTED).ceil() as usize;
+        let fitting = nodes_for(total / group as f32);
         match total / holders.len() as f32 {
             LOAD_HIGH.. => {
                 let more = fitting.saturating_sub(now).min(self.idle / group);
@@ -128,6 +149,10 @@ impl Load<'_> {
             _ => fitting,
         }
     }
+}
+
+fn nodes_for(load: f32) -> usize {
+    (load / LOAD_WANTED).ceil() as usize
 }
 
 fn is_dedicated(member: &Member) -> bool {

@@ -198,12 +198,12 @@ fn an_exclusion_must_leave_three_machines() {
 }
 
 #[test]
-fn proxies_follow_the_load_while_dedicated_nodes_are_idle() {
+fn proxies_follow_the_load_while_other_nodes_have_time() {
     let proxies_after = |proxies: u64, nodes: u64, busy: f32| {
         let mut roster = Roster::default();
         for (second, node) in [0, 60].into_iter().flat_map(|s| (0..nodes).map(move |n| (s, n))) {
             let mut heartbeat = heartbeat(process(node, node), NodeClass::Pipeline);
-            heartbeat.report.busy = if node < 3 { 0.5 } else { busy };
+            heartbeat.report.busy = if (3..3 + proxies).contains(&node) { busy } else { 0.5 };
             roster.hear(heartbeat, Instant(Duration::from_secs(second)));
         }
         let sequencer = process(3, 3);
@@ -220,7 +220,7 @@ fn proxies_follow_the_load_while_dedicated_nodes_are_idle() {
         Shape::wanted(&roster, &cluster_state).proxies
     };
     assert_eq!(proxies_after(1, 8, 0.95), 2);
-    assert_eq!(proxies_after(1, 4, 0.95), 1);
+    assert_eq!(proxies_after(1, 5, 0.95), 1);
     assert_eq!(proxies_after(3, 8, 0.5), 3);
     assert_eq!(proxies_after(3, 8, 0.1), 1);
 }
@@ -255,8 +255,15 @@ fn a_cluster_that_loses_two_machines_keeps_its_proxies() {
     let logs = LogSet { teams, ..logs(1) };
     let generation = Some(Generation { sequencer, proxies, resolvers, logs });
     let cluster_state = ClusterState { generation, ..cluster_state(Configuration::default()) };
-    let proxies_with = |nodes| Shape::wanted(&roster(nodes, 15), &cluster_state).proxies;
-    assert_eq!([30, 26, 10, 8].map(proxies_with), [2, 2, 2, 1]);
+    let proxies_with = |nodes| {
+        let mut roster = Roster::default();
+        for (second, node) in [0, 60].into_iter().flat_map(|s| (0..nodes).map(move |n| (s, n))) {
+            let heartbeat = heartbeat(process(node, node), NodeClass::Any);
+            roster.hear(heartbeat, Instant(Duration::from_secs(second)));
+        }
+        Shape::wanted(&roster, &cluster_state).proxies
+    };
+    assert_eq!([30, 26, 21, 20].map(proxies_with), [2, 2, 2, 1]);
 }
 
 #[test]

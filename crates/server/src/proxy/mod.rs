@@ -35,7 +35,7 @@ use crate::{health::Complainer, host::Host};
 
 /// A proxy's rounds are this far apart, and further for every proxy that there is, since each round
 /// costs the one sequencer some messages.
-const INTERVAL: Duration = Duration::from_micros(500);
+const INTERVAL: Duration = Duration::from_micros(750);
 const INTERVAL_FOR_EACH_PROXY: Duration = Duration::from_micros(250);
 
 pub struct Proxy {
