@@ -12,6 +12,7 @@ use ledgerline_protocol::{
     MutationsBuilder, Trust, Version, codec, key_after,
     messages::{
         Call, Request, Stream,
+        changes::FollowChanges,
         control::{FollowView, GetStatus},
         proxy::{Commit, CommitOutcome, GetReadVersion, Priority, ResolveCommits},
         storage::{Cut, Get, Measure, Scan, Watch},
@@ -112,6 +113,8 @@ pub enum Step {
     ReadVersions(usize),
     Statuses(usize),
     Views(usize),
+    /// Change feeds from the last snapshot, which are never read.
+    Feeds(usize),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -322,6 +325,9 @@ impl<'a> Attacker<'a> {
                 self.flood(count, |_| ask.clone()).await
             }
             Step::Statuses(count) => self.flood(count, |_| GetStatus { forwarded: false }).await,
+            Step::Feeds(count) => {
+                self.open(count, |_| FollowChanges { range: REGION, after: snapshot }).await
+            }
             Step::Views(count) => self.open(count, |_| FollowView).await,
         }
     }

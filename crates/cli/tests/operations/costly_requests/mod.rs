@@ -197,3 +197,10 @@ async fn many_connections_that_each_hold_a_little() {
     let stalled = [Step::UnfinishedFrames(4000, 30_000), Step::UnreadScans(500, 30)];
     check_with_connections(500, &[&[Step::Commits(1, fill), watches][..], &stalled].concat()).await;
 }
+
+#[tokio::test]
+async fn many_change_feeds_of_large_commits() {
+    let commit = Transaction::of(95, &[Write::Point(Set, Keys::short(Rising, 0), 100_000)]);
+    let commits = Step::Commits(2, commit);
+    check(&[Step::Snapshot, commits.clone(), Step::Feeds(100), commits]).await;
+}

@@ -117,7 +117,8 @@ impl Dice {
 
     fn crowding_step(&mut self) -> Step {
         let count = self.pick(&[300, 5000, 100_000]);
-        match self.0.random_range(0..4) {
+        match self.0.random_range(0..5) {
+            4 => Step::Feeds(count),
             0 => Step::UnfinishedFrames(count.min(4000), self.pick(&[30_000, 200_000])),
             1 => Step::UnreadScans(count.min(1000), self.pick(&[1, 30])),
             _ => {

@@ -5,7 +5,7 @@ use std::{cell::Cell, convert::Infallible, time::Duration};
 use futures::{TryStreamExt, future::join_all};
 use ledgerline_client::{Scan, Transaction};
 use ledgerline_protocol::{
-    KEYSPACE_END, KeyRange, SYSTEM_BEGIN, Version, messages::resolver::AwaitTurn,
+    KEYSPACE_END, KeyRange, SYSTEM_BEGIN, Trust, Version, messages::resolver::AwaitTurn,
 };
 use ledgerline_runtime::race;
 
@@ -87,4 +87,28 @@ fn a_client_that_keeps_taking_turns_over_all_keys_stops_nobody() {
             assert_others_go_on(cluster, squatters).await;
         });
     }
+}
+
+#[test]
+fn a_client_that_takes_each_turn_on_a_new_connection_stops_nobody() {
+    stage(Scenario::calm(3), async move |cluster, story| {
+        let cluster_state = story.operator.database.view().get().unwrap().cluster_state.clone();
+        let resolver = &cluster_state.generation.as_ref().unwrap().resolvers[0].process.address;
+        let machine = cluster.network.add_machine();
+        let squat = async |_| loop {
+            let request = AwaitTurn {
+                ordinal: cluster_state.ordinal(),
+                ranges: vec![KeyRange::USER],
+                seniority: Version(0),
+                is_exclusive: true,
+                lost_with: Version(0),
+            };
+            let database = cluster.connect(&cluster.director, machine, Trust::Client);
+            database.view().wait_until(Option::is_some).await;
+            let mut turn = database.rpc().stream(resolver, &request);
+            while turn.next().await.is_ok() {}
+            cluster.sleep(SECOND / 10).await;
+        };
+        assert_others_go_on(cluster, async { join_all((0..4).map(squat)).await[0] }).await;
+    });
 }
