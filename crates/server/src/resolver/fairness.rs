@@ -1,4 +1,4 @@
-//! Keeps any one client from holding a range for more than a fifth of the time.
+//! Keeps any one client from holding a range for more than a sixth of the time.
 //!
 //! A quick turn that ends in a write is what every transaction in its line needs, and is free. Any
 //! other time in a turn is time that others lose, and costs five times as long without turns.
@@ -6,7 +6,8 @@
 //!
 //! The *connection* pays that at once, for every range. A client may have any number of connections,
 //! so it pays too. But thousands of honest ones may share its certificate and host. So it pays only
-//! for the keys that were held, and only once it owes more than one connection ever could.
+//! for the keys that were held, and on credit: its turns there get shorter, and stop once it owes more
+//! than one connection ever could.
 
 use std::{cell::RefCell, collections::BTreeMap, time::Duration};
 
@@ -41,14 +42,14 @@ impl Penalties {
         Self { client_penalty_tolerated, state: RefCell::default() }
     }
 
-    pub fn bars(&self, caller: CallerId, ranges: &[KeyRange], now: Instant) -> bool {
+    /// How long a turn `caller` can still pay for, unless it may have none.
+    pub fn credit(&self, caller: CallerId, ranges: &[KeyRange], now: Instant) -> Option<Duration> {
         let state = self.state.borrow();
-        let is_barred = |range| {
-            let mut penalties = state.overlapping(caller.client, range);
-            penalties.any(|(_, (_, until))| *until - now > self.client_penalty_tolerated)
-        };
-        state.connections.get(&caller).is_some_and(|until| *until - now > PENALTY_TOLERATED)
-            || ranges.iter().map(shortened).any(is_barred)
+        if state.connections.get(&caller).is_some_and(|until| *until - now > PENALTY_TOLERATED) {
+            return None;
+        }
+        let owed = state.client_penalty_end(caller.client, ranges) - now;
+        Some(self.client_penalty_tolerated.checked_sub(owed)? / PENALTY_FACTOR)
     }
 
     pub fn charge(&self, caller: CallerId, ranges: &[KeyRange], held: Duration, now: Instant) {
@@ -59,9 +60,8 @@ impl Penalties {
         state.forget_ended(now);
         let until = state.connections.entry(caller).or_default();
         *until = now.max(*until) + penalty;
-        // All are looked up first, or ranges that overlap would be charged twice.
-        let owed = |range| state.overlapping(caller.client, range).map(|(_, it)| it.1).max();
-        let owed = ranges.iter().map(shortened).filter_map(owed).fold(now, Instant::max);
+        // A client pays nothing off while it holds a turn.
+        let owed = (state.client_penalty_end(caller.client, ranges) + held).max(now);
         for range in ranges {
             state.bar(caller.client, shortened(range), owed + penalty);
         }
@@ -69,6 +69,11 @@ impl Penalties {
 }
 
 impl State {
+    fn client_penalty_end(&self, client: ClientId, ranges: &[KeyRange]) -> Instant {
+        let penalties = ranges.iter().flat_map(|range| self.overlapping(client, shortened(range)));
+        penalties.map(|(_, (_, until))| *until).max().unwrap_or_default()
+    }
+
     fn overlapping(
         &self,
         client: ClientId,

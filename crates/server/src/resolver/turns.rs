@@ -65,22 +65,23 @@ impl Resolver {
                 || range.begin.len().max(range.end.len()) > SYSTEM_KEY_BYTES_MAX + 1
         };
         let (runtime, caller) = (&self.host.runtime, feed.caller());
-        let may_have_turn = || (!self.penalties.bars(caller, ranges, runtime.now())).then_some(());
+        let credit = || self.penalties.credit(caller, ranges, runtime.now());
         if !(1..=AwaitTurn::RANGES_MAX).contains(&ranges.len()) || ranges.iter().any(is_odd) {
             return None;
         }
-        may_have_turn()?;
+        credit()?;
         let last_took = self.state.borrow().checked.version.time_since(*lost_with);
         let mut place = self.lines.join(ranges, *seniority, *is_exclusive)?;
         feed.while_open(&mut place.called).await.ok()?.ok()?;
-        may_have_turn()?;
+        let credit = credit()?;
         let version = feed.while_open(self.version_at_rest(ranges)).await.ok()??;
         // Once a range is written, this transaction has either won or is sure to lose.
         let (began, written) = (runtime.now(), place.next_write());
         feed.send(&version).await.ok()?;
         probe("resolver: gave a turn");
 
-        let length = last_took.saturating_mul(TURN_ATTEMPTS).clamp(TURN_BOUNDS.0, TURN_BOUNDS.1);
+        let length =
+            last_took.saturating_mul(TURN_ATTEMPTS).min(credit).clamp(TURN_BOUNDS.0, TURN_BOUNDS.1);
         let free = match feed.while_open(runtime.timeout(length, written)).await {
             _ if place.holds_up_bystanders() => Duration::ZERO,
             Ok(Ok(())) => QUICK_TURN + self.commit_time.get() * QUICK_TURN_COMMITS,
