@@ -1,10 +1,10 @@
 //! Status from a node that is not the controller, and above all when there is none.
 
-use std::{sync::Arc, time::Duration};
+use std::{rc::Rc, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use ledgerline_protocol::{
-    ClusterState, Process,
+    ClusterState, Process, Trust,
     limits::COPIES,
     messages::{
         control::{GetStatus, Identify, Seek},
@@ -12,7 +12,8 @@ use ledgerline_protocol::{
     },
     status::{NodeStatus, Role, Status},
 };
-use ledgerline_rpc::RpcError;
+use ledgerline_rpc::{Responder, RpcError};
+use ledgerline_runtime::yield_now;
 
 use super::state::Node;
 use crate::advice;
@@ -22,6 +23,33 @@ const READ_VERSION_POLL: Duration = Duration::from_millis(50);
 const SEEK_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Node {
+    pub(super) fn on_get_status(self: &Rc<Self>, request: GetStatus, reply: Responder<GetStatus>) {
+        let this = self.clone();
+        if reply.trust() > Trust::Client {
+            return self.tasks.spawn(async move { reply.send(&this.status(request).await) });
+        }
+        let forwarded = request.forwarded;
+        let requests = &self.status_requests[usize::from(forwarded)];
+        requests.waiting.borrow_mut().push(reply);
+        if !requests.is_serving.replace(true) {
+            self.tasks.spawn(async move { this.serve_statuses(forwarded).await });
+        }
+    }
+
+    async fn serve_statuses(&self, forwarded: bool) {
+        let requests = &self.status_requests[usize::from(forwarded)];
+        while let waiting = requests.waiting.take()
+            && !waiting.is_empty()
+        {
+            let status = self.status(GetStatus { forwarded }).await;
+            for reply in waiting.into_iter().filter(|reply| !reply.is_backed_up()) {
+                reply.send(&status);
+                yield_now().await;
+            }
+        }
+        requests.is_serving.set(false);
+    }
+
     pub(super) async fn status(&self, GetStatus { forwarded }: GetStatus) -> Status {
         if let Some(controller) = self.controller.get() {
             controller.await_roll_call().await;

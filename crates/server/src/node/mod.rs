@@ -104,6 +104,7 @@ pub async fn run(
             remembered: Signal::default(),
             any_founding: host.rpc.unaffiliated(),
             refusal_logged: Cell::default(),
+            status_requests: Default::default(),
             tasks: tasks.clone(),
             database: database.clone(),
             host,

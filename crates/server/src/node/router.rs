@@ -151,9 +151,7 @@ impl Node {
             FollowView::TAG => {
                 incoming.stream().map(|(FollowView, feed)| self.tasks.spawn(this.feed_views(feed)))
             }
-            GetStatus::TAG => incoming.call().map(|(ask, reply)| {
-                self.tasks.spawn(async move { reply.send(&this.status(ask).await) })
-            }),
+            GetStatus::TAG => incoming.call().map(|(ask, reply)| self.on_get_status(ask, reply)),
             GetMetrics::TAG => {
                 incoming.call().map(|(GetMetrics, reply)| reply.send(&self.metrics()))
             }

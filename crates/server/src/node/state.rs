@@ -7,8 +7,8 @@ use std::{
 };
 
 use ledgerline_client::Database;
-use ledgerline_protocol::{ClusterFile, ClusterState};
-use ledgerline_rpc::{Intake, Rpc};
+use ledgerline_protocol::{ClusterFile, ClusterState, messages::control::GetStatus};
+use ledgerline_rpc::{Intake, Responder, Rpc};
 use ledgerline_runtime::{Disk, Instant, Signal, Tasks};
 
 use super::{load::Load, pipeline::Pipelines};
@@ -38,4 +38,14 @@ pub(super) struct Node {
     pub(super) backup: Backup,
     pub(super) change_feeds: Rc<ChangeFeeds>,
     pub(super) load: RefCell<Load>,
+    /// Those that this node may forward, and those that it may not.
+    pub(super) status_requests: [StatusRequests; 2],
+}
+
+/// Any client may ask for a status, which costs the controller far more than it costs the client.
+/// So a node gets one at a time for them, and gives it to all who had asked before it began.
+#[derive(Default)]
+pub(super) struct StatusRequests {
+    pub waiting: RefCell<Vec<Responder<GetStatus>>>,
+    pub is_serving: Cell<bool>,
 }
