@@ -50,6 +50,7 @@ const SMALL_FRAME_BYTES_MAX: usize = 32 << 10;
 const TLS_UNSENT_BYTES_MAX: usize = 64 << 10;
 /// A ping cannot overtake a large frame, so while one arrives, pongs go unasked this often.
 const LARGE_FRAME_PONG: Duration = Duration::from_millis(100);
+const ROOM_POLL: Duration = Duration::from_millis(20);
 const HELLO_BYTES_MAX: usize = 256;
 const SILENCE_TICK: Duration = Duration::from_secs(10);
 const SILENT_TICKS_MAX: u32 = 6;
@@ -535,6 +536,13 @@ impl<R: Request> Feed<R> {
     /// As [`Responder::is_backed_up`].
     pub fn is_backed_up(&self) -> bool {
         !self.ticket.session.outbox.is_open_and_below(QUEUED_BYTES_MAX)
+    }
+
+    /// Waits until the connection, which thousands of streams may share, has little unsent.
+    pub async fn room(&self) {
+        while self.ticket.session.outbox.queued_bytes() >= QUEUED_BYTES_MAX {
+            self.ticket.session.runtime.sleep(ROOM_POLL).await;
+        }
     }
 
     /// Sends a last reply.

@@ -1,29 +1,40 @@
 //! Serves change feeds. Any node can, since a feed is only a cursor on the logs, and a client that
 //! loses its node goes on at another from the last version that it got.
 
-use std::{cell::Cell, rc::Rc};
+use std::{
+    cell::{Cell, RefCell},
+    pin::pin,
+    rc::Rc,
+};
 
+use futures::{future::poll_immediate, lock::Mutex};
 use ledgerline_client::{Database, Options};
 use ledgerline_protocol::{
     KeyRange, Mutation, MutationKind, Mutations,
     holds::{self, FEED_PREFIX},
-    limits::{KEY_BYTES_MAX, VERSIONS_PER_SECOND},
+    limits::{KEY_BYTES_MAX, TRANSACTION_BYTES_MAX, VERSIONS_PER_SECOND},
     messages::{
         Request,
         changes::{Changes, Committed, FollowChanges, HoldChanges, HoldError, TooFarBehind},
     },
 };
-use ledgerline_rpc::{Feed, Incoming};
+use ledgerline_rpc::{CallerId, Feed, Incoming, Quota, StreamClosed};
 use ledgerline_runtime::{Tasks, probe};
 
 use crate::{
     cursor::{CommitReader, NoEntry, place_hold},
     host::Host,
+    pause_if_large,
 };
 
 /// Each feed costs the logs as much as a storage server does. Beyond this many requests at once, a
 /// node drops them, and their clients try other nodes.
 const REQUESTS_MAX: usize = 64;
+/// A feed hands over whole commits, so a few of the largest must fit. Beyond this, a feed is ended,
+/// and its client goes on from where it was.
+const BYTES_MAX: usize = 32 << 20;
+/// While a feed waits for its client, a log may still send it one of the largest batches.
+const READ_AHEAD_BYTES: usize = TRANSACTION_BYTES_MAX;
 const NAME_BYTES_MAX: usize = 100;
 /// How often a feed whose keys do not change reports the version that it has reached.
 const PROGRESS_VERSIONS: u64 = VERSIONS_PER_SECOND / 5;
@@ -33,13 +44,44 @@ pub struct ChangeFeeds {
     tasks: Tasks,
     database: Database,
     requests: Cell<usize>,
+    memory: RefCell<Quota>,
+    /// One feed at a time may have to fetch a commit's chunks again, before it can count them.
+    fetching: Rc<Mutex<()>>,
+}
+
+/// One feed's part of the memory.
+struct Reservation<'a> {
+    memory: &'a RefCell<Quota>,
+    caller: CallerId,
+    bytes: usize,
+}
+
+impl Reservation<'_> {
+    /// Says whether there was room.
+    fn resize(&mut self, bytes: usize) -> bool {
+        let memory = &mut *self.memory.borrow_mut();
+        if self.bytes > 0 {
+            memory.release(self.caller, std::mem::take(&mut self.bytes));
+        }
+        let has_room = bytes == 0 || memory.take(self.caller, bytes, BYTES_MAX);
+        self.bytes = if has_room { bytes } else { 0 };
+        has_room
+    }
+}
+
+impl Drop for Reservation<'_> {
+    fn drop(&mut self) {
+        self.resize(0);
+    }
 }
 
 impl ChangeFeeds {
     pub fn new(host: Rc<Host>, tasks: Tasks, database: &Database) -> Rc<Self> {
         // Holds are system keys, so this needs system access, but it gets only a client's priority.
         let options = Options { priority: Options::default().priority, ..Options::system() };
-        Rc::new(Self { host, tasks, database: database.with_options(options), requests: 0.into() })
+        let (database, (requests, memory, fetching)) =
+            (database.with_options(options), Default::default());
+        Rc::new(Self { host, tasks, database, requests, memory, fetching })
     }
 
     pub fn handle(self: &Rc<Self>, incoming: Incoming) {
@@ -77,7 +119,9 @@ impl ChangeFeeds {
         let Some(range) = range.intersection(&KeyRange::USER).filter(|_| is_legal) else {
             return Ok(());
         };
-        let mut reader = CommitReader::after(&self.host, after, &range).await?;
+        let mut reader =
+            CommitReader::after(&self.host, after, &range).await?.sharing(&self.fetching);
+        let mut reservation = Reservation { memory: &self.memory, caller: feed.caller(), bytes: 0 };
         let (mut commits, mut sent) = (Vec::new(), after);
         loop {
             let Committed { version, mutations } = reader.next().await?;
@@ -87,12 +131,27 @@ impl ChangeFeeds {
             );
             // A chunked commit is far larger than the group of entries that it came in.
             let bytes = commits.last().map_or(0, |last| last.mutations.packed().len());
+            if !reservation.resize(reader.bytes() + bytes) {
+                probe("change feed: had no room for a commit");
+                return Ok(());
+            }
+            pause_if_large(bytes).await;
             let is_due = !commits.is_empty() || version.since(sent) >= PROGRESS_VERSIONS;
             if is_due && (!reader.has_more() || bytes >= self.host.settings.batch_bytes) {
-                let changes = Changes { commits: std::mem::take(&mut commits), through: version };
-                if feed.send(&Ok(changes)).await.is_err() {
+                let changes =
+                    Ok(Changes { commits: std::mem::take(&mut commits), through: version });
+                let mut sending = pin!(feed.send(&changes));
+                let outcome = match poll_immediate(&mut sending).await {
+                    Some(outcome) => outcome,
+                    None if reservation.resize(reader.bytes() + bytes + READ_AHEAD_BYTES) => {
+                        sending.await
+                    }
+                    None => Err(StreamClosed),
+                };
+                if outcome.is_err() {
                     return Ok(());
                 }
+                reservation.resize(reader.bytes());
                 sent = version;
             }
         }

@@ -74,7 +74,7 @@ impl<C: Chunks> Assembler<C> {
         self.commits.iter().position(|(batch_id, _)| *batch_id == first)
     }
 
-    fn bytes(&self) -> usize {
+    pub fn bytes(&self) -> usize {
         self.commits.iter().map(|(_, chunks)| chunks.bytes()).sum()
     }
 

@@ -2,9 +2,13 @@
 
 use std::{collections::VecDeque, rc::Rc};
 
+use futures::{future::OptionFuture, lock::Mutex};
 use ledgerline_protocol::{
     KeyRange, Mutations, MutationsBuilder, RangeList, Version,
-    messages::{changes::Committed, log::Entry},
+    messages::{
+        changes::Committed,
+        log::{ChunkedCommit, Entry},
+    },
 };
 use ledgerline_runtime::{Instant, yield_now};
 
@@ -19,6 +23,9 @@ use crate::host::Host;
 /// The reader's memory budget. The assembler takes a part of it, for the chunks of commits that
 /// overlap.
 const BUDGET_BYTES: usize = 64 << 20;
+/// A log sends this much ahead to a reader that is behind, which then gets entries in full groups.
+const READ_AHEAD_BYTES: usize = 2 << 20;
+const READ_AHEAD_GROUPS: usize = 16;
 
 /// What was committed to one key range, version by version.
 pub struct CommitReader {
@@ -26,7 +33,10 @@ pub struct CommitReader {
     assembler: Assembler<MutationsBuilder>,
     /// Entries that have been read, but not yet handed over.
     entries: VecDeque<Entry>,
+    /// Of those that were read last.
+    group_bytes: usize,
     reader: BackgroundReader,
+    fetching: Rc<Mutex<()>>,
 }
 
 /// A cursor's owner that never waits for a particular version, and so prompts no hedging.
@@ -43,7 +53,19 @@ impl CommitReader {
         let position = seek::position_at(host, version, &reader).await?;
         let cursor = Cursor::after(host.clone(), position, RangeList::from_iter([range]));
         let (assembler, entries) = (Assembler::new(BUDGET_BYTES), VecDeque::new());
-        Ok(Self { cursor, assembler, entries, reader })
+        Ok(Self { cursor, assembler, entries, group_bytes: 0, reader, fetching: Rc::default() })
+    }
+
+    /// Readers that share `fetching` take turns to fetch the chunks that they have missed.
+    pub fn sharing(self, fetching: &Rc<Mutex<()>>) -> Self {
+        Self { fetching: fetching.clone(), ..self }
+    }
+
+    /// About what has come from the logs, and has not been handed over.
+    pub fn bytes(&self) -> usize {
+        self.assembler.bytes()
+            + self.group_bytes * usize::from(self.has_more())
+            + READ_AHEAD_BYTES.min(self.group_bytes * READ_AHEAD_GROUPS)
     }
 
     /// The next batch, whether it touches the range or not. Range clears are not cut to fit. An
@@ -53,7 +75,11 @@ impl CommitReader {
             // A reader that is catching up would otherwise keep the node's other work out.
             yield_now().await;
             self.entries = self.cursor.next(&self.reader).await?.into();
+            self.group_bytes = self.entries.iter().map(Entry::bytes).sum();
         }
+        let is_delivery =
+            matches!(self.entries[0].chunked_commit, Some(ChunkedCommit::Delivery { .. }));
+        let _turn = OptionFuture::from(is_delivery.then(|| self.fetching.lock())).await;
         let chunks = self.assembler.on_entry(&self.entries[0], &self.cursor, &self.reader).await?;
         let Entry { batch_id, mut mutations, .. } = self.entries.pop_front().expect("just seen");
         if let Some(mut all) = chunks {

@@ -38,7 +38,7 @@ impl Log {
                     feed.while_open(replica.watermark.wait_for(reached)).await?.number
                 }
             };
-            let entries = entries(&replica, &mut next, committed, &request.ranges).await;
+            let entries = entries(&replica, &mut next, committed, &request.ranges, &feed).await;
             if entries.is_empty() {
                 // The other three logs can commit a batch a moment before it comes here.
                 let comes = replica.latest.wait_until(|_| replica.has_recent(next));
@@ -108,6 +108,7 @@ async fn entries(
     next: &mut BatchNumber,
     committed: BatchNumber,
     ranges: &RangeList,
+    feed: &Feed<Subscribe>,
 ) -> Vec<Entry> {
     let (mut entries, mut scanned) = (Vec::new(), 0);
     while *next <= committed
@@ -116,9 +117,11 @@ async fn entries(
     {
         assert_eq!(batch.batch_id.number, *next, "found another batch than the one wanted");
         scanned += batch.bytes() + SCAN_OVERHEAD_BYTES;
-        pause_if_large(batch.bytes()).await;
+        // Many change feeds may share a connection, and each be owed this batch.
+        if pause_if_large(batch.bytes()).await {
+            feed.room().await;
+        }
         let mutations = replica.filter.select(&batch, ranges);
-        pause_if_large(batch.bytes()).await;
         let chunked_commit = batch
             .chunked_commit
             .as_ref()
