@@ -218,6 +218,10 @@ impl Storage {
         };
         let this = self.clone();
         self.tasks.spawn(async move {
+            if provoke("storage: served a copy as a slow source would, that is behind") {
+                this.host.runtime.sleep(Duration::from_millis(50)).await;
+                return this.on_read(Read::Fetch(Fetch { bytes_max: 200, ..fetch }, reply));
+            }
             if !wait.is_zero() {
                 this.host.runtime.sleep(wait).await;
             }

@@ -18,7 +18,7 @@ use ledgerline_protocol::{
     Address, KEYSPACE_END, Key, KeyRange, NodeId, SYSTEM_BEGIN, Version, key_after,
 };
 use ledgerline_rpc::RpcError;
-use ledgerline_runtime::{Signal, probe, provoke};
+use ledgerline_runtime::{Signal, probe};
 
 pub use self::source::CopyLimiter;
 use super::assignment::Shards;
@@ -244,9 +244,6 @@ impl Copier {
     }
 
     fn chunk_bytes(&self) -> u32 {
-        if provoke("storage: copied a small chunk") {
-            return 100;
-        }
         let settings = &self.shared.host.settings;
         CHUNK_BYTES_MAX.min(settings.memory_bytes / 256).min(settings.shard_bytes_max / 4) as u32
     }
