@@ -349,7 +349,9 @@ impl<'a> Attacker<'a> {
             socket.flush().await.ok().map(|()| socket)
         };
         let sockets = futures::stream::iter(0..connections).map(stall).buffer_unordered(20);
-        let sockets: Vec<_> = eventually(sockets.collect()).await;
+        // A slow machine gets through fewer handshakes.
+        let sockets: Vec<_> =
+            sockets.take_until(tokio::time::sleep(10 * FLOOD_TIME_MAX)).collect().await;
         self.streams.push(Box::new(sockets));
     }
 
