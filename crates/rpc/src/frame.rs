@@ -13,7 +13,7 @@
 //! versions that it speaks. In each direction, bodies are in the oldest of those until a
 //! [`Kind::Version`] frame names another. So no request waits for a handshake.
 
-use std::io;
+use std::{io, time::Duration};
 
 use bytes::{Buf, Bytes, BytesMut};
 use ledgerline_protocol::{ClusterId, ProtocolVersion, codec};
@@ -29,6 +29,8 @@ const HEADER_BYTES: usize = 10;
 pub(crate) const FRAME_BYTES_MAX: usize = 64 << 20;
 const READ_BYTES_MIN: usize = 4 << 10;
 const READ_BYTES_MAX: usize = 256 << 10;
+/// Receiving this much into fresh memory takes a few milliseconds.
+const PAUSE_EVERY_BYTES: usize = 2 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
@@ -141,12 +143,14 @@ pub(crate) struct FrameReader<R> {
     /// How much to read at once. It follows the traffic, so that a quiet connection holds little
     /// memory.
     read_bytes: usize,
+    /// How much of a large frame had arrived at the last pause.
+    paused_at: usize,
     lease: Lease,
 }
 
 impl<R: AsyncRead + Unpin> FrameReader<R> {
     pub fn new(socket: R, lease: Lease) -> Self {
-        Self { socket, buffer: BytesMut::new(), read_bytes: READ_BYTES_MIN, lease }
+        Self { socket, buffer: BytesMut::new(), read_bytes: READ_BYTES_MIN, paused_at: 0, lease }
     }
 
     /// The next frame, if it has arrived.
@@ -165,10 +169,20 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         self.buffer.get(PREFIX_BYTES + 1).copied()
     }
 
-    /// Waits for more bytes. The buffer grows only as they arrive, whatever a frame claims.
+    /// Waits for more bytes. Memory is taken only as they arrive, whatever a frame claims.
     pub async fn fill(&mut self, runtime: &Runtime) -> io::Result<()> {
         if self.buffer.is_empty() && self.buffer.try_reclaim(4 * READ_BYTES_MAX) {
             self.buffer = BytesMut::new();
+        }
+        let (arrived, size) = self.unfinished();
+        if arrived < self.paused_at {
+            self.paused_at = 0;
+        } else if arrived - self.paused_at >= PAUSE_EVERY_BYTES {
+            // Doubling the buffer would copy megabytes at once. Untouched room takes no memory.
+            self.buffer.reserve(size.saturating_sub(arrived) + READ_BYTES_MAX);
+            self.paused_at = arrived;
+            // Unlike a yield, this lets every other task and socket in.
+            runtime.sleep(Duration::ZERO).await;
         }
         self.buffer.reserve(self.read_bytes);
         self.lease.cover(runtime, self.buffer.capacity());

@@ -5,13 +5,13 @@ use std::{
     ops::Deref,
     pin::Pin,
     rc::{Rc, Weak},
-    task::{Context, Poll, Waker},
+    task::{Context, Poll, Waker, ready},
     time::Duration,
 };
 
 use futures::{
     StreamExt,
-    future::{AbortHandle, Abortable, LocalBoxFuture, poll_fn},
+    future::{AbortHandle, Abortable, BoxFuture, LocalBoxFuture, poll_fn},
     stream::FuturesUnordered,
 };
 
@@ -52,6 +52,10 @@ impl Turn {
     fn begin(&self) {
         self.polls_left.set(POLLS_IN_A_ROW_MAX);
         self.end.set(self.runtime.now() + TURN_MAX);
+    }
+
+    fn is_far_over(&self) -> bool {
+        self.runtime.now() - self.end.get() > 2 * TURN_MAX
     }
 
     /// The first is always allowed, so that every turn gets somewhere.
@@ -104,7 +108,12 @@ impl Tasks {
         let tasks = Self { inbox: Rc::downgrade(&inbox), runtime: runtime.clone() };
         let turn = Rc::new(Turn { runtime, polls_left: Cell::default(), end: Cell::default() });
         let mut running = FuturesUnordered::new();
+        let mut rest = None::<BoxFuture<()>>;
         let drive = poll_fn(move |cx| {
+            if let Some(sleep) = &mut rest {
+                ready!(sleep.as_mut().poll(cx));
+                rest = None;
+            }
             turn.begin();
             loop {
                 let task = |future| Task { future, turn: turn.clone() };
@@ -115,6 +124,11 @@ impl Tasks {
                 let mut inbox = inbox.borrow_mut();
                 if inbox.new.is_empty() {
                     inbox.waker = Some(cx.waker().clone());
+                    // After a mere yield this scope would go first again, perhaps with another long step.
+                    if turn.is_far_over() {
+                        rest = Some(turn.runtime.sleep(Duration::ZERO));
+                        cx.waker().wake_by_ref();
+                    }
                     return Poll::Pending;
                 }
             }

@@ -21,6 +21,8 @@ use ledgerline_runtime::{probe, provoke};
 const READERS_WORTH_A_SORT: u32 = 8;
 /// Subscribers that keep up are all within a few batches of each other.
 const BATCHES_REMEMBERED: usize = 8;
+/// Sorting more would hold up the node's thread. Other tasks get in between two subscribers' reads.
+const SORTED_MUTATIONS_MAX: usize = 40_000;
 
 #[derive(Default)]
 pub struct MutationFilter {
@@ -61,6 +63,10 @@ impl MutationFilter {
         if self.readers_expected.get().max(*readers) < READERS_WORTH_A_SORT
             && !provoke("log: sorted a batch for few subscribers")
         {
+            return read_through(mutations, ranges);
+        }
+        let is_huge = || mutations.iter().nth(SORTED_MUTATIONS_MAX).is_some();
+        if index.is_none() && is_huge() {
             return read_through(mutations, ranges);
         }
         index.get_or_insert_with(|| Index::of(mutations)).select(mutations, ranges)

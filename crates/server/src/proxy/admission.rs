@@ -5,7 +5,8 @@
 //! waits for it, in the proxy, the logs and storage, so while others are about, large ones are
 //! spaced out, and the largest go as [`super::chunked_commit`].
 //!
-//! A [`HeavyHitter`] waits behind all others, and only its commits are refused for a backlog.
+//! A [`HeavyHitter`] waits behind all others, and only its commits are refused for a backlog. News
+//! of one comes too late for bulky commits, so its bulky ones are paced like batch work.
 
 use std::{
     cell::{Cell, RefCell},
@@ -23,7 +24,7 @@ use ledgerline_protocol::{
     },
 };
 use ledgerline_rpc::{CallerId, Responder};
-use ledgerline_runtime::{Instant, Signal, probe, race};
+use ledgerline_runtime::{Instant, Signal, probe, race, seldom};
 
 use super::{
     Proxy,
@@ -40,6 +41,11 @@ use crate::{
     },
 };
 
+/// The [work](Transaction::work) of an ordinary commit, and that from which one is bulky.
+const ORDINARY_WORK: usize = 4 << 10;
+const BULKY_WORK: usize = 3 * ORDINARY_WORK;
+/// A heavy hitter may keep this many commits ahead of the others', which is about 15 ms of work.
+const UNDER_WAY_MAX: usize = 1024;
 /// Those that have a rate limiter.
 const PRIORITIES: [Priority; 2] = [Priority::Batch, Priority::Normal];
 const OVERLOADED: Refusal = Refusal::Overloaded { retry_after: Duration::from_millis(50) };
@@ -64,6 +70,8 @@ pub(super) struct AdmissionQueues {
     small_commits_until: Cell<Instant>,
     queueing_delay: RefCell<QueueingDelay>,
     heavy_hitter: RefCell<HeavyHitter>,
+    /// Its bulky commits.
+    bulky: Signal<RateLimiter<Transaction>>,
 }
 
 impl AdmissionQueues {
@@ -75,6 +83,7 @@ impl AdmissionQueues {
             small_commits_until: now.into(),
             queueing_delay: QueueingDelay::new(now).into(),
             heavy_hitter: RefCell::default(),
+            bulky: Signal::new(RateLimiter::new(Priority::Batch, now)),
         }
     }
 
@@ -120,12 +129,54 @@ impl Proxy {
         // With such a backlog, holding back its read versions has not slowed it.
         let backlog = self.host.directives.read(|directives| directives.admission.backlog);
         let weight = self.weight_of(caller);
-        if weight == Weight::Heavy && backlog > 2 * rate_limiter::BACKLOG_WANTED {
+        let is_behind = || {
+            backlog > 2 * rate_limiter::BACKLOG_WANTED
+                || self.queue.read(Queue::transactions_under_way) > UNDER_WAY_MAX
+        };
+        if weight == Weight::Heavy && is_behind() {
             probe("proxy: refused a heavy hitter's commit");
             return transaction.answer(&self.host, refused(OVERLOADED));
         }
-        self.admission_queues.heavy_hitter.borrow_mut().on_work(caller, transaction.bytes());
-        self.enqueue(transaction, priority, weight);
+        let work = transaction.work();
+        if weight == Weight::Heavy
+            && work > BULKY_WORK
+            && !self.is_large(&transaction)
+            && !self.failed.get()
+        {
+            probe("proxy: paced a heavy hitter's commit");
+            let units = (work / ORDINARY_WORK) as u32;
+            let no_room =
+                self.admission_queues.bulky.update(|it| it.push(units, transaction).err());
+            if let Some(transaction) = no_room {
+                return transaction.answer(&self.host, refused(OVERLOADED));
+            }
+        } else {
+            self.enqueue(transaction, priority, weight);
+        }
+        self.admission_queues.heavy_hitter.borrow_mut().on_work(caller, work);
+    }
+
+    fn is_large(&self, transaction: &Transaction) -> bool {
+        transaction.bytes() > self.host.settings.batch_bytes / LARGE_DIVISOR
+            || self.needs_chunks(transaction)
+    }
+
+    /// Queueing delay does not steer this, since any client can fake it with old read versions.
+    async fn pace_bulky_commits(&self) -> Infallible {
+        let bulky = &self.admission_queues.bulky;
+        loop {
+            bulky.wait_until(|bulky| bulky.waiting() > 0).await;
+            let admission = self.host.directives.read(|directives| directives.admission.clone());
+            let now = self.host.runtime.now();
+            while let Some((_, mut transaction)) =
+                bulky.update(|it| it.pop(now, &admission, Duration::ZERO))
+            {
+                drop(transaction.hold_back());
+                let priority = transaction.priority.min(Priority::Normal);
+                self.enqueue(transaction, priority, Weight::Heavy);
+            }
+            self.host.runtime.sleep(RATE_LIMITER_TICK).await;
+        }
     }
 
     fn weight_of(&self, caller: CallerId) -> Weight {
@@ -147,9 +198,7 @@ impl Proxy {
     pub(super) fn enqueue(&self, transaction: Transaction, priority: Priority, weight: Weight) {
         let bytes_max = self.host.settings.memory(Share::CommitQueue);
         let now = self.host.runtime.now();
-        let is_large = priority < Priority::System
-            && (transaction.bytes() > self.host.settings.batch_bytes / LARGE_DIVISOR
-                || self.needs_chunks(&transaction));
+        let is_large = priority < Priority::System && self.is_large(&transaction);
         let must_wait = is_large && now < self.admission_queues.small_commits_until.get();
         let queued = match must_wait {
             true => {
@@ -160,7 +209,6 @@ impl Proxy {
         let has_room = match priority {
             Priority::System => queued < 2 * bytes_max,
             _ if !self.has_disk_for(&transaction) => false,
-            Priority::Normal if !is_large && weight == Weight::Heavy => queued < bytes_max / 2,
             Priority::Normal if !is_large => queued < bytes_max,
             Priority::Normal | Priority::Batch => queued < bytes_max / 4,
         };
@@ -215,7 +263,11 @@ impl Proxy {
 
     /// Admits waiting requests, as their time comes.
     pub(super) async fn drive_admission_queues(self: &Rc<Self>) -> Infallible {
-        race(self.drive_rate_limiters(), self.space_out_large_commits()).await
+        race(
+            self.drive_rate_limiters(),
+            seldom(race(self.space_out_large_commits(), self.pace_bulky_commits())),
+        )
+        .await
     }
 
     /// Refuses every waiting request, once the proxy has failed.
@@ -225,7 +277,10 @@ impl Proxy {
             .rate_limiters
             .update(|v| v.iter_mut().flat_map(RateLimiter::drain).collect());
         readers.into_iter().for_each(|reader| reader.send(&Err(Refusal::Unavailable)));
-        for transaction in self.admission_queues.large.update(std::mem::take) {
+        let bulky: Vec<_> = self.admission_queues.bulky.update(|bulky| bulky.drain().collect());
+        for transaction in
+            bulky.into_iter().chain(self.admission_queues.large.update(std::mem::take))
+        {
             transaction.answer(&self.host, refused(Refusal::Unavailable));
         }
     }

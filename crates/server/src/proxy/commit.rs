@@ -20,7 +20,7 @@ use ledgerline_rpc::Peer;
 use ledgerline_runtime::{probe, provoke};
 
 use super::{Failed, Proxy, queue::Queue, refused, transaction::Transaction};
-use crate::memory::Share;
+use crate::{memory::Share, pause_if_large};
 
 /// The sequencer has better evidence of who holds a commit up, so it gets to complain first.
 const ORDER_TIMEOUTS: f32 = 6.0;
@@ -95,14 +95,15 @@ impl Proxy {
             chunked_commit,
         };
         let bytes = payload.bytes().max(transactions.iter().map(Transaction::bytes).sum());
-        let (sequence, settled_below) = self.queue.update(|queue| queue.on_sending(bytes));
+        let (sequence, settled_below) =
+            self.queue.update(|queue| queue.on_sending(bytes, transactions.len()));
         let id = PayloadId { proxy: self.index, sequence };
         let team = self.team_in_turn();
         self.stage(team, &Stage { generation, id, settled_below, payload });
 
         let checks = (0..).zip(transactions).map(|(place, transaction)| transaction.check(place));
-        let shares = self.partitions.partition(checks).into_iter();
-        let reply = self.sequencer.call(&Order {
+        let checks = Vec::from_iter(checks);
+        let order = Order {
             generation,
             payload: id,
             settled_below,
@@ -112,11 +113,17 @@ impl Proxy {
             is_urgent: transactions.iter().any(|transaction| transaction.holds_turn),
             is_chunked,
             deadline,
-            shares: shares.map(|checks| share::encode(&checks)).collect(),
-        });
+            shares: Vec::new(),
+        };
 
         let this = self.clone();
         async move {
+            pause_if_large(bytes).await;
+            let shares = this.partitions.partition(checks.into_iter()).into_iter();
+            pause_if_large(bytes).await;
+            let shares = shares.map(|checks| share::encode(&checks)).collect();
+            pause_if_large(bytes).await;
+            let reply = this.sequencer.call(&Order { shares, ..order });
             let reply = this.expect(&this.sequencer, "sequencer", ORDER_TIMEOUTS, reply);
             let reply = this.unless_failed(reply).await;
             this.queue.update(|it| it.on_settled(sequence, this.host.runtime.now() - began));

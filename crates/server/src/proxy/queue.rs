@@ -22,9 +22,10 @@ pub(super) struct Queue {
     /// One of the waiting commits holds a turn at a hot range.
     is_urgent: bool,
     next_sequence: u64,
-    /// The bytes of each payload in flight, by sequence number.
-    in_flight: BTreeMap<u64, usize>,
+    /// The bytes and the transactions of each payload in flight, by sequence number.
+    in_flight: BTreeMap<u64, (usize, usize)>,
     bytes_in_flight: usize,
+    transactions_in_flight: usize,
     /// How long the last two payloads took.
     times: [Duration; 2],
 }
@@ -47,6 +48,11 @@ impl Queue {
 
     pub fn payloads_in_flight(&self) -> usize {
         self.in_flight.len()
+    }
+
+    /// Waiting or in flight.
+    pub fn transactions_under_way(&self) -> usize {
+        self.transactions.len() + self.transactions_in_flight
     }
 
     pub fn bytes_in_flight(&self) -> usize {
@@ -85,16 +91,19 @@ impl Queue {
     }
 
     /// Returns the new payload's sequence number, and that of the oldest in flight.
-    pub fn on_sending(&mut self, bytes: usize) -> (u64, u64) {
+    pub fn on_sending(&mut self, bytes: usize, transactions: usize) -> (u64, u64) {
         let sequence = self.next_sequence;
         self.next_sequence += 1;
-        self.in_flight.insert(sequence, bytes);
+        self.in_flight.insert(sequence, (bytes, transactions));
+        self.transactions_in_flight += transactions;
         self.bytes_in_flight += bytes;
         (sequence, *self.in_flight.keys().next().expect("one was just added"))
     }
 
     pub fn on_settled(&mut self, sequence: u64, time: Duration) {
-        self.bytes_in_flight -= self.in_flight.remove(&sequence).expect("settled once");
+        let (bytes, transactions) = self.in_flight.remove(&sequence).expect("settled once");
+        self.bytes_in_flight -= bytes;
+        self.transactions_in_flight -= transactions;
         assert!(!self.in_flight.is_empty() || self.bytes_in_flight == 0, "bytes are miscounted");
         self.times = [self.times[1], time];
     }

@@ -80,6 +80,11 @@ impl Transaction {
         OVERHEAD_BYTES + packed.iter().map(|bytes| bytes.len()).sum::<usize>() - self.sent_bytes
     }
 
+    /// What it costs the cluster, in bytes. Storage takes as long over a key as over hundreds of those.
+    pub fn work(&self) -> usize {
+        self.bytes() + OVERHEAD_BYTES * self.mutations.iter().count()
+    }
+
     pub fn mutation_bytes(&self) -> usize {
         self.mutations.packed().len()
     }

@@ -286,7 +286,7 @@ pub fn search_cost(count: usize) -> usize {
 }
 
 #[inline]
-fn first_overlap<'r>(
+pub fn first_overlap<'r>(
     reads: &[ConflictRange<'r>],
     write: ConflictRange<'_>,
 ) -> Option<ConflictRange<'r>> {

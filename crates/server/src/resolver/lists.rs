@@ -6,15 +6,18 @@
 
 use std::collections::VecDeque;
 
-use ledgerline_protocol::{ConflictRange, ConflictRanges, Version};
-use ledgerline_runtime::probe;
+use ledgerline_protocol::{ConflictRange, ConflictRanges, KeyRange, Version, key_after};
+use ledgerline_runtime::{probe, provoke};
 
-use super::history::search_cost;
+use super::history::{first_overlap, search_cost};
 
 /// An old read searches every list. So beyond this many lists, only writes of several times the
 /// least size get one.
 const LISTS_USUAL: usize = 8;
 const ALWAYS_LISTED_FACTOR: usize = 4;
+
+/// Of one transaction's writes that are out of order, the most that are filed.
+const FILED_MAX: usize = 4096;
 
 pub struct Lists {
     /// Oldest first.
@@ -28,6 +31,15 @@ struct List {
     writes: ConflictRanges,
     /// The offsets of the listed ranges, which are in order and disjoint. Never empty.
     places: Vec<u32>,
+    unsorted: Option<Unsorted>,
+}
+
+/// Writes that came out of order, as versionstamped keys may, and were too many to file. A read
+/// that falls among them is compared with each.
+struct Unsorted {
+    places: Vec<u32>,
+    /// Covers them all.
+    hull: KeyRange,
 }
 
 impl Lists {
@@ -35,7 +47,7 @@ impl Lists {
         Self { lists: VecDeque::new(), bytes_min }
     }
 
-    /// Lists the writes that come in rising order, if they are many. All else goes to `file`.
+    /// Lists the writes that come in rising order, if they are many. A few others go to `file`.
     pub fn record(
         &mut self,
         writes: &ConflictRanges,
@@ -47,15 +59,20 @@ impl Lists {
             return writes.iter().for_each(file);
         }
         let (mut places, mut last) = (Vec::new(), None::<ConflictRange>);
+        let mut unsorted = Vec::new();
         for (write, place) in writes.placed() {
             if last.is_some_and(|last| last.reaches(write.begin())) {
-                file(write);
+                unsorted.push(place as u32);
             } else {
                 places.push(place as u32);
                 last = Some(write);
             }
         }
-        self.lists.push_back(List { version, writes: writes.clone(), places });
+        if unsorted.len() <= FILED_MAX && !provoke("resolver: left a few writes unsorted") {
+            unsorted.drain(..).for_each(|place| file(writes.at(place as usize)));
+        }
+        let unsorted = Unsorted::of(writes, unsorted);
+        self.lists.push_back(List { version, writes: writes.clone(), places, unsorted });
     }
 
     /// One of `reads`, which are in order, that was written after `version`. It gives up once `cost`
@@ -68,13 +85,40 @@ impl Lists {
         cost_max: usize,
     ) -> Option<ConflictRange<'r>> {
         let mut newer = self.lists.iter().rev().take_while(|list| list.version > version);
-        let conflict =
-            newer.find_map(|list| (*cost <= cost_max).then(|| list.conflict(reads, cost))?);
+        let conflict = newer.find_map(|list| {
+            let sorted = (*cost <= cost_max).then(|| list.conflict(reads, cost))?;
+            sorted.or_else(|| list.unsorted.as_ref()?.conflict(&list.writes, reads, cost, cost_max))
+        });
         conflict.inspect(|_| probe("resolver: found a write in a list"))
     }
 
     pub fn forget_through(&mut self, floor: Version) {
         while self.lists.pop_front_if(|list| list.version <= floor).is_some() {}
+    }
+}
+
+impl Unsorted {
+    fn of(writes: &ConflictRanges, places: Vec<u32>) -> Option<Self> {
+        let all = places.iter().map(|&place| writes.at(place as usize));
+        let begin = all.clone().map(ConflictRange::begin).min()?;
+        let last = all.map(|write| match write {
+            ConflictRange::Key(last) | ConflictRange::Span { end: last, .. } => last,
+        });
+        let hull = KeyRange::new(begin.to_vec(), key_after(last.max()?));
+        Some(Self { places, hull })
+    }
+
+    fn conflict<'r>(
+        &self,
+        writes: &ConflictRanges,
+        reads: &[ConflictRange<'r>],
+        cost: &mut usize,
+        cost_max: usize,
+    ) -> Option<ConflictRange<'r>> {
+        first_overlap(reads, ConflictRange::Span { begin: &self.hull.begin, end: &self.hull.end })?;
+        *cost += self.places.len() * search_cost(reads.len());
+        let mut places = self.places.iter().take_while(|_| *cost <= cost_max);
+        places.find_map(|&place| first_overlap(reads, writes.at(place as usize)))
     }
 }
 
