@@ -478,3 +478,10 @@ That made 490 recoveries in ten seconds. An end that has a problem of its own is
 
 **The other, seed 29124201, is not fixed.** A cluster of five machines had two declared lost and a third excluded. The survivors rightly write no cluster state to fewer than three machines,
 but so they cannot accept the `include` that would give them a third. Adding a machine ends it. Nothing is lost.
+
+## A long copy kept the stream from becoming durable
+
+The story of a rebuild among arriving shards failed on seeds 53, 57 and 65 of 240. In seed 53's trace, all 148 chunks that the server copied in 45 s were of "a range that had yet to
+leave its engine": a founder's fresh store holds all keys, and drops them. Such a chunk goes ahead of the stream's segment with the drop. On a slow disk there was always another
+chunk, so that segment was never written, and nothing of the stream was durable. The rebuild waits for just that, and so do the logs, to trim.
+Now no chunk is fetched while a segment is due behind the others. Seeds 1 to 400 pass.

@@ -166,7 +166,7 @@ We thought of three cures.
 A quick turn over a wide range would still be free, and its line would go on serving the narrow transactions in it one at a time, long after. So those count as *bystanders*: a turn that
 holds one up is never free, and when it ends they leave the line.
 
-What is left: the penalty falls on all of a process's transactions, since they share a connection, and a client that opens many connections has as many shares.
+The penalty falls on all of a process's transactions, since they share a connection. [Many connections](hostile-clients.md#many-connections) came later.
 
 ## At a round trip of 1 ms
 

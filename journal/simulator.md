@@ -215,8 +215,8 @@ The same run found that one of our own mutants, `commit-stamped-key-unchecked`, 
 
 The staged stories had run on seed 1 alone, and of 39 other seeds, 9 failed one. `scripts/stories` now plays each on forty. The suite still plays one, since forty take over an hour of one core.
 
-Forty is not many. The story of a rebuild among arriving shards passes its forty, and fails 3 of the first 240: the damaged server, whose disk is slow, is still rebuilding after a minute.
-We have not found whether it would ever end. The old store goes on answering meanwhile.
+Forty is not many. The story of a rebuild among arriving shards passed its forty, and failed 3 of the first 240. That was
+[a bug](bugs.md#a-long-copy-kept-the-stream-from-becoming-durable).
 
 2d6d184 had doubled a sleep in the story of the kept parcels, to suit slower code, and we were asked whether that had blunted it. The sleep comes before the fault, and lets the distributor
 hear of a write, which 9cc95c5 had slowed from every 0.3 s to every second. No limit changed, and the story asserts that its moment was reached. The rule that it guards is now the mutant `shards-trim-without-margin`,
