@@ -18,7 +18,7 @@ thread_local! {
     static PROVOCATIONS: RefCell<Option<Provocations>> = const { RefCell::new(None) };
 }
 
-/// Each seed leaves most places alone, so that the others get to go deep.
+/// Each seed leaves some places alone, so that the others get to go deep.
 struct Provocations {
     rng: SimRng,
     /// That a place is provoked at all.
@@ -37,7 +37,7 @@ pub fn start() {
 
 /// Provokes rare paths for as long as `work` takes.
 pub async fn provoking<T>(rng: SimRng, work: impl Future<Output = T>) -> T {
-    let share = rng.pick(&[0.0, 0.2, 0.5]);
+    let share = rng.pick(&[0.0, 0.3, 0.7]);
     PROVOCATIONS.set(Some(Provocations { rng, share, chances: BTreeMap::new() }));
     let output = work.await;
     PROVOCATIONS.take();

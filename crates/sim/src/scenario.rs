@@ -123,6 +123,7 @@ impl Scenario {
         scenario.settings.hold_limit = rng.millis(300.0, 20_000.0);
         let shipped = scenario.settings.step_work;
         scenario.settings.step_work = rng.pick(&[3, 50, shipped]);
+        scenario.clients[0].extend(rng.chance(0.2).then_some(Workload::Drain));
         scenario
     }
 }

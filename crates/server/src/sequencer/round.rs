@@ -18,7 +18,7 @@ use ledgerline_protocol::{
     },
 };
 use ledgerline_rpc::Responder;
-use ledgerline_runtime::probe;
+use ledgerline_runtime::{probe, provoke};
 
 use super::{Answer, Sequencer, pending};
 
@@ -44,6 +44,9 @@ impl Sequencer {
         batch_id: BatchId,
         mut requests: Vec<Request>,
     ) -> Vec<Answer> {
+        if requests.len() > 1 && provoke("sequencer: took one of a batch's payloads for late") {
+            requests[0].order.deadline = Some(Default::default());
+        }
         let (late, first_indexes) = pending::number(&mut requests, batch_id.version);
         for late in late {
             probe("sequencer: dropped a payload that was past its deadline");

@@ -3,6 +3,7 @@
 mod archive;
 mod ascending;
 mod bulk;
+mod drain;
 mod flood;
 mod increments;
 mod jobs;
@@ -52,6 +53,8 @@ pub enum Workload {
     Bulk,
     /// Reads of rows that seldom change.
     Archive,
+    /// Old snapshots of rows that are being deleted in order.
+    Drain,
     /// Blind additions that are never overwritten.
     Totals,
     /// Writes in key order.
@@ -119,6 +122,7 @@ impl Workload {
                 }
                 Self::Large => jobs::run(&worker, Large::new(worker.rng.u64(), 12_000, 200)).await,
                 Self::Bulk => bulk::change_all(&worker).await,
+                Self::Drain => drain::read_behind_a_consumer(&worker).await,
                 Self::Archive => archive::browse(&worker).await,
                 Self::Totals => totals::add_to_all(&worker).await,
                 Self::Ascending => ascending::append(&worker).await,
