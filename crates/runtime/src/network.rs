@@ -14,6 +14,11 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ClientId(pub u64);
 
+impl ClientId {
+    /// All who have a node's certificate, and so every request that a node relays.
+    pub const NODES: Self = Self(0);
+}
+
 pub struct Accepted {
     pub socket: Box<dyn Socket>,
     pub trust: Trust,

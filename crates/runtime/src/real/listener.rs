@@ -104,15 +104,14 @@ impl Listener for TcpListener {
             Ok(match self.admitted.recv().await.ok_or_else(ended)? {
                 (Admitted::Plain(stream), host) => {
                     let socket = Box::new(on_this_event_loop(&stream)?);
-                    Accepted { socket, trust: Trust::Node, client: identify(&[], Some(host)) }
+                    Accepted { socket, trust: Trust::Node, client: identify(&[], host) }
                 }
                 (Admitted::Tls(mut socket, trust), host) => {
                     let (stream, tls) = socket.get_mut();
                     *stream = on_this_event_loop(stream)?;
                     let client = match (trust, tls.peer_certificates()) {
-                        // Otherwise a client could pass for several, by sending through relays.
-                        (Trust::Node, _) | (_, None | Some([])) => identify(&[], None),
-                        (_, Some([certificate, ..])) => identify(certificate, Some(host)),
+                        (Trust::Node, _) | (_, None | Some([])) => ClientId::NODES,
+                        (_, Some([certificate, ..])) => identify(certificate, host),
                     };
                     Accepted { socket, trust, client }
                 }
@@ -129,7 +128,7 @@ impl Drop for TcpListener {
     }
 }
 
-fn identify(certificate: &[u8], host: Option<IpAddr>) -> ClientId {
+fn identify(certificate: &[u8], host: IpAddr) -> ClientId {
     ClientId(BuildHasherDefault::<DefaultHasher>::new().hash_one((certificate, host)))
 }
 

@@ -33,7 +33,7 @@ use ledgerline_protocol::{
     status::NodeInfo,
 };
 use ledgerline_rpc::{Intake, Rpc};
-use ledgerline_runtime::{Accepted, Disk, Listener, Runtime, Signal, Tasks, race};
+use ledgerline_runtime::{Accepted, ClientId, Disk, Listener, Runtime, Signal, Tasks, race};
 
 pub(crate) use self::founding::Identity;
 use self::{load::Load, pipeline::Pipelines, state::Node};
@@ -124,7 +124,7 @@ pub async fn run(
         let own = node.clone();
         tasks.spawn(async move {
             while let Some(socket) = loopback.next().await {
-                own.serve(Accepted { socket, trust: Trust::Node, client: Default::default() });
+                own.serve(Accepted { socket, trust: Trust::Node, client: ClientId::NODES });
             }
         });
         let halted = async { node.host.halt.wait().await.into() };

@@ -4,6 +4,9 @@
 //! that asks for far more than the rest, and useless against one that commits without asking. So
 //! while a *heavy hitter* does over twice as much as all others together, it alone is slowed. The
 //! others can use that only until they have a third of the work.
+//!
+//! Relayed requests do not say whose they are. They are put down to the client that does most, or
+//! it could pass for two.
 
 use std::time::Duration;
 
@@ -28,40 +31,52 @@ pub struct HeavyHitter {
     total: usize,
     by_client: FxHashMap<ClientId, usize>,
     by_connection: FxHashMap<u64, usize>,
-    /// The last to do work while its client had most of it, and likewise its connection.
+    /// Those that had done most when they last did any. The client is never [`ClientId::NODES`].
     client: Option<ClientId>,
-    connection: Option<u64>,
+    connection: u64,
     halved: Instant,
 }
 
 impl HeavyHitter {
     pub fn on_work(&mut self, CallerId { client, connection }: CallerId, bytes: usize) {
         self.total += bytes;
-        let add = |work: &mut usize| {
-            *work += bytes;
-            is_most(*work, self.total)
-        };
-        if add(self.by_client.entry(client).or_default()) {
+        *self.by_client.entry(client).or_default() += bytes;
+        *self.by_connection.entry(connection).or_default() += bytes;
+        if client != ClientId::NODES && self.of_client(Some(client)) > self.of_client(self.client) {
             self.client = Some(client);
         }
-        if add(self.by_connection.entry(connection).or_default()) {
-            self.connection = Some(connection);
+        if self.of_connection(connection) > self.of_connection(self.connection) {
+            self.connection = connection;
         }
     }
 
-    /// One connection comes before its client, since honest ones may share its certificate and host.
+    /// The narrowest that has most of the work is the heavy hitter. So one connection comes before
+    /// its client, whose certificate and host honest ones may share.
     pub fn weight_of(&mut self, caller: CallerId, now: Instant) -> Weight {
         self.decay(now);
-        let connection = self
-            .connection
-            .and_then(|it| Some((*self.by_connection.get(&it)?, it == caller.connection)));
-        let client =
-            self.client.and_then(|it| Some((*self.by_client.get(&it)?, it == caller.client)));
-        match connection.into_iter().chain(client).find(|(work, _)| is_most(*work, self.total)) {
+        let (relayed, direct) =
+            (self.of_client(Some(ClientId::NODES)), self.of_client(self.client));
+        let (is_relayed, is_direct) =
+            (caller.client == ClientId::NODES, Some(caller.client) == self.client);
+        let suspects = [
+            (self.of_connection(self.connection), caller.connection == self.connection),
+            (relayed, is_relayed),
+            (direct, is_direct),
+            (direct + relayed, is_direct || is_relayed),
+        ];
+        match suspects.into_iter().find(|(work, _)| is_most(*work, self.total)) {
             Some((_, false)) => Weight::Light,
             Some((work, true)) if work < self.total => Weight::Heavy,
             _ => Weight::Even,
         }
+    }
+
+    fn of_client(&self, client: Option<ClientId>) -> usize {
+        client.and_then(|client| self.by_client.get(&client)).copied().unwrap_or(0)
+    }
+
+    fn of_connection(&self, connection: u64) -> usize {
+        self.by_connection.get(&connection).copied().unwrap_or(0)
     }
 
     fn decay(&mut self, now: Instant) {
@@ -96,10 +111,17 @@ mod tests {
 
     #[test]
     fn a_connection_or_a_client_is_heavy_with_over_two_thirds() {
-        assert_eq!(weights([(0, 90)]), [Even]);
-        assert_eq!(weights([(0, 60), (1, 40)]), [Even, Even]);
-        assert_eq!(weights([(0, 30), (0, 30), (0, 30)]), [Even, Even, Even]);
-        assert_eq!(weights([(0, 90), (0, 10)]), [Heavy, Light]);
-        assert_eq!(weights([(0, 40), (0, 40), (1, 20)]), [Heavy, Heavy, Light]);
+        assert_eq!(weights([(1, 90)]), [Even]);
+        assert_eq!(weights([(1, 60), (2, 40)]), [Even, Even]);
+        assert_eq!(weights([(1, 30), (1, 30), (1, 30)]), [Even, Even, Even]);
+        assert_eq!(weights([(1, 90), (1, 10)]), [Heavy, Light]);
+        assert_eq!(weights([(1, 40), (1, 40), (2, 20)]), [Heavy, Heavy, Light]);
+    }
+
+    #[test]
+    fn relays_do_not_hide_a_client() {
+        let ClientId(nodes) = ClientId::NODES;
+        assert_eq!(weights([(nodes, 40), (nodes, 40), (2, 20)]), [Heavy, Heavy, Light]);
+        assert_eq!(weights([(nodes, 50), (1, 40), (2, 10)]), [Heavy, Heavy, Light]);
     }
 }

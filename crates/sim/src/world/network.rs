@@ -336,7 +336,9 @@ impl State {
         let backlog = port.backlog.as_mut()?;
         let [caller, callee] =
             socket::pair(network, self.connections.insert(Connection::new(link)));
-        backlog.push_back(Accepted { socket: callee, trust, client: ClientId(link.from.0 as u64) });
+        let client =
+            if trust == Trust::Node { ClientId::NODES } else { ClientId(1 + link.from.0 as u64) };
+        backlog.push_back(Accepted { socket: callee, trust, client });
         port.acceptor.take().into_iter().for_each(Waker::wake);
         Some(caller)
     }
