@@ -37,6 +37,11 @@ pub async fn browse(worker: &Worker) {
         if rng.chance(0.05) {
             attempt.write(Write::Add(key(rng.below(ROWS)), 1));
         }
+        // Nothing soon writes these rows again, so a replica that misses the clear stays wrong.
+        if rng.chance(0.15) {
+            let end = key(ROWS.min(first + rng.within(2..=30)));
+            attempt.write(Write::ClearRange(KeyRange::new(key(first), end)));
+        }
         Ok(())
     });
     browse.await;
