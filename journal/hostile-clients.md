@@ -1,8 +1,8 @@
 # What one client can cost
 
 **As it stands:** work that a request can make long is counted, and done in steps of a few milliseconds. Work that was quadratic
-remembers what it has been through. What cannot pause is bounded by a limit, and refused with the reason. Memory that clients hold is
-shared by one rule: nobody takes more than they leave free. `scripts/fuzz-cost` searches for what is left.
+remembers what it has been through. What cannot pause is bounded by a limit, and refused with the reason. A client is a certificate on a host,
+and memory, the thread, turns and admission are [shared by client](#many-connections), not by connection. `scripts/fuzz-cost` searches for what is left.
 
 ## The problem
 
@@ -76,11 +76,56 @@ So they have their own thread, and addresses take turns.
 Its first 45 seeds found floods of requests to resolve commits (63 to 89 ms), whose fences also went ahead of the distributor's commits. They now wait in line.
 Of 49 more, none passed the memory budget, and 6 held a thread for 55 to 75 ms. Seed 211 has taken from 57 to 134 ms in different runs. Each of those sends several megabytes of commits at once.
 
+## The largest commits
+
+Timing each poll of each task showed no one culprit. A pass over 10 MB of fresh memory takes 10 to 20 ms, and a commit makes about ten. Each step woke the next, and a scope ran
+512 polls before it looked at its sockets, so they made one stall.
+
+- A scope's turn now ends after 4 ms too (`00d681d`). Alone, that took seed 211 only from 95 to 66 ms: one poll of the proxy still made three copies, and one of a log four.
+- So a payload is encoded once for all logs, a log hands over a batch without copying it if it can, and what passes remain have a pause between them. Seed 211 took 15 ms.
+- A yield was not enough. The runtime polls the node's roles before its other tasks, so two long steps still ran back to back. After a long turn, and in a long read, we sleep to the next millisecond.
+- Two sorts could not pause, and are no longer done for huge inputs. A log reads through such a batch, and a resolver leaves such versionstamped keys unsorted, at the cost of old reads among them.
+
+We thought of sending every large commit in chunks. But conflict ranges and versionstamps cannot go ahead, so the class would have stayed.
+
+Of 151 fresh seeds (from 1000, 1100 and so on to 1600), 150 stayed within 44 ms and 231 MiB. Seed 1310 took 70 ms and 313 MiB: 64 change feeds were each sent megabytes, which their one connection read
+without a pause, so that no feed ran to find itself over its share. Only then did the pause count bytes in a row, and not those of one frame.
+
+## Many connections
+
+Every share was a connection's, so a thousand connections had a thousand. Connections that each held a little took a node to 292 MiB of 256, and now to 116.
+
+**No design without identity can work:** a thousand connections that each act like an honest client are a thousand honest clients. The certificate alone would not do, since most
+clusters have one for all applications, and nor would the host, behind a NAT. So it is both. Honest processes may still share both, so each rule has two levels, and is looser for the client.
+
+| | a connection | a client |
+|---|---|---|
+| memory for requests, watches, cold reads and feeds | no more than it leaves free | twice that |
+| buffers, and connections themselves | the largest is hung up on | of the client that holds most |
+| the thread | 1 ms in a row | 0.25 ms, for all its connections, whenever others want it |
+| wasted turns | none for five times as long | the same, but only for those keys, and on credit |
+| admission | slowed alone, if it does two thirds of a proxy's work | likewise |
+
+`scripts/fuzz-cost bystanders` has 100 users each try ten transactions a second on three nodes, beside a flood. They keep this share, beside 1 and 500 connections. Single runs of 5 s:
+
+| flood | at first | in the end | by |
+|---|---|---|---|
+| gets; read versions; resolves | 97 to 100% | | |
+| scans of 1 MB | 80, 99% | 100, 100% | perhaps noise |
+| statuses | 3, 35% (on a busy machine) | 100, 100% | all who wait share one status |
+| commits of 9 MB | 97, 100% | | |
+| of 200 kB | 18, 69% | 100, 100% | see below |
+| of 10,000 keys | 4, 7% | 100, 100% | |
+| of one key | 34, 61% | 100, 100% | |
+
+Admission slowed only read versions, which a flood of commits does not ask for. We first refused a heavy hitter's commits once there was a backlog. That is the first column: the news takes most of a second, and
+by then storage has many seconds of work. So its bulky commits are now paced like batch work, and its small ones refused while 1,024 are under way. That changed almost nothing (4, 12%), since the attacker also
+sent through the other two nodes as relays, and so was two clients, neither heavy. Relayed work now counts for whoever does most. We did not go back to see whether the first rule alone would then have done.
+
 ## What is left
 
-- **The 50 ms are missed for the largest commits**, as just said. A profile shows copies, checksums and page faults, spread over every role that a node of a small cluster has.
-  A node of 256 MiB gives freed memory back at once, so each copy faults anew. Nothing there grows faster than the request.
-- A client may open any number of connections, and each has its own share. Quotas would need certificates that tell clients apart.
-- One client can use up the memory for reads that wait for the disk, and others' are then refused until they retry.
+- The resolver checks a batch in one step, which has taken 45 ms on a busy machine.
+- A bulk load from one process is paced while others work beside it. We have not measured what that costs it.
+- Users with no time to spare lose more than the table says, since a flood adds to each of their round trips. We have not measured that either.
+- A certificate that is used from many hosts is many clients. One greedy client can take a node's 64 change feeds.
 - A batch of atomic operations on more large values than fit in memory is gone through once for each slice. It pauses, but the replica lags.
-- A log that sorts a very large batch for many subscribers does not pause. The fuzzer's three nodes do not reach that.

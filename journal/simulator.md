@@ -211,6 +211,28 @@ The same run found that one of our own mutants, `commit-stamped-key-unchecked`, 
 
 **A mistake to avoid:** `scripts/mutate NAME` does not check the unchanged tree. Seed 1763 [failed by itself](bugs.md#a-configured-count-of-roles-forced-them-onto-bad-machines), and so "caught" 23 mutants. We ran those again after its fix.
 
+### Why they got through
+
+The four had one cause: **a run is too small to reach a threshold.** Fifteen constants were shrunk for unit tests, and the simulator ran with their shipped values. No transaction was large enough to be
+compacted, and no payload late. We could have made each a setting, as a dozen are, but that passes a field through every layer for each. Instead shipped code asks `provoke("name")` beside such a
+condition. It is false in production. A seed turns on none, 30% or 70% of the places, each with a chance of its own, for as long as its faults last. A first version left them on until the operator had
+finished, and failed 8 seeds of 800 for progress: a source that refuses every copy lets no exclusion end.
+
+Two workloads also lacked a shape: an old snapshot behind a consumer (`drain`), and clears that nothing overwrites (`archive`).
+
+| planted bug | seeds that failed |
+|---|---|
+| `compact-skips-overlay` | 3 of 56 |
+| `resolve-forgets-finds-at-gap` | 2 of 46 |
+| `indexes-before-late-drop` | none of 400 while only deliveries were made late; 2 of 71 once any payload was |
+| `kept-scan-ignores-limit` | 2 of 161 |
+| `joined-gap-keeps-earlier` | 2 of 37, by `drain` |
+| `filter-clears-last` | 2 of 97 |
+| `last-key-covers-bucket` | 2 of 194 |
+| `backlog-drops-straddling-clear` | none of 300, before `archive` had its clears |
+
+The other two were not run again. These were known to us, so the real test is the next ten.
+
 ## Stories on forty seeds
 
 The staged stories had run on seed 1 alone, and of 39 other seeds, 9 failed one. `scripts/stories` now plays each on forty. The suite still plays one, since forty take over an hour of one core.
