@@ -13,7 +13,7 @@
 //! versions that it speaks. In each direction, bodies are in the oldest of those until a
 //! [`Kind::Version`] frame names another. So no request waits for a handshake.
 
-use std::{io, time::Duration};
+use std::{future::poll_fn, io, pin::pin, task::Poll, time::Duration};
 
 use bytes::{Buf, Bytes, BytesMut};
 use ledgerline_protocol::{ClusterId, ProtocolVersion, codec};
@@ -143,14 +143,20 @@ pub(crate) struct FrameReader<R> {
     /// How much to read at once. It follows the traffic, so that a quiet connection holds little
     /// memory.
     read_bytes: usize,
-    /// How much of a large frame had arrived at the last pause.
-    paused_at: usize,
+    /// Read since it last had to wait.
+    bytes_in_a_row: usize,
     lease: Lease,
 }
 
 impl<R: AsyncRead + Unpin> FrameReader<R> {
     pub fn new(socket: R, lease: Lease) -> Self {
-        Self { socket, buffer: BytesMut::new(), read_bytes: READ_BYTES_MIN, paused_at: 0, lease }
+        Self {
+            socket,
+            buffer: BytesMut::new(),
+            read_bytes: READ_BYTES_MIN,
+            bytes_in_a_row: 0,
+            lease,
+        }
     }
 
     /// The next frame, if it has arrived.
@@ -175,18 +181,29 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
             self.buffer = BytesMut::new();
         }
         let (arrived, size) = self.unfinished();
-        if arrived < self.paused_at {
-            self.paused_at = 0;
-        } else if arrived - self.paused_at >= PAUSE_EVERY_BYTES {
+        if arrived >= PAUSE_EVERY_BYTES {
             // Doubling the buffer would copy megabytes at once. Untouched room takes no memory.
             self.buffer.reserve(size.saturating_sub(arrived) + READ_BYTES_MAX);
-            self.paused_at = arrived;
-            // Unlike a yield, this lets every other task and socket in.
+        }
+        if self.bytes_in_a_row >= PAUSE_EVERY_BYTES {
+            self.bytes_in_a_row = 0;
+            // Unlike a yield, this lets in every other task, such as those that the frames are for.
             runtime.sleep(Duration::ZERO).await;
         }
         self.buffer.reserve(self.read_bytes);
         self.lease.cover(runtime, self.buffer.capacity());
-        let read = match self.lease.during(self.socket.read_buf(&mut self.buffer)).await {
+        let read = {
+            let mut reading = pin!(self.lease.during(self.socket.read_buf(&mut self.buffer)));
+            poll_fn(|cx| {
+                let poll = reading.as_mut().poll(cx);
+                if !matches!(poll, Poll::Ready(Some(_))) {
+                    self.bytes_in_a_row = 0;
+                }
+                poll
+            })
+            .await
+        };
+        let read = match read {
             Some(read) => read,
             None => {
                 if self.buffer.len() < READ_BYTES_MIN {
@@ -201,6 +218,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         match read? {
             0 => Err(io::ErrorKind::UnexpectedEof.into()),
             read => {
+                self.bytes_in_a_row += read;
                 let wanted = (read * 2).max(self.read_bytes - self.read_bytes / 8);
                 self.read_bytes = wanted.clamp(READ_BYTES_MIN, READ_BYTES_MAX);
                 Ok(())
