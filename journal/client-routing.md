@@ -2,7 +2,7 @@
 
 **As it stands:** a read goes to the replica with the least latency × (16 + requests in flight). One that already has a request leaving for it is favoured, as are the client's [zone](zones.md) and,
 with data beyond memory, the shard's [home](beyond-memory.md). The next replica is asked after 4 ms and four of its usual latencies, or later while the first [answers other requests](cold-reads.md). Locations never expire.
-Read versions go in [rounds a millisecond apart](batching.md). A silent proxy is pinged after 20 ms and cut off about 40 ms later, and with none in reach the client uses a relay.
+Read versions go in [rounds a millisecond apart](batching.md). A silent proxy is pinged after 20 ms ([longer if it keeps answering only pings](many-clients.md)) and cut off about 40 ms later, and with none in reach the client uses a relay.
 
 ## The problem
 
