@@ -12,7 +12,7 @@ requests and nine replies, each a system call, and four of each are at a proxy. 
 
 `ledgerline-bench quillbox --connections 2000` opens that many databases in a few processes. Two parts of the test bed fill before the servers do.
 
-- **The clients' network threads.** With 330 databases each, all that a request touches is out of the cache. Six threads collapsed at 16,000 saves a second. Real clients have a core each, so give them `--threads 4`.
+- **The clients' network threads.** With 330 databases each, all that a request touches is out of the cache. Six threads were full at about 13,000 saves a second. Real clients have a core each, so give them `--threads 4`.
 - **The forwarders**, which make two system calls for each of those 18 messages. Four are full at 12,000 a second. With seven, the one in front of the proxy is still the first thing to fill.
 
 | how to do without forwarders | why not |
