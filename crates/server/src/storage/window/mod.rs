@@ -168,11 +168,14 @@ impl Window {
     }
 
     fn add_gap(&mut self, range: Range<&[u8]>, version: Version) {
+        let is_in_a_run = self.gaps.meets(range.clone());
         self.gaps.insert(range, version, &mut Work::unlimited());
         // A queue's gaps form a run, from old to young. Joining those of similar age keeps it
         // short, and still leaves a reader at an older version most of the way to its own front.
         let age = |since: Version| version.0.saturating_sub(since.0);
-        self.gaps.join(|a, b| age(a.min(b)) <= 2 * age(a.max(b)));
+        if is_in_a_run {
+            self.gaps.join(|a, b| age(a.min(b)) <= 2 * age(a.max(b)));
+        }
         if self.gaps.len() > GAPS_MAX {
             self.gaps.keep_longest_runs(GAPS_MAX / 4);
         }

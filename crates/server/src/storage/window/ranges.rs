@@ -61,6 +61,12 @@ impl HidingRanges {
         self.overlapping(range).next().is_some()
     }
 
+    /// Whether any range overlaps `range`, or lies right beside it.
+    pub fn meets(&self, range: Range<&[u8]>) -> bool {
+        let last = self.by_begin.range::<[u8], _>((Unbounded, Included(range.end))).next_back();
+        last.is_some_and(|(_, hiding)| *hiding.end >= *range.start)
+    }
+
     /// A first part of `range` that is all hidden or all exposed at `version`.
     pub fn first_stretch<'a>(
         &'a self,
