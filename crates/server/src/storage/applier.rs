@@ -45,11 +45,6 @@ impl<'s> Applier<'s> {
                 before < GATHERED_BYTES
             };
             let next = &entries[..entries.iter().take_while(within).count()];
-            {
-                let store = self.shared.store.borrow();
-                let keys = store.unapplied(next).map(|(mutation, _)| mutation.key);
-                store.window.prefetch(keys.take(512));
-            }
             let (fitting, bases) = self.gather_what_fits(next).await;
             entries = &entries[self.apply(fitting, bases).await..];
         }

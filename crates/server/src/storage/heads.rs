@@ -51,11 +51,6 @@ impl Heads {
         self.len
     }
 
-    /// Reads each of its cache lines. The result means nothing.
-    pub fn touch(&self) -> u32 {
-        self.heads.iter().step_by(Self::RUN).fold(self.len as u32, |all, head| all ^ *head as u32)
-    }
-
     pub fn number(&self, index: usize) -> u32 {
         self.heads[index] as u32
     }

@@ -100,11 +100,6 @@ impl Window {
         self.top.put(key, value, version);
     }
 
-    /// For keys that are about to be written.
-    pub fn prefetch<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) {
-        self.top.prefetch(keys);
-    }
-
     /// See [`Segment::extend`].
     pub fn extend(&mut self, key: &[u8], suffix: &[u8], version: Version) -> Option<usize> {
         self.top.extend(key, suffix, version)

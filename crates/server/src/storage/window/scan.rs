@@ -14,7 +14,7 @@ use ledgerline_runtime::provoke;
 use smallvec::SmallVec;
 
 use super::ranges::STRETCH_RANGES_MAX;
-use super::segment::{Horizon, Segment};
+use super::segment::Segment;
 use super::tree::Keys;
 use super::{GAP_WASTE_MIN, Key, Window};
 use crate::storage::work::Work;
@@ -263,7 +263,6 @@ struct Merge<'s, 'w> {
 
 struct Cursor<'w> {
     segment: &'w Segment,
-    horizon: Horizon,
     keys: Keys<'w>,
     /// The next key, and its latest write.
     next: Option<(&'w [u8], u32)>,
@@ -298,12 +297,7 @@ impl<'w> Merge<'_, 'w> {
         for segment in window.segments().take(exposed) {
             let mut keys = segment.keys(piece.clone(), direction);
             if let next @ Some(_) = keys.next() {
-                self.cursors.push(Cursor {
-                    segment,
-                    horizon: segment.horizon(version),
-                    keys,
-                    next,
-                });
+                self.cursors.push(Cursor { segment, keys, next });
             }
         }
         (piece, hiding == 0)
@@ -326,7 +320,7 @@ impl<'w> Merge<'_, 'w> {
 
     /// Emits the segments' rows up to and including `last`, and says whether they decided `last`.
     fn emit_until(&mut self, last: Option<&[u8]>) -> ControlFlow<(), bool> {
-        let direction = self.scan.direction;
+        let (direction, version) = (self.scan.direction, self.scan.version);
         let order =
             |a: &[u8], b: &[u8]| if direction == Direction::Forward { a.cmp(b) } else { b.cmp(a) };
         while let Some(key) =
@@ -338,9 +332,9 @@ impl<'w> Merge<'_, 'w> {
             }
             // The newest segment that wrote the key by the scan's version decides.
             let (work, mut written) = (&mut self.scan.work, None);
-            for Cursor { segment, horizon, keys, next } in &mut self.cursors {
+            for Cursor { segment, keys, next } in &mut self.cursors {
                 if let Some((_, latest)) = next.filter(|(next, _)| *next == key) {
-                    written = written.or_else(|| segment.value_at(latest, *horizon, work));
+                    written = written.or_else(|| segment.value_at(latest, version, work));
                     work.spend_on(key.len());
                     *next = keys.next();
                 }

@@ -34,12 +34,7 @@ pub struct Segment {
     cleared: Covered,
 }
 
-/// Writes are numbered in the order of their versions.
 type WriteId = u32;
-
-/// The first of a segment's writes that is too new for a reader.
-#[derive(Clone, Copy)]
-pub struct Horizon(WriteId);
 
 #[derive(Default)]
 struct Writes {
@@ -47,14 +42,12 @@ struct Writes {
     count: usize,
     bytes: usize,
     slabs: Vec<Vec<u8>>,
-    /// Each version, with its first write. Together with `deletes`, this lets a scan pass a deleted
-    /// key without fetching its write, which would be a cache miss.
-    versions: Vec<(Version, WriteId)>,
-    /// A bit for each write.
-    deletes: Vec<u64>,
+    /// The newest version, and its first write. Asking a write for its version would miss the cache.
+    newest: (Version, WriteId),
 }
 
 struct Write {
+    version: Version,
     value: Option<Span>,
     /// The same key's write at an earlier version.
     previous: Option<WriteId>,
@@ -84,15 +77,11 @@ impl Segment {
         self.keys.update(key, |latest| self.writes.push(latest, value, version));
     }
 
-    /// See [`Tree::prefetch`].
-    pub fn prefetch<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) {
-        self.keys.prefetch(keys);
-    }
-
     /// Gives every write this version. It must have no range clears.
     pub fn date(&mut self, version: Version) {
         assert!(self.tombstones.is_empty(), "a range clear cannot be dated");
-        self.writes.versions = vec![(version, 0)];
+        self.writes.blocks.iter_mut().flatten().for_each(|write| write.version = version);
+        self.writes.newest = (version, 0);
     }
 
     /// Adds to the end of a value that `version` itself wrote, if there is room where it lies.
@@ -109,9 +98,9 @@ impl Segment {
 
     /// One half of a clear. Says whether it is done, and if not, the same call goes on with it.
     pub fn delete_keys(&mut self, range: Range<&[u8]>, version: Version, work: &mut Work) -> bool {
-        self.keys.sweep(range, work, |latest| match self.writes.is_delete(latest) {
-            true => latest,
-            false => self.writes.push(Some(latest), None, version),
+        self.keys.sweep(range, work, |latest| match self.writes.get(latest).value {
+            Some(_) => self.writes.push(Some(latest), None, version),
+            None => latest,
         })
     }
 
@@ -122,9 +111,10 @@ impl Segment {
 
     /// The key's value or absence at `version`, or `None` if that is for older data to say.
     pub fn get(&self, key: &[u8], version: Version) -> Option<Option<&[u8]>> {
-        let written = self.keys.get(key).and_then(|latest| {
-            self.value_at(latest, self.horizon(version), &mut Work::unlimited())
-        });
+        let written = self
+            .keys
+            .get(key)
+            .and_then(|latest| self.value_at(latest, version, &mut Work::unlimited()));
         written.or_else(|| self.tombstones.hides(key, version).then_some(None))
     }
 
@@ -132,29 +122,18 @@ impl Segment {
         self.keys.keys(range, direction)
     }
 
-    pub fn horizon(&self, version: Version) -> Horizon {
-        let Writes { versions, count, .. } = &self.writes;
-        Horizon(match versions.last() {
-            Some((newest, _)) if *newest > version => {
-                versions[versions.partition_point(|(other, _)| *other <= version)].1
-            }
-            _ => *count as WriteId,
-        })
-    }
-
-    /// What the last write before `horizon` left, of those that `latest` leads back to.
+    /// What the last write at or before `version` left, of those that `latest` leads back to.
     pub fn value_at(
         &self,
         latest: WriteId,
-        horizon: Horizon,
+        version: Version,
         work: &mut Work,
     ) -> Option<Option<&[u8]>> {
-        let (mut id, mut passed) = (Some(latest), 0);
-        while let Some(too_new) = id.filter(|id| *id >= horizon.0) {
-            (id, passed) = (self.writes.get(too_new).previous, passed + 1);
-        }
+        let mut passed = 0;
+        let write =
+            self.writes.history(latest).inspect(|_| passed += 1).find(|it| it.version <= version);
         work.spend(passed / WRITES_IN_A_UNIT);
-        id.map(|id| self.writes.value(id))
+        write.map(|write| self.writes.value(write))
     }
 
     /// The first key of `range` that may have been written after `version`.
@@ -164,13 +143,13 @@ impl Segment {
         version: Version,
         work: &mut Work,
     ) -> Option<&'a [u8]> {
-        let Horizon(horizon) = self.horizon(version);
-        if horizon as usize == self.writes.count {
+        let is_after = |write| self.writes.get(write).version > version;
+        if !is_after(self.writes.count.checked_sub(1)? as WriteId) {
             return None;
         }
         let found = self.keys(range, Direction::Forward).find(|&(key, latest)| {
             work.spend_on(key.len());
-            work.is_spent() || latest >= horizon
+            work.is_spent() || is_after(latest)
         });
         found.map(|(key, _)| key)
     }
@@ -205,7 +184,7 @@ impl Batch for Segment {
         let mut clears = self.tombstones.ranges().peekable();
         let rows = self
             .keys(&[]..KEY_END, Direction::Forward)
-            .map(|(key, latest)| (key, self.writes.value(latest)));
+            .map(|(key, latest)| (key, self.writes.value(self.writes.get(latest))));
         Box::new(rows.filter(move |&(key, value)| {
             while clears.next_if(|clear| clear.end <= key).is_some() {}
             value.is_some() || clears.peek().is_none_or(|clear| key < clear.start)
@@ -227,24 +206,14 @@ impl Writes {
         &mut self.blocks[id as usize / BLOCK_WRITES][id as usize % BLOCK_WRITES]
     }
 
-    fn is_delete(&self, id: WriteId) -> bool {
-        self.deletes[(id / u64::BITS) as usize] >> (id % u64::BITS) & 1 == 1
+    fn history(&self, latest: WriteId) -> impl Iterator<Item = &Write> {
+        std::iter::successors(Some(self.get(latest)), |write| write.previous.map(|id| self.get(id)))
     }
 
-    /// Whether `version` made this write, and is still the newest.
-    fn is_open(&self, id: WriteId, version: Version) -> bool {
-        self.versions.last().is_some_and(|(newest, first)| *newest == version && id >= *first)
-    }
-
-    fn value(&self, id: WriteId) -> Option<&[u8]> {
-        let span = if self.is_delete(id) { None } else { self.get(id).value }?;
-        Some(&self.slabs[span.slab as usize][span.start as usize..span.end as usize])
-    }
-
-    fn set_value(&mut self, id: WriteId, value: Option<Span>) {
-        self.get_mut(id).value = value;
-        let (word, bit) = (&mut self.deletes[(id / u64::BITS) as usize], id % u64::BITS);
-        *word = *word & !(1 << bit) | u64::from(value.is_none()) << bit;
+    fn value(&self, write: &Write) -> Option<&[u8]> {
+        write
+            .value
+            .map(|span| &self.slabs[span.slab as usize][span.start as usize..span.end as usize])
     }
 
     fn push(
@@ -253,34 +222,28 @@ impl Writes {
         value: Option<&[u8]>,
         version: Version,
     ) -> WriteId {
+        if version != self.newest.0 {
+            assert!(version > self.newest.0, "a write's version went down");
+            self.newest = (version, self.count as WriteId);
+        }
         // Nobody can read between two writes of one version, so a hot key's history stays short.
-        if let Some(id) = previous.filter(|id| self.is_open(*id, version)) {
+        if let Some(id) = previous.filter(|id| *id >= self.newest.1) {
             let value = value.map(|value| self.store_over(self.get(id).value, value));
-            self.set_value(id, value);
+            self.get_mut(id).value = value;
             return id;
         }
-        let (id, newest) = (self.count as WriteId, self.versions.last().map(|(newest, _)| *newest));
-        if newest != Some(version) {
-            assert!(newest < Some(version), "a write's version went down");
-            self.versions.push((version, id));
-            self.bytes += size_of::<(Version, WriteId)>();
-        }
+        let value = value.map(|value| self.store(value, value.len()));
         if self.count.is_multiple_of(BLOCK_WRITES) {
             self.blocks.push(Vec::with_capacity(self.count.min(BLOCK_WRITES)));
         }
-        if id.is_multiple_of(u64::BITS) {
-            self.deletes.push(0);
-        }
-        self.blocks[self.count / BLOCK_WRITES].push(Write { value: None, previous });
+        self.blocks[self.count / BLOCK_WRITES].push(Write { version, value, previous });
         self.count += 1;
         self.bytes += size_of::<Write>();
-        let value = value.map(|value| self.store(value, value.len()));
-        self.set_value(id, value);
-        id
+        self.count as WriteId - 1
     }
 
     fn extend(&mut self, id: WriteId, suffix: &[u8], version: Version) -> Option<usize> {
-        let old = self.get(id).value.filter(|_| self.is_open(id, version))?;
+        let old = self.get(id).value.filter(|_| self.get(id).version == version)?;
         let bytes = (old.end - old.start) as usize + suffix.len();
         if bytes > old.room() {
             return None;

@@ -89,20 +89,6 @@ impl Tree {
         leaf.search(key).ok().map(|index| leaf.heads.number(index))
     }
 
-    /// Brings the leaves of `keys` into the processor's cache. Updates would wait for one after
-    /// another, whereas here many are on their way at once.
-    pub fn prefetch<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) {
-        let mut ids: Vec<_> = keys.map(|key| self.leaf_for(key)).collect();
-        ids.dedup();
-        let touch = |leaf: &Node| {
-            let places = leaf.places.iter().step_by(FANOUT / 4).fold(0, |all, it| all ^ it.end);
-            leaf.prefix.len() as u32 ^ leaf.heads.touch() ^ places
-        };
-        std::hint::black_box(ids.iter().fold(0, |all, id| all ^ touch(self.node(*id))));
-        let tail = |id: &NodeId| self.node(*id).bytes.last().copied().unwrap_or(0);
-        std::hint::black_box(ids.iter().fold(0, |all, id| all ^ tail(id)));
-    }
-
     /// Gives `key` the number that `next` makes of its present one.
     pub fn update(&mut self, key: &[u8], next: impl FnOnce(Option<u32>) -> u32) {
         let id = self.leaf_for(key);
