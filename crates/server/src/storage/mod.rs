@@ -19,6 +19,7 @@ mod copy;
 mod follow;
 mod heads;
 mod hot_prefixes;
+mod key;
 mod measure;
 mod persist;
 mod quarantine;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use ledgerline_protocol::{KeyRange, SYSTEM_BEGIN, limits::KEY_BYTES_MAX, metrics::HotPrefix};
 use ledgerline_runtime::{Instant, Runtime};
 
-use super::{hot_prefixes, window::Key};
+use super::{hot_prefixes, key::Key};
 
 const HORIZON: Duration = Duration::from_secs(4);
 

@@ -12,7 +12,7 @@ use ledgerline_engine::{Batch, Change, Direction};
 use ledgerline_runtime::{probe, yield_now};
 
 use super::pages::Pages;
-use crate::storage::window::{Key, successor};
+use crate::storage::key::{Key, successor};
 
 /// The work between two yields, which takes about 50 µs. It is counted in bytes copied.
 const STEP_WORK: usize = if cfg!(test) { 3 * ROW_WORK } else { 96 << 10 };

@@ -11,7 +11,7 @@ use ledgerline_runtime::{probe, provoke};
 
 use super::page;
 use super::{Moment, Shared};
-use crate::storage::window::{Key, successor};
+use crate::storage::key::{Key, successor};
 
 /// How far a fill goes on each side of the key that was missed, and the most that a scan keeps.
 const FILL: Limit = Limit { rows: if cfg!(test) { 8 } else { 128 }, bytes: 32 << 10 };

@@ -6,7 +6,7 @@
 //! not merged: one goes when it is empty.
 
 use crate::storage::heads::{self, Heads};
-use crate::storage::window::Key;
+use crate::storage::key::Key;
 
 const GROUP_ENTRIES_MAX: usize = if cfg!(test) { 3 } else { Heads::CAPACITY - 1 };
 

@@ -34,7 +34,7 @@ use ledgerline_runtime::Signal;
 use self::fill::Found;
 use self::page::Page;
 use self::pages::Pages;
-use super::window::Key;
+use super::key::Key;
 
 /// Until data is this many times the budget, a good part of each neighbourhood will be read before
 /// it is evicted.

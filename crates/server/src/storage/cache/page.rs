@@ -13,7 +13,7 @@ use std::ops::{ControlFlow, Range};
 use ledgerline_engine::{Direction, Limit, Rows, Visitor};
 
 use crate::storage::heads;
-use crate::storage::window::{Key, successor};
+use crate::storage::key::{Key, successor};
 
 pub const ENTRIES_MAX: usize = if cfg!(test) { 8 } else { 64 };
 pub const KEY_BYTES_MAX: usize = u16::MAX as usize;

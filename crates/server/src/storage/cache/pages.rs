@@ -11,7 +11,7 @@ use ledgerline_runtime::probe;
 
 use super::key_map::KeyMap;
 use super::page::{self, Known, Page};
-use crate::storage::window::Key;
+use crate::storage::key::Key;
 
 /// Eviction ages at most this many pages in vain, and then empties one, so it never takes long.
 const SPARED_PAGES_MAX: usize = 32;

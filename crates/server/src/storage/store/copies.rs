@@ -8,83 +8,19 @@
 //! So a copy may take much longer than the window, and its source may be behind. It needs little
 //! memory: chunks go to the engine at once, and the stream waits while the backlogs are full.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use ledgerline_protocol::KeyRange;
 use ledgerline_protocol::messages::storage::{Chunk, Fetch};
-use ledgerline_protocol::{
-    Key, KeyRange, Mutation, MutationKind, MutationsBuilder, Value, Version, atomic,
-};
 use ledgerline_runtime::probe;
 
+use super::transfer::Transfer;
 use super::{Source, Store, Unwritten};
 use crate::storage::range_map::RangeSet;
 use crate::storage::window::Segment;
 
 /// Copying waits for the engine while this many chunks are unwritten.
 const UNWRITTEN_CHUNKS_MAX: usize = 4;
-/// The share of the window's budget that all backlogs together may take.
-const BACKLOG_BUDGET_DIVISOR: usize = 4;
-/// A copy may be chasing its range's writes unless it is this many times as fast as they are.
-const CHASE_FACTOR: usize = 8;
-
-/// A copy under way.
-pub struct Transfer {
-    /// The range with which the copy began, which names it.
-    whole: KeyRange,
-    rest: KeyRange,
-    /// The backlog has every mutation of `rest` after this version, up to the applied one.
-    since: Version,
-    backlog: Backlog,
-    /// How many bytes have come by the stream, and how many in chunks.
-    written_bytes: usize,
-    copied_bytes: usize,
-    is_reverse: bool,
-}
-
-#[derive(Default)]
-struct Backlog {
-    mutations: MutationsBuilder,
-    versions: Vec<Version>,
-}
-
-impl Transfer {
-    pub fn on_mutation(&mut self, mutation: Mutation, version: Version) {
-        if touches(mutation, &self.rest) {
-            self.written_bytes += mutation.key.len() + mutation.operand.len();
-            if version > self.since {
-                self.backlog.mutations.push(mutation);
-                self.backlog.versions.push(version);
-            }
-        }
-    }
-
-    /// Takes `chunk` off one end of the rest. Returns its rows as of the backlog's end.
-    fn advance(&mut self, Chunk { version, range, rows }: Chunk) -> BTreeMap<Key, Value> {
-        assert!(version >= self.since, "a chunk from before the backlog");
-        assert!(self.rest.covers(&range), "a chunk beyond its copy");
-        if range.begin == self.rest.begin {
-            self.rest.begin = range.end.clone();
-        } else {
-            assert_eq!(range.end, self.rest.end, "a chunk from the middle");
-            self.rest.end = range.begin.clone();
-        }
-        self.since = version;
-        self.copied_bytes += rows.rows.iter().map(|row| row.0.len() + row.1.len()).sum::<usize>();
-        let mut rows = BTreeMap::from_iter(rows.rows);
-        let Backlog { mutations, versions } = std::mem::take(&mut self.backlog);
-        for (mutation, at) in mutations.finish().iter().zip(versions) {
-            if at > version {
-                fold(&mut rows, &range, mutation);
-                if touches(mutation, &self.rest) {
-                    self.backlog.mutations.push(mutation);
-                    self.backlog.versions.push(at);
-                }
-            }
-        }
-        rows
-    }
-}
 
 impl Store {
     /// The parts of `wanted` that are not held and can be copied now.
@@ -104,26 +40,11 @@ impl Store {
         !holds_up_stream && self.unwritten_copies().count() < UNWRITTEN_CHUNKS_MAX
     }
 
-    pub(super) fn has_full_backlog(&self) -> bool {
-        let bytes = |Transfer { backlog, .. }: &Transfer| {
-            backlog.mutations.len() + size_of_val(&backlog.versions[..])
-        };
-        self.transfers.iter().map(bytes).sum::<usize>() > self.budget_bytes / BACKLOG_BUDGET_DIVISOR
-    }
-
     /// Starts to copy a copyable `range`, which the stream must carry from now on.
     pub fn begin_copy(&mut self, range: &KeyRange) {
         assert!(!self.is_mid_entry(), "a copy would miss part of an entry");
         assert!(self.held.overlapping(&range.begin, &range.end).is_empty(), "copying a held range");
-        self.transfers.push(Transfer {
-            whole: range.clone(),
-            rest: range.clone(),
-            since: self.applied.version,
-            backlog: Backlog::default(),
-            written_bytes: 0,
-            copied_bytes: 0,
-            is_reverse: false,
-        });
+        self.transfers.push(Transfer::new(range, self.applied.version));
     }
 
     /// Gives up the copies that began with a range for which `should_cancel` holds.
@@ -132,15 +53,9 @@ impl Store {
     }
 
     /// What to ask for next in the copy of `range`, unless that has been cancelled.
-    ///
-    /// A copy could chase keys that are being written in order for ever. So while writes come
-    /// quickly it works from both ends, and one of them soon meets the writer.
     pub fn next_fetch(&mut self, range: &KeyRange, bytes_max: u32) -> Option<Fetch> {
         let transfer = self.transfers.iter_mut().find(|transfer| transfer.whole == *range)?;
-        let is_chasing = transfer.written_bytes * CHASE_FACTOR > transfer.copied_bytes;
-        transfer.is_reverse = is_chasing && !transfer.is_reverse;
-        let (version, reverse) = (transfer.since, transfer.is_reverse);
-        Some(Fetch { version, range: transfer.rest.clone(), reverse, bytes_max })
+        Some(transfer.next_fetch(bytes_max))
     }
 
     /// Takes in the answer to [`Self::next_fetch`], unless the copy has been cancelled meanwhile.
@@ -183,47 +98,5 @@ impl Store {
         let is_awaited = |source: &Source| matches!(source, Source::Copy { is_awaited: true, .. });
         let awaited = self.unwritten.iter().filter(|unwritten| is_awaited(&unwritten.source));
         matches!(source, Source::Stream { .. }) || is_awaited(source) && awaited.count() == 1
-    }
-
-    /// Chunks that have been added, but that the engine may not have yet.
-    pub fn unwritten_copies(&self) -> impl Iterator<Item = (&KeyRange, &Segment)> {
-        self.unwritten.iter().filter_map(|unwritten| match &unwritten.source {
-            Source::Copy { range, .. } => Some((range, &*unwritten.segment)),
-            Source::Stream { .. } => None,
-        })
-    }
-}
-
-fn touches(Mutation { kind, key, operand }: Mutation, range: &KeyRange) -> bool {
-    match kind {
-        MutationKind::ClearRange => *key < *range.end && *range.begin < *operand,
-        _ => range.contains(key),
-    }
-}
-
-fn fold(
-    rows: &mut BTreeMap<Key, Value>,
-    chunk: &KeyRange,
-    Mutation { kind, key, operand }: Mutation,
-) {
-    if kind == MutationKind::ClearRange {
-        let cleared = Key::copy_from_slice(key)..Key::copy_from_slice(operand.max(key));
-        rows.extract_if(cleared, |_, _| true).for_each(drop);
-    } else if chunk.contains(key) {
-        match rows.get_mut(key) {
-            Some(old) if atomic::keeps(kind, old, operand) => return,
-            Some(old) if kind == MutationKind::AppendIfFits => {
-                // Neither conversion copies, once the value has a buffer of its own.
-                let mut value = Vec::from(std::mem::take(old));
-                value.extend_from_slice(operand);
-                *old = value.into();
-                return;
-            }
-            _ => {}
-        }
-        match atomic::apply(kind, rows.get(key).map(|value| &value[..]), operand) {
-            Some(value) => rows.insert(Key::copy_from_slice(key), value.into()),
-            None => rows.remove(key),
-        };
     }
 }

@@ -14,7 +14,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use ledgerline_engine::{Batch, Change};
-use ledgerline_protocol::{Key, KeyRange, Version};
+use ledgerline_protocol::{Key, KeyRange};
 use ledgerline_runtime::probe;
 
 use super::{Source, Store, Unwritten};
@@ -38,13 +38,6 @@ impl Store {
         if !self.is_mid_entry() {
             self.freeze_if_due();
         }
-    }
-
-    /// The V0 of a range that was dropped only after `version`.
-    pub(super) fn former_snapshot(&self, range: &KeyRange, version: Version) -> Option<Version> {
-        let (snapshot, _) = self.formerly_held.max_over(range)?;
-        let parts = self.formerly_held.overlapping(&range.begin, &range.end);
-        parts.iter().all(|(_, (_, dropped))| version < *dropped).then_some(snapshot)
     }
 
     /// The parts of `wanted` that were dropped, up to the last of their keys that has yet to be

@@ -11,10 +11,8 @@ use std::collections::BTreeSet;
 use ledgerline_protocol::{Key, KeyRange, Mutation, Version, key_after};
 use ledgerline_runtime::probe;
 
-use super::{Bases, Store};
-
-/// The share of the window's budget that the bases of one step may take.
-const BASES_BUDGET_DIVISOR: usize = 8;
+use super::Store;
+use super::bases::Bases;
 
 /// The lowest keys that need bases: half as many as were too heavy.
 #[derive(Default)]
@@ -31,14 +29,6 @@ impl SliceKeys<'_> {
 }
 
 impl Store {
-    /// Whether gathering has stopped short, and less must be tried. Mid-entry it is too late, and
-    /// little is missing: only what a segment of the window had.
-    pub fn is_too_heavy(&self, bases: &Bases) -> bool {
-        !self.is_mid_entry()
-            && bases.bytes > self.budget_bytes / BASES_BUDGET_DIVISOR
-            && bases.values.len() > 1
-    }
-
     /// Takes note of a mutation of the entry for which `heavy` was gathered.
     pub fn consider_for_slice<'a>(
         &self,

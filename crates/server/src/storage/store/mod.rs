@@ -8,12 +8,14 @@
 //! [`Manifest`] of the position and ranges that it reaches. A restart is just a lag.
 
 mod apply;
+mod bases;
 mod commit_chunks;
 mod copies;
 mod drops;
 mod heavy;
 #[cfg(test)]
 mod tests;
+mod transfer;
 
 use std::collections::VecDeque;
 use std::rc::Rc;
@@ -22,15 +24,17 @@ use std::sync::Arc;
 use ledgerline_protocol::messages::storage::ReadError;
 use ledgerline_protocol::{BatchId, KeyRange, Version};
 
-pub use self::apply::Bases;
-use self::apply::Partial;
+pub use self::bases::Bases;
 pub use self::commit_chunks::CommitChunks;
-use self::copies::Transfer;
 pub use self::heavy::SliceKeys;
+use self::transfer::Transfer;
 use super::range_map::{RangeMap, RangeSet};
 use super::size_sample::SizeSample;
 use super::watches::Watches;
-use super::window::{Segment, Window};
+use super::window::{Covered, Segment, Window};
+
+/// The share of the window's budget that all backlogs together may take.
+const BACKLOG_BUDGET_DIVISOR: usize = 4;
 
 /// What the engine holds: each range as of the later of its own version and `position`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -80,6 +84,20 @@ pub struct Store {
     /// The engine is being given one of them.
     is_writing: bool,
     transfers: Vec<Transfer>,
+}
+
+struct Partial {
+    version: Version,
+    /// The offset of the entry's next mutation.
+    next: usize,
+    /// Where the entry's range clears have left tombstones in all that is held.
+    cleared: Covered,
+}
+
+impl Partial {
+    fn new(version: Version) -> Self {
+        Self { version, next: 0, cleared: Covered::default() }
+    }
 }
 
 impl Manifest {
@@ -161,6 +179,35 @@ impl Store {
             _ if version > self.applied.version => Err(ReadError::Behind(self.applied.version)),
             _ => Ok(()),
         }
+    }
+
+    pub fn is_mid_entry(&self) -> bool {
+        self.partial.is_some()
+    }
+
+    /// The version of the window's newest write. No later write may have a lower one.
+    fn newest_written(&self) -> Version {
+        self.partial.as_ref().map_or(self.applied.version, |partial| partial.version)
+    }
+
+    /// The V0 of a range that was dropped only after `version`.
+    fn former_snapshot(&self, range: &KeyRange, version: Version) -> Option<Version> {
+        let (snapshot, _) = self.formerly_held.max_over(range)?;
+        let parts = self.formerly_held.overlapping(&range.begin, &range.end);
+        parts.iter().all(|(_, (_, dropped))| version < *dropped).then_some(snapshot)
+    }
+
+    fn has_full_backlog(&self) -> bool {
+        self.transfers.iter().map(Transfer::backlog_bytes).sum::<usize>()
+            > self.budget_bytes / BACKLOG_BUDGET_DIVISOR
+    }
+
+    /// Chunks that have been added, but that the engine may not have yet.
+    pub fn unwritten_copies(&self) -> impl Iterator<Item = (&KeyRange, &Segment)> {
+        self.unwritten.iter().filter_map(|unwritten| match &unwritten.source {
+            Source::Copy { range, .. } => Some((range, &*unwritten.segment)),
+            Source::Stream { .. } => None,
+        })
     }
 
     pub fn budget_bytes(&self) -> usize {

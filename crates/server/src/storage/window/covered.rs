@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::ops::Range;
 
-use super::Key;
+use crate::storage::key::Key;
 use crate::storage::work::Work;
 
 /// A range that took less work than this is cheaper to walk again than to remember.

@@ -32,17 +32,8 @@ pub use self::covered::Covered;
 use self::ranges::HidingRanges;
 pub use self::scan::{Progress, Scan};
 pub use self::segment::Segment;
+use super::key::{Key, successor};
 use super::work::Work;
-
-/// Most keys fit inline, where comparing them follows no pointer.
-pub type Key = smallvec::SmallVec<[u8; 48]>;
-
-/// The first key after `key`.
-pub fn successor(key: &[u8]) -> Key {
-    let mut next = Key::from_slice(key);
-    next.push(0);
-    next
-}
 
 /// Reading at this version sees every write.
 pub const LATEST: Version = Version(u64::MAX);

@@ -8,7 +8,7 @@ use std::ops::Range;
 use ledgerline_engine::Direction;
 use ledgerline_protocol::Version;
 
-use super::Key;
+use crate::storage::key::Key;
 use crate::storage::work::Work;
 
 /// A stretch ends after this many ranges, so that finding one takes little time.

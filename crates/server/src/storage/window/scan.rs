@@ -16,7 +16,8 @@ use smallvec::SmallVec;
 use super::ranges::STRETCH_RANGES_MAX;
 use super::segment::Segment;
 use super::tree::Keys;
-use super::{GAP_WASTE_MIN, Key, Window};
+use super::{GAP_WASTE_MIN, Window};
+use crate::storage::key::Key;
 use crate::storage::work::Work;
 
 /// Each piece costs a search of every segment and of the engine, and a walk over some ranges.

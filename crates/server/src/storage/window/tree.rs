@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use ledgerline_engine::Direction;
 
-use super::Key;
+use crate::storage::key::Key;
 use crate::storage::{
     heads::{self, Heads},
     work::Work,
