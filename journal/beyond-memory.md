@@ -1,6 +1,6 @@
 # Data beyond memory
 
-**As it stands:** the cache keeps exactly what reads have asked for, and with data beyond memory each shard is read from one home replica. The engine under them has [a new layout](storage-layout.md),
+**As it stands:** the cache keeps exactly what reads have asked for, and with data beyond memory each key is read from one home replica. [How both are done](storage-cost.md) has changed since. The engine under them has [a new layout](storage-layout.md),
 which does keep large values apart and does use io_uring. [cold-reads.md](cold-reads.md) has newer figures.
 
 ## The problem

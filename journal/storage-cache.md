@@ -1,6 +1,7 @@
 # Pages in front of the engine
 
-**As it stands:** sorted pages stand in front of the engine, behind its own interface. Each has exactly the engine's rows of its range, so it also knows what is absent (`storage/cache`).
+**As it stands:** sorted pages stand in front of the engine, behind its own interface. They also know what is absent (`storage/cache`).
+At first each had all the engine's rows of its range, as below. Now [a page may know only some](storage-cost.md#rows-share-pages-9c74678).
 They get their share of memory from `server/src/memory.rs`. With data beyond memory they hold [only what was read](beyond-memory.md).
 
 ## The problem
