@@ -8,6 +8,10 @@ use std::time::Duration;
 
 use crate::{Instant, Runtime, race};
 
+/// An urgent round is early by at most this, which is all of a small cluster's intervals. In a large
+/// one nearly every round has somebody in a hurry, and rounds cost too much to follow them.
+const HASTE_MAX: Duration = Duration::from_micros(1250);
+
 pub struct Pacer {
     runtime: Runtime,
     interval: Duration,
@@ -26,6 +30,10 @@ impl Pacer {
 
     /// Like [`Self::wait`], but ends early once `urgent` does: when the round is full, for example.
     pub async fn wait_unless(&mut self, urgent: impl Future<Output = ()>) {
+        let firm = (self.due - self.runtime.now()).saturating_sub(HASTE_MAX);
+        if !firm.is_zero() {
+            self.runtime.sleep_exactly(firm).await;
+        }
         let left = self.due - self.runtime.now();
         if !left.is_zero() {
             race(urgent, async { self.runtime.sleep_exactly(left).await }).await;
