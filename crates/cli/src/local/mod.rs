@@ -18,7 +18,9 @@ pub use forwarders::Forwarders;
 use futures::FutureExt;
 use ledgerline_client::{Database, admin};
 use ledgerline_protocol::{
-    ClusterFile, ClusterId, Trust, limits::failures_survivable_max, status::Status,
+    ClusterFile, ClusterId, Trust,
+    limits::{COPIES, failures_survivable_max},
+    status::Status,
 };
 use ledgerline_runtime::{
     race,
@@ -44,7 +46,7 @@ const CLUSTER_FILE: &str = "ledgerline.cluster";
 const NODES_FILE: &str = "nodes.json";
 /// Present once the cluster has been founded.
 const FOUNDED_FILE: &str = "founded";
-/// Nodes start so many at a time, and the cluster is founded after the first wave: on one machine,
+/// Nodes start so many at a time, and the cluster is founded as soon as it can be: on one machine,
 /// hundreds of nodes that seek a controller leave the seeds no time to elect one.
 const WAVE_NODES: usize = 50;
 const POLL: Duration = Duration::from_millis(20);
@@ -79,7 +81,10 @@ impl LocalCluster {
         let (nodes, forwarders, client) = Default::default();
         let mut cluster = Self { plan, nodes, forwarders, tls, client, _lock: lock };
 
-        cluster.start_wave().await?;
+        // The pipeline's nodes come first, and a cluster cannot be founded without three others.
+        while cluster.nodes.len() < cluster.plan.nodes.min(cluster.plan.pipeline_nodes + COPIES) {
+            cluster.start_wave().await?;
+        }
         if !has_data {
             cluster.found().await?;
             files::write(&founded, "")?;
