@@ -89,7 +89,7 @@ Timing each poll of each task showed no one culprit. A pass over 10 MB of fresh 
 We thought of sending every large commit in chunks. But conflict ranges and versionstamps cannot go ahead, so the class would have stayed.
 
 Of 151 fresh seeds (from 1000, 1100 and so on to 1600), 150 stayed within 44 ms and 231 MiB. Seed 1310 took 70 ms and 313 MiB: 64 change feeds were each sent megabytes, which their one connection read
-without a pause, so that no feed ran to find itself over its share. Only then did the pause count bytes in a row, and not those of one frame.
+without a pause, so that no feed ran to find itself over its share. Only then did the pause count bytes in a row, and not those of one frame. It then took 30 ms and 178 MiB.
 
 ## Many connections
 

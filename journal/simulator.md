@@ -229,7 +229,7 @@ Two workloads also lacked a shape: an old snapshot behind a consumer (`drain`), 
 | `joined-gap-keeps-earlier` | 2 of 37, by `drain` |
 | `filter-clears-last` | 2 of 97 |
 | `last-key-covers-bucket` | 2 of 194 |
-| `backlog-drops-straddling-clear` | none of 300, before `archive` had its clears |
+| `backlog-drops-straddling-clear` | **none of 400**, even with a slow source and the clears in `archive` |
 
 The other two were not run again. These were known to us, so the real test is the next ten.
 
