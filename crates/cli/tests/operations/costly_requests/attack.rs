@@ -348,10 +348,9 @@ impl<'a> Attacker<'a> {
             socket.write_all(&[hello.clone(), bytes().await].concat()).await.ok()?;
             socket.flush().await.ok().map(|()| socket)
         };
-        let sockets = futures::stream::iter(0..connections).map(stall).buffer_unordered(20);
-        // A slow machine gets through fewer handshakes.
-        let sockets: Vec<_> =
-            sockets.take_until(tokio::time::sleep(10 * FLOOD_TIME_MAX)).collect().await;
+        // The time limit is for each, so that a slow machine still tries them all.
+        let sockets = futures::stream::iter(0..connections).map(|n| eventually(stall(n)));
+        let sockets: Vec<_> = sockets.buffer_unordered(20).collect().await;
         self.streams.push(Box::new(sockets));
     }
 
