@@ -26,7 +26,9 @@ pub async fn browse(worker: &Worker) {
         let range = KeyRange::new(key(first), key(ROWS.min(first + width)));
         let limit = rng.pick(&[1, 3, 20, usize::MAX]);
         let query = Query { range, reverse: rng.chance(0.5), limit, snapshot: true };
-        if attempt.get_range(query).await?.is_empty() && attempt.get(key(0), false).await?.is_none()
+        // The rows are written at first, and again once the clears have left wide holes.
+        if attempt.get_range(query).await?.is_empty()
+            && (attempt.get(key(0), false).await?.is_none() || width >= 10)
         {
             (0..ROWS).for_each(|index| attempt.write(Write::Set(key(index), rng.bytes(2).into())));
             return Ok(());
