@@ -198,6 +198,7 @@ async fn nodes_are_upgraded_rolled_back_and_finalized_under_load() {
     };
     eventually(shows_processors).await;
     old.run(&fixture, "upgrade status").await.output();
+    old.run(&fixture, "status --wait").await.output();
     assert_eq!(increment(fixture.cluster.database()).await, count + 1);
     count += 1;
     assert!(frame_versions(&fixture).last() > old_frames.last());
