@@ -17,7 +17,7 @@ use slab::Slab;
 
 use crate::error::{Code, Result};
 
-/// Those that have had a pending future. `None` once the network has stopped.
+/// The attempts that have had a pending future. `None` once the network has stopped.
 static ATTEMPTS: Mutex<Option<Slab<Weak<Attempt>>>> = Mutex::new(Some(Slab::new()));
 
 #[derive(Default)]
@@ -25,15 +25,16 @@ pub struct Attempt(Mutex<State>);
 
 #[derive(Default)]
 struct State {
-    /// The first reason wins.
+    /// Why the attempt has ended. The first reason is kept.
     ended: Option<Code>,
+    /// The network has stopped.
     is_stopped: bool,
     deadline: Option<Deadline>,
     pending: Slab<Waker>,
     /// How many of the pending futures are reads.
     reads: usize,
-    read_unreadable: bool,
-    /// Waits for the reads.
+    has_read_unreadable_key: bool,
+    /// The commit, while it waits for the reads.
     commit: Option<Waker>,
     /// Whether the commit succeeded, once it has ended.
     committed: Option<bool>,
@@ -55,7 +56,7 @@ pub enum Tie {
     /// It holds up the commit too. It goes on if its future is cancelled, so that its conflict
     /// range is exact.
     Read,
-    /// A successful commit sets it free: a watch, or the versionstamp.
+    /// After a successful commit, it outlives the attempt: a watch, or the versionstamp.
     Outliving,
 }
 
@@ -121,10 +122,10 @@ impl Attempt {
     }
 
     /// A failed read fails the commit. The client sees to that, except for an unreadable key, which
-    /// it forgives and FoundationDB does not.
+    /// fails a commit in FoundationDB but not in the client.
     pub async fn reads_finished(&self) -> Result<()> {
         poll_fn(|cx| match &mut *self.0.lock() {
-            State { read_unreadable: true, .. } => Poll::Ready(Err(Code::UNREADABLE)),
+            State { has_read_unreadable_key: true, .. } => Poll::Ready(Err(Code::UNREADABLE)),
             State { reads: 0, .. } => Poll::Ready(Ok(())),
             State { commit, .. } => {
                 *commit = Some(cx.waker().clone());
@@ -172,15 +173,15 @@ impl Membership {
         if state.is_stopped {
             return Err(Code::CANCELLED);
         }
-        let is_free = self.tie == Tie::Outliving && state.committed == Some(true);
-        if !is_free {
+        let has_outlived = self.tie == Tie::Outliving && state.committed == Some(true);
+        if !has_outlived {
             state.check()?;
         }
         if self.key.is_none() {
             self.key = Some(state.pending.insert(future.clone()) as u32);
             state.reads += usize::from(self.tie == Tie::Read);
         }
-        Ok(state.deadline.clone().filter(|_| !is_free))
+        Ok(state.deadline.clone().filter(|_| !has_outlived))
     }
 
     pub fn finish(self, error: Option<Code>) {
@@ -189,7 +190,7 @@ impl Membership {
             return;
         }
         let state = &mut *self.attempt.0.lock();
-        state.read_unreadable |= is_unreadable;
+        state.has_read_unreadable_key |= is_unreadable;
         if let Some(key) = self.key {
             state.pending.remove(key as usize);
             state.reads -= usize::from(self.tie == Tie::Read);

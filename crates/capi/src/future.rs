@@ -60,7 +60,7 @@ pub struct FDBFuture {
 struct State {
     outcome: Option<Result<Answer>>,
     callbacks: SmallVec<[Callback; 1]>,
-    /// A read's outlasts a cancellation.
+    /// `None` once it has ended. A read's work goes on even if the future is cancelled.
     work: Option<Work>,
     /// Reads of the answer that have not been matched by a `release_memory`.
     readers: u32,

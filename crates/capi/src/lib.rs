@@ -1,4 +1,4 @@
-//! `libfdb_c.so`: FoundationDB's C API, as a skin over [`ledgerline_client`].
+//! `libfdb_c.so`: FoundationDB's C API, as a thin layer over [`ledgerline_client`].
 //!
 //! `exports` holds the C functions, which only check and convert arguments. The other modules add
 //! what that API promises and the Rust client has no use for: futures with callbacks, cancellation,

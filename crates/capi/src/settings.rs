@@ -16,12 +16,12 @@ const SIZE_LIMITS: RangeInclusive<i64> = 32..=TRANSACTION_BYTES_MAX as i64;
 #[derive(Clone, Copy, Default)]
 pub struct Settings {
     pub client: Options,
-    /// Kept from the client, because here it must also apply to calls made before it was set.
+    /// Not passed on to the client, because here it must also apply to calls made before it was set.
     pub timeout: Option<Duration>,
     /// Disabling and enabling nest.
     snapshot_read_your_writes_disabled: i32,
     pub skip_next_write_conflict: bool,
-    pub misuse_spares_commit: bool,
+    pub commit_survives_misuse: bool,
     pub report_conflicting_keys: bool,
     pub special_key_writes: bool,
     pub ports_in_addresses: bool,
@@ -49,7 +49,7 @@ impl Settings {
             SnapshotRywEnable => self.snapshot_read_your_writes_disabled -= 1,
             SnapshotRywDisable => self.snapshot_read_your_writes_disabled += 1,
             NextWriteNoWriteConflictRange => self.skip_next_write_conflict = true,
-            UsedDuringCommitProtectionDisable => self.misuse_spares_commit = true,
+            UsedDuringCommitProtectionDisable => self.commit_survives_misuse = true,
             ReportConflictingKeys => self.report_conflicting_keys = true,
             SpecialKeySpaceEnableWrites => self.special_key_writes = true,
             IncludePortInAddress => self.ports_in_addresses = true,
@@ -58,7 +58,7 @@ impl Settings {
         Ok(())
     }
 
-    /// Only the options that govern retries survive one. The rest go back to `defaults`.
+    /// Only the options that govern retries outlast a retry. The rest go back to `defaults`.
     pub fn for_retry(self, defaults: Self) -> Self {
         let Options { retry_limit, retry_delay_max, .. } = self.client;
         let client = Options { retry_limit, retry_delay_max, ..defaults.client };

@@ -100,7 +100,7 @@ impl Survey {
             .iter()
             .map(|m| json!({ "locality": format!("locality_machineid:{m}") }));
         let mut latency_probe = self.latency_probe.clone();
-        // A probe's own commit could make an application's conflict, so real ones are timed.
+        // A trial commit could make an application's transaction conflict, so real ones are timed.
         let commit = Timings::of_all(self.recent.values(), "commit").mean();
         latency_probe["commit_seconds"] = json!(commit.map(|time| time.as_secs_f64()));
         let waiting = status.waiting_for.iter().map(|what| format!("Waiting for {what}"));

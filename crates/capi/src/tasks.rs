@@ -26,7 +26,7 @@ impl Tasks {
     pub fn schedule(&self, task: Arc<dyn Task>) {
         let mut ready = self.0.lock();
         if ready.is_stopped {
-            // Its wake-up has crossed with the stop. It must not run here, under the caller's locks.
+            // It was woken as the network stopped. It must not run here, under the caller's locks.
             _ = std::thread::Builder::new().spawn(|| task.run());
             return;
         }

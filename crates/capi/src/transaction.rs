@@ -183,7 +183,7 @@ impl Session {
 
     fn refuse_after_commit(&mut self) -> Result<()> {
         if self.progress == Progress::CommitCalled {
-            if !self.settings.misuse_spares_commit {
+            if !self.settings.commit_survives_misuse {
                 self.attempt.end(Code::USED_DURING_COMMIT);
             }
             return Err(Code::USED_DURING_COMMIT);

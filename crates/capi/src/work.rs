@@ -15,7 +15,7 @@ use crate::{
     error::{Code, Result},
 };
 
-/// The common operations are named, which spares each a second box around the client's.
+/// The common operations have variants of their own, which saves boxing the client's future again.
 pub enum Operation {
     Get(Pending<Option<Value>>),
     GetRange(Pending<Page>),

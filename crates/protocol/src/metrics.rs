@@ -1,6 +1,7 @@
 //! What a node has counted and timed, as it tells those who monitor it.
 //!
-//! Everything goes by name, so a node can gain a metric without any reader having to change.
+//! Everything goes by name, so a new metric changes no message. A reader shows only the counters
+//! that it knows.
 
 use std::{collections::BTreeMap, time::Duration};
 

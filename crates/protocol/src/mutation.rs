@@ -14,7 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Versionstamp, codec::DecodeError};
 
-/// The numbers are FoundationDB's, which its C API passes through.
+/// The numbers are FoundationDB's, which its C API passes through. They are also stored, in logs and
+/// backups: see "Adding an atomic operation" in CONTRIBUTING.md.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 #[repr(u8)]
 pub enum MutationKind {

@@ -1,6 +1,6 @@
-//! What becomes of an operator's word that a machine is gone for good.
+//! Where `ledgerline declare-lost`, which says that a machine is gone for good, is remembered.
 //!
-//! It is given when no cluster state can be chosen, so it cannot be kept in one. Instead every node in
+//! It is used when no cluster state can be chosen, so it cannot be kept in one. Instead every node in
 //! reach is told, and remembers it until what was waiting for the machine has moved on. No longer,
 //! because the machine may be erased and join again under the same name.
 //!
@@ -44,7 +44,7 @@ impl Lost {
         cluster_state.coordinators.quorum(&self.coordinators)
     }
 
-    /// Whether the cluster state's coordinators are too few without the lost ones.
+    /// Whether, without the lost ones, too few coordinators are left for a new generation.
     pub fn depletes(&self, cluster_state: &ClusterState) -> bool {
         cluster_state.coordinators.are_depleted(&self.coordinators)
     }

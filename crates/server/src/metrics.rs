@@ -1,6 +1,6 @@
 //! What a node counts and times. Its roles share one thread, so recording is a plain addition.
 //! Whatever can simply be looked at, such as a queue's depth, is not kept here: see
-//! [`crate::Observation`].
+//! [`crate::Observation`]. CONTRIBUTING.md has the steps for adding a metric.
 
 use std::{cell::Cell, collections::BTreeMap, time::Duration};
 

@@ -1,7 +1,8 @@
 //! Commits with definite outcomes.
 //!
 //! An attempt is sent once. If its answer is lost it is *in doubt*, and the client asks the
-//! current proxies to fence it and say what became of it. Silence alone never settles anything.
+//! current proxies to *resolve* it: to make sure that it can no longer commit, and then to look for
+//! it in the logs (the server's `proxy/resolve.rs`). A timeout alone never decides an outcome.
 
 use std::{
     sync::atomic::{AtomicU64, Ordering::Relaxed},
@@ -33,10 +34,10 @@ pub(crate) struct Commits {
     client: u64,
     next_attempt: AtomicU64,
     /// The attempts in doubt that no proxy has been asked about yet.
-    unasked: Signal<Vec<Doubt>>,
+    unasked: Signal<Vec<CommitInDoubt>>,
 }
 
-struct Doubt {
+struct CommitInDoubt {
     attempt: (CommitId, Version),
     resolution: oneshot::Sender<Resolution>,
 }
@@ -52,27 +53,29 @@ impl Commits {
         self.pipeline.runtime()
     }
 
-    /// Sends the attempt that `build` makes from an ordinal and an id, and waits for as long as it
-    /// takes to learn its outcome. Until `build` is called, nothing has been sent.
+    /// Sends the attempt that `build` makes from the generation's ordinal and an id, and waits for as
+    /// long as it takes to learn its outcome. Until `build` is called, nothing has been sent.
     pub async fn commit(&self, build: impl FnOnce(u64, CommitId) -> Commit) -> Outcome {
         let proxies = self.pipeline.proxies().await?;
         let attempt = self.next_attempt.fetch_add(1, Relaxed);
         let commit = build(proxies.ordinal, CommitId { client: self.client, attempt });
         let now = self.runtime().now();
         let (attempt, proxy) = ((commit.id, commit.read_version), proxies.last_to_answer());
-        let mut answer = proxy.peer.call(&commit).map(definite);
+        let mut answer = proxy.peer.call(&commit).map(definite_outcome);
         drop(commit);
-        // Commits that wait at a proxy steer the next read version, and so the next commits, away.
+        // A proxy with many requests in flight is asked for fewer read versions, and commits follow those.
         let _in_flight = InFlight::begin(proxy, now);
 
-        let superseded = async {
+        let proxy_lost = async {
             self.pipeline.server_lost(proxies.ordinal, proxy).await;
             probe("client: a commit's proxy stayed silent");
             None
         };
-        let outcome = match race((&mut answer).map(Some), superseded).await {
+        let outcome = match race((&mut answer).map(Some), proxy_lost).await {
             Some(Some(outcome)) => outcome,
+            // The reply proves nothing.
             Some(None) => self.resolve(attempt).await,
+            // The proxy is silent, but may yet answer.
             None => {
                 let late_answer = async {
                     match answer.await {
@@ -95,7 +98,7 @@ impl Commits {
             if doubts.len() == doubts.capacity() {
                 doubts.retain(|doubt| !doubt.resolution.is_canceled());
             }
-            doubts.push(Doubt { attempt, resolution });
+            doubts.push(CommitInDoubt { attempt, resolution });
         });
         match resolved.await {
             Ok(Resolution::Committed(stamp)) => {
@@ -112,14 +115,16 @@ impl Commits {
         }
     }
 
-    pub(super) async fn abandon_doubts(&self) {
+    /// Takes the place of [`Self::resolve_commits_in_doubt`] after a panic, so that nobody waits for ever.
+    pub(super) async fn fail_commits_in_doubt(&self) {
         loop {
             self.unasked.wait_until(|doubts| !doubts.is_empty()).await;
             drop(self.unasked.update(std::mem::take));
         }
     }
 
-    pub(super) async fn resolve_doubts(&self) {
+    /// The background task that asks the proxies about attempts in doubt.
+    pub(super) async fn resolve_commits_in_doubt(&self) {
         let mut backoff = RESOLVE_RETRY;
         loop {
             self.unasked.wait_until(|doubts| !doubts.is_empty()).await;
@@ -128,7 +133,7 @@ impl Commits {
             let asked = parking_lot::Mutex::new(Vec::new());
             let request = |ordinal| {
                 let mut asked = asked.lock();
-                asked.retain(|doubt: &Doubt| !doubt.resolution.is_canceled());
+                asked.retain(|doubt: &CommitInDoubt| !doubt.resolution.is_canceled());
                 self.unasked.update(|doubts| {
                     let room = ResolveCommits::ATTEMPTS_MAX - asked.len();
                     asked.extend(doubts.drain(..room.min(doubts.len())));
@@ -154,7 +159,7 @@ impl Commits {
 }
 
 /// What a proxy's reply proves, if anything.
-fn definite(reply: Result<CommitOutcome, RpcError>) -> Option<Outcome> {
+fn definite_outcome(reply: Result<CommitOutcome, RpcError>) -> Option<Outcome> {
     Some(match reply {
         Ok(CommitOutcome::Committed(stamp)) => Ok(stamp),
         Ok(CommitOutcome::NotCommitted(abort)) => Err(rejection(abort)),

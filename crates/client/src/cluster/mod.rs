@@ -82,7 +82,7 @@ impl Cluster {
         let loops = [
             views.run().boxed(),
             self.adopt_views().boxed(),
-            self.commits.resolve_doubts().boxed(),
+            self.commits.resolve_commits_in_doubt().boxed(),
             links::watch_links(&self.pipeline).boxed(),
         ];
         self.serve_requests_and(loops).await;
@@ -93,7 +93,7 @@ impl Cluster {
     pub async fn fail_requests(&self) {
         self.pipeline.mark_broken();
         self.locations.end_round(Some(crate::Error::Broken));
-        self.serve_requests_and([self.commits.abandon_doubts().boxed()]).await;
+        self.serve_requests_and([self.commits.fail_commits_in_doubt().boxed()]).await;
     }
 
     async fn serve_requests_and<'a>(&'a self, others: impl IntoIterator<Item = BoxFuture<'a, ()>>) {

@@ -4,7 +4,7 @@
 //! already have its version, from before a commit that the transaction's caller has heard of.
 //!
 //! Rounds overlap, so a transaction waits for at most one interval before its request leaves.
-//! They also set the beat of a busy client. Transactions that start together read together, so
+//! They also batch a busy client's other work. Transactions that start together read together, so
 //! they share their wake-ups and system calls, here and on the storage servers.
 
 use std::{sync::Arc, time::Duration};

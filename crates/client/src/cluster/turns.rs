@@ -1,6 +1,6 @@
 //! Waiting for a turn at a hot range.
 //!
-//! The wait hides in the next attempt's read version. That is the later of an ordinary one, which
+//! The wait is part of getting the next attempt's read version. That is the later of an ordinary one, which
 //! makes it strictly serializable, and the one that comes with the turn, which makes it likely to
 //! commit. If no turn can be had, the attempt backs off and goes without.
 //!

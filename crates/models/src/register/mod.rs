@@ -400,7 +400,7 @@ impl Register {
         self.restart(state, node);
     }
 
-    /// What `Quorum::take_over` and then the controller do when a question is carried.
+    /// What `Proposer::take_over` and then the controller do when a question is carried.
     fn advance(&self, state: &mut State, term: usize, progress: Progress) -> Option<()> {
         let latest = match progress {
             Progress::Undecided | Progress::AskAgain { .. } => return Some(()),

@@ -3,10 +3,10 @@
 //!
 //! It runs beside the distributor, and so moves on when that node fails. All that lasts is in the
 //! store's manifest. A worker takes a new epoch from the cluster, reads that manifest, and goes on
-//! from it in a [`session`]. Whatever goes wrong, the cure is another session.
+//! from it in a [`session`]. After any failure, it begins another session.
 //!
 //! Commits never wait for it. While the store is down, a hold keeps the logs from being trimmed. If
-//! that is broken and commits are lost, the manifest notes a *gap*, and a new snapshot mends it.
+//! that is broken and commits are lost, the manifest notes a *gap*, and a new snapshot is taken.
 
 mod log;
 mod session;

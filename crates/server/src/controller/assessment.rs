@@ -19,7 +19,7 @@ use crate::health::{
     verdicts::{self, Limits},
 };
 
-/// Of nodes that are up, and again of machines that are missing. Every role holder probes them all.
+/// The most suspects that are up, and also the most that are missing. Every role holder probes them all.
 const SUSPECTS_MAX: usize = 16;
 
 impl Controller {
@@ -54,7 +54,7 @@ impl Controller {
         let least = self.host.settings.failure_timeout;
         let timeout = verdicts::failure_timeout(least, norm, writes.min().unwrap_or_default());
         let current = &mut self.assessment.borrow_mut().failure_timeout;
-        // The first to report are the quickest.
+        // A new controller has heard only from the quickest nodes, so it does not lower the timeout.
         *current = if self.is_newly_elected() { timeout.max(*current) } else { timeout };
     }
 }
@@ -88,10 +88,10 @@ pub(super) fn problems(
         if !blamed.contains(&machine) {
             let is_slow = slow_logs.contains(address).then_some(Problem::SlowLog);
             let own = verdicts::own_problem(&member.report, limits);
-            // Stalls alone do not cost a fourth log its place.
+            // `SlowLog` outranks `Stalls`, for which alone a fourth log is not replaced.
             return own.filter(|&it| it != Problem::Stalls).or(is_slow).or(own);
         }
-        // Two other machines could account for fewer.
+        // With fewer than three broken links, the two machines at the other ends may be the bad ones.
         let is_cut_off = edges.iter().filter(|edge| edge.contains(&machine)).count() >= COPIES;
         Some(match member.report.links.is_lossy {
             _ if is_cut_off => Problem::Unreachable,

@@ -9,7 +9,7 @@ use super::{paxos::Deposed, state::Controller, upkeep};
 
 impl Controller {
     /// Ends with the reason to resign.
-    pub(super) async fn keep_cluster_state(self: &Rc<Self>) -> String {
+    pub(super) async fn maintain_cluster_state(self: &Rc<Self>) -> String {
         self.await_role_holders().await;
         self.waiting_for.replace(None);
         let Err(why) = self.change_as_needed().await;
@@ -22,7 +22,7 @@ impl Controller {
         loop {
             let cluster_state = self.cluster_state();
             let change = || self.changes.borrow_mut().pop_front();
-            // Survivors start no generation: its cluster state would be on too few disks.
+            // With fewer than three coordinators left, a new generation would be on too few disks.
             let depleted = self.host.lost.read(|lost| lost.depletes(&cluster_state));
             if depleted && self.with_better_coordinators(&cluster_state).is_none() {
                 self.waiting_for.replace(Some("three machines to be coordinators".into()));

@@ -1,5 +1,5 @@
-//! Judging a pipeline role's word that its generation is stuck. That always starts a recovery, and
-//! all that is left to decide is whom the next generation should do without.
+//! A pipeline role's complaint that its generation is stuck always starts a recovery. This decides
+//! which machine is at fault, so that the next generation avoids it.
 
 use ledgerline_protocol::{Generation, messages::control::Complain};
 
@@ -7,7 +7,7 @@ use super::state::Controller;
 use crate::health::probation::{self, Charge};
 
 impl Controller {
-    /// Keeps the first: it is the likeliest to name the cause, and the rest its effects.
+    /// Keeps a generation's first complaint: it is the likeliest to name the cause, and the rest its effects.
     pub fn on_complaint(&self, complaint: Complain) {
         let generation = self.cluster_state().generation.as_ref().map(Generation::id);
         if generation == Some(complaint.generation) {

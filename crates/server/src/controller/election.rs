@@ -15,7 +15,7 @@ use crate::host::Host;
 
 /// Coordinators stand one after another, so that the first usually wins unopposed.
 const STAGGER: Duration = Duration::from_millis(8);
-/// For each reason to think that another coordinator would do better.
+/// A candidate waits this much longer for each of up to two broken links, and if it is a suspect.
 const EXTRA_WAIT: Duration = Duration::from_millis(100);
 const RETRY_DELAY: Duration = Duration::from_millis(40);
 const TIMEOUT_MIN: Duration = Duration::from_millis(600);
@@ -24,8 +24,8 @@ const BACKOFF_MAX: Duration = Duration::from_secs(1);
 
 /// Doubles with each election in a row that this node has won, lost, or seen a rival stand in.
 ///
-/// After each, every node comes to the winner at once. With many nodes or slow ones, the other
-/// coordinators may wait so long in that crowd that they stand again, so they must learn to wait.
+/// After an election, every node connects to the winner at once. With many nodes or slow ones, the
+/// other coordinators may wait so long for its answer that they stand again, unless they back off.
 #[derive(Default)]
 pub struct Backoff {
     delay: Duration,
@@ -34,7 +34,7 @@ pub struct Backoff {
 
 impl Backoff {
     fn note_election(&mut self, host: &Host) {
-        // The crowd is as large as the cluster, of which the number of roles is a measure.
+        // That wait grows with the cluster, of which the number of roles is a measure.
         let roles = host.cluster_state().map_or(0, |it| it.pipeline().count());
         let (first, now) = (RETRY_DELAY.max(STAGGER * roles as u32 / 2), host.runtime.now());
         (self.delay, self.last_election) = ((2 * self.delay(now)).max(first).min(BACKOFF_MAX), now);
@@ -58,7 +58,7 @@ pub async fn win(
         let place =
             host.wait_for_cluster_state(|cluster_state| place_in_line(host, cluster_state)).await;
         let before = own_promise(host).await;
-        if !has_support(host).await {
+        if !passes_pre_vote(host).await {
             host.runtime.sleep(RETRY_DELAY).await;
             continue;
         }
@@ -104,11 +104,11 @@ pub async fn win(
 
 /// Whether enough coordinators lack a controller too. One that is merely cut off must not stand:
 /// its promise to itself would depose the controller when it came back.
-async fn has_support(host: &Host) -> bool {
+async fn passes_pre_vote(host: &Host) -> bool {
     let Some(known) = host.cluster_state() else { return false };
     let (voters, mut needed) = host.lost.read(|lost| lost.quorum(&known));
-    let canvass = host.ask_coordinator(known.clone(), Question::PreVote);
-    let ask = |voter: usize| host.rpc.call(&known.coordinators.members[voter].address, &canvass);
+    let pre_vote = host.ask_coordinator(known.clone(), Question::PreVote);
+    let ask = |voter: usize| host.rpc.call(&known.coordinators.members[voter].address, &pre_vote);
     let mut replies: FuturesUnordered<_> = voters.into_iter().map(ask).collect();
     let count = async {
         while needed > 0 {

@@ -2,7 +2,7 @@
 //!
 //! An acknowledged batch was on three logs of its team. Call a set of members *blocking* if fewer
 //! than three are left without it: one of a team of three, or two of four. Such a set has a member
-//! that held the batch. So a team has a *witness* once
+//! that held the batch. A team has a *witness* once its replies are sure to include such a member:
 //!
 //! - a blocking set has answered, whose members have all run without a break, or
 //! - all members have answered, and those that are not blank are a blocking set. Any of those disks

@@ -29,7 +29,7 @@ const HOLD_SHORT: Duration = Duration::from_millis(50);
 /// In a cluster this large, nodes without a role are heard from less often.
 const LARGE_CLUSTER_NODES: usize = 64;
 /// How long a new controller waits for the nodes that matter before it places any role. It is
-/// also all that its predecessor's machine gets, for which the coordinators have waited already.
+/// also the whole timeout for the last controller's machine, which has timed out once already.
 const ROLL_CALL_WAIT: Duration = Duration::from_millis(40);
 
 impl Controller {
@@ -39,7 +39,7 @@ impl Controller {
         self.lost.borrow_mut().remove(&process.machine);
         let beats = self.beats.borrow_mut().entry(process.address.clone()).or_default().clone();
         let boot = process.boot;
-        // Its connection has been given up, and the closing must not be taken for a death.
+        // An older heartbeat came on an abandoned connection, whose closing would look like a crash.
         if beats.read(|beats| beats.last.is_some_and(|last| last.0 == boot && last.1 > sent)) {
             return probe("controller: ignored an overtaken heartbeat");
         }
@@ -54,12 +54,12 @@ impl Controller {
         let this = self.clone();
         self.tasks.spawn(async move {
             let next = beats.wait_until(|beats| beats.count > beat);
-            race(next, this.answer_and_give_up(&process, edition, hold, responder)).await;
+            race(next, this.answer_then_time_out(&process, edition, hold, responder)).await;
         });
     }
 
     /// Answers a heartbeat, and marks its node down unless the next one cancels this in time.
-    async fn answer_and_give_up(
+    async fn answer_then_time_out(
         &self,
         process: &Process,
         edition: (Ballot, u64),
@@ -148,10 +148,11 @@ impl Controller {
         self.notify();
     }
 
-    /// A new controller cannot wait for heartbeats that will never come, so it asks.
+    /// The *roll call*: a new controller asks each role holder and suspect whether it is alive, since
+    /// a dead one will never send a heartbeat.
     pub(super) fn call_roll(self: &Rc<Self>, last_controller: Option<&Address>) {
         let (cluster_state, suspects) = (self.cluster_state(), self.host.directives.get().suspects);
-        // The last controller has been given up, so its machine is probably in trouble.
+        // The last controller has timed out, so its machine is probably in trouble.
         let mut coordinators = cluster_state.coordinators.members.iter();
         let predecessor = coordinators.find(|it| Some(&it.address) == last_controller);
         let suspect = predecessor.map(|it| it.machine.clone());

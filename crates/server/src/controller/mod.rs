@@ -1,4 +1,4 @@
-//! The controller: the one coordinator that watches the nodes and changes the cluster state.
+//! The controller: the one coordinator that monitors the nodes and changes the cluster state.
 //!
 //! It is not on the path of any transaction, so losing it alone pauses nothing. Two may believe
 //! that they are the controller; only the higher ballot can get a cluster state chosen ([`paxos`]),
@@ -10,7 +10,7 @@
 //! - One makes all [`changes`] to the cluster state. [`upkeep`] and [`complaints`] decide when, [`shape`] and
 //!   [`placement`] what the next generation is to be, and [`recovery`] brings that about.
 //!   [`succession`] replaces coordinators, and [`upgrade`] raises the cluster version.
-//! - The other keeps [`watch`] over the nodes' health ([`assessment`]), the view's hints and the
+//! - The other [`monitor`]s the nodes' health ([`assessment`]), the view's hints and the
 //!   [backlog](crate::pacing::backlog), and decides on the controller's own [`resignation`].
 //!
 //! They share one [`state`], which [`requests`] feed too. [`crate::health`] explains failure detection as a whole.
@@ -21,6 +21,7 @@ mod complaints;
 mod election;
 pub mod ending;
 mod heartbeats;
+mod monitor;
 pub mod paxos;
 mod placement;
 mod recovery;
@@ -35,7 +36,6 @@ mod succession;
 mod tests;
 mod upgrade;
 mod upkeep;
-mod watch;
 mod zones;
 
 use std::rc::Rc;
@@ -63,7 +63,7 @@ pub async fn run(host: Rc<Host>, current: Signal<Option<Rc<Controller>>>, leavin
             let controller = Controller::new(host.clone(), tasks, ballot, cluster_state);
             controller.call_roll(predecessor.as_ref());
             current.set(Some(controller.clone()));
-            race(controller.keep_cluster_state(), controller.keep_watch()).await
+            race(controller.maintain_cluster_state(), controller.monitor()).await
         });
         let why = why.await;
         current.set(None);

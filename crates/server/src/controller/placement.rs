@@ -41,10 +41,13 @@ pub struct Flaws {
     pub full_logs: usize,
     /// Teams of logs that would not survive the loss of some zone.
     unspread: usize,
-    misshapen: usize,
+    /// How far the numbers of proxies, resolvers and teams are from the [`Shape`] wanted.
+    wrong_role_counts: usize,
     missing_logs: usize,
-    misclassed: usize,
-    crowded: usize,
+    /// Nodes of the storage class that have a role.
+    wrong_class: usize,
+    /// Roles beyond the first on each node.
+    extra_roles: usize,
     beside_shards: usize,
 }
 
@@ -98,11 +101,11 @@ impl Placement {
         let shape = Shape::wanted(roster, cluster_state).within(roster.up().filter(is_fit).count());
         // With one proxy, its sequencer and resolver are best on the same node: no hop at all.
         let together = shape.proxies == 1;
-        // Logs have the first choice, for their disks, unless that node has much more to do.
+        // Logs are placed first, to get the best disks, unless the front's one node is the busier.
         let early = (together && has_heavy_front(roster, cluster_state))
             .then(|| assignment.assign(1, rank, |_| true))
             .flatten();
-        // Each node that shares a hung disk would cost an attempt.
+        // Each node that shares a hung disk would fail one more attempt to recover.
         let stuck = roster.machines_with_stuck_disks(time_limit);
         let is_stuck = |member: &Member| stuck.contains(&member.process().machine);
         let rank_as_log = |member: &Member, roles| {
@@ -135,7 +138,7 @@ impl Placement {
             true => Some(early.or_else(|| assignment.assign(1, rank, |_| true))?.pop()?),
             false => None,
         };
-        // Everybody waits for the sequencer and the resolvers, so they choose before the proxies.
+        // Everybody waits for the sequencer and the resolvers, so they are placed before the proxies.
         let resolvers = match &front {
             Some(front) if shape.resolvers == 1 => vec![front.clone()],
             _ => assignment.assign(shape.resolvers, rank, |_| true)?,
@@ -148,7 +151,7 @@ impl Placement {
             Some(front) => vec![front],
             None => assignment.assign(shape.proxies, rank, |_| true)?,
         };
-        // A fourth log lets its team do without any one member, but not without the sequencer.
+        // A fourth log on the sequencer's or a resolver's node is no use: commits wait for that anyway.
         let is_vital = |process: &Process| *process == sequencer || resolvers.contains(process);
         assignment
             .add_fourth_logs(&mut teams, rank_as_log, |it| is_spare(it) && !is_vital(it.process()));
@@ -173,12 +176,12 @@ impl Placement {
             draining: members().filter(|member| member.is_draining(configuration)).count(),
             full_logs: logs.filter(|member| roster.is_full(member)).count(),
             unspread: self.teams.iter().filter(|team| !zones::is_spread(roster, team)).count(),
-            misshapen: shape.proxies.abs_diff(self.proxies.len())
+            wrong_role_counts: shape.proxies.abs_diff(self.proxies.len())
                 + shape.resolvers.abs_diff(self.resolvers.len())
                 + shape.teams.abs_diff(self.teams.len()),
             missing_logs: self.teams.iter().map(|team| LOG_TEAM_SIZE - team.len()).sum(),
-            misclassed: members().filter(|member| member.info.class == NodeClass::Storage).count(),
-            crowded: roles.values().map(|count| count - 1).sum(),
+            wrong_class: members().filter(|member| member.info.class == NodeClass::Storage).count(),
+            extra_roles: roles.values().map(|count| count - 1).sum(),
             beside_shards: members().filter(|member| member.info.class == NodeClass::Any).count(),
         }
     }
@@ -226,7 +229,7 @@ impl<'a> Assignment<'a> {
     }
 
     /// Puts each machine's first node before any machine's second, so that the next roles to be
-    /// cast share no disk or network card.
+    /// assigned share no disk or network card.
     fn spread(&mut self) {
         let mut seen = BTreeMap::<_, usize>::new();
         let place = |(member, roles): (&'a Member, usize)| {

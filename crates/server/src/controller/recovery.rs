@@ -2,6 +2,9 @@
 //!
 //! Until the swap is chosen, nothing here can be seen by a client or by storage. So an attempt can
 //! be abandoned at any point, and another, by this controller or a rival, may pick a different end.
+//!
+//! [`Controller::attempt`] has the steps in order, and [`ending`] the rule for the end. The logs' side
+//! is in `log/mod.rs` and `log/inherit.rs`, and `node/pipeline.rs` starts the new roles.
 
 use std::{collections::BTreeSet, num::NonZeroU64, time::Duration};
 
@@ -34,8 +37,8 @@ const RESEAL_DELAY: Duration = Duration::from_millis(50);
 /// silent ones could be declared lost.
 const ADVISE_AFTER: Duration = Duration::from_secs(1);
 const TAIL_COPIES_FOR_EACH_TEAM: usize = 16;
-/// A node that is named in an attempt gets this many times the usual timeout, at most, as the
-/// attempts go on: if every disk is slow, one must succeed in the end.
+/// The new logs' time limit doubles with each failed attempt, up to this many failure timeouts, so
+/// that an attempt succeeds in the end even if every disk is slow.
 const ATTEMPT_TIMEOUTS_MAX: u32 = 32;
 /// Keeps a fault that fails every attempt at once from taking a whole core.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(5);
@@ -53,7 +56,8 @@ enum AttemptError {
 impl Controller {
     /// Replaces the generation. Gives up if too few coordinators are left, since the cluster state
     /// would be on too few disks.
-    /// The new generation is at the version to `finalize`, if nothing has come to speak against that.
+    ///
+    /// `finalize` also raises the cluster version, unless an obstacle to that has arisen meanwhile.
     pub(super) async fn recover(
         &self,
         reason: String,
@@ -67,7 +71,7 @@ impl Controller {
             self.host.lost.wait_until(|lost| lost.depletes(&cluster_state)).await;
             None
         };
-        // Nothing waits between this and the swap's choice of voters.
+        // There is no await between this check and the swap, which therefore has enough voters.
         let prepared = race(depleted, async { Some(self.prepare(&cluster_state).await) }).await;
         let Some((mut next, seal)) = prepared else {
             tracing::warn!("recovery is put off until there are new coordinators");
@@ -98,22 +102,23 @@ impl Controller {
         Ok(())
     }
 
-    /// Makes attempts until one succeeds.
+    /// Repeats [`Self::attempt`] until it succeeds. A node that fails one is put on probation.
     async fn prepare(&self, cluster_state: &ClusterState) -> (ClusterState, Duration) {
         let mut id = GenerationId {
             ordinal: cluster_state.ordinal() + 1,
             attempt: self.host.runtime.random(),
         };
-        let (mut timeouts, mut doubted) = (1, Vec::new());
+        let (mut timeouts, mut suspect_logs) = (1, Vec::new());
         loop {
-            let outcome =
-                self.attempt(cluster_state, id, self.timeouts(timeouts as f32), &doubted).await;
+            let outcome = self
+                .attempt(cluster_state, id, self.timeouts(timeouts as f32), &suspect_logs)
+                .await;
             if let Err(AttemptError::Tail(holders, ..)) = &outcome {
                 // Suspect at most two logs, the most that can be at fault. If all were suspects,
                 // none would be heard first.
-                doubted.retain(|log| !holders.contains(log));
-                doubted.extend(holders.iter().filter(|_| holders.len() < COPIES).cloned());
-                doubted.drain(..doubted.len().saturating_sub(COPIES - 1));
+                suspect_logs.retain(|log| !holders.contains(log));
+                suspect_logs.extend(holders.iter().filter(|_| holders.len() < COPIES).cloned());
+                suspect_logs.drain(..suspect_logs.len().saturating_sub(COPIES - 1));
             }
             match outcome {
                 Ok(prepared) => return prepared,
@@ -143,7 +148,7 @@ impl Controller {
         cluster_state: &ClusterState,
         id: GenerationId,
         limit: Duration,
-        doubted: &[Address],
+        suspect_logs: &[Address],
     ) -> Result<(ClusterState, Duration), AttemptError> {
         // Sealing stops the old generation for good, so first make sure that there can be a new
         // one.
@@ -151,7 +156,7 @@ impl Controller {
         let start = self.host.runtime.now();
         let old = cluster_state.generation.as_ref().map(|generation| &generation.logs);
         let ending = match old {
-            Some(old) => self.seal(old, doubted).await?,
+            Some(old) => self.seal(old, suspect_logs).await?,
             None => Ending { watermark: BatchId::ORIGIN, tail: Vec::new() },
         };
         let seal = self.host.runtime.now() - start;
@@ -196,11 +201,13 @@ impl Controller {
         })
     }
 
-    /// Seals every log that can be reached, until each team has a witness. The `doubted` are heard
-    /// last, so that a batch which only they hold, and may be unable to hand over, is left out.
-    async fn seal(&self, logs: &LogSet, doubted: &[Address]) -> Result<Ending, AttemptError> {
+    /// Seals every log that can be reached, until each team has a witness (see [`ending`]).
+    ///
+    /// The `suspect_logs` failed to hand over a batch in an earlier attempt. They are asked last, so
+    /// that a batch which only they hold is left out if it can be.
+    async fn seal(&self, logs: &LogSet, suspect_logs: &[Address]) -> Result<Ending, AttemptError> {
         let waited_for = self.waiting_for.borrow().clone();
-        let ending = self.hear_witnesses(logs, doubted).await;
+        let ending = self.gather_seal_replies(logs, suspect_logs).await;
         self.waiting_for.replace(waited_for);
         ending.ok_or_else(|| {
             AttemptError::Waiting(
@@ -213,11 +220,11 @@ impl Controller {
 
     /// Gathers the logs' seal replies until they decide the ending. `None` if all have answered and
     /// some team still has no witness, unless an operator has accepted that.
-    async fn hear_witnesses(&self, logs: &LogSet, doubted: &[Address]) -> Option<Ending> {
+    async fn gather_seal_replies(&self, logs: &LogSet, suspect_logs: &[Address]) -> Option<Ending> {
         let ask = async |(team, member): (usize, usize)| {
             let seal = Seal { generation: logs.generation, team };
             let log = &logs.teams[team][member];
-            if doubted.contains(&log.address) {
+            if suspect_logs.contains(&log.address) {
                 self.host.runtime.sleep(self.timeouts(1.0)).await;
             }
             (team, member, self.seal_reply(log, &seal).await)
@@ -285,7 +292,7 @@ impl Controller {
         let opened = (0..stride.get()).map(|offset| logs.first.plus(offset)).flat_map(|first| {
             let stripe = Stripe { generation: logs.generation, first, stride };
             let team = &logs.teams[logs.team_of(first)];
-            team.iter().map(move |log| self.tell(log, &Open { boot: log.boot, stripe }, limit))
+            team.iter().map(move |log| self.call_log(log, &Open { boot: log.boot, stripe }, limit))
         });
         try_join_all(opened).await.map(drop)
     }
@@ -314,7 +321,7 @@ impl Controller {
                 time_limit: limit / COPIES as u32,
             };
             let team = &new.teams[new.team_of(batch_id.number)];
-            let copied = try_join_all(team.iter().map(|log| self.tell(log, &inherit, limit)));
+            let copied = try_join_all(team.iter().map(|log| self.call_log(log, &inherit, limit)));
             copied.map_ok(drop).map_err(move |error| match error {
                 AttemptError::Fault(log, fault) => AttemptError::Tail(inherit.holders, log, fault),
                 other => other,
@@ -328,7 +335,7 @@ impl Controller {
     }
 
     /// Sends at once, and waits for the log to have made it durable.
-    fn tell<'a, R: Call<Reply = Result<(), LogError>>>(
+    fn call_log<'a, R: Call<Reply = Result<(), LogError>>>(
         &'a self,
         log: &'a Process,
         request: &R,

@@ -57,16 +57,16 @@ impl Controller {
             );
         }
 
-        let sound = || rivals.iter().filter(|rival| !is_slow(rival));
-        // If being the controller is what makes a node slow, the cluster soon runs out of successors.
+        let healthy = || rivals.iter().filter(|rival| !is_slow(rival));
+        // Being the controller may be what makes a node slow, so resign only while most are healthy.
         if is_slow(own)
             && roster.problem_to_avoid(own).is_some()
-            && sound().count() >= coordinators.majority()
+            && healthy().count() >= coordinators.majority()
         {
             probe("controller: made way, being slow");
             return Some("it stalls, or loses packets");
         }
-        let is_outdone = sound().any(|rival| unreached(rival).len() < unreached(own).len());
+        let is_outdone = healthy().any(|rival| unreached(rival).len() < unreached(own).len());
         *outdone_since = is_outdone.then(|| outdone_since.unwrap_or(now));
         outdone_since.filter(|&since| now - since > OUTDONE_TIME_MAX).map(|_| {
             probe("controller: made way for one that reaches more");

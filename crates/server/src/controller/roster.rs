@@ -18,8 +18,9 @@ use crate::health::{
     verdicts::Report,
 };
 
-/// A cluster that is starting or growing is left to settle before its roles are tidied.
+/// A cluster that is starting or growing is left to settle before any optional recovery.
 const SETTLE: Duration = Duration::from_secs(1);
+/// See [`Roster::problem_to_avoid`].
 const NODES_PER_SLOW_MACHINE: usize = 50;
 const LOAD_PERIOD: Duration = Duration::from_secs(30);
 /// A node's recent load is averaged over about this long, so a pause in commits hardly shows in it.
@@ -95,7 +96,7 @@ impl Member {
         self.down_since.is_none()
     }
 
-    /// It has not been given up yet, but may be soon.
+    /// Its heartbeat is late, but has not timed out yet.
     pub fn is_overdue(&self, failure_timeout: Duration, now: Instant) -> bool {
         now - self.heard > self.hold + failure_timeout / 3
     }
@@ -172,11 +173,11 @@ impl Roster {
         if old.is_none() {
             self.last_change = now;
         }
-        let essence = |m: &Member| {
+        let notable = |m: &Member| {
             let NodeReport { voting, disk_error, links, .. } = &m.report;
             (m.leaving, m.holds_map(), *voting, disk_error.is_some(), links.broken.len())
         };
-        let news = old.map(essence) != Some(essence(&new));
+        let news = old.map(notable) != Some(notable(&new));
         self.missing.remove(&new.process().machine);
         self.members.insert(address, new);
         news
@@ -242,7 +243,7 @@ impl Roster {
         now - self.last_change >= SETTLE
     }
 
-    /// Also one that is down.
+    /// The node at `address`, whether it is up or down.
     pub fn get(&self, address: &Address) -> Option<&Member> {
         self.members.get(address)
     }
@@ -294,7 +295,7 @@ impl Roster {
         member.report.disk_free_bytes < self.disk_reserve_bytes
     }
 
-    /// With a margin, so that a log that made way for being full is not soon called back.
+    /// With a margin, so that a log that left a full disk does not soon move back.
     pub fn is_low_on_disk(&self, member: &Member) -> bool {
         member.report.disk_free_bytes < 2 * self.disk_reserve_bytes
     }

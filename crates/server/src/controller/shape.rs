@@ -1,7 +1,7 @@
 //! How many proxies, resolvers and teams of logs a cluster should have.
 //!
-//! Its size sets the least. Load adds to that only where it can be read and helped: on nodes that
-//! do nothing but the pipeline, and only while more such nodes stand idle. Every change costs a
+//! The cluster's size sets the minimum. Load adds to that only on nodes of the pipeline class, whose
+//! load is all their role's, and only while more such nodes are idle. Every change costs a
 //! recovery, so the thresholds are far apart and the load is a long average. Proxies cannot wait
 //! that long: see [`Load::proxies`].
 
@@ -63,10 +63,10 @@ impl Shape {
                 .proxies
                 .max(load.proxies(&generation.proxies, free().filter(has_time).count()));
             shape.teams =
-                shape.teams.max(load.calls_for(&generation.logs.teams.concat(), LOG_TEAM_SIZE));
+                shape.teams.max(load.groups_needed(&generation.logs.teams.concat(), LOG_TEAM_SIZE));
             // A resolver that shares the only proxy's node gets its own when a second proxy comes.
             if generation.proxies.len() > 1 {
-                shape.resolvers = shape.resolvers.max(load.calls_for(&resolvers, 1));
+                shape.resolvers = shape.resolvers.max(load.groups_needed(&resolvers, 1));
                 // A lone resolver shares the sequencer's node, which must have room for both.
                 let both = resolvers.iter().chain([&generation.sequencer]);
                 if resolvers.len() > 1 && load.total(both).is_some_and(|it| it > LOAD_WANTED) {
@@ -131,7 +131,7 @@ impl Load<'_> {
 
     /// How many groups of `group` nodes should do the work of `holders`. Zero if there is no
     /// telling.
-    fn calls_for(&mut self, holders: &[Process], group: usize) -> usize {
+    fn groups_needed(&mut self, holders: &[Process], group: usize) -> usize {
         let members = holders.iter().map(|holder| self.roster.get(&holder.address));
         if members.flatten().any(|member| !is_dedicated(member)) {
             return 0;

@@ -24,7 +24,8 @@ use super::{
 };
 use crate::{health::timing::INTERVAL, host::Host, pacing::backlog::Throttle};
 
-/// After each look at the roster, a task rests this long for each node, so that a thousand arrivals are one event.
+/// A task sleeps this long for each node between passes over the roster, so that a thousand
+/// heartbeats cause one pass.
 const REST_FOR_EACH_NODE: Duration = Duration::from_micros(20);
 const RECOVERIES_REMEMBERED: usize = 16;
 /// How long a controller keeps its predecessor's hints about nodes that it has not heard from.

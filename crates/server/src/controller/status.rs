@@ -1,4 +1,4 @@
-//! The controller's account of the cluster.
+//! Builds the [`Status`] that `ledgerline status` and the console show.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -209,7 +209,7 @@ fn failures_survivable(
 }
 
 /// The retired logs whose generation storage does not have on disk to its very end. The tail counts,
-/// although it has moved on, since it may deliver chunks that have not.
+/// although the next logs have copied it, since it may commit chunks that only the retired ones have.
 fn still_needed<'a>(
     cluster_state: &'a ClusterState,
     distribution: &'a Distribution,

@@ -14,7 +14,7 @@ use ledgerline_runtime::Instant;
 use super::{
     roster::{Member, Roster},
     state::Controller,
-    zones::Partitions,
+    zones::ZoneCounts,
 };
 
 /// Why a node might be a coordinator. The earlier is preferred.
@@ -85,16 +85,16 @@ impl Controller {
             cluster_state.configuration.excluded.contains(&it.machine)
         };
         let excluded = Vec::from_iter(candidates.extract_if(.., is_excluded));
-        // Survivors can choose nothing until they are three again, not even to end an exclusion.
+        // Fewer than three coordinators can change nothing else, not even an exclusion.
         if self.host.lost.read(|lost| lost.depletes(cluster_state)) {
             let voters = candidates.iter().filter(|(preference, _)| preference.can_vote()).count();
             candidates.extend(excluded.into_iter().take(COPIES.saturating_sub(voters)));
         }
         // A third in one zone gives way to a healthy node elsewhere.
-        let mut places = Partitions::default();
+        let mut zone_counts = ZoneCounts::default();
         let mut ranked = Vec::from_iter(candidates.iter().map(|&(preference, process)| {
             let is_surplus =
-                roster.get(&process.address).is_some_and(|it| places.is_surplus(&it.info));
+                roster.get(&process.address).is_some_and(|it| zone_counts.is_surplus(&it.info));
             (
                 (preference.max(Preference::Spare), preference <= Preference::Spare && is_surplus),
                 (preference, process),
@@ -112,7 +112,7 @@ impl Controller {
         };
 
         let voters = candidates.iter().filter(|(it, _)| it.can_vote());
-        // Three cannot spare one, so they do not wait to become more.
+        // Three coordinators survive no failure, so more are added without waiting.
         let is_urgent = old.len() == COPIES && candidates.len() > COPIES;
         (voters.count() >= COPIES && (is_urgent || roster.has_settled(now)))
             .then(|| candidates.into_iter().map(|(_, it)| (it.clone(), disk_of(it))).collect())

@@ -2,7 +2,7 @@
 //!
 //! It takes a recovery, so that all roles of a generation go by one version.
 //!
-//! A node can be rolled back just after the last look at it. That harms nobody else: it stops as
+//! A node can be rolled back just after the controller has checked its release. That harms nobody else: it stops as
 //! soon as it hears of the new version, and runs again once it is given the new release.
 
 use ledgerline_protocol::{ProtocolVersion, status::upgrade};

@@ -1,4 +1,5 @@
-//! What, if anything, should change in the cluster state now.
+//! When to begin a recovery: after a failure, after a complaint, or to place the roles better. Also
+//! the cluster state's lesser changes: its configuration, and forgetting retired logs.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -23,8 +24,9 @@ const ROLES_MAX: u32 = 256;
 /// and nearly all there is or twice its share.
 const RESOLVER_BUSY_RANGES_PER_SECOND: u64 = 300_000;
 const RECUT_INTERVAL: Duration = Duration::from_secs(10);
-/// Where the failure timeout has had to grow, recoveries are slow too, and roles are tidied less often.
-const REST_PER_ALLOWANCE: u32 = 20;
+/// Where the failure timeout has had to grow, recoveries are slow too. So an optional one waits, from
+/// the last, for this many times that growth.
+const REST_PER_TIMEOUT_GROWTH: u32 = 20;
 
 impl Controller {
     pub(super) fn reason_to_recover(&self, cluster_state: &ClusterState) -> Option<String> {
@@ -43,8 +45,9 @@ impl Controller {
     fn improvement(&self, cluster_state: &ClusterState, generation: &Generation) -> Option<String> {
         let improvable_since = self.improvable_since.take();
         let (better, now) = (self.placement(cluster_state)?, self.host.runtime.now());
-        let allowance = self.failure_timeout().saturating_sub(self.host.settings.failure_timeout);
-        let is_rested = now - self.last_recovery.get() >= allowance * REST_PER_ALLOWANCE;
+        let timeout_growth =
+            self.failure_timeout().saturating_sub(self.host.settings.failure_timeout);
+        let is_rested = now - self.last_recovery.get() >= timeout_growth * REST_PER_TIMEOUT_GROWTH;
         self.roster.read(|roster| {
             if generation.processes().any(|process| roster.health(process) != Health::Up) {
                 return None;
@@ -141,12 +144,12 @@ fn resolvers_are_lopsided(roster: &Roster, generation: &Generation) -> bool {
     let work = Vec::from_iter(members.filter_map(work));
     let total = work.iter().map(|(ranges, _)| ranges).sum::<u64>() as f64;
     let share_max = (2.0 / work.len() as f64).min(0.85);
-    let is_swamped = |&(ranges, load): &(u64, f32)| {
+    let is_overloaded = |&(ranges, load): &(u64, f32)| {
         load >= LOAD_HIGH
             && ranges > RESOLVER_BUSY_RANGES_PER_SECOND
             && ranges as f64 > total * share_max
     };
-    work.len() > 1 && work.iter().any(is_swamped)
+    work.len() > 1 && work.iter().any(is_overloaded)
 }
 
 /// The configuration after an operator's change, or the reason to refuse it.

@@ -23,9 +23,9 @@ pub fn may_join(team: &[NodeInfo], newcomer: &NodeInfo) -> bool {
 
 /// Counts would-be coordinators, on different machines, by zone.
 #[derive(Default)]
-pub struct Partitions<'a>(BTreeMap<FailureDomain<'a>, usize>);
+pub struct ZoneCounts<'a>(BTreeMap<FailureDomain<'a>, usize>);
 
-impl<'a> Partitions<'a> {
+impl<'a> ZoneCounts<'a> {
     /// Whether the candidate would be one too many in its zone. Ask for each, the best first.
     pub fn is_surplus(&mut self, candidate: &'a NodeInfo) -> bool {
         let count = self.0.entry(candidate.domain()).or_default();

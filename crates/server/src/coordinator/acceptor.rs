@@ -10,7 +10,7 @@
 //!   empty one can, and with three of those nothing is proved: see `ledgerline force-recover`.
 //!
 //! That still lets a vote be counted after its voter has forgotten it, if the others had not voted
-//! yet when it caught up. The controller closes that hole by asking twice; see its `quorum`.
+//! yet when it caught up. The controller closes that hole by asking twice: see `controller/paxos/votes.rs`.
 //!
 //! Each epoch has its own register. The last cluster state chosen in it names the next epoch's members by
 //! boot id. Those boots cannot have forgotten anything of that epoch, so they start caught up.

@@ -1,8 +1,8 @@
 //! Finding a log that is much slower than its team, batch after batch.
 //!
 //! Commits wait for three logs. So one slow log of four delays nobody, and a recovery to replace it
-//! would do more harm than it does. It is reported only once its team seems to have lost its spare
-//! for good. A slow log that commits do wait for is reported within seconds.
+//! would do more harm than it does. It is reported only after half a minute, since its team has no
+//! spare meanwhile. A slow log that commits do wait for is reported within seconds.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -13,7 +13,8 @@ use super::timing::OUTLIER_FACTOR;
 
 /// Added to what is normal for a batch, so that quick disks may differ by a few milliseconds.
 const LATE_MARGIN: Duration = Duration::from_millis(5);
-/// For how much longer a log may have been late than punctual: while commits wait, and at all.
+/// A log is slow once its time late, less its time punctual, reaches either limit. The first counts
+/// only the batches for which commits waited, and the second counts all.
 const LATENESS_TOLERATED: [Duration; 2] = [Duration::from_millis(1500), Duration::from_secs(30)];
 
 pub struct Laggards {
@@ -25,7 +26,7 @@ pub struct Laggards {
 #[derive(Default)]
 struct Lateness {
     observed: Option<Instant>,
-    /// As in [`LATENESS_TOLERATED`].
+    /// Time late less time punctual, for each of [`LATENESS_TOLERATED`].
     balances: [Duration; 2],
 }
 
@@ -35,7 +36,7 @@ impl Laggards {
         Self { batch_interval_max, logs }
     }
 
-    /// Takes what one batch took each log of its team, fastest first.
+    /// `times` is how long each log of a team took over one batch, fastest first.
     pub fn observe(&mut self, times: &[(&Address, Duration)], now: Instant) {
         assert!(times.len() >= COPIES, "a batch was durable on fewer than three logs");
         let limit = times[1].1 * OUTLIER_FACTOR + LATE_MARGIN;

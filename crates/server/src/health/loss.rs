@@ -1,7 +1,7 @@
 //! Deciding from its probes whether a node loses packets.
 //!
-//! A bad peer spoils only its own link. So a node takes the loss for its own if it remains without
-//! its two worst peers, and is spread over time, as that of a brief outage is not.
+//! A bad peer spoils only its own link. So a node blames itself only if it loses packets even without
+//! its two worst peers, and over some time, which rules out a brief outage.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -16,7 +16,7 @@ use ledgerline_runtime::{Instant, probe};
 const WINDOW: Duration = Duration::from_secs(5);
 /// To lose fewer than one packet in so many is normal on a busy network.
 const PACKETS_PER_LOSS: i64 = 100;
-/// A verdict takes so many losses, and as many tenths of the window with one.
+/// A verdict takes this many lost packets, in as many different tenths of the window.
 const LOSSES_MIN: i64 = 3;
 
 /// What a connection has carried since its last probe.
@@ -98,7 +98,7 @@ impl PacketLoss {
         self.samples.clear();
     }
 
-    /// Whether some link has lately carried enough for a loss to be felt.
+    /// Whether some link has lately carried enough packets for a loss to delay commits.
     pub fn is_under_load(&self, now: Instant) -> bool {
         now < self.loaded_until
     }

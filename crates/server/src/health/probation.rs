@@ -13,11 +13,11 @@ use ledgerline_runtime::Instant;
 pub const TERM: Duration = Duration::from_secs(2);
 const TERM_FOR_SLOWNESS: Duration = Duration::from_secs(15);
 const DOUBLINGS_MAX: u32 = 5;
-/// One doubling is forgotten for each time that a machine stays well for so many undoubled terms,
-/// or for as long as its last term.
+/// One doubling is undone each time that a machine stays well for this many base terms, or for the
+/// length of its last term if that is longer.
 const TERMS_TO_FORGET: u32 = 10;
 
-/// The graver compares greater.
+/// Why a machine is put on probation. The more serious compares greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Charge {
     /// It has kept nobody waiting, as far as is known: it has crashed, or accuses others.
@@ -36,14 +36,14 @@ pub struct Probations(BTreeMap<Machine, Probation>);
 struct Probation {
     /// Orders the machines on probation. Zero once the term is over.
     blame: u32,
-    /// Of the present term, or the last.
+    /// The most serious charge of the present term, or of the last.
     gravest: Charge,
     doublings: u32,
     until: Instant,
 }
 
 impl Probations {
-    /// For one failure. Each adds blame, so of machines that take turns at being blamed for the same
+    /// Records one failure. Each adds blame, so of machines that take turns at being blamed for the same
     /// failures, the one that is involved in all of them ends up last in line.
     pub fn charge(&mut self, machine: &Machine, charge: Charge, now: Instant) {
         let before = self.blame_of(machine);
@@ -52,7 +52,7 @@ impl Probations {
         probation.blame = before.saturating_add(charge.blame());
     }
 
-    /// For trouble that goes on.
+    /// Starts the term again, for trouble that goes on. Unlike [`Self::charge`], it adds up no blame.
     pub fn extend(&mut self, machine: &Machine, charge: Charge, now: Instant) {
         let probation = self.0.entry(machine.clone()).or_default();
         if probation.blame == 0 {

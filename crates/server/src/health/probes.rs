@@ -8,6 +8,8 @@
 //! node is a *bystander*: it probes only the controller, and becomes a suspect if that goes badly. So
 //! the cost does not grow with the square of the cluster's size.
 //!
+//! These have nothing to do with [`probe`], which marks a rare path for the simulator.
+//!
 //! With each probe, both ends also read their kernel's count of lost packets. Round-trip times would
 //! not do: a stall looks like a loss, and a busy connection repairs a loss too quickly to show it.
 
@@ -63,7 +65,7 @@ pub async fn run(host: Rc<Host>, tasks: Tasks) {
             host.links.replace(prober.borrow().report(now));
             next_choice = now + INTERVAL;
         }
-        if let Some(peer) = prober.borrow_mut().take_turn(now) {
+        if let Some(peer) = prober.borrow_mut().next_peer(now) {
             tasks.spawn(probe_link(host.clone(), prober.clone(), peer));
         }
         let interval = prober.borrow().interval(now);
@@ -142,7 +144,7 @@ impl Prober {
     }
 
     /// The peer that has waited longest.
-    fn take_turn(&mut self, now: Instant) -> Option<Address> {
+    fn next_peer(&mut self, now: Instant) -> Option<Address> {
         let free = self.links.values_mut().filter(|link| !link.is_probe_pending);
         let link = free.min_by_key(|link| link.last_probed)?;
         (link.last_probed, link.is_probe_pending) = (Some(now), true);
@@ -154,7 +156,7 @@ impl Prober {
         if self.links.values().any(|link| link.last_probed.is_none()) {
             usual.min(INTERVAL_ALERT)
         } else if self.is_bystander {
-            // They all probe one node, so they must never hurry.
+            // All bystanders probe the controller, so they never probe faster.
             usual
         } else if self.loss.has_lost_within(INTERVAL_IDLE, now) {
             usual.min(INTERVAL_ALERT)

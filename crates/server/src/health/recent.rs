@@ -21,7 +21,7 @@ impl RecentDelays {
         *period = (number, two_longest(longest, delay));
     }
 
-    /// The second longest, since one delay alone, however long, is no habit.
+    /// The second longest delay, so that a single one, however long, does not count.
     pub fn recurring(&self, now: Instant) -> Duration {
         let recent = self.periods.iter().filter(|(number, _)| period_of(now) - number < 2);
         recent.flat_map(|&(_, longest)| longest).fold(Default::default(), two_longest)[1]
@@ -41,7 +41,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn it_takes_two_delays_within_a_minute_to_make_a_habit() {
+    fn a_delay_recurs_if_there_are_two_within_a_minute() {
         let (mut delays, seconds) = (RecentDelays::default(), Duration::from_secs);
         delays.add(seconds(9), Instant(seconds(1)));
         assert_eq!(delays.recurring(Instant(seconds(2))), Duration::ZERO);

@@ -25,7 +25,7 @@ pub async fn watch(host: Rc<Host>) {
         (&host.runtime, Sleeps::default(), RecentDelays::default());
     let mut is_idle = false;
     loop {
-        // Of no fixed length, or they would keep step with a quota's period and never be late.
+        // Sleeps of a fixed length could keep step with a CPU quota's period, and never be late.
         let fraction = 0.1 + 0.9 * runtime.random_fraction();
         let sleep = if is_idle { INTERVAL_IDLE } else { INTERVAL }.mul_f64(fraction);
         let (start, cpu) = (runtime.now(), runtime.usage().cpu);
@@ -40,7 +40,7 @@ pub async fn watch(host: Rc<Host>) {
     }
 }
 
-/// The last few, each with the stall at its end.
+/// The last few sleeps, each with the stall at its end.
 #[derive(Default)]
 struct Sleeps(VecDeque<(Duration, Duration)>);
 
@@ -56,7 +56,7 @@ impl Sleeps {
         self.0.iter().map(|&(_, stall)| stall).max().unwrap_or_default()
     }
 
-    /// Without the longest, so that one freeze does not count.
+    /// The share of time lost to stalls, without the longest, so that one freeze does not count.
     fn share_stalled(&self) -> f32 {
         let stalled =
             self.0.iter().map(|&(_, stall)| stall).sum::<Duration>() - self.longest_stall();

@@ -6,7 +6,7 @@ use std::time::Duration;
 pub const INTERVAL: Duration = Duration::from_millis(100);
 /// How often an idle node is, and each link.
 pub const INTERVAL_IDLE: Duration = Duration::from_secs(1);
-/// The failure timeouts given to what only some commits wait for, or none: a link, a disk, or a node
+/// How many failure timeouts are allowed where not every commit waits: for a link, a disk, or a node
 /// other than the sequencer's and the resolvers'.
 pub const TIMEOUTS_NONCRITICAL: f32 = 4.0;
 /// A delay is abnormal if it is this many times what most others have.

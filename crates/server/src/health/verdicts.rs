@@ -17,14 +17,14 @@ use ledgerline_protocol::{
 
 use super::timing::OUTLIER_FACTOR;
 
-/// The failure timeout grows to no more than this, of which a few may pass before commits resume.
+/// The failure timeout grows to no more than this, since a few may pass before commits resume.
 const FAILURE_TIMEOUT_MAX: Duration = Duration::from_secs(3);
 /// A node that loses more than this share of its time to stalls is unfit, however short they are.
 const STALLED_SHARE_MAX: f32 = 0.25;
 
 pub type Report<'a> = (&'a Process, &'a NodeReport);
 
-/// The habitual delay that is normal in this cluster. `None` with too few machines to tell.
+/// The recurring stall or round trip that is normal in this cluster. `None` with too few machines to tell.
 pub fn norm<'a>(reports: impl Iterator<Item = Report<'a>>) -> Option<Duration> {
     let mut by_machine = BTreeMap::<_, Duration>::new();
     for (process, report) in reports {
@@ -36,7 +36,7 @@ pub fn norm<'a>(reports: impl Iterator<Item = Report<'a>>) -> Option<Duration> {
     delays.get((delays.len() / 2).max(COPIES - 1)).copied()
 }
 
-/// `log_write` is the habitual write of the fastest log: if all are slow, none is to blame.
+/// `log_write` is the recurring write time of the fastest log: if all are slow, none is to blame.
 pub fn failure_timeout(least: Duration, norm: Duration, log_write: Duration) -> Duration {
     (norm * OUTLIER_FACTOR).max(log_write).min(FAILURE_TIMEOUT_MAX).max(least)
 }
@@ -63,7 +63,7 @@ pub fn own_problem(report: &NodeReport, limits: &Limits) -> Option<Problem> {
 /// The two machines of a broken link, the lesser first.
 pub type Edge<'a> = [&'a Machine; 2];
 
-/// The broken links between these nodes. One that leads to any other is explained by its absence.
+/// The broken links between nodes that are up. A link to a node that is down proves nothing more.
 pub fn broken_links<'a>(
     reports: impl Iterator<Item = Report<'a>>,
     is_up: impl Fn(&Address) -> bool,

@@ -1,7 +1,7 @@
 //! Picking each subscriber's mutations out of a batch.
 //!
 //! Every storage server is served every batch, so reading the whole batch for each makes one
-//! commit dearer with every server added. A batch that many subscribers want is therefore sorted
+//! commit cost more with every server added. A batch that many subscribers want is therefore sorted
 //! by key, once. Each subscriber's ranges and the sorted keys then leap over each other, and the
 //! mutations of other servers are never looked at.
 

@@ -1,6 +1,6 @@
 //! Taking over a batch of the last generation's tail.
 //!
-//! The tail is all that the proxies had in flight, so it grows with the cluster. Each new log
+//! The tail is all the batches that were in flight, so it grows with the cluster. Each new log
 //! therefore gets its own part, and most often has it already, because logs tend to stay logs.
 
 use std::rc::Rc;

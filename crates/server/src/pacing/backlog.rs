@@ -1,8 +1,8 @@
-//! Tells the proxies how far the cluster is behind its work, and people why.
+//! Works out how far the cluster is behind its work, for the proxies, and why, for `status`.
 //!
 //! One replica that is behind needs no slowing, since its teammates serve its reads. So of storage,
 //! the best member of the worst team decides. Every commit passes through the pipeline, so there
-//! the worst processor does, and the proxies' usual queue. In a small cluster the sequencer's node
+//! the busiest node decides, with the median proxy's queue. In a small cluster the sequencer's node
 //! has a replica too, and that one must keep up: while it catches up, every commit waits for it.
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
@@ -77,7 +77,7 @@ pub fn assess(
         let bottleneck = storage_bottleneck(node, settings, watermark);
         (node.info.id, &node.info.process.machine, bottleneck)
     });
-    let storage = decisive(&Vec::from_iter(servers), teams);
+    let storage = limiting_storage(&Vec::from_iter(servers), teams);
 
     let generation = cluster_state.generation.iter();
     let logs = generation.clone().flat_map(|generation| generation.logs.teams.iter().flatten());
@@ -98,8 +98,11 @@ pub fn assess(
     Throttle { admission, reason: Some(format!("{cause} on {node}{advice}")) }
 }
 
-/// The strain on storage that the cluster is slowed for.
-fn decisive<'a>(servers: &[Server<'a>], teams: Option<&[Vec<NodeId>]>) -> Option<Bottleneck<'a>> {
+/// The bottleneck in storage that the cluster is slowed for, if there is one.
+fn limiting_storage<'a>(
+    servers: &[Server<'a>],
+    teams: Option<&[Vec<NodeId>]>,
+) -> Option<Bottleneck<'a>> {
     let mut by_machine = BTreeMap::new();
     for &(_, machine, bottleneck) in servers {
         let worst = by_machine.entry(machine).or_insert(None);
@@ -107,7 +110,8 @@ fn decisive<'a>(servers: &[Server<'a>], teams: Option<&[Vec<NodeId>]>) -> Option
     }
     let mut bottlenecks: Vec<_> = by_machine.into_values().collect();
     bottlenecks.sort_unstable_by(|a, b| b.cmp(a));
-    // No whole team is worse off than this. A full disk is not cured by waiting, so it stays.
+    // A team has three machines, so its best is no worse than the third worst of all. Three full
+    // disks count whatever their teams, since waiting frees no space.
     let third = (*bottlenecks.get(COPIES - 1)?)?;
     let Some(teams) = teams.filter(|_| third.space == Space::Enough) else { return Some(third) };
 
@@ -136,8 +140,8 @@ fn saturation<'a>(node: &Node<'a>) -> Option<Bottleneck<'a>> {
     (node.report.busy > BUSY_CROWDED).then_some(busy)
 }
 
-/// What holds commits up makes queues at all proxies, so the middle one decides. Clients leave
-/// a proxy that is alone with its queue.
+/// What holds commits up makes queues at all proxies, so the middle one decides. If only one
+/// has a queue, its clients move to the others.
 fn commit_queues<'a>(nodes: &Nodes<'a>, cluster_state: &ClusterState) -> Option<Bottleneck<'a>> {
     let proxies = cluster_state.generation.iter().flat_map(|generation| &generation.proxies);
     let mut proxies: Vec<_> = proxies.filter_map(|proxy| nodes.get(&proxy.address)).collect();
@@ -161,7 +165,7 @@ fn lag_beside_sequencer<'a>(
         .then(|| bottleneck(node, backlog, "storage is behind, beside the sequencer"))
 }
 
-/// The least that it can be, given the age of the report.
+/// A lower bound on storage's lag: it may have caught up since its report.
 fn lag(node: &Node, storage: &StorageReport, watermark: Version) -> Duration {
     watermark.time_since(storage.applied.version).saturating_sub(node.age)
 }
@@ -208,7 +212,7 @@ mod tests {
             (NodeId(n), machine, behind.contains(&n).then_some(bottleneck))
         });
         let teams = Vec::from_iter((2..count).map(|n| (n - 2..=n).map(NodeId).collect()));
-        let bottleneck = decisive(&Vec::from_iter(servers), knows_teams.then_some(&teams));
+        let bottleneck = limiting_storage(&Vec::from_iter(servers), knows_teams.then_some(&teams));
         bottleneck.map(|bottleneck| bottleneck.backlog.as_secs())
     }
 

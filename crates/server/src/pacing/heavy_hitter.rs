@@ -2,11 +2,11 @@
 //!
 //! Admission slows everybody alike, and only at their read versions. That is unfair beside a client
 //! that asks for far more than the rest, and useless against one that commits without asking. So
-//! while a *heavy hitter* does over twice as much as all others together, it alone is slowed. The
-//! others can use that only until they have a third of the work.
+//! while a *heavy hitter* does over twice as much as all others together, it alone is slowed. That
+//! ends when the others have a third of the work, so they cannot starve it.
 //!
-//! Relayed requests do not say whose they are. They are put down to the client that does most, or
-//! it could pass for two.
+//! Relayed requests do not say whose they are. They are counted as the busiest client's, which
+//! could otherwise hide half of its work behind relays.
 
 use std::time::Duration;
 
@@ -50,8 +50,8 @@ impl HeavyHitter {
         }
     }
 
-    /// The narrowest that has most of the work is the heavy hitter. So one connection comes before
-    /// its client, whose certificate and host honest ones may share.
+    /// The heavy hitter is the smallest group of callers that has most of the work. So a connection is
+    /// blamed before its client, since honest connections may share that certificate and host.
     pub fn weight_of(&mut self, caller: CallerId, now: Instant) -> Weight {
         self.decay(now);
         let (relayed, direct) =

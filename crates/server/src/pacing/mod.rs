@@ -4,7 +4,7 @@
 //! read versions with a [`rate_limiter`], which steers by that and by the proxy's own
 //! [`queueing_delay`]. A [`heavy_hitter`] waits behind other clients.
 //!
-//! Nothing here does I/O: `controller/watch.rs` and `proxy/admission.rs` apply these rules. Batching
+//! Nothing here does I/O: `controller/monitor.rs` and `proxy/admission.rs` apply these rules. Batching
 //! has one rule for clients and servers alike, which is [`ledgerline_runtime::Pacer`].
 
 pub mod backlog;

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use ledgerline_runtime::Instant;
 
-/// The time constants of the recent age, of the usual one, and of the count of commits.
+/// A commit's *age* is the time since its read version. These are the time constants of the recent
+/// age, of the usual one, and of the count of commits.
 const RECENT: Duration = Duration::from_millis(15);
 const USUAL: Duration = Duration::from_secs(1);
 const COUNTED: Duration = Duration::from_millis(100);
@@ -36,9 +37,9 @@ impl QueueingDelay {
         Self { recent: 0.0, usual: USUAL_FIRST.as_secs_f64(), commits: 0.0, observed: now }
     }
 
-    /// Takes the ages of one batch's commits. A rise becomes usual only if it `is_natural`: no
+    /// Takes the ages of one batch's commits. A rise becomes usual only if `is_unloaded`: no
     /// part of the cluster is saturated, and batch work is not the cause.
-    pub fn observe(&mut self, ages: &mut [Duration], is_natural: bool, now: Instant) {
+    pub fn observe(&mut self, ages: &mut [Duration], is_unloaded: bool, now: Instant) {
         if ages.is_empty() {
             return;
         }
@@ -46,7 +47,7 @@ impl QueueingDelay {
         let median = ages.select_nth_unstable(ages.len() / 2).1.as_secs_f64();
         let elapsed = now - std::mem::replace(&mut self.observed, now);
         self.recent += (median - self.recent) * weight(elapsed, RECENT);
-        if is_natural || self.recent < self.usual {
+        if is_unloaded || self.recent < self.usual {
             let bound = self.usual * LEARNED_FACTOR_MAX + LEARNED_MARGIN.as_secs_f64();
             self.usual += (self.recent.min(bound) - self.usual) * weight(elapsed, USUAL);
         }
@@ -77,11 +78,11 @@ mod tests {
     fn only_a_recent_rise_of_most_commits_counts() {
         let (mut now, mut queueing_delay) =
             (Instant::default(), QueueingDelay::new(Instant::default()));
-        let mut run = |batches, gap, ages: &[u64], is_natural| {
+        let mut run = |batches, gap, ages: &[u64], is_unloaded| {
             for _ in 0..batches {
                 now = now + Duration::from_millis(gap);
                 let mut ages: Vec<_> = ages.iter().copied().map(Duration::from_millis).collect();
-                queueing_delay.observe(&mut ages, is_natural, now);
+                queueing_delay.observe(&mut ages, is_unloaded, now);
             }
             queueing_delay.get(now).as_secs_f64().mul_add(1e3, 0.5) as u64
         };

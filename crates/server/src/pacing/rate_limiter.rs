@@ -24,19 +24,19 @@ const DRAIN_TIME: Duration = Duration::from_millis(800);
 /// The target and the drain time for queueing delay, which unlike backlog is known at once.
 const DELAY_WANTED: Duration = Duration::from_millis(8);
 const DELAY_DRAIN_TIME: Duration = Duration::from_millis(100);
-/// Batch work eases off at the first queueing delay, and gives way for longer once normal work would feel it.
+/// Batch work slows at once at the least queueing delay. From [`DELAY_NOTICEABLE`], its limit falls too.
 const BATCH_DELAY_WANTED: Duration = Duration::from_micros(700);
 const BATCH_DELAY_DRAIN_TIME: Duration = Duration::from_millis(3);
-const DELAY_FELT: Duration = Duration::from_millis(2);
+const DELAY_NOTICEABLE: Duration = Duration::from_millis(2);
 /// The least share of the limit that any backlog or queueing delay leaves.
-const EASING_MIN: f64 = 0.1;
-/// How much of its way to the rate just seen the estimate of capacity goes in one step.
+const RATE_FACTOR_MIN: f64 = 0.1;
+/// The weight of the latest rate in the moving average that estimates the capacity.
 const SMOOTHING: f64 = 0.1;
 const SMOOTHING_WHILE_OPEN: f64 = 0.3;
-/// A step of the estimate while there is room.
-const RAISE: f64 = 1.1;
+/// The factor by which the estimate of capacity grows in each step while there is room.
+const INCREASE_FACTOR: f64 = 1.1;
 /// The factor by which the limit on batch work falls in each step while the cluster has no room.
-const YIELD: f64 = 0.75;
+const BATCH_DECREASE_FACTOR: f64 = 0.75;
 const BATCH_RATE_FIRST: f64 = 1000.0;
 /// How much of the rate may be saved up for a burst.
 const BURST: Duration = Duration::from_millis(20);
@@ -58,8 +58,8 @@ pub struct RateLimiter<T> {
     steps: f64,
     /// The token bucket. It may go below zero, so that a large request need not wait for more than
     /// its turn.
-    credit: f64,
-    credited: Instant,
+    tokens: f64,
+    refilled: Instant,
     waiting: VecDeque<(u32, T)>,
     waiting_transactions: u32,
     period: Period,
@@ -95,8 +95,8 @@ impl<T> RateLimiter<T> {
             capacity: limit.unwrap_or(0.0),
             capacity_when_open: 0.0,
             steps: 0.0,
-            credit: 0.0,
-            credited: now,
+            tokens: 0.0,
+            refilled: now,
             waiting: VecDeque::new(),
             waiting_transactions: 0,
             period: Period::new(now, Duration::ZERO),
@@ -108,7 +108,7 @@ impl<T> RateLimiter<T> {
     }
 
     /// Whether the limiter holds some requests back, and yet admits clearly more than [`RATE_MIN`].
-    pub fn is_taking_slack(&self) -> bool {
+    pub fn uses_headroom(&self) -> bool {
         !self.waiting.is_empty() && self.limit.is_some_and(|limit| limit > 4.0 * RATE_MIN)
     }
 
@@ -139,22 +139,22 @@ impl<T> RateLimiter<T> {
         }
         let share = match self.priority {
             Priority::Batch => {
-                easing(queueing_delay, BATCH_DELAY_WANTED, BATCH_DELAY_DRAIN_TIME).min(1.0)
+                rate_factor(queueing_delay, BATCH_DELAY_WANTED, BATCH_DELAY_DRAIN_TIME).min(1.0)
             }
-            _ => easing(queueing_delay, DELAY_WANTED, DELAY_DRAIN_TIME),
+            _ => rate_factor(queueing_delay, DELAY_WANTED, DELAY_DRAIN_TIME),
         };
-        let elapsed = now - std::mem::replace(&mut self.credited, now);
-        self.credit = self.limit.map_or(0.0, |limit| {
+        let elapsed = now - std::mem::replace(&mut self.refilled, now);
+        self.tokens = self.limit.map_or(0.0, |limit| {
             let limit = (limit * share).max(RATE_MIN);
-            (self.credit + limit * elapsed.as_secs_f64()).min(limit * BURST.as_secs_f64())
+            (self.tokens + limit * elapsed.as_secs_f64()).min(limit * BURST.as_secs_f64())
         });
-        if self.credit < 0.0 {
+        if self.tokens < 0.0 {
             self.period.any_waited |= !self.waiting.is_empty();
             return None;
         }
         let (transactions, request) = self.waiting.pop_front()?;
         self.waiting_transactions -= transactions;
-        self.credit -= f64::from(transactions);
+        self.tokens -= f64::from(transactions);
         self.period.started += f64::from(transactions);
         Some((transactions, request))
     }
@@ -172,9 +172,9 @@ impl<T> RateLimiter<T> {
             period = Period::new(period.began, queueing_delay);
         }
         let rate = period.started / (now - period.began).as_secs_f64();
-        let is_felt = admission.is_crowded || queueing_delay > DELAY_FELT;
+        let must_yield = admission.is_crowded || queueing_delay > DELAY_NOTICEABLE;
         let limit = match self.priority {
-            Priority::Batch => Some(self.steer_batch(rate, period.any_waited, is_felt)),
+            Priority::Batch => Some(self.steer_batch(rate, period.any_waited, must_yield)),
             _ => self.steer_normal(rate, &period, admission.backlog),
         };
         self.capacity = self.capacity.max(RATE_MIN);
@@ -194,7 +194,7 @@ impl<T> RateLimiter<T> {
             self.capacity_when_open = self.capacity;
             return None;
         } else if backlog < BACKLOG_WANTED / 3 && period.delay_max < DELAY_WANTED {
-            self.capacity *= RAISE;
+            self.capacity *= INCREASE_FACTOR;
             if self.capacity < self.capacity_when_open / 2.0 {
                 self.capacity_when_open /= 2.0;
                 self.capacity = self.capacity_when_open;
@@ -203,14 +203,14 @@ impl<T> RateLimiter<T> {
             probe("proxy: slowed transactions for a backlog");
             self.capacity += (rate - self.capacity) * SMOOTHING.max(first_steps);
         }
-        Some(self.capacity * easing(backlog, BACKLOG_WANTED, DRAIN_TIME))
+        Some(self.capacity * rate_factor(backlog, BACKLOG_WANTED, DRAIN_TIME))
     }
 
-    /// Batch work gives way before any backlog forms, so that normal work does not feel it.
-    fn steer_batch(&mut self, rate: f64, any_waited: bool, is_felt: bool) -> f64 {
-        let raised = self.capacity * RAISE + RATE_MIN;
-        self.capacity = match (is_felt, any_waited) {
-            (true, _) => self.capacity * YIELD,
+    /// Batch work gives way before any backlog forms, so that normal work is not delayed.
+    fn steer_batch(&mut self, rate: f64, any_waited: bool, must_yield: bool) -> f64 {
+        let raised = self.capacity * INCREASE_FACTOR + RATE_MIN;
+        self.capacity = match (must_yield, any_waited) {
+            (true, _) => self.capacity * BATCH_DECREASE_FACTOR,
             (false, true) => raised,
             (false, false) => raised.min((2.0 * rate).max(BATCH_RATE_FIRST)),
         };
@@ -219,8 +219,8 @@ impl<T> RateLimiter<T> {
 }
 
 /// The share of the capacity at which a backlog comes to what is `wanted` in about `time`.
-fn easing(backlog: Duration, wanted: Duration, time: Duration) -> f64 {
-    EASING_MIN.max(1.0 - (backlog.as_secs_f64() - wanted.as_secs_f64()) / time.as_secs_f64())
+fn rate_factor(backlog: Duration, wanted: Duration, time: Duration) -> f64 {
+    RATE_FACTOR_MIN.max(1.0 - (backlog.as_secs_f64() - wanted.as_secs_f64()) / time.as_secs_f64())
 }
 
 #[cfg(test)]
@@ -229,7 +229,7 @@ mod tests {
 
     const CAPACITY: f64 = 20_000.0;
 
-    /// A server with a fixed capacity, whose news reaches the rate limiters 0.3 s late.
+    /// A server with a fixed capacity, whose backlog reaches the rate limiters 0.3 s late.
     struct Plant {
         rate_limiters: [RateLimiter<u32>; 2],
         now: Instant,

@@ -5,8 +5,8 @@
 //! waits for it, in the proxy, the logs and storage, so while others are about, large ones are
 //! spaced out, and the largest go as [`super::chunked_commit`].
 //!
-//! A [`HeavyHitter`] waits behind all others, and only its commits are refused for a backlog. News
-//! of one comes too late for bulky commits, so its bulky ones are paced like batch work.
+//! A [`HeavyHitter`] waits behind all others, and only its commits are refused for a backlog. A
+//! backlog is reported too late to stop bulky commits, so its bulky ones are paced like batch work.
 
 use std::{
     cell::{Cell, RefCell},
@@ -252,11 +252,11 @@ impl Proxy {
         let mut ages: Vec<_> = normal
             .filter_map(|t| Some(watermark.time_since(t.attempt?.1).saturating_sub(slowness)))
             .collect();
-        let is_natural = !self.host.directives.read(|directives| directives.admission.is_crowded)
-            && !self.admission_queues.rate_limiters.read(|[batch, _]| batch.is_taking_slack());
+        let is_unloaded = !self.host.directives.read(|directives| directives.admission.is_crowded)
+            && !self.admission_queues.rate_limiters.read(|[batch, _]| batch.uses_headroom());
         self.admission_queues.queueing_delay.borrow_mut().observe(
             &mut ages,
-            is_natural,
+            is_unloaded,
             self.host.runtime.now(),
         );
     }

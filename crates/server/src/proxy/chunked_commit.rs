@@ -1,8 +1,8 @@
 //! Sending a large transaction's mutations ahead of its commit.
 //!
 //! Everything ordered after a batch waits while it is synced and applied, which for ten megabytes
-//! is a tenth of a second. So such a transaction travels in chunks: one *chunk* of it is
-//! committed after another, with no effect yet, and only then does it go to the resolvers. If it
+//! is a tenth of a second. So such a transaction is cut into *chunks*, which are
+//! committed one after another, with no effect yet, and only then does it go to the resolvers. If it
 //! passes, its batch *delivers* the chunks. Otherwise they never mean anything.
 //!
 //! Recovery needs to know nothing of this, since a batch survives only with all before it. But a

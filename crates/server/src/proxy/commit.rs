@@ -1,4 +1,4 @@
-//! A payload's way: its mutations to a team of logs, its conflict ranges to the sequencer, and the
+//! Sending a payload: its mutations to a team of logs, its conflict ranges to the sequencer, and the
 //! answers back to the clients.
 //!
 //! Both go at once, and the proxy has no part in anything after that. So no other proxy's commit

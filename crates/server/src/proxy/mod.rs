@@ -1,4 +1,4 @@
-//! The proxy: the clients' door to one generation's pipeline.
+//! The proxy: the clients' entry point to one generation's pipeline.
 //!
 //! It hands out read versions ([`read_version`]), gathers commits into payloads ([`queue`]) for the
 //! logs and the sequencer ([`commit`]), and finds out what became of commits whose answer was lost

@@ -1,7 +1,7 @@
 //! Read versions.
 //!
 //! The sequencer's watermark covers every acknowledged commit, unless a later generation has taken
-//! over behind its back. A recovery first seals so many logs of every team that fewer than three
+//! over without its knowledge. A recovery first seals so many logs of every team that fewer than three
 //! are left, so three unsealed logs of one team rule that out. Both facts must date from after the
 //! client asked: a request never joins a round that is under way, and no watermark is ever cached.
 //! Rounds overlap instead.

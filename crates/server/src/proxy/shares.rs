@@ -1,4 +1,4 @@
-//! Dealing a payload's footprints out to the resolvers.
+//! Splitting a payload's conflict ranges into a *share* for each resolver.
 //!
 //! A resolver hears only of the transactions that touch its keys, so adding resolvers divides the
 //! work. The invariant: a read and a write that intersect meet at some resolver.

@@ -1,4 +1,4 @@
-//! A round's way, once its batches have their numbers: resolvers, logs, watermark.
+//! Taking a round's batches, once they have numbers, through the resolvers and logs to the watermark.
 //!
 //! A transaction that a resolver refuses is left out by the logs before they write, so no recovery
 //! can revive it. Nothing here is retried. If a batch cannot be completed, the watermark stops

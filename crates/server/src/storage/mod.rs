@@ -8,8 +8,8 @@
 //! ```
 //!
 //! [`store`] keeps the rule that makes reads right, and is the place to start. The jobs around it
-//! make up a [`Server`]. This module gives each server its life: whatever goes wrong, the cure is
-//! to start another, from what the engine holds or, if that is of no use, from nothing. Even then
+//! make up a [`Server`]. This module supervises it: after any failure, it
+//! starts another, from what the engine holds or, if that is of no use, from nothing. Even then
 //! the old store is kept, for as long as it may be the last copy of anything: see [`quarantine`].
 
 mod applier;

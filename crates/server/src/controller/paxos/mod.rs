@@ -57,7 +57,8 @@ impl Proposer<'_> {
         Ok(cluster_state)
     }
 
-    /// Returns the latest proposal that the confirmed voters held.
+    /// Gets a majority's votes and then their confirmations ([`votes`] says why). Returns the latest
+    /// proposal that the confirmed voters held.
     async fn ask_twice(
         &self,
         known: &Arc<ClusterState>,

@@ -1,6 +1,6 @@
 //! Bringing the pages up to date with a write, a little at a time.
 //!
-//! A page knows which keys exist, so on the way the write is *pruned*. Most index entries are born
+//! A page knows which keys exist, so on the way the write is *pruned*. Most index entries are set
 //! and deleted within one segment, and the engine need never hear of those. A small range clear
 //! becomes a few deletes, which cost the engine far less.
 

@@ -87,9 +87,9 @@ impl Shared {
         Ok(cached)
     }
 
-    /// The read began at `since`.
+    /// Caches what a scan has found, which began at `since`.
     pub(super) fn keep(&self, since: Moment, found: Found) {
-        // A pass over much data must not push out all else, and a busy range soon gets the rest.
+        // Only the start of a long scan is kept, or it would evict all else. Repeats add the rest.
         if found.rows.len() <= FILL.rows && found.rows.data().len() <= FILL.bytes {
             return self.add(since, &found);
         }
@@ -108,7 +108,8 @@ impl Shared {
         !self.is_outgrown.get() && self.pages.borrow().has_room()
     }
 
-    /// A busy server is writing for a third of its time, so that alone must not spoil a read.
+    /// Whether a read of `range` that began at `since` is still true. A busy server is writing for a
+    /// third of its time, so a write counts only if it touches the range.
     fn is_unchanged(&self, since: Moment, range: Range<&[u8]>) -> bool {
         let writing = || self.writing.borrow().as_ref()?.upgrade();
         let is_unchanged = since == self.moment()

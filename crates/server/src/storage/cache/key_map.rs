@@ -2,7 +2,7 @@
 //!
 //! A `BTreeMap` compares whole keys one after another, each in a cache line of its own, which was a
 //! fifth of a scan's cost and more of a get's. This is a B-tree whose nodes are searched by their
-//! [`heads`]. A branch knows each child by exactly its first key, so no search turns back. Nodes are
+//! [`heads`]. A branch knows each child by exactly its first key, so no search backtracks. Nodes are
 //! not merged: one goes when it is empty.
 
 use crate::storage::heads::{self, Heads};

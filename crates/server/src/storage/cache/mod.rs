@@ -58,7 +58,8 @@ struct Shared {
     seen: RefCell<Rows>,
 }
 
-/// How far changes have come.
+/// The engine's state at some time: how many changes had begun, and whether the last had succeeded.
+/// A read notes it at its start, to tell later whether a change has overlapped it.
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Moment {
     begun: u64,
@@ -80,7 +81,8 @@ impl Cache {
         }))
     }
 
-    /// Says how much the engine holds. Too much is not worth filling in wholesale.
+    /// Tells the cache how much the engine holds. If that is far beyond the budget, a miss no longer
+    /// brings in its neighbours.
     pub fn expect_bytes(&self, bytes: u64) {
         self.0.is_outgrown.set(self.is_outgrown_by(bytes));
     }
@@ -105,7 +107,7 @@ impl Cache {
         .boxed_local()
     }
 
-    /// Never ends.
+    /// Reads the neighbours of missed keys into the cache. Never ends.
     pub async fn keep_filling(self) {
         loop {
             let key = self.0.missed.wait_for(Option::clone).await;

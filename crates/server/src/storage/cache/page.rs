@@ -17,7 +17,7 @@ use crate::storage::key::{Key, successor};
 
 pub const ENTRIES_MAX: usize = if cfg!(test) { 8 } else { 64 };
 pub const KEY_BYTES_MAX: usize = u16::MAX as usize;
-/// An insertion moves half of this.
+/// Bounds the cost of an insertion, which moves half of a page's bytes on average.
 const PACKED_BYTES_MAX: usize = if cfg!(test) { 32 } else { 12 << 10 };
 /// A longer value has memory of its own, so that it is not moved when its neighbours change.
 const PACKED_VALUE_BYTES_MAX: usize = if cfg!(test) { 4 } else { 256 };
@@ -25,8 +25,8 @@ const PACKED_VALUE_BYTES_MAX: usize = if cfg!(test) { 4 } else { 256 };
 const PAGE_OVERHEAD_BYTES: usize = 160;
 const VALUE_OVERHEAD_BYTES: usize = 32;
 
-/// A hit saves as much for a small answer as for a large one. So an answer survives as many rounds
-/// of eviction as it fits into this many bytes, and one more if it has been asked for again.
+/// A hit saves one disk read, whatever its size, so small entries are kept longer. What a read found
+/// survives this number divided by its bytes in rounds of eviction, and one more if it is read again.
 const LIFE_BYTES: usize = if cfg!(test) { 8 } else { 1024 };
 const LIVES_MAX: usize = 15;
 
@@ -34,7 +34,7 @@ pub struct Page {
     entries: Vec<Entry>,
     /// Each entry's key and then its value, in key order.
     packed: Vec<u8>,
-    /// An empty one is a free place.
+    /// The values that are too long to pack. An empty one is a free slot.
     large: Vec<Box<[u8]>>,
     large_bytes: usize,
     /// The length of the prefix that all keys of its range share.
@@ -170,7 +170,7 @@ impl Page {
     /// The entries of `range` that are known from its near end, which must be in this page. If the
     /// range goes on into keys of this page that are not known, also the bound where they begin.
     pub fn known(&self, range: Range<&[u8]>, direction: Direction) -> (Range<usize>, Option<Key>) {
-        // The entries that speak for the range. The first may lie before it.
+        // The entries that describe the range. The first may lie before it.
         let (first, is_exact) =
             if range.start <= self.begin() { (0, true) } else { self.locate(range.start) };
         let end = if range.end >= self.end() { self.len() } else { self.rank(range.end) };
@@ -190,7 +190,7 @@ impl Page {
                 Some(at) => (at + 1..end, Some(self.key(at + 1).into())),
             },
         };
-        self.revive(used.clone());
+        self.renew_lives(used.clone());
         (used.start.max(first + usize::from(!is_exact)).min(used.end)..used.end, hole)
     }
 
@@ -226,7 +226,7 @@ impl Page {
         rows.push_packed(packed, lengths, limit)
     }
 
-    fn revive(&self, indexes: Range<usize>) {
+    fn renew_lives(&self, indexes: Range<usize>) {
         let lives = 1 + lives_for(self.start(indexes.end) - self.start(indexes.start));
         for entry in &self.entries[indexes] {
             let lives = if matches!(entry.state, State::Large(_)) { 1 } else { lives };
@@ -237,7 +237,7 @@ impl Page {
     /// The last entry at or before `key`, and whether it is at it.
     fn locate(&self, key: &[u8]) -> (usize, bool) {
         let wanted = heads::head(key, self.shared);
-        // Counting has no branch to wait for, so all the lines are fetched at once.
+        // Counting has no branch to wait for, so all the cache lines are fetched at once.
         let low = self.entries.iter().filter(|entry| entry.head < wanted).count();
         let ties = self.entries[low..].iter().take_while(|entry| entry.head == wanted).count();
         match heads::settle_ties(low..low + ties, self.shared, |index| self.key(index), key) {
@@ -252,7 +252,7 @@ impl Page {
         index + usize::from(!is_exact)
     }
 
-    /// The entry that speaks for `key`, and what it says.
+    /// The entry at or before `key`, and the state of `key` that follows from it.
     fn state_of(&self, key: &[u8]) -> (usize, State) {
         let (index, is_exact) = self.locate(key);
         let state = self.entries[index].state;
@@ -284,7 +284,7 @@ impl Page {
 
 /// Changing. After a few changes, the owner calls [`Page::tidy`].
 impl Page {
-    /// Follows a write of the engine, if `key` is known. Says whether it was known to be absent.
+    /// Applies a write of the engine, if `key` is known. Says whether it was known to be absent.
     pub fn write(&mut self, key: &[u8], value: Option<&[u8]>) -> bool {
         let (index, is_exact) = self.locate(key);
         let Entry { state, ref lives, .. } = self.entries[index];
@@ -302,7 +302,7 @@ impl Page {
         matches!(state, State::Absent(_))
     }
 
-    /// Follows a clear of the engine, for a `range` that begins in this page.
+    /// Applies a clear of the engine, for a `range` that begins in this page.
     pub fn clear(&mut self, range: Range<&[u8]>) {
         let end = if range.end >= self.end() { self.len() } else { self.rank(range.end) };
         for index in self.rank(range.start)..end {
@@ -509,7 +509,7 @@ fn grow<T>(vector: &mut Vec<T>, more: usize) {
     }
 }
 
-/// Copies, since an allocator may shrink a block in name only.
+/// Copies, since `shrink_to_fit` may leave the allocator's block as large as it was.
 fn shrink<T: Clone>(vector: &mut Vec<T>) {
     if vector.len() < vector.capacity() / 3 * 2 {
         *vector = vector.clone();

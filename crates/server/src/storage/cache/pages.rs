@@ -1,7 +1,8 @@
 //! All that the cache knows, as a plain data structure: pages that cover every key, with no overlap.
 //!
-//! Eviction is by entry and not by page, since a page has busy and idle rows side by side. A *hand*
-//! goes round the pages, and takes a life from each entry that it passes.
+//! Eviction is by entry and not by page, since a page has busy and idle rows side by side. It is
+//! CLOCK with counters: each entry has some *lives*, which a read renews. The *hand* goes round the
+//! pages, takes a life from each entry that it passes, and evicts those that have none.
 
 use std::iter::Peekable;
 use std::ops::{ControlFlow, Range};
@@ -13,7 +14,7 @@ use super::key_map::KeyMap;
 use super::page::{self, Known, Page};
 use crate::storage::key::Key;
 
-/// Eviction ages at most this many pages in vain, and then empties one, so it never takes long.
+/// After this many pages in a row that free nothing, eviction empties one, so it never takes long.
 const SPARED_PAGES_MAX: usize = 32;
 /// For the same reason, what a scan has found is kept only as far as this many pages reach.
 const LEARNED_PAGES_MAX: usize = if cfg!(test) { 3 } else { 32 };
@@ -118,8 +119,8 @@ impl Pages {
         self.evict();
     }
 
-    /// Follows the first of the engine's `changes` that share a page. After each, it tells `on_each`
-    /// whether the key was known to be absent.
+    /// Applies the engine's `changes`, as far as they fall in the first one's page. After each, it
+    /// tells `on_each` whether the key was known to be absent.
     pub fn write_first_page<'a>(
         &mut self,
         changes: &mut Peekable<impl Iterator<Item = Change<'a>>>,
@@ -135,7 +136,7 @@ impl Pages {
         });
     }
 
-    /// Follows a clear of the engine as far as one page goes, and returns where that ends.
+    /// Applies a clear of the engine to its first page, and returns where that page ends.
     pub fn clear_first_page(&mut self, range: Range<&[u8]>) -> Key {
         self.edit(range.start, |page| {
             page.clear(range.clone());

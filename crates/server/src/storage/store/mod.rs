@@ -5,7 +5,7 @@
 //! (V0, V].** `held` gives each range's V0, and every entry up to `applied` has been applied to it.
 //!
 //! The engine is always a store of the same kind, a few seconds older: each write carries a
-//! [`Manifest`] of the position and ranges that it reaches. A restart is just a lag.
+//! [`Manifest`] of the position and ranges that it reaches. So a restarted server is only a few seconds behind.
 
 mod apply;
 mod bases;

@@ -1,7 +1,7 @@
 //! A segment's keys: a B+ tree from keys to numbers, from which nothing is ever removed.
 //!
-//! Every read and write searches two or three of these, which made the standard map the dearest
-//! thing in the cluster. Here a node is searched by its [`heads`], and holds its keys in one piece.
+//! Every read and write searches two or three of these, which made the standard map the largest
+//! cost in the cluster. Here a node is searched by its [`heads`], and holds its keys in one piece.
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};

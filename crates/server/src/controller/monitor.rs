@@ -1,6 +1,5 @@
-//! What the controller does besides changing the cluster state, and so also in the middle of a recovery:
-//! it assesses the nodes, keeps the view's hints and the admission current, and notices when it should
-//! resign.
+//! The controller's second task, which goes on during a recovery. It assesses the nodes, works out the
+//! backlog for the proxies, updates the view's hints, and notices when the controller should resign.
 
 use std::collections::BTreeSet;
 
@@ -14,7 +13,7 @@ use crate::pacing::backlog;
 
 impl Controller {
     /// Ends with the reason to resign.
-    pub(super) async fn keep_watch(&self) -> String {
+    pub(super) async fn monitor(&self) -> String {
         let (mut seen, mut outdone_since) = (0, None);
         loop {
             self.await_news(&mut seen).await;
@@ -63,7 +62,7 @@ impl Controller {
         BTreeSet::from_iter(heard.chain(inherited)).into_iter().cloned().collect()
     }
 
-    /// The present one if it will do, or else a node without another role if there is one.
+    /// The present distributor if it is fit, or else the best node, preferably one without a role.
     fn distributor(&self, roster: &Roster, view: &View) -> Option<Process> {
         let is_staying = |member: &&Member| !member.is_draining(&view.cluster_state.configuration);
         let candidates = || roster.up().filter(is_staying);
@@ -86,7 +85,8 @@ impl Controller {
     }
 }
 
-/// Every client is told of a change, so that takes two thirds of the servers.
+/// Whether the data far exceeds storage's caches. Every client is told of a change, so the answer
+/// changes only when over two thirds of the servers disagree with it.
 fn is_beyond_memory(roster: &Roster, view: &View) -> bool {
     let reports = roster.up().filter_map(|member| member.report.storage.as_ref());
     let holders = reports.filter(|storage| storage.holds_shards);
