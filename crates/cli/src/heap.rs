@@ -7,7 +7,7 @@
 //! longer. The event loop must do neither. So a working node keeps what it frees, unless it is near
 //! its budget, and another thread touches the memory that the allocator will hand out next.
 //!
-//! A small budget has room for none of that, and whatever is freed goes back at once.
+//! The smallest budgets have room for none of that, and whatever is freed goes back at once.
 
 use std::time::Duration;
 
@@ -19,7 +19,7 @@ use ledgerline_runtime::real::resident_bytes;
 
 /// The program, its threads and what is in flight take most of this under load.
 pub const BUDGET_BYTES_MIN: u64 = 128 << 20;
-const SMALL_BUDGET_BYTES_MAX: u64 = 256 << 20;
+const SMALL_BUDGET_BYTES_MAX: u64 = 192 << 20;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// A node works if it takes more than this share of a core.
@@ -38,12 +38,16 @@ const PURGE_DELAY: Duration = Duration::from_hours(24);
 const CHUNK_BYTES: usize = 31 << 20;
 const TOUCH_EVERY_BYTES: usize = 1 << 20;
 const TOUCHES_IN_A_LOOK: u32 = 2;
-/// Above this share of the budget, nothing is touched ahead.
-const ROOMY: f64 = 0.6;
-/// Above this share, even a working node gives back what it has freed.
-const TIGHT: f64 = 0.8;
-/// Above this, it takes no more huge pages, and breaks up those that are partly free.
-const PRESSED: f64 = 0.95;
+/// Memory is touched ahead only while the budget has room for this many more chunks. What a node
+/// leaves unused, the kernel caches its files in.
+const ROOMY_CHUNKS: u64 = 12;
+/// A working node gives back what it has freed only to keep a tenth of its budget unused.
+const HEADROOM_DIVISOR: u64 = 10;
+/// With less than twice that left, it takes no more huge pages. With less than three times, it
+/// checks this often.
+const CHECK_EVERY: Duration = Duration::from_millis(25);
+/// Large free ranges go back first: they cost the fewest calls, and break up no huge page.
+const FREE_RANGE_KIB: [u16; 3] = [2048, 512, 64];
 
 /// A task for a node's event loop. It never ends.
 pub async fn follow_load(runtime: Runtime, budget_bytes: u64) {
@@ -56,14 +60,17 @@ pub async fn follow_load(runtime: Runtime, budget_bytes: u64) {
 async fn keep_nothing(runtime: Runtime) {
     mimalloc::option_set(mi_option_purge_delay, 0);
     loop {
-        give_back(true);
+        give_back(FREE_RANGE_KIB[2]);
         runtime.tick(LOOK_EVERY * RESTING_LOOKS).await;
     }
 }
 
 async fn keep_ready(runtime: Runtime, budget_bytes: u64) {
     keep_freed_memory();
-    let (mut looks_until_rest, mut is_roomy, mut is_idle) = (RESTING_LOOKS, false, true);
+    let headroom = budget_bytes / HEADROOM_DIVISOR;
+    let room = move || budget_bytes.saturating_sub(resident_bytes().unwrap_or(budget_bytes));
+    let (mut looks_until_rest, mut is_idle) = (RESTING_LOOKS, true);
+    let (mut is_roomy, mut is_tight) = (false, false);
     loop {
         let (began, cpu) = (runtime.now(), runtime.usage().cpu);
         if is_roomy {
@@ -71,36 +78,38 @@ async fn keep_ready(runtime: Runtime, budget_bytes: u64) {
                 let pause = runtime.sleep(LOOK_EVERY / TOUCHES_IN_A_LOOK);
                 _ = tokio::join!(spawn_blocking(touch_ahead), pause);
             }
+        } else if is_tight {
+            while runtime.now() - began < LOOK_EVERY {
+                runtime.sleep(CHECK_EVERY).await;
+                if room() < headroom {
+                    let sizes = FREE_RANGE_KIB.into_iter().take_while(move |_| room() < headroom);
+                    _ = spawn_blocking(|| sizes.for_each(give_back)).await;
+                }
+            }
         } else {
             runtime.tick(if is_idle { 2 * LOOK_EVERY } else { LOOK_EVERY }).await;
         }
         let span = (runtime.now() - began).max(LOOK_EVERY);
         let load = runtime.usage().cpu.saturating_sub(cpu).div_duration_f64(span);
-        (is_roomy, is_idle) = (false, load < IDLE);
+        (is_roomy, is_tight, is_idle) = (false, load >= IDLE && room() < 3 * headroom, load < IDLE);
         if load > WORKING {
-            let resident = resident_bytes().unwrap_or(budget_bytes) as f64;
-            let is_pressed = resident > PRESSED * budget_bytes as f64;
-            use_huge_pages(!is_pressed);
+            use_huge_pages(room() > 2 * headroom);
             looks_until_rest = READY_LOOKS_MAX.min(looks_until_rest + READY_FOR_EACH_LOOK);
-            is_roomy = resident + 2.0 * (CHUNK_BYTES as f64) < ROOMY * budget_bytes as f64;
-            if resident > TIGHT * budget_bytes as f64 {
-                _ = spawn_blocking(move || give_back(is_pressed)).await;
-            }
+            is_roomy = !is_tight && room() > ROOMY_CHUNKS * CHUNK_BYTES as u64;
             continue;
         }
         looks_until_rest = looks_until_rest.saturating_sub(1 + u32::from(is_idle));
         if looks_until_rest == 0 {
             looks_until_rest = RESTING_LOOKS;
             use_huge_pages(false);
-            give_back(is_idle);
+            give_back(FREE_RANGE_KIB[if is_idle { 2 } else { 0 }]);
         }
     }
 }
 
-/// Gives the kernel all free huge pages and, if it is to be thorough, the free parts of others.
-fn give_back(is_thorough: bool) {
-    let least_kib = if is_thorough { 64 } else { 2048 };
-    mimalloc::option_set(mi_option_arena_purge_min_size, least_kib);
+/// Gives the kernel all free ranges of at least this size.
+fn give_back(least_kib: u16) {
+    mimalloc::option_set(mi_option_arena_purge_min_size, least_kib.into());
     mimalloc::collect(true);
 }
 
