@@ -41,9 +41,9 @@ impl Share {
 
     const fn percent(self) -> u64 {
         match self {
-            Self::Cache => 28,
+            Self::Cache => 24,
             Self::Window => 22,
-            Self::Engine => 18,
+            Self::Engine => 22,
             Self::ColdReads => 2,
             Self::Watches => 2,
             Self::LogCache => 6,

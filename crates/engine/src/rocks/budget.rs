@@ -8,8 +8,8 @@ const READER_THREADS_MAX: usize = 8;
 const READER_THREADS_MIN: usize = 2;
 const BYTES_FOR_EACH_READER: usize = 3 * MIB;
 
-/// The engine's memory, in bytes. A third is for the block cache, a third for a memtable, and the
-/// rest for the batch that is being written, a step of the collector, and the readers' buffers.
+/// The engine's memory, in bytes. A third is for the block cache, two fifths for a memtable, and
+/// the rest for the batch that is being written, a step of the collector, and the readers' buffers.
 #[derive(Clone, Copy)]
 pub(super) struct Budget(pub usize);
 
@@ -21,7 +21,7 @@ impl Budget {
     /// The size of a memtable. The owner makes its writes durable every few seconds, so a second
     /// one is rare and brief.
     pub fn memtable_bytes(self) -> usize {
-        (self.0 / 3).clamp(MIB, 256 * MIB)
+        (self.0 / 5 * 2).clamp(MIB, 256 * MIB)
     }
 
     /// The most that the collector moves while it keeps writes waiting.

@@ -97,7 +97,7 @@ impl Server {
             let (engine, write) =
                 (self.engine.clone(), self.engine.write(unwritten.segment.clone(), Vec::new()));
             let version = self.store.applied().version;
-            let must_sync = version.since(self.synced) >= WINDOW_VERSIONS / 2;
+            let must_sync = version.since(self.synced) >= WINDOW_VERSIONS;
             self.synced = if must_sync { version } else { self.synced };
             let write = async move {
                 write.await?;

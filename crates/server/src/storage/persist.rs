@@ -98,14 +98,14 @@ impl Persister {
     }
 
     /// A busy server cuts its segments short. If it made each durable, the engine would have many
-    /// small files to merge. The logs keep far more than the few seconds that this holds back. A drop is
-    /// never left unsynced, or the old copy could be taken for a new one of the same range.
+    /// small files to merge. So it syncs once a window, as any other server does. A drop is never left
+    /// unsynced, or the old copy could be taken for a new one of the same range.
     fn can_share_next_sync(&self, Unwritten { segment, source, .. }: &Unwritten) -> bool {
         let Source::Stream { position, dropped, .. } = source else { return false };
         let unsynced_versions = position.version.since(self.durable.borrow().position.version);
         dropped.is_empty()
             && segment.bytes() >= self.shared.store.borrow().segment_bytes_max()
-            && unsynced_versions < self.shared.host.settings.window_versions / 2
+            && unsynced_versions < self.shared.host.settings.window_versions
     }
 
     async fn write(

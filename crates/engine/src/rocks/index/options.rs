@@ -21,11 +21,11 @@ const INDEX_PARTITION_BYTES: usize = 12 << 10;
 /// Only one key in so many of a table's index is stored whole.
 const INDEX_RESTART_KEYS: i32 = 8;
 /// How much larger each level is than the last. Against the usual ten, rows are rewritten less
-/// often, for a tenth more disk.
-const LEVEL_GROWTH: f64 = 6.0;
+/// often, for an eighth more disk.
+const LEVEL_GROWTH: f64 = 5.0;
 /// How many flushed files start a compaction. Against the usual four, the first level is rewritten
 /// less often, and a cold scan has more files to look in.
-const FLUSHES_IN_A_MERGE: i32 = 6;
+const FLUSHES_IN_A_MERGE: i32 = 8;
 /// The share of a memtable that goes to a filter, which spares most reads a search of it.
 const MEMTABLE_FILTER_SHARE: f64 = 0.02;
 
