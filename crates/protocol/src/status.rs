@@ -216,6 +216,8 @@ pub struct Distribution {
     /// The shards that are being moved, or waiting to be.
     pub shards_moving: u64,
     pub moved_bytes_per_second: u64,
+    /// How far moves are behind a load that is filling the cluster. Transactions are slowed for it.
+    pub spreading_backlog: Duration,
     /// The fewest live copies that any shard has.
     pub copies_min: u32,
     /// Every batch up to here is durable on all of its owners, so losing logs cannot lose it.

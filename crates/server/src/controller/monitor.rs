@@ -27,14 +27,13 @@ impl Controller {
             }
             let hinted = self.roster.read(|roster| {
                 let (distribution, settings) = (self.distribution.borrow(), &self.host.settings);
-                let teams = distribution.as_ref().map(|distribution| &distribution.teams[..]);
                 let nodes = roster.up().map(|Member { info, report, heard, .. }| {
                     (&info.process.address, backlog::Node { info, report, age: now - *heard })
                 });
                 self.throttle.replace(backlog::assess(
                     &nodes.collect(),
                     cluster_state,
-                    teams,
+                    distribution.as_ref(),
                     roster.highest_watermark().version,
                     settings,
                 ));

@@ -11,7 +11,7 @@ use ledgerline_protocol::{
     Address, ClusterState, Machine, NodeId, Version,
     limits::COPIES,
     messages::control::{Admission, Space},
-    status::{NodeInfo, NodeReport, StorageReport},
+    status::{Distribution, NodeInfo, NodeReport, StorageReport},
 };
 
 use crate::Settings;
@@ -65,11 +65,11 @@ struct Bottleneck<'a> {
 /// A node that is up, and what holds back its storage.
 type Server<'a> = (NodeId, &'a Machine, Option<Bottleneck<'a>>);
 
-/// `teams` are unknown while a distributor takes over.
+/// `distribution` is unknown while a distributor takes over.
 pub fn assess(
     nodes: &Nodes,
     cluster_state: &ClusterState,
-    teams: Option<&[Vec<NodeId>]>,
+    distribution: Option<&Distribution>,
     watermark: Version,
     settings: &Settings,
 ) -> Throttle {
@@ -77,6 +77,7 @@ pub fn assess(
         let bottleneck = storage_bottleneck(node, settings, watermark);
         (node.info.id, &node.info.process.machine, bottleneck)
     });
+    let teams = distribution.map(|distribution| &distribution.teams[..]);
     let storage = limiting_storage(&Vec::from_iter(servers), teams);
 
     let generation = cluster_state.generation.iter();
@@ -86,8 +87,10 @@ pub fn assess(
     let pipeline = pipeline.filter_map(|process| saturation(nodes.get(&process.address)?));
 
     let beside_sequencer = lag_beside_sequencer(nodes, cluster_state, watermark);
-    let others =
-        [commit_queues(nodes, cluster_state), storage, beside_sequencer].into_iter().flatten();
+    let spreading = distribution.and_then(|it| spreading(nodes, it.spreading_backlog));
+    let others = [commit_queues(nodes, cluster_state), storage, beside_sequencer, spreading]
+        .into_iter()
+        .flatten();
     let Some(Bottleneck { space, backlog, cause, node }) =
         full_logs.chain(pipeline).chain(others).max()
     else {
@@ -150,6 +153,13 @@ fn commit_queues<'a>(nodes: &Nodes<'a>, cluster_state: &ClusterState) -> Option<
     let wait = middle.report.commit_wait;
     (wait > WAIT_NEGLIGIBLE)
         .then(|| bottleneck(middle, wait, "commits are queueing for the logs, at the proxy"))
+}
+
+/// A load that is filling the cluster waits for its first servers to give their shards away.
+fn spreading<'a>(nodes: &Nodes<'a>, backlog: Duration) -> Option<Bottleneck<'a>> {
+    let fullest = nodes.values().max_by_key(|node| node.report.storage.as_ref().map(|it| it.bytes));
+    let cause = "a load is arriving faster than it can be spread from storage";
+    fullest.filter(|_| !backlog.is_zero()).map(|node| bottleneck(node, backlog, cause))
 }
 
 fn lag_beside_sequencer<'a>(

@@ -7,6 +7,7 @@
 //! under way, but not to the shards.
 
 mod balance;
+mod filling;
 mod handoff;
 mod map;
 mod moves;
@@ -52,6 +53,7 @@ pub struct Planner {
     resizer: resize::Resizer,
     handoffs: handoff::Handoffs,
     balancer: balance::Balancer,
+    filling: filling::Filling,
     arrivals: summary::Arrivals,
     committed: Committed,
 }
@@ -78,6 +80,7 @@ impl Planner {
             resizer: resize::Resizer::default(),
             handoffs: handoff::Handoffs::default(),
             balancer: balance::Balancer::default(),
+            filling: filling::Filling::default(),
             arrivals: summary::Arrivals::default(),
             committed: Committed { trim, servers: BTreeSet::new() },
         }
@@ -146,6 +149,7 @@ impl Planner {
         self.finish_moves();
         let repairing = self.repair();
         if self.surveyor.has_seen_all() {
+            self.note_growth();
             self.split();
             if !repairing {
                 self.separate_users_from_map();

@@ -68,6 +68,7 @@ impl Planner {
             shards: self.map.len() as u64,
             shards_moving: (waiting + others.count()) as u64,
             moved_bytes_per_second: self.arrivals.bytes_per_second(self.now),
+            spreading_backlog: self.spreading_backlog(),
             copies_min: copies_min.unwrap_or(0).min(COPIES) as u32,
             durable: self.durable_on_owners(),
             trim: self.forgettable(),

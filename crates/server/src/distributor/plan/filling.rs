@@ -1,0 +1,48 @@
+//! Slows a load that is outrunning the moves which spread it.
+//!
+//! An empty cluster's first writes all go to one team. While that team has yet to give its shards
+//! away, every byte loaded makes them larger, and must be sent again. On a large cluster the moves
+//! then never catch up, and the load stays at one team's speed. Holding it back for a few seconds
+//! lets them finish while they are small.
+//!
+//! That is done only while most of all data is seconds old. So it ends by itself even if the moves
+//! do not, and never touches a cluster that is in service.
+
+use std::time::Duration;
+
+use ledgerline_runtime::Instant;
+
+use super::Planner;
+
+/// Data counts as new for about this long.
+const NEW_FOR: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct Filling {
+    /// All data, averaged over the last [`NEW_FOR`], as of some time.
+    old_bytes: Option<(f64, Instant)>,
+}
+
+impl Planner {
+    /// Call it only once every shard has been measured.
+    pub(super) fn note_growth(&mut self) {
+        let bytes = self.map.total().bytes as f64;
+        let (old, at) = self.filling.old_bytes.unwrap_or((bytes, self.now));
+        let aged = (self.now - at).div_duration_f64(NEW_FOR).min(1.0);
+        self.filling.old_bytes = Some((bytes.min(old + (bytes - old) * aged), self.now));
+    }
+
+    /// While the cluster is filling: how long the busiest source needs for the moves that would
+    /// leave it with more than one and a half fair shares.
+    pub(super) fn spreading_backlog(&self) -> Duration {
+        let total = self.map.total().bytes as f64;
+        if self.filling.old_bytes.is_none_or(|(old, _)| total < 2.0 * old) {
+            return Duration::ZERO;
+        }
+        let outbound = self.map.shares().values().map(|share| share.outbound.bytes).max();
+        // A growing end is handed off nearly empty, whatever it is taken to have.
+        let reserved: u64 = self.growing_ends().map(|entry| entry.load.bytes).sum();
+        let bytes = outbound.unwrap_or(0).saturating_sub(reserved + self.fair_share().bytes / 2);
+        Duration::from_secs_f64(bytes as f64 / self.settings.copy_bytes_per_second.max(1) as f64)
+    }
+}
