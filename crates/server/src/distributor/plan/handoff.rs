@@ -27,6 +27,8 @@ const REMEMBERED_FOR: Duration = Duration::from_secs(6);
 /// this part of a server's fair share, and at least this part of the largest shard.
 const STAY_SHARE_DIVISOR: u64 = 4;
 const STAY_SHARD_DIVISOR: u64 = 8;
+/// A writer that takes longer than this to fill the largest shard is followed by ordinary moves.
+const FILL_SECONDS_MAX: u64 = 250;
 
 #[derive(Default)]
 pub struct Handoffs {
@@ -40,6 +42,12 @@ impl Planner {
     pub(super) fn handoff(&self, entry: &Entry) -> Option<Handoff> {
         let is_recent = entry.shard.moving.is_some() || self.now - entry.cut_at < REMEMBERED_FOR;
         entry.handoff.filter(|_| is_recent)
+    }
+
+    /// A few transactions at random places, each in key order, can pass for a growing end. On a
+    /// large cluster, whose first shards are tiny, many would, and their slack would stop balancing.
+    pub(super) fn is_worth_a_handoff(&self, written_bytes_per_second: u64) -> bool {
+        written_bytes_per_second * FILL_SECONDS_MAX >= self.settings.shard_bytes_max
     }
 
     /// The bytes reserved for a shard to grow into. Zero unless it is a growing end that has lately

@@ -70,7 +70,8 @@ impl Planner {
     }
 
     pub fn on_cuts(&mut self, range: KeyRange, answer: Measurement) {
-        let Measurement { mut cuts, growing_end, .. } = answer;
+        let Measurement { mut cuts, growing_end, written_bytes_per_second, .. } = answer;
+        let growing_end = growing_end.filter(|_| self.is_worth_a_handoff(written_bytes_per_second));
         if let Some(end) = &growing_end {
             cuts.retain(|cut| !end.contains(cut));
             cuts.extend([end.begin.clone(), end.end.clone()]);

@@ -259,7 +259,13 @@ impl Model {
             let growing_end =
                 reach.map(|reach| KeyRange::new(reach, cut_request.range.end.clone()));
             let growing_end = growing_end.filter(|end| !end.is_empty());
-            let answer = Measurement { cuts, growing_end, ..Measurement::default() };
+            let written_bytes_per_second = if growing_end.is_some() { 100 << 20 } else { 0 };
+            let answer = Measurement {
+                cuts,
+                growing_end,
+                written_bytes_per_second,
+                ..Measurement::default()
+            };
             self.planner.on_cuts(cut_request.range, answer);
         }
     }
