@@ -3,6 +3,7 @@
 use std::ops::{ControlFlow, Range};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread::JoinHandle;
 
 use rust_rocksdb::event_listener::{CompactionJobInfo, EventListener, FlushJobInfo};
@@ -37,6 +38,8 @@ pub(super) struct Disk {
     pub values: ValueFiles,
     pub deleter: Deleter,
     pub budget: Budget,
+    /// The index is durable through the write with this sequence number.
+    pub flushed_sequence: Arc<AtomicU64>,
 }
 
 impl Store {
@@ -50,7 +53,8 @@ impl Store {
         let deleter = Deleter::start()?;
         let mut options = index::options(budget);
         options.add_event_listener(deleter.for_tables());
-        options.add_event_listener(AfterJob(tidy));
+        let flushed_sequence = Arc::<AtomicU64>::default();
+        options.add_event_listener(AfterJob { tidy, flushed_sequence: flushed_sequence.clone() });
         options.set_disable_auto_compactions(condition == Condition::Damaged);
         options.create_if_missing(condition == Condition::Sound);
         let (db, is_full) = match DB::open(&options, path).map_err(EngineError::from) {
@@ -65,7 +69,7 @@ impl Store {
         };
         let metadata = db.get(METADATA_KEY)?;
         let is_foreign = metadata.is_some() && db.get(LAYOUT_KEY)?.as_deref() != Some(LAYOUT);
-        let disk = Disk { db, values: ValueFiles::open(path)?, deleter, budget };
+        let disk = Disk { db, values: ValueFiles::open(path)?, deleter, budget, flushed_sequence };
         let writer = match condition {
             _ if is_foreign => Err(foreign()),
             // Recover on a full disk too: the leftovers of a failed write may be what has filled
@@ -210,14 +214,19 @@ fn foreign() -> EngineError {
     EngineError::Io("the store has the layout of another release".into())
 }
 
-struct AfterJob(fn());
+/// Runs on RocksDB's threads as they finish their jobs.
+struct AfterJob {
+    tidy: fn(),
+    flushed_sequence: Arc<AtomicU64>,
+}
 
 impl EventListener for AfterJob {
-    fn on_flush_completed(&self, _: &FlushJobInfo) {
-        self.0();
+    fn on_flush_completed(&self, job: &FlushJobInfo) {
+        self.flushed_sequence.fetch_max(job.largest_seqno(), Relaxed);
+        (self.tidy)();
     }
 
     fn on_compaction_completed(&self, _: &CompactionJobInfo) {
-        self.0();
+        (self.tidy)();
     }
 }

@@ -20,7 +20,7 @@ use crate::Result;
 
 /// Victims are chosen while the other files have more garbage than this share of the live data.
 /// More would mean less to move, but more laps within the same space.
-const GARBAGE_SHARE_MAX: f64 = 0.25;
+const GARBAGE_SHARE_MAX: f64 = 0.22;
 
 #[derive(Default)]
 pub(super) struct Sweep {

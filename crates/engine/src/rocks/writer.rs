@@ -8,7 +8,9 @@
 //!
 //! What a crash leaves beyond the index's knowledge is cut off at the next start.
 
+use std::collections::VecDeque;
 use std::ops::ControlFlow;
+use std::sync::atomic::Ordering::Relaxed;
 
 use rust_rocksdb::{ReadTier, properties};
 
@@ -36,8 +38,16 @@ pub(super) struct Writer {
     /// The value files that are growing, by [`Origin`].
     heads: [Option<Head>; 2],
     next_file: FileNumber,
-    /// Empty files and their lengths, until the index is durable without them.
-    emptied: Vec<(FileNumber, u64)>,
+    /// Oldest first.
+    emptied: VecDeque<Emptied>,
+}
+
+/// A file that must stay until the index is durable without any pointer to it.
+struct Emptied {
+    number: FileNumber,
+    bytes: u64,
+    /// Of the write that took its last pointers away.
+    sequence: u64,
 }
 
 /// Values that have outlived a file are likely to live on, so they are kept apart from new ones.
@@ -121,10 +131,15 @@ impl Writer {
 
     pub fn make_durable(&mut self, disk: &Disk) -> Result<()> {
         disk.db.flush()?;
-        for (number, _) in self.emptied.drain(..) {
-            disk.deleter.free_value_file(disk.values.remove(number)?);
-        }
+        self.remove_emptied(disk, u64::MAX)?;
         self.choose_caching(disk);
+        Ok(())
+    }
+
+    fn remove_emptied(&mut self, disk: &Disk, durable_sequence: u64) -> Result<()> {
+        while let Some(file) = self.emptied.pop_front_if(|it| it.sequence <= durable_sequence) {
+            disk.deleter.free_value_file(disk.values.remove(file.number)?);
+        }
         Ok(())
     }
 
@@ -163,12 +178,18 @@ impl Writer {
         self.sync(Origin::Moved, &mut changes)?;
         // A file with a narrow range of keys is emptied in a few steps, rather than in a lap.
         self.heads[Origin::Moved as usize].take_if(|_| next.is_none());
-        for number in self.sweep.advance(next, &self.usage, &mut changes) {
-            self.emptied.push((number, self.usage.remove_file(number, &mut changes)));
-        }
+        let empty = self.sweep.advance(next, &self.usage, &mut changes).into_iter();
+        let empty = Vec::from_iter(empty.map(|it| (it, self.usage.remove_file(it, &mut changes))));
         changes.apply(&disk.db)?;
+        let sequence = disk.db.latest_sequence_number();
+        self.emptied.extend(empty.into_iter().map(|(number, bytes)| Emptied {
+            number,
+            bytes,
+            sequence,
+        }));
+        self.remove_emptied(disk, disk.flushed_sequence.load(Relaxed))?;
 
-        let emptied_bytes: u64 = self.emptied.iter().map(|(_, bytes)| bytes).sum();
+        let emptied_bytes: u64 = self.emptied.iter().map(|file| file.bytes).sum();
         let waiting_max = (self.usage.file_bytes() as f64 * EMPTIED_SHARE_MAX) as u64;
         if emptied_bytes > waiting_max {
             self.make_durable(disk)?;
@@ -257,7 +278,7 @@ mod tests {
         let budget = Budget(4 << 20);
         let db = rust_rocksdb::DB::open(&index::options(budget), path).unwrap();
         let (values, deleter) = (ValueFiles::open(path).unwrap(), Deleter::start().unwrap());
-        let disk = Disk { db, values, deleter, budget };
+        let disk = Disk { db, values, deleter, budget, flushed_sequence: Default::default() };
         let writer = Writer::recover(&disk).unwrap();
         (disk, writer)
     }
