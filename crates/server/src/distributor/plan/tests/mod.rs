@@ -93,6 +93,21 @@ fn a_first_load_reaches_all_of_a_large_cluster_while_it_is_small() {
 }
 
 #[test]
+fn only_a_load_that_fills_the_cluster_is_slowed_for_moves() {
+    let is_ever_slowed = |model: &mut Model| {
+        let backlogs = (0..400).map(|_| (model.step(), model.summary().spreading_backlog).1);
+        !backlogs.max().unwrap().is_zero()
+    };
+    let mut model = Model::new(12);
+    model.run(3);
+    model.fill(1000 * MB);
+    assert!(is_ever_slowed(&mut model));
+    (0..48).for_each(|_| model.add_server());
+    assert!(!is_ever_slowed(&mut model));
+    assert_even(&model.totals(|cell| cell.bytes), 0.3);
+}
+
+#[test]
 fn a_load_in_key_order_is_handed_on_and_hardly_copied() {
     let mut model = Model::new(10);
     model.run(3);
