@@ -38,13 +38,11 @@ const PURGE_DELAY: Duration = Duration::from_hours(24);
 const CHUNK_BYTES: usize = 31 << 20;
 const TOUCH_EVERY_BYTES: usize = 1 << 20;
 const TOUCHES_IN_A_LOOK: u32 = 2;
-/// Memory is touched ahead only while the budget has room for this many more chunks. What a node
-/// leaves unused, the kernel caches its files in.
-const ROOMY_CHUNKS: u64 = 12;
-/// A working node gives back what it has freed only to keep a tenth of its budget unused.
+/// A working node gives back what it has freed only to keep a tenth of its budget unused. With less
+/// than twice that left, it takes no more huge pages.
 const HEADROOM_DIVISOR: u64 = 10;
-/// With less than twice that left, it takes no more huge pages. With less than three times, it
-/// checks this often.
+/// With less room than this in the budget, nothing is touched ahead, and the headroom is checked often.
+const ROOM_BYTES_MIN: u64 = 384 << 20;
 const CHECK_EVERY: Duration = Duration::from_millis(25);
 /// Large free ranges go back first: they cost the fewest calls, and break up no huge page.
 const FREE_RANGE_KIB: [u16; 3] = [2048, 512, 64];
@@ -66,18 +64,17 @@ async fn keep_nothing(runtime: Runtime) {
 }
 
 async fn keep_ready(runtime: Runtime, budget_bytes: u64) {
-    keep_freed_memory();
     let headroom = budget_bytes / HEADROOM_DIVISOR;
     let room = move || budget_bytes.saturating_sub(resident_bytes().unwrap_or(budget_bytes));
-    let (mut looks_until_rest, mut is_idle) = (RESTING_LOOKS, true);
-    let (mut is_roomy, mut is_tight) = (false, false);
+    let (mut looks_until_rest, mut load) = (RESTING_LOOKS, 0.0);
     loop {
         let (began, cpu) = (runtime.now(), runtime.usage().cpu);
-        if is_roomy {
-            for _ in 0..TOUCHES_IN_A_LOOK {
-                let pause = runtime.sleep(LOOK_EVERY / TOUCHES_IN_A_LOOK);
-                _ = tokio::join!(spawn_blocking(touch_ahead), pause);
-            }
+        let is_tight = room() < ROOM_BYTES_MIN.max(2 * headroom);
+        keep_freed_memory();
+        if is_tight && load < IDLE {
+            // A flood could begin and pass the budget before the next look.
+            mimalloc::option_set(mi_option_purge_delay, 0);
+            runtime.tick(2 * LOOK_EVERY).await;
         } else if is_tight {
             while runtime.now() - began < LOOK_EVERY {
                 runtime.sleep(CHECK_EVERY).await;
@@ -86,23 +83,26 @@ async fn keep_ready(runtime: Runtime, budget_bytes: u64) {
                     _ = spawn_blocking(|| sizes.for_each(give_back)).await;
                 }
             }
+        } else if load > WORKING {
+            for _ in 0..TOUCHES_IN_A_LOOK {
+                let pause = runtime.sleep(LOOK_EVERY / TOUCHES_IN_A_LOOK);
+                _ = tokio::join!(spawn_blocking(touch_ahead), pause);
+            }
         } else {
-            runtime.tick(if is_idle { 2 * LOOK_EVERY } else { LOOK_EVERY }).await;
+            runtime.tick(if load < IDLE { 2 * LOOK_EVERY } else { LOOK_EVERY }).await;
         }
         let span = (runtime.now() - began).max(LOOK_EVERY);
-        let load = runtime.usage().cpu.saturating_sub(cpu).div_duration_f64(span);
-        (is_roomy, is_tight, is_idle) = (false, load >= IDLE && room() < 3 * headroom, load < IDLE);
+        load = runtime.usage().cpu.saturating_sub(cpu).div_duration_f64(span);
         if load > WORKING {
             use_huge_pages(room() > 2 * headroom);
             looks_until_rest = READY_LOOKS_MAX.min(looks_until_rest + READY_FOR_EACH_LOOK);
-            is_roomy = !is_tight && room() > ROOMY_CHUNKS * CHUNK_BYTES as u64;
             continue;
         }
-        looks_until_rest = looks_until_rest.saturating_sub(1 + u32::from(is_idle));
+        looks_until_rest = looks_until_rest.saturating_sub(1 + u32::from(load < IDLE));
         if looks_until_rest == 0 {
             looks_until_rest = RESTING_LOOKS;
             use_huge_pages(false);
-            give_back(FREE_RANGE_KIB[if is_idle { 2 } else { 0 }]);
+            give_back(FREE_RANGE_KIB[if load < IDLE { 2 } else { 0 }]);
         }
     }
 }
