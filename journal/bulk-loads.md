@@ -2,7 +2,8 @@
 
 **As it stands:** a load is placed by ordinary moves, made while there is almost nothing to move. Writes at random are spread in
 the first second or two. Writes in key order have their *growing end* cut off and handed to the lightest team. There is no bulk path beside
-transactions, and no ingestion of table files. It works on a dozen machines. **On 120, the first team still ends up with ten times the mean.**
+transactions, and no ingestion of table files. A load that outruns those moves is slowed for them, during its first seconds.
+On 16 cores and one real disk it does 109 to 133 MB/s. On 120 servers it is even [in the simulator](#a-large-cluster-again).
 
 ## The problem
 
@@ -65,7 +66,36 @@ On 120, some 300 moves never ended while the load went on. The fullest server wa
 each shard leaves for three new owners, and one core and its tunnel must send it all. The planner's model, in which any move takes a second, stays under 1.5.
 **The next thing to try** is to slow the load while a server is far over its share and most of its data is seconds old, so that moves can overtake it.
 
+## A large cluster, again
+
+The simulator's cost model now reports its load: `ledgerline-sim --seed 1 --nodes 136 --clients 16 --rate 100 --data 1500`, which takes 19 GB of memory. Unevenness is
+from half of the load on, by statuses that are up to a second old. One seed.
+
+| | 10 Gbit/s, 1 ms: MB/s; unevenness | 1 Gbit/s, 2.7 ms |
+|---|---|---|
+| before | 303; 3.59, with 1.2 GB | about 160; 2.6 at the first gigabyte |
+| the load is slowed while a server has over half a fair share to give away | 303; 3.86, with 1.2 GB | 135; 2.73, with 1.2 GB |
+| **and a growing end must be written at 1 MB/s** | **263; 1.42** | **132; 1.22** |
+
+Slowing the load was our guess from the VMs, and alone it did nothing. The probes showed why: eleven handoffs, in a load that has no key order. The first shards of a large cluster have half a
+megabyte, which is a few transactions, and each of those is in key order. Every false growing end was taken to have 31 MB, four fair shares, and the slack that is allowed for handoffs then stopped all balancing.
+
+The simulator never showed the VMs' twelvefold, where the first team was also saturated and the cluster kept recovering. We kept the slowing for that case, by this argument: a team that holds a share *f* of the keys
+of *L* bytes, and sends *S* bytes a second, lowers *f* by *S*/*L* a second. So the moves end only if they end while *L* is small. We did not run the second change without the first.
+It acts only while all data is over twice its mean of the last ten seconds, so it ends by itself, and a cluster in service that gets new machines is not slowed (`distributor/plan/filling.rs`).
+
+On one idle VM, with ten storage and six pipeline nodes of 256 MiB on 16 cores and one disk, 1 ms apart: `ledgerline-bench load --data 4GB --memory 256MiB --pipeline-nodes 6`, one run each.
+
+| | MB/s | unevenness | bytes that storage wrote for each of its data | files over data |
+|---|---|---|---|---|
+| at random | 133 | 1.07 | 1.38 | 1.24 |
+| in key order | 110 | 1.33 | 1.59 | 1.41 |
+| Quillbox's folders, with `--threads 4` | 109 | 1.05 | 1.41 | 1.14 |
+
+The real-conditions benchmark loads 7 GB of those folders under its memory limit, and there we get **92 to 97 MB/s**. Twice the client threads made that difference at most, so the limit is in the servers or the disk, which is then written at about 800 MB/s.
+
 ## Not done
 
+- A load in key order stays with a team for at least 31 MB. So on 120 servers it cannot be within 1.5 times the mean until there are several gigabytes.
 - Loads in descending order have no handoffs, and are spread by copying.
 - One writer in key order is bound by one team's speed, however large the cluster.

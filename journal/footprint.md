@@ -1,7 +1,7 @@
 # What a node costs at rest, and a small budget
 
-**As it stands:** the engine's readers start on demand, an idle node gives memory back and wakes seldom, and a node at rest keeps its caches. With a budget of 256 MiB or less,
-freed memory goes back at once, and less than 128 MiB is refused (`cli/src/heap.rs`). The figures are from before the present pipeline, probes and storage layout.
+**As it stands:** the engine's readers start on demand, an idle node gives memory back and wakes seldom, and a node at rest keeps its caches. A working node [keeps what it frees](#keeping-freed-memory-at-256-mib) up to nine tenths of its budget.
+With 192 MiB or less, freed memory goes back at once, and less than 128 MiB is refused (`cli/src/heap.rs`). [docs/memory.md](../docs/memory.md) explains the budget. Most figures here are from before the present pipeline, probes and storage layout.
 
 An idle node should take at most 30 MB and 0.5% of a core. [A thousand](stalls.md#a-thousand-nodes) nearly did, but ten took 1.2% and 145 MB each.
 And nodes with a budget of 128 MiB reached 200 to 450 MB. All figures here are from tmpfs, on 8 cores of a busy machine, and each is one run.
@@ -48,6 +48,26 @@ Whoever gives a node so little needs the bound more than the speed, so we pay 15
 
 In `crowd` the highest peak of any node is now 84 MB with 10 nodes (it was 198), 85 with 100, 99 with 500 and 91 with 1,000.
 The bound is not enforced for connections: each still takes about 10 kB that nothing counts.
+
+## Keeping freed memory at 256 MiB
+
+Under real conditions, sixteen nodes of 256 MiB took 340,000 page faults a second at saturation. `ledgerline-bench real-conditions --keep`, steps of 20 s after a restart, one run each unless two are given. The hosts withheld 0.1 to 0.9 of a core.
+
+| freed memory goes back | faults a second | saves a second at saturation | for each CPU-second | peak MiB |
+|---|---|---|---|---|
+| at once | 340,000 | 15,000 | 1,040 | 199 |
+| as for larger budgets, but nothing is touched ahead | 18,000 | 16,900 | 1,170 | **256.5** |
+| the same without huge pages | 27,000 | 14,500 | 1,140 | 253 |
+| *with universal compaction:* at once | 370,000 | 15,100 | 1,140 | 192 |
+| after a second | 12,000 | 19,900 | 1,430 | **269** |
+| as for larger budgets | 15,000 | 20,100; 15,300 | 1,470; 1,410 | 250 |
+| *on a later build:* at once | 350,000 | 15,700; 15,300 | 1,170; 1,170 | 204 |
+| **beyond nine tenths, checked every 25 ms, largest ranges first**, with [fewer flushes](storage-layout.md#keeping-up-and-compacting-less) | 21,000 | 18,700; 18,300 | 1,300; 1,270 | 239 |
+
+A storage node has 130 MB in use, and reaches 200 within a second if it keeps what it frees. We think that the allocator's partly used pages, of 35 threads, are then carved from memory that is already resident.
+A look every 250 ms was too late to hold the budget. The price is 300 to 600 MB less for the kernel's cache of the indexes, of 4 GiB.
+
+An earlier trial at 257 MiB had shown only 4%. There the pipeline's nodes also touched 62 MB ahead each, which a node now does only with 384 MiB to spare.
 
 ## Where the wake-ups were
 

@@ -4,7 +4,7 @@
 direct I/O, and take no part in compaction. A **sample** of each file's keys says how much of it is still live. The emptiest files are
 emptied by a **sweep** of the index in key order, which advances with the writes (a9f1d31; `crates/engine/src/rocks/`).
 
-With Quillbox a server then writes about 2.1 bytes for each that it is sent, and below saturation its files stay under 1.5 times its data.
+With Quillbox a server then writes about 2.4 bytes for each that it is sent, and its files stay under 1.5 times its data, [also at saturation](#keeping-up-and-compacting-less).
 [cold-reads.md](cold-reads.md) has what clients get from that.
 
 ## The problem
@@ -51,7 +51,7 @@ A sweep frees a file only once it has passed all its keys, so garbage waits for 
 | garbage allowed outside the victims | Quillbox's pattern: writes of each value | uniform overwrites | a hot tenth | laps while the data is overwritten once |
 |---|---|---|---|---|
 | 20% | 2.08 | 2.28 | 1.06 | 3.8 |
-| **25%** | 2.01 | 2.15 | 1.04 | 4.8 |
+| 25% | 2.01 | 2.15 | 1.04 | 4.8 |
 | 35% | 1.92 | 1.95 | 1.02 | 9.6 |
 
 Weighing a file's age as well, as log-structured file systems do, gained nothing. The model also showed that a sweep which starts only at the limit overshoots to 1.7, because
@@ -69,6 +69,36 @@ good to about 6% for each file. A wrong estimate can only waste space or work: a
   full disk, so that would have rested on options that are easy to get wrong.
 - **Values bypass the kernel's cache** once there are more of them than the node has memory. The whole index is rewritten about every half minute, and each of its pages is read every few seconds. By our
   arithmetic, 400 MB/s of values would evict a page before its second use. As it is, with 4 GiB for all, the indexes stay cached (1.3 to 1.5 GB). A smaller store reads through the cache, so that spare memory is not wasted.
-- **A busy server syncs its index every few seconds** (be3d3d2), not after each segment, which with a small budget is twice a second.
-- **Compaction's settings hardly matter.** With 2 GB: 34 µs a save as shipped, 33 with only the last level compressed, 44 with twelve flushes a merge and a larger first level, 45 with levels that only double.
+- **A busy server syncs its index every five seconds**, not after each segment, which with a small budget is twice a second.
+- **Compaction's settings hardly mattered,** for a reason that we found [later](#keeping-up-and-compacting-less). With 2 GB: 34 µs a save as shipped, 33 with only the last level compressed, 44 with twelve flushes a merge and a larger first level, 45 with levels that only double.
   Universal compaction of the index alone took 12 to 20, but a store of small rows is all index, and would need over twice its size on disk.
+
+## Keeping up, and compacting less
+
+**At saturation files reached 1.61 times the data.** The sweep was allowed to fall a whole lap behind before writes had to help it, and a lap is a sixth of the data. It may now fall a sixth of a lap behind.
+That gave 1.41 to 1.49 in twelve steps at saturation, and then 1.52 with the larger index below. So victims are now chosen from 22% of garbage, not 25%, and an emptied file goes with the index's next flush, whoever
+caused it. Two more steps gave 1.41 and 1.48. The price is that at saturation most of the collector's work is done by the writes, which wait for it.
+
+**A restart forgot the sweep's place,** so a node that restarted more often than once a lap never freed a file. The place, and each victim's, are now rows of the index, written atomically with each step.
+
+**Compaction** took a fifth of a storage server's CPU. One server with 2.1 GB and `--memory 256MiB`, at 3,600 saves a second of the job's time, in `benches/storage`, on a busy machine. The last third of one run each.
+
+| | compaction, µs a save | written, for each byte sent | index, MB |
+|---|---|---|---|
+| as it was: a memtable of 9 MB, synced every 2.5 s, six flushes a merge | 28 to 31 | 1.88 to 2.09 | 145 |
+| no compression | 27 | 2.21 | 218 |
+| twelve flushes a merge | 20, and about 10 more in reads | 1.97 | 153 |
+| universal compaction, 50% of extra space | 19 | 1.94 | 131 |
+| a memtable of 18 MB | 31 | 1.89 | 162 |
+| synced every 10 s, nine flushes a merge | 18 | 1.71 | 149 |
+| 18 MB, and synced every 5 s | 15 | 1.66 | 179 |
+| the same, with levels that grow fourfold | 14 | 1.66 | 182 |
+
+The first four ran for longer, so compare their writes with 2.09, and the others' with 1.88. A larger memtable alone does nothing, because the sync flushes it half full: it was the *number* of flushes that mattered.
+We took a point between the last three: 14 MB, every 5 s, eight flushes, fivefold. **In the cluster that saved only about a fifth** of compaction's CPU for each save, where universal compaction saved half or more
+(1.2 cores at 20,000 saves a second, against 2.3 to 2.6 at 16,000 to 20,000). The collector's own flushes may be the reason. Universal compaction is still the best untried gain, about 8% of all CPU. We left it out because
+a store of small rows would need twice its size on disk, and RocksDB cannot change its style while it is open.
+
+**Reusing emptied files** was dropped. A trace of the block device at saturation has discards below 2% of its time.
+
+## Space after a clear or a move

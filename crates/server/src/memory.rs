@@ -2,7 +2,7 @@
 //!
 //! Any node may come to host every role, so the [`Share`]s add up to what the roles have, and
 //! none is lent to another. Each owner bounds its own use. What a node does not use is left to the
-//! kernel, which caches the engine's index in it.
+//! kernel, which caches the engine's index in it. `docs/memory.md` explains it for operators.
 
 /// Kept back for the program, its threads and connections, and a few of the largest transactions.
 const RESERVED_BYTES: u64 = 80 << 20;
