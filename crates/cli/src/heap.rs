@@ -12,7 +12,9 @@
 use std::time::Duration;
 
 use ledgerline_runtime::Runtime;
-use mimalloc::sys::{mi_option_arena_purge_min_size, mi_option_purge_delay};
+use mimalloc::sys::{
+    mi_option_arena_purge_immediate_size, mi_option_arena_purge_min_size, mi_option_purge_delay,
+};
 use tokio::task::spawn_blocking;
 
 use ledgerline_runtime::real::resident_bytes;
@@ -38,12 +40,16 @@ const PURGE_DELAY: Duration = Duration::from_hours(24);
 const CHUNK_BYTES: usize = 31 << 20;
 const TOUCH_EVERY_BYTES: usize = 1 << 20;
 const TOUCHES_IN_A_LOOK: u32 = 2;
-/// A working node gives back what it has freed only to keep a tenth of its budget unused. With less
-/// than twice that left, it takes no more huge pages.
+/// A working node gives back what it has freed only to keep a tenth of its budget unused.
 const HEADROOM_DIVISOR: u64 = 10;
-/// With less room than this in the budget, nothing is touched ahead, and the headroom is checked often.
+/// With less room than this or than twice the headroom, a node is *tight*. It touches nothing ahead,
+/// takes no huge pages, and checks its headroom often.
 const ROOM_BYTES_MIN: u64 = 384 << 20;
 const CHECK_EVERY: Duration = Duration::from_millis(25);
+/// Larger blocks go back as soon as they are freed. Those of a few large transactions could take a
+/// tight node past its budget between two checks.
+const KEPT_KIB_MAX: u16 = 32 << 10;
+const TIGHT_KEPT_KIB_MAX: u16 = 1 << 10;
 /// Large free ranges go back first: they cost the fewest calls, and break up no huge page.
 const FREE_RANGE_KIB: [u16; 3] = [2048, 512, 64];
 
@@ -71,6 +77,8 @@ async fn keep_ready(runtime: Runtime, budget_bytes: u64) {
         let (began, cpu) = (runtime.now(), runtime.usage().cpu);
         let is_tight = room() < ROOM_BYTES_MIN.max(2 * headroom);
         keep_freed_memory();
+        let kept_kib_max = if is_tight { TIGHT_KEPT_KIB_MAX } else { KEPT_KIB_MAX };
+        mimalloc::option_set(mi_option_arena_purge_immediate_size, kept_kib_max.into());
         if is_tight && load < IDLE {
             // A flood could begin and pass the budget before the next look.
             mimalloc::option_set(mi_option_purge_delay, 0);
@@ -94,7 +102,7 @@ async fn keep_ready(runtime: Runtime, budget_bytes: u64) {
         let span = (runtime.now() - began).max(LOOK_EVERY);
         load = runtime.usage().cpu.saturating_sub(cpu).div_duration_f64(span);
         if load > WORKING {
-            use_huge_pages(room() > 2 * headroom);
+            use_huge_pages(!is_tight);
             looks_until_rest = READY_LOOKS_MAX.min(looks_until_rest + READY_FOR_EACH_LOOK);
             continue;
         }
