@@ -58,10 +58,10 @@ struct Drawbacks {
     /// Only a log needs room on its disk.
     is_low_on_disk: bool,
     is_absent: bool,
-    /// Stalls are the least of problems: they may have ended a minute ago.
     has_worse_than_stalls: bool,
-    has_problem: bool,
     blame: u32,
+    /// These may have ended a minute ago, so a machine that keeps failing now is worse.
+    has_stalls: bool,
 }
 
 impl Placement {
@@ -86,7 +86,7 @@ impl Placement {
             is_low_on_disk: false,
             is_absent: member.is_absent(time_limit, now),
             has_worse_than_stalls: member.problem.is_some_and(|it| it != Problem::Stalls),
-            has_problem: member.problem.is_some(),
+            has_stalls: member.problem == Some(Problem::Stalls),
             blame: roster.probations.blame_of(&member.process().machine),
         };
         let rank = |member: &Member, roles: usize| {

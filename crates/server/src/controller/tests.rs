@@ -338,3 +338,12 @@ fn the_blame_for_a_broken_link_does_not_follow_the_roles() {
         roster.set_problems(problems, now);
     }
 }
+
+#[test]
+fn a_machine_that_keeps_failing_is_worse_than_ones_that_have_stalled() {
+    let (mut roster, now) = (roster(5, 5), Instant::default());
+    let failing = process(0, 0);
+    roster.set_problems([1, 2].map(|n| (process(n, n).address, Problem::Stalls)).into(), now);
+    (0..2).for_each(|_| roster.charge(&failing.address, Charge::Stuck, now));
+    assert!(!place(&roster, Configuration::default()).unwrap().processes().contains(&failing));
+}
