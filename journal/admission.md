@@ -301,3 +301,20 @@ had caught up. The slow log was replaced in 0.91 s (target 2 s), and the slowest
 
 **`neighbours --data 100MB`.** Beside a client that stops reading, Quillbox kept 100% of its throughput, with a p99 of 0.89 times and a slowest save of 38 ms.
 The 10 MB cases are in [large-commits.md](large-commits.md#at-99d2e1e).
+
+## One way to reopen, not two
+
+[The rules](../docs/pacing.md) now have one folder, `pacing/`. After a stall, the limiter both took growing steps and jumped to half of the rate at which it was last open. We switched each off in the unit tests' model,
+a server whose news is 0.3 s old. After five seconds of stall, with 0.70 of the capacity offered, it admitted in the first and second second:
+
+| | with a history | if it began in the stall, as after a recovery |
+|---|---|---|
+| both | 0.31, 0.86 | 0.00, 0.29 |
+| only the growing steps | 0.01, 0.51 | |
+| only the jump | 0.31, 0.87 | 0.00, 0.01 |
+| the jump, taking the rate of the first step for a history too | 0.31, 0.87 | 0.30, 0.87 |
+
+We kept the last. That row was measured with a variant that noted the rate at every step while open. It overshot more when a flood began, so only the first step counts. No real cluster was measured.
+One constant for smoothing in place of two lost a tenth of the first two seconds of a flood, so both stay.
+
+Counting `const` items for batching, admission and the client's queue, 1aea678 had 102, and there are now 62. Nearly all of that came with [the new pipeline](commit-pipeline.md), which has one rule for batching.

@@ -476,8 +476,25 @@ Now four recoveries in three seconds count as a stuck one, if the controller's o
 Seed 29074996, one of two failures in the next 87,000. Of a link's two ends, the controller blamed the one with no role. The other end was starved, so it lost its roles to the first, and became the one with no role.
 That made 490 recoveries in ten seconds. An end that has a problem of its own is now blamed first.
 
-**The other, seed 29124201, is not fixed.** A cluster of five machines had two declared lost and a third excluded. The survivors rightly write no cluster state to fewer than three machines,
-but so they cannot accept the `include` that would give them a third. Adding a machine ends it. Nothing is lost.
+The other was seed 29124201. A cluster of five machines had two declared lost and a third excluded. The survivors rightly write no cluster state to fewer than three machines,
+but so they cannot accept the `include` that would give them a third. Adding a machine ended it, and nothing was lost.
+Now an excluded machine is appointed coordinator if there would otherwise be fewer than three, as it already could be a log. So commits resume with no operator, and `include` works.
+
+**The blame went back and forth once more,** in seed 1487 of the two bad machines: 770 recoveries in two seconds. The seed passed, and we saw it only by counting each run's recoveries.
+Both ends of a link were on probation, so again the one with no role was blamed. Blame now stays where it is unless there is new evidence. And to end the whole class, no generation is replaced
+by choice before it is one failure timeout old. In seed 1784, a machine that could not be dialled was recruited 350 times in a second, until the probes found it: the only others had stalled
+within the minute, which counted for more than any blame. It now counts for less.
+
+## Dead machines crowded out the one that was back
+
+The controller told the cluster state to the eight nodes that had gone missing last. A wiped coordinator that had been replaced, and whose cluster file named only dead machines, was therefore never found
+if eight others had died since. It now tells all that it knows of, in turn. One that is still a coordinator was always found by the others. What remains is a node that holds no role or shard,
+and that every running node has forgotten, as after a power cut: it needs a good cluster file.
+
+## Nearly full disks took roles away
+
+The cap on configured roles, above, counted only nodes with room on their disks. With all disks under twice the reserve, a cluster shrank to one proxy, one resolver and three logs. It also counted nodes that were loading
+or had missed a heartbeat, and so gave them roles. Now only logs need room, and the cap applies when roles are placed, not to the shape that is wanted: else one late heartbeat would have been a reason to recover.
 
 ## A long copy kept the stream from becoming durable
 

@@ -3,6 +3,7 @@
 **As it stands:** the controller judges a node by what its peers observe: they probe each other in both directions, and it blames the fewest machines that
 explain the broken links. It resigns when another coordinator reaches more. Coordinators are replaced, but only an operator makes them fewer. The failure
 timeout follows what most machines do, and keeps no history. Packet loss is read from TCP's own counters.
+A slow log is a problem like any other, but one of four is left alone for 30 s.
 [The rules](../docs/failure-detection.md) fit on a page.
 
 ## The problem
@@ -71,3 +72,34 @@ Gaps in commits at ecb5af0, with 16 nodes 1 ms apart, 5,000 saves a second, on t
 | the controller and the sequencer | | 361 ms |
 | a log, and the sequencer beside the controller | | 418 ms |
 | two logs | | 527 ms |
+
+## A second pass: fewer recoveries, and fewer rules
+
+On 120 noisy machines there were [eleven recoveries in 150 s](scale.md#a-fourth-attempt) with no fault. Six were for slow logs, one for packet loss, and one to place roles better.
+
+**Slow logs.** A log was replaced after 0.8 s of lateness, a rule from when every commit waited for it. It came with three grades of harm, and three reasons for the controller to refuse. Now the sequencer keeps a
+balance of late against punctual time for each log, and its heartbeat names those over a limit: 1.5 s while commits waited, or 30 s in all. From there it is a problem like any other, so `status` shows it. In the simulator, with one disk 50 ms slower,
+no commit takes 25 ms. Two things went wrong on the way:
+
+- One starved machine and two slow logs made "more than two slow machines", so nothing moved. Each kind of slowness is now counted by itself.
+- A log that had lost its role had no problem any more, and got the role back from a starved machine 100 ms later. The verdict now lasts as long as the probation.
+
+**Packet loss.** The old rule first picked the links that had lost 0.5%, and then counted their losses. On a quiet link one packet is over 0.5%, so a node with thirty peers could be convicted at a true rate of 0.2%. The share is now taken over all links but
+the worst two, in each direction, and must be 1%. We tried to do without faster probing under load: a lossy log then kept its role for over 5 s in 4 of 12 seeds, because it dials nobody but by probes. So that stayed, but a node now sees the load
+in its own packet counts, where the controller used to tell it. With probes 10 ms apart after a loss, 1 of 40 seeds was still too slow. They are now 5 ms apart, for one second and not five, which makes a stray loss cheaper too.
+
+**Returns.** Machines that fail together come back one by one, and each was a recovery. A better placement now waits, for at most 4 s, while any node is up and not yet trusted.
+
+| | 1aea678 | 57a806a | now |
+|---|---|---|---|
+| constants | 48 | 65 | 39 |
+| kinds of evidence | 8 | 7 | 7 |
+| reasons to leave a slow machine alone, or to grow the timeout | 6 | 5 | 5 |
+
+The constants are the `const` items outside tests for heartbeats, elections, resignation, probation, trials or probes, stalls, disks, complaints, slow logs, the timeout, and when to move roles. That is a little narrower than the 52 and 66 above.
+Of the 26 that went, 12 were merged with another of the same meaning, and the rest left with their rules. **We wanted a third fewer than at 1aea678, and have a fifth fewer constants and about as many detectors.**
+Gone are the grades of harm, the search for spares, the test of whether a slow log's link is lossy, the memory of accusations, the controller's measure of load, and the count of recoveries in vain, for which "no commit for a second" now stands.
+New are the wait for returning machines, the fourth log that may stall, and the least age of a generation.
+
+We did not get to one kind of evidence. Complaints alone cannot see a frozen node that holds proxy, sequencer and resolver. Heartbeats alone cannot see a broken link between two other nodes.
+Probes' round trips cannot tell a starved node from a saturated one, or from loss. Each of those is a story that would fail, but that is reasoned: we built none of them.

@@ -211,5 +211,4 @@ What we would try next: a second resolver for each range, with the first answer 
 
 - 250,000 saves a second was not held, and no rate on 120 machines ran for longer than 40 s.
 - A thousand nodes have not been run again as processes with the new pipeline.
-- Roles return from a fault in several steps, and each is a recovery that makes the transactions in flight begin again.
 - A light load on a very large cluster still costs every storage node a message for each batch.
