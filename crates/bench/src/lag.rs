@@ -153,7 +153,9 @@ async fn slow_log(rig: &Rig, job: &Job) -> Result<()> {
     let (saves, replaced) = without_errors(job, replace).await?;
     let (took, status) = replaced?;
     let reason = status.recoveries.last().map_or("", |recovery| &recovery.reason);
-    println!("slow log: replaced in {took:.1?} (one slow log of four is given 30 s), because {reason}");
+    println!(
+        "slow log: replaced in {took:.1?} (one slow log of four is given 30 s), because {reason}"
+    );
     println!("  meanwhile: {saves}\n  afterwards: {}", job.saves_for(3).await);
     Ok(())
 }

@@ -48,6 +48,8 @@ impl Controller {
         let timeout_growth =
             self.failure_timeout().saturating_sub(self.host.settings.failure_timeout);
         let is_rested = now - self.last_recovery.get() >= timeout_growth * REST_PER_TIMEOUT_GROWTH;
+        // Even if verdicts go back and forth, each generation gets time to commit.
+        let has_just_recovered = self.has_recovered_within(self.host.settings.failure_timeout);
         self.roster.read(|roster| {
             if generation.processes().any(|process| roster.health(process) != Health::Up) {
                 return None;
@@ -59,15 +61,16 @@ impl Controller {
             let is_risky = after.difference(&before).any(|process| !roster.is_trusted(process));
             if new.draining < old.draining {
                 Some("a node with a role is leaving or excluded".into())
-            } else if self.has_recovered_within(self.host.settings.failure_timeout) {
-                // Even if verdicts go back and forth, each generation gets time to commit.
+            } else if has_just_recovered {
+                None
+            } else if new.full_logs < old.full_logs && new < old {
+                Some("a log's disk is nearly full".into())
+            } else if !is_rested {
                 None
             } else if let Some((node, problem)) = problem_avoided(roster, &current, &better) {
                 probe("controller: moving roles off a node with a problem");
                 Some(format!("{node} {problem}"))
-            } else if new.full_logs < old.full_logs && new < old {
-                Some("a log's disk is nearly full".into())
-            } else if !roster.has_settled(now) || is_risky || !is_rested {
+            } else if !roster.has_settled(now) || is_risky {
                 None
             } else if new < old {
                 // Machines that failed together return one by one, and one recovery should do for all.
