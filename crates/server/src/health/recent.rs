@@ -4,26 +4,28 @@ use std::time::Duration;
 
 use ledgerline_runtime::Instant;
 
-/// A delay is remembered for this long, and at most for twice as long.
-pub const PERIOD: Duration = Duration::from_secs(30);
+pub const PERIOD: Duration = Duration::from_secs(10);
+/// Delays are remembered for nearly a minute, so that one in every twenty seconds always recurs.
+const PERIODS: usize = 6;
 
 #[derive(Default)]
 pub struct RecentDelays {
-    /// The number of the last two periods, and the two longest delays of each.
-    periods: [(u64, [Duration; 2]); 2],
+    /// Each period's number, and its two longest delays.
+    periods: [(u64, [Duration; 2]); PERIODS],
 }
 
 impl RecentDelays {
     pub fn add(&mut self, delay: Duration, now: Instant) {
         let number = period_of(now);
-        let period = &mut self.periods[number as usize % 2];
+        let period = &mut self.periods[number as usize % PERIODS];
         let longest = if period.0 == number { period.1 } else { Default::default() };
         *period = (number, two_longest(longest, delay));
     }
 
     /// The second longest delay, so that a single one, however long, does not count.
     pub fn recurring(&self, now: Instant) -> Duration {
-        let recent = self.periods.iter().filter(|(number, _)| period_of(now) - number < 2);
+        let recent =
+            self.periods.iter().filter(|(number, _)| period_of(now) - number < PERIODS as u64);
         recent.flat_map(|&(_, longest)| longest).fold(Default::default(), two_longest)[1]
     }
 }
