@@ -8,9 +8,10 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::race;
 
-use super::{SECOND, stage};
+use super::{SECOND, seed, stage};
 use crate::{
     cluster::Cluster,
+    run::run,
     scenario::Scenario,
     story::Story,
     world::{DiskTrouble, Latency},
@@ -74,17 +75,35 @@ fn slow_down(cluster: &Cluster, log: &Process, delay: Option<Duration>) {
     node.drive.borrow().set_trouble(delay.map(DiskTrouble::Slow));
 }
 
+async fn cause_two_false_alarms(cluster: &Cluster, story: &Story) {
+    for _ in 0..2 {
+        let controller = story.operator.database.view().get().unwrap().controller.clone();
+        let log = logs(story).into_iter().find(|log| Some(&log.address) != controller.as_ref());
+        let process =
+            cluster.machine_at(&log.unwrap().address).unwrap().nodes[0].process().unwrap();
+        process.pause();
+        cluster.sleep(Duration::from_millis(600)).await;
+        process.resume();
+        cluster.sleep(4 * SECOND).await;
+    }
+}
+
 #[test]
 fn one_slow_log_delays_nobody_and_is_replaced_only_if_it_stays_slow() {
     const DELAY: Duration = Duration::from_millis(50);
-    for (machines, place) in [(6, 0), (5, 2)] {
+    const RECOVERY_PAUSE_MAX: Duration = Duration::from_millis(100);
+    for (machines, place) in (0..3).flat_map(|place| [(6, place), (5, place)]) {
         stage(Scenario::calm(machines), async move |cluster, story| {
+            cause_two_false_alarms(cluster, story).await;
             let work = async {
                 loop {
-                    let began = cluster.timeline().now();
+                    let (began, generation) =
+                        (cluster.timeline().now(), story.operator.generation());
                     story.commit().await;
                     let took = cluster.timeline().now() - began;
-                    assert!(took < DELAY / 2, "a commit took {took:?}");
+                    let has_recovered = story.operator.generation() > generation;
+                    let limit = if has_recovered { RECOVERY_PAUSE_MAX } else { DELAY / 2 };
+                    assert!(took < limit, "a commit took {took:?}");
                     cluster.sleep(DELAY).await;
                 }
             };
@@ -99,15 +118,38 @@ fn one_slow_log_delays_nobody_and_is_replaced_only_if_it_stays_slow() {
                 let slow = logs(story)[place].clone();
                 slow_down(cluster, &slow, Some(DELAY));
                 cluster.sleep(25 * SECOND).await;
-                slow
+                assert_eq!(story.operator.generation(), before);
+                cluster.sleep(7 * SECOND).await;
+                assert!(!logs(story).contains(&slow));
+                assert_eq!(story.operator.generation(), before + 1);
             };
-            let slow = race(trouble, work).await;
-            assert_eq!(story.operator.generation(), before);
-            cluster.sleep(7 * SECOND).await;
-            assert!(!logs(story).contains(&slow));
-            assert_eq!(story.operator.generation(), before + 1);
+            race(trouble, work).await;
         });
     }
+}
+
+#[test]
+fn a_second_somewhat_slow_log_is_replaced_too() {
+    let mut scenario = Scenario::calm(10);
+    scenario.machines.fill(vec![NodeClass::Storage]);
+    scenario.machines[..7].fill(vec![NodeClass::Pipeline]);
+    scenario.hardware.disk = Latency::steady(Duration::from_millis(5));
+    let report = run(seed(), scenario, async |cluster, history| {
+        let story = Story::found(cluster.clone(), history).await?;
+        story.heal().await?;
+        cluster.sleep(3 * SECOND).await;
+        let before = story.operator.generation();
+        for recoveries in 1..=2 {
+            let slow = logs(&story)[0].clone();
+            slow_down(&cluster, &slow, Some(Duration::from_millis(30)));
+            // Its quickest writes are punctual, and each of those makes up for a late one.
+            cluster.sleep(50 * SECOND).await;
+            assert!(!logs(&story).contains(&slow));
+            assert_eq!(story.operator.generation(), before + recoveries);
+        }
+        Ok(())
+    });
+    assert_eq!(report.violation, None);
 }
 
 /// Then the load is to blame, and roles would fare no better elsewhere.
@@ -130,24 +172,13 @@ fn slow_logs_are_put_up_with_once_many_machines_have_been_slow() {
 fn false_alarms_do_not_keep_slow_logs_that_commits_wait_for_in_their_places() {
     for (machines, place, limit) in (0..3).flat_map(|place| [(6, place, 2), (5, place, 5)]) {
         stage(Scenario::calm(machines), async move |cluster, story| {
-            let view = || story.operator.database.view().get().unwrap();
             let work = async {
                 loop {
                     story.commit().await;
                 }
             };
             let trouble = async {
-                for _ in 0..2 {
-                    let is_ordinary =
-                        |log: &Process| view().controller != Some(log.address.clone());
-                    let log = logs(story).into_iter().find(is_ordinary).unwrap();
-                    let process =
-                        cluster.machine_at(&log.address).unwrap().nodes[0].process().unwrap();
-                    process.pause();
-                    cluster.sleep(Duration::from_millis(600)).await;
-                    process.resume();
-                    cluster.sleep(4 * SECOND).await;
-                }
+                cause_two_false_alarms(cluster, story).await;
                 let slow = logs(story)[place..place + 2].to_vec();
                 slow.iter().for_each(|log| slow_down(cluster, log, Some(SECOND / 20)));
                 cluster.sleep(limit * SECOND).await;
