@@ -84,6 +84,9 @@ no commit takes 25 ms. Two things went wrong on the way:
 - One starved machine and two slow logs made "more than two slow machines", so nothing moved. Each kind of slowness is now counted by itself.
 - A log that had lost its role had no problem any more, and got the role back from a starved machine 100 ms later. The verdict now lasts as long as the probation.
 
+What is no longer promised: one slow log went in 0.9 s, and now goes after 30 s, or later if it is sometimes punctual. Meanwhile its team has no spare, so every commit feels a hiccup of another member.
+And once three machines have had slow logs, none is replaced until their probations end, even if other machines are idle.
+
 **Packet loss.** The old rule first picked the links that had lost 0.5%, and then counted their losses. On a quiet link one packet is over 0.5%, so a node with thirty peers could be convicted at a true rate of 0.2%. The share is now taken over all links but
 the worst two, in each direction, and must be 1%. We tried to do without faster probing under load: a lossy log then kept its role for over 5 s in 4 of 12 seeds, because it dials nobody but by probes. So that stayed, but a node now sees the load
 in its own packet counts, where the controller used to tell it. With probes 10 ms apart after a loss, 1 of 40 seeds was still too slow. They are now 5 ms apart, for one second and not five, which makes a stray loss cheaper too.
@@ -92,14 +95,27 @@ in its own packet counts, where the controller used to tell it. With probes 10 m
 
 | | 1aea678 | 57a806a | now |
 |---|---|---|---|
-| constants | 48 | 65 | 39 |
-| kinds of evidence | 8 | 7 | 7 |
-| reasons to leave a slow machine alone, or to grow the timeout | 6 | 5 | 5 |
+| constants | 48 | 65 | 40 |
+| kinds of evidence, as in the table above | 8 | 7 | 7 |
 
 The constants are the `const` items outside tests for heartbeats, elections, resignation, probation, trials or probes, stalls, disks, complaints, slow logs, the timeout, and when to move roles. That is a little narrower than the 52 and 66 above.
-Of the 26 that went, 12 were merged with another of the same meaning, and the rest left with their rules. **We wanted a third fewer than at 1aea678, and have a fifth fewer constants and about as many detectors.**
+About half of those that went were merged with another of the same meaning, and the rest left with their rules. **We wanted a third fewer than at 1aea678, and have a sixth fewer constants and about as many detectors.**
 Gone are the grades of harm, the search for spares, the test of whether a slow log's link is lossy, the memory of accusations, the controller's measure of load, and the count of recoveries in vain, for which "no commit for a second" now stands.
 New are the wait for returning machines, the fourth log that may stall, and the least age of a generation.
+
+**A wrong simplification:** remembering stalls in two periods of 30 s, for six of 10. Machines that stall every twenty seconds then often had only one on record, the timeout fell, and seed 601 had 21 recoveries. The six are back.
+While the timeout has grown, moves for a node's problem now also wait for the rest after a recovery: in seed 1105, stalls that passed for broken links made half of ten.
+
+Gaps in commits at efaccf69, with 16 nodes 1 ms apart on 8 cores, 6,000 saves a second and data on tmpfs, once each:
+
+| | gap | slowest save |
+|---|---|---|
+| a log killed; frozen; on a stalled disk | 24; 15; 24 ms | 45; 42; 77 ms |
+| the sequencer killed; frozen | 23; 272 ms | 55; 349 ms |
+| two logs frozen; the controller and the sequencer | 529; 574 ms | 646; 719 ms |
+
+With 3% loss on one node, six of eight cases with a role had one recovery, and two had a second, perhaps the return from the case before. **Whether p99 comes back cannot be told on this test bed:** it stayed above twice its calm value for as long as the loss was set,
+and did the same with a loss of 0.00001% and no recovery. We suspect the forwarders, which then read `/proc` every 50 ms.
 
 We did not get to one kind of evidence. Complaints alone cannot see a frozen node that holds proxy, sequencer and resolver. Heartbeats alone cannot see a broken link between two other nodes.
 Probes' round trips cannot tell a starved node from a saturated one, or from loss. Each of those is a story that would fail, but that is reasoned: we built none of them.
