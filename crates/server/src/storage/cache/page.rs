@@ -41,6 +41,8 @@ pub struct Page {
     shared: usize,
     /// Some entries may say nothing new, or have values that are no longer needed.
     is_untidy: bool,
+    /// Where the last entry was inserted.
+    last_inserted: usize,
     end: Key,
 }
 
@@ -116,6 +118,7 @@ impl Page {
             large_bytes: 0,
             shared: heads::shared(range.start, range.end),
             is_untidy: false,
+            last_inserted: 0,
             end: Key::from_slice(range.end),
         }
     }
@@ -222,15 +225,19 @@ impl Page {
             return self.visit(indexes, Direction::Forward, push);
         }
         let packed = &self.packed[self.start(indexes.start)..];
-        let lengths = indexes.map(|it| (self.entries[it].key_bytes.into(), self.tail(it).len()));
+        let lengths = self.entries[indexes.clone()].iter().zip(indexes).map(|(entry, index)| {
+            let key_bytes = usize::from(entry.key_bytes);
+            (key_bytes, self.start(index + 1) - entry.start as usize - key_bytes)
+        });
         rows.push_packed(packed, lengths, limit)
     }
 
     fn renew_lives(&self, indexes: Range<usize>) {
         let lives = 1 + lives_for(self.start(indexes.end) - self.start(indexes.start));
         for entry in &self.entries[indexes] {
-            let lives = if matches!(entry.state, State::Large(_)) { 1 } else { lives };
-            entry.lives.update(|old| old.max(lives));
+            if entry.lives.get() < lives {
+                entry.lives.set(if matches!(entry.state, State::Large(_)) { 1 } else { lives });
+            }
         }
     }
 
@@ -387,9 +394,10 @@ impl Page {
         }
     }
 
-    /// Keeps the lower half of the entries, and returns a page of the others.
+    /// Keeps at least the lower half of the entries, and returns a page of the others. Rows that come
+    /// in key order leave full pages behind them, of which a scan needs fewer.
     pub fn split(&mut self) -> Self {
-        let middle = self.len() / 2;
+        let middle = self.last_inserted.clamp(self.len() / 2, self.len() - 2);
         let mut lower = Self::without_entries(self.begin()..self.key(middle));
         let mut upper = Self::without_entries(self.key(middle)..self.end());
         lower.take_from(self, 0..middle);
@@ -445,6 +453,7 @@ impl Page {
         grow(&mut self.entries, 1);
         let entry = Entry { head, start: start as u32, key_bytes, state, lives: Cell::new(lives) };
         self.entries.insert(index, entry);
+        self.last_inserted = index;
     }
 
     /// For an entry that is known.
