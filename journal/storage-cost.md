@@ -3,7 +3,7 @@
 **As it stands:** the cache packs rows from all over a range into shared pages, edits them in place, and evicts row by row, large rows first (`storage/cache`).
 The window's trees are searched from the last leaf's parent, by heads that are wide enough to settle most searches (`storage/heads.rs`). Replicas take turns as home within each shard.
 
-That took about a fifth off the event loops with data beyond memory, a third off the readers' threads, and a sixth off the loops in memory. **It is far less than our targets need**, and the rest is spread thin.
+That took an eighth off the event loops with data beyond memory, over a quarter off the readers' threads, and up to a sixth off the loops in memory. **It is far less than our targets need**, and the rest is spread thin.
 
 ## The problem
 
@@ -41,6 +41,10 @@ That replaced the rule that let a large answer in only rarely, which had kept ou
 
 In memory it changed nothing that we could measure (142 and 142), though taking in writes fell from 6% of the loop to 4%.
 
+**It may cost scans something.** `bench mix --style scans` on five nodes did 56,800 for each CPU-second before and 47,700 after, and ten point reads 35,500 and 36,200 (41,500 with the new heads).
+Rows that came in key order had left pages half full, so a page now splits where it was last inserted into. After that, and others' changes to the client, three runs gave 38,000 to 42,000 against 47,000 to 63,000.
+But by their profiles the cache took 2.6 and 2.7 µs a scan, and much of the difference was in sleeping and waking. These runs were bound by the client, and we have not settled it.
+
 To choose the lives we drove the pages alone with the job's keys. These are misses for each save after four minutes:
 
 | | counters | headers and change logs | notes | time index |
@@ -65,7 +69,10 @@ The job names about 1.1 notes at random for each save, so the cache is at its fl
 The earlier finger was on the leaf, but a save's 13 keys are in six leaves under one parent. The wide heads spare a lookup the miss on the key's own bytes, and a scan compares its bound once in each leaf.
 
 With the first two, each of storage's jobs became a task of its own, since every cold read had polled them all. The loops went from 155 to 147 in memory. With the wide heads they went from 145 to 129, in a pair that
-also differs by cheaper sending. Beyond memory they now take 301 to 308, on nodes that have no log.
+also differs by cheaper sending.
+
+Beyond memory, 40 s after a fresh load, all of this took the loops from 347 to 301, and the readers from 83 to 59. Compaction happened to take 91 and 148 in those seconds,
+so **the whole cluster's saves for each CPU-second hardly moved**: 823 and 861. Neither did the saves' p99, of 17 and 19 ms.
 
 ## Homes (d6f8c335)
 
@@ -77,7 +84,7 @@ estimate chance alone gave some server half as many reads again as the mean. Aft
 
 ## What we did not keep
 
-Both are in the commit "Try prefetching a batch's leaves", and were removed by the next.
+Both are in 52305d72, and were removed by the next.
 
 | | what it did |
 |---|---|
