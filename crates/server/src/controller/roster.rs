@@ -22,7 +22,7 @@ use crate::health::{
 const SETTLE: Duration = Duration::from_secs(1);
 /// See [`Roster::problem_to_avoid`].
 const NODES_PER_SLOW_MACHINE: usize = 50;
-const LOAD_PERIOD: Duration = Duration::from_secs(30);
+const LOAD_PERIOD: Duration = Duration::from_secs(10);
 /// A node's recent load is averaged over about this long, so a pause in commits hardly shows in it.
 const LOAD_RECENT: Duration = Duration::from_secs(3);
 

@@ -17,7 +17,11 @@ impl Node {
         let (log, coordinator) = (&self.log.disk_health, &self.coordinator.disk_health);
         NodeReport {
             cpu: self.host.runtime.usage().cpu,
-            busy: self.load.borrow_mut().busy_share(&self.host.runtime),
+            // A full network calls for a second proxy, as a full thread does.
+            busy: match self.pipeline.get().proxy.as_ref().is_some_and(|it| it.is_congested()) {
+                true => 1.0,
+                false => self.load.borrow_mut().busy_share(&self.host.runtime),
+            },
             stalls: self.host.stalls.get(),
             links: self.host.links.borrow().clone(),
             disk_free_bytes: self.disk.free_bytes(),

@@ -37,6 +37,7 @@ use crate::{health::Complainer, host::Host};
 /// costs the one sequencer some messages.
 const INTERVAL: Duration = Duration::from_micros(750);
 const INTERVAL_FOR_EACH_PROXY: Duration = Duration::from_micros(250);
+const CONGESTED_CONFIRMATION: Duration = Duration::from_millis(10);
 
 pub struct Proxy {
     host: Rc<Host>,
@@ -58,6 +59,8 @@ pub struct Proxy {
     readers: Signal<Readers>,
     queue: Signal<Queue>,
     last_commit_wait: Cell<Duration>,
+    /// How long the last round of read versions took.
+    last_confirmation: Cell<Duration>,
 }
 
 /// The proxy has failed, and has already complained.
@@ -85,6 +88,7 @@ impl Proxy {
             readers: Signal::default(),
             queue: Signal::default(),
             last_commit_wait: Cell::default(),
+            last_confirmation: Cell::default(),
             host,
         });
         tasks.spawn(this.clone().run());
@@ -139,6 +143,16 @@ impl Proxy {
         });
         let wait = oldest.map_or(Duration::ZERO, |arrival| self.host.runtime.now() - arrival);
         wait.min(self.last_commit_wait.replace(wait))
+    }
+
+    /// Whether this is the only proxy, and its network is full.
+    ///
+    /// Confirmations need no disk, but queue behind the payloads on their way to the logs. With
+    /// several proxies, slow ones may as well be the fault of the sequencer or the logs.
+    pub fn is_congested(&self) -> bool {
+        self.generation.proxies.len() == 1
+            && self.last_confirmation.get() > CONGESTED_CONFIRMATION
+            && self.queue.read(Queue::bytes_in_flight) > self.host.settings.batch_bytes / 2
     }
 
     pub fn queues(&self) -> [(&'static str, usize); 3] {

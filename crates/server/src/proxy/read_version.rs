@@ -51,7 +51,7 @@ impl Proxy {
             std::mem::take(&mut readers.waiting)
         });
         let (this, generation) = (self.clone(), self.id());
-        let acknowledged = self.watermark.get();
+        let (acknowledged, began) = (self.watermark.get(), self.host.runtime.now());
         let watermark = self.sequencer.call(&GetWatermark { generation });
         let team = self.team_in_turn();
         let confirmations =
@@ -71,6 +71,7 @@ impl Proxy {
                 }
                 Err(Failed) => Err(Refusal::Unavailable),
             };
+            this.last_confirmation.set(this.host.runtime.now() - began);
             metrics.read_versions.add(round.len());
             round.into_iter().for_each(|reader| reader.send(&version));
             this.readers.update(|readers| readers.rounds_in_flight -= 1);
