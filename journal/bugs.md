@@ -484,6 +484,7 @@ Now an excluded machine is appointed coordinator if there would otherwise be few
 Both ends of a link were on probation, so again the one with no role was blamed. Blame now stays where it is unless there is new evidence. And to end the whole class, no generation is replaced
 by choice before it is one failure timeout old. In seed 1784, a machine that could not be dialled was recruited 350 times in a second, until the probes found it: the only others had stalled
 within the minute, which counted for more than any blame. It now counts for less.
+Such bursts are not gone: in seed 99, a controller that could not be dialled, and saw only three machines, recruited its own 420 times in 1.4 s, and then resigned.
 
 ## Dead machines crowded out the one that was back
 

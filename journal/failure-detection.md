@@ -106,6 +106,8 @@ New are the wait for returning machines, the fourth log that may stall, and the 
 **A wrong simplification:** remembering stalls in two periods of 30 s, for six of 10. Machines that stall every twenty seconds then often had only one on record, the timeout fell, and seed 601 had 21 recoveries. The six are back.
 While the timeout has grown, moves for a node's problem now also wait for the rest after a recovery: in seed 1105, stalls that passed for broken links made half of ten.
 
+An idle log slept for up to a second between checks, and in 1 of 40 seeds was not found starved after ten stalls of 400 ms. Nodes with a role in the pipeline no longer sleep that long.
+
 Gaps in commits at efaccf69, with 16 nodes 1 ms apart on 8 cores, 6,000 saves a second and data on tmpfs, once each:
 
 | | gap | slowest save |

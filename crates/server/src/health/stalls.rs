@@ -17,7 +17,8 @@ use crate::host::Host;
 /// Timers are late by less than this on any busy machine.
 const STALL_MIN: Duration = Duration::from_millis(15);
 const SLEEPS_REMEMBERED: usize = 20;
-/// A node that takes less than this share of a core, and has not just stalled, sleeps longer.
+/// A node with no role in the pipeline that takes less than this share of a core, and has not just
+/// stalled, sleeps longer.
 const IDLE: f32 = 0.02;
 
 pub async fn watch(host: Rc<Host>) {
@@ -35,7 +36,11 @@ pub async fn watch(host: Rc<Host>) {
         delays.add(late, now);
         // A node that is late because it works is saturated, and its role would be as heavy anywhere.
         sleeps.add(INTERVAL.mul_f64(fraction), late.saturating_sub(worked));
-        is_idle = worked < INTERVAL.max(sleep).mul_f32(IDLE) && sleeps.longest_stall().is_zero();
+        let has_role =
+            host.cluster_state().is_some_and(|it| it.pipeline().any(|it| *it == host.info.process));
+        is_idle = !has_role
+            && worked < INTERVAL.max(sleep).mul_f32(IDLE)
+            && sleeps.longest_stall().is_zero();
         host.stalls.set(Stalls { share: sleeps.share_stalled(), recurring: delays.recurring(now) });
     }
 }
