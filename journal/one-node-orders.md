@@ -44,8 +44,8 @@ Sixteen nodes on 8 cores, 1 ms, a real disk, one run each, beside other work:
 
 - A frozen proxy is now a frozen sequencer, in a small cluster. That stops everybody for a recovery, and not only its own clients.
 - That node sends every byte four times. On machines whose network carries 340 MB/s, that is the limit at about 15,000 saves a second, while its thread has time.
-  So it also counts as busy while its rounds of read versions, which queue behind those bytes, take over 10 ms. Two proxies whose threads then idle are joined again after ten seconds,
-  and may part again. `configure --proxies 2` ends that.
+  So it also counts as busy while its rounds of read versions, which queue behind those bytes, take over 10 ms. At first the two proxies would then have been joined again for their idle threads,
+  and parted, without end. So two join only when they are nearly idle and have little in flight. A cluster that has parted for a burst stays so until then.
 - The roles part by a recovery. At first they did so only on a 30 s average, and only onto idle nodes of the pipeline class. With 2,000 connections the one node was full at 7,000 saves a second,
   had not parted after 45 s, and did 750. So proxies now grow on the last three seconds' load, onto any node with time, and only shrink on the average, which is now of 10 s.
   Letting every role grow that way was a mistake: the sequencer's node was still hot from its proxy, and got four resolvers, by five recoveries in 17 s.

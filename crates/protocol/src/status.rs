@@ -60,7 +60,7 @@ pub struct NodeReport {
     /// Processor time since the process started: all threads, kernel included.
     pub cpu: Duration,
     /// For how much of the last fifth of a second its event loop was busy, from 0 to 1.
-    /// It is 1 for a lone proxy whose network is full.
+    /// A proxy reports more if its network is the busier.
     pub busy: f32,
     pub stalls: Stalls,
     pub links: Links,

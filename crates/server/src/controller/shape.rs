@@ -120,7 +120,9 @@ impl Load<'_> {
         let (now, recent) = (proxies.len(), members.map(|it| it.recent_load).sum::<f32>());
         if recent < LOAD_HIGH * now as f32 {
             let total = self.total(proxies.iter()).map(|average| average.max(recent));
-            return total.filter(|&it| it < LOAD_LOW * now as f32).map_or(now, nodes_for);
+            // The last two may have parted for their networks' sake, so they join only when idle.
+            let fewer = |total| nodes_for(total).max(if total < LOAD_LOW { 1 } else { 2 });
+            return total.filter(|&it| it < LOAD_LOW * now as f32).map_or(now, fewer);
         }
         // A lone proxy must leave the sequencer's node when a second comes.
         let moved = usize::from(now == 1);

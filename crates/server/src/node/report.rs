@@ -15,13 +15,10 @@ impl Node {
         let sequenced = pipeline.sequencer.as_ref().map(|sequencer| sequencer.watermark());
         let applied = storage.as_ref().map(|storage| storage.applied);
         let (log, coordinator) = (&self.log.disk_health, &self.coordinator.disk_health);
+        let network_load = pipeline.proxy.as_ref().map_or(0.0, |proxy| proxy.network_load());
         NodeReport {
             cpu: self.host.runtime.usage().cpu,
-            // A full network calls for a second proxy, as a full thread does.
-            busy: match self.pipeline.get().proxy.as_ref().is_some_and(|it| it.is_congested()) {
-                true => 1.0,
-                false => self.load.borrow_mut().busy_share(&self.host.runtime),
-            },
+            busy: self.load.borrow_mut().busy_share(&self.host.runtime).max(network_load),
             stalls: self.host.stalls.get(),
             links: self.host.links.borrow().clone(),
             disk_free_bytes: self.disk.free_bytes(),

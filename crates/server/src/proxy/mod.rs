@@ -145,14 +145,20 @@ impl Proxy {
         wait.min(self.last_commit_wait.replace(wait))
     }
 
-    /// Whether this is the only proxy, and its network is full.
+    /// The least load that its node should report, from 0 to 1, since a thread with time may have a
+    /// full network. A full load brings a second proxy, and half of one keeps it.
     ///
     /// Confirmations need no disk, but queue behind the payloads on their way to the logs. With
     /// several proxies, slow ones may as well be the fault of the sequencer or the logs.
-    pub fn is_congested(&self) -> bool {
-        self.generation.proxies.len() == 1
-            && self.last_confirmation.get() > CONGESTED_CONFIRMATION
-            && self.queue.read(Queue::bytes_in_flight) > self.host.settings.batch_bytes / 2
+    pub fn network_load(&self) -> f32 {
+        let is_sending =
+            self.queue.read(Queue::bytes_in_flight) > self.host.settings.batch_bytes / 2;
+        let is_slow = self.last_confirmation.get() > CONGESTED_CONFIRMATION;
+        match is_sending {
+            true if is_slow && self.generation.proxies.len() == 1 => 1.0,
+            true => 0.5,
+            false => 0.0,
+        }
     }
 
     pub fn queues(&self) -> [(&'static str, usize); 3] {
