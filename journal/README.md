@@ -14,7 +14,7 @@ Figures belong to the commit and the machine named beside them.
 | operating | [security](security.md), [hostile-clients](hostile-clients.md), [zones](zones.md), [operating](operating.md), [upgrades](upgrades.md), [footprint](footprint.md), [console](console.md) |
 | reading the logs | [log-cursor](log-cursor.md), [backup](backup.md) |
 | knowing that it works | [simulator](simulator.md), [model-check](model-check.md), [independent-check](independent-check.md), [bugs](bugs.md), [source-tree](source-tree.md) |
-| measuring | [quillbox-benchmark](quillbox-benchmark.md), [test-bed](test-bed.md), [cost-model](cost-model.md), [baseline](baseline.md), [loopback](loopback.md) |
+| measuring | [quillbox-benchmark](quillbox-benchmark.md), [test-bed](test-bed.md), [cost-model](cost-model.md), [baseline](baseline.md), [loopback](loopback.md), [beside-foundationdb](beside-foundationdb.md) |
 
 ## Old names
 

@@ -92,7 +92,7 @@ On one idle VM, with ten storage and six pipeline nodes of 256 MiB on 16 cores a
 | in key order | 110 | 1.33 | 1.59 | 1.41 |
 | Quillbox's folders, with `--threads 4` | 109 | 1.05 | 1.41 | 1.14 |
 
-The real-conditions benchmark loads 7 GB of those folders under its memory limit, and there we get **92 to 97 MB/s**. Twice the client threads made that difference at most, so the limit is in the servers or the disk, which is then written at about 800 MB/s.
+The real-conditions benchmark loads 7 GB of those folders under its memory limit, and there we get **90 to 97 MB/s**. The 97 had twice the client threads, so the limit is in the servers or the disk. By our arithmetic that is then written at about 800 MB/s.
 
 ## Not done
 

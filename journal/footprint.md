@@ -67,6 +67,9 @@ Under real conditions, sixteen nodes of 256 MiB took 340,000 page faults a secon
 A storage node has 130 MB in use, and reaches 200 within a second if it keeps what it frees. We think that the allocator's partly used pages, of 35 threads, are then carved from memory that is already resident.
 A look every 250 ms was too late to hold the budget. The price is 300 to 600 MB less for the kernel's cache of the indexes, of 4 GiB.
 
+That policy then failed the test in which many change feeds are sent large commits, with 272 MiB. So a node with little room takes no huge pages, and gives back large blocks at once. For blocks from 3 MiB, nine
+runs peaked at 164 to 240 MiB. From 1 MiB, as it is now (46173b45), ten peaked at 169 to 201. One run under real conditions then did 1,405 and 1,315 saves for each CPU-second, and peaked at 229 MiB.
+
 An earlier trial at 257 MiB had shown only 4%. There the pipeline's nodes also touched 62 MB ahead each, which a node now does only with 384 MiB to spare.
 
 ## Where the wake-ups were

@@ -1,7 +1,7 @@
 # The first design beside FoundationDB, on loopback
 
 **As it stands:** we no longer judge the store on loopback with its data in memory, since no user has either. [docs/results.md](../docs/results.md) has the present figures.
-This was the results page up to 1aea678, before the pipeline and the storage layout were replaced. It is still our only comparison with FoundationDB's speed, and has its configuration.
+This was the results page up to 1aea678, before the pipeline and the storage layout were replaced. It has FoundationDB's configuration, and there is [a later comparison](beside-foundationdb.md).
 
 Ledgerline beside FoundationDB 7.3.79: sixteen processes each, in turn on the same 16 cores of one VM, both through
 the C API, with three synced copies. Every answer was checked, and every run passed its audit. Ledgerline is at 6c4bda1, with

@@ -76,8 +76,8 @@ good to about 6% for each file. A wrong estimate can only waste space or work: a
 ## Keeping up, and compacting less
 
 **At saturation files reached 1.61 times the data.** The sweep was allowed to fall a whole lap behind before writes had to help it, and a lap is a sixth of the data. It may now fall a sixth of a lap behind.
-That gave 1.41 to 1.49 in twelve steps at saturation, and then 1.52 with the larger index below. So victims are now chosen from 22% of garbage, not 25%, and an emptied file goes with the index's next flush, whoever
-caused it. Two more steps gave 1.41 and 1.48. The price is that at saturation most of the collector's work is done by the writes, which wait for it.
+That gave 1.41 to 1.49 in ten steps at saturation, and then 1.52 with the larger index below. So victims are now chosen from 22% of garbage, not 25%, and an emptied file goes with the index's next flush, whoever
+caused it. Four more steps gave 1.41 to 1.48. The price is that at saturation most of the collector's work is done by the writes, which wait for it.
 
 **A restart forgot the sweep's place,** so a node that restarted more often than once a lap never freed a file. The place, and each victim's, are now rows of the index, written atomically with each step.
 
@@ -99,6 +99,17 @@ We took a point between the last three: 14 MB, every 5 s, eight flushes, fivefol
 (1.2 cores at 20,000 saves a second, against 2.3 to 2.6 at 16,000 to 20,000). The collector's own flushes may be the reason. Universal compaction is still the best untried gain, about 8% of all CPU. We left it out because
 a store of small rows would need twice its size on disk, and RocksDB cannot change its style while it is open.
 
-**Reusing emptied files** was dropped. A trace of the block device at saturation has discards below 2% of its time.
+**Reusing emptied files** was dropped. A trace of the block device at saturation has the disk busy for three quarters of the time, and discards among none of its eleven largest users. Cold reads are the largest, with 20 to 35%.
 
 ## Space after a clear or a move
+
+Six nodes of 256 MiB on tmpfs, loaded with 1.5 GB of rows of 1 kB and then idle. One run, with 25% of garbage allowed.
+
+| | a server's data, MiB | its files |
+|---|---|---|
+| after the load | 690 to 710 | 690 to 750 |
+| two more nodes have joined: 11 s later | 520 to 540 | 690 to 770 |
+| 21 s later, while the collector has values on the disk twice | | 660 to 860, **1.61 times** at the worst |
+| from 31 s on | | 650 to 710, 1.25 to 1.33 times |
+| all is cleared: 5 s later | 0 | 1 to 700 |
+| from 10 s on | | 1 to 14 |
