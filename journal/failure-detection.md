@@ -119,5 +119,8 @@ Gaps in commits at efaccf69, with 16 nodes 1 ms apart on 8 cores, 6,000 saves a 
 With 3% loss on one node, six of eight cases with a role had one recovery, and two had a second, perhaps the return from the case before. **Whether p99 comes back cannot be told on this test bed:** it stayed above twice its calm value for as long as the loss was set,
 and did the same with a loss of 0.00001% and no recovery. We suspect the forwarders, which then read `/proc` every 50 ms.
 
+**Not fixed, at 81a6c950.** In 2 of 40 seeds of its story, 3% loss costs three recoveries and not one. A silence, which we take for one packet lost several times in a row, passes for a dead node or a broken link before the loss has been found.
+And in throttling seed 2248, one of 340, three machines that run a tenth of the time make 3 commits in three minutes, where 5 are demanded. It has only one recovery in that time, and we have not traced it.
+
 We did not get to one kind of evidence. Complaints alone cannot see a frozen node that holds proxy, sequencer and resolver. Heartbeats alone cannot see a broken link between two other nodes.
 Probes' round trips cannot tell a starved node from a saturated one, or from loss. Each of those is a story that would fail, but that is reasoned: we built none of them.
