@@ -1,13 +1,7 @@
 # One batching rule
 
 **As it stands:** a round begins at once, unless the last began less than a fixed interval ago, and never waits for the one before it to end (`Pacer`).
-The interval is 1 ms in a client. In a proxy and in the sequencer it is 1 ms in a small cluster, and grows with the number of proxies and teams. A full batch, or a turn at a hot range, does not wait.
-
-## Urgency in a large cluster
-
-A round that holds a turn begins at once. On 120 machines at 100,000 saves a second, some round nearly always held one: the sequencer ran 460 rounds a second where its interval allows 285, and its machine sent 49,000 packets a second.
-More conflicts made more rounds, and those more conflicts. So an urgent round is now early by at most 1.25 ms, which changes nothing up to two proxies and one team.
-In [the cost model](cost-model.md), at that size and rate, the sequencer's sends fell from 61,000 a second to 39,000, a log's from 27,000 to 16,000, and the median save from 31 ms to 27. Other small changes lie between those two runs.
+The interval is 1 ms in a client. In a proxy and in the sequencer it is 1 ms in a small cluster, and grows with the number of proxies and teams. A full batch, or a turn at a hot range, waits 1.25 ms less, which there is not at all.
 
 ## The problem
 
@@ -48,3 +42,9 @@ The [cost model](cost-model.md) showed the sequencer's thread full of messages a
 - Rounds come four times as often as they did under load, and reads that begin together are fewer. At the same rate, a save takes a fifth more of the servers' CPU than it did.
 - One thread on loopback, with one transaction at a time, now begins at most a thousand a second.
 - At the top rate, admission control is still its own mechanism ([admission](admission.md)). We did not put it on trial.
+
+## Urgency in a large cluster
+
+A round that holds a turn begins at once. On 120 machines at 100,000 saves a second, some round nearly always held one: the sequencer ran 460 rounds a second where its interval allows 285, and its machine sent 49,000 packets a second.
+More conflicts made more rounds, and those more conflicts. So an urgent round is now early by at most 1.25 ms, which changes nothing up to two proxies and one team.
+In [the cost model](cost-model.md), at that size and rate, the sequencer's sends fell from 61,000 a second to 39,000, a log's from 27,000 to 16,000, and the median save from 31 ms to 27. Other small changes lie between those two runs.
