@@ -45,6 +45,6 @@ The [cost model](cost-model.md) showed the sequencer's thread full of messages a
 
 ## Urgency in a large cluster
 
-A round that holds a turn begins at once. On 120 machines at 100,000 saves a second, some round nearly always held one: the sequencer ran 460 rounds a second where its interval allows 285, and its machine sent 49,000 packets a second.
+A round that holds a turn begins at once. On 120 machines at 100,000 saves a second, some round nearly always held one: the sequencer ran 460 rounds a second where its interval allows 285.
 More conflicts made more rounds, and those more conflicts. So an urgent round is now early by at most 1.25 ms, which changes nothing up to two proxies and one team.
 In [the cost model](cost-model.md), at that size and rate, the sequencer's sends fell from 61,000 a second to 39,000, a log's from 27,000 to 16,000, and the median save from 31 ms to 27. Other small changes lie between those two runs.

@@ -62,3 +62,16 @@ Save p50 and p99 in ms, at 1 ms, with 325 MB of data, one seed and at most a sim
 - **The p99 at high rates is that of conflicts.** With so little data, 5 to 14% of attempts are retries at 100,000 a second, and the slowest saves wait for their turn. That says more about the data's size than about the design.
 
 A run takes one minute and 8 GB at 16 machines, four minutes and 15 GB at 120, and up to nine minutes and 19 GB at 1,000, on a busy host.
+
+## Against the machines again
+
+With the present pipeline, on 120 storage machines, given their round trip and sync time ([raw](../docs/results/modelled.txt)). The prices are unchanged: a resolver's work for each save fell, but so did its bytes.
+
+| | modelled | measured |
+|---|---|---|
+| 100,000 saves a second: save p50, ms | 27 | 51 and 70 |
+| cores for the sequencer with its resolver; a log; a proxy; a storage node | 0.89; 0.27; 0.33; 0.23 | 0.68; 0.31; 0.38; 0.27 |
+| 250,000: cores for a log; a storage node | 0.25, of 32; 0.43 | 0.49, of 28; 0.51 |
+
+It is right about CPU to a third at the lower rate, and it showed the gain from [limiting urgent rounds](batching.md#urgency-in-a-large-cluster). It halves the latency, and underprices a busy log's filtering.
+**It also let one resolver carry the peak, which two could not.** Its price for a resolver is by the byte, and knows nothing of old reads or of lines.

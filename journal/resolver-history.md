@@ -2,7 +2,7 @@
 
 **As it stands:** the history is a directory of buckets in key order, with the writes of each in version order. A transaction's writes travel and are kept as one *group* under their
 common prefix. A write is an append, and a read goes through four-byte digests of what is newer than its version (`resolver/{history,writes}.rs`, `protocol/src/share.rs`).
-One core decodes and checks 670,000 saves a second, so a cluster of up to 400 nodes starts with one resolver, in the sequencer's process. The comparisons of one batch are [bounded](hostile-clients.md).
+One core decodes and checks 670,000 saves a second in a benchmark, and [a fifth of that on busy VMs](scale.md#a-fifth-attempt). A cluster of under 400 nodes starts with one resolver, in the sequencer's process, and load adds more. The comparisons of one batch are [bounded](hostile-clients.md).
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # Scale
 
-**As it stands:** roles grow in number with the cluster, and nothing relays between them. That has carried 210,000 saves a second on 120 storage machines, and not the 250,000 that we want.
-[The fourth attempt](#a-fourth-attempt) is the only one with the present pipeline.
+**As it stands:** roles grow in number with the cluster, and nothing relays between them. That has held 250,000 saves a second on 120 storage machines for five minutes, with eight resolvers set by hand and a p99 of 1.5 s.
+Latency at this size is still twice what we want, and an overloaded resolver still brings a loop of recoveries. [The fifth attempt](#a-fifth-attempt) is the present code's.
 
 [docs/capacity.md](../docs/capacity.md) has the final figures, and describes the machines. They were noisy:
 the same build on two sets of twelve saturated at 35,000 and at 50,000 saves a second. Each figure below is one run.
@@ -183,7 +183,7 @@ between logs and storage, and one in front of the clients, and each adds a hop t
 
 ## A fourth attempt
 
-With [the new pipeline](commit-pipeline.md), and 1aea678 after it on the same 120 storage machines. [The capacity page](../docs/capacity.md#on-120-machines) has the table.
+With [the new pipeline](commit-pipeline.md), and 1aea678 after it on the same 120 storage machines. [Its raw data](../docs/results/120-machines.csv) is kept. The top rate was 173,000 a second with defaults, and 210,000 with eight resolvers.
 
 **We expected half the latency, and got none of it.** At 100,000 saves a second, the median node of each role measured, in ms:
 
@@ -207,8 +207,49 @@ the hosts withheld up to a core from a machine, and each step ends with its slow
 
 What we would try next: a second resolver for each range, with the first answer counting; moving resolver boundaries without a recovery; and leaving a slow log alone while its team has three good ones.
 
+## A fifth attempt
+
+Two sets of machines, an hour apart. [The capacity page](../docs/capacity.md#on-120-machines) has the figures of the second.
+
+| build | resolvers | saves a second | outcome |
+|---|---|---|---|
+| groups in the history (430c634) | 1, in the sequencer's process | 100,000 | p50 51 ms, p99 95 |
+| | | 170,000 | collapsed: [old reads were dear](resolver-history.md#why-three-resolvers-filled-at-173000-saves-a-second) |
+| e63ecf5, with digests, and [a limit on urgent rounds](batching.md#urgency-in-a-large-cluster) | 1 | 100,000 | 70, 132. The sequencer's machine was retransmitting 50 packets a second |
+| | 2 | 100,000 | 62, 110 |
+| | 2 | 200,000 | 201, 691 |
+| | 2 | 250,000 | collapsed |
+| | 5, cut during a load | 250,000 | collapsed within seconds |
+| | 8, cut under the job | 250,000 | held for five minutes: 146, 1,481 |
+
+**We hoped that one resolver would do for the peak, and were wrong.** Its benchmark says 1.5 µs a save, and these machines took 7 to 10. A profile at the peak has no one culprit: comparing keys, the directory,
+the B-tree of lines, allocation and the kernel's waking each take 5 to 15%. We did not try the final build with one resolver beyond 100,000.
+
+**The collapse is only half cured.** The sequencer no longer complains of a resolver in its own process. But it still takes one on another node for faulty when a batch waits 250 ms, though that resolver is answering as fast as it can.
+The recovery refuses everything in flight, and the retries swamp the next one. It should complain only of a resolver that answers nothing. We found this after the last change to the code.
+
+**The 17 ms** that no stage timed are the way between proxy and sequencer after all. We had suspected the wait for the slowest team and for earlier rounds, so that is timed now, and is 3 ms. At 100,000 a second:
+
+| of 41.5 ms at the proxy | ms |
+|---|---|
+| at the sequencer: for three logs and a round; resolving; appending; the watermark | 6.4; 4.5; 11.7; 3.0 |
+| half the proxy's interval, by arithmetic | 1.9 |
+| to the sequencer and back, as a round of read versions measures it | 10 |
+| not accounted for | 4 |
+
+A ping took 2.6 ms between other machines, and 6.3 from the sequencer's, whose tunnel handles every message of every round. So fewer messages to the sequencer would gain more than anything else.
+
+**The 6 s** after the last attempt's power loss were most likely not its doing, since the calm run had 4 s. The slowest saves of every run spend their time in retries and in waiting for a read version, which is where the wait for a turn is counted.
+A save of up to 16 notes in a busy shared folder must be first in as many lines. The cost model, with no fault and no slow host, shows the same: 2.3 s for the slowest hundredth at the peak, 96% of it in that wait.
+This time the slowest save across a power loss took 1.7 s, and those of calm seconds about 1 s. We have not traced single saves.
+
+**Mistakes of ours.** We started 1aea678's step before its load had spread, and could not afford it again. And our sampler counted sent bytes twice, so for an hour we took the proxies' tunnels for full and asked for too many proxies.
+
+**A thousand processes on eight cores** still commit nothing with the default sixteen teams, and run well with one. Choosing the teams by load alone would not cure that: a starved log looks busy, and would call for more.
+Logs would have to stop telling servers of rounds that hold nothing for them.
+
 ## Left as it is
 
-- 250,000 saves a second was not held, and no rate on 120 machines ran for longer than 40 s.
-- A thousand nodes have not been run again as processes with the new pipeline.
+- An overloaded resolver on its own node is replaced again and again.
+- The peak needs its resolvers set by hand. We did not see whether load would add them in time.
 - A light load on a very large cluster still costs every storage node a message for each batch.
