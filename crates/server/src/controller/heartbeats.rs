@@ -182,13 +182,19 @@ impl Controller {
 
     async fn check_on(self: Rc<Self>, process: Process, predecessor: Option<Machine>) {
         let (runtime, address) = (&self.host.runtime, &process.address);
-        let limit = match Some(&process.machine) == predecessor.as_ref() {
-            true if is_on_every_path(&self.cluster_state(), address) => ROLL_CALL_WAIT,
-            _ => self.schedule_for(address).1,
-        };
+        let is_critical = is_on_every_path(&self.cluster_state(), address);
+        let (hold, timeout) = self.schedule_for(address);
+        let is_suspect = Some(&process.machine) == predecessor.as_ref();
+        let limit = if is_critical && is_suspect { ROLL_CALL_WAIT } else { timeout };
         let identity = runtime.patiently(limit, self.host.rpc.call(address, &Identify)).await;
         if matches!(identity, Ok(Ok(_))) {
-            runtime.sleep_patiently(INTERVAL_IDLE + self.timeouts(TIMEOUTS_NONCRITICAL)).await;
+            // It may be unable to dial. If all commits wait for it, that must be found before this
+            // controller resigns for being stuck, or every successor would do the same.
+            let wait = match is_critical {
+                true => hold + self.timeouts(TIMEOUTS_NONCRITICAL / 2.0),
+                false => INTERVAL_IDLE + self.timeouts(TIMEOUTS_NONCRITICAL),
+            };
+            runtime.sleep_patiently(wait).await;
         }
         if self.roster.read(|roster| roster.health(&process)) == Health::Unheard {
             self.mark_down(&process, "does not answer the new controller", Charge::Suspect);
