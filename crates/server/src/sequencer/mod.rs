@@ -58,6 +58,8 @@ pub struct Sequencer {
     logs: LogSet,
     complainer: Complainer,
     resolvers: Vec<Peer>,
+    /// By each resolver.
+    batches_checked: Vec<Cell<u64>>,
     teams: Vec<Vec<Peer>>,
     pending: Signal<Pending<Responder<Order>>>,
     /// The rounds above the watermark, oldest first.
@@ -97,6 +99,7 @@ impl Sequencer {
             tasks: tasks.clone(),
             complainer: Complainer { host: host.clone(), generation: generation.id() },
             resolvers: generation.resolvers.iter().map(|slot| peer(&slot.process)).collect(),
+            batches_checked: vec![Cell::default(); generation.resolvers.len()],
             teams: logs.teams.iter().map(|team| team.iter().map(peer).collect()).collect(),
             pending: Signal::new(pending.with_local_proxy(is_local)),
             in_flight: Signal::default(),

@@ -4,7 +4,7 @@
 //! can revive it. Nothing here is retried. If a batch cannot be completed, the watermark stops
 //! before it, and a complaint brings the recovery that decides its fate.
 
-use std::{collections::BTreeMap, rc::Rc};
+use std::{collections::BTreeMap, convert::Infallible, rc::Rc};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use ledgerline_protocol::{
@@ -18,7 +18,7 @@ use ledgerline_protocol::{
     },
 };
 use ledgerline_rpc::Responder;
-use ledgerline_runtime::{probe, provoke};
+use ledgerline_runtime::{probe, provoke, race};
 
 use super::{Answer, Sequencer, pending};
 
@@ -84,12 +84,9 @@ impl Sequencer {
             let reply =
                 resolver.call(&CheckBatch { generation: self.generation(), batch_id, shares });
             async move {
-                let late = "keeps the sequencer waiting, as resolver";
-                // A resolver in this process is late only for its work, and would be so anywhere.
-                let reply = match resolver.address() == self.host.address() {
-                    true => reply.await,
-                    false => self.complainer.watch(resolver.address(), late, 1.0, reply).await,
-                };
+                let stuck = async { match self.watch_resolver(partition).await {} };
+                let reply = race(reply, stuck).await;
+                self.batches_checked[partition].update(|count| count + 1);
                 match reply {
                     Ok(aborts) => return aborts,
                     Err(error) => self.on_fault(resolver, format!("{error}, as resolver")),
@@ -104,6 +101,26 @@ impl Sequencer {
             }
         }
         aborts
+    }
+
+    /// Complains once the resolver has answered no batch at all for a failure timeout. One that is
+    /// only behind with its work would be so anywhere, as would one in this process.
+    async fn watch_resolver(&self, partition: usize) -> Infallible {
+        let (resolver, checked) =
+            (self.resolvers[partition].address(), &self.batches_checked[partition]);
+        if resolver == self.host.address() {
+            return std::future::pending().await;
+        }
+        loop {
+            let before = checked.get();
+            self.host.runtime.sleep_patiently(self.host.timeouts(1.0)).await;
+            if checked.get() == before {
+                return self
+                    .complainer
+                    .repeat(resolver, "keeps the sequencer waiting, as resolver")
+                    .await;
+            }
+        }
     }
 
     /// Ends once three logs have the batch on disk.
