@@ -59,15 +59,18 @@ impl Controller {
                 (current.flaws(roster, cluster_state), better.flaws(roster, cluster_state));
             let (before, after) = (current.processes(), better.processes());
             let is_risky = after.difference(&before).any(|process| !roster.is_trusted(process));
+            let avoided = problem_avoided(roster, &current, &better);
+            // Clients may be unable to commit at all, so this cannot wait for a rest.
+            let is_urgent = matches!(avoided, Some((_, Problem::Unreachable)));
             if new.draining < old.draining {
                 Some("a node with a role is leaving or excluded".into())
             } else if has_just_recovered {
                 None
             } else if new.full_logs < old.full_logs && new < old {
                 Some("a log's disk is nearly full".into())
-            } else if !is_rested {
+            } else if !is_rested && !is_urgent {
                 None
-            } else if let Some((node, problem)) = problem_avoided(roster, &current, &better) {
+            } else if let Some((node, problem)) = avoided {
                 probe("controller: moving roles off a node with a problem");
                 Some(format!("{node} {problem}"))
             } else if !roster.has_settled(now) || is_risky {
