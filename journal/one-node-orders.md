@@ -1,7 +1,7 @@
 # One node orders a small cluster's commits
 
 **As it stands:** below 28 nodes, the proxy, the sequencer and the resolver share one node, so a commit takes two round trips and a sync. They part when that node is busy for
-85% of a few seconds, if two other nodes have time for them. A second thread takes its large writes, and each payload is encoded once for all four logs.
+85% of a few seconds, if another node has time. A second thread takes its large writes, and each payload is encoded once for all four logs.
 
 ## The problem
 

@@ -124,10 +124,8 @@ impl Load<'_> {
             let fewer = |total| nodes_for(total).max(if total < LOAD_LOW { 1 } else { 2 });
             return total.filter(|&it| it < LOAD_LOW * now as f32).map_or(now, fewer);
         }
-        // A lone proxy must leave the sequencer's node when a second comes.
-        let moved = usize::from(now == 1);
-        let more = (nodes_for(recent) - now).min((self.idle + borrowable).saturating_sub(moved));
-        self.idle = self.idle.saturating_sub(more + moved);
+        let more = (nodes_for(recent) - now).min(self.idle + borrowable);
+        self.idle = self.idle.saturating_sub(more);
         now + more
     }
 

@@ -220,7 +220,8 @@ fn proxies_follow_the_load_while_other_nodes_have_time() {
         Shape::wanted(&roster, &cluster_state).proxies
     };
     assert_eq!(proxies_after(1, 8, 0.95), 2);
-    assert_eq!(proxies_after(1, 5, 0.95), 1);
+    assert_eq!(proxies_after(1, 5, 0.95), 2);
+    assert_eq!(proxies_after(1, 4, 0.95), 1);
     assert_eq!(proxies_after(3, 8, 0.5), 3);
     assert_eq!(proxies_after(3, 8, 0.15), 2);
     assert_eq!(proxies_after(3, 8, 0.05), 1);
