@@ -103,6 +103,17 @@ fn an_upgrade_is_finalized_only_when_every_node_is_known_to_speak_it() {
         story.heal().await.unwrap();
         check_refused(finalize(cluster, operator, 1).await, &format!("{} runs", last.address));
 
+        // The controller has heard this one. `last` may be the controller, whose successor has not.
+        let controller = operator.view().get().unwrap().controller.clone();
+        let is_other = |it: &&Rc<_>| !Rc::ptr_eq(it, &last);
+        let mut others = nodes.iter().filter(is_other);
+        let heard = others.find(|it| Some(&it.address) != controller.as_ref()).unwrap();
+        cluster.take_down(heard);
+        cluster.sleep(2 * SECOND).await;
+        check_refused(finalize(cluster, operator, 1).await, &format!("{} is down", heard.address));
+        cluster.bring_up(heard);
+        story.heal().await.unwrap();
+
         cluster.take_down(&last);
         cluster.sleep(5 * SECOND).await;
         check_refused(finalize(cluster, operator, 1).await, &format!("{} is down", last.address));
