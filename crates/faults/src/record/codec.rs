@@ -8,6 +8,28 @@ use crate::history::{AttemptId, Key, Stamp, Value};
 const STAMP_BYTES: usize = 10;
 /// Shorter values are counters and stamps.
 pub const BLOB_BYTES_MIN: u32 = 16;
+pub const EMPTY: Value = Value::Blob(0, 0);
+const GROUP_DIGITS: usize = 9;
+/// In order. They are what a comparison by prefixes or by whole words gets wrong: keys that begin
+/// other keys, trailing zeros, differences in the eighth and ninth byte, and the highest bit.
+const ENDINGS: [&[u8]; 16] = [
+    b"",
+    b"\0",
+    b"\0\0",
+    b"\0\0\0\0\0\0\0\0",
+    b"\0\0\0\0\0\0\0\0\0",
+    b"\0\x01",
+    b"a",
+    b"a\0",
+    b"aaaaaaa",
+    b"aaaaaaaa",
+    b"aaaaaaaaaaaaaaaaa",
+    b"aaaaaaab",
+    b"\x7f",
+    b"\x80",
+    b"\xff",
+    b"\xff\xff\xff\xff\xff\xff\xff\xff\xff",
+];
 
 /// A recording's own prefix, so that several can share a cluster with each other and with real data.
 pub struct Space(String);
@@ -17,22 +39,43 @@ impl Space {
         Space(format!("faults/{:08x}/", rand::random::<u32>()))
     }
 
+    pub fn prefix(&self) -> &str {
+        &self.0
+    }
+
+    /// Keys come in groups, which share a stem of up to a few kilobytes and differ in their endings.
     pub fn key(&self, key: Key) -> Vec<u8> {
-        format!("{}k{key:010}", self.0).into_bytes()
+        let group = key / ENDINGS.len() as Key;
+        let hash = group.wrapping_mul(0x9e37_79b1) >> 8;
+        let padding = match hash % 256 {
+            0 => 3000,
+            1..4 => 200 + hash / 256 % 100,
+            4..128 => hash / 256 % 24,
+            _ => 0,
+        };
+        let mut bytes = format!("{}k{group:0GROUP_DIGITS$}", self.0).into_bytes();
+        bytes.resize(bytes.len() + padding as usize, [0, b'-', 0xff][group as usize % 3]);
+        bytes.extend(ENDINGS[key as usize % ENDINGS.len()]);
+        bytes
     }
 
     /// A key that we never wrote becomes one that no model holds.
     pub fn parse_key(&self, bytes: &[u8]) -> Key {
-        let digits = bytes.get(self.0.len() + 1..).and_then(|rest| str::from_utf8(rest).ok());
-        let key = digits.and_then(|digits| digits.parse().ok());
-        key.filter(|&key| self.key(key) == bytes).unwrap_or(Key::MAX)
+        let find = || {
+            let digits = bytes.get(self.0.len() + 1..)?.get(..GROUP_DIGITS)?;
+            let group: Key = str::from_utf8(digits).ok()?.parse().ok()?;
+            let first = group.checked_mul(ENDINGS.len() as Key)?;
+            let ending = bytes.strip_prefix(&self.key(first)[..])?;
+            Some(first + ENDINGS.binary_search(&ending).ok()? as Key)
+        };
+        find().unwrap_or(Key::MAX)
     }
 
     /// The first of our keys that is not below the bound of a range clear.
     pub fn parse_bound(&self, bytes: &[u8]) -> Key {
-        match bytes.strip_suffix(&[0]) {
-            Some(before) => self.parse_key(before).saturating_add(1),
-            None => self.parse_key(bytes),
+        match (self.parse_key(bytes), bytes.strip_suffix(&[0])) {
+            (Key::MAX, Some(before)) => self.parse_key(before).saturating_add(1),
+            (key, _) => key,
         }
     }
 
@@ -75,6 +118,7 @@ pub fn parse_stamp(bytes: &[u8]) -> Option<Stamp> {
 
 pub fn value_bytes(value: Value) -> Vec<u8> {
     match value {
+        EMPTY => Vec::new(),
         Value::Blob(seed, length) => {
             let mut bytes = vec![0; length as usize];
             SmallRng::seed_from_u64(u64::from(seed) << 32 | u64::from(length))
@@ -88,6 +132,9 @@ pub fn value_bytes(value: Value) -> Vec<u8> {
 }
 
 pub fn parse_value(bytes: &[u8]) -> Value {
+    if bytes.is_empty() {
+        return EMPTY;
+    }
     if let Ok(count) = bytes.try_into() {
         return Value::Counter(i64::from_le_bytes(count));
     }
@@ -102,6 +149,17 @@ pub fn parse_value(bytes: &[u8]) -> Value {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn keys_sort_like_their_numbers_and_parse_back() {
+        let space = Space::fresh();
+        for key in 0..20_000 {
+            let bytes = space.key(key);
+            assert!(bytes < space.key(key + 1));
+            assert_eq!(space.parse_key(&bytes), key);
+            assert_eq!(space.parse_bound(&[&bytes[..], &[0]].concat()), key + 1);
+        }
+    }
 
     #[test]
     fn any_flipped_bit_or_lost_byte_shows() {

@@ -19,7 +19,7 @@ use crate::history::{Key, Query, Value, Write};
 
 const BYTES: Range<f64> = 1.2e6..9.5e6;
 /// What a key and its conflict range add to a write.
-const OVERHEAD_BYTES: u32 = 90;
+const OVERHEAD_BYTES: u32 = 150;
 const VALUE_BYTES_MAX: u32 = 100_000;
 /// The largest values keep to so many keys, spread over all shards, or else the data would grow without end.
 const BULKY_PLACES: Key = 160;

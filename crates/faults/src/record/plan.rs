@@ -9,7 +9,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use super::codec::BLOB_BYTES_MIN;
+use super::codec::{BLOB_BYTES_MIN, EMPTY};
 use crate::history::{Key, Query, Value, Write};
 
 const HOT_PLACES: Key = 24;
@@ -130,6 +130,7 @@ pub fn write_to(rng: &mut impl Rng, key: Key) -> Write {
     match key % 8 {
         0 | 4 => Write::Add(key, rng.random_range(-1000..1_000_000)),
         1 => Write::SetToStamp(key),
+        _ if rng.random_ratio(1, 30) => Write::Set(key, EMPTY),
         _ => {
             let longest = if rng.random_ratio(1, 500) { 100_000 } else { 1200 };
             Write::Set(key, Value::Blob(rng.random(), rng.random_range(BLOB_BYTES_MIN..=longest)))
