@@ -154,6 +154,8 @@ pub enum Outcome {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Attempt {
     pub id: AttemptId,
+    /// Which of the connections that are busy throughout it used. None for a lone client's.
+    pub connection: Option<usize>,
     /// When the application began the transaction, which for a retry is before the first attempt.
     pub began: Micros,
     /// A blind write asks for none.

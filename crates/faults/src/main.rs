@@ -1,15 +1,19 @@
 //! `ledgerline-faults`: see `docs/promises.md`.
 
-use std::path::PathBuf;
-use std::process::ExitCode;
+use std::path::{Path, PathBuf};
+use std::process::{self, ExitCode};
 use std::time::Duration;
 
 use anyhow::Result;
 use clap::Parser;
 use ledgerline_faults::check::{Report, check};
+use ledgerline_faults::harness;
+use ledgerline_faults::history::{self, Version};
 use ledgerline_faults::record::{self, Recorder};
-use ledgerline_faults::{harness, history};
 use tokio::signal::unix::{SignalKind, signal};
+
+/// A backup can restore "to a few seconds ago".
+const BACKUP_LAG: Duration = Duration::from_secs(15);
 
 /// Breaks a real cluster under load, and checks what its clients saw against every promise.
 ///
@@ -47,6 +51,10 @@ struct Recording {
     /// How many seconds to wait for a cluster that is down at the start or the end
     #[arg(long, default_value_t = 600)]
     time_limit: u64,
+    /// In the end, restore the recording's keys from the cluster's running backup at this URL, as
+    /// they were halfway and at the end. It uses the ledgerline beside this program
+    #[arg(long, value_name = "URL")]
+    restore_from: Option<String>,
     #[command(flatten)]
     load: record::Settings,
 }
@@ -85,15 +93,40 @@ fn runtime() -> Result<tokio::runtime::Runtime> {
 }
 
 async fn record(recording: Recording) -> Result<()> {
-    let Recording { cluster, seconds, out, time_limit, load } = recording;
+    let Recording { cluster, seconds, out, time_limit, restore_from, load } = recording;
     let recorder =
         Recorder::start(&cluster, &out, load, rand::random(), Duration::from_secs(time_limit))
             .await?;
     println!("Recording for {seconds} s.");
-    tokio::time::sleep(Duration::from_secs(seconds)).await;
+    let half = || tokio::time::sleep(Duration::from_secs(seconds) / 2);
+    half().await;
+    let (halfway, ()) = tokio::join!(recorder.version(), half());
     println!("Auditing.");
     recorder.audit().await;
-    recorder.close()
+    let restored = match restore_from {
+        Some(url) => restore(&recorder, &cluster, &url, halfway).await,
+        None => Ok(()),
+    };
+    recorder.close().and(restored)
+}
+
+async fn restore(
+    recorder: &Recorder,
+    cluster: &Path,
+    url: &str,
+    halfway: Result<Version>,
+) -> Result<()> {
+    let end = recorder.version().await?;
+    tokio::time::sleep(BACKUP_LAG).await;
+    for version in [halfway?, end] {
+        let mut command =
+            process::Command::new(std::env::current_exe()?.with_file_name("ledgerline"));
+        command.args(["restore", "--overwrite", "--from", url, "--prefix", recorder.prefix()]);
+        command.args(["--version", &version.to_string(), "--cluster"]).arg(cluster);
+        harness::sandbox::run(&mut command)?;
+        recorder.read_restored(version).await;
+    }
+    Ok(())
 }
 
 /// The first process of a sandbox ignores the signals that it does not ask for.

@@ -11,6 +11,7 @@ const WATCHED: Key = 100;
 fn attempt(n: u64, reads: Vec<Read>, writes: Vec<Write>) -> Attempt {
     Attempt {
         id: AttemptId(n, 0),
+        connection: None,
         began: 100 * n,
         read_version: Some(ReadVersion { version: 10 * n, received: 100 * n + 10 }),
         reads,
@@ -302,6 +303,11 @@ fn commits_pause_for_too_long() {
     expect(&[Promise::Progress], steady(200..900, 500));
     expect(&[Promise::Progress], steady(700..2000, 500));
     expect(&[Promise::Progress], steady(1000..2000, 500));
+    // One connection committed only at 50.
+    expect(&[Promise::Progress], |story: &mut Story| {
+        story.attempts[0].connection = Some(0);
+        steady(0..900, 600)(story);
+    });
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! What must happen in the end: service when it was demanded, and watches that fire.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Commit, History, Report};
 use crate::history::{
@@ -28,15 +28,22 @@ pub(super) fn check_demands(history: &History, report: &mut Report) {
     }
 }
 
+/// The promise is made to each client, so one connection's commits do not make up for another's.
 pub(super) fn check_steadiness(history: &History, report: &mut Report) {
-    for Steady { occasion, during, gap_max } in &history.steadies {
-        let within = acknowledgements(history).filter(|time| during.contains(time));
-        let gap = widest_gap(within.chain([during.start, during.end]));
-        let longest = report.counts.entry("ms at most between two steady commits").or_default();
-        *longest = (gap / 1000).max(*longest);
-        if gap > *gap_max {
-            let text = format!("{occasion}, nothing committed for {gap} µs in {during:?} µs");
-            report.violate(Promise::Progress, text);
+    let connections = history.attempts.iter().map(|attempt| attempt.connection);
+    for connection in connections.chain([None]).collect::<BTreeSet<_>>() {
+        let times: Vec<_> = acknowledgements(history, connection).collect();
+        for Steady { occasion, during, gap_max } in &history.steadies {
+            let within = times.iter().copied().filter(|time| during.contains(time));
+            let gap = widest_gap(within.chain([during.start, during.end]));
+            let longest = report.counts.entry("ms at most between two steady commits").or_default();
+            *longest = (gap / 1000).max(*longest);
+            if gap > *gap_max {
+                let whose = connection.map(|it| format!(" on connection {it}")).unwrap_or_default();
+                let text =
+                    format!("{occasion}, nothing committed{whose} for {gap} µs in {during:?} µs");
+                report.violate(Promise::Progress, text);
+            }
         }
     }
 }
@@ -79,12 +86,15 @@ pub(super) fn check_watches(history: &History, commits: &[Commit], report: &mut 
 /// Up to the last demand, after which the load dies down.
 pub(super) fn longest_gap(history: &History) -> Micros {
     let end = history.demands.last().map_or(Micros::MAX, |demand| demand.during.end);
-    widest_gap(acknowledgements(history).filter(|&time| time <= end))
+    widest_gap(acknowledgements(history, None).filter(|&time| time <= end))
 }
 
-fn acknowledgements(history: &History) -> impl Iterator<Item = Micros> {
-    let committed =
-        history.attempts.iter().filter(|attempt| matches!(attempt.outcome, Outcome::Committed(_)));
+/// On one connection, or on all.
+fn acknowledgements(history: &History, connection: Option<usize>) -> impl Iterator<Item = Micros> {
+    let committed = history.attempts.iter().filter(move |attempt| {
+        matches!(attempt.outcome, Outcome::Committed(_))
+            && (connection.is_none() || attempt.connection == connection)
+    });
     committed.map(|attempt| attempt.ended)
 }
 

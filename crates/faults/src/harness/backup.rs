@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use rand::Rng;
 use rand::seq::IndexedRandom;
+use rustix::process::Signal;
 use serde::Deserialize;
 
 use super::rig::Rig;
@@ -46,10 +47,34 @@ pub fn restore(rig: &mut Rig) -> Result<()> {
     }
     let Some(newest) = windows.last() else { return Ok(()) };
     restore_version(rig, newest.to)?;
-    for _ in 0..RANDOM_VERSIONS {
+    for round in 0..RANDOM_VERSIONS {
         let window = windows.choose(&mut rig.rng).expect("not empty");
         let version = rig.rng.random_range(window.from..=window.to);
+        if round == RANDOM_VERSIONS - 1
+            && let Err(error) = rig.command(&["backup", "expire", "--before", &version.to_string()])
+        {
+            rig.complain(Promise::Backups, format!("{error}"));
+        }
         restore_version(rig, version)?;
+    }
+    Ok(())
+}
+
+/// The store freezes, and machines die meanwhile. Commits must go on, and the backup catch up without a gap.
+pub fn store_outage(rig: &mut Rig) -> Result<()> {
+    let before = await_present(rig)?;
+    let signal = |rig: &Rig, signal| rig.cluster.s3.iter().for_each(|server| server.signal(signal));
+    rig.note("freeze the S3 server".into());
+    signal(rig, Signal::STOP);
+    let (from, victims) = (rig.recorder.history_writer.now(), rig.one_or_two());
+    sleep(Duration::from_secs(rig.rng.random_range(5..25)));
+    rig.kill(&victims);
+    sleep(Duration::from_secs(20));
+    rig.demand_steadiness("while the backup's store is down", from);
+    signal(rig, Signal::CONT);
+    let after = await_present(rig)?;
+    if after.len() > before.len() {
+        rig.complain(Promise::Backups, format!("a gap: {before:?} became {after:?}"));
     }
     Ok(())
 }

@@ -7,12 +7,13 @@ use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use serde::Deserialize;
 
 use super::disk::{self, Disk};
 use super::machine::{Machine, Node};
 use super::network::Network;
+use super::s3::{CREDENTIALS, S3Server};
 use super::sandbox::{self, run};
 
 /// Small shards and quick replacement, so that data is always on the move.
@@ -52,6 +53,7 @@ pub struct Shape {
     /// Machines take turns at them. With 0, none names a zone.
     pub zones: usize,
     pub memory_mib: u32,
+    pub tls: bool,
     /// Disks that can hang are slower, so only runs that need them have them.
     pub disks_may_hang: bool,
 }
@@ -73,6 +75,7 @@ pub struct Cluster {
     pub machines: Vec<Machine>,
     pub network: Option<Network>,
     pub next_binary: Option<PathBuf>,
+    pub s3: Option<S3Server>,
     binary: PathBuf,
     disks: PathBuf,
 }
@@ -101,6 +104,7 @@ impl Cluster {
             machines: Vec::new(),
             network,
             next_binary: None,
+            s3: None,
             binary: binary.into(),
             disks,
         };
@@ -114,6 +118,9 @@ impl Cluster {
             .args(["cluster-file", "--output"])
             .arg(&cluster.file)
             .args(seeds))?;
+        if shape.tls {
+            cluster.issue_certificates()?;
+        }
         cluster.machines.iter_mut().try_for_each(Machine::start)?;
         for _ in 0..100 {
             if cluster.command(&["init"]).is_ok() {
@@ -147,7 +154,11 @@ impl Cluster {
                 ),
                 None => (Vec::new(), loopback_address(index, number)?),
             };
-            argv.extend([text(&self.binary), "node".into(), "--insecure".into()]);
+            argv.extend([text(&self.binary), "node".into()]);
+            match shape.tls {
+                true => argv.extend(["--certificate".into(), text(&self.certificate("node.pem"))]),
+                false => argv.push("--insecure".into()),
+            }
             argv.extend(["--cluster".into(), text(&self.file), "--machine".into(), name.clone()]);
             argv.extend(["--data-dir".into(), text(&disk.data().join(number.to_string()))]);
             argv.extend(["--address".into(), address.clone()]);
@@ -164,6 +175,32 @@ impl Cluster {
             nodes.push(Node::new(address, folder.join(format!("{name}-{number}.log")), argv));
         }
         Ok(Machine { name, disk, nodes })
+    }
+
+    fn certificate(&self, name: &str) -> PathBuf {
+        self.file.with_file_name("certificates").join(name)
+    }
+
+    /// Makes or renews them all. The recorder gets only a client's.
+    pub fn issue_certificates(&self) -> Result<()> {
+        run(Command::new(&self.binary).args(["certificates", "--dir"]).arg(self.certificate("")))?;
+        let staged = self.certificate("staged");
+        fs::copy(self.certificate("client.pem"), &staged)?;
+        Ok(fs::rename(staged, self.file.with_file_name("ledgerline.pem"))?)
+    }
+
+    /// Gives every node another port, for when it starts again, and puts those in the cluster file.
+    pub fn change_addresses(&mut self) -> Result<()> {
+        let mut file = fs::read_to_string(&self.file)?;
+        for node in self.machines.iter_mut().flat_map(|machine| &mut machine.nodes) {
+            let (host, port) = node.address.rsplit_once(':').context("an address has no port")?;
+            let new = format!("{host}:{}", port.parse::<u16>()? + 100);
+            file = file.replace(&node.address, &new);
+            let words = node.argv.iter_mut().filter(|word| **word == node.address);
+            words.for_each(|word| *word = new.clone());
+            node.address = new;
+        }
+        Ok(fs::write(&self.file, file)?)
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = &Node> {
@@ -184,9 +221,12 @@ impl Cluster {
             .for_each(|word| *word = to.display().to_string());
     }
 
-    /// A place that all machines share, and that no fault touches.
+    /// The S3 server, or else a folder that all machines share and that no fault touches.
     pub fn backup_url(&self) -> String {
-        format!("file://{}", self.disks.join("backup").display())
+        match &self.s3 {
+            Some(server) => server.url(),
+            None => format!("file://{}", self.disks.join("backup").display()),
+        }
     }
 
     /// Runs one of the operator's commands.
@@ -203,6 +243,10 @@ impl Cluster {
     pub fn tool(&self, arguments: &[&str]) -> Command {
         let mut command = Command::new("timeout");
         command.arg("120").arg(&self.binary).args(arguments).arg("--cluster").arg(&self.file);
+        command.envs(CREDENTIALS);
+        if self.shape.tls {
+            command.env("LEDGERLINE_CERTIFICATE", self.certificate("operator.pem"));
+        }
         command
     }
 

@@ -14,7 +14,7 @@ use rustix::process::Signal;
 use super::cluster::{Cluster, DISK_RESERVE_BYTES};
 use super::network::{Cut, Host};
 use super::rig::Rig;
-use super::{bad_disks, losses, quiet, staged, teams, upgrade};
+use super::{backup, bad_disks, foundings, losses, quiet, staged, teams, unsteady, upgrade};
 use crate::history::Promise;
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
@@ -85,6 +85,22 @@ pub enum Fault {
     CoordinatorDisk,
     /// A step of a rolling upgrade: upgrade some machines, roll one back, or finalize
     Upgrade,
+    /// The links of one or two machines lose some of their packets
+    LossyLinks,
+    /// One or two machines can dial out, but nobody can dial them
+    DialOutOnly,
+    /// Two machines fail and return again and again
+    Flapping,
+    /// With the load stopped, machines fail just after a lone commit
+    QuietLoss,
+    /// Renew all certificates, and restart one or two machines
+    RenewCertificates,
+    /// Freeze the backup's S3 server, and kill one or two machines meanwhile
+    StoreOutage,
+    /// All nodes come back at other addresses
+    Readdress,
+    /// Destroy three coordinators that share no data, and force a recovery
+    ForceRecover,
 }
 
 impl Fault {
@@ -97,6 +113,7 @@ impl Fault {
         use Fault::*;
         match self {
             Partition | OneWayPartition | PartialPartition | ClientPartition | QuietDeposal
+            | LossyLinks | DialOutOnly | Readdress
                 if cluster.network.is_none() =>
             {
                 Some("root, ip and nft")
@@ -114,6 +131,9 @@ impl Fault {
             CoordinatorDisk if cluster.machines.len() < 6 => Some("six machines"),
             Upgrade if cluster.next_binary.is_none() => Some("--upgrade-to"),
             ZoneLoss if cluster.shape.zones < 3 => Some("three zones"),
+            RenewCertificates if !cluster.shape.tls => Some("--tls"),
+            StoreOutage if cluster.s3.is_none() => Some("--s3-server"),
+            ForceRecover if cluster.shape.pipeline_machines < 5 => Some("five pipeline machines"),
             PowerCut | Rejoin => None,
             _ if cluster.machines.len() < 5 => Some("five machines"),
             _ => None,
@@ -159,6 +179,14 @@ impl Fault {
             Fault::FailedDisks => return bad_disks::fail(rig, &victims),
             Fault::CoordinatorDisk => return bad_disks::spoil_coordinator(rig),
             Fault::Upgrade => return upgrade::advance(rig),
+            Fault::LossyLinks => return unsteady::lose_packets(rig, &victims),
+            Fault::DialOutOnly => return unsteady::dial_out_only(rig, &victims),
+            Fault::Flapping => return unsteady::flap(rig),
+            Fault::QuietLoss => return quiet::loss(rig, &victims),
+            Fault::RenewCertificates => renew_certificates(rig, &victims)?,
+            Fault::StoreOutage => return backup::store_outage(rig),
+            Fault::Readdress => return foundings::readdress(rig),
+            Fault::ForceRecover => return foundings::force_recover(rig),
         }
         // A fault that ends at once, while the cluster is still reacting, is a different test.
         if rig.rng.random_ratio(1, 4) {
@@ -187,7 +215,7 @@ fn mid_recovery(rig: &mut Rig) -> Result<()> {
     Ok(())
 }
 
-fn from_to(from: &[Host], to: &[Host]) -> Vec<Cut> {
+pub fn from_to(from: &[Host], to: &[Host]) -> Vec<Cut> {
     from.iter().flat_map(|&from| to.iter().map(move |&to| (from, to))).collect()
 }
 
@@ -245,6 +273,14 @@ fn cut_clients_off(rig: &mut Rig) -> Result<()> {
         rig.revive(&[machine])?;
     }
     Ok(())
+}
+
+fn renew_certificates(rig: &mut Rig, victims: &[usize]) -> Result<()> {
+    rig.note("renew the certificates".into());
+    rig.cluster.issue_certificates()?;
+    rig.wait_up_to(5000);
+    rig.kill(victims);
+    rig.revive(victims)
 }
 
 fn old_disks(rig: &mut Rig, victims: &[usize]) -> Result<()> {

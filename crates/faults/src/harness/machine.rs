@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 use super::disk::Disk;
+use super::s3::CREDENTIALS;
 
 pub struct Machine {
     pub name: String,
@@ -35,7 +36,7 @@ impl Machine {
             let log = File::options().create(true).append(true).open(&node.log)?;
             let mut command = Command::new("setpriv");
             command.args(["--pdeathsig", "KILL"]).args(&node.argv).env("RUST_BACKTRACE", "1");
-            command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+            command.envs(CREDENTIALS).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
             node.process = Some(command.spawn().context("cannot start a node")?);
         }
         Ok(())

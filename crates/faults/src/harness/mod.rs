@@ -8,14 +8,17 @@ pub mod cable;
 mod cluster;
 mod disk;
 mod faults;
+mod foundings;
 mod losses;
 mod machine;
 mod network;
 mod quiet;
 mod rig;
+mod s3;
 pub mod sandbox;
 mod staged;
 mod teams;
+mod unsteady;
 mod upgrade;
 
 use std::fs;
@@ -32,6 +35,7 @@ use tokio::runtime::Handle;
 use self::cluster::{Cluster, Shape};
 use self::faults::Fault;
 use self::rig::{Rig, Stuck};
+use self::s3::S3Server;
 use crate::check::{Report, check};
 use crate::history::{self, Promise};
 use crate::record::{self, Recorder};
@@ -65,6 +69,12 @@ pub struct Settings {
     /// Have the cluster back itself up throughout, and in the end restore some versions
     #[arg(long)]
     backup: bool,
+    /// Back up to this S3 server, which must take moto_server's arguments. It needs root
+    #[arg(long, value_name = "PROGRAM", requires = "backup")]
+    s3_server: Option<PathBuf>,
+    /// Use TLS, with only a client's certificate for the load
+    #[arg(long)]
+    tls: bool,
     /// Each node's memory, in MiB. With 32 and many --keys, the data does not fit in it
     #[arg(long, default_value_t = 512)]
     memory_mib: u32,
@@ -103,6 +113,7 @@ pub fn run(settings: &Settings, runtime: &Handle) -> Result<Report> {
         pipeline_machines: settings.pipeline_machines,
         zones: settings.zones,
         memory_mib: settings.memory_mib,
+        tls: settings.tls,
         disks_may_hang: settings.faults().iter().any(|fault| fault.hangs_disks()),
     };
     ensure!(shape.storage_machines() >= 3, "three machines must be left for storage");
@@ -118,6 +129,10 @@ pub fn run(settings: &Settings, runtime: &Handle) -> Result<Report> {
 
     let mut cluster = Cluster::found(&binary, &folder, shape, &settings.node_arguments)?;
     cluster.next_binary = settings.upgrade_to.clone();
+    if let Some(program) = &settings.s3_server {
+        ensure!(cluster.network.is_some(), "an S3 server needs root, ip and nft");
+        cluster.s3 = Some(S3Server::start(program)?);
+    }
     let faults = possible(settings, &cluster);
     let history = folder.join("history.jsonl");
     let recorder = runtime.block_on(Recorder::start(

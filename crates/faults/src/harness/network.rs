@@ -44,6 +44,11 @@ impl Network {
         format!("10.77.{machine}.2")
     }
 
+    /// Where every machine reaches the clients' host.
+    pub fn clients_ip() -> &'static str {
+        "10.77.0.1"
+    }
+
     /// The words to put before a command, to run it on a machine's host.
     pub fn enter(machine: usize) -> [String; 2] {
         ["nsenter".into(), format!("--net=/run/netns/machine{machine}")]
@@ -57,6 +62,11 @@ impl Network {
 
     /// Replaces all earlier cuts, at one instant.
     pub fn cut(&self, cuts: &[Cut]) -> Result<()> {
+        self.drop_packets(cuts, "")
+    }
+
+    /// Likewise, but only packets that also meet a `condition` in nft's language are lost.
+    pub fn drop_packets(&self, cuts: &[Cut], condition: &str) -> Result<()> {
         let mut rules = String::from("flush ruleset; add table ip cuts;");
         for hook in ["input", "forward", "output"] {
             write!(rules, "add chain ip cuts {hook} {{ type filter hook {hook} priority 0; }};")?;
@@ -71,7 +81,7 @@ impl Network {
                 (Host::Clients, Host::Machine(to)) => format!("output ip daddr {}", ip(to)),
                 (Host::Clients, Host::Clients) => continue,
             };
-            write!(rules, "add rule ip cuts {rule} drop;")?;
+            write!(rules, "add rule ip cuts {rule} {condition} drop;")?;
         }
         run(Command::new("nft").arg(rules)).map(drop)
     }

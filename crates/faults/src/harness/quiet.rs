@@ -1,4 +1,4 @@
-//! Tempts lone clients to take a read version from a pipeline that has been deposed.
+//! Faults in a quiet cluster. One tempts lone clients to take a read version from a pipeline that has been deposed.
 //!
 //! In a quiet cluster a client confirms its read versions by itself, and no failing commit tells an old
 //! proxy that its time is over. So the load stops, the proxies and the sequencer are cut off or frozen, and
@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
-use super::faults::{between, hosts};
+use super::faults::{Fault, between, hosts};
 use super::network::{Host, Network};
 use super::rig::Rig;
 use crate::history::Promise;
@@ -62,6 +62,33 @@ pub fn deposal(rig: &mut Rig) -> Result<()> {
     rig.recorder.pause_load(false);
     result?;
     rig.demand_service(Promise::Progress, "without the old pipeline")
+}
+
+/// No later commit carries news of the last one, yet it must be read, followed and kept.
+pub fn loss(rig: &mut Rig, victims: &[usize]) -> Result<()> {
+    rig.recorder.pause_load(true);
+    // The slowest clients take nine seconds to fall silent.
+    sleep(Duration::from_millis(rig.rng.random_range(2000..10_000)));
+    let result = strike_after_lone_commits(rig, victims);
+    rig.recorder.pause_load(false);
+    result
+}
+
+fn strike_after_lone_commits(rig: &mut Rig, victims: &[usize]) -> Result<()> {
+    rig.runtime.block_on(rig.recorder.await_commit());
+    rig.runtime.block_on(rig.recorder.await_feed());
+    rig.demand_reads("in a quiet cluster")?;
+    rig.wait_up_to(2000);
+    rig.runtime.block_on(rig.recorder.await_commit());
+    match rig.rng.random_range(0..3) {
+        0 if Fault::PowerCut.lacks(rig.cluster).is_none() => {
+            rig.cut_power(&rig.all())?;
+            rig.revive(&rig.all())?;
+        }
+        1 => rig.freeze(victims)?,
+        _ => rig.destroy(victims)?,
+    }
+    rig.demand_reads("after a loss in a quiet cluster")
 }
 
 fn depose(rig: &mut Rig, stage: &Mutex<Stage>) -> Result<()> {

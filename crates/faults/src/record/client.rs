@@ -3,6 +3,7 @@
 //! Times err on the side of the store: starts are taken before a call, and ends after it.
 
 use std::future::Future;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use futures::TryStreamExt;
 use futures::future::join_all;
 use ledgerline_client::{Database, Error, ErrorKind, Scan, Transaction, Versionstamp};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::HistoryWriter;
@@ -24,8 +26,10 @@ const HUNG_AFTER: Duration = Duration::from_secs(60);
 
 #[derive(Clone)]
 pub struct Client {
-    pub database: Database,
     pub history_writer: Arc<HistoryWriter>,
+    connection: Option<usize>,
+    /// Replaced when the cluster is founded again.
+    database: watch::Sender<Database>,
 }
 
 /// An attempt that is ready to commit, or has failed on the way there.
@@ -36,6 +40,31 @@ pub struct Prepared {
 }
 
 impl Client {
+    pub fn connect(
+        cluster: &Path,
+        history_writer: Arc<HistoryWriter>,
+        connection: Option<usize>,
+    ) -> anyhow::Result<Client> {
+        let database = watch::Sender::new(Database::open(cluster)?);
+        Ok(Client { history_writer, connection, database })
+    }
+
+    pub fn database(&self) -> Database {
+        self.database.borrow().clone()
+    }
+
+    /// Stands for a restart of the application, except that calls under way run to their end.
+    pub fn reconnect(&self, cluster: &Path) -> anyhow::Result<()> {
+        self.database.send_replace(Database::open(cluster)?);
+        Ok(())
+    }
+
+    /// Completes at the first [`Self::reconnect`] after this call.
+    pub fn reconnected(&self) -> impl Future<Output = ()> + use<> {
+        let mut database = self.database.subscribe();
+        async move { drop(database.changed().await) }
+    }
+
     /// Makes one attempt.
     pub async fn once(&self, plan: &Plan) -> Outcome {
         self.commit(self.prepare(plan).await).await
@@ -44,7 +73,7 @@ impl Client {
     /// A fresh read version, however long that takes.
     pub async fn version(&self) -> Result<Version, Error> {
         Ok(self
-            .database
+            .database()
             .run(|transaction| async move { transaction.read_version().await })
             .await?
             .0)
@@ -97,9 +126,10 @@ impl Client {
     }
 
     fn with_timeout(&self, plan: &Plan) -> Database {
-        let mut options = *self.database.options();
+        let database = self.database();
+        let mut options = *database.options();
         options.timeout = Some(plan.timeout);
-        self.database.with_options(options)
+        database.with_options(options)
     }
 
     async fn unless_hung<T>(
@@ -207,6 +237,7 @@ impl Client {
 
     fn finish(&self, attempt: Attempt, outcome: Outcome) -> Outcome {
         self.history_writer.write(&Event::Attempt(Attempt {
+            connection: self.connection,
             ended: self.history_writer.now(),
             outcome,
             ..attempt
@@ -219,6 +250,7 @@ fn blank(id: AttemptId, began: Micros) -> Attempt {
     let (reads, writes) = (Vec::new(), Vec::new());
     Attempt {
         id,
+        connection: None,
         began,
         read_version: None,
         reads,

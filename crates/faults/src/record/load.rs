@@ -139,6 +139,7 @@ impl User {
         while self.may_go_on().await {
             while watches.try_join_next().is_some() {}
             let key = unused_key.fetch_add(1, Ordering::Relaxed);
+            let reconnected = self.client.reconnected();
             let armed = if watches.len() < WATCHES_MAX { self.arm(key).await.ok() } else { None };
             sleep(Duration::from_millis(self.rng.random_range(0..20))).await;
             let Some(watch) = armed else { continue };
@@ -146,7 +147,12 @@ impl User {
             watches.spawn(follow(
                 self.client.clone(),
                 key,
-                watch,
+                async move {
+                    tokio::select! {
+                        result = watch => result,
+                        () = reconnected => Err(Error::TimedOut),
+                    }
+                },
                 on_written,
                 self.stopping.clone(),
             ));
@@ -160,7 +166,7 @@ impl User {
     }
 
     async fn arm(&self, key: Key) -> Result<Pending<()>, Error> {
-        let transaction = self.client.database.begin();
+        let transaction = self.client.database().begin();
         let key = self.client.history_writer.space.key(key);
         let arming = async {
             transaction.get(&key).await?;
@@ -175,7 +181,7 @@ impl User {
 async fn follow(
     client: Client,
     key: Key,
-    watch: Pending<()>,
+    watch: impl Future<Output = Result<(), Error>>,
     written: oneshot::Receiver<()>,
     stopping: Arc<AtomicBool>,
 ) {

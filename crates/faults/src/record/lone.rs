@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use ledgerline_client::Database;
 
 use super::HistoryWriter;
 use super::client::Client;
@@ -20,7 +19,7 @@ pub struct Lone(Client);
 impl Lone {
     /// It connects from wherever this thread and its runtime are.
     pub fn connect(cluster: &Path, history_writer: Arc<HistoryWriter>) -> Result<Lone> {
-        Ok(Lone(Client { database: Database::open(cluster)?, history_writer }))
+        Client::connect(cluster, history_writer, None).map(Lone)
     }
 
     /// Reads a counter, or adds to it. Returns whether that succeeded.

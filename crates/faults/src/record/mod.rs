@@ -17,15 +17,16 @@ use std::io::{self, BufWriter, Write as _};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use ledgerline_client::{Database, Scan, key_after};
+use ledgerline_client::{Scan, key_after};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{sleep, timeout};
@@ -60,6 +61,9 @@ pub struct Settings {
     /// How many more clients commit transactions of 1 to 10 MB throughout
     #[arg(long, default_value_t = 0)]
     pub large_clients: u64,
+    /// Have the change feed place a hold, and stay away for longer than changes are kept without one
+    #[arg(long)]
+    pub held_feed: bool,
 }
 
 /// The history file, with the clock and the names that its events share.
@@ -103,6 +107,7 @@ pub struct Recorder {
     settings: Settings,
     /// How long the cluster may take over something that it must do.
     time_limit: Duration,
+    runtime: Handle,
     load: Load,
     feed: JoinHandle<()>,
     /// The version through which the feed is complete.
@@ -125,17 +130,15 @@ impl Recorder {
             numbers: AtomicU64::new(0),
             file: Mutex::new(Ok(BufWriter::new(file))),
         });
-        let connect = |_| {
-            Ok(Client {
-                database: Database::open(cluster)?,
-                history_writer: history_writer.clone(),
-            })
-        };
+        let since_1970 = SystemTime::UNIX_EPOCH.elapsed()?.as_micros();
+        let text = format!("the time of day is {since_1970} µs since 1970");
+        history_writer.write(&Event::Fault(history_writer.now(), text));
+        let connect = |index| Client::connect(cluster, history_writer.clone(), Some(index));
         let clients = (0..CONNECTIONS).map(connect).collect::<Result<Vec<_>>>()?;
 
         let first = timeout(time_limit, clients[0].version()).await;
         let (reached, followed) = watch::channel(first.context("the cluster does not answer")??);
-        let feed = tokio::spawn(feed::follow(clients[1].clone(), reached));
+        let feed = tokio::spawn(feed::follow(clients[1].clone(), reached, settings.held_feed));
 
         let mut rng = SmallRng::seed_from_u64(seed);
         for page in pages(settings.keys) {
@@ -143,7 +146,17 @@ impl Recorder {
             ensure!(filled, "the cluster took no commit for {time_limit:?}");
         }
         let load = Load::start(&clients, settings, rng.random());
-        Ok(Recorder { history_writer, clients, settings, time_limit, load, feed, followed })
+        let runtime = Handle::current();
+        Ok(Recorder {
+            history_writer,
+            clients,
+            settings,
+            time_limit,
+            runtime,
+            load,
+            feed,
+            followed,
+        })
     }
 
     /// Reads every key and commits, and records that the cluster had to allow it. Returns whether it did.
@@ -173,6 +186,17 @@ impl Recorder {
             needs_commit,
         }));
         !served.contains(&false)
+    }
+
+    /// What applications must do once the cluster has been founded again.
+    pub fn reconnect(&self, cluster: &Path) -> Result<()> {
+        let _runtime = self.runtime.enter();
+        self.clients.iter().try_for_each(|client| client.reconnect(cluster))
+    }
+
+    /// What all of the recording's keys begin with.
+    pub fn prefix(&self) -> &str {
+        self.history_writer.space.prefix()
     }
 
     /// Holds the load back, or lets it go on.
@@ -242,10 +266,13 @@ impl Recorder {
         self.feed.abort();
     }
 
-    async fn await_feed(&self) {
+    /// The feed must get to the present, whether or not anything is being committed.
+    pub async fn await_feed(&self) {
         let Ok(present) = self.version().await else { return };
         let mut followed = self.followed.clone();
-        let waited = timeout(self.time_limit, followed.wait_for(|&through| through >= present));
+        let absence = if self.settings.held_feed { feed::ABSENCE } else { Duration::ZERO };
+        let waited =
+            timeout(self.time_limit + absence, followed.wait_for(|&through| through >= present));
         if !matches!(waited.await, Ok(Ok(_))) {
             let text = format!("the feed never reached version {present}");
             self.history_writer.write(&Event::Complaint(Promise::ChangeFeeds, text));
@@ -320,7 +347,8 @@ async fn read_all(
 ) -> bool {
     loop {
         let scan = || Scan::new(begin.clone(), end.clone()).limit(5000);
-        let read = client.database.run(|transaction| transaction.get_range(scan()));
+        let database = client.database();
+        let read = database.run(|transaction| transaction.get_range(scan()));
         let Ok(Ok(page)) = timeout(time_limit, read).await else { return false };
         let Some((last, _)) = page.rows.last() else { return true };
         page.rows.iter().for_each(|(key, value)| on_row(key, value));
