@@ -371,16 +371,17 @@ fn operate(rig: &mut Rig, victim: usize) -> Result<()> {
             })
         }
         _ => {
+            // With `auto`, a small cluster's sequencer, proxy and resolver come together again.
             let [proxies, resolvers, teams] =
-                [(); 3].map(|()| rig.rng.random_range(1..=3).to_string());
+                [(); 3].map(|()| *["1", "2", "3", "auto"].choose(&mut rig.rng).expect("not empty"));
             rig.command(&[
                 "configure",
                 "--proxies",
-                &proxies,
+                proxies,
                 "--resolvers",
-                &resolvers,
+                resolvers,
                 "--log-teams",
-                &teams,
+                teams,
             ])
         }
     };
