@@ -1,7 +1,7 @@
 # Scale
 
 **As it stands:** roles grow in number with the cluster, and nothing relays between them. That has held 250,000 saves a second on 120 storage machines for five minutes, with eight resolvers set by hand and a p99 of 1.5 s.
-Latency at this size is still twice what we want, and an overloaded resolver still brings a loop of recoveries. [The fifth attempt](#a-fifth-attempt) is the present code's.
+Latency at this size is still twice what we want. [The fifth attempt](#a-fifth-attempt) is the present code's.
 
 [docs/capacity.md](../docs/capacity.md) has the final figures, and describes the machines. They were noisy:
 the same build on two sets of twelve saturated at 35,000 and at 50,000 saves a second. Each figure below is one run.
@@ -225,8 +225,8 @@ Two sets of machines, an hour apart. [The capacity page](../docs/capacity.md#on-
 **We hoped that one resolver would do for the peak, and were wrong.** Its benchmark says 1.5 µs a save, and these machines took 7 to 10. A profile at the peak has no one culprit: comparing keys, the directory,
 the B-tree of lines, allocation and the kernel's waking each take 5 to 15%. We did not try the final build with one resolver beyond 100,000.
 
-**The collapse is only half cured.** The sequencer no longer complains of a resolver in its own process. But it still takes one on another node for faulty when a batch waits 250 ms, though that resolver is answering as fast as it can.
-The recovery refuses everything in flight, and the retries swamp the next one. It should complain only of a resolver that answers nothing. We found this after the last change to the code.
+**We had cured only half of the collapse.** The sequencer no longer complained of a resolver in its own process. But it took one on another node for faulty when a batch waited 250 ms, though that resolver was answering as fast as it could.
+The recovery refused everything in flight, and the retries swamped the next one. Now it complains only of a resolver that answers nothing (5fc8bd6). The machines were gone by then.
 
 **The 17 ms** that no stage timed are the way between proxy and sequencer after all. We had suspected the wait for the slowest team and for earlier rounds, so that is timed now, and is 3 ms. At 100,000 a second:
 
@@ -246,10 +246,10 @@ This time the slowest save across a power loss took 1.7 s, and those of calm sec
 **Mistakes of ours.** We started 1aea678's step before its load had spread, and could not afford it again. And our sampler counted sent bytes twice, so for an hour we took the proxies' tunnels for full and asked for too many proxies.
 
 **A thousand processes on eight cores** still commit nothing with the default sixteen teams, and run well with one. Choosing the teams by load alone would not cure that: a starved log looks busy, and would call for more.
-Logs would have to stop telling servers of rounds that hold nothing for them.
+On 30 cores the defaults carry 1,500 saves a second with a p99 of 1.5 s, where the first pipeline had 0.2 s. Logs would have to stop telling servers of rounds that hold nothing for them.
 
 ## Left as it is
 
-- An overloaded resolver on its own node is replaced again and again.
+- We have not seen 120 machines get over an overload since that last change.
 - The peak needs its resolvers set by hand. We did not see whether load would add them in time.
 - A light load on a very large cluster still costs every storage node a message for each batch.
