@@ -503,3 +503,27 @@ The story of a rebuild among arriving shards failed on seeds 53, 57 and 65 of 24
 leave its engine": a founder's fresh store holds all keys, and drops them. Such a chunk goes ahead of the stream's segment with the drop. On a slow disk there was always another
 chunk, so that segment was never written, and nothing of the stream was durable. The rebuild waits for just that, and so do the logs, to trim.
 Now no chunk is fetched while a segment is due behind the others. Seeds 1 to 400 pass.
+
+## Three pauses of over ten seconds, in 100,000 seeds
+
+All at e63ecf5, and all after stalls had made the failure timeout grow.
+
+**Each controller resigned just before it would have found the fault** (seeds 31069038 and 31086642). The sequencer's machine could be dialled but could not dial, so it sent no heartbeat and no complaint.
+A new controller gave a node that answered its roll call four timeouts and a second to send one, and resigned for being stuck after four timeouts. So did each successor. A node that all commits wait for now gets two timeouts.
+The cause is from the traces and the code. The fix changes both runs before the fault, so their passing proves nothing, and no story stages it.
+
+**Roles stayed on a node that nobody could dial** (seed 31024957). Its own commits went on, so nothing complained. `status` called it unreachable, but a move for a problem had just been made to wait for a rest of twenty times the timeout's growth,
+to end a loop on starved machines. An unreachable node no longer waits. With only that change, the same run recovers at the moment of the verdict.
+
+## An overloaded resolver was replaced, and so was each successor
+
+At 250,000 saves a second on 120 machines, one of two resolvers fell 250 ms behind. The sequencer complained of any batch that had waited that long, so there were two recoveries a second until the load was gone.
+It now complains only if the resolver has answered no batch at all for a timeout. We have not been able to repeat that run since, and no test overloads a resolver.
+
+## Not fixed: a lossy machine can cost three recoveries
+
+The story of a machine that loses 3% of its packets fails on about one seed in twenty (6 and 39 of the first 40). Two or three losses in a row are 0.6 or 1.4 s of silence, and that can come before enough losses have been counted.
+It then passes for a dead node, a stuck log or a broken link, sometimes the other end's. Roles move, return after two seconds, and move again at the verdict.
+
+We tried counting each node's losing links, to pick the end to blame and to keep a machine on probation. Five of 120 seeds failed as before, since the silence comes before any count.
+The cure is probably a shorter retransmission timeout, which Linux allows since 6.15.

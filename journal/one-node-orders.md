@@ -43,15 +43,17 @@ Sixteen nodes on 8 cores, 1 ms, a real disk, one run each, beside other work:
 ## What it costs
 
 - A frozen proxy is now a frozen sequencer, in a small cluster. That stops everybody for a recovery, and not only its own clients.
-- That node sends every byte four times. On machines whose network carries 340 MB/s, that is the limit at about 15,000 saves a second, while its thread has time.
+- That node sends every byte four times. On a VM whose network carried 205 MB/s, that was the limit at 16,000 saves a second, while its thread had time.
   So it also counts as busy while its rounds of read versions, which queue behind those bytes, take over 10 ms. At first the two proxies would then have been joined again for their idle threads,
   and parted, without end. So two join only when they are nearly idle and have little in flight. A cluster that has parted for a burst stays so until then.
+- At 32,000 saves a second the node is 85 to 88% busy, so it parts in some runs and not in others. Held together, it had a p99 of 27 ms, and parted 31. We left the threshold, since with many connections it is already late.
 - The roles part by a recovery. At first they did so only on a 30 s average, and only onto idle nodes of the pipeline class. With 2,000 connections the one node was full at 7,000 saves a second,
   had not parted after 45 s, and did 750. So proxies now grow on the last three seconds' load, onto any node with time, and only shrink on the average, which is now of 10 s.
   Letting every role grow that way was a mistake: the sequencer's node was still hot from its proxy, and got four resolvers, by five recoveries in 17 s.
 
 ## What we left
 
+- **Link-time optimisation for `--release`.** The `dist` profile has it, and is a tenth cheaper. Tests would need a profile without it, and so a second build of RocksDB.
 - **Handing out a read version before it is confirmed**, and holding back the first read's answer instead. That would save a round trip of every transaction, but only where the proxy
   knows the watermark without asking, and only for programs that never ask for their read version.
 - **Shifting each client's rounds to arrive just before the proxy's.** It would save 0.4 ms of 9.
