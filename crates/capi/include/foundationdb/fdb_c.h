@@ -236,7 +236,7 @@ typedef enum {
 
 typedef struct FDBCluster FDBCluster;
 
-// Its transactions keep it alive.
+// A database handle. Its transactions keep it alive.
 typedef struct FDBDatabase FDBDatabase;
 
 typedef struct FDBFuture FDBFuture;
