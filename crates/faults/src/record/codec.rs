@@ -46,7 +46,7 @@ impl Space {
     /// Keys come in groups, which share a stem of up to a few kilobytes and differ in their endings.
     pub fn key(&self, key: Key) -> Vec<u8> {
         let group = key / ENDINGS.len() as Key;
-        let hash = group.wrapping_mul(0x9e37_79b1) >> 8;
+        let hash = (group + 1).wrapping_mul(0x9e37_79b1) >> 8;
         let padding = match hash % 256 {
             0 => 3000,
             1..4 => 200 + hash / 256 % 100,
