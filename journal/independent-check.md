@@ -225,3 +225,48 @@ which the kernel takes down after the process has gone. The harness now waits fo
 commits checked, c34245b and 69716d1. They had 3 to 14 nodes, and 705 faults of all 32 kinds, among them 90 power cuts with two old or empty logs and 31 floods of at least 75,000 commits.
 There were 8.3 million acknowledged commits and 314,000 unknown ones. It compared 18.6 million reads, 8.1 million commits with the feed, and 63 restores.
 Where it demands ten seconds, the longest pause was 0.7 s.
+
+## The sixth time: a new reader, and what was left out
+
+In one day the cache, the window's trees, the client's reads, the C futures, the resolver's history and failure detection were rewritten, and rolling upgrades arrived.
+Someone who had written none of it, nor the check, listed the promises again. These were out of the check's reach:
+
+| what was promised or changed | why the check missed it | what it has now |
+|---|---|---|
+| Trees and pages that compare keys by their heads | All keys had one length and differed in decimal digits, and no value was empty | Keys of up to 3 kB that begin one another, and empty values |
+| The C API | The recorder is a Rust client | `record_through_c.py` |
+| *Each* client's commits resume, whatever two machines do | One connection's commits hid another's pause. No machine flapped or lost packets | The limit for each connection; `lossy-links`, `dial-out-only`, `flapping` |
+| The watermark is announced lazily | The load always carried the news | `quiet-loss` |
+| TLS, S3, holds, `expire` | It used none | `--tls`, `--s3-server`, `store-outage`, `--held-feed` |
+| `readdress` and `force-recover` | Its clients could not connect anew | A fault for each |
+
+With the mutants `cache-limited-fill-is-whole` and `commit-range-conflicts` together, the harness reported seven broken promises, and the C recorder five in 20 s.
+The other new checks have met no mutant.
+
+### What it found
+
+**No promise was broken** at 74237262. Ten short runs on earlier commits of that day also passed.
+
+| where | runs | faults | acknowledged commits | unknown | reads compared | commits compared with the feed | restores | longest pause where ten seconds is demanded |
+|---|---|---|---|---|---|---|---|---|
+| one machine each, 3 to 16 nodes | 17 | 766, of all 41 kinds | 12.8 million | 651,000 | 41.3 million | 13.0 million | 21 | 1.8 s |
+| nine machines in three zones | 6 | below | 1.17 million | 77,000 | 3.4 million | 1.15 million | 4 | 2.2 s, in a power cut of all |
+
+The nine were virtual machines with two nodes each, TLS, and a backup to moto. Clients ran on two more, three recordings at a time: one with large transactions and restores,
+one with a held feed and a zone of its own, and one through the C API. Each was checked where it was recorded, with the limit of ten seconds added for its whole length. In ten minutes they had:
+
+- power loss on two machines, on a whole zone three times (once with its disks erased), and on all twice (once with two old disks, once with mixed releases);
+- a zone cut off and a zone frozen, the sequencer frozen, and two machines cut off, one way and both;
+- a disk of 20 operations a second beside a link that lost, delayed, repeated and reordered packets; all disks slow; all links held to 100 Mbit/s; two wrong clocks;
+- a machine destroyed, and replaced by a new one;
+- a rolling upgrade with a rollback. Finalizing was refused while that machine was old, and succeeded afterwards.
+
+In the end all replicas agreed, the backup had no gap, and no node had panicked. The links of 100 Mbit/s, which the load filled, caused at least three recoveries with no machine at fault.
+
+Two more runs could not tell, though their audits were clean:
+
+- **Seed 3200001 waited in vain for a team of four.** An earlier fault had asked for two resolvers, and on five nodes that leaves a team of three, which an idle cluster shows too. The harness now takes that request back.
+- **Seed 3200003 got only 16,128 commits in flight** for its flood, with nine nodes and another run on eight cores.
+
+We stopped three further runs before their verdicts, to free the machine. One of them was the only one in which the proxy left the sequencer's node *because of load*, so that is checked only as an operator's `configure`.
+And in all but one of the finished runs the keys that clients fight over happened to be 3 kB long. They are short now.
