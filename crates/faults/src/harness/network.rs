@@ -30,23 +30,23 @@ impl Network {
             let (name, ip) = (format!("machine{machine}"), Network::ip(machine));
             run_line(&format!("ip netns add {name}"))?;
             run_line(&format!("ip link add {name} up type veth peer name eth0 netns {name}"))?;
-            run_line(&format!("ip address add 10.77.{machine}.1/24 dev {name}"))?;
+            run_line(&format!("ip address add 10.88.{machine}.1/24 dev {name}"))?;
             run_line(&format!("ip -n {name} address add {ip}/24 dev eth0"))?;
             run_line(&format!("ip -n {name} link set eth0 up"))?;
             run_line(&format!("ip -n {name} link set lo up"))?;
-            run_line(&format!("ip -n {name} route add default via 10.77.{machine}.1"))?;
+            run_line(&format!("ip -n {name} route add default via 10.88.{machine}.1"))?;
         }
         Network.cut(&[])?;
         Ok(Network)
     }
 
     pub fn ip(machine: usize) -> String {
-        format!("10.77.{machine}.2")
+        format!("10.88.{machine}.2")
     }
 
     /// Where every machine reaches the clients' host.
     pub fn clients_ip() -> &'static str {
-        "10.77.0.1"
+        "10.88.0.1"
     }
 
     /// The words to put before a command, to run it on a machine's host.
