@@ -514,6 +514,7 @@ The cause is from the traces and the code. The fix changes both runs before the 
 
 **Roles stayed on a node that nobody could dial** (seed 31024957). Its own commits went on, so nothing complained. `status` called it unreachable, but a move for a problem had just been made to wait for a rest of twenty times the timeout's growth,
 to end a loop on starved machines. An unreachable node no longer waits. With only that change, the same run recovers at the moment of the verdict.
+By reading, a hole remains: only the first node with a problem is looked at, so a slow log can hide an unreachable proxy.
 
 ## An overloaded resolver was replaced, and so was each successor
 
