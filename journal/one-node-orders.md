@@ -47,6 +47,7 @@ Sixteen nodes on 8 cores, 1 ms, a real disk, one run each, beside other work:
   So it also counts as busy while its rounds of read versions, which queue behind those bytes, take over 10 ms. At first the two proxies would then have been joined again for their idle threads,
   and parted, without end. So two join only when they are nearly idle and have little in flight. A cluster that has parted for a burst stays so until then.
 - At 32,000 saves a second the node is 85 to 88% busy, so it parts in some runs and not in others. Held together, it had a p99 of 27 ms, and parted 31. We left the threshold, since with many connections it is already late.
+- With data beyond memory, both ten-minute runs parted, and ended with a log on a storage node although there were seven pipeline nodes. We have not found out why.
 - The roles part by a recovery. At first they did so only on a 30 s average, and only onto idle nodes of the pipeline class. With 2,000 connections the one node was full at 7,000 saves a second,
   had not parted after 45 s, and did 750. So proxies now grow on the last three seconds' load, onto any node with time, and only shrink on the average, which is now of 10 s.
   Letting every role grow that way was a mistake: the sequencer's node was still hot from its proxy, and got four resolvers, by five recoveries in 17 s.
