@@ -8,7 +8,7 @@
 - Background threads have the usual priority, and write 256 KB at a time.
 
 With that and [what came later](#a-second-look), 16 cores do **12,000 saves a second with a p99 of 18 to 26 ms** in short steps, where they did 2,000 within 25.
-At saturation they do 16,000 to 20,000, and **1,300 to 1,450 for each CPU-second**, where we wanted 2,000. **Two runs of ten minutes at 12,000 fell behind**, on hosts that withheld cores: [docs/results.md](../docs/results.md) has them.
+At saturation they do 16,000 to 20,000, and **1,300 to 1,450 for each CPU-second**, where we wanted 2,000. **Two runs of ten minutes at 12,000 fell behind**, on hosts that withheld cores, and a third on a quiet host had a p99 of 237 ms: [docs/results.md](../docs/results.md) has them.
 
 ## The problem
 
