@@ -18,11 +18,7 @@ const LAG_MILLIS: std::ops::Range<u64> = 20..400;
 fn only_team(rig: &mut Rig) -> Result<[usize; 4]> {
     // Status does not say which logs form a team, unless there is just one.
     rig.command(&["configure", "--log-teams", "1"])?;
-    for attempt in 0..240 {
-        // The roles that an earlier fault asked for may leave no node for a fourth log.
-        if attempt == 20 {
-            rig.command(&["configure", "--proxies", "auto", "--resolvers", "auto"])?;
-        }
+    for _ in 0..240 {
         rig.await_whole()?;
         let mut logs = rig.holders("log");
         logs.shuffle(&mut rig.rng);
