@@ -88,10 +88,10 @@ fn every_source_file_that_a_guide_names_exists() {
 #[test]
 fn every_guide_and_journal_entry_is_in_its_index() {
     let mut unlisted = Vec::new();
-    for folder in ["docs", "journal"] {
+    for folder in ["docs", "journal", "journal/bugs"] {
         let index = root().join(folder).join("README.md");
         let listed = Vec::from_iter(links(&index).iter().map(|link| index.with_file_name(link)));
-        let files = markdown_under(folder).into_iter();
+        let files = markdown_under(folder).into_iter().filter(|it| it.parent() == index.parent());
         let files = files.filter(|file| *file != index && !listed.contains(file));
         unlisted
             .extend(files.map(|file| format!("{} is not in {folder}/README.md", file.display())));
