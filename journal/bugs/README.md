@@ -5,3 +5,8 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 
 | bug | what happened | now |
 |---|---|---|
+| [backup-stop-too-soon](backup-stop-too-soon.md) | `backup stop` exited with 0 without the present, and released the hold | fixed |
+| [backup-late-manifest](backup-late-manifest.md) | A retried S3 write landed late, and put an older manifest back | fixed |
+| [expire-deletes-others](expire-deletes-others.md) | `expire` deleted files that were not its own, and a backup nested in its place | fixed |
+| [import-erases-source](import-erases-source.md) | `import --overwrite` could erase its own source | fixed |
+| [s3-token-in-status](s3-token-in-status.md) | Clients could read the nodes' S3 session token in an error's text | fixed |

@@ -18,6 +18,8 @@ pub enum Error {
     NoBackup,
     #[error("that place holds another backup: choose an empty one")]
     OtherBackup,
+    #[error("that place is not empty, it has `{0}`: choose an empty one")]
+    PlaceNotEmpty(String),
     #[error("the backup is damaged: {}", list_damage(.0))]
     Damaged(Vec<Damage>),
     #[error("the backup cannot restore {wanted}: {}", list_windows(.windows))]

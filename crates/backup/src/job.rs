@@ -44,7 +44,7 @@ pub struct Progress {
     pub windows: Vec<RangeInclusive<Version>>,
     /// The log has had a gap since the last window, and a snapshot must open the next.
     pub is_mending: bool,
-    /// The size so far of the snapshot under way, if one is.
+    /// The size so far of the snapshot that is under way or needed, if one is.
     pub snapshot_bytes: Option<u64>,
     /// Why the backup is not advancing, if the worker knows.
     pub trouble: Option<String>,
@@ -118,7 +118,10 @@ pub async fn start(
     let job = Job { id, is_running: true, url: url.into(), schedule };
     let begin = async |tx: Transaction| {
         match Status::read(&tx).await? {
-            Some(old) if old.job.id == id => Progress { trouble: None, ..old.progress }.write(&tx),
+            // Whatever these two say from now on is news from a worker.
+            Some(old) if old.job.id == id => {
+                Progress { trouble: None, snapshot_bytes: None, ..old.progress }.write(&tx)
+            }
             Some(old) if old.job.is_running => return Err(Error::AlreadyRunning(old.job.url)),
             // The epoch goes on counting, so that no earlier worker can take the job for its own.
             Some(old) => Progress { epoch: old.progress.epoch, ..Progress::default() }.write(&tx),

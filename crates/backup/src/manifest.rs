@@ -123,6 +123,12 @@ impl Manifest {
         self.snapshots.last().filter(|snapshot| snapshot.log_end.is_none())
     }
 
+    /// The size so far of the snapshot that is under way or needed, if one is.
+    pub fn snapshot_bytes(&self) -> Option<u64> {
+        let begun = self.unfinished.as_ref().map(|(snapshot, _)| snapshot.bytes);
+        begun.or(self.current_snapshot().is_none().then_some(0))
+    }
+
     /// Whether a gap has closed the last window, and no other has opened yet.
     pub fn is_mending(&self) -> bool {
         self.windows().last().is_some_and(|window| Some(*window.end()) != self.logged_through)

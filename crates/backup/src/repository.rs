@@ -10,11 +10,12 @@
 //! A store has no locks, and a write that timed out may land at any time. So every name has just one
 //! writer, which uses it for nothing else: each worker has a new *epoch* from the cluster, and takes
 //! another after any failure. A worker that has been replaced can only leave files that nobody lists.
+//! For that, a worker must see every failure to write its manifest, so those writes are never retried.
 
-use std::{cell::Cell, sync::Arc};
+use std::{cell::Cell, future::ready, io, sync::Arc};
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{Stream, TryStreamExt};
 use ledgerline_protocol::{
     Version, codec,
     messages::changes::Committed,
@@ -53,19 +54,21 @@ impl Repository {
         decode(ID, &self.store.get(ID).await?.ok_or(Error::NoBackup)?)
     }
 
-    /// Writes a new backup's id to the store. Fails if a backup worker has already written there.
+    /// Writes a new backup's id to the store, which must be empty but for an id that was never used.
     pub(crate) async fn claim(&self, id: BackupId) -> Result<()> {
-        if !self.numbered(MANIFESTS).await?.is_empty() || !self.numbered(RANGES).await?.is_empty() {
-            return Err(Error::OtherBackup);
+        let mut others = self.store.list("").try_filter(|(name, _)| ready(name != ID));
+        match others.try_next().await? {
+            Some(_) if self.id().await.is_ok() => Err(Error::OtherBackup),
+            Some((name, _)) => Err(Error::PlaceNotEmpty(name)),
+            None => Ok(self.store.put(ID, encode(&id)).await?),
         }
-        Ok(self.store.put(ID, encode(&id)).await?)
     }
 
     /// The newest manifest and its epoch, with any expiry applied. `None` if there is none.
     pub async fn manifest(&self) -> Result<Option<(u64, Manifest)>> {
         let mut attempts = 1..;
         loop {
-            let Some((epoch, name)) = self.numbered(MANIFESTS).await?.pop() else {
+            let Some((epoch, name)) = self.highest(MANIFESTS).await? else {
                 return Ok(None);
             };
             if let Some(bytes) = self.store.get(&name).await? {
@@ -79,7 +82,7 @@ impl Repository {
     }
 
     pub async fn expired_below(&self) -> Result<Version> {
-        Ok(Version(self.numbered(EXPIRED).await?.pop().map_or(0, |(version, _)| version)))
+        Ok(Version(self.highest(EXPIRED).await?.map_or(0, |(version, _)| version)))
     }
 
     pub(crate) async fn read_page(&self, page: &Object) -> Result<Vec<Entry>> {
@@ -115,23 +118,33 @@ impl Repository {
         Ok(deleted)
     }
 
-    async fn delete_below(&self, folder: &str, bound: u64) -> Result<usize> {
-        let mut objects = self.numbered(folder).await?;
-        objects.retain(|(number, _)| *number < bound);
-        let count = objects.len();
-        let deletes = stream::iter(objects).map(|(_, name)| self.store.delete(&name));
-        deletes.buffer_unordered(DELETES_AT_ONCE).try_collect::<()>().await?;
-        Ok(count)
+    async fn delete_below(&self, folder: &'static str, bound: u64) -> Result<usize> {
+        let old = self.numbered(folder).try_filter(|(number, _)| ready(*number < bound));
+        let deletes = old.map_ok(|(_, name)| self.store.delete(&name));
+        let deletes = deletes.try_buffer_unordered(DELETES_AT_ONCE);
+        Ok(deletes.try_fold(0, |count, ()| ready(Ok(count + 1))).await?)
     }
 
-    /// The objects in `folder`, in the order of the numbers with which their names begin.
-    async fn numbered(&self, folder: &str) -> Result<Vec<(u64, String)>> {
-        let number = |name: &str| name.rsplit('/').next()?.split('-').next()?.parse().ok();
-        let names = self.store.list(folder).await?.into_iter();
-        let mut objects = Vec::from_iter(names.filter_map(|name| Some((number(&name)?, name))));
-        objects.sort_unstable();
-        Ok(objects)
+    async fn highest(&self, folder: &'static str) -> Result<Option<(u64, String)>> {
+        let higher = |highest: Option<_>, object| ready(Ok(highest.max(Some(object))));
+        Ok(self.numbered(folder).try_fold(None, higher).await?)
     }
+
+    /// The backup's own objects in `folder`, with the numbers that their names begin with.
+    fn numbered(&self, folder: &'static str) -> impl Stream<Item = io::Result<(u64, String)>> {
+        let own = move |(name, _): (String, u64)| number(folder, &name).map(|it| (it, name));
+        self.store.list(folder).try_filter_map(move |object| ready(Ok(own(object))))
+    }
+}
+
+/// The number that a name begins with. `None` unless a backup could have put just that name directly
+/// in `folder`: anything else there is somebody else's.
+fn number(folder: &str, name: &str) -> Option<u64> {
+    let parts = Vec::from_iter(name.strip_prefix(folder)?.strip_prefix('/')?.split('-'));
+    let is_number = |part: &&str| !part.is_empty() && part.bytes().all(|it| it.is_ascii_digit());
+    let count = if [MANIFESTS, EXPIRED].contains(&folder) { 1 } else { 3 };
+    let is_own = parts.len() == count && parts[0].len() == 20 && parts.iter().all(is_number);
+    parts[0].parse().ok().filter(|_| is_own)
 }
 
 fn encode(value: &impl Stored) -> Bytes {
@@ -181,7 +194,7 @@ impl Writer {
     /// Stores the manifest. Calls must not overlap.
     pub async fn put_manifest(&self, manifest: &Manifest) -> Result<()> {
         let name = format!("{MANIFESTS}/{:020}", self.epoch);
-        Ok(self.repository.store.put(&name, encode(manifest)).await?)
+        Ok(self.repository.store.replace(&name, encode(manifest)).await?)
     }
 
     /// Deletes the manifests of earlier epochs. Call it only once this epoch has stored its own.

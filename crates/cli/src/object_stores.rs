@@ -1,13 +1,13 @@
 //! The real object stores: a folder, and anything that speaks S3.
 
-use std::{io, path::PathBuf, sync::Arc, sync::LazyLock, time::Duration};
+use std::{error::Error, io, path::PathBuf, sync::Arc, sync::LazyLock, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use futures::{FutureExt, TryStreamExt, future::BoxFuture};
+use futures::{FutureExt, SinkExt, StreamExt, channel::mpsc, future::BoxFuture, stream::BoxStream};
 use ledgerline_runtime::{ObjectStore, ObjectStores};
 use object_store::{
-    BackoffConfig, ClientConfigKey, ObjectStoreExt, RetryConfig,
+    BackoffConfig, ClientConfigKey, ObjectStoreExt, RetryConfig, RetryError,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
     local::LocalFileSystem,
     path::Path,
@@ -23,6 +23,10 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(15);
 const TIMEOUTS: [(ClientConfigKey, &str); 2] =
     [(ClientConfigKey::ReadTimeout, "30s"), (ClientConfigKey::Timeout, "15min")];
 const THREADS: usize = 4;
+/// A listing waits once its reader is this many names behind.
+const NAMES_AHEAD_MAX: usize = 1024;
+/// An error's text is cut here, since the cluster keeps it for every client to read.
+const ERROR_CHARS_MAX: usize = 400;
 
 /// A thread for the object store's I/O. Signing and encrypting megabytes must not hold up a node's
 /// event loop.
@@ -79,8 +83,8 @@ impl Location {
             Self::Folder(folder) => {
                 let name = || folder.display().to_string();
                 ensure!(std::fs::metadata(&folder).with_context(name)?.is_dir(), "not a folder");
-                let store = LocalFileSystem::new_with_prefix(&folder)?.with_fsync(true);
-                Store { store: Arc::new(store), folder: Some(folder) }
+                let store = Arc::new(LocalFileSystem::new_with_prefix(&folder)?.with_fsync(true));
+                Store { retrying: store.clone(), once: store, folder: Some(folder) }
             }
             Self::S3 { bucket, prefix } => {
                 #[allow(deprecated, reason = "as for the nodes' own TLS, which has no other")]
@@ -92,28 +96,35 @@ impl Location {
                 let bucket = TIMEOUTS.into_iter().fold(bucket, |bucket, (key, time)| {
                     bucket.with_config(AmazonS3ConfigKey::Client(key), time)
                 });
-                let (backoff, max_retries) = (BackoffConfig::default(), RETRIES_MAX);
-                let retry = RetryConfig { backoff, max_retries, retry_timeout: RETRY_TIMEOUT };
-                let store = PrefixStore::new(bucket.with_retry(retry).build()?, prefix);
-                Store { store: Arc::new(store), folder: None }
+                let client = |max_retries| {
+                    let backoff = BackoffConfig::default();
+                    let retry = RetryConfig { backoff, max_retries, retry_timeout: RETRY_TIMEOUT };
+                    let bucket = bucket.clone().with_retry(retry).build()?;
+                    anyhow::Ok(Arc::new(PrefixStore::new(bucket, prefix.clone())))
+                };
+                Store { retrying: client(RETRIES_MAX)?, once: client(0)?, folder: None }
             }
         }))
     }
 }
 
-#[derive(Clone)]
+type Client = Arc<dyn object_store::ObjectStore>;
+
 struct Store {
-    store: Arc<dyn object_store::ObjectStore>,
+    retrying: Client,
+    /// Sends each request just once.
+    once: Client,
     folder: Option<PathBuf>,
 }
 
 impl Store {
     fn run<T: Send + 'static, F: Future<Output = object_store::Result<T>> + Send + 'static>(
         &self,
+        client: &Client,
         name: &str,
-        operation: impl FnOnce(Arc<dyn object_store::ObjectStore>, Path) -> F,
+        operation: impl FnOnce(Client, Path) -> F,
     ) -> BoxFuture<'static, io::Result<T>> {
-        let (folder, operation) = (self.folder.clone(), operation(self.store.clone(), name.into()));
+        let (folder, operation) = (self.folder.clone(), operation(client.clone(), name.into()));
         let task = IO.spawn(async move {
             // A folder that has gone is a store that is down. It must not be made afresh, or read
             // as empty.
@@ -121,32 +132,58 @@ impl Store {
                 let named = |error| io::Error::other(format!("{}: {error}", folder.display()));
                 tokio::fs::metadata(&folder).await.map_err(named)?;
             }
-            operation.await.map_err(io::Error::other)
+            operation.await.map_err(|error| io::Error::other(without_secrets(&error)))
         });
         async { task.await? }.boxed()
+    }
+
+    fn write(
+        &self,
+        client: &Client,
+        name: &str,
+        bytes: Bytes,
+    ) -> BoxFuture<'static, io::Result<()>> {
+        self.run(client, name, async |store, path| store.put(&path, bytes.into()).await.map(drop))
     }
 }
 
 impl ObjectStore for Store {
     fn put(&self, name: &str, bytes: Bytes) -> BoxFuture<'static, io::Result<()>> {
-        self.run(name, async |store, path| store.put(&path, bytes.into()).await.map(drop))
+        self.write(&self.retrying, name, bytes)
+    }
+
+    fn replace(&self, name: &str, bytes: Bytes) -> BoxFuture<'static, io::Result<()>> {
+        self.write(&self.once, name, bytes)
     }
 
     fn get(&self, name: &str) -> BoxFuture<'static, io::Result<Option<Bytes>>> {
-        self.run(name, async |store, path| match found(store.get(&path).await)? {
+        self.run(&self.retrying, name, async |store, path| match found(store.get(&path).await)? {
             Some(object) => object.bytes().await.map(Some),
             None => Ok(None),
         })
     }
 
-    fn list(&self, folder: &str) -> BoxFuture<'static, io::Result<Vec<String>>> {
-        self.run(folder, async |store, path| {
-            store.list(Some(&path)).map_ok(|it| it.location.to_string()).try_collect().await
-        })
+    fn list(&self, folder: &str) -> BoxStream<'static, io::Result<(String, u64)>> {
+        let (mut sender, listed) = mpsc::channel(NAMES_AHEAD_MAX);
+        let listing = self.run(&self.retrying, folder, async move |store, path| {
+            let mut objects = store.list(Some(&path));
+            while let Some(object) = objects.next().await.transpose()? {
+                // Some tools mark a folder in a bucket by an empty object of that name.
+                if object.location != path
+                    && sender.send((object.location.to_string(), object.size)).await.is_err()
+                {
+                    break;
+                }
+            }
+            Ok(())
+        });
+        let failure = listing.into_stream().filter_map(async |outcome| outcome.err().map(Err));
+        listed.map(Ok).chain(failure).boxed()
     }
 
     fn delete(&self, name: &str) -> BoxFuture<'static, io::Result<()>> {
-        self.run(name, async |store, path| found(store.delete(&path).await).map(drop))
+        let delete = async |store: Client, path| found(store.delete(&path).await).map(drop);
+        self.run(&self.retrying, name, delete)
     }
 }
 
@@ -154,5 +191,91 @@ fn found<T>(outcome: object_store::Result<T>) -> object_store::Result<Option<T>>
     match outcome {
         Err(object_store::Error::NotFound { .. }) => Ok(None),
         outcome => outcome.map(Some),
+    }
+}
+
+/// An error's text, for logs and for any client. A server's answer may quote the request, with its
+/// credentials, so only its status and its error code are kept.
+fn without_secrets(error: &object_store::Error) -> String {
+    let mut text = error.to_string();
+    let mut causes = std::iter::successors(error.source(), |cause| (*cause).source());
+    let answer = causes.find_map(|cause| cause.downcast_ref::<RetryError>()?.body());
+    if let Some(body) = answer.filter(|body| !body.is_empty()) {
+        let code = body.split_once("<Code>").and_then(|(_, rest)| rest.split_once("</Code>"));
+        let code =
+            code.map(|(code, _)| code).filter(|code| code.chars().all(char::is_alphanumeric));
+        text = text.replace(body, code.unwrap_or_default());
+    }
+    text.chars().take(ERROR_CHARS_MAX).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::TryStreamExt;
+    use ledgerline_backup::{Repository, Writer, manifest::Manifest};
+    use tokio::{
+        io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
+        net::TcpListener,
+    };
+
+    use super::*;
+
+    const TOKEN: &str = "MADE-UP-SESSION-TOKEN";
+
+    /// A bucket whose server gives each request, by its number and head, a status and a body.
+    async fn bucket(answer: fn(usize, &str) -> (u16, String)) -> Arc<dyn ObjectStore> {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let bucket = AmazonS3Builder::new()
+            .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
+            .with_bucket_name("bucket")
+            .with_access_key_id("id")
+            .with_secret_access_key("secret")
+            .with_token(TOKEN);
+        tokio::spawn(async move {
+            for number in 0.. {
+                let (mut socket, mut head) =
+                    (BufReader::new(listener.accept().await.unwrap().0), String::new());
+                while socket.read_line(&mut head).await.unwrap() > "\r\n".len() {}
+                let length = head.lines().find_map(|line| line.strip_prefix("content-length: "));
+                let mut content = vec![0; length.map_or(0, |length| length.parse().unwrap())];
+                socket.read_exact(&mut content).await.unwrap();
+                let (status, body) = answer(number, &head);
+                let fields =
+                    format!("etag: 0\r\nconnection: close\r\ncontent-length: {}", body.len());
+                let response = format!("HTTP/1.1 {status} \r\n{fields}\r\n\r\n{body}");
+                socket.write_all(response.as_bytes()).await.unwrap();
+            }
+        });
+        Location::S3 { bucket: bucket.into(), prefix: "notes".into() }.open().unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_write_of_the_manifest_that_may_still_land_is_a_failure() {
+        let times_out_once = |number, _: &str| (if number == 0 { 504 } else { 200 }, String::new());
+        let writer = Writer::new(Repository::new(bucket(times_out_once).await), 1);
+        assert!(writer.put_manifest(&Manifest::default()).await.is_err());
+        let writer = Writer::new(Repository::new(bucket(times_out_once).await), 1);
+        writer.put_page(Vec::new()).await.expect("what is written once is tried again");
+    }
+
+    #[tokio::test]
+    async fn an_error_is_short_and_has_nothing_that_the_store_quotes() {
+        let store = bucket(|_, head| {
+            assert!(head.contains(TOKEN));
+            let quote = format!("<Message>{head}</Message>").repeat(200);
+            (403, format!("<Error><Code>ExpiredToken</Code>{quote}</Error>"))
+        });
+        let store = store.await;
+        let errors = [
+            store.put("a", Bytes::new()).await.unwrap_err(),
+            store.replace("a", Bytes::new()).await.unwrap_err(),
+            store.get("a").await.unwrap_err(),
+            store.list("a").try_collect::<Vec<_>>().await.unwrap_err(),
+            store.delete("a").await.unwrap_err(),
+        ];
+        for error in errors.map(|error| error.to_string()) {
+            assert!(error.contains("403") && error.ends_with("ExpiredToken"), "{error}");
+            assert!(!error.contains(TOKEN) && error.len() <= ERROR_CHARS_MAX, "{error}");
+        }
     }
 }

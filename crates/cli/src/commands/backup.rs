@@ -5,7 +5,7 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use clap::{Args, Subcommand};
 use ledgerline_backup::{
@@ -21,11 +21,11 @@ use tokio::time::{Instant, sleep};
 use super::ClusterArgs;
 use crate::{
     object_stores::{Location, RealStores},
-    terminal::{Progress, note, say},
+    terminal::{Progress, say},
 };
 
 const POLL_EVERY: Duration = Duration::from_millis(100);
-/// How long `start` waits for the worker's first report, and `stop` for it to reach the present.
+/// How long `start` and `stop` wait for a backup that gets no further.
 const WORKER_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Subcommand)]
@@ -41,7 +41,13 @@ pub enum Backup {
         json: bool,
     },
     /// Bring the backup up to the present, and stop it
-    Stop(ClusterArgs),
+    Stop {
+        #[command(flatten)]
+        cluster: ClusterArgs,
+        /// Stop at once, without the commits that the backup still lacks
+        #[arg(long)]
+        now: bool,
+    },
     /// Read every object of a backup, name any that is damaged, and say what can be restored
     Verify(Source),
     /// Delete what is needed only to restore to old moments
@@ -116,7 +122,7 @@ impl Backup {
                     (None, false) => say!("There is no backup: see `ledgerline backup start`."),
                 }?)
             }
-            Self::Stop(cluster) => stop(&cluster.connect_available().await?).await,
+            Self::Stop { cluster, now } => stop(&cluster.connect_available().await?, now).await,
             Self::Verify(source) => verify(&source.load().await?).await,
             Self::Expire(expire) => expire.run().await,
         }
@@ -141,8 +147,9 @@ impl Start {
                 !progress.windows.is_empty() && Some(&progress.windows) != before.as_ref();
             has_advanced || progress.snapshot_bytes.is_some() || progress.trouble.is_some()
         };
-        if let Some(trouble) = wait_for(&database, has_news).await?.progress.trouble {
-            bail!("the backup is started, and keeps trying, but is in trouble: {trouble}");
+        let status = wait_for(&database, has_news).await?;
+        if status.progress.trouble.is_some() || !has_news(&status) {
+            bail!("the backup is started, and keeps trying, but {}", why_stuck(&status));
         }
         Ok(say!(
             "Backing up to {}. `ledgerline backup status` says what can be restored.",
@@ -151,27 +158,52 @@ impl Start {
     }
 }
 
-async fn stop(database: &Database) -> Result<()> {
+async fn stop(database: &Database, at_once: bool) -> Result<()> {
     let status = job::status(database).await?.filter(|status| status.job.is_running);
-    let present = status.context("no backup is running")?.version;
+    let Status { job, version: present, .. } = status.context("no backup is running")?;
     let is_current = |status: &Status| status.progress.restorable_to() >= Some(present);
-    wait_for(database, |status| is_current(status) || status.progress.trouble.is_some()).await?;
-    let status = job::stop(database).await?.context("the backup's job has gone")?;
-    if !is_current(&status) {
-        note("warning: the backup had not reached the present");
+    let is_gone = |status: &Status| status.job.id != job.id || !status.job.is_running;
+    if !at_once {
+        let mut line = Progress::default();
+        let has_ended = |status: &Status| {
+            if let Some(bytes) = status.progress.snapshot_bytes.filter(|bytes| *bytes > 0) {
+                line.show(format!("A snapshot has got to {}", ByteSize(bytes)));
+            }
+            is_current(status) || is_gone(status)
+        };
+        let status = wait_for(database, has_ended).await?;
+        let has_succeeded = is_current(&status) && status.job.id == job.id;
+        ensure!(has_succeeded || !is_gone(&status), "another command stopped the backup too soon");
+        ensure!(
+            has_succeeded,
+            "the present is not backed up, so the backup goes on (--now stops it anyway). It {}",
+            why_stuck(&status)
+        );
     }
+    let status = job::stop(database).await?.context("the backup's job has gone")?;
     Ok(say!("{}", describe(&status))?)
 }
 
-/// The first status that is `wanted`, or the last if none is in time.
-async fn wait_for(database: &Database, wanted: impl Fn(&Status) -> bool) -> Result<Status> {
-    let deadline = Instant::now() + WORKER_TIMEOUT;
+/// The first status that is `wanted`, or the last once the backup has got no further for a while.
+async fn wait_for(database: &Database, mut wanted: impl FnMut(&Status) -> bool) -> Result<Status> {
+    let (mut furthest, mut since) = (None, Instant::now());
     loop {
         let status = job::status(database).await?.context("the backup's job has gone")?;
-        if wanted(&status) || Instant::now() >= deadline {
+        let reached = Some((status.progress.restorable_to(), status.progress.snapshot_bytes));
+        if reached != furthest {
+            (furthest, since) = (reached, Instant::now());
+        }
+        if wanted(&status) || since.elapsed() >= WORKER_TIMEOUT {
             return Ok(status);
         }
         sleep(POLL_EVERY).await;
+    }
+}
+
+fn why_stuck(status: &Status) -> String {
+    match &status.progress.trouble {
+        Some(trouble) => format!("is in trouble: {trouble}"),
+        None => format!("has got no further in {} s", WORKER_TIMEOUT.as_secs()),
     }
 }
 

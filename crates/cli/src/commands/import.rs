@@ -50,7 +50,9 @@ impl Import {
     pub async fn run(self) -> Result<()> {
         let (range, began) = (self.range.range()?, Instant::now());
         // Our own library would open the target as the source too, and --overwrite would clear it.
-        let own = std::fs::read_to_string(&self.from).ok().and_then(|text| text.parse().ok());
+        // So read the file as that library does.
+        let file = std::fs::read(&self.from).with_context(|| self.from.display().to_string())?;
+        let own = String::from_utf8_lossy(&file).parse().ok();
         let (target_file, _) = self.cluster.load()?;
         ensure!(
             own.is_none_or(|it: ClusterFile| it.id != target_file.id),

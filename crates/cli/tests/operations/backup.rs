@@ -225,6 +225,61 @@ async fn a_store_that_is_down_shows_in_status_and_leaves_no_gap() {
 }
 
 #[tokio::test]
+async fn a_stop_waits_for_the_present_or_fails_and_leaves_the_backup_running() {
+    let (fixture, destination) = (Fixture::start(|_| {}).await, BackupFolder::new());
+    let start = ["backup", "start", "--to", &destination.url()];
+    fixture.run(&start).await.output();
+    fixture.backed_up().await;
+    let away = destination.0.path().join("away");
+    fs::rename(destination.path(), &away).unwrap();
+    fixture.shell("set last acknowledged").await.output();
+    fixture.backup_status_until(|status| status["trouble"].is_string()).await;
+    fixture.run(&["backup", "stop"]).await.fails_with(&["not backed up", "--now", "trouble"]);
+
+    let present = present(fixture.cluster.database()).await;
+    let return_of_the_store = async {
+        sleep(Duration::from_secs(1)).await;
+        fs::rename(&away, destination.path()).unwrap();
+    };
+    tokio::join!(fixture.run(&["backup", "stop"]), return_of_the_store).0.output();
+    let status = fixture.backup_status_until(|status| status["running"] == false).await;
+    assert!(status["gaps"] == 0 && status["restorable_to"].as_u64() >= Some(present.0), "{status}");
+
+    fixture.run(&start).await.output();
+    fs::rename(destination.path(), &away).unwrap();
+    assert!(fixture.run(&["backup", "stop", "--now"]).await.output().contains("is stopped"));
+}
+
+#[tokio::test]
+async fn a_backup_takes_only_an_empty_place_and_expires_only_its_own_files() {
+    let (fixture, destination) = (Fixture::start(|_| {}).await, BackupFolder::new());
+    let others = [
+        "logs/2026-12-31.log",
+        "logs/2026-12-31",
+        "pages/errors/404-not-found.html",
+        "pages/logs/00000000000000000001-1-1",
+        "pages/manifests/00000000000000000001",
+        "expired/99999999999999999-notes",
+    ];
+    let others = others.map(|name| destination.path().join(name));
+    let plant = |file: &PathBuf| {
+        fs::create_dir_all(file.parent().unwrap()).unwrap();
+        fs::write(file, "precious").unwrap();
+    };
+    let start = ["backup", "start", "--to", &destination.url()];
+    plant(&others[0]);
+    fixture.run(&start).await.fails_with(&["not empty", "2026-12-31.log"]);
+    fs::remove_file(&others[0]).unwrap();
+
+    fixture.run(&start).await.output();
+    fixture.backed_up().await;
+    others.iter().for_each(plant);
+    fixture.run(&["backup", "expire", "--keep", "14d"]).await.output();
+    assert_eq!(others.iter().find(|file| !file.exists()), None);
+    fixture.run(&["backup", "verify"]).await.output();
+}
+
+#[tokio::test]
 async fn the_guides_restore_drill_works_as_written_on_a_backup_in_s3() {
     let dir = TempDir::new().unwrap();
     let plan = Plan::for_test(LEDGERLINE, dir.path().join("source"));

@@ -24,3 +24,16 @@ async fn an_import_copies_every_row_and_raises_the_versions() {
     let (imported_at, imported) = snapshot(target.cluster.database()).await;
     assert!(imported == rows && imported_at > version);
 }
+
+#[tokio::test]
+async fn a_cluster_is_not_its_own_source_whatever_the_comments_in_its_file() {
+    let (fixture, library) = (Fixture::start(|_| {}).await, built("libfdb_c.so"));
+    fixture.shell("set key value").await.output();
+    let file = fixture.cluster.cluster_file();
+    let copy = file.with_file_name("copy.cluster");
+    std::fs::write(&copy, [&b"# Z\xfcrich\n"[..], &std::fs::read(file).unwrap()].concat()).unwrap();
+    let [copy, library] = [&copy, &library].map(|path| path.to_str().unwrap());
+    let import = ["import", "--from", copy, "--client-lib", library, "--overwrite"];
+    fixture.run(&import).await.fails_with(&["same cluster"]);
+    assert_eq!(snapshot(fixture.cluster.database()).await.1.len(), 1);
+}

@@ -199,7 +199,7 @@ impl Session<'_> {
             *progress = Progress {
                 epoch: self.epoch,
                 windows: windows[windows.len().saturating_sub(WINDOWS_REPORTED)..].to_vec(),
-                snapshot_bytes: manifest.unfinished.as_ref().map(|(snapshot, _)| snapshot.bytes),
+                snapshot_bytes: manifest.snapshot_bytes(),
                 is_mending: manifest.is_mending(),
                 trouble: None,
             };

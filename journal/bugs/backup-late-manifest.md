@@ -1,0 +1,13 @@
+# backup-late-manifest
+
+**As it stands:** fixed. The manifest is written by `ObjectStore::replace`, which makes one attempt. If that fails, the worker takes a new epoch, as the design always said.
+
+**How it showed.** A store answered one write of the manifest with 504, and carried it out after `backup stop`. The restore then lacked a commit from before the `stop`.
+
+**Cause.** The S3 client retried inside `put`. So the worker never saw the failure, and went on writing the name that the first attempt could still overwrite.
+
+**Not chosen.** A new name for each manifest would also withstand a gateway that itself repeats a write after it has reported success. But it needs a delete every second, and readers would race with those deletes.
+
+**Test.** `a_write_of_the_manifest_that_may_still_land_is_a_failure`, against a server on loopback. The simulator missed it because its bucket had no client that retries. Now its `put` does.
+
+**Cost.** One failed write of the manifest costs a new session, and so about a second of lag. Other objects are still retried.
