@@ -3,7 +3,12 @@
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{FutureExt, channel::oneshot, future::BoxFuture};
+use futures::{
+    FutureExt, StreamExt, TryFutureExt,
+    channel::oneshot,
+    future::BoxFuture,
+    stream::{self, BoxStream},
+};
 use ledgerline_runtime::{ObjectStore, ObjectStores, Signal};
 
 use super::{Process, SimRng};
@@ -77,6 +82,16 @@ impl ObjectStores for Bucket {
 
 impl ObjectStore for Bucket {
     fn put(&self, name: &str, bytes: Bytes) -> BoxFuture<'static, io::Result<()>> {
+        let attempt = || self.replace(name, bytes.clone());
+        if self.trouble.get() != Some(BucketTrouble::Flaky) {
+            return attempt();
+        }
+        // A real client tries again by itself, and its first attempt may still land.
+        let (first, this, name) = (attempt(), self.clone(), name.to_owned());
+        first.or_else(move |_| this.replace(&name, bytes)).boxed()
+    }
+
+    fn replace(&self, name: &str, bytes: Bytes) -> BoxFuture<'static, io::Result<()>> {
         let name = name.to_owned();
         self.request(move |objects| _ = objects.insert(name, bytes))
     }
@@ -86,9 +101,13 @@ impl ObjectStore for Bucket {
         self.request(move |objects| objects.get(&name).cloned())
     }
 
-    fn list(&self, folder: &str) -> BoxFuture<'static, io::Result<Vec<String>>> {
-        let prefix = format!("{folder}/");
-        self.request(move |all| all.keys().filter(|it| it.starts_with(&prefix)).cloned().collect())
+    fn list(&self, folder: &str) -> BoxStream<'static, io::Result<(String, u64)>> {
+        let prefix = if folder.is_empty() { String::new() } else { format!("{folder}/") };
+        let listing = self.request(move |objects| {
+            let inside = objects.iter().filter(|(name, _)| name.starts_with(&prefix));
+            Vec::from_iter(inside.map(|(name, bytes)| Ok((name.clone(), bytes.len() as u64))))
+        });
+        listing.map_ok(stream::iter).try_flatten_stream().boxed()
     }
 
     fn delete(&self, name: &str) -> BoxFuture<'static, io::Result<()>> {
