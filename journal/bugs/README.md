@@ -10,3 +10,4 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [expire-deletes-others](expire-deletes-others.md) | `expire` deleted files that were not its own, and a backup nested in its place | fixed |
 | [import-erases-source](import-erases-source.md) | `import --overwrite` could erase its own source | fixed |
 | [s3-token-in-status](s3-token-in-status.md) | Clients could read the nodes' S3 session token in an error's text | fixed |
+| [team-shrinks](team-shrinks.md) | More resolvers silently took a team's fourth log | fixed |

@@ -151,10 +151,12 @@ impl Placement {
             Some(front) => vec![front],
             None => assignment.assign(shape.proxies, rank, |_| true)?,
         };
-        // A fourth log on the sequencer's or a resolver's node is no use: commits wait for that anyway.
-        let is_vital = |process: &Process| *process == sequencer || resolvers.contains(process);
-        assignment
-            .add_fourth_logs(&mut teams, rank_as_log, |it| is_spare(it) && !is_vital(it.process()));
+        // A fourth log is never on the sequencer's node, and on a resolver's only if no other is
+        // left. Commits wait for those nodes anyway, so there it covers only for a slow disk.
+        let is_candidate = |it: &Member| is_spare(it) && *it.process() != sequencer;
+        let rank_as_fourth =
+            |it: &Member, roles| (resolvers.contains(it.process()), rank_as_log(it, roles));
+        assignment.add_fourth_logs(&mut teams, rank_as_fourth, is_candidate);
         let begins = resolver_begins(roster, cluster_state, resolvers.len());
         let resolvers = begins.into_iter().zip(resolvers);
         let resolvers =

@@ -349,3 +349,14 @@ fn a_machine_that_keeps_failing_is_worse_than_ones_that_have_stalled() {
     (0..2).for_each(|_| roster.charge(&failing.address, Charge::Stuck, now));
     assert!(!place(&roster, Configuration::default()).unwrap().processes().contains(&failing));
 }
+
+#[test]
+fn a_team_keeps_its_fourth_log_whatever_counts_of_roles_are_configured() {
+    for machines in 5..=8 {
+        for (proxies, resolvers) in (1..=8).flat_map(|p| (1..=8).map(move |r| (Some(p), Some(r)))) {
+            let configuration = Configuration { proxies, resolvers, ..Default::default() };
+            let teams = place(&roster(machines, machines), configuration).unwrap().teams;
+            assert_eq!(teams[0].len(), 4, "{machines} machines, {proxies:?} and {resolvers:?}");
+        }
+    }
+}
