@@ -1,0 +1,8 @@
+"""What is done to the cluster, and what the documents promise meanwhile. The ids are those of docs/verdicts.md.
+
+A scenario takes a folder and its settings, and returns its `Rig` still running. It demands something
+at once by `rig.demand`, or of a stretch of the record by `rig.window`.
+"""
+
+from . import applications, backups, commands, disks, links, load, machines, status, upgrades  # noqa: F401
+from .common import ALL  # noqa: F401

@@ -1,0 +1,209 @@
+"""Backups are restored into a second cluster, and compared with the replay."""
+
+import contextlib
+import json
+import os
+import random
+import shutil
+import sys
+import threading
+from pathlib import Path
+from time import monotonic as now
+from time import sleep
+
+import model
+from rig import BIN, Rig
+
+from .common import DAMAGE, scenario
+
+
+class Target:
+    """A second cluster, on loopback, to restore into."""
+
+    def __init__(self, rig):
+        self.rig, place = rig, rig.disk("target")
+        self.file = f"{place}/ledgerline.cluster"
+        rig.mount("target", "4g")
+        rig.background("target", f"{BIN}/ledgerline", "dev", "--dir", place, "--nodes", "3", "--memory", "256MiB")
+        assert rig.wait("the second cluster", lambda: os.path.exists(self.file), 90)
+        self.db = rig.database(self.file)
+
+    def restore(self, url, *words, build=BIN):
+        words = ["--cluster", self.file, "--overwrite", "--from", url, *map(str, words)]
+        return self.rig.command("restore", *words, build=build)
+
+    def rows(self, prefix=b""):
+        rows, begin = {}, prefix
+        while page := self.db.get_range(begin, prefix + b"\xff", limit=2000):
+            rows.update((row.key, row.value) for row in page)
+            begin = page[-1].key + b"\0"
+        return rows
+
+    def record(self, version):
+        """Has the checker compare what is here with the replay at `version`."""
+        rows = {model.number_of(key): model.digest(value) for key, value in self.rows(model.PREFIX + b"k/").items()}
+        self.rig.record("restored", version=version, rows=rows, receipts=len(self.rows(model.RECEIPTS)))
+
+
+def restorable(rig):
+    return json.loads(rig.command("backup", "status", "--json").stdout or "{}").get("restorable_to", 0)
+
+
+def start_backup(rig, every, build=BIN):
+    rig.mount("store", "4g")
+    place = f"{rig.disk('store')}/backup"
+    result = rig.command("backup", "start", "--to", f"file://{place}", "--snapshot-every", every, build=build)
+    assert result.returncode == 0, result.stderr
+    assert rig.wait("a snapshot", lambda: restorable(rig), 90)
+    return place
+
+
+@scenario
+def damaged_backup(folder, seconds=25, each=2):
+    """Objects of a backup are damaged in turn. `verify` names each, and `restore` is exact or writes nothing (B3)."""
+    rig = Rig(folder, clients=2)
+    place, target = start_backup(rig, "10s"), Target(rig)
+    sleep(seconds)
+    rig.demand("B5", rig.command("backup", "stop").returncode == 0, "backup stop failed")
+    url, newest = f"file://{place}", restorable(rig)
+    rig.demand("B1", target.restore(url).returncode == 0, "the intact backup could not be restored")
+    target.record(newest)
+    whole, untouched = target.rows(), {b"untouched": b""}
+    kinds = {}
+    for path in sorted(it for it in Path(place).rglob("*") if it.is_file()):
+        kinds.setdefault(path.relative_to(place).parts[0], []).append(path)
+    rig.say({kind: len(paths) for kind, paths in kinds.items()})
+    for paths in kinds.values():
+        for path in [paths[-1], *random.sample(paths[:-1], min(each, len(paths)) - 1)]:
+            name, data = str(path.relative_to(place)), path.read_bytes()
+            siblings = [it for it in map(Path.read_bytes, paths) if it != data]
+            for damage, change in DAMAGE.items():
+                changed = change(data, random.choice(siblings or [b"?"]))
+                path.unlink() if changed is None else path.write_bytes(changed)
+                del target.db[b"":b"\xff"]
+                target.db[b"untouched"] = b""
+                verified, restored = rig.command("backup", "verify", "--from", url), target.restore(url)
+                said, rows = verified.stdout + verified.stderr, target.rows()
+                rig.say(
+                    f"{name}, {damage}: verify exits with {verified.returncode}, restore with {restored.returncode}"
+                )
+                # A missing object can be named only by its folder, if nothing else lists it.
+                is_named = name in said or (changed is None and f"{path.parent.name}/ is empty" in said)
+                rig.demand("B3", verified.returncode == 1 and is_named, f"{name}, {damage}: verify said {said[-400:]}")
+                expected = whole if restored.returncode == 0 else untouched
+                rig.demand(
+                    "B3",
+                    rows == expected,
+                    f"{name}, {damage}: restore left {len(rows)} rows, of {len(whole)}: {restored.stderr}",
+                )
+                path.write_bytes(data)
+    return rig
+
+
+@scenario
+def restore_beside(folder, rounds=4):
+    """A backup runs while machines die. A prefix of it is restored beside a writer, whose keys must stay (B1, B4)."""
+    rig = Rig(folder)
+    place, target = start_backup(rig, "10s"), Target(rig)
+    first, written, over = restorable(rig), {}, threading.Event()
+
+    def write():
+        while not over.wait(0.005):
+            # Just outside the prefix, on both sides.
+            key = random.choice([model.PREFIX[:-1] + b".\xff", model.PREFIX[:-1] + b"0"]) + b"%d" % len(written)
+            target.db[key] = written[key] = b"mine"
+
+    writer = threading.Thread(target=write)
+    writer.start()
+    for _ in range(rounds):
+        victims = {rig.holders("distributor")[0], random.choice(rig.holders("log"))}
+        random.choice([rig.kill, rig.destroy])(*victims)
+        with rig.window(f"{victims} are dead", gap={"G1": 10}):
+            sleep(6)
+        rig.start(*victims)
+        rig.settle()
+        for version in restorable(rig), random.randint(first, restorable(rig)):
+            result = target.restore(f"file://{place}", "--prefix", model.PREFIX.decode(), "--version", version)
+            if rig.demand("B1", result.returncode == 0, f"version {version} could not be restored: {result.stderr}"):
+                target.record(version)
+    over.set()
+    writer.join()
+    others = {key: value for key, value in target.rows().items() if not key.startswith(model.PREFIX)}
+    rig.demand("B4", others == written, f"{len(others)} keys are left of the {len(written)} outside the prefix")
+    return rig
+
+
+@scenario
+def dropped_history(folder, away=20):
+    """`force-recover` drops commits that a backup and a feed have seen. Neither may mix the two histories (X6, B1, F1)."""
+    rig = Rig(folder, clients=0, tuning="")
+    place, target, commits = start_backup(rig, "24h"), Target(rig), {b"old": {}, b"new": {}}
+
+    def write(db, history, seconds):
+        end = now() + seconds
+        while now() < end:
+            tr, key = db.create_transaction(), b"h/%s/%06d" % (history, len(commits[history]))
+            with contextlib.suppress(sys.modules["fdb"].FDBError):
+                tr[key] = b""
+                tr.commit().wait()
+                commits[history][key] = tr.get_committed_version()
+            sleep(0.02)
+
+    db = rig.database()
+    write(db, b"old", 14)
+    status = rig.status()
+    fullest = max(rig.machines, key=lambda m: rig.node(m, status)["storage"]["bytes"])
+    spared = [fullest, next(m for m in rig.holders("log", status) if m != fullest)]
+    rig.kill(*spared)
+    sleep(2)
+    write(db, b"old", away)
+    rig.destroy(*rig.nodes)
+    rig.start(*rig.machines)
+    sleep(3)
+    result = rig.command("force-recover", "--yes")
+    rig.say(result.stdout + result.stderr)
+    rig.demand("X6", result.returncode == 0, "force-recover failed")
+    rig.settle("X6")
+    db = rig.database(shutil.copy(rig.file, f"{folder}/again.cluster"))
+    kept = {row.key for row in db.get_range(b"h/", b"h0")}
+    # The rig's own keys may have been on the shards that were written off.
+    del db[model.PREFIX : model.PREFIX + b"\xff"]
+    os.remove(f"{folder}/0.record")
+    rig.recorder("setup", 0).wait(90)
+    old, new = commits[b"old"], commits[b"new"]
+
+    def until(history, version):
+        return {key for key, at in history.items() if at <= version}
+
+    for seconds in 3, away + 12:
+        write(db, b"new", seconds)
+        live, newest = {key: at for key, at in (old | new).items() if key in kept or key in new}, max(new.values())
+        samples = [sorted(it.values())[len(it) * n // 7 - 1] for it in (old, new) for n in range(1, 8)]
+        for version in [it for it in samples if it <= newest]:
+            result = rig.command(
+                "changes", "--prefix", "h/", "--after", str(version), "--until", str(newest), timeout=30
+            )
+            given = {json.loads(line).get("key", "").encode() for line in result.stdout.splitlines()} - {b""}
+            # A reader that has seen a dropped commit must be told. Any other may be, or must get all that followed.
+            is_stale = version in old.values() and not until(old, version) <= kept
+            is_right = result.returncode == 0 and not is_stale and given == set(live) - until(live, version)
+            rig.say(f"a feed from {version} exits with {result.returncode}: {result.stderr.strip()}")
+            rig.demand("F1", result.returncode == 1 or is_right, f"a feed from {version} gave {len(given)} keys")
+    rig.say(
+        f"{len(kept)} of {len(old)} commits were kept. Versions went from {max(old.values())} to {min(new.values())}"
+    )
+    has_caught_up = rig.wait("the backup", lambda: restorable(rig) >= newest, 60)
+    rig.demand("B1", has_caught_up, "the backup did not go on")
+    rig.say(rig.command("backup", "status").stdout)
+    for version in samples:
+        result, rows = (
+            target.restore(f"file://{place}", "--prefix", "h/", "--version", version),
+            set(target.rows(b"h/")),
+        )
+        is_exact = rows == until(live, version) or (version <= max(old.values()) and rows == until(old, version))
+        rig.say(f"a restore of {version} exits with {result.returncode}: {result.stderr.strip()[-200:]}")
+        is_refused = result.returncode == 1 and version != newest
+        rig.demand(
+            "B1", is_refused or (result.returncode == 0 and is_exact), f"version {version} was not restored exactly"
+        )
+    return rig

@@ -1,0 +1,171 @@
+"""Disks fill up, or give back other bytes than were written."""
+
+import contextlib
+import random
+import shutil
+from pathlib import Path
+from time import sleep
+
+import xxhash
+
+import model
+from rig import Rig
+
+from .common import DAMAGE, scenario
+
+
+@scenario
+def disks(folder):
+    """Disks run low, and then full (D1, D2, D3, O1)."""
+    rig, reserve = Rig(folder, tuning="--shard-size 256KiB --disk-reserve 32MiB", disk="400m"), 32 << 20
+    shell = lambda text: rig.command("shell", "--timeout", "4s", "--exec", text)
+    for chosen in [rig.holders("log")[:1], rig.holders("log")[:2], rig.machines]:
+        for size in 3 * reserve, reserve // 2, reserve // 8, 0:
+            for m in chosen:
+                rig.leave_free(m, size)
+            is_last = size == 0 and chosen == rig.machines
+            with rig.window(
+                f"{chosen} have {size >> 20} MiB free", unhealthy=True, read_gap={} if is_last else {"D1": 5}
+            ):
+                sleep(5)
+                sets, clears, status = shell("set canary 1"), shell("clear canary"), rig.command("status").stdout
+                rig.say(
+                    f"set: {sets.returncode} {sets.stderr.strip()}; clear: {clears.returncode}; {status.splitlines()[:1]}"
+                )
+                rig.demand("D1", "disk" in status.lower().replace("disk free", ""), f"status names no disk: {status}")
+                if size > reserve:
+                    rig.demand("D1", sets.returncode == 0, "a commit was refused above the reserve")
+                if size == reserve // 2:
+                    rig.demand("D2", clears.returncode == 0, f"a clear was refused: {clears.stderr}")
+                    rig.demand(
+                        "D1", sets.returncode != 0 or chosen != rig.machines, "a commit was taken below the reserve"
+                    )
+        for m in chosen:
+            rig.leave_free(m, None)
+        with rig.window("there is space again", gap={"D3": 30}):
+            rig.wait("a commit", rig.commits, 40)
+            sleep(2)
+        rig.settle("D3")
+    return rig
+
+
+def damage_row(store, kind, key, value):
+    """Damages one stored row, or the file that has it. engine/src/rocks/values/mod.rs gives the layout."""
+    if kind == "index":
+        path = max(store.rglob("*.sst"), key=lambda it: it.stat().st_size)
+        offset = path.stat().st_size // 3
+    else:
+        path, offset = next((it, at) for it in store.rglob("*.values") if (at := it.read_bytes().find(value)) >= 0)
+    if kind == "missing":
+        return path.unlink()
+    with open(path, "r+b") as file:
+        if kind == "cut":
+            return file.truncate(offset + 1)
+        file.seek(offset)
+        changed = bytes([file.read(1)[0] ^ 1])
+        if kind == "forged":
+            changed += value[1:]
+            seed = xxhash.xxh3_64_intdigest(key) ^ int(path.stem) << 32 ^ offset
+            changed += xxhash.xxh3_64_intdigest(changed, seed).to_bytes(8, "little")[:4]
+        file.seek(offset)
+        file.write(changed)
+
+
+@scenario
+def damage(folder, kinds=("forged", "flipped", "cached", "index", "cut", "missing")):
+    """One replica's files are damaged. `check` must find that, so that it can then be the only copy (O6, D4)."""
+    rig = Rig(folder, 7, classes={m: "storage" if m < 3 else "pipeline" for m in range(7)}, clients=1, tuning="")
+    db, rows = rig.database(), {b"cold/%04d" % n: model.blob(-n, 3000) for n in range(1000)}
+    for key, value in rows.items():
+        db[key] = value
+    for kind in kinds:
+        m, (key, value), version = random.randrange(3), random.choice(list(rows.items())), rig.status()["version"]
+        assert rig.wait(
+            "the engine", lambda: (rig.node(m).get("storage") or {}).get("durable_version", 0) > version, 90
+        )
+        store = Path(rig.disk(m), "data/storage/live")
+        born = store.stat().st_ino
+        if kind == "cached":  # The node runs on, and may have the row in memory.
+            for _ in range(30):
+                db[key]
+            damage_row(store, kind, key, value)
+        else:
+            rig.kill(m)
+            damage_row(store, kind, key, value)
+            rig.start(m)
+            rig.settle("D4")
+        result = rig.command("check")
+        rig.say(f"{kind} on {m}: check exits with {result.returncode}: {result.stdout}{result.stderr}")
+        if kind == "forged":  # No checksum fails, so only the comparison can find it.
+            rig.demand(
+                "O6", result.returncode == 1 and "Replicas differ" in result.stdout, "check missed a wrong value"
+            )
+            rig.destroy(m)
+            rig.start(m)
+        is_rebuilt = rig.wait("a fresh store", lambda: store.exists() and store.stat().st_ino != born, 10)
+        rig.demand("O6", is_rebuilt or result.returncode == 1, f"{kind}: check passed, and the damage is still there")
+        sleep(3)
+        rig.settle("D4")
+        others = [it for it in range(3) if it != m]
+        rig.kill(*others)
+        found = {row.key: row.value for row in db.get_range(b"cold/", b"cold0")} if is_rebuilt else rows
+        rig.demand("D4", found == rows, f"{kind}: the repaired replica gave wrong rows")
+        rig.start(*others)
+        rig.settle("D4")
+    return rig
+
+
+@scenario
+def rot(folder, rounds=8, machines=5, configure=""):
+    """Any files of two machines are damaged, removed or put back in time, perhaps in a power cut (P6, D4, G4)."""
+    rig = Rig(folder, machines, clients=2)
+    rig.command("configure", *configure.split())
+
+    def files(m):
+        found = {}
+        for path in sorted(Path(rig.disk(m), "data").rglob("*")):
+            with contextlib.suppress(OSError):
+                if data := path.read_bytes():
+                    found[path] = data
+        return found
+
+    def spoil(m, earlier):
+        present, kind_of = files(m), lambda path: path.suffix[1:].strip("01") or path.name[:3]
+        for kind in random.sample(sorted(set(map(kind_of, present))), random.randint(1, 2)):
+            path = random.choice([it for it in present if kind_of(it) == kind])
+            damage = random.choice([it for it in DAMAGE if it != "another's"] + ["flipped", "older", "older"])
+            if damage == "flipped":  # A log's file ends in zeros that are never read.
+                written = present[path].rstrip(b"\0") or b"\0"
+                changed = DAMAGE[damage](written, None) + present[path][len(written) :]
+            else:
+                changed = earlier.get(path) if damage == "older" else DAMAGE[damage](present[path], None)
+            path.unlink() if changed is None else path.write_bytes(changed)
+            rig.say(f"machine {m}: {path.name}, {damage}")
+
+    for _ in range(rounds):
+        victims = random.sample(rig.machines, 2)
+        earlier = {m: files(m) for m in victims}
+        sleep(random.choice([3, 12, 20]))
+        stopped = random.choice([victims, rig.machines])
+        rig.kill(*stopped)
+        for m in victims:
+            spoil(m, earlier[m])
+        rig.start(*stopped)
+        with rig.window(f"{stopped} start again", gap={"G4": 15}):
+            sleep(3)
+            for m in victims:
+                if rig.nodes[m].poll() is not None:  # It may refuse its folder, but only with an error.
+                    rig.say(f"machine {m} stops: {open(f'{folder}/node-{m}.log').readlines()[-1]}")
+                    rig.demand("crash", rig.nodes.pop(m).returncode == 1, f"node {m} crashed")
+                    shutil.rmtree(f"{rig.disk(m)}/data")
+                    rig.start(m)
+            if not rig.settle("D4", 60):
+                return rig
+        result = rig.command("check")
+        rig.demand("D4", "Replicas differ" not in result.stdout, f"damage was served: {result.stdout}")
+        rig.settle("D4")
+        rig.destroy(*victims)  # Damage that nothing has read must not add up to a third bad machine.
+        rig.start(*victims)
+        sleep(2)
+        rig.settle()
+    return rig

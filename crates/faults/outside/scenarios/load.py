@@ -1,0 +1,178 @@
+"""Too much load, or load of an awkward kind, with no fault."""
+
+import json
+import subprocess
+import sys
+from time import sleep
+
+from rig import BIN, HERE, Rig
+
+from .common import bench, bench_ends, problems, scenario
+
+
+@scenario
+def overload(
+    folder,
+    machines=5,
+    words="quillbox --size 20MB --rate 60000 --in-flight-max 30000",
+    seconds=40,
+    configure="",
+    pipeline=0,
+    memory="512MiB",
+):
+    """Far more load than the cluster can take, or of an awkward kind (G9, G11, S1)."""
+    rig = Rig(
+        folder,
+        machines,
+        tuning="",
+        memory=memory,
+        classes=dict.fromkeys(range(machines - pipeline, machines), "pipeline"),
+    )
+    if configure:
+        rig.command("configure", *configure.split())
+        sleep(3)
+    load = bench(rig, "load", *words.split(), "--threads", 2, "--seconds", seconds)
+    with rig.window(words, gap={"G9": 10}, recoveries={"G9": 4}, no_errors="T12"):
+        sleep(seconds)
+        rig.say(
+            f"sequencer {rig.holders('sequencer')}, proxies {rig.holders('proxy')}, limited by {(rig.last or {}).get('limited_by')}"
+        )
+    rig.say(bench_ends(rig, "load", load))
+    rig.settle()
+    return rig
+
+
+@scenario
+def hot(folder, seconds=10, rate=12000):
+    """With 3% of transactions on one counter or page, the others keep most of their throughput (S1)."""
+    rig, rates = Rig(folder, tuning="", clients=1), {}
+    for style, share in ("counter", 0), ("counter", 0.03), ("page", 0.03):
+        with rig.window(f"{style}, {share}", gap={"S1": 2}):
+            result = rig.command(
+                "bench",
+                "hot",
+                "--style",
+                style,
+                "--share",
+                str(share),
+                "--rate",
+                str(rate),
+                "--threads",
+                "1",
+                "--seconds",
+                str(seconds),
+                "--json",
+            )
+        kinds = json.loads(result.stdout)["steps"][0]["kinds"]
+        rig.say({name: (round(it["per_second"]), round(it["attempts_each"], 2)) for name, it in kinds.items()})
+        rates[style, share] = kinds["bystander"]["per_second"]
+        rig.demand("S1", result.returncode == 0 and rates[style, share] > rates["counter", 0] * 0.9, f"rates: {rates}")
+    return rig
+
+
+@scenario
+def huge(
+    folder,
+    kinds=("bytes", "sets", "clears", "wide-clears", "adds", "one-key", "read-ranges", "write-ranges", "long-keys"),
+    writers=1,
+    seconds=15,
+    machines=5,
+    memory="512MiB",
+):
+    """Legal transactions at the limits, with no fault. They must commit, and cause no recovery (T9, T10, G14)."""
+    rig = Rig(folder, machines, tuning="", memory=memory)
+    for kind in kinds:
+        with rig.window(f"{writers} writers of {kind}", gap={"G14": 10}, read_gap={"G14": 10}, recoveries={"G14": 0}):
+            names = [f"huge-{kind}-{n}" for n in range(writers)]
+            processes = [
+                rig.background(it, sys.executable, f"{HERE}/huge.py", rig.file, kind, str(seconds)) for it in names
+            ]
+            for name, process in zip(names, processes):
+                rig.wait(name, lambda: process.poll() is not None, seconds + 150)
+                process.kill()
+                text = open(f"{folder}/{name}.log").read().strip()
+                rig.say(text)
+                rig.demand("T9" if "WRONG" in text else "T10", process.wait() == 0, text[-300:])
+            sleep(3)
+        rig.settle()
+    return rig
+
+
+@scenario
+def ranges(
+    folder,
+    kind="clears",
+    count=1000,
+    threads=4,
+    writers=1,
+    seconds=36,
+    machines=5,
+    pipeline=0,
+    configure="",
+    memory="512MiB",
+):
+    """Many range clears, or so many conflict ranges that a resolver is overloaded (G14, G9). It needs a C compiler."""
+    include = f"{HERE}/../../capi/include"
+    subprocess.run(
+        f"cc -O2 -I{include} {HERE}/ranges.c -L{BIN} -lfdb_c -pthread -o {folder}/ranges", shell=True, check=True
+    )
+    rig = Rig(
+        folder,
+        machines,
+        tuning="",
+        memory=memory,
+        clients=2,
+        classes=dict.fromkeys(range(machines - pipeline, machines), "pipeline"),
+    )
+    if configure:
+        rig.command("configure", *configure.split())
+        sleep(3)
+    argv = [f"{folder}/ranges", rig.file, kind, str(count), str(threads), str(seconds)]
+    processes = [rig.background(f"ranges-{n}", *argv) for n in range(writers)]
+    with rig.window(
+        f"{writers * threads} writers of {count} {kind} each",
+        gap={"G9": 10},
+        read_gap={"G9": 10},
+        recoveries={"G9": 4},
+        no_errors="T12",
+    ):
+        for _ in range(3):
+            sleep(seconds / 3)
+            nodes = (rig.last or {}).get("nodes", [])
+            rig.say(
+                f"limited by {(rig.last or {}).get('limited_by')}; busy: {[round(it.get('busy') or 0, 2) for it in nodes]}; named: {problems(rig)}"
+            )
+    with rig.window("the load is gone", gap={"G9": 10}, read_gap={"G9": 10}):
+        for n, process in enumerate(processes):
+            rig.demand("T12", process.wait(60) == 0, "a writer failed")
+            rig.say(open(f"{folder}/ranges-{n}.log").read().strip())
+        sleep(11)
+        rig.settle()
+    stalls = [int(line.split("=")[-1]) for line in rig.stalls()]
+    rig.demand("G14", not stalls, f"nodes logged that their threads were held up, for {stalls} ms")
+    return rig
+
+
+@scenario
+def priorities(folder, seconds=15, rate=300):
+    """Beside a client that overloads the cluster, batch priority is held back first, and a light client is not (G16)."""
+    rig, rates = Rig(folder, tuning="", clients=1), {}
+    stop = rig.starve(rig.holders("proxy")[0], 0.8, 0.01)  # So that one client is enough.
+    common = ["--threads", 1, "--json", "--seconds"]
+    heavy = bench(rig, "heavy", "mix", "--style", "saves", "--keys", 20000, "--clients", 3000, *common, seconds + 15)
+    sleep(8)
+    with rig.window("a heavy client, a light one, and one of batch priority", gap={"G9": 10}, no_errors="T12"):
+        light = ["hot", "--share", 0, "--rate", rate, *common, seconds]
+        processes = {"light": bench(rig, "light", *light), "batch": bench(rig, "batch", *light, "--batch")}
+        sleep(seconds / 2)
+        rig.say(f"limited by {rig.status().get('limited_by')}")
+        for name, process in {**processes, "heavy": heavy}.items():
+            bench_ends(rig, name, process)
+            text = open(f"{folder}/{name}.log").read()
+            rates[name] = json.JSONDecoder().raw_decode(text[text.index("{") :])[0]["steps"][0]["kinds"].popitem()[1]
+            rig.say(f"{name}: {rates[name]}")
+    stop()
+    light, batch, heavy = (rates[name]["p50_ms"] for name in ("light", "batch", "heavy"))
+    rig.demand("G16", light < batch and light < heavy, f"medians of {light}, {batch} and {heavy} ms")
+    rig.demand("G16", rates["light"]["per_second"] > 0.9 * rate, "the light client fell behind")
+    return rig

@@ -1,0 +1,80 @@
+"""A cluster of an earlier build is upgraded to this one."""
+
+import os
+import random
+from time import sleep
+
+from rig import BIN, Rig
+
+from .backups import Target, restorable, start_backup
+from .common import scenario
+
+
+@scenario
+def upgrade(folder, old, machines=6):
+    """From the build in `old="'FOLDER'"`, back, and forth, with clients of both, a backup and a hold (U1 to U4)."""
+    old = os.path.abspath(old)
+    rig = Rig(folder, machines, clients=1, build=old)
+    rig.clients.append(rig.recorder("load", 2, build=old))
+    url, target = f"file://{start_backup(rig, '15s', old)}", Target(rig)
+    held, versions = rig.status()["version"], [restorable(rig)]
+    feed = ["changes", "--prefix", "feed/", "--after", str(held)]
+    rig.command(*feed, "--until", str(held), "--hold", "mine", build=old, timeout=20)
+    rig.command("shell", "--exec", "set feed/a 1")
+
+    def restore(version, build):
+        result = target.restore(url, "--version", version, build=build)
+        if rig.demand("U1", result.returncode == 0, f"{build} could not restore {version}: {result.stderr}"):
+            target.record(version)
+
+    def roll(build, chosen):
+        for m in chosen:
+            with rig.window(f"machine {m} goes to {build}", no_errors="U1", gap={"U1": 10}):
+                node = rig.nodes.pop(m)
+                node.terminate()
+                rig.demand("U1", node.wait(30) == 0, f"node {m} exited with {node.poll()}")
+                rig.builds[m] = build
+                rig.start(m)
+                rig.wait("the node", lambda: rig.get(m, "ready")[0] == 200, 60)
+                rig.settle("U1")
+            rig.demand("U3", rig.command("status", build=old).returncode == 0, "the old command line failed")
+        versions.append(restorable(rig))
+
+    def cut_power():
+        rig.kill(*rig.machines)
+        rig.start(*rig.machines)
+        rig.settle("G4")
+
+    roll(BIN, random.sample(rig.machines, machines))
+    cut_power()
+    sleep(20)  # The new build stores all that it will, and takes a snapshot.
+    roll(old, random.sample(rig.machines, machines))
+    rig.demand("U2", rig.command("upgrade", "finalize").returncode == 1, "old nodes were finalized")
+    *most, last = random.sample(rig.machines, machines)
+    roll(BIN, most)
+    cut_power()
+    rig.demand("U2", rig.command("upgrade", "finalize").returncode == 1, "an old node was finalized")
+    roll(BIN, [last])
+    with rig.window("finalize", no_errors="U1", gap={"U1": 10}):
+        result = rig.command("upgrade", "finalize")
+        rig.demand("U2", result.returncode == 0, f"finalize failed: {result.stderr}")
+        sleep(20)
+    rig.kill(last)
+    rig.builds[last] = old
+    rig.start(last)
+    rig.demand("U2", rig.nodes.pop(last).wait(30) == 1, "an old node did not exit with an error")
+    rig.builds[last] = BIN
+    rig.start(last)
+    cut_power()
+    sleep(5)
+    for build in old, BIN:
+        result = rig.command(*feed, "--until", str(rig.status()["version"]), build=build, timeout=60)
+        rig.demand("F2", result.returncode == 0 and "feed/a" in result.stdout, f"the held feed failed: {result.stderr}")
+        for words in ["status"], ["check"], ["backup", "status"], ["backup", "verify"]:
+            result = rig.command(*words, build=build)
+            rig.demand("U3", result.returncode == 0, f"{words} of {build} failed: {result.stderr}")
+        restore(restorable(rig), build)
+    for version in versions:
+        restore(version, BIN)
+    rig.demand("B1", not (rig.status().get("backup") or {}).get("gaps"), "the backup has a gap")
+    return rig
