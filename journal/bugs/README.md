@@ -11,3 +11,5 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [import-erases-source](import-erases-source.md) | `import --overwrite` could erase its own source | fixed |
 | [s3-token-in-status](s3-token-in-status.md) | Clients could read the nodes' S3 session token in an error's text | fixed |
 | [team-shrinks](team-shrinks.md) | More resolvers silently took a team's fourth log | fixed |
+| [applied-twice](applied-twice.md) | One oversized request made the other commits on its connection report "not committed" although they landed | fixed |
+| [commit-in-doubt-hangs](commit-in-doubt-hangs.md) | A commit in doubt never ended once the cluster refused its client | fixed |

@@ -75,6 +75,11 @@ impl Database {
     }
 
     async fn change_hold(&self, request: HoldChanges) -> Result<(), ChangeFeedError> {
+        if let bytes = request.name.len()
+            && bytes > KEY_BYTES_MAX
+        {
+            return Err(Error::KeyTooLarge { bytes, limit: KEY_BYTES_MAX }.into());
+        }
         let mut retries = Retries::default();
         loop {
             let node = self.feed_node(&KeyRange::single(request.name.as_bytes())).await?;

@@ -33,6 +33,11 @@ pub enum Error {
     CommitForgotten,
     #[error("outcome unknown: the commit timed out, and may have landed or may still land")]
     CommitTimedOut,
+    /// The commit's answer was lost, and the cluster now gives [`Self::Refused`] with this reason.
+    #[error(
+        "outcome unknown: the commit may have landed, and the cluster refuses this client: {0}"
+    )]
+    CommitUnresolved(String),
 
     #[error("the transaction timed out, and was not committed")]
     TimedOut,
@@ -90,7 +95,9 @@ impl Error {
             | Self::TooOld
             | Self::FutureVersion
             | Self::Overloaded => ErrorKind::NotCommitted,
-            Self::CommitForgotten | Self::CommitTimedOut => ErrorKind::Unknown,
+            Self::CommitForgotten | Self::CommitTimedOut | Self::CommitUnresolved(_) => {
+                ErrorKind::Unknown
+            }
             _ => ErrorKind::Fatal,
         }
     }
@@ -107,6 +114,8 @@ impl Error {
             Self::WatchesDisabled => 1034,
             Self::Unreadable => 1036,
             Self::Overloaded => 1037,
+            // It promises nothing about the commit, and no retry loop goes on after it.
+            Self::CommitUnresolved(_) => 1101,
             Self::BadVersionstamp | Self::BadMetadataVersion | Self::Rejected(_) => 2000,
             Self::SystemKey => 2004,
             Self::ReversedRange => 2005,

@@ -15,7 +15,7 @@ pub struct Options {
     pub retry_limit: Option<u32>,
     /// Caps the wait between attempts, even where that means going before one's turn.
     pub retry_delay_max: Option<Duration>,
-    /// Lowers the limit on [`approximate_size`](crate::Transaction::approximate_size).
+    /// Lowers the limit on [`approximate_size`](crate::Transaction::approximate_size). It cannot raise it.
     pub size_limit: usize,
     pub priority: Priority,
     pub system_keys: SystemKeys,

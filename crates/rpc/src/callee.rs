@@ -42,7 +42,7 @@ const REQUEST_OVERHEAD_BYTES: usize = 1024;
 /// After this many requests from one caller, or this long with them, the others get a turn.
 const REQUESTS_IN_A_ROW_MAX: usize = 128;
 const TURN_MAX: Duration = Duration::from_millis(1);
-/// A client's frame that is larger is not even received. Those below are refused one by one.
+/// A client's frame that is larger is refused, and dropped as it arrives.
 const CLIENT_FRAME_BYTES_MAX: usize = 16 << 20;
 /// A frame up to this size arrives in a few reads.
 const SMALL_FRAME_BYTES_MAX: usize = 32 << 10;
@@ -228,9 +228,13 @@ impl Session {
         }
     }
 
+    /// Refuses the whole connection. A client of protocol 9 would take that for the answer to the
+    /// requests that are being handled, so beside those it just hangs up, and explains the next time.
     async fn refuse(&self, runtime: &Runtime, reason: String) -> io::Error {
-        self.outbox.push(Header::new(Kind::Refuse, 0), &reason);
-        runtime.sleep(REFUSAL_LINGER).await;
+        if self.open_requests.load(Relaxed) == 0 {
+            self.outbox.push(Header::new(Kind::Refuse, 0), &reason);
+            runtime.sleep(REFUSAL_LINGER).await;
+        }
         io::Error::other(reason)
     }
 
@@ -257,7 +261,7 @@ impl Session {
         match reader.unfinished().1 {
             ..=SMALL_FRAME_BYTES_MAX => self.fill(reader, None).await,
             bytes if bytes > CLIENT_FRAME_BYTES_MAX && self.trust == Trust::Client => {
-                Err(self.refuse(runtime, too_long(bytes, CLIENT_FRAME_BYTES_MAX)).await)
+                self.refuse_frame(reader, bytes).await
             }
             _ => self.fill_large_frame(runtime, reader).await,
         }
@@ -271,15 +275,42 @@ impl Session {
         let ((_, frame_bytes), began) = (reader.unfinished(), runtime.now());
         let mut last_pong = began;
         while reader.unfinished().0 < frame_bytes {
-            let now = runtime.now();
-            if now - last_pong >= LARGE_FRAME_PONG {
-                last_pong = now;
-                self.send(Header::new(Kind::Pong, 0), &());
-            }
+            self.pong_if_due(&mut last_pong);
             self.fill(reader, Some(began)).await?;
         }
         *self.input.lock() = Input::default();
         Ok(())
+    }
+
+    /// Refuses the request in a frame that is too long, and no other.
+    async fn refuse_frame(
+        &self,
+        reader: &mut FrameReader<impl AsyncRead + Unpin>,
+        frame_bytes: usize,
+    ) -> io::Result<()> {
+        let id = match reader.next_header()? {
+            None => return self.fill(reader, None).await,
+            Some(Header { kind: Kind::Call | Kind::OpenStream, id: id @ 1.., .. }) => id,
+            Some(_) => return Err(frame::invalid("a frame of impossible length")),
+        };
+        self.send(Header::new(Kind::Refuse, id), &too_long(frame_bytes, CLIENT_FRAME_BYTES_MAX));
+        let (mut left, mut last_pong) = (frame_bytes, self.runtime.now());
+        loop {
+            left -= reader.discard(left);
+            if left == 0 {
+                return Ok(());
+            }
+            self.pong_if_due(&mut last_pong);
+            self.fill(reader, None).await?;
+        }
+    }
+
+    fn pong_if_due(&self, last_pong: &mut Instant) {
+        let now = self.runtime.now();
+        if now - *last_pong >= LARGE_FRAME_PONG {
+            *last_pong = now;
+            self.send(Header::new(Kind::Pong, 0), &());
+        }
     }
 
     /// Returns the reason to refuse this caller, if there is one.

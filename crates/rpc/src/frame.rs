@@ -88,6 +88,11 @@ impl Header {
     pub fn new(kind: Kind, id: u64) -> Self {
         Self { kind, tag: 0, id }
     }
+
+    fn decode(mut bytes: &[u8]) -> io::Result<Self> {
+        let kind = Kind::from_byte(bytes.get_u8()).ok_or_else(|| invalid("an unknown frame"))?;
+        Ok(Self { kind, tag: bytes.get_u8(), id: bytes.get_u64_le() })
+    }
 }
 
 /// Appends a frame to `out`, and returns the size of its body.
@@ -117,12 +122,11 @@ fn decode(buffer: &mut BytesMut, bytes_max: usize) -> io::Result<Option<(Header,
     if !(HEADER_BYTES..=bytes_max).contains(&len) {
         return Err(invalid("a frame of impossible length"));
     }
-    let Some(mut content) = buffer.get(PREFIX_BYTES..PREFIX_BYTES + len) else { return Ok(None) };
+    let Some(content) = buffer.get(PREFIX_BYTES..PREFIX_BYTES + len) else { return Ok(None) };
     if codec::checksum(content) as u32 != checksum {
         return Err(invalid("a frame with a bad checksum"));
     }
-    let kind = Kind::from_byte(content.get_u8()).ok_or_else(|| invalid("an unknown frame"))?;
-    let header = Header { kind, tag: content.get_u8(), id: content.get_u64_le() };
+    let header = Header::decode(content)?;
     buffer.advance(PREFIX_BYTES + HEADER_BYTES);
     Ok(Some((header, buffer.split_to(len - HEADER_BYTES).freeze())))
 }
@@ -173,6 +177,18 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
     /// The next frame's tag, if that much has arrived. Its checksum is not checked yet.
     pub fn next_tag(&self) -> Option<u8> {
         self.buffer.get(PREFIX_BYTES + 1).copied()
+    }
+
+    /// The next frame's header, if that much has arrived. Its checksum is not checked yet.
+    pub fn next_header(&self) -> io::Result<Option<Header>> {
+        self.buffer.get(PREFIX_BYTES..PREFIX_BYTES + HEADER_BYTES).map(Header::decode).transpose()
+    }
+
+    /// Drops up to `bytes` of what has arrived, and returns how many.
+    pub fn discard(&mut self, bytes: usize) -> usize {
+        let bytes = bytes.min(self.buffer.len());
+        self.buffer.advance(bytes);
+        bytes
     }
 
     /// Waits for more bytes. Memory is taken only as they arrive, whatever a frame claims.

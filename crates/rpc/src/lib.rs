@@ -39,7 +39,8 @@ pub enum RpcError {
     /// the role that would answer is gone.
     #[error("did not answer")]
     Lost,
-    /// The peer did not act on the request and will not on another like it.
+    /// The peer will not act on such a request. If it refuses the whole connection, every open call
+    /// gets this, even one that it has acted on: see [`PendingReply::own_refusal`].
     #[error("refused: {0}")]
     Refused(String),
 }

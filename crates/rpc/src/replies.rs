@@ -64,6 +64,15 @@ impl<T: DeserializeOwned> PendingReply<T> {
     pub(crate) fn new(connection: Arc<Connection>, id: u64) -> Self {
         Self(Receiver::new(connection, id))
     }
+
+    /// The reason, if the peer has refused this very call. Unlike a refusal of the connection, that
+    /// proves that it did not act on it.
+    pub fn own_refusal(&self) -> Option<String> {
+        match &self.0.connection.calls.lock().slots.get(&self.0.id)?.end {
+            Some(RpcError::Refused(reason)) => Some(reason.clone()),
+            _ => None,
+        }
+    }
 }
 
 impl<T: DeserializeOwned> Future for PendingReply<T> {

@@ -2,9 +2,11 @@
 //!
 //! An attempt is sent once. If its answer is lost it is *in doubt*, and the client asks the
 //! current proxies to *resolve* it: to make sure that it can no longer commit, and then to look for
-//! it in the logs (the server's `proxy/resolve.rs`). A timeout alone never decides an outcome.
+//! it in the logs (the server's `proxy/resolve.rs`). Neither a timeout nor a refusal of the
+//! connection ever decides an outcome.
 
 use std::{
+    pin::pin,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
     time::Duration,
 };
@@ -14,7 +16,7 @@ use ledgerline_protocol::{
     CommitId, Version, Versionstamp,
     messages::proxy::{Abort, Commit, CommitOutcome, Refusal, Resolution, ResolveCommits},
 };
-use ledgerline_rpc::RpcError;
+use ledgerline_rpc::{PendingReply, RpcError};
 use ledgerline_runtime::{Runtime, Signal, probe, race};
 
 use super::{
@@ -39,7 +41,7 @@ pub(crate) struct Commits {
 
 struct CommitInDoubt {
     attempt: (CommitId, Version),
-    resolution: oneshot::Sender<Resolution>,
+    resolution: oneshot::Sender<Result<Resolution, Error>>,
 }
 
 impl Commits {
@@ -61,7 +63,7 @@ impl Commits {
         let commit = build(proxies.ordinal, CommitId { client: self.client, attempt });
         let now = self.runtime().now();
         let (attempt, proxy) = ((commit.id, commit.read_version), proxies.last_to_answer());
-        let mut answer = proxy.peer.call(&commit).map(definite_outcome);
+        let mut answer = pin!(definite_outcome(proxy.peer.call(&commit)));
         drop(commit);
         // A proxy with many requests in flight is asked for fewer read versions, and commits follow those.
         let _in_flight = InFlight::begin(proxy, now);
@@ -100,18 +102,17 @@ impl Commits {
             }
             doubts.push(CommitInDoubt { attempt, resolution });
         });
-        match resolved.await {
-            Ok(Resolution::Committed(stamp)) => {
+        // If the background work has ended, the attempt is not fenced.
+        match resolved.await.unwrap_or(Err(Error::CommitTimedOut))? {
+            Resolution::Committed(stamp) => {
                 probe("client: a commit in doubt had landed");
                 Ok(stamp)
             }
-            Ok(Resolution::NotCommitted) => {
+            Resolution::NotCommitted => {
                 probe("client: a commit in doubt had not landed");
                 Err(Error::Interrupted.into())
             }
-            Ok(Resolution::Forgotten) => Err(Error::CommitForgotten.into()),
-            // The background work has ended, and the attempt is not fenced.
-            Err(oneshot::Canceled) => Err(Error::CommitTimedOut.into()),
+            Resolution::Forgotten => Err(Error::CommitForgotten.into()),
         }
     }
 
@@ -146,7 +147,12 @@ impl Commits {
                 Ok(resolutions) if resolutions.len() == asked.len() => {
                     backoff = RESOLVE_RETRY;
                     for (doubt, resolution) in asked.into_iter().zip(resolutions) {
-                        _ = doubt.resolution.send(resolution);
+                        _ = doubt.resolution.send(Ok(resolution));
+                    }
+                }
+                Err(Rejection { error: Error::Refused(reason), .. }) => {
+                    for doubt in asked.into_iter().chain(self.unasked.update(std::mem::take)) {
+                        _ = doubt.resolution.send(Err(Error::CommitUnresolved(reason.clone())));
                     }
                 }
                 _ => {
@@ -159,11 +165,12 @@ impl Commits {
 }
 
 /// What a proxy's reply proves, if anything.
-fn definite_outcome(reply: Result<CommitOutcome, RpcError>) -> Option<Outcome> {
-    Some(match reply {
+async fn definite_outcome(mut reply: PendingReply<CommitOutcome>) -> Option<Outcome> {
+    Some(match (&mut reply).await {
         Ok(CommitOutcome::Committed(stamp)) => Ok(stamp),
         Ok(CommitOutcome::NotCommitted(abort)) => Err(rejection(abort)),
-        Err(RpcError::NotSent(_) | RpcError::Refused(_)) => Err(Error::Interrupted.into()),
+        Err(RpcError::NotSent(_)) => Err(Error::Interrupted.into()),
+        Err(RpcError::Refused(_)) => Err(Error::Rejected(reply.own_refusal()?).into()),
         Ok(CommitOutcome::Unknown) | Err(RpcError::Lost) => return None,
     })
 }

@@ -116,10 +116,14 @@ impl Attempt {
         }
     }
 
+    /// The reads keep their entries, since they may yet finish if the commit is not sent.
+    pub fn note_unfinished_reads(&mut self) {
+        let unfinished = std::mem::take(&mut self.unfinished_reads);
+        unfinished.iter().for_each(|(_, range)| self.note_range_read(range, None));
+        self.unfinished_reads = unfinished;
+    }
+
     pub fn take_reads(&mut self) -> ConflictRanges {
-        for (_, range) in std::mem::take(&mut self.unfinished_reads) {
-            self.note_range_read(&range, None);
-        }
         std::mem::take(&mut self.reads).finish().ordered_if_many()
     }
 

@@ -6,7 +6,9 @@ use futures::{
     channel::oneshot,
     future::{ready, try_join_all},
 };
-use ledgerline_protocol::{ConflictRanges, Mutations, messages::proxy::Commit};
+use ledgerline_protocol::{
+    ConflictRanges, Mutations, limits::TRANSACTION_BYTES_MAX, messages::proxy::Commit,
+};
 
 use super::{
     Transaction,
@@ -114,8 +116,9 @@ impl Transaction {
 /// Closes the attempt to further operations. `None` if that is all that its commit takes.
 fn seal(context: CallContext, attempt: &mut Attempt, options: &Options) -> Result<Option<Sealed>> {
     let is_read_only = attempt.writes.bytes() == 0;
+    attempt.note_unfinished_reads();
     if !is_read_only {
-        attempt.fit_within(options.size_limit)?;
+        attempt.fit_within(options.size_limit.min(TRANSACTION_BYTES_MAX))?;
     }
     let reads = attempt.take_reads();
     let (mutations, writes) = std::mem::take(&mut attempt.writes).finish();

@@ -16,13 +16,18 @@ use futures::{
 };
 use ledgerline_client::Database;
 use ledgerline_protocol::{
-    messages::{Call, Request, control::FollowView, proxy::*, storage::*},
+    messages::{
+        Call, Request,
+        control::{FollowView, GetFounding},
+        proxy::*,
+        storage::*,
+    },
     shard_map::{Replica, Shard, shard_key},
     *,
 };
 use ledgerline_rpc::{Incoming, serve};
 use ledgerline_runtime::{Accepted, Environment, Instant, Runtime, Signal, Socket, Usage, race};
-use tokio::time::sleep;
+use tokio::{io::AsyncReadExt, time::sleep};
 
 pub type Data = BTreeMap<Key, Value>;
 
@@ -57,6 +62,8 @@ pub struct World {
     pub mishaps: VecDeque<Mishap>,
     pub logs_are_trimmed: bool,
     pub is_beyond_memory: bool,
+    /// New connections end with a refusal of them, as a node of protocol 9 sends beside open requests.
+    pub ends_with_a_refusal: bool,
     /// The tag of every request so far, and the node that got it.
     pub requests: Vec<(u8, usize)>,
     pub connections: usize,
@@ -143,6 +150,8 @@ impl FakeCluster {
             Commit::TAG => self.commit(incoming).await,
             GetReadVersion::TAG => self.answer(incoming, World::grant).await,
             ResolveCommits::TAG => self.answer(incoming, World::resolve).await,
+            // The client asks, and does without an answer.
+            GetFounding::TAG => {}
             Scan::TAG => self.answer(incoming, |world, scan| world.scan(node, scan)).await,
             Get::TAG => {
                 let get = |world: &mut World, Get { version, key }| {
@@ -346,6 +355,13 @@ pub fn apply(data: &mut Data, Mutation { kind, key, operand }: Mutation<'_>, sta
     };
 }
 
+fn refusal_frame() -> Vec<u8> {
+    const REFUSE: u8 = 9;
+    let content = [&[REFUSE, 0][..], &0u64.to_le_bytes(), &codec::encode(&"too long")].concat();
+    let prefix = [content.len() as u32, codec::checksum(&content) as u32].map(u32::to_le_bytes);
+    [prefix.concat(), content].concat()
+}
+
 pub fn address(node: usize) -> Address {
     Address::new(node.to_string())
 }
@@ -413,7 +429,10 @@ impl Environment for FakeCluster {
             }
             this.world.update(|world| world.connections -= 1);
         });
-        Box::pin(ready(Ok(Box::new(ours) as _)))
+        let last_words = self.world.read(|world| world.ends_with_a_refusal).then(refusal_frame);
+        let (reader, writer) = tokio::io::split(ours);
+        let reader = reader.chain(io::Cursor::new(last_words.unwrap_or_default()));
+        Box::pin(ready(Ok(Box::new(tokio::io::join(reader, writer)) as _)))
     }
 
     fn usage(&self) -> Usage {

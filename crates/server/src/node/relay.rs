@@ -66,8 +66,8 @@ impl Node {
         self.tasks.spawn(async move {
             match answer.await {
                 Ok(answer) => reply.send(&answer),
-                Err(RpcError::NotSent(_) | RpcError::Refused(_)) => reply.send(&R::UNAVAILABLE),
-                Err(RpcError::Lost) => drop(reply),
+                Err(RpcError::NotSent(_)) => reply.send(&R::UNAVAILABLE),
+                Err(RpcError::Lost | RpcError::Refused(_)) => drop(reply),
             }
         });
     }
