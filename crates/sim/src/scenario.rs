@@ -124,6 +124,7 @@ impl Scenario {
         let shipped = scenario.settings.step_work;
         scenario.settings.step_work = rng.pick(&[3, 50, shipped]);
         scenario.clients[0].extend(rng.chance(0.2).then_some(Workload::Drain));
+        scenario.clients[0].extend(rng.chance(0.06).then_some(Workload::Oversized));
         scenario
     }
 }

@@ -8,6 +8,7 @@ mod flood;
 mod increments;
 mod jobs;
 mod operations;
+mod oversized;
 mod snoop;
 mod stubborn;
 mod totals;
@@ -64,6 +65,8 @@ pub enum Workload {
     Snoop(Mix),
     /// Commits sent straight to one proxy, however deposed.
     Stubborn,
+    /// A few requests that are too long, each right behind a commit on the same connection.
+    Oversized,
     Quillbox {
         users: usize,
     },
@@ -109,7 +112,7 @@ impl Workload {
     }
 
     pub async fn run(self, worker: Worker) {
-        let mut hurried = 0;
+        let (mut hurried, mut oversized_left) = (0, oversized::REQUESTS_MAX);
         while worker.rest(&mut hurried).await {
             match &self {
                 Self::Operations(mix) => operations::transact(&worker, mix).await,
@@ -128,6 +131,9 @@ impl Workload {
                 Self::Ascending => ascending::append(&worker).await,
                 Self::Snoop(mix) => snoop::snoop(&worker, mix).await,
                 Self::Stubborn => stubborn::commit(&worker).await,
+                Self::Oversized => {
+                    oversized::send_behind_a_commit(&worker, &mut oversized_left).await
+                }
                 Self::Watches => watches::watch_and_change(&worker).await,
                 Self::Queues { queues } => {
                     jobs::run(&worker, Churn::new(worker.rng.u64(), *queues, 20)).await
