@@ -9,8 +9,8 @@ pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
 
-/// Tells one client from another, however many connections each opens: a hash of its certificate,
-/// if any, and of its host.
+/// Tells one client from another, however many connections each opens: a hash of its certificate's
+/// key, if any, and of its host.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ClientId(pub u64);
 

@@ -4,7 +4,7 @@
 //! answer for the price of sending a few hundred bytes. So handshakes have a thread of their own,
 //! which yields to the node's, and connections that are already open never notice them.
 //!
-//! Strangers get a few seconds, and a place in their own address's line. The lines take turns to
+//! Strangers get a few seconds, a few kilobytes, and a place in their own address's line. The lines take turns to
 //! begin a handshake. When they are full, a newcomer pushes out the oldest of the longest. So no
 //! number of strangers can use up a node's memory, and those at one address keep out no other.
 
@@ -28,7 +28,11 @@ use tokio::{
 };
 use tokio_rustls::server::TlsStream;
 
-use super::{tcp::exchange_openings, tls::Tls};
+use super::{
+    limited::Limited,
+    tcp::exchange_openings,
+    tls::{Tls, public_key},
+};
 use crate::{Accepted, ClientId, Listener, race};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -51,7 +55,7 @@ pub struct TcpListener {
 /// A connection after its handshake, still bound to the handshakes' event loop.
 enum Admitted {
     Plain(TcpStream),
-    Tls(Box<TlsStream<TcpStream>>, Trust),
+    Tls(Box<TlsStream<Limited>>, Trust),
 }
 
 #[derive(Default)]
@@ -107,11 +111,11 @@ impl Listener for TcpListener {
                     Accepted { socket, trust: Trust::Node, client: identify(&[], host) }
                 }
                 (Admitted::Tls(mut socket, trust), host) => {
-                    let (stream, tls) = socket.get_mut();
+                    let (Limited { stream, .. }, tls) = socket.get_mut();
                     *stream = on_this_event_loop(stream)?;
                     let client = match (trust, tls.peer_certificates()) {
                         (Trust::Node, _) | (_, None | Some([])) => ClientId::NODES,
-                        (_, Some([certificate, ..])) => identify(certificate, host),
+                        (_, Some([certificate, ..])) => identify(&public_key(certificate)?, host),
                     };
                     Accepted { socket, trust, client }
                 }
@@ -128,8 +132,8 @@ impl Drop for TcpListener {
     }
 }
 
-fn identify(certificate: &[u8], host: IpAddr) -> ClientId {
-    ClientId(BuildHasherDefault::<DefaultHasher>::new().hash_one((certificate, host)))
+fn identify(public_key: &[u8], host: IpAddr) -> ClientId {
+    ClientId(BuildHasherDefault::<DefaultHasher>::new().hash_one((public_key, host)))
 }
 
 fn on_this_event_loop(stream: &TcpStream) -> io::Result<TcpStream> {

@@ -3,10 +3,12 @@
 
 mod alarm;
 mod folder;
+mod limited;
 mod listener;
 mod packets;
 mod tcp;
 mod tls;
+mod verifier;
 
 use std::{io, time::Duration};
 

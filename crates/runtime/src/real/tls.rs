@@ -16,7 +16,7 @@ use ledgerline_protocol::Trust;
 use parking_lot::Mutex;
 use rustls::{
     AlertDescription, CertificateError, ClientConfig, RootCertStore, ServerConfig,
-    client::{Resumption, verify_server_name},
+    client::{Resumption, WebPkiServerVerifier, verify_server_name},
     pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
     server::{ParsedCertificate, WebPkiClientVerifier, danger::ClientCertVerifier},
 };
@@ -26,6 +26,7 @@ use tokio::{
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector, server::TlsStream};
 
+use super::{limited::Limited, verifier::NoIntermediates};
 use crate::Socket;
 
 /// The environment variable that names a process's certificate file.
@@ -36,6 +37,9 @@ pub const CERTIFICATE_FILE: &str = "ledgerline.pem";
 /// In TLS 1.3 a caller finishes its handshake before its certificate has been judged. It waits for
 /// this byte, so that a refusal comes before any request is sent.
 const WELCOME: u8 = b'+';
+/// A caller is hung up on if its handshake is longer. Ours take about a kilobyte, and TLS would keep
+/// 64 kB for each stranger.
+const HANDSHAKE_BYTES_MAX: usize = 8 << 10;
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 /// A handshake waits no longer than this for a slow disk, and goes on with the old certificate.
 const REFRESH_TIMEOUT: Duration = Duration::from_millis(100);
@@ -173,9 +177,11 @@ impl Tls {
     pub(super) async fn accept(
         &self,
         stream: TcpStream,
-    ) -> io::Result<(TlsStream<TcpStream>, Trust)> {
+    ) -> io::Result<(TlsStream<Limited>, Trust)> {
         self.refresh().await;
+        let stream = Limited { stream, bytes_left: Some(HANDSHAKE_BYTES_MAX) };
         let mut stream = self.current().acceptor.accept(stream).await.map_err(explain)?;
+        stream.get_mut().0.bytes_left = None;
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let trust = certificate.and_then(kind_of);
         let trust = trust.ok_or_else(|| refused("its certificate is of no known kind"))?;
@@ -215,14 +221,16 @@ impl Credentials {
         authorities.iter().try_for_each(|authority| roots.add(authority.clone()))?;
         let roots = Arc::new(roots);
 
+        let nodes = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone());
         // Sessions are never resumed, so every connection checks the certificates' dates anew.
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()?
-            .with_root_certificates(roots.clone())
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(NoIntermediates(nodes.build()?)))
             .with_client_auth_cert(vec![own.clone()], key.clone_key())?;
         client.resumption = Resumption::disabled();
-        let verifier =
-            WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
+        let callers = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
+        let verifier = Arc::new(NoIntermediates(callers.build()?));
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()?
             .with_client_cert_verifier(verifier.clone())
@@ -246,6 +254,13 @@ fn kind_of(certificate: &CertificateDer) -> Option<Trust> {
     let parsed = ParsedCertificate::try_from(certificate).ok()?;
     let kinds = [Trust::Client, Trust::Operator, Trust::Node];
     kinds.into_iter().find(|&kind| verify_server_name(&parsed, &server_name(kind)).is_ok())
+}
+
+/// What tells one holder from another. A certificate's bytes do not: anybody can give it a second,
+/// equally good signature.
+pub(super) fn public_key(certificate: &CertificateDer) -> io::Result<Vec<u8>> {
+    let parsed = ParsedCertificate::try_from(certificate).map_err(io::Error::other)?;
+    Ok(parsed.subject_public_key_info().to_vec())
 }
 
 pub(super) fn refused(reason: impl Into<String>) -> io::Error {
@@ -274,7 +289,8 @@ fn explain(error: io::Error) -> io::Error {
             | InvalidPurposeContext { .. },
         ) => "its certificate is not a node's",
         AlertReceived(AlertDescription::CertificateExpired) => {
-            "this process's certificate has expired: renew it with `ledgerline certificates`"
+            "this process's certificate has expired: renew it with `ledgerline certificates`, \
+             or check that node's clock"
         }
         AlertReceived(AlertDescription::UnknownCA | AlertDescription::DecryptError) => {
             "this process's certificate is from another authority: use one of that cluster"
