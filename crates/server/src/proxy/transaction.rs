@@ -233,7 +233,11 @@ fn validate_mutation(mutation: Mutation<'_>, writable_end: &[u8]) -> Result<(), 
     match kind {
         MutationKind::SetVersionstampedKey => check(&fill(key)?, operand),
         MutationKind::SetVersionstampedValue if key == METADATA_VERSION_KEY => {
-            check(b"", &fill(operand)?)
+            // Every client may set it, and every client reads it, so it holds nothing of theirs.
+            let is_bare_stamp = operand == [0; Versionstamp::BYTES + size_of::<u32>()];
+            is_bare_stamp
+                .then_some(())
+                .ok_or_else(|| "the metadata version may be set only to a versionstamp".into())
         }
         MutationKind::SetVersionstampedValue => check(key, &fill(operand)?),
         MutationKind::ClearRange if key >= operand => Err("a cleared range is empty".into()),
