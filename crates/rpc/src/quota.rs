@@ -50,6 +50,11 @@ impl Quota {
     pub fn bytes(&self) -> usize {
         self.bytes
     }
+
+    /// What is held apart from the client that holds most. It looks at every client.
+    pub fn bytes_of_others(&self) -> usize {
+        self.bytes - self.by_client.values().max().unwrap_or(&0)
+    }
 }
 
 fn subtract<K: Eq + Hash>(accounts: &mut FxHashMap<K, usize>, key: K, bytes: usize) {

@@ -44,6 +44,9 @@ const COLD_READ_BYTES: usize = 1 << 10;
 /// Thousands may wait, so that a crowd of devices that reconnect is delayed for a moment and not
 /// refused. More would wait for too long. One client gets two thirds at most.
 const COLD_BYTES_MAX: RangeInclusive<usize> = 6 << 20..=12 << 20;
+/// Refusals slow the cluster only if this part of that is held apart from the largest client. One
+/// that comes after a greedy one gets only two ninths.
+const COLD_CROWD_DIVISOR: usize = 4;
 /// Cold gets that arrive together share a trip to the engine's threads, up to this many.
 const COLD_GETS_IN_A_GROUP: usize = 24;
 
@@ -62,6 +65,8 @@ pub struct Reads {
     wanted: Signal<(Version, Instant)>,
     cold_gets: RefCell<Vec<(Get, Responder<Get>)>>,
     cold_bytes: RefCell<Quota>,
+    /// Since when some read has always been waiting for the disk.
+    cold_since: Cell<Instant>,
     /// Paused scans take their steps one at a time, so other tasks wait for one step at most.
     stepping: Mutex<()>,
     pressure: Cell<ReadPressure>,
@@ -89,6 +94,7 @@ impl Reads {
             wanted: Signal::default(),
             cold_gets: RefCell::default(),
             cold_bytes: RefCell::default(),
+            cold_since: Cell::default(),
             stepping: Mutex::default(),
             pressure: Cell::default(),
             value: RefCell::default(),
@@ -116,12 +122,16 @@ impl Reads {
     }
 
     pub fn on_read(self: &Rc<Self>, read: Read) {
-        let age = self.shared.store.borrow().applied().version.since(read.version());
-        self.pressure.update(|pressure| ReadPressure {
-            age_versions_min: Some(pressure.age_versions_min.map_or(age, |least| least.min(age))),
-            ..pressure
-        });
-        match self.admit(&read) {
+        let admitted = self.admit(&read);
+        // A refused read may name any version, so its age says nothing of how long it has waited.
+        if matches!(admitted, Ok(()) | Err(ReadError::Behind(_))) {
+            let age = self.shared.store.borrow().applied().version.since(read.version());
+            self.pressure.update(|it| ReadPressure {
+                age_versions_min: Some(it.age_versions_min.map_or(age, |least| least.min(age))),
+                ..it
+            });
+        }
+        match admitted {
             Ok(()) => self.answer(read),
             Err(ReadError::Behind(applied)) => self.park(read, applied),
             Err(error) => read.refuse(error),
@@ -160,7 +170,7 @@ impl Reads {
         }
     }
 
-    /// The least age of a recent read, and whether any was refused for want of disk.
+    /// The least age of a recent read, and whether the disk is behind with many clients' reads.
     pub fn pressure(&self) -> (Duration, bool) {
         let (pressure, now) = (self.pressure.get(), self.shared.host.runtime.now());
         if now - pressure.since >= PRESSURE_INTERVAL {
@@ -396,8 +406,20 @@ impl Reads {
     fn reserve_cold(&self, caller: CallerId, bytes: usize) -> bool {
         let (least, most) = COLD_BYTES_MAX.into_inner();
         let bytes_max = self.shared.host.settings.memory(Share::ColdReads).clamp(least, most);
-        let has_room = self.cold_bytes.borrow_mut().take(caller, bytes, bytes_max);
-        self.pressure.update(|s| ReadPressure { any_refused: s.any_refused || !has_room, ..s });
+        let (mut quota, now) = (self.cold_bytes.borrow_mut(), self.shared.host.runtime.now());
+        if quota.bytes() == 0 {
+            self.cold_since.set(now);
+        }
+        let has_room = quota.take(caller, bytes, bytes_max);
+        // A burst that the disk soon clears is no overload. Nor is one client's overflow of its own
+        // share, which slowing the others would never cure.
+        if !has_room
+            && !self.pressure.get().any_refused
+            && now - self.cold_since.get() >= PRESSURE_INTERVAL
+            && quota.bytes_of_others() >= bytes_max / COLD_CROWD_DIVISOR
+        {
+            self.pressure.update(|pressure| ReadPressure { any_refused: true, ..pressure });
+        }
         has_room
     }
 }

@@ -1,0 +1,15 @@
+# cold-reads-throttle-all
+
+**As it stands:** fixed. Refused reads slow the cluster only if the disk has a standing queue, to which several clients contribute.
+
+**How it showed.** One client sent bursts of bulk scans of an empty range. A hundred other users went from 995 commits a second to 180, with no node over 14% busy, and `status` blamed the disks.
+
+**Cause.** Any refusal by the quota was reported as a backlog of 200 ms. Slowing the others never removed it, so the limiter sank to its least rate.
+
+**Fix.** `storage/reads/mod.rs:reserve_cold` reports a refusal only if some read has been waiting at every moment of the last 80 ms, and a quarter of the quota is held apart from the largest client.
+Going by the wait alone would not do: one client's two thirds are a real queue too. Also, a read that is refused as too old no longer counts towards the age of reads. That had the same effect, by reading, and has no test of its own.
+
+**Tests.** `a_client_over_its_share_of_cold_reads_slows_nobody_else`, with real processes, failed before, and now has 1,003 and then 993 commits a second.
+The story `a_client_beyond_its_share_of_cold_reads_slows_nobody` is the same in the simulator. The earlier floods scanned rows that were in memory.
+
+**Cost.** A cluster whose disks are overrun by one client alone no longer paces that client's read versions. Its reads are refused, and it backs off. Not measured.
