@@ -48,7 +48,8 @@ struct Line {
 struct Claim {
     lines: Vec<Key>,
     bytes: usize,
-    is_exclusive: bool,
+    /// If its turn is exclusive, its own ranges, in order. Its lines may be far wider.
+    reserves: Option<Vec<KeyRange>>,
     is_called: bool,
     /// Tells the transaction that its turn has come. Taken when it is called, or sent away.
     call: Option<oneshot::Sender<()>>,
@@ -86,9 +87,10 @@ impl Lines {
         let lines: Vec<_> = ranges.iter().filter_map(|range| state.stand(range, rank)).collect();
         state.bytes += bytes;
         let (call, called) = oneshot::channel();
+        let reserves = is_exclusive.then(|| merged(ranges.to_vec()));
         state.claims.insert(
             rank,
-            Claim { lines, bytes, is_exclusive, is_called: false, call: Some(call), watcher: None },
+            Claim { lines, bytes, reserves, is_called: false, call: Some(call), watcher: None },
         );
         state.call_if_first(rank);
         Some(Place { lines: self.clone(), rank, called })
@@ -119,8 +121,26 @@ impl Lines {
     /// Whether an exclusive turn under way covers `range`.
     pub fn is_reserved(&self, range: ConflictRange<'_>) -> bool {
         let state = self.0.borrow();
-        holder_at(&state.lines, range).is_some_and(|holder| state.claims[&holder].is_exclusive)
+        let holder = holder_at(&state.lines, range);
+        let Some(own) = holder.and_then(|holder| state.claims[&holder].reserves.as_ref()) else {
+            return false;
+        };
+        let nearest = own.get(own.partition_point(|own| *own.end <= *range.begin()));
+        nearest.is_some_and(|own| range.reaches(&own.begin))
     }
+}
+
+/// The same keys, as disjoint ranges in order.
+fn merged(mut ranges: Vec<KeyRange>) -> Vec<KeyRange> {
+    ranges.sort_unstable_by(|a, b| a.begin.cmp(&b.begin));
+    ranges.dedup_by(|next, last| {
+        let overlaps = next.begin < last.end;
+        if overlaps && next.end > last.end {
+            last.end = next.end.clone();
+        }
+        overlaps
+    });
+    ranges
 }
 
 /// Whether any line has a key that begins with `prefix`.
@@ -170,15 +190,15 @@ impl State {
             line.bystanders.remove(&rank);
         }
         claim.is_called = true;
-        self.exclusive_turns += usize::from(claim.is_exclusive);
+        self.exclusive_turns += usize::from(claim.reserves.is_some());
         _ = claim.call.take().map(|call| call.send(()));
     }
 
     fn leave(&mut self, rank: Rank) {
-        let Claim { lines, bytes, is_exclusive, is_called, .. } =
+        let Claim { lines, bytes, reserves, is_called, .. } =
             self.claims.remove(&rank).expect("one claim a place");
         self.bytes -= bytes;
-        self.exclusive_turns -= usize::from(is_exclusive && is_called);
+        self.exclusive_turns -= usize::from(reserves.is_some() && is_called);
         let mut next = Vec::new();
         for begin in lines {
             let line = self.lines.get_mut(&begin).expect("a line outlives its places");
@@ -205,6 +225,13 @@ impl Place {
         let claims = &mut self.lines.0.borrow_mut().claims;
         claims.get_mut(&self.rank).expect("one claim a place").watcher = Some(watcher);
         async { _ = dropped.await }
+    }
+
+    /// The keys for which others wait during its turn: its `own` ranges, and those of its lines.
+    pub fn held_with(&self, own: &[KeyRange]) -> Vec<KeyRange> {
+        let State { lines, claims, .. } = &*self.lines.0.borrow();
+        let range_of = |begin: &Key| KeyRange::new(begin.clone(), lines[begin].end.clone());
+        merged(claims[&self.rank].lines.iter().map(range_of).chain(own.iter().cloned()).collect())
     }
 
     pub fn holds_up_bystanders(&self) -> bool {
@@ -259,6 +286,21 @@ mod tests {
             [&ledgerline_protocol::ConflictRanges::from_iter(writes).into()].into_iter(),
         );
         assert_eq!(written.map(futures::FutureExt::now_or_never), [Some(()), None]);
+    }
+
+    #[test]
+    fn a_turn_in_a_wide_line_reserves_its_own_keys_and_holds_the_whole_line() {
+        let (lines, wide, own) =
+            (Lines::default(), KeyRange::new("a", "w"), KeyRange::new("c", "e"));
+        let beginner = lines.join(std::slice::from_ref(&wide), Version(1), false);
+        let mut inner = lines.join(std::slice::from_ref(&own), Version(2), true).unwrap();
+        let _other = join(&lines, "g", 3);
+        drop(beginner);
+        assert!(is_called(&mut inner));
+        let reserved =
+            [b"b", b"c", b"d", b"e"].map(|key| lines.is_reserved(ConflictRange::Key(key)));
+        assert_eq!(reserved, [false, true, true, false]);
+        assert_eq!(inner.held_with(&[own]), [wide]);
     }
 
     #[test]

@@ -65,15 +65,16 @@ impl Resolver {
                 || range.begin.len().max(range.end.len()) > SYSTEM_KEY_BYTES_MAX + 1
         };
         let (runtime, caller) = (&self.host.runtime, feed.caller());
-        let credit = || self.penalties.credit(caller, ranges, runtime.now());
+        let credit = |ranges: &[KeyRange]| self.penalties.credit(caller, ranges, runtime.now());
         if !(1..=AwaitTurn::RANGES_MAX).contains(&ranges.len()) || ranges.iter().any(is_odd) {
             return None;
         }
-        credit()?;
+        credit(ranges)?;
         let last_took = self.state.borrow().checked.version.time_since(*lost_with);
         let mut place = self.lines.join(ranges, *seniority, *is_exclusive)?;
         feed.while_open(&mut place.called).await.ok()?.ok()?;
-        let credit = credit()?;
+        let held = place.held_with(ranges);
+        let credit = credit(&held)?;
         let version = feed.while_open(self.version_at_rest(ranges)).await.ok()??;
         // Once a range is written, this transaction has either won or is sure to lose.
         let (began, written) = (runtime.now(), place.next_write());
@@ -92,7 +93,7 @@ impl Resolver {
         };
         self.penalties.charge(
             caller,
-            ranges,
+            &held,
             (runtime.now() - began).saturating_sub(free),
             runtime.now(),
         );
