@@ -50,7 +50,10 @@ const SMALL_FRAME_BYTES_MAX: usize = 32 << 10;
 const TLS_UNSENT_BYTES_MAX: usize = 64 << 10;
 /// A ping cannot overtake a large frame, so while one arrives, pongs go unasked this often.
 const LARGE_FRAME_PONG: Duration = Duration::from_millis(100);
-const ROOM_POLL: Duration = Duration::from_millis(20);
+/// A stream's turn begins once no more than this is unwritten of the turns before it.
+const TURNS_UNWRITTEN_BYTES_MAX: u64 = 256 << 10;
+/// A caller that does not read a large reply holds up those to other callers for this long.
+const LARGE_REPLY_TIMEOUT: Duration = Duration::from_millis(250);
 const HELLO_BYTES_MAX: usize = 256;
 const SILENCE_TICK: Duration = Duration::from_secs(10);
 const SILENT_TICKS_MAX: u32 = 6;
@@ -80,6 +83,7 @@ pub async fn serve(
         request_version: AtomicU32::new(0),
         outbox: Outbox::default(),
         streams: Mutex::default(),
+        stream_turns: Default::default(),
         open_requests: AtomicUsize::new(0),
         input: Mutex::default(),
         silent_ticks: AtomicU32::new(0),
@@ -121,6 +125,8 @@ struct Session {
     request_version: AtomicU32,
     outbox: Outbox,
     streams: Mutex<BTreeMap<u64, Signal<Window>>>,
+    /// The line for [`Feed::turn`], and where in the outbox the last turn's reply ends.
+    stream_turns: tokio::sync::Mutex<u64>,
     open_requests: AtomicUsize,
     input: Mutex<Input>,
     silent_ticks: AtomicU32,
@@ -537,6 +543,9 @@ impl<R: Request> Responder<R> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct StreamClosed;
 
+/// A stream's right to send the next reply on its connection.
+pub struct Turn<'a>(tokio::sync::MutexGuard<'a, u64>);
+
 /// Sends the replies of one stream. Dropping it ends the stream.
 pub struct Feed<R> {
     ticket: Ticket,
@@ -547,8 +556,52 @@ pub struct Feed<R> {
 impl<R: Request> Feed<R> {
     /// Sends `reply`, and then waits until the receiver has room for another.
     pub async fn send(&self, reply: &R::Reply) -> Result<(), StreamClosed> {
+        self.queue(reply);
+        self.receiver_has_room().await
+    }
+
+    /// Waits in line with the connection's other streams, until what they have sent is nearly all
+    /// written. Each may run a window ahead, so streams with much to send would otherwise fill the
+    /// node's memory. Make the reply only then, and give it to [`Self::send_in`].
+    pub async fn turn(&self) -> Result<Turn<'_>, StreamClosed> {
+        let Session { stream_turns, outbox, .. } = &*self.ticket.session;
+        let turn = async {
+            let end = stream_turns.lock().await;
+            outbox.written(end.saturating_sub(TURNS_UNWRITTEN_BYTES_MAX)).await;
+            Turn(end)
+        };
+        self.while_open(turn).await
+    }
+
+    /// As [`Self::send`], for a reply of about `bytes`. A large one also waits for those that are
+    /// being written to other connections.
+    pub async fn send_in(
+        &self,
+        Turn(mut end): Turn<'_>,
+        reply: R::Reply,
+        bytes: usize,
+    ) -> Result<(), StreamClosed> {
+        let Session { runtime, intake, outbox, .. } = &*self.ticket.session;
+        let room = match bytes {
+            ..=SMALL_FRAME_BYTES_MAX => None,
+            _ => Some(self.while_open(intake.room_to_stream(bytes)).await?),
+        };
+        self.queue(&reply);
+        drop(reply);
+        *end = outbox.end();
+        if room.is_some() {
+            _ = runtime.timeout(LARGE_REPLY_TIMEOUT, outbox.written(*end)).await;
+        }
+        drop((room, end));
+        self.receiver_has_room().await
+    }
+
+    fn queue(&self, reply: &R::Reply) {
         let bytes = self.ticket.session.send(Header::new(Kind::Reply, self.ticket.id), reply);
         self.window.update(|window| window.unconsumed_bytes += stream_cost(bytes));
+    }
+
+    async fn receiver_has_room(&self) -> Result<(), StreamClosed> {
         let room = |window: &Window| match window {
             Window { closed: true, .. } => Some(Err(StreamClosed)),
             _ => (window.unconsumed_bytes < STREAM_WINDOW_BYTES).then_some(Ok(())),
@@ -567,13 +620,6 @@ impl<R: Request> Feed<R> {
     /// As [`Responder::is_backed_up`].
     pub fn is_backed_up(&self) -> bool {
         !self.ticket.session.outbox.is_open_and_below(QUEUED_BYTES_MAX)
-    }
-
-    /// Waits until the connection, which thousands of streams may share, has little unsent.
-    pub async fn room(&self) {
-        while self.ticket.session.outbox.queued_bytes() >= QUEUED_BYTES_MAX {
-            self.ticket.session.runtime.sleep(ROOM_POLL).await;
-        }
     }
 
     /// Sends a last reply.

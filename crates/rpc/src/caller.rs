@@ -40,6 +40,7 @@ const UNPINGED_TICKS_MAX: u32 = 10;
 /// A connection that has been unused for this many ticks is closed.
 const IDLE_TICKS_MAX: u32 = 30;
 const LOOPBACK_BYTES: usize = 1 << 20;
+const LOOPBACK_BACKLOG: usize = 4;
 
 /// A process's connections to its peers. Cheap to clone.
 #[derive(Clone)]
@@ -72,7 +73,7 @@ impl Rpc {
         cluster: ClusterId,
         address: Address,
     ) -> (Self, impl Stream<Item = Box<dyn Socket>> + Unpin) {
-        let (sender, sockets) = mpsc::channel(1);
+        let (sender, sockets) = mpsc::channel(LOOPBACK_BACKLOG);
         let loopback = Some(Loopback { address, sockets: Mutex::new(sender) });
         (Self::with(runtime, cluster, loopback), sockets)
     }
@@ -99,6 +100,12 @@ impl Rpc {
     /// Separate connections, which belong to no founding yet and so may reach any.
     pub fn unaffiliated(&self) -> Self {
         Self::new(self.runtime().clone(), self.cluster_identity().cluster)
+    }
+
+    /// Other connections of the same process, for bulk work or that which clients cause. Heartbeats
+    /// and commits then neither wait behind it, nor end when a peer hangs up on it.
+    pub fn separate(&self) -> Self {
+        Self { dialer: self.dialer.clone(), peers: Arc::default() }
     }
 
     /// The peer at `address`. Keep the result to spare a hot path the lookup.

@@ -4,7 +4,11 @@
 //! At the bound we hang up on one caller rather than make all wait, since whoever holds the memory
 //! may never let go. First to go are frames that arrive too slowly. Next is the client that holds most,
 //! and of its connections the largest, or of equal ones the newest, so that of many large commits
-//! some finish. Callers that have sent a *vital* request, whose loss would cost a recovery, go last.
+//! some finish. A node goes only after every client that holds much. Callers that have sent a *vital*
+//! request, whose loss would cost a recovery, go last.
+//!
+//! What a stream sends is our own choice, and no reason to hang up. So streams that have much to
+//! send wait for one another, and keep to a part of the bound.
 //!
 //! Connections only report growth, which is cheap. Once that adds up to a part of the bound, an
 //! *audit* asks each what it still holds.
@@ -21,6 +25,7 @@ use std::{
 use ledgerline_protocol::Trust;
 use ledgerline_runtime::{ClientId, Instant, probe};
 use parking_lot::Mutex;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::{CallerId, Quota, time_slice::TimeSlice};
 
@@ -28,6 +33,10 @@ const FRAME_TIME_MAX: Duration = Duration::from_secs(2);
 const VITAL_FRAME_TIME_MAX: Duration = Duration::from_secs(10);
 /// The bound may be passed by this part of it between audits.
 const AUDITS_IN_THE_BOUND: usize = 8;
+/// Large replies of streams wait while this part of the bound is being written.
+const STREAMING_DIVISOR: usize = 4;
+/// A client that holds this part of the bound goes before any node.
+const GREEDY_DIVISOR: usize = 32;
 /// About what an idle connection with TLS takes. Clients' connections have a bound of their own.
 const CONNECTION_BYTES: usize = 12 << 10;
 
@@ -40,6 +49,8 @@ pub struct Intake {
     state: Arc<Mutex<State>>,
     /// The requests that clients have open, whichever role holds them.
     open_requests: Arc<Mutex<Quota>>,
+    /// A permit for each byte of [`STREAMING_DIVISOR`]'s part.
+    streaming: Arc<Semaphore>,
 }
 
 #[derive(Default)]
@@ -68,7 +79,8 @@ impl Intake {
     /// One connection alone may exceed `bytes_max`.
     pub fn new(bytes_max: usize) -> Self {
         let (grown_bytes, state, open_requests) = Default::default();
-        Self { vital_tags: &[], bytes_max, grown_bytes, state, open_requests }
+        let streaming = Arc::new(Semaphore::new(streaming_bytes_max(bytes_max)));
+        Self { vital_tags: &[], bytes_max, grown_bytes, state, open_requests, streaming }
     }
 
     /// Names the vital requests.
@@ -120,6 +132,12 @@ impl Intake {
         self.open_requests.lock().release(caller, bytes);
     }
 
+    /// Waits in line until a stream may queue a reply of `bytes`. One that is too large goes alone.
+    pub(crate) async fn room_to_stream(&self, bytes: usize) -> SemaphorePermit<'_> {
+        let bytes = bytes.min(streaming_bytes_max(self.bytes_max)) as u32;
+        self.streaming.acquire_many(bytes).await.expect("it is never closed")
+    }
+
     /// Call it with no connection's lock held.
     pub(crate) fn on_growth(&self, bytes: usize, now: impl FnOnce() -> Instant) {
         if self.grown_bytes.fetch_add(bytes, Relaxed) + bytes > self.bytes_max / AUDITS_IN_THE_BOUND
@@ -154,6 +172,10 @@ impl Intake {
     }
 }
 
+fn streaming_bytes_max(bytes_max: usize) -> usize {
+    (bytes_max / STREAMING_DIVISOR).min(u32::MAX as usize)
+}
+
 /// Those who must go for the rest to fit in `bytes_max`.
 fn excess(mut holdings: Vec<(CallerId, Holding)>, bytes_max: usize) -> Vec<CallerId> {
     let mut bytes: usize = holdings.iter().map(|(_, holding)| holding.bytes).sum();
@@ -169,7 +191,8 @@ fn excess(mut holdings: Vec<(CallerId, Holding)>, bytes_max: usize) -> Vec<Calle
         let held = by_client.entry(caller.client).or_default();
         *held += size(holding);
         let allowed = if holding.is_vital { VITAL_FRAME_TIME_MAX } else { FRAME_TIME_MAX };
-        ((holding.frame_age > allowed, !holding.is_vital, *held), *caller, holding.bytes)
+        let is_greedy = holding.is_client && *held > bytes_max / GREEDY_DIVISOR;
+        ((holding.frame_age > allowed, is_greedy, !holding.is_vital, *held), *caller, holding.bytes)
     }));
     ranked.sort_unstable();
     let mut victims = Vec::new();
@@ -202,6 +225,15 @@ mod tests {
         assert_eq!(victims(&[(0, 500, 600, 0)]), [0; 0], "a frame that is alone may be any size");
         assert_eq!(victims(&[(0, 40, 50, 5), (0, 40, 90, 0), (0, 40, 90, 0)]), [0]);
         assert_eq!(victims(&[(0, 40, 90, 0), (0, 40, 90, 0), (0, 30, 35, 0)]), [1]);
+    }
+
+    #[test]
+    fn clients_that_hold_much_go_before_a_node_that_holds_more() {
+        let holdings = [(0, 50), (1, 30), (2, 30), (3, 1)].map(|(client, bytes)| {
+            let holding = Holding { bytes, is_client: client > 0, ..Holding::default() };
+            (CallerId { client: ClientId(client), connection: client }, holding)
+        });
+        assert_eq!(excess(holdings.into(), 100), [holdings[2].0]);
     }
 
     #[test]

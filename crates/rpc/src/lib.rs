@@ -22,7 +22,7 @@ mod quota;
 mod replies;
 mod time_slice;
 
-pub use callee::{Feed, Incoming, Responder, StreamClosed, serve};
+pub use callee::{Feed, Incoming, Responder, StreamClosed, Turn, serve};
 pub use caller::{Peer, Rpc};
 pub use cluster_identity::ClusterIdentity;
 pub use frame::count_frames;

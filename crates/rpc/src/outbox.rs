@@ -32,9 +32,12 @@ struct State {
     version: ProtocolVersion,
     /// Taken from the queue, and not all written yet.
     writing_bytes: usize,
+    /// All that has been written, ever.
+    written_bytes: u64,
     closed: bool,
     writer: Option<Waker>,
     waiting_for_room: Option<Waker>,
+    waiting_for_writes: Option<Waker>,
 }
 
 impl Outbox {
@@ -118,8 +121,29 @@ impl Outbox {
         .await;
     }
 
+    /// How much will have been written in all, once what is unsent now has been.
+    pub fn end(&self) -> u64 {
+        let state = self.0.lock();
+        state.written_bytes + (state.writing_bytes + state.queued.len()) as u64
+    }
+
+    /// Waits until so much has been written in all, or nothing more will be. For one task at a time.
+    pub async fn written(&self, bytes: u64) {
+        poll_fn(|cx| {
+            let mut state = self.0.lock();
+            if state.closed || state.written_bytes >= bytes {
+                return Poll::Ready(());
+            }
+            state.waiting_for_writes = Some(cx.waker().clone());
+            Poll::Pending
+        })
+        .await;
+    }
+
     pub fn close(&self) {
-        *self.0.lock() = State { closed: true, ..State::default() };
+        let closed = State { closed: true, ..State::default() };
+        let old = std::mem::replace(&mut *self.0.lock(), closed);
+        old.waiting_for_writes.inspect(|stream| stream.wake_by_ref());
     }
 
     /// Writes frames as they come, until the socket fails.
@@ -153,6 +177,8 @@ impl Outbox {
     async fn swap(&self, empty: &mut Frames) {
         poll_fn(|cx| {
             let mut state = self.0.lock();
+            state.written_bytes += state.writing_bytes as u64;
+            state.waiting_for_writes.take().inspect(|stream| stream.wake_by_ref());
             state.writing_bytes = state.queued.len();
             if state.writing_bytes == 0 {
                 state.writer = Some(cx.waker().clone());

@@ -51,7 +51,7 @@ pub trait Environment: Send + Sync + 'static {
     }
     fn random(&self) -> u64;
     fn connect(&self, address: &Address) -> BoxFuture<'static, std::io::Result<Box<dyn Socket>>>;
-    /// The packet counts of the newest connection that was dialled to `address`. Zero where they
+    /// The packet counts of the oldest open connection that was dialled to `address`. Zero where they
     /// cannot be known.
     fn packets_to(&self, _address: &Address) -> Packets {
         Packets::default()

@@ -18,7 +18,7 @@ use ledgerline_protocol::{
         changes::{Changes, Committed, FollowChanges, HoldChanges, HoldError, TooFarBehind},
     },
 };
-use ledgerline_rpc::{CallerId, Feed, Incoming, Quota, StreamClosed};
+use ledgerline_rpc::{CallerId, Feed, Incoming, Quota, Rpc, StreamClosed};
 use ledgerline_runtime::{Tasks, probe};
 
 use crate::{
@@ -42,6 +42,8 @@ const PROGRESS_VERSIONS: u64 = VERSIONS_PER_SECOND / 5;
 pub struct ChangeFeeds {
     host: Rc<Host>,
     tasks: Tasks,
+    /// The connections over which feeds read the logs, and nothing else does.
+    rpc: Rpc,
     database: Database,
     requests: Cell<usize>,
     memory: RefCell<Quota>,
@@ -81,7 +83,15 @@ impl ChangeFeeds {
         let options = Options { priority: Options::default().priority, ..Options::system() };
         let (database, (requests, memory, fetching)) =
             (database.with_options(options), Default::default());
-        Rc::new(Self { host, tasks, database, requests, memory, fetching })
+        Rc::new(Self {
+            rpc: host.rpc.separate(),
+            host,
+            tasks,
+            database,
+            requests,
+            memory,
+            fetching,
+        })
     }
 
     pub fn handle(self: &Rc<Self>, incoming: Incoming) {
@@ -119,8 +129,9 @@ impl ChangeFeeds {
         let Some(range) = range.intersection(&KeyRange::USER).filter(|_| is_legal) else {
             return Ok(());
         };
-        let mut reader =
-            CommitReader::after(&self.host, after, &range).await?.sharing(&self.fetching);
+        let mut reader = CommitReader::after(&self.host, self.rpc.clone(), after, &range)
+            .await?
+            .sharing(&self.fetching);
         let mut reservation = Reservation { memory: &self.memory, caller: feed.caller(), bytes: 0 };
         let (mut commits, mut sent) = (Vec::new(), after);
         loop {

@@ -46,11 +46,8 @@ pub mod modelled {
 
 /// Goes between two passes over some bytes, such as a copy and a checksum. A pass over the largest
 /// commit takes some 15 ms if its memory is fresh, so the node's other tasks must get in between.
-/// Says whether it paused.
-async fn pause_if_large(bytes: usize) -> bool {
-    let is_large = bytes > 2 << 20;
-    if is_large {
+async fn pause_if_large(bytes: usize) {
+    if bytes > 2 << 20 {
         ledgerline_runtime::yield_now().await;
     }
-    is_large
 }

@@ -15,9 +15,9 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::Socket;
 
-/// The newest open connection to each address.
+/// The open connections to each address, oldest first.
 #[derive(Clone, Default)]
-pub struct Dialled(Arc<Mutex<BTreeMap<Address, RawFd>>>);
+pub struct Dialled(Arc<Mutex<BTreeMap<Address, Vec<RawFd>>>>);
 
 impl Dialled {
     /// `descriptor` must be the one that `socket` owns.
@@ -27,13 +27,13 @@ impl Dialled {
         descriptor: RawFd,
         socket: Box<dyn Socket>,
     ) -> Box<dyn Socket> {
-        self.0.lock().insert(address.clone(), descriptor);
+        self.0.lock().entry(address.clone()).or_default().push(descriptor);
         Box::new(Listed { dialled: self.clone(), address, descriptor, socket })
     }
 
     pub fn packets_to(&self, address: &Address) -> Packets {
         // The lock is held meanwhile, which keeps the descriptor open.
-        self.0.lock().get(address).map(|&descriptor| count(descriptor)).unwrap_or_default()
+        self.0.lock().get(address).map(|open| count(open[0])).unwrap_or_default()
     }
 }
 
@@ -66,7 +66,9 @@ struct Listed {
 impl Drop for Listed {
     fn drop(&mut self) {
         let mut dialled = self.dialled.0.lock();
-        if dialled.get(&self.address) == Some(&self.descriptor) {
+        let open = dialled.get_mut(&self.address).expect("it is listed while it is open");
+        open.retain(|&descriptor| descriptor != self.descriptor);
+        if open.is_empty() {
             dialled.remove(&self.address);
         }
     }

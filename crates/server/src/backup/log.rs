@@ -21,7 +21,8 @@ impl Session<'_> {
     /// Copies the commits above `after`. Returns `Ok` only when the next commits are lost, which
     /// leaves a gap.
     pub async fn copy_log(&self, after: Version) -> Result<()> {
-        let open = async || CommitReader::after(&self.backup.host, after, &KeyRange::USER).await;
+        let (host, rpc) = (&self.backup.host, self.backup.host.rpc.separate());
+        let open = async || CommitReader::after(host, rpc.clone(), after, &KeyRange::USER).await;
         let Some(reader) = self.retry_read(open).await else { return Ok(()) };
         let files = stream::unfold((reader, after), async |(mut reader, after)| {
             let (through, file) = self.fill_log_file(&mut reader, after).await?;

@@ -10,6 +10,7 @@ use ledgerline_protocol::{
         log::{ChunkedCommit, Entry},
     },
 };
+use ledgerline_rpc::Rpc;
 use ledgerline_runtime::{Instant, yield_now};
 
 use super::{
@@ -40,16 +41,20 @@ pub struct CommitReader {
 }
 
 /// A cursor's owner that never waits for a particular version, and so prompts no hedging.
-#[derive(Default)]
-struct BackgroundReader(Hedges);
+struct BackgroundReader {
+    hedges: Hedges,
+    rpc: Rpc,
+}
 
 impl CommitReader {
+    /// It may read far more than storage does, so give it [separate](Rpc::separate) connections.
     pub async fn after(
         host: &Rc<Host>,
+        rpc: Rpc,
         version: Version,
         range: &KeyRange,
     ) -> Result<Self, NoEntry> {
-        let reader = BackgroundReader::default();
+        let reader = BackgroundReader { hedges: Hedges::default(), rpc };
         let position = seek::position_at(host, version, &reader).await?;
         let cursor = Cursor::after(host.clone(), position, RangeList::from_iter([range]));
         let (assembler, entries) = (Assembler::new(BUDGET_BYTES), VecDeque::new());
@@ -119,6 +124,10 @@ impl Reader for BackgroundReader {
     }
 
     fn hedges(&self) -> &Hedges {
-        &self.0
+        &self.hedges
+    }
+
+    fn rpc(&self) -> Option<&Rpc> {
+        Some(&self.rpc)
     }
 }

@@ -46,7 +46,7 @@ impl Cursor {
         while self.last.is_none_or(|last| self.next <= last) {
             let subscription = match &mut self.subscription {
                 Some(subscription) => subscription,
-                None => self.subscription.insert(self.subscribe().await?),
+                None => self.subscription.insert(self.subscribe(reader).await?),
             };
             let (next, last, source) = (self.next, self.last, subscription.source());
             let moved = self.host.wait_for_cluster_state(|cluster_state| {
@@ -71,14 +71,15 @@ impl Cursor {
         Ok(Vec::new())
     }
 
-    async fn subscribe(&self) -> Result<Subscription, NoEntry> {
+    async fn subscribe(&self, reader: &impl Reader) -> Result<Subscription, NoEntry> {
         let founded =
             self.host.wait_for_cluster_state(|it| it.generation.is_some().then(|| it.clone()));
         let cluster_state = founded.await;
         let (logs, last) =
             logs_for(&cluster_state, self.next, self.last).ok_or(NoEntry::Trimmed)?;
         let (host, ranges) = (self.host.clone(), self.ranges.clone());
-        Ok(Subscription::open(host, logs.clone(), self.next, last, ranges))
+        let rpc = reader.rpc().unwrap_or(&host.rpc).clone();
+        Ok(Subscription::open(host, rpc, logs.clone(), self.next, last, ranges))
     }
 }
 

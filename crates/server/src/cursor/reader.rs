@@ -2,6 +2,7 @@
 
 use std::{cell::Cell, time::Duration};
 
+use ledgerline_rpc::Rpc;
 use ledgerline_runtime::Instant;
 
 /// How long to wait for an entry that is known to exist before asking another member: a few round
@@ -32,6 +33,10 @@ pub trait Reader {
     async fn wants_more(&self);
     /// The owner's record of needless hedges, which outlives any one cursor.
     fn hedges(&self) -> &Hedges;
+    /// The connections to read the logs over, if not the node's usual ones.
+    fn rpc(&self) -> Option<&Rpc> {
+        None
+    }
 }
 
 /// A reader's recent needless hedges, as the time when the last will be forgotten. They mean that

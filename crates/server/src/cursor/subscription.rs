@@ -27,7 +27,7 @@ use ledgerline_protocol::{
         log::{Entry, Subscribe, Unserved},
     },
 };
-use ledgerline_rpc::Replies;
+use ledgerline_rpc::{Replies, Rpc};
 use ledgerline_runtime::{Instant, probe, race};
 
 use super::reader::{NoEntry, Reader};
@@ -57,6 +57,7 @@ const GROUP_ENTRIES_MAX: usize = 1024;
 /// The entries that one generation's logs hold for a fixed set of ranges.
 pub struct Subscription {
     host: Rc<Host>,
+    rpc: Rpc,
     logs: LogSet,
     /// What the logs are asked for. Its `from` is the next number to hand over.
     request: Subscribe,
@@ -93,6 +94,7 @@ struct Failures {
 impl Subscription {
     pub fn open(
         host: Rc<Host>,
+        rpc: Rpc,
         logs: LogSet,
         from: BatchNumber,
         last: Option<BatchNumber>,
@@ -104,7 +106,7 @@ impl Subscription {
             let home = local.unwrap_or_else(|| host.runtime.random_below(members.len()));
             Lane { home, current: home, since: host.runtime.now(), ..Lane::default() }
         }));
-        let mut this = Self { host, logs, request, lanes };
+        let mut this = Self { host, rpc, logs, request, lanes };
         // A short read does not reach every team.
         let numbers = (0..this.lanes.len()).map(|offset| from.plus(offset as u64));
         for number in numbers.filter(|number| last.is_none_or(|last| *number <= last)) {
@@ -260,7 +262,7 @@ impl Subscription {
 
     fn ask(&mut self, team: usize, member: usize) {
         self.request.team = team;
-        let stream = self.host.rpc.stream(&self.logs.teams[team][member].address, &self.request);
+        let stream = self.rpc.stream(&self.logs.teams[team][member].address, &self.request);
         self.lanes[team].streams.push((member, stream));
     }
 }

@@ -21,6 +21,7 @@ pub mod frame;
 pub mod index;
 mod inherit;
 mod replica;
+mod searches;
 pub mod segment;
 pub mod segment_name;
 mod serve;
@@ -54,6 +55,7 @@ use self::{
     frame::Frame,
     index::{Index, Listing},
     replica::Replica,
+    searches::Searches,
     segment::{Location, Segment},
     store::{Store, Wanted},
 };
@@ -78,6 +80,7 @@ pub struct Log {
     unwritten: Signal<Vec<(Frame, Waiter)>>,
     cache: RefCell<BatchCache>,
     trim: Cell<BatchNumber>,
+    searches: Searches,
     pub disk_health: DiskHealth,
 }
 
@@ -108,6 +111,7 @@ impl Log {
             replicas: RefCell::default(),
             unwritten: Signal::default(),
             cache: RefCell::default(),
+            searches: Searches::default(),
             trim: Cell::default(),
         });
         tasks.spawn(this.clone().write());
@@ -182,8 +186,12 @@ impl Log {
             Subscribe::TAG => incoming.stream().map(|(request, feed)| {
                 self.tasks.spawn(async move { _ = this.feed_subscriber(request, feed).await })
             }),
-            FindCommits::TAG => incoming.call().map(|(request, reply)| {
-                self.tasks.spawn(async move { reply.send(&this.find_commits(request).await) })
+            FindCommits::TAG => incoming.call::<FindCommits>().map(|(request, reply)| {
+                self.tasks.spawn(async move {
+                    if let Some(_admitted) = this.searches.admit(request.ids.len()) {
+                        reply.send(&this.find_commits(request).await);
+                    }
+                })
             }),
             _ => None,
         }

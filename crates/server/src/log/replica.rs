@@ -123,6 +123,12 @@ impl Replica {
         self.batches.borrow().get(&number).map(|held| held.version)
     }
 
+    /// Whether [`Self::batch`] may have to read the disk.
+    pub fn is_on_disk(&self, number: BatchNumber) -> bool {
+        let held = self.batches.borrow().get(&number).map(|held| held.cached.is_none());
+        held.unwrap_or_else(|| number < self.archive.end())
+    }
+
     pub async fn batch(&self, number: BatchNumber) -> Option<Rc<Batch>> {
         let location = match self.batches.borrow().get(&number) {
             Some(Held { cached: Some(batch), .. }) => return Some(batch.clone()),

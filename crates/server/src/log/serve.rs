@@ -14,8 +14,10 @@ use crate::pause_if_large;
 const SCAN_BYTES_MAX: usize = 256 << 10;
 /// What a batch counts toward [`SCAN_BYTES_MAX`], beyond its mutations.
 const SCAN_OVERHEAD_BYTES: usize = 128;
-/// A search for commits may go through all that the log keeps, so it yields after this many.
+/// A search for commits may go through all that the log keeps, so a step ends after this many.
 const COMMITS_IN_A_ROW_MAX: usize = 8192;
+/// Reading this much from the disk counts as one commit, so a step reads about a megabyte.
+const DISK_BYTES_PER_COMMIT: usize = 128;
 
 impl Log {
     pub(super) async fn feed_subscriber(
@@ -38,8 +40,10 @@ impl Log {
                     feed.while_open(replica.watermark.wait_for(reached)).await?.number
                 }
             };
-            let entries = entries(&replica, &mut next, committed, &request.ranges, &feed).await;
+            let turn = feed.turn().await?;
+            let entries = entries(&replica, &mut next, committed, &request.ranges).await;
             if entries.is_empty() {
+                drop(turn);
                 // The other three logs can commit a batch a moment before it comes here.
                 let comes = replica.latest.wait_until(|_| replica.has_recent(next));
                 if !replica.sealed.get()
@@ -51,7 +55,8 @@ impl Log {
                 }
                 return feed.send(&Err(self.why_unserved(next))).await;
             }
-            feed.send(&Ok(entries)).await?;
+            let bytes = entries.iter().map(Entry::bytes).sum();
+            feed.send_in(turn, Ok(entries), bytes).await?;
             if next <= committed {
                 yield_now().await;
             }
@@ -71,11 +76,15 @@ impl Log {
             trimmed: false,
         };
         let mut number = replica.stripe.number_from(request.last.next());
-        let mut looked_at = 0;
+        let (mut looked_at, mut is_long, mut step) = (0, false, None);
         while number > replica.stripe.first {
             number = BatchNumber(number.0.saturating_sub(replica.stripe.stride.get()));
             if replica.version_of(number).is_some_and(|version| version <= request.after) {
                 break;
+            }
+            let is_on_disk = replica.is_on_disk(number);
+            if step.is_none() && (is_long || is_on_disk) {
+                step = Some(self.searches.step(&self.host.runtime).await);
             }
             let batch = replica.batch(number).await;
             let is_hidden = || looked_at > 0 && provoke("log: ended a search as if at a gap");
@@ -92,8 +101,9 @@ impl Log {
             search.found.extend(wanted.map(|&(id, index)| (id, Versionstamp { version, index })));
             search.searched_above = version.minus(1);
             looked_at += 1 + batch.commits.len();
+            looked_at += if is_on_disk { batch.bytes() / DISK_BYTES_PER_COMMIT } else { 0 };
             if looked_at >= COMMITS_IN_A_ROW_MAX {
-                looked_at = 0;
+                (looked_at, is_long, step) = (0, true, None);
                 yield_now().await;
             }
         }
@@ -108,7 +118,6 @@ async fn entries(
     next: &mut BatchNumber,
     committed: BatchNumber,
     ranges: &RangeList,
-    feed: &Feed<Subscribe>,
 ) -> Vec<Entry> {
     let (mut entries, mut scanned) = (Vec::new(), 0);
     while *next <= committed
@@ -117,10 +126,7 @@ async fn entries(
     {
         assert_eq!(batch.batch_id.number, *next, "found another batch than the one wanted");
         scanned += batch.bytes() + SCAN_OVERHEAD_BYTES;
-        // Many change feeds may share a connection, and each be owed this batch.
-        if pause_if_large(batch.bytes()).await {
-            feed.room().await;
-        }
+        pause_if_large(batch.bytes()).await;
         let mutations = replica.filter.select(&batch, ranges);
         let chunked_commit = batch
             .chunked_commit

@@ -52,6 +52,7 @@ use crate::{
     host::Host,
     log::Log,
     memory::Share,
+    proxy::ClientLines,
     storage::Storage,
     twin_file::TwinFile,
 };
@@ -103,6 +104,8 @@ pub async fn run(
             leaving: handle.leaving,
             remembered: Signal::default(),
             any_founding: host.rpc.unaffiliated(),
+            relay_rpc: host.rpc.separate(),
+            relayed_resolves: ClientLines::new(1),
             refusal_logged: Cell::default(),
             status_requests: Default::default(),
             tasks: tasks.clone(),

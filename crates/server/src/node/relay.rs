@@ -1,6 +1,9 @@
 //! Passing on the requests of a client that cannot reach the proxies itself.
 //!
-//! A proxy trusts a relay as a node, so the relay holds each request to its caller's own rights.
+//! A proxy trusts a relay as a node, so the relay holds each request to its caller's own rights and
+//! share. It has connections of its own, so a proxy that hangs up on it stops nothing else.
+
+use std::rc::Rc;
 
 use ledgerline_protocol::messages::{
     Call,
@@ -22,6 +25,12 @@ pub(super) trait Relayable: Call {
 
     /// The request as a node may send it on behalf of this caller, or the answer if it may not.
     fn authorized(self, caller: &Responder<Self>) -> Result<Self, Self::Reply>;
+
+    fn relay(self, node: &Rc<Node>, ordinal: u64, reply: Responder<Self>) {
+        if let Some(answered) = node.pass_on(ordinal, self, reply) {
+            node.tasks.spawn(answered);
+        }
+    }
 }
 
 impl Relayable for GetReadVersion {
@@ -49,27 +58,50 @@ impl Relayable for ResolveCommits {
     fn authorized(self, _: &Responder<Self>) -> Result<Self, Self::Reply> {
         Ok(self)
     }
+
+    /// The proxy has one line for all that a node relays, so each client waits here first.
+    fn relay(self, node: &Rc<Node>, ordinal: u64, reply: Responder<Self>) {
+        let this = node.clone();
+        node.tasks.spawn(async move {
+            let attempts = self.attempts.len();
+            let pass_on = async |reply| {
+                if let Some(answered) = this.pass_on(ordinal, self, reply) {
+                    answered.await;
+                }
+            };
+            this.relayed_resolves.run(attempts, reply, pass_on).await;
+        });
+    }
 }
 
 impl Node {
     /// Passes a request on to a proxy. If it was not sent, the client is told so, which spares it
-    /// resolving the commit.
-    pub(super) fn relay<R: Relayable>(&self, ordinal: u64, request: R, reply: Responder<R>) {
+    /// resolving the commit. Otherwise the future passes the answer back.
+    fn pass_on<R: Relayable>(
+        &self,
+        ordinal: u64,
+        request: R,
+        reply: Responder<R>,
+    ) -> Option<impl Future<Output = ()> + use<R>> {
         let Some(proxy) = self.proxy_to_relay_to(ordinal) else {
-            return reply.send(&R::UNAVAILABLE);
+            reply.send(&R::UNAVAILABLE);
+            return None;
         };
         let answer = match request.authorized(&reply) {
             Ok(request) => proxy.call(&request),
-            Err(refusal) => return reply.send(&refusal),
+            Err(refusal) => {
+                reply.send(&refusal);
+                return None;
+            }
         };
         probe("node: relayed a request to a proxy");
-        self.tasks.spawn(async move {
+        Some(async move {
             match answer.await {
                 Ok(answer) => reply.send(&answer),
                 Err(RpcError::NotSent(_)) => reply.send(&R::UNAVAILABLE),
                 Err(RpcError::Lost | RpcError::Refused(_)) => drop(reply),
             }
-        });
+        })
     }
 
     /// The proxy to relay to, if this node should. Only a client that knows the current generation
@@ -83,7 +115,7 @@ impl Node {
             return None;
         }
         let proxy = proxies.get(self.host.runtime.random_below(proxies.len()))?;
-        Some(self.host.rpc.peer(&proxy.address))
+        Some(self.relay_rpc.peer(&proxy.address))
             .filter(|peer| peer.unsent_bytes() < UNSENT_BYTES_MAX)
     }
 }

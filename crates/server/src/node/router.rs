@@ -117,7 +117,7 @@ impl Node {
         let this = self.clone();
         self.pipeline.with_pipeline(ordinal, move |pipeline| match &pipeline.proxy {
             Some(proxy) => handle(proxy, request, reply),
-            None => this.relay(ordinal, request, reply),
+            None => request.relay(&this, ordinal, reply),
         })
     }
 

@@ -14,7 +14,7 @@ use ledgerline_runtime::{Disk, Instant, Signal, Tasks};
 use super::{load::Load, pipeline::Pipelines};
 use crate::{
     backup::Backup, change_feed::ChangeFeeds, controller::Controller, coordinator::Coordinator,
-    host::Host, log::Log, storage::Storage,
+    host::Host, log::Log, proxy::ClientLines, storage::Storage,
 };
 
 pub(super) struct Node {
@@ -28,6 +28,9 @@ pub(super) struct Node {
     pub(super) remembered: Signal<Option<Arc<ClusterState>>>,
     /// Connections that name no founding, and so reach nodes of other foundings.
     pub(super) any_founding: Rpc,
+    /// The connections for the requests that it relays.
+    pub(super) relay_rpc: Rpc,
+    pub(super) relayed_resolves: ClientLines,
     pub(super) refusal_logged: Cell<Option<Instant>>,
     pub(super) coordinator: Rc<Coordinator>,
     pub(super) controller: Signal<Option<Rc<Controller>>>,

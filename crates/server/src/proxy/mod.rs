@@ -30,7 +30,7 @@ use self::{
     admission::AdmissionQueues, queue::Queue, read_version::Readers, shares::Partitions,
     transaction::Transaction,
 };
-pub use self::{admission::permitted, transaction::validate};
+pub use self::{admission::permitted, resolve::ClientLines, transaction::validate};
 use crate::{health::Complainer, host::Host};
 
 /// A proxy's rounds are this far apart, and further for every proxy that there is, since each round
@@ -55,7 +55,8 @@ pub struct Proxy {
     /// The highest that the sequencer has told this proxy of.
     watermark: Cell<BatchId>,
     admission_queues: AdmissionQueues,
-    resolve_limiter: resolve::ResolveLimiter,
+    resolve_lines: ClientLines,
+    fence_line: resolve::ResolveLine,
     readers: Signal<Readers>,
     queue: Signal<Queue>,
     last_commit_wait: Cell<Duration>,
@@ -83,7 +84,8 @@ impl Proxy {
             rounds: Cell::default(),
             failed: Signal::new(false),
             watermark: generation.logs.opening.into(),
-            resolve_limiter: Default::default(),
+            resolve_lines: ClientLines::new(resolve::RESOLVES_AT_ONCE),
+            fence_line: Default::default(),
             admission_queues: AdmissionQueues::new(host.runtime.now()),
             readers: Signal::default(),
             queue: Signal::default(),

@@ -5,42 +5,85 @@
 //! conflicts, or once the resolvers have forgotten the fence, is too old. If it committed at all,
 //! it did so between its read version and the fence, and the logs list the ids in those batches.
 
-use std::{collections::BTreeMap, rc::Rc};
+use std::{
+    cell::RefCell,
+    collections::BTreeMap,
+    rc::{Rc, Weak},
+};
 
-use futures::{StreamExt, future::try_join_all, lock::Mutex, stream::FuturesUnordered};
+use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use ledgerline_protocol::{
-    BatchNumber, ClusterState, CommitId, LogTeam, Version,
+    BatchNumber, ClusterState, CommitId, LogTeam, Trust, Version,
     messages::{
         log::{FindCommits, FoundCommits},
         proxy::{CommitOutcome, Priority, Refusal, Resolution, ResolveCommits},
     },
 };
-use ledgerline_rpc::Responder;
-use ledgerline_runtime::{Signal, probe};
+use ledgerline_rpc::{CallerId, Responder};
+use ledgerline_runtime::probe;
+use tokio::sync::Semaphore;
 
 use super::{Proxy, transaction::Transaction};
 use crate::pacing::heavy_hitter::Weight;
 
-/// A request's search of the logs counts as this many attempts, however few it names.
-const SEARCH_WEIGHT: usize = 64;
+/// A request's fence counts as this many attempts, however few it names.
+const FENCE_ATTEMPTS_MIN: usize = 64;
+/// How many requests of one client a proxy works on at a time.
+pub(super) const RESOLVES_AT_ONCE: usize = 16;
 
-/// Fences go ahead of all commits, and any client may ask for them. So requests wait in line while
-/// as many attempts are being resolved as one request may name.
-#[derive(Default)]
-pub(super) struct ResolveLimiter {
-    line: Mutex<()>,
-    attempts: Signal<usize>,
+/// A line in which requests wait while as many attempts are under way as one request may name.
+pub(super) struct ResolveLine(Semaphore);
+
+impl Default for ResolveLine {
+    fn default() -> Self {
+        Self(Semaphore::new(ResolveCommits::ATTEMPTS_MAX))
+    }
 }
 
-impl ResolveLimiter {
+impl ResolveLine {
     async fn run<T>(&self, attempts: usize, work: impl Future<Output = T>) -> T {
-        let (weight, first) = (attempts.max(SEARCH_WEIGHT), self.line.lock().await);
-        self.attempts.wait_until(|all| all + weight <= ResolveCommits::ATTEMPTS_MAX).await;
-        self.attempts.update(|all| *all += weight);
-        drop(first);
-        let output = work.await;
-        self.attempts.update(|all| *all -= weight);
-        output
+        let attempts = attempts.min(ResolveCommits::ATTEMPTS_MAX) as u32;
+        let _room = self.0.acquire_many(attempts).await.expect("it is never closed");
+        work.await
+    }
+}
+
+/// A search may take seconds, and the logs cannot tell whom it is for. So each client has a line of
+/// its own, in which it holds up nobody else. What waits there counts as its open requests.
+pub struct ClientLines {
+    at_once: usize,
+    lines: RefCell<BTreeMap<CallerId, Weak<ResolveLine>>>,
+}
+
+impl ClientLines {
+    pub fn new(at_once: usize) -> Self {
+        Self { at_once, lines: RefCell::default() }
+    }
+
+    /// Gives `reply` to `work` when its turn comes, unless its caller has gone by then.
+    pub async fn run(
+        &self,
+        attempts: usize,
+        reply: Responder<ResolveCommits>,
+        work: impl AsyncFnOnce(Responder<ResolveCommits>),
+    ) {
+        // All nodes count as one client, and one of them may be relaying for a greedy one.
+        let caller = match reply.trust() {
+            Trust::Client => CallerId { connection: 0, ..reply.caller() },
+            Trust::Operator | Trust::Node => reply.caller(),
+        };
+        let known = self.lines.borrow().get(&caller).and_then(Weak::upgrade);
+        let line = known.unwrap_or_default();
+        self.lines.borrow_mut().insert(caller, Rc::downgrade(&line));
+        let work = async {
+            if !reply.disconnected().get() {
+                work(reply).await;
+            }
+        };
+        line.run(attempts.max(ResolveCommits::ATTEMPTS_MAX / self.at_once), work).await;
+        if Rc::strong_count(&line) == 1 {
+            self.lines.borrow_mut().remove(&caller);
+        }
     }
 }
 
@@ -52,7 +95,8 @@ impl Proxy {
             return reply.refuse(&format!("too many attempts: the limit is {limit}"));
         }
         self.tasks.spawn(async move {
-            reply.send(&this.resolve_limiter.run(attempts.len(), this.resolve(&attempts)).await)
+            let resolve = async |reply: Responder<_>| reply.send(&this.resolve(&attempts).await);
+            this.resolve_lines.run(attempts.len(), reply, resolve).await;
         });
     }
 
@@ -60,8 +104,12 @@ impl Proxy {
         let mut ids: Vec<_> = attempts.iter().map(|&(id, _)| id).collect();
         ids.sort_unstable();
         ids.dedup();
-        let (fence, outcome) = Transaction::fence(&ids);
-        self.enqueue(fence, Priority::System, Weight::Even);
+        // Fences go ahead of all commits, and any client may ask for them.
+        let outcome = self.fence_line.run(ids.len().max(FENCE_ATTEMPTS_MIN), async {
+            let (fence, outcome) = Transaction::fence(&ids);
+            self.enqueue(fence, Priority::System, Weight::Even);
+            outcome.await
+        });
         let Ok(CommitOutcome::Committed(fence)) = outcome.await else {
             return Err(Refusal::Unavailable);
         };

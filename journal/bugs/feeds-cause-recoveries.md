@@ -1,0 +1,21 @@
+# feeds-cause-recoveries
+
+**As it stands:** fixed. Subscriptions take turns to send, and feeds and relays have connections of their own.
+
+**How it showed.** A client opened its 64 feeds on each of five nodes, from before 5 MB of writes, twice a second. In ten seconds, 11 nodes were taken for dead, and there were 7 recoveries.
+
+**Cause.** Each subscription put its window of 2 MB in the outbox at once. The log's node then hung up on the connection that held most, which also carried the other node's heartbeats and commits.
+
+**Fix.**
+
+- A subscription makes a reply only in its connection's turn, once the replies before it are nearly written (`Feed::turn`). Replies of over 32 kB, to all connections together, keep to a quarter
+  of the intake's bound. That covers many storage servers that catch up from one log, too.
+- Feeds, the backup's reader and relayed requests go over separate connections (`Rpc::separate`). So storage does not wait in the feeds' line, and a proxy that hangs up on a relay for its large commits ends nothing else.
+- At the bound, any client that holds much goes before any node.
+
+Not counting a node's unread replies at all would have left their memory without a bound.
+
+**Tests.** `feeds_that_catch_up_cause_no_recovery` failed before. Now there is no recovery, users go from 997 commits a second to 989, and the largest node takes 151 MiB of 256.
+The earlier test of many feeds had three nodes, and did not count recoveries.
+
+**Cost.** Up to three more connections from a node to another, while they are in use. A subscriber that does not read a reply of several megabytes can hold up large replies to others for 250 ms. Speed was not measured.
