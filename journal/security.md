@@ -79,3 +79,15 @@ but a library cannot take its application's signals, and clients' certificates r
 container platforms update secrets. A new file is used only if it is of the same kind, and valid now under the authorities that it lists.
 
 A key that others can read is refused, as ssh does. The group may read it, as in PostgreSQL, since Kubernetes hands secrets over that way.
+
+## Advisories
+
+The 348 outside packages of `Cargo.lock` at 3cd6cf4 were compared with RustSec's advisory database, by a script and not by `cargo audit`. None was affected by any of its 714 advisories.
+**The only copy to be had was of 24 February 2025** (2e25d96), which is older than many of those packages, so later advisories are **not checked**. Nor is the C++ of RocksDB.
+Run `cargo deny check advisories` where there is a network.
+
+## Tests that go by the clock
+
+A test of real processes whose verdict is a rate, or that no recovery happened, starts its cluster with `Fixture::start_alone`. It then runs while no other test of its binary has a cluster,
+and `scripts/test` runs that binary after the fault harness. Its users ask for a fixed 1,000 commits a second, and fall below half only if the average commit takes 200 ms.
+On 32 cores at a load average of 50, they kept 99% beside each attack.

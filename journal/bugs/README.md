@@ -13,3 +13,10 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [team-shrinks](team-shrinks.md) | More resolvers silently took a team's fourth log | fixed |
 | [applied-twice](applied-twice.md) | One oversized request made the other commits on its connection report "not committed" although they landed | fixed |
 | [commit-in-doubt-hangs](commit-in-doubt-hangs.md) | A commit in doubt never ended once the cluster refused its client | fixed |
+| [stranger-handshake](stranger-handshake.md) | With no certificate, one handshake took a thread for 20 s, and unfinished ones took 140 MiB | fixed |
+| [mirrored-certificate](mirrored-certificate.md) | One certificate could pass for two clients | fixed |
+| [metadata-version-value](metadata-version-value.md) | A client could put 100 kB of its own in `\xff/metadataVersion` | fixed |
+| [cold-reads-throttle-all](cold-reads-throttle-all.md) | A client that overflowed its own share of cold reads stopped the others' commits | fixed |
+| [turn-over-any-range](turn-over-any-range.md) | Three requests a second kept any range from everybody | fixed |
+| [feeds-cause-recoveries](feeds-cause-recoveries.md) | Change feeds that caught up made nodes hang up on each other | fixed |
+| [ancient-resolves](ancient-resolves.md) | Resolving commits with an old read version starved the logs | fixed |
