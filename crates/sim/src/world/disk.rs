@@ -61,6 +61,8 @@ struct State {
     operations: u64,
     /// The files in which a bit has been flipped, the byte's offset and its wrong value.
     flips: Vec<(Contents, usize, u8)>,
+    /// The places in files that fail every read, until they are written again.
+    bad_sectors: Vec<(Contents, usize)>,
 }
 
 type Contents = Arc<Mutex<Vec<u8>>>;
@@ -75,7 +77,7 @@ enum Ending {
 impl Drive {
     pub fn new(hardware: Process, timeline: Timeline, latency: Latency, cold_chance: f64) -> Self {
         let rng = hardware.rng().fork();
-        let (trouble, files, under_way, operations, flips) = Default::default();
+        let (trouble, files, under_way, operations, flips, bad_sectors) = Default::default();
         let state = State {
             hardware,
             timeline,
@@ -86,6 +88,7 @@ impl Drive {
             under_way,
             operations,
             flips,
+            bad_sectors,
         };
         Self { folder: Folder(Arc::new(Mutex::new(state))), engine: ModelDisk::new(), cold_chance }
     }
@@ -148,6 +151,13 @@ impl Drive {
         tracing::info!(name, offset, used, "flipped a bit");
     }
 
+    /// Makes a sector unreadable, in each file whose name begins with `prefix`.
+    pub fn spoil_sector(&self, prefix: &str, offset: usize) {
+        let State { files, bad_sectors, .. } = &mut *self.folder.0.lock();
+        let named = files.iter().filter(|(name, _)| name.starts_with(prefix));
+        bad_sectors.extend(named.map(|(_, file)| (file.clone(), offset)));
+    }
+
     pub fn corrupt_engine(&self, fault: Fault) {
         self.engine.inject(fault);
     }
@@ -196,6 +206,8 @@ impl State {
         let (old_len, end) = (bytes.len(), at + new.len());
         let result = self.check_device().and(self.take_space(end.saturating_sub(old_len)));
         bytes.resize(old_len.max(end), 0);
+        self.bad_sectors
+            .retain(|(bad, place)| !(Arc::ptr_eq(bad, file) && (at..end).contains(place)));
         if how == Ending::Whole && result.is_ok() || self.rng.chance(0.2) {
             bytes[at..end].copy_from_slice(new);
             return result;
@@ -329,7 +341,13 @@ impl File for OpenFile {
             state.check_device()?;
             let bytes = contents.lock();
             let rest = bytes.get(offset as usize..).unwrap_or_default();
-            Ok(Bytes::copy_from_slice(&rest[..len.min(rest.len())]))
+            let read = offset as usize..offset as usize + len.min(rest.len());
+            let is_hit =
+                |(bad, at): &(Contents, usize)| Arc::ptr_eq(bad, &contents) && read.contains(at);
+            match state.bad_sectors.iter().any(is_hit) {
+                true => Err(io::Error::other("input/output error")),
+                false => Ok(Bytes::copy_from_slice(&rest[..read.len()])),
+            }
         })
     }
 
