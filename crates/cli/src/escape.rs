@@ -8,6 +8,7 @@ pub struct Escaped<'a>(pub &'a [u8]);
 impl fmt::Display for Escaped<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let quoted = self.0.is_empty() || self.0.iter().any(|byte| b" ;".contains(byte));
+        let quoted = quoted || matches!(self.0, b"reverse" | b"limit");
         let quote = if quoted { "\"" } else { "" };
         f.write_str(quote)?;
         for &byte in self.0 {
@@ -52,6 +53,20 @@ pub fn unescaped(text: &str) -> Result<Word, SyntaxError> {
 
 pub type Word = Vec<u8>;
 
+/// A word of a statement.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Token {
+    pub word: Word,
+    /// It was quoted or escaped, in part at least, and so is no keyword.
+    pub is_literal: bool,
+}
+
+impl Token {
+    pub fn is_keyword(&self, keyword: &str) -> bool {
+        !self.is_literal && self.word == keyword.as_bytes()
+    }
+}
+
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SyntaxError {
     #[error("a quote is not closed")]
@@ -61,25 +76,27 @@ pub enum SyntaxError {
 }
 
 /// Cuts text into statements at semicolons and line ends, and those into words at spaces.
-pub fn split(text: &str) -> Result<Vec<Vec<Word>>, SyntaxError> {
-    let (mut statements, mut words, mut word) = (Vec::new(), Vec::new(), None::<Word>);
+pub fn split(text: &str) -> Result<Vec<Vec<Token>>, SyntaxError> {
+    let (mut statements, mut words, mut word) = (Vec::new(), Vec::new(), None::<Token>);
     let mut quoted = false;
     let mut bytes = text.bytes();
     while let Some(byte) = bytes.next() {
         match byte {
             b'\\' => {
-                word.get_or_insert_default().push(unescape(&mut bytes).ok_or(SyntaxError::Escape)?)
+                let token = word.get_or_insert_default();
+                token.is_literal = true;
+                token.word.push(unescape(&mut bytes).ok_or(SyntaxError::Escape)?);
             }
             b'"' => {
                 quoted = !quoted;
-                word.get_or_insert_default();
+                word.get_or_insert_default().is_literal = true;
             }
             b';' | b'\n' if !quoted => {
                 words.extend(word.take());
                 statements.push(std::mem::take(&mut words));
             }
             _ if byte.is_ascii_whitespace() && !quoted => words.extend(word.take()),
-            _ => word.get_or_insert_default().push(byte),
+            _ => word.get_or_insert_default().word.push(byte),
         }
     }
     words.extend(word);
@@ -106,6 +123,11 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    fn split(text: &str) -> Result<Vec<Vec<Word>>, SyntaxError> {
+        let words = |tokens: Vec<Token>| tokens.into_iter().map(|token| token.word).collect();
+        Ok(super::split(text)?.into_iter().map(words).collect())
+    }
 
     #[test]
     fn splits_statements_and_words() {

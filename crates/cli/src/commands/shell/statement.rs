@@ -5,7 +5,7 @@ use std::str::FromStr;
 use anyhow::{Result, anyhow};
 use ledgerline_protocol::{KEYSPACE_END, SYSTEM_BEGIN};
 
-use crate::escape::{Escaped, Word};
+use crate::escape::{Escaped, Token, Word};
 
 const ROWS_DEFAULT: usize = 100;
 
@@ -72,8 +72,9 @@ pub const SYNTAX: &str = r#"Outside begin and commit, each statement is a transa
 with `;`. Quote words with spaces, "like this", and write any byte as \xNN."#;
 
 impl Statement {
-    pub fn parse(words: &[Word]) -> Result<Self> {
-        let (name, arguments) = words.split_first().expect("statements are never empty");
+    pub fn parse(tokens: &[Token]) -> Result<Self> {
+        let (Token { word: name, .. }, arguments) =
+            tokens.split_first().expect("statements are never empty");
         Self::recognize(name, arguments).ok_or_else(|| {
             match FORMS.iter().find(|form| form.name.as_bytes() == name) {
                 Some(form) => anyhow!("usage: {} {}", form.name, form.arguments),
@@ -82,8 +83,9 @@ impl Statement {
         })
     }
 
-    fn recognize(name: &[u8], arguments: &[Word]) -> Option<Self> {
-        Some(match (name, arguments) {
+    fn recognize(name: &[u8], tokens: &[Token]) -> Option<Self> {
+        let arguments = words(tokens);
+        Some(match (name, &arguments[..]) {
             (b"watch", [key]) => Self::Watch(key.clone()),
             (b"begin", []) => Self::Begin,
             (b"commit", []) => Self::Commit,
@@ -94,33 +96,33 @@ impl Statement {
             (b"status", []) => Self::Status,
             (b"help", [] | [_]) => Self::Help(arguments.first().cloned()),
             (b"exit" | b"quit", []) => Self::Exit,
-            _ => Self::Operate(Operation::recognize(name, arguments)?),
+            _ => Self::Operate(Operation::recognize(name, tokens)?),
         })
     }
 }
 
 impl Operation {
-    fn recognize(name: &[u8], arguments: &[Word]) -> Option<Self> {
-        Some(match (name, arguments) {
+    fn recognize(name: &[u8], tokens: &[Token]) -> Option<Self> {
+        Some(match (name, &words(tokens)[..]) {
             (b"get", [key]) => Self::Get(key.clone()),
             (b"set", [key, value]) => Self::Set(key.clone(), value.clone()),
             (b"add", [key, delta]) => Self::Add(key.clone(), number(delta)?),
             (b"clear", [key]) => Self::Clear(key.clone()),
             (b"clearrange", [begin, end]) => Self::ClearRange(begin.clone(), end.clone()),
-            (b"prefix", [prefix, rest @ ..]) => match Rows::take_from(rest)? {
+            (b"prefix", [prefix, ..]) => match Rows::take_from(&tokens[1..])? {
                 ([], rows) => Self::Prefix(prefix.clone(), rows),
                 _ => return None,
             },
-            (b"range", _) => match Rows::take_from(arguments)? {
+            (b"range", _) => match Rows::take_from(tokens)? {
                 ([], rows) => Self::Range(vec![], SYSTEM_BEGIN.into(), rows),
-                ([begin], rows) => {
+                ([Token { word: begin, .. }], rows) => {
                     let end = if **begin < *SYSTEM_BEGIN { SYSTEM_BEGIN } else { KEYSPACE_END };
                     Self::Range(begin.clone(), end.into(), rows)
                 }
-                ([begin, end], rows) => Self::Range(begin.clone(), end.clone(), rows),
+                ([begin, end], rows) => Self::Range(begin.word.clone(), end.word.clone(), rows),
                 ([begin, end, limit], rows) => {
-                    let limit = number(limit).filter(|&limit| limit > 0)?;
-                    Self::Range(begin.clone(), end.clone(), Rows { limit, ..rows })
+                    let limit = number(&limit.word).filter(|&limit| limit > 0)?;
+                    Self::Range(begin.word.clone(), end.word.clone(), Rows { limit, ..rows })
                 }
                 _ => return None,
             },
@@ -131,13 +133,15 @@ impl Operation {
 
 impl Rows {
     /// Takes `limit N` and `reverse` off the end of `words`.
-    fn take_from(mut words: &[Word]) -> Option<(&[Word], Self)> {
+    fn take_from(mut words: &[Token]) -> Option<(&[Token], Self)> {
         let mut rows = Self { limit: ROWS_DEFAULT, reverse: false };
         loop {
             match words {
-                [rest @ .., last] if last == b"reverse" => (words, rows.reverse) = (rest, true),
-                [rest @ .., name, limit] if name == b"limit" => {
-                    (words, rows.limit) = (rest, number(limit).filter(|&limit| limit > 0)?);
+                [rest @ .., last] if last.is_keyword("reverse") => {
+                    (words, rows.reverse) = (rest, true)
+                }
+                [rest @ .., name, limit] if name.is_keyword("limit") => {
+                    (words, rows.limit) = (rest, number(&limit.word).filter(|&limit| limit > 0)?);
                 }
                 _ => return Some((words, rows)),
             }
@@ -145,6 +149,29 @@ impl Rows {
     }
 }
 
+fn words(tokens: &[Token]) -> Vec<Word> {
+    tokens.iter().map(|token| token.word.clone()).collect()
+}
+
 fn number<T: FromStr>(word: &[u8]) -> Option<T> {
     str::from_utf8(word).ok()?.parse().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn check(text: &str, (begin, end): (&str, &[u8]), limit: usize, reverse: bool) {
+        let range = Operation::Range(begin.into(), end.into(), Rows { limit, reverse });
+        let statement = Statement::parse(&crate::escape::split(text).unwrap()[0]);
+        assert_eq!(statement.unwrap(), Statement::Operate(range), "{text}");
+    }
+
+    #[test]
+    fn a_quoted_key_is_not_taken_for_a_keyword() {
+        check("range reverse", ("", SYSTEM_BEGIN), ROWS_DEFAULT, true);
+        check(r#"range "reverse""#, ("reverse", SYSTEM_BEGIN), ROWS_DEFAULT, false);
+        check(r"range a \x72everse reverse", ("a", b"reverse"), ROWS_DEFAULT, true);
+        check(r#"range "limit" m limit 5"#, ("limit", b"m"), 5, false);
+    }
 }
