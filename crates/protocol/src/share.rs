@@ -26,6 +26,8 @@ pub struct Check {
     pub writes: ConflictRanges,
     /// The valid templates of the versionstamped keys that it writes.
     pub stamped_keys: Vec<Key>,
+    /// It counts as writing every key that begins with one of these and then its versionstamp.
+    pub stamped_prefixes: Vec<Key>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -50,15 +52,18 @@ pub fn encode(checks: &[Check]) -> Bytes {
     let bytes = checks.iter().map(|check| check.reads.packed().len() + check.writes.packed().len());
     let mut ranges = ConflictRangesBuilder::with_capacity(bytes.sum());
     let (mut headers, mut stamps) = (Vec::with_capacity(checks.len()), Vec::new());
-    for &Check { place, read_version, holds_turn, ref reads, ref writes, ref stamped_keys } in
-        checks
-    {
+    for check in checks {
+        let Check { place, read_version, holds_turn, ref reads, ref writes, .. } = *check;
+        let Check { stamped_keys, stamped_prefixes, .. } = check;
         let templates =
             stamped_keys.iter().map(|key| Mutation::stamp_template(key).expect("it is valid"));
         let bounds = writes.iter().flat_map(ConflictRange::bounds);
         let bounds = bounds.chain(templates.clone().map(|(key, offset)| &key[..offset]));
+        let bounds = bounds.chain(stamped_prefixes.iter().map(|prefix| &prefix[..]));
         // A template is four bytes longer than its key, just as a packed key is.
         let bytes = writes.packed().len() + stamped_keys.iter().map(Key::len).sum::<usize>();
+        let span_bytes = |prefix: &Key| 4 + 2 * (prefix.len() + Versionstamp::BYTES);
+        let bytes = bytes + stamped_prefixes.iter().map(span_bytes).sum::<usize>();
         let prefix = PrefixedRanges::prefix_of(bounds, bytes);
 
         ranges.extend(reads);
@@ -68,6 +73,13 @@ pub fn encode(checks: &[Check]) -> Bytes {
         for (key, offset) in templates {
             ranges.push(ConflictRange::Key(&key[prefix.len()..]));
             stamps.push((place, ranges.len() - (key.len() - offset)));
+        }
+        // From the transaction's versionstamp up to that of the next.
+        for before in stamped_prefixes.iter().map(|before| &before[prefix.len()..]) {
+            let [begin, end] = [0, 1].map(|room| [before, &[room; Versionstamp::BYTES]].concat());
+            ranges.push(ConflictRange::Span { begin: &begin, end: &end });
+            let last_room = ranges.len() - Versionstamp::BYTES;
+            stamps.extend([(place, last_room - end.len()), (place + 1, last_room)]);
         }
         let lengths = [reads.packed().len(), prefix.len(), ranges.len() - suffixes_begin];
         headers.push(Header { place, read_version, holds_turn, lengths });

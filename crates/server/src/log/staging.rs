@@ -97,10 +97,13 @@ fn assemble(decision: &Decision, mut payloads: Vec<Payload>) -> Option<Batch> {
         return None;
     }
 
-    let mut commits = Vec::with_capacity(payloads.iter().map(|it| it.transactions.len()).sum());
-    let mut out = MutationsBuilder::with_capacity(payloads.iter().map(Payload::bytes).sum());
+    // The batch stays in the cache, which counts its length. So it gets no room for the aborted.
     let transactions = (0..=u16::MAX).zip(payloads.iter().flat_map(|it| &it.transactions));
-    for (index, (id, mutations)) in transactions.filter(|(index, _)| commits_at(index)) {
+    let committed = transactions.filter(|(index, _)| commits_at(index));
+    let sizes = committed.clone().map(|(_, (_, mutations))| mutations.packed().len());
+    let mut commits = Vec::with_capacity(sizes.clone().count());
+    let mut out = MutationsBuilder::with_capacity(sizes.sum());
+    for (index, (id, mutations)) in committed {
         commits.extend(id.map(|id| (id, index)));
         let stamped = |template| {
             Mutation::stamped(template, Versionstamp { version: batch_id.version, index })

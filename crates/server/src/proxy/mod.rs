@@ -115,7 +115,7 @@ impl Proxy {
     /// A round takes the read versions and the commits that wait, so that both share their writes to
     /// the sequencer and the logs.
     async fn begin_rounds(self: &Rc<Self>) -> Infallible {
-        let full_bytes = self.host.settings.batch_bytes;
+        let full_bytes = self.host.settings.batch_bytes.min(self.partitions.payload_bytes_max());
         let interval = INTERVAL + INTERVAL_FOR_EACH_PROXY * self.generation.proxies.len() as u32;
         let mut pacer = Pacer::new(&self.host.runtime, interval);
         loop {

@@ -8,17 +8,31 @@
 //! resolver, and such a read can then go to one that the transaction visits anyway.
 //!
 //! A versionstamped key is not known yet, so it goes to every resolver whose keys it could be among.
+//!
+//! All shares travel in one message, so what goes to several resolvers must be short. A long bound
+//! is cut at the partition's edge. Versionstamped keys go as the part before the stamp, which is the
+//! same for most, and is no longer than the edge that they straddle.
 
-use std::ops::RangeInclusive;
+use std::{collections::BTreeSet, ops::RangeInclusive};
 
 use ledgerline_protocol::{
     ConflictRange, ConflictRanges, KEYSPACE_END, Key, Mutation, Version, Versionstamp, share::Check,
 };
 
+/// A bound up to this long is copied as it is. No partition's edge is longer.
+const COPIED_BOUND_BYTES_MAX: usize = if cfg!(test) { 2 } else { 128 };
+/// Short ranges can still go to every resolver, so a payload is full at this, divided among them.
+const SHARES_BYTES_MAX: usize = 8 << 20;
+
 /// The first key of each resolver, in order, beginning with the empty key.
 pub(super) struct Partitions(pub Vec<Key>);
 
 impl Partitions {
+    /// The most that a payload should hold, besides its last transaction.
+    pub fn payload_bytes_max(&self) -> usize {
+        SHARES_BYTES_MAX / self.0.len()
+    }
+
     /// One share for each partition.
     pub fn partition(&self, checks: impl Iterator<Item = Check>) -> Vec<Vec<Check>> {
         let mut shares = vec![Vec::new(); self.0.len()];
@@ -28,21 +42,53 @@ impl Partitions {
                 shares[home].push(whole);
                 continue;
             }
+            let (mut stamped_keys, mut straddling) = (Vec::new(), BTreeSet::new());
+            for template in &whole.stamped_keys {
+                let (_, offset) = Mutation::stamp_template(template).expect("validated on arrival");
+                match self.of_template(template).into_inner() {
+                    (first, last) if first == last => stamped_keys.push((first, template)),
+                    (first, last) => _ = straddling.insert((first, last, template.slice(..offset))),
+                }
+            }
             for (partition, share) in shares.iter_mut().enumerate().take(last + 1).skip(home) {
-                let reads = keep(&whole.reads, |read| {
+                let reads = self.keep(partition, &whole.reads, |read| {
                     self.of_read(read)
                         .map_or(partition == home, |partitions| partitions.contains(&partition))
                 });
-                let writes = keep(&whole.writes, |write| self.of_write(write).contains(&partition));
-                let is_here = |template: &&Key| self.of_template(template).contains(&partition);
-                let stamped_keys =
-                    Vec::from_iter(whole.stamped_keys.iter().filter(is_here).cloned());
-                if !(reads.is_empty() && writes.is_empty() && stamped_keys.is_empty()) {
-                    share.push(Check { reads, writes, stamped_keys, ..whole });
+                let is_written = |write: ConflictRange| self.of_write(write).contains(&partition);
+                let writes = self.keep(partition, &whole.writes, is_written);
+                let own = stamped_keys.iter().filter(|(only, _)| *only == partition);
+                let stamped_keys = Vec::from_iter(own.map(|&(_, template)| template.clone()));
+                let own = straddling.iter().filter(|it| (it.0..=it.1).contains(&partition));
+                let stamped_prefixes = Vec::from_iter(own.map(|(.., prefix)| prefix.clone()));
+                let is_stamped = !(stamped_keys.is_empty() && stamped_prefixes.is_empty());
+                if is_stamped || !(reads.is_empty() && writes.is_empty()) {
+                    share.push(Check { reads, writes, stamped_keys, stamped_prefixes, ..whole });
                 }
             }
         }
         shares
+    }
+
+    /// The ranges that are `wanted`, without their long bounds beyond the partition.
+    fn keep(
+        &self,
+        partition: usize,
+        ranges: &ConflictRanges,
+        wanted: impl Fn(ConflictRange<'_>) -> bool,
+    ) -> ConflictRanges {
+        let (low, high) = (&self.0[partition][..], self.0.get(partition + 1));
+        let is_long = |bound: &[u8]| bound.len() > COPIED_BOUND_BYTES_MAX;
+        let cut = |range| match range {
+            // Those that reach the fence keys concern every resolver, whatever its partition.
+            ConflictRange::Span { begin, end } if !range.reaches(KEYSPACE_END) => {
+                let begin = if is_long(begin) { begin.max(low) } else { begin };
+                let end = high.filter(|_| is_long(end)).map_or(end, |high| end.min(high));
+                ConflictRange::Span { begin, end }
+            }
+            _ => range,
+        };
+        ranges.iter().filter(|&range| wanted(range)).map(cut).collect()
     }
 
     /// From the first partition that a transaction needs to the last.
@@ -82,10 +128,6 @@ impl Partitions {
         let more = self.0[first + 1..].iter().take_while(|begin| range.reaches(begin));
         first..=first + more.count()
     }
-}
-
-fn keep(ranges: &ConflictRanges, wanted: impl Fn(ConflictRange<'_>) -> bool) -> ConflictRanges {
-    ranges.iter().filter(|&range| wanted(range)).collect()
 }
 
 #[cfg(test)]

@@ -165,6 +165,7 @@ impl Transaction {
             reads: reads.finish(),
             writes: self.writes.clone(),
             stamped_keys,
+            stamped_prefixes: Vec::new(),
         }
     }
 }

@@ -6,7 +6,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::probe;
 
-use super::{history::History, lists::Lists, writes::OVERHEAD_BYTES};
+use super::{history::History, lists::Lists};
 use crate::Settings;
 
 /// Every later commit waits while a batch is checked, and a read with an old version may have to be
@@ -59,8 +59,9 @@ impl Checker {
         transactions: &[Footprint],
         reserved_range: impl Fn(&Footprint) -> Option<KeyRange>,
     ) -> Vec<Verdict> {
-        self.window.advance(version);
+        let evicted_bytes = self.window.advance(version);
         self.history.forget_through(self.window.floor);
+        self.history.hasten(evicted_bytes);
         self.lists.forget_through(self.window.floor);
         let (mut recorded_bytes, mut cost) = (0, 0);
         let mut verdicts = Vec::with_capacity(transactions.len());
@@ -80,24 +81,23 @@ impl Checker {
         verdicts
     }
 
+    #[cfg(test)]
+    pub(super) fn filed_bytes(&self) -> usize {
+        self.history.bytes()
+    }
+
     /// Whether a write to `range` has passed since `version`, as far as the history tells.
     pub fn written_after(&mut self, range: ConflictRange<'_>, version: Version) -> bool {
         self.conflict(&[range], version, &mut 0, usize::MAX).is_some()
     }
 
-    /// Returns the bytes that the writes take.
+    /// Returns the bytes that the writes take as a list. The history counts those that are filed.
     fn record(&mut self, writes: &PrefixedRanges, version: Version) -> usize {
         let group = writes.borrowed();
         if group.bytes() < self.lists.bytes_min && self.history.record_group(group, version) {
-            return group.bytes() + OVERHEAD_BYTES;
+            return 0;
         }
-        let writes = writes.expand();
-        let mut bytes = writes.packed().len();
-        self.lists.record(&writes, version, |write| {
-            self.history.record(write, version);
-            bytes += OVERHEAD_BYTES;
-        });
-        bytes
+        self.lists.record(&writes.expand(), version, |write| self.history.record(write, version))
     }
 
     fn conflict<'r>(
@@ -150,17 +150,21 @@ struct Window {
 }
 
 impl Window {
-    fn advance(&mut self, version: Version) {
+    /// Returns the bytes that the floor has passed early, for want of memory.
+    fn advance(&mut self, version: Version) -> u64 {
         assert!(version > self.newest, "batches out of order");
         self.newest = version;
         self.floor = self.floor.max(version.minus(self.versions_max));
+        let mut evicted = 0;
         while let Some(&(oldest, bytes)) = self.batches.front()
             && (oldest <= self.floor || self.bytes > self.bytes_max)
         {
+            evicted += if oldest > self.floor { bytes } else { 0 };
             self.floor = self.floor.max(oldest);
             self.bytes -= bytes;
             self.batches.pop_front();
         }
+        evicted
     }
 
     fn charge(&mut self, bytes: u64) {

@@ -22,7 +22,7 @@ use ledgerline_runtime::probe;
 
 use super::{
     directory::Directory,
-    writes::{Digest, Keys, OVERHEAD_BYTES, Write, Writes},
+    writes::{Digest, Keys, Write, Writes},
 };
 
 /// A bucket with more is split.
@@ -36,6 +36,9 @@ const DIGESTS_IN_A_COMPARISON: usize = 8;
 /// Keeps the batch after a long silence from paying for a whole sweep.
 const SWEEP_STEP_BUCKETS_MAX: usize = 256;
 
+/// About a quarter of the usual bucket, so that a hastened sweep keeps the garbage to that share.
+const SWEEP_BYTES_FOR_EACH_BUCKET: u64 = if cfg!(test) { 32 } else { 8 << 10 };
+
 pub struct History {
     directory: Directory,
     buckets: Vec<Writes>,
@@ -45,7 +48,7 @@ pub struct History {
     prune_cursor: usize,
     /// Of the last write beyond the stored keys. Every transaction reads a fence key there.
     newest_fence: Version,
-    /// The bytes that taking groups apart has added.
+    /// The bytes that writes, their copies in several buckets, and the buckets' bounds have added.
     growth: usize,
 }
 
@@ -116,7 +119,7 @@ impl History {
         }
         // Backwards, because a split renumbers the buckets after it.
         for index in (first..=last).rev() {
-            self.push(index, Write { keys: Keys::Range(range), version });
+            self.growth += self.push(index, Write { keys: Keys::Range(range), version });
             self.split_while_large(index);
         }
     }
@@ -130,12 +133,12 @@ impl History {
         if self.directory.end(index).is_some_and(|end| end.starts_with(group.prefix)) {
             return false;
         }
-        self.push(index, Write { keys: Keys::Group(group), version });
+        self.growth += self.push(index, Write { keys: Keys::Group(group), version });
         self.split_while_large(index);
         true
     }
 
-    /// How many more bytes old writes have come to take, since the last call.
+    /// How many bytes have been added since the last call.
     pub fn take_growth(&mut self) -> usize {
         std::mem::take(&mut self.growth)
     }
@@ -144,7 +147,17 @@ impl History {
     pub fn forget_through(&mut self, floor: Version) {
         let share = floor.since(self.floor).saturating_mul(self.buckets.len() as u64);
         self.floor = floor;
-        for _ in 0..(share.div_ceil(SWEEP_VERSIONS) as usize).min(SWEEP_STEP_BUCKETS_MAX) {
+        self.sweep((share.div_ceil(SWEEP_VERSIONS) as usize).min(SWEEP_STEP_BUCKETS_MAX));
+    }
+
+    /// Tidies the more, the more `bytes` the floor has passed early for want of memory. At the usual
+    /// pace they would stay for a second, in which a busy client can write several budgets' worth.
+    pub fn hasten(&mut self, bytes: u64) {
+        self.sweep((bytes.div_ceil(SWEEP_BYTES_FOR_EACH_BUCKET) as usize).min(self.buckets.len()));
+    }
+
+    fn sweep(&mut self, buckets: usize) {
+        for _ in 0..buckets {
             self.prune_cursor = (self.prune_cursor + 1) % self.buckets.len();
             self.tidy(self.prune_cursor);
         }
@@ -155,7 +168,14 @@ impl History {
         self.buckets.iter().map(|bucket| bucket.slabs().max(1)).sum()
     }
 
-    fn push(&mut self, index: usize, write: Write<'_>) {
+    #[cfg(test)]
+    pub fn bytes(&self) -> usize {
+        let buckets = self.buckets.iter().enumerate();
+        buckets.map(|(index, bucket)| bucket.bytes() + self.directory.begin(index).len()).sum()
+    }
+
+    /// Returns the bytes that the write takes.
+    fn push(&mut self, index: usize, write: Write<'_>) -> usize {
         let begin = self.directory.begin(index);
         let covers = self.directory.end(index).is_some_and(|end| match write.keys {
             Keys::Range(ConflictRange::Key(key)) => {
@@ -172,7 +192,7 @@ impl History {
             self.buckets[index].shared = begin.iter().zip(end).take_while(|(a, b)| a == b).count();
         }
         let digest = self.digest(index, write.keys);
-        self.buckets[index].push(write, digest);
+        self.buckets[index].push(write, digest)
     }
 
     /// Of the part of `keys` that lies in a bucket, which they must touch.
@@ -208,6 +228,8 @@ impl History {
         self.directory.insert(index + 1, &middle);
         self.buckets.insert(index + 1, Writes::default());
         writes.iter().rev().for_each(|&write| self.push_either_side(index, &middle, write));
+        let halves = self.buckets[index].bytes() + self.buckets[index + 1].bytes();
+        self.growth += halves.saturating_sub(bucket.bytes()) + middle.len();
         self.split_while_large(index + 1);
         self.split_while_large(index);
     }
@@ -223,11 +245,10 @@ impl History {
                     self.push(index + 1, write);
                 }
             }
-            Keys::Group(group) if group.prefix >= middle => self.push(index + 1, write),
-            Keys::Group(group) if !middle.starts_with(group.prefix) => self.push(index, write),
+            Keys::Group(group) if group.prefix >= middle => _ = self.push(index + 1, write),
+            Keys::Group(group) if !middle.starts_with(group.prefix) => _ = self.push(index, write),
             Keys::Group(group) => {
                 for keys in group.expand().iter().map(Keys::Range) {
-                    self.growth += group.prefix.len() + OVERHEAD_BYTES;
                     self.push_either_side(index, middle, Write { keys, ..write });
                 }
             }
@@ -275,7 +296,7 @@ impl History {
         let mut writes: Vec<Write<'_>> =
             pair.iter().flat_map(|bucket| bucket.after(self.floor)).collect();
         writes.sort_by_key(|write| write.version);
-        writes.into_iter().for_each(|write| self.push(before, write));
+        writes.into_iter().for_each(|write| _ = self.push(before, write));
         self.prune_cursor = before;
     }
 }

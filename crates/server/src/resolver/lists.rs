@@ -6,7 +6,9 @@
 
 use std::collections::VecDeque;
 
-use ledgerline_protocol::{ConflictRange, ConflictRanges, KeyRange, Version, key_after};
+use ledgerline_protocol::{
+    ConflictRange, ConflictRanges, ConflictRangesBuilder, KeyRange, Version, key_after,
+};
 use ledgerline_runtime::{probe, provoke};
 
 use super::history::{first_overlap, search_cost};
@@ -48,15 +50,17 @@ impl Lists {
     }
 
     /// Lists the writes that come in rising order, if they are many. A few others go to `file`.
+    /// Returns the bytes that the list takes.
     pub fn record(
         &mut self,
         writes: &ConflictRanges,
         version: Version,
         mut file: impl FnMut(ConflictRange<'_>),
-    ) {
+    ) -> usize {
         let factor = if self.lists.len() < LISTS_USUAL { 1 } else { ALWAYS_LISTED_FACTOR };
         if writes.is_empty() || writes.packed().len() / factor < self.bytes_min {
-            return writes.iter().for_each(file);
+            writes.iter().for_each(file);
+            return 0;
         }
         let (mut places, mut last) = (Vec::new(), None::<ConflictRange>);
         let mut unsorted = Vec::new();
@@ -71,8 +75,13 @@ impl Lists {
         if unsorted.len() <= FILED_MAX && !provoke("resolver: left a few writes unsorted") {
             unsorted.drain(..).for_each(|place| file(writes.at(place as usize)));
         }
+        let places_bytes = (places.capacity() + unsorted.capacity()) * size_of::<u32>();
         let unsorted = Unsorted::of(writes, unsorted);
-        self.lists.push_back(List { version, writes: writes.clone(), places, unsorted });
+        // A clone would keep the whole share that the writes came in, with all its reads.
+        let mut own = ConflictRangesBuilder::with_capacity(writes.packed().len());
+        own.extend(writes);
+        self.lists.push_back(List { version, writes: own.finish(), places, unsorted });
+        writes.packed().len() + places_bytes
     }
 
     /// One of `reads`, which are in order, that was written after `version`. It gives up once `cost`

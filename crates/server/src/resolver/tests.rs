@@ -220,3 +220,34 @@ fn a_versionstamped_key_counts_as_a_write_where_it_falls() {
         assert_eq!(Vec::from_iter(writes.iter()), [other, &key].map(ConflictRange::Key));
     }
 }
+
+/// Each bucket that is split under a span gets a copy of its long bounds.
+#[test]
+fn the_copies_of_a_span_count_against_the_memory() {
+    const BYTES_MAX: usize = 1 << 20;
+    let key = |region: u64, row: u32, bytes: usize| {
+        let mut key = [&region.to_be_bytes()[..], &row.to_be_bytes()].concat();
+        key.resize(bytes, 0);
+        key
+    };
+    let mut checker = Checker::new(Version(0), 1 << 30, BYTES_MAX as u64);
+    for now in 1..400 {
+        let span = KeyRange::new(key(now, 0, 3000), key(now, u32::MAX, 3000));
+        let keys = (1..100).map(|row| KeyRange::single(&key(now, row, 300)));
+        let writes = [span].into_iter().chain(keys);
+        let batch = Vec::from_iter(writes.map(|write| footprint(now - 1, &[], &[write])));
+        checker.check(Version(now), &batch);
+        assert!(checker.filed_bytes() < 2 * BYTES_MAX, "{} bytes", checker.filed_bytes());
+    }
+}
+
+#[test]
+fn a_stamped_prefix_covers_the_keys_of_its_own_transaction_only() {
+    let plain = Check { place: 2, ..check(1, &[], &[KeyRange::single(b"log/a")]) };
+    let writes =
+        received(&Check { stamped_prefixes: vec!["log/".into()], ..plain }).writes.expand();
+    let [begin, end] = [5, 6].map(|index| {
+        [&b"log/"[..], &Versionstamp { version: Version(7), index }.to_bytes()].concat()
+    });
+    assert_eq!(writes.iter().last(), Some(ConflictRange::Span { begin: &begin, end: &end }));
+}

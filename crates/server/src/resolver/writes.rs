@@ -17,8 +17,6 @@ use ledgerline_runtime::provoke;
 /// A write that is larger gets a slab to itself. Tests use tiny slabs, so as to fill many.
 const SLAB_BYTES: usize = if cfg!(test) { 26 } else { 2048 };
 const HEADER_BYTES: usize = 5;
-/// What a write takes beyond its keys.
-pub const OVERHEAD_BYTES: usize = HEADER_BYTES + size_of::<Entry>();
 
 #[derive(Clone, Copy)]
 pub struct Write<'a> {
@@ -81,6 +79,12 @@ impl Writes {
         self.full.len() + usize::from(!self.open.is_empty())
     }
 
+    /// The memory that it takes.
+    pub fn bytes(&self) -> usize {
+        let slabs = self.full.iter().chain([&self.open]);
+        slabs.map(Vec::capacity).sum::<usize>() + self.index.len() * size_of::<Entry>()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.index.is_empty()
     }
@@ -90,17 +94,20 @@ impl Writes {
         self.newest
     }
 
-    pub fn push(&mut self, Write { keys, version }: Write<'_>, digest: Digest) {
+    /// Returns the bytes that the write takes, with the end of a slab that it leaves unused.
+    pub fn push(&mut self, Write { keys, version }: Write<'_>, digest: Digest) -> usize {
         let (first, second): (&[u8], &[u8]) = match keys {
             Keys::Range(ConflictRange::Key(key)) => (key, &[]),
             Keys::Range(ConflictRange::Span { begin, end }) => (begin, end),
             Keys::Group(Prefixed { prefix, suffixes }) => (prefix, suffixes),
         };
         let bytes = HEADER_BYTES + first.len() + second.len();
+        let mut unused = 0;
         if self.open.len() + bytes > self.open.capacity() {
             let least = if provoke("resolver: made a slab for one write") { 0 } else { SLAB_BYTES };
             let slab = std::mem::replace(&mut self.open, Vec::with_capacity(bytes.max(least)));
             if !slab.is_empty() {
+                unused = slab.capacity() - slab.len();
                 self.full.push_back(slab);
             }
         }
@@ -111,6 +118,7 @@ impl Writes {
         self.open.extend_from_slice(first);
         self.open.extend_from_slice(second);
         self.newest = version;
+        bytes + size_of::<Entry>() + unused
     }
 
     /// The writes above `version`, newest first.
