@@ -20,3 +20,12 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [turn-over-any-range](turn-over-any-range.md) | Three requests a second kept any range from everybody | fixed |
 | [feeds-cause-recoveries](feeds-cause-recoveries.md) | Change feeds that caught up made nodes hang up on each other | fixed |
 | [ancient-resolves](ancient-resolves.md) | Resolving commits with an old read version starved the logs | fixed |
+| [large-tail](large-tail.md) | A recovery with a large tail failed for ever, with every node up | fixed |
+| [order-too-large](order-too-large.md) | With seven resolvers, one legal transaction caused a recovery at every attempt | fixed |
+| [aborted-commits-memory](aborted-commits-memory.md) | Commits that lost a conflict took all four logs far past their memory | fixed |
+| [resolver-memory](resolver-memory.md) | Conflict ranges took a resolver to 3.1 GiB of 2 | fixed |
+| [failed-disk-blocks-recovery](failed-disk-blocks-recovery.md) | After a power cut, one failed disk failed every recovery, and `declare-lost` did not help | fixed |
+| [readdress-misses-retired](readdress-misses-retired.md) | `readdress` said that nothing was lost, and no key could be read | fixed |
+| [readdress-refuses](readdress-refuses.md) | A log that moved in a power cut, or swapped addresses, left the cluster down with every command refusing | fixed |
+| [moved-coordinator-waits](moved-coordinator-waits.md) | A coordinator that comes back from a power cut at another address needs an operator | open |
+| [shell-quoted-keyword](shell-quoted-keyword.md) | The shell took a quoted key for a keyword | fixed |

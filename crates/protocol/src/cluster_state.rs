@@ -287,6 +287,29 @@ impl LogSet {
     pub fn team_of(&self, number: BatchNumber) -> usize {
         (number.0 % self.teams.len() as u64) as usize
     }
+
+    /// Names each of a team's `holders` that has moved, in the place of a member that is not where it
+    /// was. That is the member of its machine, or else one whose address another node has taken: a
+    /// member that is only silent may still hold batches, and must be waited for.
+    pub fn relocate(
+        &mut self,
+        team: usize,
+        holders: &[&Process],
+        is_taken: impl Fn(&Address) -> bool,
+    ) {
+        let team = &mut self.teams[team];
+        let mut moved = holders.to_vec();
+        moved.retain(|holder| team.iter().all(|member| member.address != holder.address));
+        moved.sort_by_key(|holder| team.iter().all(|member| member.machine != holder.machine));
+        for holder in moved {
+            let vacant =
+                team.iter_mut().filter(|it| holders.iter().all(|h| h.address != it.address));
+            let rank = |it: &&mut Process| (it.machine != holder.machine, !is_taken(&it.address));
+            if let Some(member) = vacant.min_by_key(rank) {
+                *member = Process { boot: member.boot, ..holder.clone() };
+            }
+        }
+    }
 }
 
 /// Refuses an empty list. Every node saves the newest cluster state and passes it on, so an

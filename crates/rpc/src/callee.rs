@@ -54,6 +54,7 @@ const LARGE_FRAME_PONG: Duration = Duration::from_millis(100);
 const TURNS_UNWRITTEN_BYTES_MAX: u64 = 256 << 10;
 /// A caller that does not read a large reply holds up those to other callers for this long.
 const LARGE_REPLY_TIMEOUT: Duration = Duration::from_millis(250);
+const WRITTEN_POLL: Duration = Duration::from_millis(2);
 const HELLO_BYTES_MAX: usize = 256;
 const SILENCE_TICK: Duration = Duration::from_secs(10);
 const SILENT_TICKS_MAX: u32 = 6;
@@ -514,6 +515,26 @@ impl<R: Request> Responder<R> {
     /// Sends a borrowed stand-in that encodes exactly as `R::Reply` does, to spare a copy.
     pub fn send_as(self, reply: &impl serde::Serialize) {
         self.ticket.answer(Kind::Reply, reply);
+    }
+
+    /// As [`Self::send_as`]. The future ends once the reply no longer takes memory here.
+    pub fn send_large<T: serde::Serialize>(
+        mut self,
+        reply: &T,
+    ) -> impl Future<Output = ()> + use<R, T> {
+        let session = self.ticket.session.clone();
+        let bytes = session.send(Header::new(Kind::Reply, self.ticket.id), reply);
+        self.ticket.answered = true;
+        async move {
+            while session.outbox.unsent_bytes() > bytes {
+                session.runtime.sleep(WRITTEN_POLL).await;
+            }
+        }
+    }
+
+    /// What its connection has yet to write.
+    pub fn unsent_bytes(&self) -> usize {
+        self.ticket.session.outbox.unsent_bytes()
     }
 
     /// For a request that breaks a limit. The caller gets [`crate::RpcError::Refused`].

@@ -10,6 +10,15 @@ pub fn start_or_declare_lost(silent: &[&Process]) -> String {
     )
 }
 
+/// For logs that run, and do not give up what they hold.
+pub fn repair_or_declare_lost(logs: &[&Process]) -> String {
+    format!(
+        "What it needs cannot be read from {}. Repair that disk or network, or else stop the \
+         machine's nodes for good, and run `ledgerline declare-lost MACHINE`",
+        names(logs)
+    )
+}
+
 /// What to tell an operator when three coordinators are silent or blank. The newest cluster state
 /// may be on those three alone, so the rest cannot go on.
 pub fn on_lost_quorum(silent: &[&Process], blank: &[&Process]) -> String {

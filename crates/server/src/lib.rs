@@ -5,6 +5,7 @@
 
 mod advice;
 mod backup;
+mod bad_sectors;
 mod change_feed;
 mod controller;
 mod coordinator;

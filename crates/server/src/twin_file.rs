@@ -15,7 +15,7 @@ use std::{io, marker::PhantomData, sync::Arc};
 use ledgerline_protocol::stored::{self, FormatError, Stored};
 use ledgerline_runtime::{Disk, File};
 
-use crate::halt::Unreadable;
+use crate::{bad_sectors::read_around, halt::Unreadable};
 
 pub struct TwinFile<T> {
     files: [Arc<dyn File>; 2],
@@ -31,9 +31,12 @@ impl<T: Stored> TwinFile<T> {
         let (mut files, mut copies) = ([None, None], Vec::new());
         for (name, slot) in names.iter().zip(&mut files).filter(|(it, _)| existing.contains(it)) {
             let file = slot.insert(disk.open(name).await?);
-            let Some(&len) = file.read(0, 4).await?.first_chunk() else { continue };
-            let bytes = file.read(4, u32::from_le_bytes(len) as usize).await?;
-            copies.extend(decode(&bytes).map_err(|reason| Unreadable::new(name, reason))?);
+            let Some(&len) = read_around(disk, &**file, 4).await?.first_chunk() else { continue };
+            let bytes = read_around(disk, &**file, 4 + u32::from_le_bytes(len) as usize).await?;
+            copies.extend(
+                decode(bytes.get(4..).unwrap_or_default())
+                    .map_err(|reason| Unreadable::new(name, reason))?,
+            );
         }
         let mut open_or_create = async |twin: usize| match files[twin].take() {
             Some(file) => Ok(file),

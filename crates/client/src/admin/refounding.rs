@@ -15,6 +15,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use futures::future::join_all;
 use ledgerline_protocol::{
     Address, ClusterFile, ClusterState, Coordinators, Founding, LogSet, Machine, Process,
+    limits::COPIES,
     messages::control::{DiskContents, Learn, Survey},
 };
 use ledgerline_rpc::Rpc;
@@ -128,6 +129,10 @@ fn not_found(roles: &str, addresses: &[&str]) -> AdminError {
     ))
 }
 
+fn has_register(node: &DiskContents, coordinators: &Coordinators) -> bool {
+    node.register.iter().any(|(epoch, it)| *epoch == coordinators.epoch && !it.is_blank)
+}
+
 /// The nodes that have answered, with one for each disk.
 struct Found(Vec<DiskContents>);
 
@@ -178,17 +183,18 @@ impl Found {
     fn are_stuck(&self, coordinators: &Coordinators) -> bool {
         let registers = self.0.iter().filter_map(|node| node.register.as_ref());
         let voters = registers.filter(|(epoch, it)| *epoch == coordinators.epoch && it.caught_up);
+        // Another node at a coordinator's address counts as its empty disk. Two of those catch up.
+        let strangers = self.0.iter().filter(|node| {
+            coordinators.includes(&node.info.process.address) && !has_register(node, coordinators)
+        });
         voters.count() < coordinators.votes_needed()
-            && coordinators.addresses().any(|address| !self.answers_at(address))
+            && (coordinators.addresses().any(|address| !self.answers_at(address))
+                || strangers.count() >= COPIES)
     }
 
     fn check_all_of(&self, coordinators: &Coordinators) -> Result<(), AdminError> {
         let is_member = |node: &&DiskContents| {
-            coordinators.disks.contains(&node.info.id)
-                || node
-                    .register
-                    .iter()
-                    .any(|(epoch, it)| *epoch == coordinators.epoch && !it.is_blank)
+            coordinators.disks.contains(&node.info.id) || has_register(node, coordinators)
         };
         if self.0.iter().filter(is_member).count() >= coordinators.members.len() {
             return Ok(());
@@ -219,18 +225,8 @@ impl Found {
     /// Names each log that has moved in the place of one that is not where it was.
     fn relocate(&self, logs: &mut LogSet) {
         for index in 0..logs.teams.len() {
-            let found: Vec<_> = self.logs_of(logs, index).collect();
-            let team = &mut logs.teams[index];
-            for log in &found {
-                if team.iter().all(|member| member.address != log.address) {
-                    let is_vacant =
-                        |it: &&mut Process| found.iter().all(|f| f.address != it.address);
-                    let vacant = team.iter_mut().filter(is_vacant);
-                    if let Some(place) = vacant.min_by_key(|it| it.machine != log.machine) {
-                        place.clone_from(log);
-                    }
-                }
-            }
+            let holders = Vec::from_iter(self.logs_of(logs, index));
+            logs.relocate(index, &holders, |address| self.answers_at(address));
         }
     }
 

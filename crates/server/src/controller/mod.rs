@@ -13,7 +13,7 @@
 //! - The other [`monitor`]s the nodes' health ([`assessment`]), the view's hints and the
 //!   [backlog](crate::pacing::backlog), and decides on the controller's own [`resignation`].
 //!
-//! They share one [`state`], which [`requests`] feed too. [`crate::health`] explains failure detection as a whole.
+//! A third only looks for [`moved_logs`]. They share one [`state`], which [`requests`] feed too. [`crate::health`] explains failure detection as a whole.
 
 mod assessment;
 mod changes;
@@ -22,6 +22,7 @@ mod election;
 pub mod ending;
 mod heartbeats;
 mod monitor;
+mod moved_logs;
 pub mod paxos;
 mod placement;
 mod recovery;
@@ -63,7 +64,8 @@ pub async fn run(host: Rc<Host>, current: Signal<Option<Rc<Controller>>>, leavin
             let controller = Controller::new(host.clone(), tasks, ballot, cluster_state);
             controller.call_roll(predecessor.as_ref());
             current.set(Some(controller.clone()));
-            race(controller.maintain_cluster_state(), controller.monitor()).await
+            let watch = race(controller.monitor(), controller.look_for_moved_logs());
+            race(controller.maintain_cluster_state(), watch).await
         });
         let why = why.await;
         current.set(None);

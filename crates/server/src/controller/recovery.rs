@@ -6,7 +6,7 @@
 //! [`Controller::attempt`] has the steps in order, and [`ending`] the rule for the end. The logs' side
 //! is in `log/mod.rs` and `log/inherit.rs`, and `node/pipeline.rs` starts the new roles.
 
-use std::{collections::BTreeSet, num::NonZeroU64, time::Duration};
+use std::{cell::Cell, collections::BTreeSet, num::NonZeroU64, pin::pin, time::Duration};
 
 use futures::{
     StreamExt, TryFutureExt, TryStreamExt,
@@ -22,12 +22,13 @@ use ledgerline_protocol::{
     },
     status::RecoveryStatus,
 };
-use ledgerline_runtime::{probe, race};
+use ledgerline_runtime::{Instant, probe, race};
 
 use super::{
     ending::{self, Ending, SealReplies},
     paxos::Deposed,
     placement::{self, Placement},
+    roster::Member,
     state::Controller,
 };
 use crate::health::probation::Charge;
@@ -42,6 +43,16 @@ const TAIL_COPIES_FOR_EACH_TEAM: usize = 16;
 const ATTEMPT_TIMEOUTS_MAX: u32 = 32;
 /// Keeps a fault that fails every attempt at once from taking a whole core.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(5);
+
+/// After so many attempts have failed to get a batch, an operator is told who holds it.
+const ADVISE_AFTER_TIMEOUTS: u32 = 8;
+
+/// How long an attempt waits for the new logs. A large tail takes long, so the limit counts from the
+/// last answer of any of them.
+struct TimeLimit {
+    silence_max: Duration,
+    last_answer: Cell<Instant>,
+}
 
 enum AttemptError {
     /// This node failed the attempt.
@@ -120,12 +131,19 @@ impl Controller {
                 suspect_logs.extend(holders.iter().filter(|_| holders.len() < COPIES).cloned());
                 suspect_logs.drain(..suspect_logs.len().saturating_sub(COPIES - 1));
             }
+            let advice = match &outcome {
+                Err(AttemptError::Tail(holders, ..)) if timeouts >= ADVISE_AFTER_TIMEOUTS => {
+                    self.advice_on(cluster_state, holders)
+                }
+                _ => String::new(),
+            };
             match outcome {
                 Ok(prepared) => return prepared,
                 Err(AttemptError::Fault(node, fault) | AttemptError::Tail(_, node, fault)) => {
                     probe("controller: an attempt to recover failed");
                     tracing::warn!(%node, fault, "an attempt to recover has failed");
-                    self.waiting_for.replace(Some(format!("a recovery, but {node} {fault}")));
+                    self.waiting_for
+                        .replace(Some(format!("a recovery, but {node} {fault}{advice}")));
                     let now = self.host.runtime.now();
                     self.roster.update(|roster| roster.charge(&node, Charge::Stuck, now));
                     self.host.runtime.sleep(ATTEMPT_DELAY * timeouts).await;
@@ -142,6 +160,17 @@ impl Controller {
         }
     }
 
+    /// What to tell an operator when the `holders` of a batch do not hand it over.
+    fn advice_on(&self, cluster_state: &ClusterState, holders: &[Address]) -> String {
+        let old = cluster_state.generation.as_ref().map(|it| self.relocated(&it.logs));
+        let logs = old.iter().flat_map(|old| old.teams.iter().flatten());
+        let holders = Vec::from_iter(logs.filter(|log| holders.contains(&log.address)));
+        match holders.len() {
+            1..COPIES => format!(". {}", crate::advice::repair_or_declare_lost(&holders)),
+            _ => String::new(),
+        }
+    }
+
     /// Prepares the next cluster state. Also says how long the sealing took.
     async fn attempt(
         &self,
@@ -154,11 +183,11 @@ impl Controller {
         // one.
         self.place(cluster_state)?;
         let start = self.host.runtime.now();
-        let old = cluster_state.generation.as_ref().map(|generation| &generation.logs);
-        let ending = match old {
-            Some(old) => self.seal(old, suspect_logs).await?,
-            None => Ending { watermark: BatchId::ORIGIN, tail: Vec::new() },
+        let (old, ending) = match &cluster_state.generation {
+            Some(old) => self.seal(&old.logs, suspect_logs).await.map(|it| (Some(it.0), it.1))?,
+            None => (None, Ending { watermark: BatchId::ORIGIN, tail: Vec::new() }),
         };
+        let old = old.as_ref();
         let seal = self.host.runtime.now() - start;
         assert!(
             old.is_none_or(|old| ending.end() >= old.opening),
@@ -187,6 +216,7 @@ impl Controller {
                 founders.ok_or(AttemptError::Waiting("three machines for storage".into()))?;
         }
         probe("controller: about to copy the tail");
+        let limit = &TimeLimit { silence_max: limit, last_answer: self.host.runtime.now().into() };
         try_join(self.open(&logs, limit), self.copy_tail(old, &ending, &logs, limit)).await?;
         next.generation = Some(Generation { sequencer, proxies, resolvers, logs });
         Ok((next, seal))
@@ -205,11 +235,29 @@ impl Controller {
     ///
     /// The `suspect_logs` failed to hand over a batch in an earlier attempt. They are asked last, so
     /// that a batch which only they hold is left out if it can be.
-    async fn seal(&self, logs: &LogSet, suspect_logs: &[Address]) -> Result<Ending, AttemptError> {
+    ///
+    /// Also returns the logs, at the addresses where they were found.
+    async fn seal(
+        &self,
+        named: &LogSet,
+        suspect_logs: &[Address],
+    ) -> Result<(LogSet, Ending), AttemptError> {
         let waited_for = self.waiting_for.borrow().clone();
-        let ending = self.gather_seal_replies(logs, suspect_logs).await;
+        let (logs, ending) = loop {
+            let logs = self.relocated(named);
+            let moved = async {
+                while self.relocated(named) == logs {
+                    self.host.runtime.sleep(RESEAL_DELAY).await;
+                }
+                None
+            };
+            let gathered = async { Some(self.gather_seal_replies(&logs, suspect_logs).await) };
+            if let Some(ending) = race(gathered, moved).await {
+                break (logs, ending);
+            }
+        };
         self.waiting_for.replace(waited_for);
-        ending.ok_or_else(|| {
+        ending.map(|ending| (logs, ending)).ok_or_else(|| {
             AttemptError::Waiting(
                 "a log's disk: three logs of a team have come back without their data, which \
                  is more than the cluster can survive. Put one of those disks back"
@@ -225,6 +273,10 @@ impl Controller {
             let seal = Seal { generation: logs.generation, team };
             let log = &logs.teams[team][member];
             if suspect_logs.contains(&log.address) {
+                // Its reply would list a batch that it cannot read, and fail this attempt too.
+                if self.host.lost.read(|lost| lost.logs.contains(&log.machine)) {
+                    return (team, member, SealReply::BLANK);
+                }
                 self.host.runtime.sleep(self.timeouts(1.0)).await;
             }
             (team, member, self.seal_reply(log, &seal).await)
@@ -236,7 +288,7 @@ impl Controller {
         loop {
             let answer = self.host.runtime.timeout(ADVISE_AFTER, answers.next()).await;
             let Ok(answer) = answer else {
-                self.waiting_for.replace(Some(describe_silent(logs, &teams)));
+                self.waiting_for.replace(Some(self.describe_silent(logs, &teams)));
                 continue;
             };
             let Some((team, member, seal_reply)) = answer else {
@@ -287,7 +339,7 @@ impl Controller {
         )))
     }
 
-    async fn open(&self, logs: &LogSet, limit: Duration) -> Result<(), AttemptError> {
+    async fn open(&self, logs: &LogSet, limit: &TimeLimit) -> Result<(), AttemptError> {
         let stride = NonZeroU64::new(logs.teams.len() as u64).expect("at least one team");
         let opened = (0..stride.get()).map(|offset| logs.first.plus(offset)).flat_map(|first| {
             let stripe = Stripe { generation: logs.generation, first, stride };
@@ -303,7 +355,7 @@ impl Controller {
         old: Option<&LogSet>,
         ending: &Ending,
         new: &LogSet,
-        limit: Duration,
+        limit: &TimeLimit,
     ) -> Result<(), AttemptError> {
         let Some(old) = old else { return Ok(()) };
         let copy = |(batch_id, holders): &(BatchId, Vec<usize>)| {
@@ -318,7 +370,7 @@ impl Controller {
                 watermark: ending.watermark,
                 batch: FetchBatch { generation: old.generation, number: batch_id.number },
                 holders,
-                time_limit: limit / COPIES as u32,
+                time_limit: limit.silence_max / COPIES as u32,
             };
             let team = &new.teams[new.team_of(batch_id.number)];
             let copied = try_join_all(team.iter().map(|log| self.call_log(log, &inherit, limit)));
@@ -339,27 +391,44 @@ impl Controller {
         &'a self,
         log: &'a Process,
         request: &R,
-        limit: Duration,
+        limit: &'a TimeLimit,
     ) -> impl Future<Output = Result<(), AttemptError>> + use<'a, R> {
         let reply = self.host.rpc.call(&log.address, request);
         async move {
-            let fault = match self.host.runtime.patiently(limit, reply).await {
-                Ok(Ok(Ok(()))) => return Ok(()),
-                Ok(Ok(Err(error))) => error.to_string(),
-                Ok(Err(error)) => error.to_string(),
-                Err(_) => format!("did not answer within {limit:?}"),
+            let (runtime, mut reply, mut left) =
+                (&self.host.runtime, pin!(reply), limit.silence_max);
+            let fault = loop {
+                let began = runtime.now();
+                match runtime.patiently(left, &mut reply).await {
+                    Ok(Ok(Ok(()))) => {
+                        limit.last_answer.set(runtime.now());
+                        return Ok(());
+                    }
+                    Ok(Ok(Err(error))) => break error.to_string(),
+                    Ok(Err(error)) => break error.to_string(),
+                    Err(_) if limit.last_answer.get() > began => {
+                        let silence = runtime.now() - limit.last_answer.get();
+                        left = limit.silence_max.saturating_sub(silence);
+                    }
+                    Err(_) => break format!("did not answer within {:?}", limit.silence_max),
+                }
             };
             Err(AttemptError::Fault(log.address.clone(), fault))
         }
     }
-}
 
-fn describe_silent(logs: &LogSet, teams: &[SealReplies]) -> String {
-    let lacking = logs.teams.iter().zip(teams).filter(|(_, team)| !ending::has_witness(team));
-    let silent = lacking.flat_map(|(members, team)| members.iter().zip(team));
-    let silent: Vec<_> = silent.filter(|(_, said)| said.is_none()).map(|(log, _)| log).collect();
-    format!(
-        "the logs that may hold the last commits. {}",
-        crate::advice::start_or_declare_lost(&silent)
-    )
+    fn describe_silent(&self, logs: &LogSet, teams: &[SealReplies]) -> String {
+        let lacking = logs.teams.iter().zip(teams).filter(|(_, team)| !ending::has_witness(team));
+        let silent = lacking.flat_map(|(members, team)| members.iter().zip(team));
+        let silent = silent.filter(|(_, said)| said.is_none()).map(|(log, _)| log);
+        let (failed, absent): (Vec<_>, Vec<_>) = silent.partition(|log| {
+            let has_failed = |it: &Member| it.is_up() && it.report.disk_error.is_some();
+            self.roster.read(|roster| roster.get(&log.address).is_some_and(has_failed))
+        });
+        let advice = match absent.is_empty() {
+            true => crate::advice::repair_or_declare_lost(&failed),
+            false => crate::advice::start_or_declare_lost(&absent),
+        };
+        format!("the logs that may hold the last commits. {advice}")
+    }
 }

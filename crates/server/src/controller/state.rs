@@ -18,6 +18,7 @@ use ledgerline_runtime::{Instant, Signal, Tasks};
 
 use super::{
     election,
+    moved_logs::Surveyed,
     paxos::{Deposed, Proposer},
     placement::Placement,
     roster::Roster,
@@ -49,6 +50,7 @@ pub struct Controller {
     pub(super) assessment: RefCell<Assessment>,
     pub(super) distribution: RefCell<Option<Distribution>>,
     pub(super) trim: Cell<BatchNumber>,
+    pub(super) surveyed: RefCell<Surveyed>,
     pub(super) throttle: RefCell<Throttle>,
     /// For status. `None` while no change to the cluster state is needed.
     pub(super) waiting_for: RefCell<Option<String>>,
@@ -106,6 +108,7 @@ impl Controller {
             }),
             distribution: RefCell::default(),
             trim: Cell::new(directives.trim),
+            surveyed: RefCell::default(),
             throttle: RefCell::default(),
             waiting_for: RefCell::new(Some("a new controller to hear from the nodes".into())),
             recovering_since: Cell::default(),

@@ -50,8 +50,7 @@ impl Cursor {
             };
             let (next, last, source) = (self.next, self.last, subscription.source());
             let moved = self.host.wait_for_cluster_state(|cluster_state| {
-                let logs = logs_for(cluster_state, next, last);
-                (logs.map(|(logs, last)| (logs.generation, last)) != Some(source))
+                (logs_for(cluster_state, next, last) != Some((&source.0, source.1)))
                     .then(|| Ok(Vec::new()))
             });
             let entries = race(subscription.next(reader), moved).await;

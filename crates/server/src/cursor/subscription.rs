@@ -21,7 +21,7 @@ use std::{
 
 use futures::future::poll_fn;
 use ledgerline_protocol::{
-    BatchNumber, GenerationId, LogSet, RangeList,
+    BatchNumber, LogSet, RangeList,
     messages::{
         Request,
         log::{Entry, Subscribe, Unserved},
@@ -58,7 +58,7 @@ const GROUP_ENTRIES_MAX: usize = 1024;
 pub struct Subscription {
     host: Rc<Host>,
     rpc: Rpc,
-    logs: LogSet,
+    logs: Rc<LogSet>,
     /// What the logs are asked for. Its `from` is the next number to hand over.
     request: Subscribe,
     /// One lane for each team of logs.
@@ -106,7 +106,7 @@ impl Subscription {
             let home = local.unwrap_or_else(|| host.runtime.random_below(members.len()));
             Lane { home, current: home, since: host.runtime.now(), ..Lane::default() }
         }));
-        let mut this = Self { host, rpc, logs, request, lanes };
+        let mut this = Self { host, rpc, logs: Rc::new(logs), request, lanes };
         // A short read does not reach every team.
         let numbers = (0..this.lanes.len()).map(|offset| from.plus(offset as u64));
         for number in numbers.filter(|number| last.is_none_or(|last| *number <= last)) {
@@ -116,9 +116,9 @@ impl Subscription {
         this
     }
 
-    /// The generation that the subscription reads, and the last batch that it will.
-    pub fn source(&self) -> (GenerationId, Option<BatchNumber>) {
-        (self.request.generation, self.request.last)
+    /// The logs that the subscription reads, and the last batch that it will.
+    pub fn source(&self) -> (Rc<LogSet>, Option<BatchNumber>) {
+        (self.logs.clone(), self.request.last)
     }
 
     /// The next entries, in order. There are none only after the last. Safe to cancel.

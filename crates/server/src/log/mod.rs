@@ -9,7 +9,8 @@
 //!   every stripe, so sealing needs no write.
 //! - A batch above the watermark stays in memory, so an unbroken log can hand over its whole tail
 //!   even if its disk has failed.
-//! - A disk that cannot be read is never taken for an empty one.
+//! - A disk that cannot be read is never taken for an empty one. Only a [bad sector](crate::bad_sectors)
+//!   counts as damage.
 //!
 //! Each stripe is a [`replica`], whose batches are made in [`staging`]. On disk they share one
 //! [`store`] of [`segment`]s, and [`serve`] reads them back out.
@@ -79,6 +80,8 @@ pub struct Log {
     /// Bounded by the batches in flight, and by [`Self::skip_backlog`].
     unwritten: Signal<Vec<(Frame, Waiter)>>,
     cache: RefCell<BatchCache>,
+    /// Of the batches that are on their way to new logs.
+    sending_bytes: Cell<usize>,
     trim: Cell<BatchNumber>,
     searches: Searches,
     pub disk_health: DiskHealth,
@@ -112,6 +115,7 @@ impl Log {
             unwritten: Signal::default(),
             cache: RefCell::default(),
             searches: Searches::default(),
+            sending_bytes: Cell::default(),
             trim: Cell::default(),
         });
         tasks.spawn(this.clone().write());
@@ -176,13 +180,9 @@ impl Log {
                 })
             }
             Seal::TAG => incoming.call::<Seal>().map(|(seal, reply)| reply.send(&self.seal(seal))),
-            FetchBatch::TAG => incoming.call().map(|(FetchBatch { generation, number }, reply)| {
-                self.tasks.spawn(async move {
-                    if let Some(replica) = this.replica(generation) {
-                        reply.send_as(&replica.batch(number).await);
-                    }
-                })
-            }),
+            FetchBatch::TAG => {
+                incoming.call().map(|(ask, reply)| self.tasks.spawn(this.hand_over(ask, reply)))
+            }
             Subscribe::TAG => incoming.stream().map(|(request, feed)| {
                 self.tasks.spawn(async move { _ = this.feed_subscriber(request, feed).await })
             }),

@@ -129,6 +129,15 @@ impl Replica {
         held.unwrap_or_else(|| number < self.archive.end())
     }
 
+    /// About how large a batch is. Zero for one that is archived, or not here.
+    pub fn bytes_of(&self, number: BatchNumber) -> usize {
+        match self.batches.borrow().get(&number) {
+            Some(Held { cached: Some(batch), .. }) => batch.bytes(),
+            Some(Held { location: Some(location), .. }) => location.len,
+            _ => 0,
+        }
+    }
+
     pub async fn batch(&self, number: BatchNumber) -> Option<Rc<Batch>> {
         let location = match self.batches.borrow().get(&number) {
             Some(Held { cached: Some(batch), .. }) => return Some(batch.clone()),

@@ -28,10 +28,10 @@ use ledgerline_protocol::{
     codec,
     stored::{self, FormatError, Stored},
 };
-use ledgerline_runtime::{BLOCK_BYTES, File};
+use ledgerline_runtime::{BLOCK_BYTES, Disk, File};
 
 use super::{frame::Frame, index::Index, segment_name::SegmentName};
-use crate::halt::Halt;
+use crate::{bad_sectors::read_around, halt::Halt};
 
 const MAGIC: &[u8; 4] = b"LLog";
 const INDEX_MAGIC: &[u8; 4] = b"LIdx";
@@ -125,20 +125,21 @@ impl Segment {
         write.push(INDEX_MAGIC, predecessors, self.name.salt);
     }
 
-    pub async fn predecessors_index(&self) -> io::Result<Option<Index>> {
-        let mut bytes = self.file.read(0, BLOCK_BYTES).await?;
+    pub async fn predecessors_index(&self, disk: &dyn Disk) -> io::Result<Option<Index>> {
+        let mut bytes = read_around(disk, &*self.file, BLOCK_BYTES).await?;
         let len = body_len(&bytes, self.name.salt).filter(|_| bytes.starts_with(INDEX_MAGIC));
         let Some(len) = len else { return Ok(None) };
         if HEADER_BYTES + len > bytes.len() {
-            bytes = self.file.read(0, HEADER_BYTES + len).await?;
+            bytes = read_around(disk, &*self.file, HEADER_BYTES + len).await?;
         }
         let index = intact_body(&bytes, self.name.salt).map(stored::decode).transpose();
         Ok(self.halt.unless_understood(self.name, index).await)
     }
 
     /// Reads the whole segment, and lists the frames that are intact.
-    pub async fn scan(self: &Rc<Self>) -> io::Result<Index> {
-        let (content, mut index) = (self.file.read(0, usize::MAX).await?, Index::new(self.name));
+    pub async fn scan(self: &Rc<Self>, disk: &dyn Disk) -> io::Result<Index> {
+        let content = read_around(disk, &*self.file, usize::MAX).await?;
+        let mut index = Index::new(self.name);
         for (frame, offset, len) in frames(0, &content, self.name.salt) {
             let frame = self.halt.unless_understood(self.name, frame).await;
             index.note(&frame, offset, len);

@@ -108,7 +108,7 @@ impl Store {
         let open = async |name: SegmentName| {
             let file = disk.open(&name.file_name()).await?;
             let segment = Rc::new(Segment { name, file, halt: halt.clone() });
-            io::Result::Ok((segment.predecessors_index().await?, segment))
+            io::Result::Ok((segment.predecessors_index(&*disk).await?, segment))
         };
         let mut opened = stream::iter(names).map(open).buffered(OPENED_AT_ONCE).fuse();
         let mut next = opened.try_next().await?;
@@ -120,7 +120,7 @@ impl Store {
                     probe("log: trusted a segment's index");
                     index
                 }
-                None => segment.scan().await?,
+                None => segment.scan(&*disk).await?,
             };
             visit(&segment, &index);
             store.close(segment, index);

@@ -107,7 +107,8 @@ impl Node {
         } else {
             format!(
                 "coordinators: {voters} of {count} can vote, and {needed} must. One that has \
-                 restarted votes again only after hearing from {needed} that can, or from all. {}",
+                 restarted votes again only after hearing from {needed} that can, or from all. {}. If \
+                 one is back at another address, run `ledgerline readdress` with that address",
                 advice::start_or_declare_lost(&silent)
             )
         };

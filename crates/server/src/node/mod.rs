@@ -26,7 +26,7 @@ use ledgerline_protocol::{
     messages::{
         Request,
         control::{Admission, Directives},
-        log::Stage,
+        log::{FetchBatch, Stage},
         resolver::CheckBatch,
         sequencer::Order,
     },
@@ -100,7 +100,7 @@ pub async fn run(
             change_feeds: ChangeFeeds::new(host.clone(), tasks.clone(), &database),
             load: Load::new(&runtime).into(),
             intake: Intake::new(host.settings.memory(Share::Intake).max(INTAKE_BYTES_MIN))
-                .favouring(&[Stage::TAG, Order::TAG, CheckBatch::TAG]),
+                .favouring(&[Stage::TAG, Order::TAG, CheckBatch::TAG, FetchBatch::TAG]),
             leaving: handle.leaving,
             remembered: Signal::default(),
             any_founding: host.rpc.unaffiliated(),

@@ -1,0 +1,70 @@
+//! Reading a node's own files at its start, when a sector may be unreadable.
+//!
+//! A worn disk answers a bad sector with an error, not with wrong bytes. That is damage, like a
+//! failed checksum, and other machines have copies. But an error may also pass, and on all machines
+//! at once. To take that for damage would lose commits. So a block is given up only if it fails
+//! again and again while the same disk takes writes in between.
+
+use std::io;
+
+use bytes::Bytes;
+use ledgerline_runtime::{BLOCK_BYTES, Disk, File, probe};
+
+/// A disk on which half of all operations fail passes so many rounds once in a million times.
+const ROUNDS: usize = 10;
+/// With more in one read, the disk as a whole has failed.
+const BAD_BLOCKS_MAX: usize = 64;
+/// What has failed is read again in pieces of this size, and a piece that fails, block by block.
+const PIECE_BYTES: usize = 1 << 20;
+const TEST_FILE: &str = "disk-test";
+
+/// As [`File::read`] from the file's start, with zeros in place of each bad block.
+pub async fn read_around(disk: &dyn Disk, file: &dyn File, len: usize) -> io::Result<Bytes> {
+    let error = match file.read(0, len).await {
+        Ok(bytes) => return Ok(bytes),
+        Err(error) => error,
+    };
+    let (mut content, mut bad_blocks, mut suspect_end) = (Vec::new(), 0, 0);
+    while content.len() < len {
+        let (offset, is_suspect) = (content.len(), content.len() < suspect_end);
+        let wanted = if is_suspect { BLOCK_BYTES } else { PIECE_BYTES }.min(len - offset);
+        let bytes = match file.read(offset as u64, wanted).await {
+            Ok(bytes) => bytes,
+            Err(_) if !is_suspect => {
+                suspect_end = offset + wanted;
+                continue;
+            }
+            Err(_) if bad_blocks == BAD_BLOCKS_MAX => return Err(error),
+            Err(_) => insist(disk, file, offset as u64, wanted).await?.unwrap_or_else(|| {
+                probe("disk: gave up a block that cannot be read");
+                tracing::error!(offset, %error, "a block of a file cannot be read: it counts as damaged");
+                bad_blocks += 1;
+                vec![0; wanted].into()
+            }),
+        };
+        content.extend_from_slice(&bytes);
+        if bytes.len() < wanted {
+            break;
+        }
+    }
+    Ok(content.into())
+}
+
+/// `None` if the block is bad, and an error if the disk is.
+async fn insist(
+    disk: &dyn Disk,
+    file: &dyn File,
+    offset: u64,
+    len: usize,
+) -> io::Result<Option<Bytes>> {
+    let (test_file, mut bytes) = (disk.create(TEST_FILE).await?, None);
+    for _ in 0..ROUNDS {
+        test_file.write(0, vec![0; BLOCK_BYTES].into()).await?;
+        bytes = file.read(offset, len).await.ok();
+        if bytes.is_some() {
+            break;
+        }
+    }
+    _ = disk.remove(TEST_FILE).await;
+    Ok(bytes)
+}

@@ -1,0 +1,54 @@
+//! The largest transactions, where each of their ranges concerns every resolver.
+
+use ledgerline_client::{Options, Transaction};
+use ledgerline_protocol::{limits::KEY_BYTES_MAX, messages::control::Configure};
+
+use super::{SECOND, application, stage};
+use crate::scenario::Scenario;
+
+fn commit_with(resolvers: u32, fill: fn(&Transaction)) {
+    stage(Scenario::calm(9), async move |cluster, story| {
+        assert!(story.operator.configure(Configure::Resolvers(Some(resolvers))).await);
+        cluster.sleep(3 * SECOND).await;
+        let before = story.operator.generation();
+        let fill = async |transaction: Transaction| {
+            fill(&transaction);
+            Ok(())
+        };
+        let options = Options { retry_limit: Some(10), ..Options::default() };
+        let outcome = application(cluster).with_options(options).run(fill).await;
+        let recoveries = story.operator.generation() - before;
+        assert_eq!((outcome, recoveries), (Ok(()), 0), "the outcome, and the recoveries");
+    });
+}
+
+/// Each key begins with its versionstamp, so it could be any resolver's.
+fn set_stamped_keys(transaction: &Transaction) {
+    for number in 0..990u16 {
+        let mut key = vec![0; KEY_BYTES_MAX];
+        key[10..12].copy_from_slice(&number.to_be_bytes());
+        transaction.set_versionstamped_key(key, "");
+    }
+}
+
+#[test]
+fn the_largest_transaction_causes_no_recovery_with_six_resolvers() {
+    commit_with(6, set_stamped_keys);
+}
+
+#[test]
+fn the_largest_transaction_causes_no_recovery_with_seven_resolvers() {
+    commit_with(7, set_stamped_keys);
+}
+
+#[test]
+fn wide_ranges_with_long_bounds_cause_no_recovery_with_eight_resolvers() {
+    commit_with(8, |transaction| {
+        for number in 0..240 {
+            let bound = |first| [&[first, number][..], &[1; KEY_BYTES_MAX - 2]].concat();
+            transaction.add_read_conflict_range(bound(0), bound(0xfe));
+            transaction.add_write_conflict_range(bound(0), bound(0xfe));
+        }
+        transaction.set("key", "");
+    });
+}

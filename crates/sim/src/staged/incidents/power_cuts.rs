@@ -1,0 +1,244 @@
+//! Machines that come back from a power cut with a bad disk, or at another address.
+
+use std::rc::Rc;
+
+use ledgerline_client::{Database, Transaction, admin, admin::Refounding};
+use ledgerline_protocol::{Address, status::NodeClass};
+use ledgerline_runtime::{BLOCK_BYTES, race};
+
+use super::{SECOND, application, stage};
+use crate::{
+    cluster::{Cluster, Machine},
+    operator::Operator,
+    scenario::Scenario,
+    staged::inspect::{links_between, machine_at, status, view},
+    story::Story,
+    world::DiskTrouble,
+};
+
+fn logs(cluster: &Cluster, story: &Story) -> Vec<Rc<Machine>> {
+    let generation = view(story).cluster_state.generation.clone().unwrap();
+    generation.logs.teams[0].iter().map(|log| machine_at(cluster, &log.address)).collect()
+}
+
+async fn write(database: &Database) {
+    let set = async |transaction: Transaction| {
+        transaction.set("kept", "yes");
+        Ok(())
+    };
+    database.run(set).await.unwrap();
+}
+
+async fn read_back_and_write(cluster: &Cluster, story: &Story) {
+    let database = application(cluster);
+    let serve = async {
+        assert_eq!(database.run(|tx: Transaction| tx.get("kept")).await, Ok(Some("yes".into())));
+        write(&database).await;
+    };
+    story.within(15 * SECOND, "serve again", serve).await.unwrap();
+}
+
+/// One log alone gets a last batch, which nobody is told of, and the power is cut. That log starts
+/// first, and its disk fails before the others are up.
+fn cut_power_and_fail_a_disk(has_a_batch_alone: bool) {
+    stage(Scenario::calm(5), async move |cluster, story| {
+        let (logs, database) = (logs(cluster, story), application(cluster));
+        let generation = view(story).cluster_state.generation.clone().unwrap();
+        let sequencer = machine_at(cluster, &generation.sequencer.address);
+        let transaction = database.begin();
+        transaction.set("unacknowledged", "");
+        transaction.read_version().await.unwrap();
+        let cut_off = &logs[usize::from(has_a_batch_alone)..];
+        let links = links_between(&sequencer, cut_off.iter().map(|log| log.id));
+        cluster.network.cut(&links);
+        race(async { _ = transaction.commit().await }, cluster.sleep(SECOND / 20)).await;
+        let mut others = cluster.machines();
+        others.iter().for_each(|machine| cluster.cut_power(machine));
+        cluster.sleep(SECOND).await;
+        cluster.network.heal(&links);
+
+        cluster.restore_power(&logs[0]);
+        cluster.sleep(SECOND).await;
+        logs[0].nodes[0].drive.borrow().set_trouble(Some(DiskTrouble::Failing(1.0)));
+        others.retain(|machine| machine.id != logs[0].id);
+        others.iter().for_each(|machine| cluster.restore_power(machine));
+        if story.within(10 * SECOND, "commit", story.commit()).await.is_ok() {
+            return;
+        }
+        let advice = status(story).await.waiting_for.unwrap();
+        assert!(advice.contains(&format!("(machine {})", logs[0].name)), "{advice}");
+        let (rpc, name) = (story.operator.database.rpc(), logs[0].name.clone());
+        admin::declare_lost(rpc, &cluster.file(), name.clone()).await.unwrap();
+        let duty = format!("commit after {name} was declared lost");
+        story.within(30 * SECOND, &duty, story.commit()).await.unwrap();
+    });
+}
+
+#[test]
+fn a_recovery_from_a_power_cut_does_without_a_failed_disk() {
+    cut_power_and_fail_a_disk(false);
+}
+
+#[test]
+fn a_recovery_from_a_power_cut_does_without_a_batch_that_only_a_failed_disk_has() {
+    cut_power_and_fail_a_disk(true);
+}
+
+/// On one machine, a block of each file whose name begins with `prefix` can no longer be read.
+fn cut_power_and_spoil_a_block(prefix: &'static str, block: usize) {
+    stage(Scenario::calm(5), async move |cluster, story| {
+        write(&application(cluster)).await;
+        let (victim, machines) = (logs(cluster, story).remove(0), cluster.machines());
+        machines.iter().for_each(|machine| cluster.cut_power(machine));
+        victim.nodes[0].drive.borrow().spoil_sector(prefix, block * BLOCK_BYTES);
+        machines.iter().for_each(|machine| cluster.restore_power(machine));
+        read_back_and_write(cluster, story).await;
+    });
+}
+
+#[test]
+fn an_unreadable_sector_in_a_log_keeps_no_cluster_down() {
+    (0..3).for_each(|block| cut_power_and_spoil_a_block("log-", block));
+}
+
+#[test]
+fn an_unreadable_twin_keeps_no_cluster_down() {
+    for twin in ["register.0", "register.1", "identity.0", "identity.1"] {
+        cut_power_and_spoil_a_block(twin, 0);
+    }
+}
+
+/// An error that passes, on every machine at once, must not be taken for damage.
+#[test]
+fn disks_that_all_fail_for_a_while_after_a_power_cut_lose_nothing() {
+    for share in [0.3, 0.6, 1.0] {
+        stage(Scenario::calm(5), async move |cluster, story| {
+            write(&application(cluster)).await;
+            let (nodes, machines) = (cluster.nodes(), cluster.machines());
+            let set_trouble =
+                |it| nodes.iter().for_each(|node| node.drive.borrow().set_trouble(it));
+            machines.iter().for_each(|machine| cluster.cut_power(machine));
+            set_trouble(Some(DiskTrouble::Failing(share)));
+            machines.iter().for_each(|machine| cluster.restore_power(machine));
+            cluster.sleep(20 * SECOND).await;
+            set_trouble(None);
+            read_back_and_write(cluster, story).await;
+        });
+    }
+}
+
+/// Five coordinators that store, and five machines for the pipeline, with a commit just made.
+fn with_pipeline_machines(incident: impl AsyncFnOnce(&Rc<Cluster>, &Story) + 'static) {
+    let mut scenario = Scenario::calm(5);
+    scenario.machines.fill(vec![NodeClass::Storage]);
+    stage(scenario, async move |cluster, story| {
+        (0..5).for_each(|_| _ = cluster.add_machine(&[NodeClass::Pipeline]));
+        cluster.sleep(10 * SECOND).await;
+        story.heal().await.unwrap();
+        write(&application(cluster)).await;
+        incident(cluster, story).await;
+    });
+}
+
+/// Puts the disk of a machine without power into a new one, which it leaves without power.
+fn move_disk(cluster: &Rc<Cluster>, old: &Machine) -> Rc<Machine> {
+    let new = cluster.add_machine(&[old.nodes[0].class]);
+    cluster.cut_power(&new);
+    new.nodes[0].drive.borrow_mut().restore(&old.nodes[0].drive.borrow().image());
+    new
+}
+
+#[test]
+fn logs_that_move_in_a_power_cut_are_found() {
+    for count in [1, 4] {
+        with_pipeline_machines(async move |cluster, story| {
+            let (moved, mut machines) = (logs(cluster, story), cluster.machines());
+            machines.iter().for_each(|machine| cluster.cut_power(machine));
+            for old in &moved[..count] {
+                machines.retain(|machine| machine.id != old.id);
+                machines.push(move_disk(cluster, old));
+            }
+            machines.iter().for_each(|machine| cluster.restore_power(machine));
+            read_back_and_write(cluster, story).await;
+        });
+    }
+}
+
+async fn readdress(cluster: &Rc<Cluster>, others: &[Address]) {
+    cluster.sleep(3 * SECOND).await;
+    let (operator, file) = (Operator::new(cluster), cluster.file());
+    let rpc = operator.database.rpc();
+    Refounding::readdress(rpc, &file, others).await.unwrap().carry_out(rpc, &file).await.unwrap();
+}
+
+/// In an orderly shutdown the logs go from node to node, so the last commits are in retired ones.
+#[test]
+fn retired_logs_that_readdress_has_missed_are_found() {
+    with_pipeline_machines(async |cluster, story| {
+        let old = cluster.machines();
+        for machine in old[5..].iter().rev() {
+            machine.nodes[0].leave();
+            cluster.sleep(SECOND / 4).await;
+            cluster.cut_power(machine);
+        }
+        cluster.sleep(SECOND / 2).await;
+        old[..5].iter().for_each(|machine| cluster.cut_power(machine));
+        let new = Vec::from_iter(old.iter().map(|machine| move_disk(cluster, machine)));
+        cluster.set_seeds(&Vec::from_iter(new[..5].iter().map(|it| it.nodes[0].address.clone())));
+        new.iter().for_each(|machine| cluster.restore_power(machine));
+        readdress(cluster, &[]).await;
+        read_back_and_write(cluster, story).await;
+    });
+}
+
+#[test]
+fn nodes_that_take_each_others_addresses_are_readdressed() {
+    stage(Scenario::calm(10), async |cluster, story| {
+        write(&application(cluster)).await;
+        let (coordinators, mut machines) = (view(story).cluster_state.clone(), cluster.machines());
+        machines.sort_by_key(|it| coordinators.coordinators.includes(&it.nodes[0].address));
+        machines.iter().for_each(|machine| cluster.cut_power(machine));
+        let mut images =
+            Vec::from_iter(machines.iter().map(|it| it.nodes[0].drive.borrow().image()));
+        images.rotate_left(5);
+        for (machine, image) in machines.iter().zip(&images) {
+            machine.nodes[0].drive.borrow_mut().restore(image);
+            cluster.restore_power(machine);
+        }
+        cluster
+            .set_seeds(&Vec::from_iter(machines[..5].iter().map(|it| it.nodes[0].address.clone())));
+        readdress(cluster, &[]).await;
+        read_back_and_write(cluster, story).await;
+    });
+}
+
+/// Returns the address to which a coordinator has moved.
+async fn move_a_coordinator_in_a_power_cut(cluster: &Rc<Cluster>) -> Address {
+    write(&application(cluster)).await;
+    let mut machines = cluster.machines();
+    machines.iter().for_each(|machine| cluster.cut_power(machine));
+    machines[0] = move_disk(cluster, &machines[0]);
+    machines.iter().for_each(|machine| cluster.restore_power(machine));
+    machines[0].nodes[0].address.clone()
+}
+
+/// Known issue: moved-coordinator-waits.
+#[test]
+#[should_panic(expected = "did not serve again")]
+fn a_coordinator_that_moves_in_a_power_cut_needs_no_command() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        move_a_coordinator_in_a_power_cut(cluster).await;
+        read_back_and_write(cluster, story).await;
+    });
+}
+
+#[test]
+fn a_coordinator_that_moves_in_a_power_cut_is_readdressed_as_status_advises() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        let address = move_a_coordinator_in_a_power_cut(cluster).await;
+        cluster.sleep(3 * SECOND).await;
+        assert!(status(story).await.waiting_for.unwrap().contains("readdress"));
+        readdress(cluster, &[address]).await;
+        read_back_and_write(cluster, story).await;
+    });
+}
