@@ -2,7 +2,7 @@
 
 **As it stands:** one worker, beside the distributor, copies the commit stream and fuzzy snapshots to an object store, and lists them in a
 manifest that it rewrites every second under an epoch of its own. A restore is a client: it verifies every file, and then writes range files and
-the sorted log through ordinary transactions that count themselves.
+the sorted log through ordinary transactions that count themselves. One that is resumed [first reads back what it wrote](bugs/restore-resumes-stale.md).
 
 ## The problem
 

@@ -29,3 +29,10 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [readdress-refuses](readdress-refuses.md) | A log that moved in a power cut, or swapped addresses, left the cluster down with every command refusing | fixed |
 | [moved-coordinator-waits](moved-coordinator-waits.md) | A coordinator that comes back from a power cut at another address needs an operator | open |
 | [shell-quoted-keyword](shell-quoted-keyword.md) | The shell took a quoted key for a keyword | fixed |
+| [backup-damaged-page](backup-damaged-page.md) | One damaged page of the manifest made every version unrestorable, and could not be expired | fixed |
+| [catalog-memory](catalog-memory.md) | `restore`, `verify` and `expire` took memory in proportion to the backup's age | fixed |
+| [backup-wrong-clock](backup-wrong-clock.md) | One wrong clock made `expire --keep` delete new versions, and `restore --time` give old data | fixed |
+| [restore-time-too-early](restore-time-too-early.md) | `restore --time` was early by the length of an outage | fixed |
+| [restore-resumes-stale](restore-resumes-stale.md) | A restore resumed over keys that had changed since, and succeeded with rows missing | fixed |
+| [restore-time-resume](restore-time-resume.md) | An interrupted `restore --time` did not resume while the backup ran | fixed |
+| [backup-status-lists-missing](backup-status-lists-missing.md) | `backup status` listed versions that had expired, or that a copy lacked | fixed |

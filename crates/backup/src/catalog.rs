@@ -1,14 +1,18 @@
-//! A backup as its readers see it: the newest manifest, with all its pages.
+//! A backup as its readers see it: the newest manifest, and the way to its pages.
+//!
+//! A backup of months has millions of entries, and any page may be damaged. So pages are read as they
+//! are needed, a few at a time, and nothing fails for one that it can do without.
 
-use std::{ops::RangeInclusive, time::Duration};
+use std::{future::ready, ops::RangeInclusive, pin::pin, time::Duration};
 
-use futures::{Stream, StreamExt, stream};
-use ledgerline_protocol::Version;
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
+use ledgerline_protocol::{Version, codec};
 use ledgerline_runtime::Runtime;
 
 use crate::{
-    Error, Repository, Result, clock,
-    manifest::{BackupId, ClockReading, Entry, Manifest, Object, Snapshot},
+    Clock, Error, Repository, Result,
+    clock::DOUBT_MAX,
+    manifest::{BackupId, Entry, Manifest, Object, Snapshot},
     spawned,
 };
 
@@ -17,21 +21,16 @@ const READS_AT_ONCE: usize = 16;
 pub struct Catalog {
     pub(crate) repository: Repository,
     pub(crate) id: BackupId,
-    /// The manifest, with the entries of all its pages read into `entries`.
     pub(crate) manifest: Manifest,
 }
 
 impl Catalog {
     pub async fn load(repository: Repository) -> Result<Self> {
         let id = repository.id().await?;
-        let (_, mut manifest) = repository.manifest().await?.ok_or_else(|| {
+        let (_, manifest) = repository.manifest().await?.ok_or_else(|| {
             Error::damaged("manifests/", "is empty: no worker has begun, or the manifest is lost")
         })?;
-        let pages = stream::iter(&manifest.pages).map(|page| repository.read_page(page));
-        let mut entries = unless_damaged(pages.buffered(READS_AT_ONCE)).await?.concat();
-        entries.append(&mut manifest.entries);
-        entries.retain(|entry| entry.version() >= manifest.expired_below);
-        Ok(Self { repository, id, manifest: Manifest { entries, ..manifest } })
+        Ok(Self { repository, id, manifest })
     }
 
     /// The versions that can be restored, oldest first.
@@ -44,41 +43,116 @@ impl Catalog {
         newest.ok_or_else(|| self.not_restorable("anything".into()))
     }
 
-    /// The last version committed by a time since 1970, to within about a tenth of a second.
-    pub fn version_at(&self, time: Duration) -> Option<Version> {
-        clock::version_at(&readings(&self.manifest), time.as_micros().try_into().ok()?)
+    /// The entries of each page that has any from `since` on, in order, and then the manifest's own.
+    /// Each page comes with its version.
+    pub(crate) fn pages(
+        &self,
+        since: Version,
+    ) -> impl Stream<Item = (Version, Result<Vec<Entry>>)> {
+        let pages = stream::iter(self.manifest.pages.iter().filter(move |it| it.version >= since));
+        let reads = pages.map(|page| self.repository.read_page(page).map(|it| (page.version, it)));
+        let newest = (Version(u64::MAX), Ok(self.manifest.entries.clone()));
+        reads.buffered(READS_AT_ONCE).chain(stream::once(ready(newest)))
     }
 
-    pub fn time_at(&self, version: Version) -> Option<Duration> {
-        clock::time_at(&readings(&self.manifest), version).map(Duration::from_micros)
+    /// The readings of the clock from `since` on, less those in damaged pages.
+    pub async fn clock(&self, since: Version) -> Result<Clock> {
+        let since = self.windows().first().map_or(since, |window| since.max(*window.start()));
+        let (mut clock, mut pages) = (Clock::default(), pin!(self.pages(since)));
+        clock.skip_through(since);
+        while let Some((version, entries)) = pages.next().await {
+            match entries {
+                Ok(entries) => {
+                    entries.iter().filter_map(Entry::reading).for_each(|it| clock.push(it))
+                }
+                Err(Error::Damaged(_)) => clock.skip_through(version),
+                Err(error) => return Err(error),
+            }
+        }
+        self.manifest.clock.iter().for_each(|(newest, _)| clock.push(*newest));
+        Ok(clock)
     }
 
-    pub fn files(&self) -> impl Iterator<Item = &Object> {
-        self.manifest.entries.iter().filter_map(Entry::file)
+    /// The last version committed by a time since 1970, to within about a tenth of a second. It errs
+    /// early, since people restore to just before an accident.
+    pub async fn version_at(&self, time: Duration) -> Result<Version> {
+        let (clock, newest) = (self.clock(Version(0)).await?, self.newest()?);
+        let versions = clock.versions_at(time);
+        let (from, to) = versions.ok_or_else(|| self.not_restorable("a time".into()))?.into_inner();
+        let last_reading = self.manifest.clock.map_or(newest, |(reading, _)| reading.version);
+        if to > newest && from >= newest.min(last_reading) {
+            Err(Error::EndsEarlier(newest))
+        } else if to.since(from) > DOUBT_MAX {
+            Err(Error::TimeInDoubt { from, to: to.min(newest) })
+        } else {
+            Ok(from)
+        }
     }
 
-    /// Reads every file, and names all that are damaged. `on_progress` is told the bytes so far.
+    /// A version from which on the backup has its last `span` of time, even if a clock is wrong.
+    /// `now` is the caller's time since 1970.
+    pub async fn start_of_last(&self, span: Duration, now: Duration) -> Result<Version> {
+        let (clock, newest) = (self.clock(Version(0)).await?, self.newest()?);
+        let start = clock.time_at(newest).and_then(|end| end.min(now).checked_sub(span));
+        let by_clocks = start.and_then(|start| clock.versions_at(start));
+        // Only a leap makes versions outrun time, and they do not depend on the time of day.
+        let by_versions = newest.minus(span.as_micros().try_into().unwrap_or(u64::MAX));
+        Ok(by_clocks.map_or(Version(0), |versions| by_versions.min(*versions.start())))
+    }
+
+    /// Every file that has not expired. It goes on after a page that cannot be read.
+    pub fn files(&self) -> impl Stream<Item = Result<Object>> {
+        let floor = self.manifest.expired_below;
+        self.pages(floor).flat_map(move |(_, entries)| {
+            stream::iter(match entries {
+                Ok(entries) => {
+                    let files = entries.iter().filter_map(Entry::file);
+                    files.filter(|file| file.version >= floor).cloned().map(Ok).collect()
+                }
+                Err(error) => vec![Err(error)],
+            })
+        })
+    }
+
+    /// Reads every page and file, and names all that are damaged. `on_progress` is told the bytes so
+    /// far, once for each file.
     pub async fn verify(&self, runtime: &Runtime, on_progress: impl FnMut(u64)) -> Result<()> {
         self.verify_files(runtime, self.files(), on_progress).await
     }
 
-    pub(crate) async fn verify_files<'a>(
+    pub(crate) async fn verify_files(
         &self,
         runtime: &Runtime,
-        files: impl Iterator<Item = &'a Object>,
+        files: impl Stream<Item = Result<Object>>,
         mut on_progress: impl FnMut(u64),
     ) -> Result<()> {
-        let checks = stream::iter(files.cloned()).map(|file| {
+        let checks = files.map(|file| {
             let repository = self.repository.clone();
-            spawned(runtime, async move { (repository.read_data(&file).await.map(drop), file) })
+            spawned(runtime, async move {
+                let file = file?;
+                repository.read_data(&file).await.map(|_| file.bytes)
+            })
         });
-        let mut bytes = 0;
-        let checks = checks.buffered(READS_AT_ONCE).map(|(outcome, file)| {
-            bytes += file.bytes;
-            on_progress(bytes);
-            outcome
+        let mut done = 0;
+        let checks = checks.buffered(READS_AT_ONCE).map_ok(|bytes| {
+            done += bytes;
+            on_progress(done);
         });
-        unless_damaged(checks).await.map(drop)
+        unless_damaged(checks).await
+    }
+
+    /// Names every file that the store does not list with its size. It reads none of them.
+    pub(crate) async fn check_complete(&self) -> Result<()> {
+        // Checksums take a tenth of the memory that names would.
+        let checksum = |name: &str, bytes: u64| codec::checksum(name.as_bytes()) ^ bytes;
+        let listed = self.repository.list().map_ok(|(name, bytes)| checksum(&name, bytes));
+        let mut listed: Vec<u64> = listed.try_collect().await?;
+        listed.sort_unstable();
+        let check = |file: Object| match listed.binary_search(&checksum(&file.name, file.bytes)) {
+            Ok(_) => Ok(()),
+            Err(_) => Err(Error::damaged(&file.name, "is missing or cut")),
+        };
+        unless_damaged(self.files().map(|file| check(file?))).await
     }
 
     /// Deletes what is not needed to restore `version` or any later one, and says how many objects.
@@ -92,7 +166,6 @@ impl Catalog {
         let needed = needed.or_else(|| usable().find(|it| it.last > version));
         let floor = needed.expect("the newest version has a snapshot").first;
         self.manifest.expire_below(floor);
-        self.manifest.entries.retain(|entry| entry.version() >= floor);
         self.repository.expire_below(floor).await
     }
 
@@ -101,24 +174,14 @@ impl Catalog {
     }
 }
 
-pub(crate) fn readings(manifest: &Manifest) -> Vec<ClockReading> {
-    let kept = manifest.entries.iter().filter_map(|entry| match entry {
-        Entry::Clock(reading) => Some(*reading),
-        _ => None,
-    });
-    kept.chain(manifest.clock.map(|(newest, _)| newest)).collect()
-}
-
 /// Goes on after damage, so as to name all of it at once.
-async fn unless_damaged<T>(reads: impl Stream<Item = Result<T>>) -> Result<Vec<T>> {
-    let mut reads = std::pin::pin!(reads);
-    let (mut all, mut damage) = (Vec::new(), Vec::new());
-    while let Some(read) = reads.next().await {
-        match read {
-            Ok(one) => all.push(one),
+async fn unless_damaged(checks: impl Stream<Item = Result<()>>) -> Result<()> {
+    let (mut checks, mut damage) = (pin!(checks), Vec::new());
+    while let Some(outcome) = checks.next().await {
+        match outcome {
             Err(Error::Damaged(found)) => damage.extend(found),
-            Err(error) => return Err(error),
+            outcome => outcome?,
         }
     }
-    if damage.is_empty() { Ok(all) } else { Err(Error::Damaged(damage)) }
+    if damage.is_empty() { Ok(()) } else { Err(Error::Damaged(damage)) }
 }

@@ -1,7 +1,13 @@
 //! Between versions and times of day.
 //!
 //! Versions rise by one each microsecond, except that they stand still in an outage and can be made
-//! to leap. So a few readings of the clock are enough: those on both sides of each such change.
+//! to leap. So a few readings of the clock are enough: those on both sides of each such *break*.
+//! Between two readings that agree, a time gives its version. Within a break it only gives bounds.
+//!
+//! The readings come from whichever node ran the backup, whose clock may have been wrong. So times
+//! can fall, and one time can come twice. A lookup then says how far apart the candidates are.
+
+use std::{ops::RangeInclusive, time::Duration};
 
 use ledgerline_protocol::Version;
 
@@ -9,8 +15,32 @@ use crate::manifest::{ClockReading, Entry, Manifest};
 
 /// A reading that is no further than this from what the last one predicts is not kept.
 const TOLERANCE_MICROS: u64 = 100_000;
+/// Versions that are no further apart count as one answer. Either may be off by the tolerance.
+pub(crate) const DOUBT_MAX: u64 = 2 * TOLERANCE_MICROS;
 
 impl ClockReading {
+    /// The reading from a commit that was sent and answered at these times. A slow one cannot say
+    /// when it got its version, so it is taken to agree with the `last` reading as far as it can.
+    pub fn of_commit(
+        version: Version,
+        sent: Duration,
+        answered: Duration,
+        last: Option<Self>,
+    ) -> Self {
+        let predicted = last.map_or(u64::MAX, |last| last.time_at(version));
+        let earliest = micros(sent).saturating_add(TOLERANCE_MICROS / 2);
+        Self { version, unix_micros: predicted.max(earliest).min(micros(answered)) }
+    }
+
+    /// Whether there was no break between the two.
+    pub fn agrees_with(self, other: Self) -> bool {
+        self.disagreement(other) <= TOLERANCE_MICROS
+    }
+
+    fn disagreement(self, other: Self) -> u64 {
+        self.time_at(other.version).abs_diff(other.unix_micros)
+    }
+
     fn version_at(self, unix_micros: u64) -> Version {
         Version((self.version.0.saturating_add(unix_micros)).saturating_sub(self.unix_micros))
     }
@@ -20,15 +50,16 @@ impl ClockReading {
     }
 }
 
+fn micros(time: Duration) -> u64 {
+    time.as_micros().try_into().unwrap_or(u64::MAX)
+}
+
 impl Manifest {
+    /// Takes note of a reading, unless it has one that is as new.
     pub fn add_clock(&mut self, reading: ClockReading) {
         match &mut self.clock {
-            Some((newest, kept))
-                if kept.time_at(reading.version).abs_diff(reading.unix_micros)
-                    <= TOLERANCE_MICROS =>
-            {
-                *newest = reading
-            }
+            Some((newest, _)) if reading.version <= newest.version => {}
+            Some((newest, kept)) if kept.agrees_with(reading) => *newest = reading,
             clock => {
                 let before = clock.replace((reading, reading)).filter(|(it, kept)| it != kept);
                 let readings = before.map(|(newest, _)| newest).into_iter().chain([reading]);
@@ -38,23 +69,72 @@ impl Manifest {
     }
 }
 
-/// The last version that was committed by that time. In doubt it errs early, since people restore
-/// to just before an accident. `None` only if there are no `readings`.
-pub(crate) fn version_at(readings: &[ClockReading], unix_micros: u64) -> Option<Version> {
-    let Some(index) = readings.iter().position(|reading| reading.unix_micros >= unix_micros) else {
-        return Some(readings.last()?.version_at(unix_micros));
-    };
-    let estimate = readings[index].version_at(unix_micros);
-    Some(match readings[..index].last() {
-        Some(before) => estimate.min(before.version_at(unix_micros)).max(before.version),
-        None => estimate,
-    })
+/// A backup's readings of the clock.
+#[derive(Default)]
+pub struct Clock {
+    /// In the order of their versions.
+    readings: Vec<ClockReading>,
+    /// The readings that are missing since the last one were all at or below this version.
+    missing_through: Option<Version>,
 }
 
-/// When a version was committed. In doubt it errs late, so that the time names no earlier version.
-pub(crate) fn time_at(readings: &[ClockReading], version: Version) -> Option<u64> {
-    let after = readings.iter().find(|reading| reading.version >= version);
-    Some(after.or(readings.last())?.time_at(version))
+impl Clock {
+    pub(crate) fn push(&mut self, reading: ClockReading) {
+        // A break would have left a reading, so this one holds back to those that are missing.
+        let last = self.readings.last().map(|last| last.version);
+        let is_between = |version: &Version| last < Some(*version) && *version < reading.version;
+        if let Some(version) = self.missing_through.take().filter(is_between) {
+            self.readings.push(ClockReading { version, unix_micros: reading.time_at(version) });
+        }
+        self.readings.push(reading);
+    }
+
+    /// Takes note that readings up to `version` have been lost, or were not loaded.
+    pub(crate) fn skip_through(&mut self, version: Version) {
+        self.missing_through = self.missing_through.max(Some(version));
+    }
+
+    /// The lowest and the highest version that can have been the last one committed by a time since
+    /// 1970. Beyond the readings, that is as far as versions can have got without a leap.
+    pub(crate) fn versions_at(&self, time: Duration) -> Option<RangeInclusive<Version>> {
+        let (time, first, last) = (micros(time), self.readings.first()?, self.readings.last()?);
+        let mut bounds = Vec::new();
+        if time <= first.unix_micros {
+            bounds.push(first.version_at(time));
+        }
+        if time >= last.unix_micros {
+            bounds.extend([last.version, last.version_at(time)]);
+        }
+        for (index, pair) in self.readings.windows(2).enumerate() {
+            let (from, to) = (pair[0], pair[1]);
+            if (from.unix_micros..=to.unix_micros).contains(&time) && !self.is_detour(index, time) {
+                let estimate =
+                    |it: ClockReading| it.version_at(time).max(from.version).min(to.version);
+                bounds.extend([estimate(from), estimate(to)]);
+            }
+        }
+        Some(*bounds.iter().min()?..=*bounds.iter().max()?)
+    }
+
+    /// Whether the clock jumped over `time` after the reading at `index` only because it was wrong:
+    /// it came back later, or was itself coming back.
+    fn is_detour(&self, index: usize, time: u64) -> bool {
+        let (before, after) = self.readings.split_at(index + 1);
+        let (from, to) = (before[index], after[0]);
+        let time_of = |reading: &ClockReading| reading.unix_micros;
+        let (latest, earliest) =
+            (before.iter().map(time_of).max(), after.iter().map(time_of).min());
+        from.disagreement(to) > DOUBT_MAX
+            && (earliest.is_some_and(|it| from.unix_micros <= it && it < time)
+                || latest.is_some_and(|it| time < it && it <= to.unix_micros))
+    }
+
+    /// When a version was committed, since 1970. In doubt it errs late, so that the time names no
+    /// earlier version.
+    pub fn time_at(&self, version: Version) -> Option<Duration> {
+        let after = self.readings.iter().find(|reading| reading.version >= version);
+        Some(Duration::from_micros(after.or(self.readings.last())?.time_at(version)))
+    }
 }
 
 #[cfg(test)]
@@ -62,20 +142,66 @@ mod tests {
     use super::*;
 
     const SECOND: u64 = 1_000_000;
+    const MONTH: u64 = 30 * 24 * 3600;
 
-    #[test]
-    fn a_time_finds_its_version_across_an_outage_and_a_leap() {
-        let mut manifest = Manifest::default();
-        let steady = (0..=10).map(|second| (second, 1000 + second));
-        for (version, time) in steady.chain([(11, 1060), (12, 1061), (500, 1062), (501, 1063)]) {
+    /// What a manifest keeps of these versions and times, in seconds.
+    fn clock(readings: impl IntoIterator<Item = (u64, u64)>) -> Clock {
+        let (mut manifest, mut clock) = (Manifest::default(), Clock::default());
+        for (version, time) in readings {
             let (version, unix_micros) = (Version(version * SECOND), time * SECOND);
             manifest.add_clock(ClockReading { version, unix_micros });
         }
-        assert_eq!(manifest.entries.len(), 5, "steady readings are not kept");
-        let readings = crate::catalog::readings(&manifest);
-        let at = |time| Some(version_at(&readings, time * SECOND / 10)?.0 * 10 / SECOND);
-        let found = [10_045, 10_300, 10_605, 10_615, 10_625, 10_631].map(at);
-        assert_eq!(found, [Some(45), Some(100), Some(115), Some(125), Some(5005), Some(5011)]);
-        assert_eq!(time_at(&readings, Version(7 * SECOND)), Some(1007 * SECOND));
+        for entry in manifest.entries {
+            let Entry::Clock(reading) = entry else { unreachable!() };
+            clock.push(reading);
+        }
+        clock.push(manifest.clock.unwrap().0);
+        clock
+    }
+
+    /// All in tenths of a second.
+    fn at(clock: &Clock, time: u64) -> [u64; 2] {
+        let versions = clock.versions_at(Duration::from_millis(100 * time)).unwrap();
+        [versions.start(), versions.end()].map(|version| version.0 * 10 / SECOND)
+    }
+
+    #[test]
+    fn a_time_finds_its_version_across_an_outage_and_a_leap() {
+        let steady = (0..=10).map(|second| (second, 1000 + second));
+        let clock = clock(steady.chain([(11, 1060), (12, 1061), (500, 1062), (501, 1063)]));
+        assert_eq!(clock.readings.len(), 6, "steady readings are not kept");
+        let found = [10_045, 10_300, 10_605, 10_615, 10_625, 10_631].map(|time| at(&clock, time));
+        let expected = [[45, 45], [100, 110], [115, 115], [125, 4995], [5005, 5005], [5010, 5011]];
+        assert_eq!(found, expected);
+        assert_eq!(clock.time_at(Version(7 * SECOND)), Some(Duration::from_secs(1007)));
+    }
+
+    #[test]
+    fn a_clock_that_was_wrong_for_a_moment_spoils_no_other_time() {
+        for wrong in [0, 2 * MONTH] {
+            let offset = |second| if (10..13).contains(&second) { wrong } else { MONTH };
+            let clock = clock((0..30).map(|second| (second, offset(second) + second)));
+            assert_eq!([50, 200].map(|time| at(&clock, 10 * MONTH + time)), [[50, 50], [200, 200]]);
+        }
+    }
+
+    #[test]
+    fn a_time_that_came_twice_has_both_its_versions() {
+        // 100 s ahead at first. Once it has been put right, there is an outage of 10 s.
+        let clock = clock([(0, 100), (200, 300), (201, 201), (220, 220), (221, 231), (240, 250)]);
+        assert_eq!(at(&clock, 2100), [1100, 2100]);
+        assert_eq!(at(&clock, 2250), [1250, 2210], "in the outage");
+        assert_eq!(at(&clock, 2600), [1600, 2500], "after the end");
+    }
+
+    #[test]
+    fn a_slow_commit_is_no_break() {
+        let (version, time) = (Version(SECOND), Duration::from_millis);
+        let last = ClockReading { version: Version(0), unix_micros: 9 * SECOND };
+        let reading = |sent, answered| {
+            ClockReading::of_commit(version, time(sent), time(answered), Some(last))
+        };
+        assert!(last.agrees_with(reading(9990, 12_000)));
+        assert_eq!(reading(12_000, 12_005).unix_micros, 12_005_000);
     }
 }

@@ -24,6 +24,13 @@ pub enum Error {
     Damaged(Vec<Damage>),
     #[error("the backup cannot restore {wanted}: {}", list_windows(.windows))]
     NotRestorable { wanted: String, windows: Vec<RangeInclusive<Version>> },
+    #[error("the backup ends earlier, at version {0}")]
+    EndsEarlier(Version),
+    #[error(
+        "that time lies between version {from} and version {to}, but an outage, a leap of the \
+         versions or a wrong clock hides where: choose with --version"
+    )]
+    TimeInDoubt { from: Version, to: Version },
     #[error("a backup to {0} is running: stop it first")]
     AlreadyRunning(String),
     #[error("another worker has taken over the backup, or it was stopped")]
@@ -35,6 +42,11 @@ pub enum Error {
          to resume it, or pass --overwrite to give it up"
     )]
     OtherRestore { range: KeyRange, version: Version },
+    #[error(
+        "keys in {0} have changed since this restore was interrupted, so it cannot go on, and \
+         nothing was written: pass --overwrite to clear them and begin again"
+    )]
+    KeysChanged(KeyRange),
     #[error("another command has taken over this restore")]
     RestoreTakenOver,
     #[error("a system key cannot be read: {0}")]

@@ -11,7 +11,7 @@ use ledgerline_protocol::{
     stored::{self, Stored},
 };
 
-use crate::{Error, Repository, Result, manifest::BackupId};
+use crate::{Catalog, Error, Repository, Result, manifest::BackupId};
 
 pub const JOB_KEY: &[u8] = b"\xff/backup/job";
 const PROGRESS_KEY: &[u8] = b"\xff/backup/progress";
@@ -60,6 +60,14 @@ impl Progress {
         self.windows.len().saturating_sub(1) + usize::from(self.is_mending)
     }
 
+    /// Takes note that the versions below `start` have expired.
+    fn forget_before(&mut self, start: Version) {
+        self.windows.retain(|window| *window.end() >= start);
+        self.windows
+            .iter_mut()
+            .for_each(|window| *window = start.max(*window.start())..=*window.end());
+    }
+
     pub fn write(&self, tx: &Transaction) {
         write_key(tx, PROGRESS_KEY, self);
     }
@@ -82,6 +90,13 @@ impl Status {
         Ok(job.map(|job| Self { job, progress, version }))
     }
 
+    /// Leaves out the versions that have expired in `catalog`, if that is this backup's.
+    pub fn apply_expiry(&mut self, catalog: &Catalog) {
+        if let Some(first) = catalog.windows().first().filter(|_| catalog.id == self.job.id) {
+            self.progress.forget_before(*first.start());
+        }
+    }
+
     /// The commits that would be lost with the cluster, as a time. `None` while nothing can be
     /// restored.
     pub fn lag(&self) -> Option<Duration> {
@@ -101,7 +116,9 @@ pub async fn start(
     url: &str,
     schedule: Schedule,
 ) -> Result<()> {
-    let last = status(database).await?.map(|status| status.job);
+    let last = status(database).await?;
+    let has_windows = last.as_ref().is_some_and(|last| !last.progress.windows.is_empty());
+    let last = last.map(|status| status.job);
     let found = match repository.id().await {
         Err(Error::NoBackup) => None,
         id => Some(id?),
@@ -115,12 +132,22 @@ pub async fn start(
             id
         }
     };
+    // Another URL may lead to a copy, which may lack files, or be older than the cluster knows.
+    let mut windows_of_copy = None;
+    if last.is_some_and(|last| last.id == id && last.url != url)
+        && (has_windows || repository.manifest().await?.is_some())
+    {
+        let catalog = Catalog::load(repository.clone()).await?;
+        catalog.check_complete().await?;
+        windows_of_copy = Some(catalog.windows());
+    }
     let job = Job { id, is_running: true, url: url.into(), schedule };
     let begin = async |tx: Transaction| {
         match Status::read(&tx).await? {
             // Whatever these two say from now on is news from a worker.
             Some(old) if old.job.id == id => {
-                Progress { trouble: None, snapshot_bytes: None, ..old.progress }.write(&tx)
+                let windows = windows_of_copy.clone().unwrap_or(old.progress.windows);
+                Progress { windows, trouble: None, snapshot_bytes: None, ..old.progress }.write(&tx)
             }
             Some(old) if old.job.is_running => return Err(Error::AlreadyRunning(old.job.url)),
             // The epoch goes on counting, so that no earlier worker can take the job for its own.
@@ -143,6 +170,19 @@ pub async fn stop(database: &Database) -> Result<Option<Status>> {
         Ok(Some(status))
     };
     as_system(database).try_run(stop).await
+}
+
+/// Tells the cluster what its backup's `catalog` has left after an expiry. A worker would see that by
+/// itself, but there may be none.
+pub async fn on_expired(database: &Database, catalog: &Catalog) -> Result<()> {
+    let forget = async |tx: Transaction| {
+        if let Some(mut status) = Status::read(&tx).await? {
+            status.apply_expiry(catalog);
+            status.progress.write(&tx);
+        }
+        Ok(())
+    };
+    as_system(database).try_run(forget).await
 }
 
 fn as_system(database: &Database) -> Database {

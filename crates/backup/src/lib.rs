@@ -25,6 +25,7 @@ mod repository;
 pub mod restore;
 
 pub use catalog::Catalog;
+pub use clock::Clock;
 pub use error::{Damage, Error, Result};
 use futures::FutureExt;
 use ledgerline_runtime::Runtime;

@@ -90,6 +90,10 @@ impl Entry {
         }
     }
 
+    pub fn reading(&self) -> Option<ClockReading> {
+        if let Self::Clock(reading) = self { Some(*reading) } else { None }
+    }
+
     pub(crate) fn version(&self) -> Version {
         match self {
             Self::Range { file, .. } | Self::Log { file, .. } => file.version,
@@ -116,6 +120,15 @@ impl Manifest {
         let end =
             snapshot.log_end.or(self.logged_through).expect("a gap ends every snapshot's log");
         snapshot.last..=end
+    }
+
+    /// The highest version of which the manifest knows anything.
+    pub fn highest_version(&self) -> Version {
+        let snapshots = self.snapshots.iter().chain(self.unfinished.iter().map(|(it, _)| it));
+        let ends = snapshots.flat_map(|it| [Some(it.last), it.log_end]).flatten();
+        let files = self.entries.iter().map(Entry::version);
+        let pages = self.pages.iter().map(|page| page.version);
+        ends.chain(files).chain(pages).chain(self.logged_through).max().unwrap_or_default()
     }
 
     /// The newest complete snapshot, unless the log has had a gap since.

@@ -56,12 +56,17 @@ impl Repository {
 
     /// Writes a new backup's id to the store, which must be empty but for an id that was never used.
     pub(crate) async fn claim(&self, id: BackupId) -> Result<()> {
-        let mut others = self.store.list("").try_filter(|(name, _)| ready(name != ID));
+        let mut others = self.list().try_filter(|(name, _)| ready(name != ID));
         match others.try_next().await? {
             Some(_) if self.id().await.is_ok() => Err(Error::OtherBackup),
             Some((name, _)) => Err(Error::PlaceNotEmpty(name)),
             None => Ok(self.store.put(ID, encode(&id)).await?),
         }
+    }
+
+    /// The name and size of everything in the store.
+    pub(crate) fn list(&self) -> impl Stream<Item = io::Result<(String, u64)>> + Unpin {
+        self.store.list("")
     }
 
     /// The newest manifest and its epoch, with any expiry applied. `None` if there is none.

@@ -9,10 +9,10 @@
 //! beside its writes. So each takes effect exactly once, however often the command is killed, and
 //! even if two run at once.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use ledgerline_client::{Database, ErrorKind, Transaction};
-use ledgerline_protocol::{Key, KeyRange, METADATA_VERSION_KEY, Versionstamp};
+use ledgerline_protocol::{KeyRange, METADATA_VERSION_KEY, Versionstamp};
 
 use super::{lanes::Lane, plan::Goal};
 use crate::{
@@ -23,11 +23,11 @@ use crate::{
 const CHECKPOINT_KEY: &[u8] = b"\xff/restore/job";
 const LANES: KeyRange = KeyRange::of_static(b"\xff/restore/lanes/", b"\xff/restore/lanes0");
 /// The count of a lane that has no more to do.
-const FINISHED: u64 = u64::MAX;
+pub(super) const FINISHED: u64 = u64::MAX;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Checkpoint {
-    /// Drawn when the range is cleared. Tells this restore from an earlier one of the same data.
+    /// Drawn by each command that begins or resumes a restore, which ends any earlier one.
     pub id: u64,
     pub goal: Goal,
     pub plan_checksum: u64,
@@ -66,13 +66,28 @@ impl Checkpoint {
         settle(database, begin).await
     }
 
-    pub(super) async fn finished_lanes(&self, database: &Database) -> Result<BTreeSet<usize>> {
+    /// Gives the restore a new id, so that nothing more of an earlier command can commit.
+    pub(super) async fn take_over(self, database: &Database) -> Result<Self> {
+        let id = database.runtime().random();
+        let take_over = async |tx: Transaction| {
+            let found = Self::read(&tx).await?.filter(|found| [self.id, id].contains(&found.id));
+            let own = Self { id, ..found.ok_or(Error::RestoreTakenOver)? };
+            write_key(&tx, CHECKPOINT_KEY, &own);
+            Ok(own)
+        };
+        settle(database, take_over).await
+    }
+
+    /// How many transactions have committed in each lane of this stage that has begun, or
+    /// [`FINISHED`].
+    pub(super) async fn lane_counts(&self, database: &Database) -> Result<BTreeMap<usize, u64>> {
         let read = async |tx: Transaction| {
             self.check(&tx).await?;
+            let number = |bytes: &[u8]| Some(u64::from_be_bytes(*bytes.last_chunk()?));
             let rows = tx.get_range(LANES).await?.rows.into_iter();
-            let finished = rows.filter(|(_, count)| *count == FINISHED.to_be_bytes()[..]);
-            let index = |key: Key| Some(u64::from_be_bytes(*key.last_chunk()?) as usize);
-            Ok(finished.filter_map(|(key, _)| index(key)).collect())
+            Ok(rows
+                .filter_map(|(key, count)| Some((number(&key)? as usize, number(&count)?)))
+                .collect())
         };
         settle(database, read).await
     }

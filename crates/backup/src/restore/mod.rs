@@ -5,8 +5,10 @@
 //! 3. The range files are loaded, and then the log, stage by stage. Each stage is many [`lanes`]
 //!    that go side by side, and a [`checkpoint`] in the cluster counts what has been done.
 //!
-//! Until it returns, the range holds a mixture of versions that nobody should use.
+//! Until it returns, the range holds a mixture of versions that nobody should use. But nothing locks
+//! it, so a restore that was interrupted goes on only after an [`audit`] of what it had written.
 
+mod audit;
 mod checkpoint;
 mod lanes;
 mod plan;
@@ -17,13 +19,15 @@ use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join_all, stream};
 use ledgerline_client::{Database, Options, Priority};
 use ledgerline_protocol::{KeyRange, Version};
 
-pub use self::{
-    checkpoint::Checkpoint,
-    plan::{Goal, Sizes},
-};
 use self::{
+    audit::Audit,
+    checkpoint::FINISHED,
     lanes::Lane,
     plan::{Base, Plan, Stage},
+};
+pub use self::{
+    checkpoint::Checkpoint,
+    plan::{Goal, Moment, Sizes},
 };
 use crate::{Catalog, Error, Repository, Result, manifest::Object, spawned};
 
@@ -34,9 +38,7 @@ const STAGES_AT_ONCE: usize = 3;
 pub struct Request {
     /// The keys to restore. Not empty, and within the user keys.
     pub range: KeyRange,
-    /// The version to restore. `None` means the newest, or that of the restore which is being
-    /// resumed.
-    pub version: Option<Version>,
+    pub moment: Moment,
     /// Whether to clear the range if it has data, and to give up another unfinished restore.
     pub may_overwrite: bool,
     pub sizes: Sizes,
@@ -45,8 +47,19 @@ pub struct Request {
 /// How far a restore has got, in bytes of the backup's files.
 #[derive(Clone, Copy, Debug)]
 pub enum Progress {
-    Verifying { done: u64, total: u64 },
-    Writing { done: u64, total: u64 },
+    Verifying {
+        done: u64,
+        total: u64,
+    },
+    /// Comparing the keys with what an interrupted restore had written.
+    Auditing {
+        done: u64,
+        total: u64,
+    },
+    Writing {
+        done: u64,
+        total: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -57,7 +70,8 @@ pub struct Restored {
     pub was_resumed: bool,
 }
 
-/// Restores what is requested. If that has been begun before, it goes on from there.
+/// Restores what is requested. If the same request has been begun before, and nobody has changed
+/// the keys since, it goes on from there.
 pub async fn restore(
     database: &Database,
     catalog: &Catalog,
@@ -68,8 +82,7 @@ pub async fn restore(
     // Applications may be using the keys outside the range, and have priority over the restore.
     let priority = if request.range == KeyRange::USER { Priority::Normal } else { Priority::Batch };
     let database = &database.with_options(Options { priority, ..Options::system() });
-    let unfinished = database.try_run(async |tx| Checkpoint::read(&tx).await).await?;
-    let resumed = unfinished.and_then(|checkpoint| resumable(checkpoint, catalog, request));
+    let resumed = resume(database, catalog, request, &mut on_progress).await?;
     let was_resumed = resumed.is_some();
     let (plan, checkpoint) = match resumed {
         Some(resumed) => resumed,
@@ -88,17 +101,39 @@ pub async fn restore(
     Ok(Restored { version, bytes: total, was_resumed })
 }
 
-fn resumable(
-    checkpoint: Checkpoint,
+/// The unfinished restore, if it is the requested one and can go on.
+async fn resume(
+    database: &Database,
     catalog: &Catalog,
     request: &Request,
-) -> Option<(Plan, Checkpoint)> {
-    let goal = checkpoint.goal.clone();
-    let is_same = goal.backup == catalog.id
-        && goal.range == request.range
-        && request.version.is_none_or(|version| version == goal.version);
-    let plan = is_same.then(|| Plan::new(catalog, goal))?.ok()?;
-    (plan.checksum() == checkpoint.plan_checksum).then_some((plan, checkpoint))
+    on_progress: impl FnMut(Progress),
+) -> Result<Option<(Plan, Checkpoint)>> {
+    let unfinished = database.try_run(async |tx| Checkpoint::read(&tx).await).await?;
+    let is_alike = |it: &Checkpoint| it.goal.backup == catalog.id && it.goal.range == request.range;
+    let Some(checkpoint) = unfinished.filter(is_alike) else { return Ok(None) };
+    let plan = match Plan::new(catalog, checkpoint.goal.clone()).await {
+        Err(Error::NotRestorable { .. } | Error::Damaged(_)) => return Ok(None),
+        plan => plan?,
+    };
+    // A restore of the newest version also goes on if that is asked for by its number.
+    let by_number =
+        (request.moment == Moment::Version(plan.goal.version)).then_some(Moment::Newest);
+    let mut moments = by_number.into_iter().chain([request.moment]);
+    if !moments.any(|moment| plan.checksum(moment) == checkpoint.plan_checksum) {
+        return Ok(None);
+    }
+
+    let checkpoint = checkpoint.take_over(database).await?;
+    let audit = Audit::new(database, &catalog.repository, &plan, &checkpoint).await?;
+    if request.may_overwrite && audit.costs_more_than_beginning_again() {
+        return Ok(None);
+    }
+    match audit.passes(on_progress).await {
+        Ok(true) => Ok(Some((plan, checkpoint))),
+        Ok(false) | Err(Error::Damaged(_)) if request.may_overwrite => Ok(None),
+        Ok(false) => Err(Error::KeysChanged(request.range.clone())),
+        Err(error) => Err(error),
+    }
 }
 
 async fn begin(
@@ -107,28 +142,41 @@ async fn begin(
     request: &Request,
     mut on_progress: impl FnMut(Progress),
 ) -> Result<(Plan, Checkpoint)> {
-    let version = request.version.map_or_else(|| catalog.newest(), Ok)?;
+    let version = match request.moment {
+        Moment::Newest => catalog.newest()?,
+        Moment::Version(version) => version,
+        Moment::Time(time) => catalog.version_at(time).await?,
+    };
     let snapshot = catalog.manifest.snapshot_for(version);
     let snapshot = snapshot.ok_or_else(|| catalog.not_restorable(format!("version {version}")))?;
     let (range, sizes) = (request.range.clone(), request.sizes);
     let goal = Goal { backup: catalog.id, range, version, snapshot: snapshot.number, sizes };
-    let plan = Plan::new(catalog, goal.clone())?;
+    let plan = Plan::new(catalog, goal.clone()).await?;
     if !request.may_overwrite {
         // Checked again when the restore begins, but verifying may take hours.
         database.try_run(async |tx| Checkpoint::check_empty(&tx, &goal.range).await).await?;
     }
 
     let (runtime, total) = (database.runtime(), plan.stages.iter().map(Stage::bytes).sum());
-    let files = plan.stages.iter().flat_map(Stage::files);
+    let files = stream::iter(plan.stages.iter().flat_map(Stage::files).cloned().map(Ok));
     let on_verified = |done| on_progress(Progress::Verifying { done, total });
     catalog.verify_files(runtime, files, on_verified).await?;
 
-    let highest = catalog.files().map(|file| file.version).chain(catalog.manifest.logged_through);
-    database.advance_version_past(highest.fold(catalog.newest()?, Version::max)).await?;
-    let checkpoint =
-        Checkpoint { id: runtime.random(), goal, plan_checksum: plan.checksum(), stage: 0 };
+    database.advance_version_past(catalog.manifest.highest_version()).await?;
+    let plan_checksum = plan.checksum(request.moment);
+    let checkpoint = Checkpoint { id: runtime.random(), goal, plan_checksum, stage: 0 };
     checkpoint.begin(database, request.may_overwrite).await?;
     Ok((plan, checkpoint))
+}
+
+/// The lanes that replay one stage of the log.
+async fn log_lanes(repository: &Repository, plan: &Plan, files: &[Object]) -> Result<Vec<Lane>> {
+    let mut commits = Vec::new();
+    for some in files.chunks(LANES_AT_ONCE) {
+        let reads = Vec::from_iter(some.iter().map(|file| repository.read_data(file)));
+        commits.extend(try_join_all(reads).await?.into_iter().flatten());
+    }
+    Ok(Lane::of_log(&commits, &plan.bases, &plan.goal))
 }
 
 struct Loader {
@@ -154,10 +202,10 @@ impl Loader {
         let stages = stages.map(|stage| spawned(runtime, self.clone().prepare(stage.clone())));
         let mut stages = stages.buffered(STAGES_AT_ONCE);
         while let Some(work) = stages.try_next().await? {
-            let finished = checkpoint.finished_lanes(database).await?;
+            let counts = checkpoint.lane_counts(database).await?;
             let lanes = stream::iter(work.into_iter().enumerate()).map(|(index, (work, bytes))| {
                 let (this, checkpoint) = (self.clone(), checkpoint.clone());
-                let is_finished = finished.contains(&index);
+                let is_finished = counts.get(&index) == Some(&FINISHED);
                 let commit = async move {
                     if is_finished { Ok(()) } else { this.commit(checkpoint, index, work).await }
                 };
@@ -183,12 +231,7 @@ impl Loader {
                 return Ok(bases.into_iter().map(work).collect());
             }
         };
-        let mut commits = Vec::new();
-        for some in files.chunks(LANES_AT_ONCE) {
-            let reads = Vec::from_iter(some.iter().map(|file| self.repository.read_data(file)));
-            commits.extend(try_join_all(reads).await?.into_iter().flatten());
-        }
-        let lanes = Lane::of_log(&commits, &self.plan.bases, &self.plan.goal);
+        let lanes = log_lanes(&self.repository, &self.plan, &files).await?;
         let count = lanes.len() as u64;
         let share = |index: u64| bytes * (index + 1) / count - bytes * index / count;
         Ok(lanes.into_iter().map(Work::Lane).zip((0..count).map(share)).collect())

@@ -1,6 +1,9 @@
 //! Which files a restore needs, and in which order. The same backup, range and version always give
 //! the same plan, so that a restore can be resumed by counting.
 
+use std::{pin::pin, time::Duration};
+
+use futures::StreamExt;
 use ledgerline_protocol::{KeyRange, Version, codec};
 
 use crate::{
@@ -10,6 +13,16 @@ use crate::{
 
 /// Bounds the keys in which a stage keeps its progress.
 const RANGE_FILES_PER_STAGE: usize = 4096;
+
+/// How a restore names its version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Moment {
+    /// The newest when the restore begins.
+    Newest,
+    Version(Version),
+    /// A time of day, since 1970.
+    Time(Duration),
+}
 
 /// All that decides a plan, besides the backup.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -56,18 +69,34 @@ pub struct Plan {
 }
 
 impl Plan {
-    pub fn new(catalog: &Catalog, goal: Goal) -> Result<Self> {
-        let entries = &catalog.manifest.entries;
-        let bases = Vec::from_iter(entries.iter().filter_map(|entry| match entry {
-            Entry::Range { snapshot, begin, end, file } if *snapshot == goal.snapshot => {
-                let range = KeyRange::new(begin.clone(), end.clone()).intersection(&goal.range)?;
-                Some(Base { range, file: file.clone() })
+    /// Reads only the pages from the snapshot's start to the goal's version.
+    pub async fn new(catalog: &Catalog, goal: Goal) -> Result<Self> {
+        let not_restorable = || catalog.not_restorable(format!("version {}", goal.version));
+        let snapshot = catalog.manifest.snapshots.iter().find(|it| it.number == goal.snapshot);
+        let mut pages = pin!(catalog.pages(snapshot.ok_or_else(not_restorable)?.first));
+        let (mut bases, mut logs) = (Vec::new(), Vec::new());
+        let (mut has_bases, mut has_logs) = (false, false);
+        while !(has_bases && has_logs)
+            && let Some((_, entries)) = pages.next().await
+        {
+            for entry in entries? {
+                match entry {
+                    Entry::Range { snapshot, begin, end, file } if snapshot == goal.snapshot => {
+                        has_bases |= end >= goal.range.end;
+                        let range = KeyRange::new(begin, end).intersection(&goal.range);
+                        bases.extend(range.map(|range| Base { range, file }));
+                    }
+                    Entry::Log { after, file } => {
+                        has_logs |= file.version >= goal.version;
+                        logs.push((after, file));
+                    }
+                    _ => {}
+                }
             }
-            _ => None,
-        }));
+        }
         let ends = [&goal.range.begin].into_iter().chain(bases.iter().map(|it| &it.range.end));
         if !ends.eq(bases.iter().map(|it| &it.range.begin).chain([&goal.range.end])) {
-            return Err(catalog.not_restorable(format!("version {}", goal.version)));
+            return Err(not_restorable());
         }
 
         let spread = spread(&bases);
@@ -75,9 +104,8 @@ impl Plan {
         let mut stages = Vec::from_iter(ranges);
         let oldest = bases[0].file.version;
         let mut stage_bytes = 0;
-        for entry in entries {
-            let Entry::Log { after, file } = entry else { continue };
-            if file.version <= oldest || *after >= goal.version {
+        for (after, file) in logs {
+            if file.version <= oldest || after >= goal.version {
                 continue;
             }
             match stages.last_mut() {
@@ -94,10 +122,16 @@ impl Plan {
         Ok(Self { goal, bases, stages })
     }
 
-    /// A checksum of the plan. If it is unchanged, a resumed restore's counts still mean the same.
-    pub fn checksum(&self) -> u64 {
-        let files = self.stages.iter().flat_map(Stage::files);
-        codec::checksum(String::from_iter(files.map(|file| &*file.name)).as_bytes())
+    /// A checksum of the plan, and of how it was asked for. If it is unchanged, the command is the
+    /// same, and a resumed restore's counts still mean the same.
+    pub fn checksum(&self, moment: Moment) -> u64 {
+        let mut text = match moment {
+            Moment::Newest => String::new(),
+            Moment::Version(version) => format!("version {}", version.0),
+            Moment::Time(time) => format!("time {}", time.as_micros()),
+        };
+        text.extend(self.stages.iter().flat_map(Stage::files).map(|file| &*file.name));
+        codec::checksum(text.as_bytes())
     }
 }
 

@@ -2,21 +2,21 @@
 
 use std::{
     ops::RangeInclusive,
-    time::{Duration, UNIX_EPOCH},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use clap::{Args, Subcommand};
 use ledgerline_backup::{
-    Catalog, Repository,
+    Catalog, Clock, Error, Repository,
     job::{self, Schedule, Status},
 };
 use ledgerline_client::Database;
 use ledgerline_protocol::Version;
 use ledgerline_runtime::{ObjectStores, real};
 use serde_json::{Value, json};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::ClusterArgs;
 use crate::{
@@ -27,6 +27,8 @@ use crate::{
 const POLL_EVERY: Duration = Duration::from_millis(100);
 /// How long `start` and `stop` wait for a backup that gets no further.
 const WORKER_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long `status` waits for the store, to learn what has expired.
+const STORE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Subcommand)]
 pub enum Backup {
@@ -115,7 +117,7 @@ impl Backup {
         match self {
             Self::Start(start) => start.run().await,
             Self::Status { cluster, json } => {
-                let status = job::status(&cluster.connect_available().await?).await?;
+                let status = status(&cluster.connect_available().await?).await?;
                 Ok(match (status, json) {
                     (status, true) => say!("{:#}", status_json(status.as_ref())),
                     (Some(status), false) => say!("{}", describe(&status)),
@@ -123,7 +125,7 @@ impl Backup {
                 }?)
             }
             Self::Stop { cluster, now } => stop(&cluster.connect_available().await?, now).await,
-            Self::Verify(source) => verify(&source.load().await?).await,
+            Self::Verify(source) => verify(&source.load().await?.0).await,
             Self::Expire(expire) => expire.run().await,
         }
     }
@@ -156,6 +158,15 @@ impl Start {
             self.to
         )?)
     }
+}
+
+/// The cluster's word, less what the store says has expired since. `expire --from` tells no cluster.
+async fn status(database: &Database) -> Result<Option<Status>> {
+    let Some(mut status) = job::status(database).await? else { return Ok(None) };
+    if let Ok(Ok(catalog)) = timeout(STORE_TIMEOUT, load_catalog(&status.job.url)).await {
+        status.apply_expiry(&catalog);
+    }
+    Ok(Some(status))
 }
 
 async fn stop(database: &Database, at_once: bool) -> Result<()> {
@@ -208,45 +219,57 @@ fn why_stuck(status: &Status) -> String {
 }
 
 async fn verify(catalog: &Catalog) -> Result<()> {
-    let total = ByteSize(catalog.files().map(|file| file.bytes).sum());
-    let mut progress = Progress::default();
-    let on_progress = |done| progress.show(format!("Verified {} of {total}", ByteSize(done)));
-    catalog.verify(&real::runtime(None), on_progress).await?;
+    let (mut progress, mut files, mut total) = (Progress::default(), 0, ByteSize(0));
+    let on_progress = |done| {
+        (files, total) = (files + 1, ByteSize(done));
+        progress.show(format!("Verified {total}"))
+    };
+    let outcome = catalog.verify(&real::runtime(None), on_progress).await;
     drop(progress);
+    if let Err(Error::Damaged(all)) = &outcome {
+        // The error names only the first few.
+        all.iter().try_for_each(|damage| say!("{damage}"))?;
+    }
+    outcome?;
     catalog.newest()?;
-    say!("All {} files are sound: {total}.", catalog.files().count())?;
-    print_windows(catalog)
+    say!("All {files} files are sound: {total}.")?;
+    print_windows(catalog).await
 }
 
 impl Expire {
     async fn run(self) -> Result<()> {
-        let mut catalog = self.source.load().await?;
-        let by_time = |keep: Duration| {
-            let end = catalog.time_at(catalog.newest().ok()?)?;
-            catalog.version_at(end.checked_sub(keep)?)
+        let (mut catalog, database) = self.source.load().await?;
+        let before = match self.before.keep {
+            Some(keep) => {
+                catalog.start_of_last(keep, SystemTime::now().duration_since(UNIX_EPOCH)?).await?
+            }
+            None => Version(self.before.before.expect("clap requires one of the two")),
         };
-        let before = self.before.before.map(Version).or_else(|| by_time(self.before.keep?));
-        let deleted = catalog.expire_before(before.unwrap_or_default()).await?;
+        let deleted = catalog.expire_before(before).await?;
         say!("Deleted {deleted} objects.")?;
-        print_windows(&catalog)
+        if let Some(database) = database {
+            job::on_expired(&database, &catalog).await?;
+        }
+        print_windows(&catalog).await
     }
 }
 
 impl Source {
-    async fn load(&self) -> Result<Catalog> {
+    /// The backup, and its cluster if that is how it was found.
+    async fn load(&self) -> Result<(Catalog, Option<Database>)> {
         if let Some(url) = &self.from {
-            return load_catalog(url).await;
+            return Ok((load_catalog(url).await?, None));
         }
         let database = self.cluster.connect_available().await.context("without --from")?;
         let status = job::status(&database).await?;
         let status = status.context("this cluster has no backup: name one with --from")?;
-        load_catalog(&status.job.url).await
+        Ok((load_catalog(&status.job.url).await?, Some(database)))
     }
 }
 
 /// A version of the backup, and its time.
-pub fn moment(catalog: &Catalog, version: Version) -> String {
-    match catalog.time_at(version) {
+pub fn moment(clock: &Clock, version: Version) -> String {
+    match clock.time_at(version) {
         Some(time) => {
             format!("version {version} ({})", humantime::format_rfc3339_millis(UNIX_EPOCH + time))
         }
@@ -254,9 +277,10 @@ pub fn moment(catalog: &Catalog, version: Version) -> String {
     }
 }
 
-fn print_windows(catalog: &Catalog) -> Result<()> {
+async fn print_windows(catalog: &Catalog) -> Result<()> {
+    let clock = catalog.clock(Version(0)).await?;
     for window in catalog.windows() {
-        let [from, to] = [window.start(), window.end()].map(|version| moment(catalog, *version));
+        let [from, to] = [window.start(), window.end()].map(|version| moment(&clock, *version));
         say!("Restorable from {from} to {to}.")?;
     }
     Ok(())

@@ -2,10 +2,13 @@
 
 use std::time::{Instant, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, Result};
+use anyhow::{Result, bail};
 use bytesize::ByteSize;
 use clap::Args;
-use ledgerline_backup::restore::{self, Request, Sizes};
+use ledgerline_backup::{
+    Error,
+    restore::{self, Moment, Request, Sizes},
+};
 use ledgerline_protocol::Version;
 
 use super::{ClusterArgs, backup, range::RangeArgs};
@@ -37,16 +40,13 @@ impl Restore {
     pub async fn run(self) -> Result<()> {
         let range = self.range.range()?;
         let catalog = backup::load_catalog(&self.from).await?;
-        let mut version = self.version.map(Version);
-        if let Some(time) = self.time {
-            let newest = catalog.newest()?;
-            let end = backup::moment(&catalog, newest);
-            let found = catalog.version_at(time.duration_since(UNIX_EPOCH)?);
-            let found = found.filter(|version| *version <= newest);
-            version = Some(found.with_context(|| format!("the backup ends earlier, at {end}"))?);
-        }
+        let moment = match (self.version, self.time) {
+            (Some(version), _) => Moment::Version(Version(version)),
+            (None, Some(time)) => Moment::Time(time.duration_since(UNIX_EPOCH)?),
+            (None, None) => Moment::Newest,
+        };
         let request =
-            Request { range, version, may_overwrite: self.overwrite, sizes: Sizes::default() };
+            Request { range, moment, may_overwrite: self.overwrite, sizes: Sizes::default() };
         let database = self.cluster.connect_available().await?;
 
         let (mut line, began, mut first_write) = (Progress::default(), Instant::now(), None);
@@ -54,6 +54,11 @@ impl Restore {
             restore::Progress::Verifying { done, total } => {
                 line.show(format!("Verified {} of {}", ByteSize(done), ByteSize(total)))
             }
+            restore::Progress::Auditing { done, total } => line.show(format!(
+                "Checked what is there for {} of {}",
+                ByteSize(done),
+                ByteSize(total)
+            )),
             restore::Progress::Writing { done, total } => {
                 let (since, before) = *first_write.get_or_insert((Instant::now(), done));
                 let rate = (done - before) as f64 / since.elapsed().as_secs_f64().max(0.1);
@@ -61,13 +66,23 @@ impl Restore {
                 line.show(format!("Restored {done} of {total}, at {rate}/s"))
             }
         };
-        let restored = restore::restore(&database, &catalog, &request, on_progress).await?;
+        let outcome = restore::restore(&database, &catalog, &request, on_progress).await;
         drop(line);
+        // A version's time is only for the reader, so nothing fails for want of it.
+        let moment = async |version| {
+            backup::moment(&catalog.clock(version).await.unwrap_or_default(), version)
+        };
+        let restored = match outcome {
+            Err(Error::EndsEarlier(end)) => {
+                bail!("the backup ends earlier, at {}", moment(end).await)
+            }
+            outcome => outcome?,
+        };
         Ok(say!(
             "{} {} as of {}, from {} of files, in {:.1} s.",
             if restored.was_resumed { "Resumed, and restored" } else { "Restored" },
             self.range,
-            backup::moment(&catalog, restored.version),
+            moment(restored.version).await,
             ByteSize(restored.bytes),
             began.elapsed().as_secs_f64(),
         )?)

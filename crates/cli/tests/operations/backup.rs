@@ -24,6 +24,8 @@ use tokio::{
 use crate::{Fixture, LEDGERLINE, command, eventually, fill, finish, run, snapshot};
 
 const OPERATIONS_GUIDE: &str = include_str!("../../../../docs/operations.md");
+/// Written by 3cd6cf4, under two epochs, with a page and an expiry. It is never changed.
+const OLD_BACKUP: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/operations/backup-of-3cd6cf4");
 
 /// A folder for a backup.
 struct BackupFolder(TempDir);
@@ -39,6 +41,13 @@ impl BackupFolder {
 
     fn url(&self) -> String {
         format!("file://{}", self.path().display())
+    }
+
+    fn copy_of(folder: impl AsRef<Path>) -> Self {
+        let copy = Self::new();
+        let mut cp = std::process::Command::new("cp");
+        assert!(cp.arg("-r").arg(folder.as_ref()).arg(copy.path()).status().unwrap().success());
+        copy
     }
 
     fn first_file_in(&self, folder: &str) -> PathBuf {
@@ -277,6 +286,58 @@ async fn a_backup_takes_only_an_empty_place_and_expires_only_its_own_files() {
     fixture.run(&["backup", "expire", "--keep", "14d"]).await.output();
     assert_eq!(others.iter().find(|file| !file.exists()), None);
     fixture.run(&["backup", "verify"]).await.output();
+}
+
+#[tokio::test]
+async fn status_lists_nothing_that_has_expired_or_that_a_copy_lacks() {
+    let (fixture, destination) = (Fixture::start(|_| {}).await, BackupFolder::new());
+    let url = &destination.url();
+    fixture.run(&["backup", "start", "--to", url, "--snapshot-every", "1s"]).await.output();
+    let mut versions = Vec::new();
+    for _ in 0..4 {
+        fixture.shell("set key value").await.output();
+        versions.push(fixture.backed_up().await);
+    }
+    fixture.run(&["backup", "stop"]).await.output();
+
+    let copy = BackupFolder::copy_of(destination.path());
+    fs::remove_dir_all(copy.path().join("logs")).unwrap();
+    let start = ["backup", "start", "--to", &copy.url()];
+    fixture.run(&start).await.fails_with(&["logs/", "is missing"]);
+
+    let oldest =
+        async || fixture.backup_status_until(|_| true).await["restorable_from"].to_string();
+    let (first, before) = (oldest().await, versions[2].to_string());
+    let left = run(&["backup", "expire", "--before", &before, "--from", url]).await.output();
+    let second = oldest().await;
+    assert!(
+        second != first && left.contains(&format!("from version {second} ")),
+        "{second} {left}"
+    );
+
+    // The cluster's own expiry shows even to one who cannot reach the store.
+    let left = fixture.run(&["backup", "expire", "--keep", "0s"]).await.output();
+    let moved = BackupFolder::new();
+    fs::rename(destination.path(), moved.path()).unwrap();
+    assert!(left.contains(&format!("from version {} ", oldest().await)), "{left}");
+    fixture.run(&["backup", "start", "--to", &moved.url()]).await.output();
+}
+
+#[tokio::test]
+async fn a_backup_that_3cd6cf4_wrote_is_verified_restored_and_expired() {
+    let (fixture, backup) = (Fixture::start(|_| {}).await, BackupFolder::copy_of(OLD_BACKUP));
+    let from = &backup.url();
+    assert!(run(&["backup", "verify", "--from", from]).await.output().contains("All 13 files"));
+    let check = async |moment: &[&str], expected: [(&'static str, &'static str); 3]| {
+        fixture.run(&[&["restore", "--from", from, "--overwrite"], moment].concat()).await.output();
+        let rows = snapshot(fixture.cluster.database()).await.1;
+        assert_eq!(rows, expected.map(|(key, value)| (key.into(), value.into())));
+    };
+    check(&["--version", "262403502"], [("a/1", "one"), ("a/2", "two"), ("b/1", "old")]).await;
+    check(&["--time", "2027-01-02T04:06:26.973Z"], [("a/2", "two"), ("b/1", "old"), ("c", "new")])
+        .await;
+    run(&["backup", "expire", "--keep", "1s", "--from", from]).await.output();
+    check(&[], [("b/1", "later"), ("c", "new"), ("d", "last")]).await;
 }
 
 #[tokio::test]

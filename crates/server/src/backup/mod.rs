@@ -8,6 +8,7 @@
 //! Commits never wait for it. While the store is down, a hold keeps the logs from being trimmed. If
 //! that is broken and commits are lost, the manifest notes a *gap*, and a new snapshot is taken.
 
+mod clock;
 mod log;
 mod session;
 mod snapshot;
@@ -33,12 +34,13 @@ pub struct Backup {
     stores: Arc<dyn ObjectStores>,
     /// While this node works on a job: its status, and when that was true.
     status: RefCell<Option<(Status, Instant)>>,
+    readings: clock::Readings,
 }
 
 impl Backup {
     pub fn new(host: Rc<Host>, database: &Database, stores: Arc<dyn ObjectStores>) -> Self {
         let database = database.with_options(Options::system());
-        Self { host, database, stores, status: RefCell::default() }
+        Self { host, database, stores, status: RefCell::default(), readings: Default::default() }
     }
 
     /// Works on the cluster's backup job, whenever there is one, until dropped.
@@ -48,7 +50,10 @@ impl Backup {
         loop {
             let work = async {
                 match &job {
-                    Some(job) => self.work(job).await,
+                    Some(job) => {
+                        let clock = async { match self.readings.keep_reading(self).await {} };
+                        race(self.work(job), clock).await
+                    }
                     None => std::future::pending().await,
                 }
             };

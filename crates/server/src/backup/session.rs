@@ -10,7 +10,7 @@ use std::{cell::RefCell, convert::Infallible, time::Duration};
 use ledgerline_backup::{
     Error, Repository, Result, Writer,
     job::{Job, Progress, Status},
-    manifest::{ClockReading, Manifest},
+    manifest::Manifest,
 };
 use ledgerline_client::Transaction;
 use ledgerline_protocol::{Version, holds};
@@ -191,9 +191,11 @@ impl Session<'_> {
     }
 
     async fn checkpoint(&self) -> Result<()> {
+        self.backup.readings.add_to(&mut self.manifest.borrow_mut());
         let manifest = self.manifest.borrow().clone();
         check_store_id(&self.repository, self.job).await?;
         self.writer.put_manifest(&manifest).await?;
+        self.backup.readings.on_stored(&manifest);
         let windows = manifest.windows();
         let report = transact(self.backup, self.job, Some(self.epoch), async |tx, progress| {
             *progress = Progress {
@@ -208,9 +210,6 @@ impl Session<'_> {
                 None => Ok(()),
             }
         });
-        let (_, version) = report.await?;
-        let unix_micros = self.backup.host.runtime.unix_time().as_micros() as u64;
-        self.manifest.borrow_mut().add_clock(ClockReading { version, unix_micros });
-        Ok(())
+        report.await.map(drop)
     }
 }

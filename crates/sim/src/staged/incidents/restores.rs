@@ -1,0 +1,256 @@
+//! Restores that are interrupted, that name a time, or whose backup is damaged.
+
+use std::{rc::Rc, sync::Arc, time::Duration};
+
+use ledgerline_backup::{
+    Catalog, Error, Repository,
+    job::{self, Schedule},
+    restore::{Moment, Progress, Request, Restored, Sizes, restore},
+};
+use ledgerline_client::{Database, Transaction};
+use ledgerline_protocol::{KeyRange, Version};
+use ledgerline_runtime::{Signal, race};
+
+use super::{SECOND, stage};
+use crate::{
+    audit, backup::URL, cluster::Cluster, model::Row, scenario::Scenario, story::Story,
+    world::BucketTrouble,
+};
+
+/// A cluster that backs itself up, and into whose keys under `k` that backup is restored.
+struct Site {
+    cluster: Rc<Cluster>,
+    database: Database,
+}
+
+fn keys() -> KeyRange {
+    KeyRange::prefix(b"k")
+}
+
+fn request(moment: Moment, may_overwrite: bool) -> Request {
+    let sizes = Sizes { transaction_bytes: 200, log_stage_bytes: 1000 };
+    Request { range: keys(), moment, may_overwrite, sizes }
+}
+
+impl Site {
+    fn new(cluster: &Rc<Cluster>, story: &Story) -> Self {
+        Self { cluster: cluster.clone(), database: story.operator.database.clone() }
+    }
+
+    fn repository(&self) -> Repository {
+        Repository::new(Arc::new(self.cluster.bucket.clone()))
+    }
+
+    async fn catalog(&self) -> Catalog {
+        Catalog::load(self.repository()).await.unwrap()
+    }
+
+    async fn start_backup(&self, snapshot_interval: Duration) {
+        let snapshot_bytes_per_second = 50_000_000.try_into().unwrap();
+        let schedule = Schedule { snapshot_interval, snapshot_bytes_per_second };
+        job::start(&self.database, &self.repository(), URL, schedule).await.unwrap();
+        self.backed_up().await;
+    }
+
+    /// Waits until the present can be restored, and returns its version.
+    async fn backed_up(&self) -> Version {
+        let status = async || job::status(&self.database).await.unwrap().unwrap();
+        let present = status().await.version;
+        while status().await.progress.restorable_to() < Some(present) {
+            self.cluster.sleep(SECOND / 10).await;
+        }
+        present
+    }
+
+    async fn write(&self, write: impl Fn(&Transaction)) {
+        let commit = self.database.run(async |tx| {
+            write(&tx);
+            Ok(())
+        });
+        commit.await.unwrap();
+    }
+
+    async fn rows(&self) -> Vec<Row> {
+        audit::read_all(&self.database, keys()).await.unwrap()
+    }
+
+    /// Backs up a snapshot, and then several stages of log with every sort of mutation.
+    async fn back_up_some_work(&self) {
+        self.write(|tx| (0..200).for_each(|row| tx.set(format!("k{row:03}"), [row; 8]))).await;
+        self.start_backup(3600 * SECOND).await;
+        for round in 0..6 {
+            let work = |tx: &Transaction| {
+                (round..200).step_by(3).for_each(|row| tx.add(format!("k{row:03}"), 1));
+                (0..20).for_each(|_| tx.add("k198", 1));
+                tx.clear_range(format!("k0{round}0"), format!("k0{round}5"));
+                tx.set(format!("k1{round}0"), "set");
+            };
+            self.write(work).await;
+            self.backed_up().await;
+        }
+    }
+
+    async fn restore(&self, moment: Moment, may_overwrite: bool) -> Result<Restored, Error> {
+        restore(&self.database, &self.catalog().await, &request(moment, may_overwrite), drop).await
+    }
+
+    /// Begins a restore, and kills it once it has written this part of its files.
+    async fn abandon_restore(&self, moment: Moment, part: f64) {
+        let (catalog, request) = (self.catalog().await, request(moment, true));
+        let is_due = Signal::new(false);
+        let on_progress = |progress| {
+            if let Progress::Writing { done, total } = progress {
+                is_due.set(done as f64 >= part * total as f64);
+            }
+        };
+        let restore =
+            async { Some(restore(&self.database, &catalog, &request, on_progress).await) };
+        let kill = async {
+            is_due.wait_until(|is_due| *is_due).await;
+            None
+        };
+        assert!(race(restore, kill).await.is_none(), "it ended before it could be killed");
+    }
+}
+
+fn scenario() -> Scenario {
+    let mut scenario = Scenario::calm(5);
+    scenario.settings.window_versions = 1_000_000;
+    scenario
+}
+
+#[test]
+fn an_interrupted_restore_goes_on_only_if_nobody_has_changed_its_keys() {
+    stage(scenario(), async |cluster, story| {
+        let site = Site::new(cluster, story);
+        site.back_up_some_work().await;
+        job::stop(&site.database).await.unwrap();
+        let rows = site.rows().await;
+        let changes: [fn(&Transaction); 4] = [
+            |tx| tx.clear_range("k", "l"),
+            |tx| tx.set("k-stray", ""),
+            |tx| tx.clear("k199"),
+            |tx| tx.add("k198", 1),
+        ];
+        for (part, may_overwrite) in [(0.0, false), (0.5, true), (0.8, false)] {
+            site.abandon_restore(Moment::Newest, part).await;
+            assert!(site.restore(Moment::Newest, may_overwrite).await.unwrap().was_resumed);
+            assert_eq!(site.rows().await, rows);
+            for change in changes {
+                site.abandon_restore(Moment::Newest, part).await;
+                cluster.sleep(SECOND / 10).await;
+                site.write(change).await;
+                let changed = site.rows().await;
+                let outcome = site.restore(Moment::Newest, false).await;
+                assert!(matches!(outcome, Err(Error::KeysChanged(_))), "{outcome:?}");
+                assert_eq!(site.rows().await, changed);
+                assert!(!site.restore(Moment::Newest, true).await.unwrap().was_resumed);
+                assert_eq!(site.rows().await, rows);
+            }
+        }
+    });
+}
+
+#[test]
+fn only_the_same_request_resumes_a_restore_and_a_time_does_while_the_backup_runs() {
+    let mut scenario = scenario();
+    scenario.hardware.scheduling.drift = 0.001;
+    stage(scenario, async |cluster, story| {
+        let site = Site::new(cluster, story);
+        site.back_up_some_work().await;
+        let rows = site.rows().await;
+        let version = site.backed_up().await;
+        site.backed_up().await;
+        let time = site.catalog().await.clock(version).await.unwrap().time_at(version).unwrap();
+
+        for _ in 0..8 {
+            site.abandon_restore(Moment::Time(time), 0.5).await;
+            site.backed_up().await;
+            for other in [Moment::Newest, Moment::Time(time - SECOND / 100)] {
+                let outcome = site.restore(other, false).await;
+                assert!(matches!(outcome, Err(Error::OtherRestore { .. })), "{outcome:?}");
+            }
+            assert!(site.restore(Moment::Time(time), false).await.unwrap().was_resumed);
+            assert_eq!(site.rows().await, rows);
+        }
+    });
+}
+
+#[test]
+fn a_time_is_exact_although_the_store_was_away_and_then_the_power() {
+    stage(scenario(), async |cluster, story| {
+        let site = Site::new(cluster, story);
+        site.start_backup(3600 * SECOND).await;
+        let (status, then) = (job::status(&site.database).await, cluster.timeline().now());
+        let version = status.unwrap().unwrap().version;
+        let time = site.catalog().await.clock(version).await.unwrap().time_at(version).unwrap();
+        let workers_time = || time + (cluster.timeline().now() - then);
+
+        cluster.bucket.set_trouble(Some(BucketTrouble::Hanging));
+        let mut moments = Vec::new();
+        for second in 0..6 {
+            site.write(|tx| tx.set("k", [second])).await;
+            cluster.sleep(SECOND / 2).await;
+            moments.push((workers_time(), site.rows().await));
+            cluster.sleep(SECOND / 2).await;
+        }
+        cluster.machines().iter().for_each(|machine| cluster.cut_power(machine));
+        cluster.sleep(5 * SECOND).await;
+        for machine in cluster.machines() {
+            cluster.restore_power(&machine);
+            // A simulated clock begins anywhere, and must not seem to have gone back.
+            machine.processes().iter().for_each(|process| process.leap_clock(workers_time()));
+        }
+        site.write(|tx| tx.set("k", "later")).await;
+        cluster.bucket.set_trouble(None);
+        site.backed_up().await;
+
+        for (time, rows) in moments {
+            site.restore(Moment::Time(time), true).await.unwrap();
+            assert_eq!(site.rows().await, rows);
+        }
+    });
+}
+
+#[test]
+fn a_damaged_page_costs_only_the_versions_that_need_it() {
+    let mut scenario = scenario();
+    // So that pages are small.
+    scenario.settings.memory_bytes = 4 << 20;
+    stage(scenario, async |cluster, story| {
+        let site = Site::new(cluster, story);
+        site.start_backup(SECOND / 2).await;
+        let pages = || {
+            let names = cluster.bucket.tamper(|objects| Vec::from_iter(objects.keys().cloned()));
+            Vec::from_iter(names.into_iter().filter(|name| name.starts_with("pages/")))
+        };
+        let mut moments = Vec::new();
+        while pages().len() < 4 {
+            site.write(|tx| tx.add("k", 1)).await;
+            moments.push((site.rows().await, site.backed_up().await));
+        }
+        site.backed_up().await;
+        job::stop(&site.database).await.unwrap();
+        let page = &pages()[1];
+        cluster.bucket.tamper(|objects| objects.insert(page.clone(), "damage".into()));
+
+        let is_named = |error| matches!(error, Error::Damaged(all) if all.iter().map(|it| &it.name).eq([page]));
+        let mut are_restored = Vec::new();
+        for (rows, version) in &moments {
+            let outcome = site.restore(Moment::Version(*version), true).await;
+            are_restored.push(outcome.is_ok());
+            match outcome {
+                Ok(_) => assert_eq!(site.rows().await, *rows),
+                Err(error) => assert!(is_named(error)),
+            }
+        }
+        are_restored.dedup();
+        assert_eq!(are_restored, [true, false, true]);
+
+        let (mut catalog, runtime) = (site.catalog().await, site.database.runtime());
+        assert!(is_named(catalog.verify(runtime, drop).await.unwrap_err()));
+        let start = catalog.start_of_last(SECOND / 2, Duration::MAX).await.unwrap();
+        catalog.expire_before(start).await.unwrap();
+        site.catalog().await.verify(runtime, drop).await.unwrap();
+    });
+}

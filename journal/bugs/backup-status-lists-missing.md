@@ -1,0 +1,13 @@
+# backup-status-lists-missing
+
+**As it stands:** fixed. `expire` tells the cluster, and `backup status` also asks the store, for the sake of `expire --from`. `start` with a new URL checks that every listed file is there with its size, and takes the copy's own windows.
+
+**How it showed.** A stopped backup went on listing versions that had been deleted. And a running backup's folder was copied in name order, `start` took the copy, and the versions that status listed lacked a log file.
+
+**Cause.** Only a running worker learned of an expiry. `start` compared only the backup's id.
+
+**What remains.** If `expire --from` thins a stopped backup, and `backup status` then runs where it cannot reach the store within a second, it has only the cluster's older word.
+
+**Test.** `status_lists_nothing_that_has_expired_or_that_a_copy_lacks`, on real processes. The earlier tests expired only a running backup, and never moved one.
+
+**Cost.** `backup status` reads the manifest, and waits up to a second for a store that is down. `start` with a new URL lists the whole backup.

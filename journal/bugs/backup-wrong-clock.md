@@ -1,0 +1,15 @@
+# backup-wrong-clock
+
+**As it stands:** fixed. A time is looked up in all readings. A jump of the clock that was taken back counts for nothing, and a time that came twice is refused, with its versions.
+`expire --keep` goes by the earliest of three measures: the backup's clock, the command's own, and the count of versions.
+
+**How it showed.** With the worker's clock 30 days ahead, `expire --keep 14d` deleted versions that were half a minute old. After three seconds of such a clock, a restore to any later time gave the data from before it, and exited with 0.
+
+**Cause.** The lookup took the first reading at or after the time, as if readings never fell. `expire` counted back from the last reading.
+
+**Not enough.** The command's own clock alone would not do, since it may run on the machine that is wrong. Versions rise with the sequencer's monotonic clock, so only a leap makes them outrun time.
+All three measures fail only together: a leap, and a wrong clock both in the worker and in the command.
+
+**Tests.** `crates/backup/tests/wrong_clock.rs`, and those of `clock.rs`. The simulator's clocks are wrong all the time, but its drill never named a time.
+
+**Cost.** `--keep` keeps more after an outage, by its length. An ambiguous time needs `--version`.

@@ -1,0 +1,22 @@
+# restore-resumes-stale
+
+**As it stands:** fixed. Before a restore goes on, it works out from the backup what its keys must hold, and reads them all (`restore/audit.rs`). If any differs, it fails and writes nothing, or with `--overwrite` begins again.
+
+**How it showed.** A restore was killed, the operator cleared the keys, and later ran `restore --overwrite`. It said "Resumed, and restored all keys", with 14,561 rows of 15,001, a stray key, and the old version.
+
+**Cause.** The checkpoint counts the restore's own transactions, and was trusted whatever else had happened.
+
+**Sibling.** A plain `restore` resumed an abandoned `restore --version`, and so gave that version for the newest. The checkpoint's checksum now covers how the version was asked for.
+
+| not chosen | why |
+|---|---|
+| A lock on the keys | Every proxy would have to know of it, and an abandoned restore would stop applications |
+| A running digest in the checkpoint | Every restore would have to read each key before its log changes it |
+| A change feed from the interruption on | It proves nothing once its hold is broken, after an hour at most |
+
+**Test.** `an_interrupted_restore_goes_on_only_if_nobody_has_changed_its_keys`, with four sorts of change at three points, and the mutants `backup-resumes-unaudited` and `backup-resumes-beside-another`.
+The simulator's drill now has every resumed restore pass the audit. It had missed the bug because nobody else wrote to its target.
+
+**Cost.** Nothing for a restore that is not interrupted. One that is resumed reads back all that it had written, and those files again. It reads the log so far once for each 256 MB of distinct changes in it,
+which is quadratic: after many gigabytes of log, beginning again is faster, and with `--overwrite` it then does that. Two commands no longer share one restore: the later one ends the earlier.
+So the mutant `backup-lane-count-unguarded`, which needed two at once, has gone. No format changes.
