@@ -3,11 +3,12 @@
 
 use std::{cell::RefCell, future::pending, ops::RangeInclusive, rc::Rc, sync::Arc, time::Duration};
 
-use futures::future::join;
+use futures::{TryStreamExt, future::join};
 use ledgerline_backup::{
     Catalog, Error, Repository,
     job::{self, Schedule},
-    restore::{Progress, Request, Sizes, restore},
+    manifest::Object,
+    restore::{Moment, Progress, Request, Sizes, restore},
 };
 use ledgerline_client::Database;
 use ledgerline_protocol::{KeyRange, Version};
@@ -153,15 +154,19 @@ impl BackupDrill {
         let cluster = Cluster::new(scenario, old.executor.clone(), rng.fork());
         let story = Story::found(cluster.clone(), History::default()).await?;
         let database = &story.operator.database;
-        let bytes = catalog.files().map(|file| file.bytes).sum::<u64>() as usize;
+        let bytes = files(catalog).await?.iter().map(|file| file.bytes).sum::<u64>() as usize;
         let sizes = Sizes {
             transaction_bytes: (bytes / rng.pick(&[3, 30, 200])).clamp(1, 100_000),
             log_stage_bytes: (bytes / rng.pick(&[1, 4, 20])) as u64,
         };
 
         let version = self.pick_version(catalog).expect("it is up to date");
-        let all =
-            Request { range: KeyRange::USER, version: Some(version), may_overwrite: false, sizes };
+        let all = Request {
+            range: KeyRange::USER,
+            moment: Moment::Version(version),
+            may_overwrite: false,
+            sizes,
+        };
         let injector = FaultInjector::new(&cluster, &story.operator, &story.start_clients());
         let stormy =
             join(injector.run_faults(), self.restore_with_crashes(database, catalog, &all));
@@ -186,7 +191,8 @@ impl BackupDrill {
         let mut bounds = rng.sample(keys.chain([KeyRange::USER.begin, KeyRange::USER.end]), 2);
         bounds.sort();
         let range = KeyRange::new(bounds[0].clone(), bounds[1].clone());
-        let some = Request { range: range.clone(), version: None, may_overwrite: false, sizes };
+        let some =
+            Request { range: range.clone(), moment: Moment::Newest, may_overwrite: false, sizes };
         let is_occupied = restored.iter().any(|(key, _)| range.contains(key));
         let attempts = async {
             if is_occupied {
@@ -213,9 +219,14 @@ impl BackupDrill {
         request: &Request,
     ) -> Result<(), Error> {
         let has_written = Signal::new(false);
+        // A resumed restore first reads what is there. Most kills must still meet one that writes.
+        let is_writing = Signal::new(false);
         let attempt = async || {
             let on_progress = |progress| {
-                has_written.update(|has| *has |= matches!(progress, Progress::Writing { .. }))
+                if matches!(progress, Progress::Writing { .. }) {
+                    has_written.set(true);
+                    is_writing.set(true);
+                }
             };
             if restore(database, catalog, request, on_progress).await?.was_resumed {
                 probe("drill: resumed a restore");
@@ -224,6 +235,7 @@ impl BackupDrill {
         };
         let mut kills = self.rng.below(6);
         loop {
+            is_writing.set(has_written.get() && self.rng.chance(0.25));
             let rival = async {
                 if self.rng.chance(0.5) {
                     _ = attempt().await;
@@ -231,7 +243,7 @@ impl BackupDrill {
                 pending().await
             };
             let kill = async {
-                has_written.wait_until(|has| *has && kills > 0).await;
+                is_writing.wait_until(|is_writing| *is_writing && kills > 0).await;
                 race(self.cluster.sleep(self.rng.millis(0.1, 300.0)), rival).await;
                 Err(Error::RestoreTakenOver)
             };
@@ -245,7 +257,7 @@ impl BackupDrill {
     }
 
     async fn check_damage_is_named(&self, catalog: &Catalog) -> Result<(), String> {
-        let name = &self.rng.pick_any(catalog.files()).expect("a snapshot has a file").name;
+        let name = &self.rng.pick_any(files(catalog).await?).expect("a snapshot has a file").name;
         self.cluster.bucket.tamper(|objects| {
             let mut bytes = objects.remove(name).expect("it was verified").to_vec();
             let at = self.rng.below(bytes.len());
@@ -261,6 +273,10 @@ impl BackupDrill {
             outcome => Err(format!("backup: {name} is damaged, but verifying gave {outcome:?}")),
         }
     }
+}
+
+async fn files(catalog: &Catalog) -> Result<Vec<Object>, String> {
+    catalog.files().try_collect().await.map_err(failed)
 }
 
 fn failed(error: Error) -> String {
