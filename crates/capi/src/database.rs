@@ -72,8 +72,8 @@ impl FDBDatabase {
             eprintln!("libfdb_c: {}: {error}", source.display());
             Code::INVALID_CLUSTER_FILE
         })?;
-        let tls =
-            real::Tls::find(cluster_path.as_deref().unwrap_or(Path::new(""))).map_err(|error| {
+        let tls = real::Tls::find(cluster_path.as_deref().unwrap_or(Path::new("")), &cluster)
+            .map_err(|error| {
                 eprintln!("libfdb_c: {error}"); // A number cannot say which file, or why.
                 Code::TLS
             })?;

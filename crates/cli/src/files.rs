@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File, OpenOptions},
     io::{self, Write},
-    os::unix::fs::OpenOptionsExt,
+    os::unix::fs::{MetadataExt, OpenOptionsExt},
     path::Path,
 };
 
@@ -16,6 +16,24 @@ pub fn read_cluster_file(path: &Path) -> Result<ClusterFile> {
         anyhow!("cannot read the cluster file {name}: {error}; name the right one with --cluster")
     })?;
     text.parse().with_context(|| name.to_string())
+}
+
+/// Marks a cluster file, so that no process with a copy of it talks in plain text for want of its
+/// certificate. Returns what to tell the operator, unless it was marked already.
+pub fn require_tls(cluster_file: &Path) -> Option<String> {
+    let name = cluster_file.display();
+    let mark = || {
+        let path = cluster_file.canonicalize()?;
+        let (text, old) = (fs::read_to_string(&path)?, path.metadata()?);
+        write(&path, ClusterFile::requiring_tls(&text))?;
+        // Whoever could read it still must. Only root can give it back to another owner.
+        _ = std::os::unix::fs::chown(&path, Some(old.uid()), Some(old.gid()));
+        anyhow::Ok(fs::set_permissions(&path, old.permissions())?)
+    };
+    (!read_cluster_file(cluster_file).ok()?.requires_tls).then(|| match mark() {
+        Ok(()) => format!("{name} now requires TLS (`:tls`). Hand out this copy of it."),
+        Err(error) => format!("Add `:tls` to each address in {name}, to require TLS: {error:#}"),
+    })
 }
 
 pub fn write(path: &Path, text: impl AsRef<str>) -> Result<()> {

@@ -5,6 +5,8 @@
 
 use std::{collections::VecDeque, convert::Infallible, time::Duration};
 
+use bytes::{Buf, Bytes, buf::Chain};
+use http_body_util::Full;
 use hyper::{
     Method, StatusCode,
     body::Incoming,
@@ -28,7 +30,8 @@ const CONTENT_POLICY: &str =
     "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
 pub type Request = hyper::Request<Incoming>;
-pub type Response = hyper::Response<String>;
+/// Its body has two parts, which callers that are slow to read share with all others.
+pub type Response = hyper::Response<Full<Chain<Bytes, Bytes>>>;
 
 /// Answers one request on each connection. It never ends.
 pub async fn serve<F: Future<Output = Response> + Send + 'static>(
@@ -68,14 +71,23 @@ async fn converse<F: Future<Output = Response>>(stream: TcpStream, answer: impl 
     _ = http.serve_connection(TokioIo::new(stream), service).await;
 }
 
-pub fn respond(status: StatusCode, media_type: &str, body: impl Into<String>) -> Response {
+pub fn respond(status: StatusCode, media_type: &str, body: impl Into<Bytes>) -> Response {
+    respond_in_parts(status, media_type, body.into(), Bytes::new())
+}
+
+pub fn respond_in_parts(
+    status: StatusCode,
+    media_type: &str,
+    head: Bytes,
+    rest: Bytes,
+) -> Response {
     hyper::Response::builder()
         .status(status)
         .header(CONTENT_TYPE, format!("{media_type}; charset=utf-8"))
         .header(CONTENT_SECURITY_POLICY, CONTENT_POLICY)
         .header(X_CONTENT_TYPE_OPTIONS, "nosniff")
         .header(CACHE_CONTROL, "no-store")
-        .body(body.into())
+        .body(Full::new(head.chain(rest)))
         .expect("the headers are valid")
 }
 

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use ledgerline_protocol::Address;
 use ledgerline_runtime::real::Folder;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -15,6 +15,13 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 /// A predecessor that has just been killed keeps its folder and port until the kernel is done with it.
 const PREDECESSOR_TRIES: u32 = 200;
 const PREDECESSOR_POLL: Duration = Duration::from_millis(10);
+
+/// An empty file in the data folder of a node that has ever had a certificate.
+pub const TLS_MARK_FILE: &str = "requires-tls";
+/// A node needs about a quarter of this for its files and peers.
+const OPEN_FILES_MIN: u64 = 1024;
+/// With fewer, the limit bounds the connections of clients before a node of 2 GiB does.
+const OPEN_FILES_ADVISED: u64 = 20_000;
 
 pub async fn lock_folder(path: &Path) -> Result<Folder> {
     let name = path.display();
@@ -28,6 +35,26 @@ pub async fn lock_folder(path: &Path) -> Result<Folder> {
             ),
         }
     })
+}
+
+/// Data that was once kept from strangers is not served to them because a certificate is missing.
+pub fn keep_to_tls(data_dir: &Path, has_tls: bool) -> Result<()> {
+    let mark = data_dir.join(TLS_MARK_FILE);
+    match (has_tls, mark.try_exists().with_context(|| mark.display().to_string())?) {
+        (false, true) => bail!(
+            "this node has used TLS, and now has no certificate: put it back, or if the cluster \
+             has given up TLS, delete {}",
+            mark.display()
+        ),
+        // A node with a full or failed disk must still start.
+        (true, false) => {
+            if let Err(error) = crate::files::write(&mark, "") {
+                tracing::warn!("{error:#}");
+            }
+        }
+        (true, true) | (false, false) => {}
+    }
+    Ok(())
 }
 
 /// Runs `bind`, which must listen on `address`.
@@ -70,6 +97,26 @@ pub async fn resolve(address: &Address, may_be_public: bool) -> Result<SocketAdd
 pub fn raise_open_files_limit() {
     let limit = getrlimit(Resource::Nofile);
     _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+}
+
+/// How many connections clients may have, so that files, other nodes and strangers have theirs.
+pub fn client_connections_max() -> Result<usize> {
+    let limit = open_files_limit();
+    ensure!(
+        limit >= OPEN_FILES_MIN,
+        "a node cannot work with {limit} open files: raise the hard limit to {OPEN_FILES_ADVISED}"
+    );
+    Ok((limit / 8 * 3) as usize)
+}
+
+pub fn warn_if_open_files_are_few() {
+    if let limit @ ..OPEN_FILES_ADVISED = open_files_limit() {
+        tracing::warn!(limit, "the limit on open files is low, so clients get fewer connections");
+    }
+}
+
+fn open_files_limit() -> u64 {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
 
 pub fn host_name() -> String {

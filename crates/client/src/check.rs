@@ -163,6 +163,7 @@ impl Checker {
     }
 
     async fn ask(&self, owner: &Address, request: &Digest) -> Result<Digested, String> {
+        self.database.runtime().look_up(owner).await;
         let answer = self.database.rpc().call(owner, request);
         match self.database.runtime().timeout(ANSWER_TIMEOUT, answer).await {
             Ok(Ok(Ok(digest))) => Ok(digest),

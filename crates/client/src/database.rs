@@ -172,7 +172,7 @@ mod open {
             let path = path.as_ref();
             let open = || {
                 let cluster: ClusterFile = std::fs::read_to_string(path)?.parse()?;
-                Ok(Self::connect_with(real::Tls::find(path)?, &cluster))
+                Ok(Self::connect_with(real::Tls::find(path, &cluster)?, &cluster))
             };
             open().map_err(|reason| OpenError { path: path.into(), reason })
         }

@@ -16,6 +16,7 @@ const TIMEOUT: Duration = Duration::from_millis(300);
 
 /// The founding of most of the seeds that answer. `None` if none of them has joined any.
 pub async fn of_seeds(rpc: &Rpc, seeds: &[Address]) -> Option<FoundingId> {
+    look_up_any(rpc, seeds).await;
     let asked = seeds.iter().take(SEEDS_ASKED_MAX).map(|seed| rpc.call(seed, &GetFounding));
     let mut answers: FuturesUnordered<_> = asked.collect();
     let (majority, mut votes) = (answers.len() / 2 + 1, BTreeMap::<_, usize>::new());
@@ -30,6 +31,12 @@ pub async fn of_seeds(rpc: &Rpc, seeds: &[Address]) -> Option<FoundingId> {
     };
     _ = rpc.runtime().timeout(TIMEOUT, count).await;
     votes.into_iter().max_by_key(|&(_, count)| count).map(|(founding, _)| founding)
+}
+
+/// Begins to look up all the seeds' names, and waits until one is known, or none can be.
+pub(crate) async fn look_up_any(rpc: &Rpc, seeds: &[Address]) {
+    let look_ups = seeds.iter().map(|seed| rpc.runtime().look_up(seed));
+    FuturesUnordered::from_iter(look_ups).any(std::future::ready).await;
 }
 
 /// Joins the seeds' founding, or failing that the `offered` one, unless `rpc` has joined already.

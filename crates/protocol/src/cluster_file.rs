@@ -8,11 +8,17 @@ use crate::{Address, ClusterId, codec};
 ///
 /// FoundationDB's form, `DESCRIPTION:ID@HOST:PORT,…`, names the cluster whose id is a hash of the
 /// part before the `@`. So nodes that are started with such a file serve the programs that have it.
+///
+/// As there, `:tls` after an address says that the cluster has TLS.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ClusterFile {
     pub id: ClusterId,
     pub seeds: Vec<Address>,
+    /// A process without a certificate must not fall back to plain text.
+    pub requires_tls: bool,
 }
+
+const TLS_MARK: &str = ":tls";
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ClusterFileError {
@@ -37,8 +43,23 @@ impl FromStr for ClusterFile {
             }
             _ => codec::checksum(name.as_bytes()),
         };
+        let requires_tls = seeds.split(',').any(|seed| seed.trim().ends_with(TLS_MARK));
         let seeds = seeds.split(',').map(parse_address).collect::<Result<_, _>>()?;
-        Ok(Self { id: ClusterId(id), seeds })
+        Ok(Self { id: ClusterId(id), seeds, requires_tls })
+    }
+}
+
+impl ClusterFile {
+    /// The `text` of a cluster file, changed only so that it requires TLS.
+    pub fn requiring_tls(text: &str) -> String {
+        let mark = |line: &str| {
+            if line.trim().is_empty() || line.trim().starts_with('#') {
+                return format!("{line}\n");
+            }
+            let parts = line.split(',').map(|part| part.trim_end().trim_end_matches(TLS_MARK));
+            Vec::from_iter(parts.map(|part| format!("{part}{TLS_MARK}"))).join(",") + "\n"
+        };
+        text.lines().map(mark).collect()
     }
 }
 
@@ -51,14 +72,14 @@ impl Address {
 }
 
 fn parse_address(text: &str) -> Result<Address, ClusterFileError> {
-    // FoundationDB marks addresses for TLS. Here, having a certificate decides that.
-    Address::parse(text.trim().trim_end_matches(":tls"))
+    Address::parse(text.trim().trim_end_matches(TLS_MARK))
         .ok_or_else(|| ClusterFileError::Address(text.into()))
 }
 
 impl fmt::Display for ClusterFile {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let seeds: Vec<_> = self.seeds.iter().map(Address::as_str).collect();
+        let mark = if self.requires_tls { TLS_MARK } else { "" };
+        let seeds: Vec<_> = self.seeds.iter().map(|seed| format!("{seed}{mark}")).collect();
         write!(f, "ledgerline:{}@{}", self.id, seeds.join(","))
     }
 }
@@ -77,9 +98,22 @@ mod tests {
     }
 
     #[test]
+    fn the_mark_of_tls_changes_nothing_else() {
+        let marked = ClusterFile::requiring_tls("# a, b\nours:id@db1:4500, db2:4500:tls ");
+        assert_eq!(marked, "# a, b\nours:id@db1:4500:tls, db2:4500:tls\n");
+        let file: ClusterFile = marked.parse().unwrap();
+        assert!(file.requires_tls);
+        assert_eq!(file.to_string().parse(), Ok(file));
+    }
+
+    #[test]
     fn a_file_of_foundationdbs_names_a_cluster_by_its_description_and_id() {
         let parse = |text: &str| text.parse::<ClusterFile>().unwrap();
-        assert_eq!(parse("docker:docker@db1:4500:tls"), parse("docker:docker@db1:4500"));
+        let plain = parse("docker:docker@db1:4500");
+        assert_eq!(
+            parse("docker:docker@db1:4500:tls"),
+            ClusterFile { requires_tls: true, ..plain }
+        );
         assert_ne!(parse("docker:docker@db1:4500").id, parse("docker:other@db1:4500").id);
     }
 }

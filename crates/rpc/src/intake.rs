@@ -45,6 +45,8 @@ const CONNECTION_BYTES: usize = 12 << 10;
 pub struct Intake {
     vital_tags: &'static [u8],
     bytes_max: usize,
+    /// What each connection counts toward the bound on clients' connections.
+    connection_bytes: usize,
     grown_bytes: Arc<AtomicUsize>,
     state: Arc<Mutex<State>>,
     /// The requests that clients have open, whichever role holds them.
@@ -80,7 +82,20 @@ impl Intake {
     pub fn new(bytes_max: usize) -> Self {
         let (grown_bytes, state, open_requests) = Default::default();
         let streaming = Arc::new(Semaphore::new(streaming_bytes_max(bytes_max)));
-        Self { vital_tags: &[], bytes_max, grown_bytes, state, open_requests, streaming }
+        Self {
+            vital_tags: &[],
+            bytes_max,
+            connection_bytes: CONNECTION_BYTES,
+            grown_bytes,
+            state,
+            open_requests,
+            streaming,
+        }
+    }
+
+    /// Keeps clients to about so many connections, even if there is memory for more.
+    pub fn limiting_clients(self, connections_max: usize) -> Self {
+        Self { connection_bytes: CONNECTION_BYTES.max(self.bytes_max / connections_max), ..self }
     }
 
     /// Names the vital requests.
@@ -99,7 +114,7 @@ impl Intake {
         now: Instant,
         make: impl FnOnce(CallerId) -> C,
     ) -> Arc<C> {
-        self.on_growth(CONNECTION_BYTES, || now);
+        self.on_growth(self.connection_bytes, || now);
         let mut state = self.state.lock();
         state.accepted += 1;
         let caller = CallerId { client, connection: state.accepted };
@@ -156,7 +171,7 @@ impl Intake {
             .filter_map(|(&caller, connection)| Some((caller, connection.upgrade()?.holding(now))));
         let holdings = Vec::from_iter(holdings);
         let clients = holdings.iter().filter(|(_, holding)| holding.is_client);
-        let idle = Holding { bytes: CONNECTION_BYTES, ..Holding::default() };
+        let idle = Holding { bytes: self.connection_bytes, ..Holding::default() };
         let clients = clients.map(|&(caller, _)| (caller, idle)).collect();
         let victims = [holdings, clients].into_iter().flat_map(|it| excess(it, self.bytes_max));
         let victims = Vec::from_iter(victims.filter_map(|it| state.connections.remove(&it)));

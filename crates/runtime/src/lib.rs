@@ -51,6 +51,11 @@ pub trait Environment: Send + Sync + 'static {
     }
     fn random(&self) -> u64;
     fn connect(&self, address: &Address) -> BoxFuture<'static, std::io::Result<Box<dyn Socket>>>;
+    /// Waits until the name in `address` has been looked up once, and says whether it was found.
+    /// That can take longer than a dial may, so do it before a request that is not tried again.
+    fn look_up(&self, _address: &Address) -> BoxFuture<'static, bool> {
+        Box::pin(async { true })
+    }
     /// The packet counts of the oldest open connection that was dialled to `address`. Zero where they
     /// cannot be known.
     fn packets_to(&self, _address: &Address) -> Packets {
@@ -133,6 +138,11 @@ impl Runtime {
 
     pub fn connect(&self, to: &Address) -> BoxFuture<'static, std::io::Result<Box<dyn Socket>>> {
         self.0.connect(to)
+    }
+
+    /// See [`Environment::look_up`]. It starts at once, not at the first poll.
+    pub fn look_up(&self, address: &Address) -> BoxFuture<'static, bool> {
+        self.0.look_up(address)
     }
 
     pub fn packets_to(&self, address: &Address) -> Packets {

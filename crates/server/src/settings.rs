@@ -17,6 +17,8 @@ pub struct Settings {
     pub memory_bytes: u64,
     /// Keeps storage's cache below its share, so that a small store can overflow it.
     pub cache_bytes_max: u64,
+    /// What the limit on descriptors leaves for clients. Memory bounds their connections too.
+    pub client_connections_max: usize,
     /// How much history resolvers and storage keep.
     pub window_versions: u64,
     /// How much history logs keep even when storage has no more need of it, so that clients can
@@ -71,6 +73,7 @@ impl Default for Settings {
         Self {
             memory_bytes: 2 << 30,
             cache_bytes_max: u64::MAX,
+            client_connections_max: usize::MAX,
             window_versions: WINDOW_VERSIONS,
             log_retention_versions: 30 * VERSIONS_PER_SECOND,
             hold_limit: Duration::from_hours(1),

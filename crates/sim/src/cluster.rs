@@ -75,7 +75,11 @@ impl Cluster {
             ),
             bucket: Bucket::new(director.clone(), SimRng::new(id)),
             director,
-            file: RefCell::new(ClusterFile { id: ClusterId(id), seeds: Vec::new() }),
+            file: RefCell::new(ClusterFile {
+                id: ClusterId(id),
+                seeds: Vec::new(),
+                requires_tls: false,
+            }),
             machines: RefCell::default(),
             scenario,
             executor,

@@ -45,6 +45,11 @@ impl Init {
         }
         drop(progress);
         say!("Cluster {} is founded and available.", cluster.file.id)?;
+        if let (_, Some(_tls)) = self.cluster.load()?
+            && let Some(outcome) = crate::files::require_tls(&self.cluster.cluster)
+        {
+            say!("{outcome}")?;
+        }
         Ok(())
     }
 }

@@ -167,7 +167,7 @@ impl ClusterArgs {
         let file = files::read_cluster_file(&self.cluster)?;
         let tls = match &self.certificate {
             Some(path) => Some(Tls::load(path)?),
-            None => Tls::find(&self.cluster)?,
+            None => Tls::find(&self.cluster, &file)?,
         };
         Ok((file, tls))
     }

@@ -31,7 +31,8 @@ impl NewClusterFile {
             !self.output.exists(),
             "{name} exists, and a new file would name another cluster: edit it, or choose another --output"
         );
-        let file = ClusterFile { id: ClusterId(rand::random()), seeds: self.seeds };
+        let file =
+            ClusterFile { id: ClusterId(rand::random()), seeds: self.seeds, requires_tls: false };
         files::write(&self.output, format!("{file}\n"))?;
         say!(
             "Wrote {name}. Copy it to every machine, start the nodes, and run `ledgerline init`."
@@ -48,6 +49,15 @@ pub struct Certificates {
     /// How long the node, operator and client certificates last
     #[arg(long, default_value_t = 730, value_parser = clap::value_parser!(u32).range(1..=10_000))]
     days: u32,
+    /// The cluster file, which is marked as requiring TLS if it is there
+    #[arg(
+        long,
+        short = 'C',
+        env = "LEDGERLINE_CLUSTER",
+        default_value = "ledgerline.cluster",
+        value_name = "FILE"
+    )]
+    cluster: PathBuf,
 }
 
 impl Certificates {
@@ -64,6 +74,9 @@ Run this again within {} days to renew the last three.",
             self.dir.display(),
             self.days,
         )?;
+        if let Some(outcome) = files::require_tls(&self.cluster) {
+            say!("{outcome}")?;
+        }
         Ok(())
     }
 }

@@ -296,12 +296,17 @@ async fn prepare(plan: &Plan) -> Result<Option<Tls>> {
     let path = plan.nodes_cluster_file();
     if !path.exists() {
         plan.write_cluster_file(&path).await?;
-    } else if let Ok(file) = files::read_cluster_file(&path) {
-        files::write(&path, format!("{}\n", ClusterFile { seeds: plan.seeds(), ..file }))?;
+    }
+    if let Ok(file) = files::read_cluster_file(&path) {
+        let file = ClusterFile { seeds: plan.seeds(), requires_tls: plan.tls, ..file };
+        files::write(&path, format!("{file}\n"))?;
     }
     let beside = plan.dir.join(CERTIFICATE_FILE);
     if !plan.tls {
         _ = fs::remove_file(beside);
+        for index in 0..plan.nodes {
+            _ = fs::remove_file(plan.data_dir(index).join(resources::TLS_MARK_FILE));
+        }
         return Ok(None);
     }
     Authority::open(&plan.certificates())?.issue_all(&plan.certificates(), 365 * DAY)?;

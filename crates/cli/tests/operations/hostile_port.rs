@@ -7,19 +7,24 @@ use ledgerline_cli::local::LocalCluster;
 use ledgerline_protocol::{
     Address, KeyRange,
     MutationKind::AppendIfFits,
-    codec,
+    Trust, codec,
     messages::{
         Request,
         control::Identify,
         storage::{Cut, Measure, Scan},
     },
 };
-use ledgerline_runtime::{Socket, real};
+use ledgerline_rpc::Rpc;
+use ledgerline_runtime::{
+    Socket,
+    real::{self, Tls},
+};
 use rand::RngCore;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
+    process::Command,
 };
 
 use crate::{Fixture, eventually, increment};
@@ -218,4 +223,44 @@ async fn one_small_transaction_may_append_to_more_than_fits_in_memory() {
         assert_eq!(value.map(|value| value.len()), Some(99_001));
     }
     assert_alive_and_within_budget(&mut fixture.cluster);
+}
+
+#[tokio::test]
+async fn strangers_and_clients_leave_a_node_descriptors_for_its_files() {
+    const LIMIT: usize = 1024;
+    allow_many_connections();
+    let mut fixture = Fixture::start(|plan| plan.tls = true).await;
+    fixture.cluster.node(0).kill();
+    let (plan, address) = (fixture.cluster.plan(), fixture.cluster.plan().address(0));
+    let mut node = Command::new("prlimit");
+    node.arg(format!("--nofile={LIMIT}")).args(plan.argv(0)).kill_on_drop(true);
+    let node = node.stderr(fs::File::create(plan.log_file(0)).unwrap()).spawn().unwrap();
+    let client = Tls::load(&plan.certificate(Trust::Client)).unwrap();
+    let call = async || loop {
+        let peer =
+            Rpc::new(real::runtime(Some(client.clone())), fixture.cluster.id()).peer(&address);
+        match peer.ping().await {
+            Ok(()) => return peer,
+            Err(_) => tokio::time::sleep(Duration::from_millis(10)).await,
+        }
+    };
+    let check = || {
+        let open = fs::read_dir(format!("/proc/{}/fd", node.id().unwrap())).unwrap().count();
+        assert!(open < LIMIT * 7 / 8, "{open} descriptors are open");
+    };
+    eventually(call()).await;
+
+    let (mut strangers, mut clients) = (Vec::new(), Vec::new());
+    for _ in 0..LIMIT {
+        let mut stranger = TcpStream::connect(address.as_str()).await.unwrap();
+        _ = eventually(stranger.read_u8()).await;
+        strangers.push(stranger);
+        check();
+    }
+    for _ in 0..LIMIT {
+        clients.push(eventually(call()).await);
+        check();
+    }
+    assert_eq!(increment(fixture.cluster.database()).await, 1);
+    assert!(!fs::read_to_string(plan.log_file(0)).unwrap().contains("Too many open files"));
 }

@@ -1,13 +1,13 @@
 //! The HTTP port, as a real Prometheus sees it. `scripts/test` provides `prometheus` and `promtool`.
 
-use std::{fs, process::Stdio, time::Duration};
+use std::{collections::BTreeSet, fs, process::Stdio, time::Duration};
 
 use serde_json::Value;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
     process::Command,
-    time::sleep,
+    time::{Instant, sleep},
 };
 
 use crate::{Fixture, eventually, finish, increment};
@@ -67,6 +67,22 @@ async fn idle_sockets_do_not_keep_a_health_check_waiting() {
     last.write_all(b"GET /health HTTP/1.0\r\n\r\n").await.unwrap();
     assert_eq!(last.read_u8().await.unwrap(), b'H');
     assert_eq!(idle[0].read(&mut [0]).await.unwrap_or(0), 0);
+}
+
+/// No two observations or samples read the same, so the distinct answers count them.
+#[tokio::test]
+async fn however_many_ask_a_node_is_observed_ten_times_a_second_at_most() {
+    let fixture = Fixture::start(|plan| plan.metrics_base_port = Some(24600)).await;
+    let address = fixture.cluster.plan().metrics_address(0).unwrap();
+    for (path, interval_ms) in [("/metrics", 100), ("/state", 1000)] {
+        let (began, mut answers) = (Instant::now(), BTreeSet::new());
+        for _ in 0..500 {
+            answers.insert(get_until(&address, path, |code, _| code == 200).await);
+        }
+        let took = began.elapsed();
+        let allowed = 3 + took.as_millis() as usize / interval_ms;
+        assert!(answers.len() <= allowed, "{path}: {} answers in {took:?}", answers.len());
+    }
 }
 
 #[tokio::test]

@@ -133,6 +133,7 @@ pub async fn configure(
             rpc.runtime().sleep(CONFIGURE_RETRY).await;
         }
     };
+    founding::look_up_any(rpc, &cluster.seeds).await;
     let outcome = rpc.runtime().timeout(CONFIGURE_TIMEOUT, persist).await;
     outcome.unwrap_or(Err(AdminError::NoController))
 }
@@ -182,7 +183,7 @@ pub(super) async fn known_nodes(rpc: &Rpc, cluster: &ClusterFile) -> BTreeSet<Ad
 pub async fn newest_view(rpc: &Rpc, cluster: &ClusterFile) -> Result<View, AdminError> {
     founding::join(rpc, &cluster.seeds, None).await;
     let views = cluster.seeds.iter().map(|seed| async move {
-        answer_of(rpc, seed, rpc.stream(seed, &FollowView).next()).await
+        answer_of(rpc, seed, async { rpc.stream(seed, &FollowView).next().await }).await
     });
     let view = best_answer(rpc, views, |_| false, View::recency).await?;
     rpc.cluster_identity().raise_cluster_version(view.cluster_state.cluster_version);
@@ -194,14 +195,16 @@ pub(super) async fn call<R: Call>(
     to: &Address,
     request: &R,
 ) -> Result<R::Reply, AdminError> {
-    answer_of(rpc, to, rpc.call(to, request)).await
+    answer_of(rpc, to, async { rpc.call(to, request).await }).await
 }
 
+/// `reply` must not send its request until it is polled, by when the name has been looked up.
 async fn answer_of<T>(
     rpc: &Rpc,
     address: &Address,
     reply: impl Future<Output = Result<T, RpcError>>,
 ) -> Result<T, AdminError> {
+    rpc.runtime().look_up(address).await;
     let reply = rpc.runtime().timeout(TIME_LIMIT, reply).await.unwrap_or(Err(RpcError::Lost));
     reply.map_err(|reason| AdminError::Unreachable { address: address.clone(), reason })
 }

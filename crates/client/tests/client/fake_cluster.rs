@@ -111,7 +111,10 @@ impl FakeCluster {
 
     pub fn connect_to(&self, id: ClusterId, seeds: impl IntoIterator<Item = usize>) -> Database {
         let seeds = seeds.into_iter().map(address).collect();
-        Database::connect(Runtime::new(self.clone()), &ClusterFile { id, seeds })
+        Database::connect(
+            Runtime::new(self.clone()),
+            &ClusterFile { id, seeds, requires_tls: false },
+        )
     }
 
     pub fn set_health(&self, node: usize, health: Health) {

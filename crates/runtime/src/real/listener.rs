@@ -6,7 +6,8 @@
 //!
 //! Strangers get a few seconds, a few kilobytes, and a place in their own address's line. The lines take turns to
 //! begin a handshake. When they are full, a newcomer pushes out the oldest of the longest. So no
-//! number of strangers can use up a node's memory, and those at one address keep out no other.
+//! number of strangers can use up a node's memory or descriptors, and those at one address keep out
+//! no other.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -21,6 +22,7 @@ use std::{
 
 use futures::future::BoxFuture;
 use ledgerline_protocol::Trust;
+use rustix::process::{Resource, getrlimit};
 use tokio::{
     net::{TcpSocket, TcpStream},
     sync::{Mutex, mpsc},
@@ -37,6 +39,8 @@ use crate::{Accepted, ClientId, Listener, race};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const UNIDENTIFIED_MAX: usize = 2048;
+/// Strangers get no more than this part of the limit on descriptors.
+const DESCRIPTORS_DIVISOR: u64 = 8;
 const BACKLOG: u32 = 4096;
 /// When accepting fails, as it does without file descriptors, trying again at once would spin.
 const ACCEPT_RETRY: Duration = Duration::from_millis(20);
@@ -58,10 +62,10 @@ enum Admitted {
     Tls(Box<TlsStream<Limited>>, Trust),
 }
 
-#[derive(Default)]
 struct Unidentified {
     lines: BTreeMap<IpAddr, Line>,
     count: usize,
+    count_max: usize,
 }
 
 #[derive(Default)]
@@ -78,13 +82,16 @@ impl TcpListener {
         socket.bind(address)?;
         let socket = socket.listen(BACKLOG)?.into_std()?;
         let address = socket.local_addr()?;
-        let (sender, admitted) = mpsc::channel(UNIDENTIFIED_MAX);
+        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let count_max = ((descriptors / DESCRIPTORS_DIVISOR) as usize).clamp(2, UNIDENTIFIED_MAX);
+        let unidentified = Unidentified { lines: BTreeMap::new(), count: 0, count_max };
+        let (sender, admitted) = mpsc::channel(count_max / 2);
         let thread = thread::Builder::new().name("handshakes".into()).spawn(move || {
             // On Linux, `nice` changes this thread alone.
             _ = rustix::process::nice(NICENESS);
             let tokio = tokio::runtime::Builder::new_current_thread().enable_all().build();
             let served = tokio.and_then(|tokio| {
-                tokio.block_on(race(admit(socket, tls, &sender), async {
+                tokio.block_on(race(admit(socket, tls, unidentified, &sender), async {
                     sender.closed().await;
                     Ok(())
                 }))
@@ -143,10 +150,10 @@ fn on_this_event_loop(stream: &TcpStream) -> io::Result<TcpStream> {
 async fn admit(
     socket: std::net::TcpListener,
     tls: Option<Tls>,
+    mut unidentified: Unidentified,
     admitted: &mpsc::Sender<(Admitted, IpAddr)>,
 ) -> io::Result<()> {
-    let (socket, mut unidentified) =
-        (tokio::net::TcpListener::from_std(socket)?, Unidentified::default());
+    let socket = tokio::net::TcpListener::from_std(socket)?;
     loop {
         let (stream, peer) = match socket.accept().await {
             Ok(accepted) => accepted,
@@ -197,7 +204,7 @@ impl Unidentified {
             !line.handshakes.is_empty()
         });
         let longest = self.lines.values_mut().max_by_key(|line| line.handshakes.len());
-        match longest.filter(|_| self.count == UNIDENTIFIED_MAX) {
+        match longest.filter(|_| self.count == self.count_max) {
             Some(line) => _ = line.handshakes.pop_front().inspect(AbortHandle::abort),
             None => self.count += 1,
         }

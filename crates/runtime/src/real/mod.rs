@@ -5,6 +5,7 @@ mod alarm;
 mod folder;
 mod limited;
 mod listener;
+mod names;
 mod packets;
 mod tcp;
 mod tls;
@@ -21,7 +22,7 @@ pub use tcp::connect;
 pub use tls::{CERTIFICATE_FILE, CERTIFICATE_VARIABLE, Tls, certificate_name, read_secret};
 use tokio::runtime::Handle;
 
-use self::{alarm::Alarms, packets::Dialled};
+use self::{alarm::Alarms, names::NAMES, packets::Dialled};
 use crate::{Environment, Instant, Runtime, Socket, Usage};
 
 /// A runtime whose tasks, timers and sockets live on the current tokio runtime, whichever thread
@@ -63,6 +64,15 @@ impl Real {
             dialled: Dialled::default(),
         }
     }
+
+    /// Puts `work`'s timers and sockets on our tokio runtime, whichever thread polls it.
+    fn on_tokio<T>(&self, work: impl Future<Output = T> + Send + 'static) -> BoxFuture<'static, T> {
+        let (mut work, tokio) = (Box::pin(work), self.tokio.clone());
+        Box::pin(std::future::poll_fn(move |cx| {
+            let _inside = tokio.enter();
+            work.as_mut().poll(cx)
+        }))
+    }
 }
 
 impl Environment for Real {
@@ -97,16 +107,15 @@ impl Environment for Real {
     }
 
     fn connect(&self, address: &Address) -> BoxFuture<'static, io::Result<Box<dyn Socket>>> {
-        let (address, tls, tokio) = (address.clone(), self.tls.clone(), self.tokio.clone());
-        let dialled = self.dialled.clone();
-        let mut connecting = Box::pin(async move {
-            let (descriptor, socket) = tcp::dial(&address, tls.as_ref()).await?;
-            Ok(dialled.list(address, descriptor, socket))
-        });
-        Box::pin(std::future::poll_fn(move |cx| {
-            let _inside = tokio.enter();
-            connecting.as_mut().poll(cx)
-        }))
+        let (address, tls, dialled) = (address.clone(), self.tls.clone(), self.dialled.clone());
+        self.on_tokio(async move {
+            let connected = tcp::dial(&address, tls.as_ref()).await?;
+            Ok(dialled.list(address, connected))
+        })
+    }
+
+    fn look_up(&self, address: &Address) -> BoxFuture<'static, bool> {
+        self.on_tokio(NAMES.look_up(address).first_answer())
     }
 
     fn packets_to(&self, address: &Address) -> Packets {

@@ -9,10 +9,15 @@ use std::{
     task::{Context, Poll},
 };
 
+use futures::{
+    FutureExt,
+    future::{BoxFuture, Fuse},
+};
 use ledgerline_protocol::{Address, status::Packets};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
+use super::tcp::Connected;
 use crate::Socket;
 
 /// The open connections to each address, oldest first.
@@ -20,15 +25,11 @@ use crate::Socket;
 pub struct Dialled(Arc<Mutex<BTreeMap<Address, Vec<RawFd>>>>);
 
 impl Dialled {
-    /// `descriptor` must be the one that `socket` owns.
-    pub fn list(
-        &self,
-        address: Address,
-        descriptor: RawFd,
-        socket: Box<dyn Socket>,
-    ) -> Box<dyn Socket> {
+    pub(super) fn list(&self, address: Address, connected: Connected) -> Box<dyn Socket> {
+        let Connected { socket, descriptor, has_moved } = connected;
         self.0.lock().entry(address.clone()).or_default().push(descriptor);
-        Box::new(Listed { dialled: self.clone(), address, descriptor, socket })
+        let has_moved = has_moved.fuse();
+        Box::new(Listed { dialled: self.clone(), address, descriptor, socket, has_moved })
     }
 
     pub fn packets_to(&self, address: &Address) -> Packets {
@@ -61,6 +62,7 @@ struct Listed {
     address: Address,
     descriptor: RawFd,
     socket: Box<dyn Socket>,
+    has_moved: Fuse<BoxFuture<'static, bool>>,
 }
 
 impl Drop for Listed {
@@ -80,6 +82,9 @@ impl AsyncRead for Listed {
         cx: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
+        if self.has_moved.poll_unpin(cx) == Poll::Ready(true) {
+            return Poll::Ready(Err(io::Error::other("its name has another address by now")));
+        }
         Pin::new(&mut self.socket).poll_read(cx, buffer)
     }
 }

@@ -4,41 +4,73 @@
 
 use std::{
     io,
+    net::SocketAddr,
     os::fd::{AsRawFd, RawFd},
+    time::Duration,
 };
 
+use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use ledgerline_protocol::Address;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
+    time::timeout,
 };
 
-use super::tls::{Tls, refused};
+use super::{
+    names::NAMES,
+    tls::{Tls, refused},
+};
 use crate::Socket;
 
 const OPENING_PLAIN: [u8; 8] = *b"ledger:p";
 const OPENING_TLS: [u8; 8] = *b"ledger:t";
+const NEXT_ADDRESS_AFTER: Duration = Duration::from_millis(100);
 
 /// Connects to a node. A failed handshake is [`io::ErrorKind::PermissionDenied`].
 pub async fn connect(address: &Address, tls: Option<&Tls>) -> io::Result<Box<dyn Socket>> {
-    Ok(dial(address, tls).await?.1)
+    Ok(dial(address, tls).await?.socket)
 }
 
-/// As [`connect`], with the descriptor that the socket owns.
-pub(super) async fn dial(
-    address: &Address,
-    tls: Option<&Tls>,
-) -> io::Result<(RawFd, Box<dyn Socket>)> {
-    let mut stream = TcpStream::connect(address.as_str()).await?;
+pub(super) struct Connected {
+    pub socket: Box<dyn Socket>,
+    /// The one that the socket owns.
+    pub descriptor: RawFd,
+    /// Tells, perhaps seconds later, whether its name no longer has the address that was dialled.
+    pub has_moved: BoxFuture<'static, bool>,
+}
+
+pub(super) async fn dial(address: &Address, tls: Option<&Tls>) -> io::Result<Connected> {
+    let mut look_up = NAMES.look_up(address);
+    let (mut stream, dialled) = connect_to_any(look_up.addresses().await?).await?;
     // Dialling a closed port on this machine can, rarely, connect a socket to itself.
     if stream.local_addr()? == stream.peer_addr()? {
         return Err(io::ErrorKind::ConnectionRefused.into());
     }
     exchange_openings(&mut stream, tls).await?;
     let descriptor = stream.as_raw_fd();
-    match tls {
-        Some(tls) => Ok((descriptor, tls.connect(stream).await?)),
-        None => Ok((descriptor, Box::new(stream))),
+    let socket = match tls {
+        Some(tls) => tls.connect(stream).await?,
+        None => Box::new(stream),
+    };
+    Ok(Connected { socket, descriptor, has_moved: Box::pin(look_up.has_left(dialled)) })
+}
+
+/// Tries each address once the one before has failed, or has been silent for a moment.
+async fn connect_to_any(addresses: Vec<SocketAddr>) -> io::Result<(TcpStream, SocketAddr)> {
+    let connect = async |address| Ok((TcpStream::connect(address).await?, address));
+    let (mut untried, mut attempts) = (addresses.into_iter(), FuturesUnordered::new());
+    loop {
+        attempts.extend(untried.next().map(connect));
+        let outcome = match untried.len() {
+            0 => attempts.next().await,
+            _ => timeout(NEXT_ADDRESS_AFTER, attempts.next()).await.unwrap_or(None),
+        };
+        match outcome {
+            Some(Ok(connected)) => return Ok(connected),
+            Some(Err(error)) if attempts.is_empty() && untried.len() == 0 => return Err(error),
+            _ => assert!(attempts.len() + untried.len() > 0, "there was no address to dial"),
+        }
     }
 }
 
@@ -57,5 +89,34 @@ pub(super) async fn exchange_openings(stream: &mut TcpStream, tls: Option<&Tls>)
         ))),
         OPENING_PLAIN => Err(refused("it has no certificate, and this process requires TLS")),
         _ => Err(refused("it does not speak Ledgerline's protocol: check the cluster file")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::{TcpListener, TcpSocket};
+
+    use super::*;
+
+    #[test]
+    fn an_address_that_is_silent_does_not_keep_the_next_from_being_tried() {
+        let tokio = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        tokio.block_on(async {
+            // The kernel ignores callers of a port whose backlog is full.
+            let socket = TcpSocket::new_v4().unwrap();
+            socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+            let (silent, good) =
+                (socket.listen(0).unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+            let addresses = [&silent, &good].map(|it| it.local_addr().unwrap());
+            let mut backlog = Vec::new();
+            while let Ok(stream) =
+                timeout(NEXT_ADDRESS_AFTER, TcpStream::connect(addresses[0])).await
+            {
+                backlog.push(stream);
+            }
+            let connected =
+                timeout(Duration::from_secs(60), connect_to_any(addresses.into())).await;
+            connected.unwrap().unwrap();
+        });
     }
 }

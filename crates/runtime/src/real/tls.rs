@@ -12,7 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use ledgerline_protocol::Trust;
+use ledgerline_protocol::{ClusterFile, Trust};
 use parking_lot::Mutex;
 use rustls::{
     AlertDescription, CertificateError, ClientConfig, RootCertStore, ServerConfig,
@@ -95,11 +95,23 @@ struct Source {
 
 impl Tls {
     /// Loads the file named by [`CERTIFICATE_VARIABLE`], or else the [`CERTIFICATE_FILE`] beside
-    /// `cluster_file`. With neither, connections are plain.
-    pub fn find(cluster_file: &Path) -> io::Result<Option<Self>> {
-        let named = std::env::var_os(CERTIFICATE_VARIABLE).filter(|name| !name.is_empty());
-        let beside = || Some(cluster_file.with_file_name(CERTIFICATE_FILE)).filter(|p| p.exists());
-        named.map(PathBuf::from).or_else(beside).map(|path| Self::load(&path)).transpose()
+    /// `cluster`'s file at `path`. With neither, connections are plain, unless `cluster` requires TLS.
+    pub fn find(path: &Path, cluster: &ClusterFile) -> io::Result<Option<Self>> {
+        if let Some(named) = std::env::var_os(CERTIFICATE_VARIABLE).filter(|name| !name.is_empty())
+        {
+            return Self::load(named.as_ref()).map(Some);
+        }
+        // A link to nothing, or a file that cannot be looked at, was meant to be a certificate.
+        let beside = path.with_file_name(CERTIFICATE_FILE);
+        match beside.symlink_metadata().map_err(|error| error.kind()) {
+            Err(io::ErrorKind::NotFound) if cluster.requires_tls => Err(io::Error::other(format!(
+                "the cluster file requires TLS (`:tls`), and there is no certificate: put one at {}, \
+                 or name one in {CERTIFICATE_VARIABLE}",
+                beside.display()
+            ))),
+            Err(io::ErrorKind::NotFound) => Ok(None),
+            _ => Self::load(&beside).map(Some),
+        }
     }
 
     /// Also follows the file from now on: see [`Self::refresh`].

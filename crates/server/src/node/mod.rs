@@ -100,6 +100,7 @@ pub async fn run(
             change_feeds: ChangeFeeds::new(host.clone(), tasks.clone(), &database),
             load: Load::new(&runtime).into(),
             intake: Intake::new(host.settings.memory(Share::Intake).max(INTAKE_BYTES_MIN))
+                .limiting_clients(host.settings.client_connections_max)
                 .favouring(&[Stage::TAG, Order::TAG, CheckBatch::TAG, FetchBatch::TAG]),
             leaving: handle.leaving,
             remembered: Signal::default(),

@@ -18,9 +18,13 @@ use hyper::{StatusCode, header::AUTHORIZATION};
 use ledgerline_client::{Database, admin::AdminError};
 use ledgerline_protocol::{ClusterFile, messages::control::Identify};
 use ledgerline_rpc::RpcError;
+use parking_lot::Mutex;
 use tokio::net::TcpListener;
 
-use self::{sampler::Sampler, state::Keys};
+use self::{
+    sampler::Sampler,
+    state::{Keys, Rendered},
+};
 use super::{Cluster, ClusterArgs};
 use crate::{
     http::{self, Request, Response},
@@ -88,6 +92,8 @@ pub async fn serve_to_operator(database: Database, file: ClusterFile, port: u16)
 
 pub struct Console {
     sampler: Sampler,
+    /// The last sample, for each kind of [`Keys`].
+    rendered: Mutex<[Option<Rendered>; 2]>,
     /// The secret that a viewer must present to see keys.
     token: Option<String>,
 }
@@ -95,7 +101,7 @@ pub struct Console {
 impl Console {
     /// A console that shows no keys. It asks the cluster nothing until somebody looks.
     pub fn public(database: Database, file: ClusterFile) -> Self {
-        Self { sampler: Sampler::start(database, file), token: None }
+        Self { sampler: Sampler::start(database, file), rendered: Mutex::default(), token: None }
     }
 
     pub async fn answer(&self, request: &Request) -> Response {
@@ -104,8 +110,13 @@ impl Console {
             let after = request.uri().query().and_then(|query| query.strip_prefix("after="));
             let after = after.and_then(|time| time.parse().ok()).unwrap_or(0.0);
             let keys = if self.is_operator(request) { Keys::Shown } else { Keys::Hidden };
-            let state = self.sampler.look(|samples| state::json(samples, after, keys)).await;
-            return http::respond(StatusCode::OK, "application/json", state.to_string());
+            let state = self.sampler.look(|samples| {
+                let rendered = &mut self.rendered.lock()[keys as usize];
+                rendered.take_if(|rendered| !rendered.is_of(samples));
+                rendered.get_or_insert_with(|| Rendered::new(samples, keys)).after(after)
+            });
+            let (head, points) = state.await;
+            return http::respond_in_parts(StatusCode::OK, "application/json", head, points);
         }
         match FILES.iter().find(|(path, ..)| *path == request.uri().path()) {
             Some((_, media_type, text)) => http::respond(StatusCode::OK, media_type, *text),

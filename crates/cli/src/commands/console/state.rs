@@ -2,6 +2,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
+use bytes::Bytes;
 use foundationdb_tuple::{Element, pack, unpack};
 use ledgerline_protocol::{
     KeyRange, key_after,
@@ -52,9 +53,44 @@ fn as_tuple(key: &[u8]) -> Option<String> {
     Some(format!("({}){}", elements.join(", "), rest.escape_ascii()))
 }
 
-/// The page's state, with the plots' points that are later than `after`.
-pub fn json(samples: &Samples, after: f64, keys: Keys) -> Value {
-    let points = samples.points.iter().filter(|point| point.time > after);
+/// The page's state as text. It is made once for each sample, however many ask for it.
+pub struct Rendered {
+    /// All but the plots' points, which come last.
+    head: Bytes,
+    points: Bytes,
+    /// The time of each point, and where it begins.
+    starts: Vec<(f64, usize)>,
+}
+
+impl Rendered {
+    const END: &str = "]}";
+
+    pub fn new(samples: &Samples, keys: Keys) -> Self {
+        let mut head = json(samples, keys).to_string();
+        assert_eq!(head.pop(), Some('}'), "the state is an object");
+        let (mut points, mut starts) = (String::new(), Vec::new());
+        for point in &samples.points {
+            points += if points.is_empty() { "" } else { "," };
+            starts.push((point.time, points.len()));
+            points += &json!(point).to_string();
+        }
+        let (head, points) = (head + r#","points":["#, points + Self::END);
+        Self { head: head.into(), points: points.into(), starts }
+    }
+
+    pub fn is_of(&self, samples: &Samples) -> bool {
+        self.starts.last().map(|&(time, _)| time) == samples.points.back().map(|point| point.time)
+    }
+
+    /// Its two parts, with the points that are later than `time`.
+    pub fn after(&self, time: f64) -> (Bytes, Bytes) {
+        let first = self.starts.iter().find(|(point, _)| *point > time);
+        let start = first.map_or(self.points.len() - Self::END.len(), |&(_, start)| start);
+        (self.head.clone(), self.points.slice(start..))
+    }
+}
+
+fn json(samples: &Samples, keys: Keys) -> Value {
     let recoveries = samples.recoveries.values().rev().map(|(recovery, time)| {
         let mut recovery = status::json::recovery(recovery);
         recovery["time"] = json!(time);
@@ -63,7 +99,6 @@ pub fn json(samples: &Samples, after: f64, keys: Keys) -> Value {
     let mut state = json!({
         "time": unix_time(),
         "keys_shown": keys == Keys::Shown,
-        "points": Vec::from_iter(points),
         "recoveries": Value::from_iter(recoveries),
     });
     match &samples.status {

@@ -161,9 +161,10 @@ impl Node {
         let listen = self.listen_address(tls.is_some()).await?;
         let disk = resources::lock_folder(&self.data_dir).await?;
         let runtime = real::node_runtime(tls.clone())?;
-        if disk.list().await?.is_empty() {
+        if disk.list().await?.iter().all(|name| name == resources::TLS_MARK_FILE) {
             check_seeds(&Rpc::new(runtime.clone(), cluster.id), &cluster).await?;
         }
+        resources::keep_to_tls(&self.data_dir, tls.is_some())?;
         tokio::spawn(heap::follow_load(runtime.clone(), self.memory.as_u64()));
         let listener = resources::bind(listen, || TcpListener::bind(listen, tls.clone())).await?;
         let engine_bytes = settings.memory(Share::Engine);
@@ -180,6 +181,7 @@ impl Node {
             engine: Rc::new(engine),
             object_stores: Arc::new(RealStores),
         };
+        tokio::spawn(warn_once_started(handle.clone(), tls.is_some()));
         if let Some(address) = self.metrics {
             // The console must work when this node is the only one that is left.
             let mut cluster = cluster.clone();
@@ -229,6 +231,7 @@ impl Node {
             disk_reserve_bytes: tuning
                 .disk_reserve
                 .map_or(usual.disk_reserve_bytes, |s| s.as_u64()),
+            client_connections_max: resources::client_connections_max()?,
             ..usual
         })
     }
@@ -290,6 +293,15 @@ async fn check_seeds(rpc: &Rpc, cluster: &ClusterFile) -> Result<()> {
         Some((seed, error)) => bail!("{seed} {error}"),
         None => Ok(()),
     }
+}
+
+/// A node that cannot start says only why.
+async fn warn_once_started(handle: NodeHandle, has_tls: bool) {
+    handle.observe().await;
+    if !has_tls {
+        tracing::warn!("running without TLS: whoever reaches this node's port can do anything");
+    }
+    resources::warn_if_open_files_are_few();
 }
 
 /// SIGTERM starts a hand-over. Any other way of ending is a crash, which is just as safe.

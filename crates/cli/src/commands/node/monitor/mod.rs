@@ -1,20 +1,26 @@
 //! A node's HTTP port: `/metrics` for Prometheus, `/health` for whoever restarts stuck processes,
 //! `/ready` for whoever must not stop the next node yet, and the console at `/`.
 //!
-//! It runs on a thread of its own, so that no caller can take time from the node's roles.
+//! It runs on a thread of its own, so that no caller can take time from the node's roles. Only an
+//! observation takes theirs, and all callers share one.
 
 mod prometheus;
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::Result;
+use bytes::Bytes;
 use hyper::StatusCode;
 use ledgerline_client::Database;
 use ledgerline_protocol::ClusterFile;
 use ledgerline_runtime::real::{self, Tls};
 use ledgerline_server::NodeHandle;
 use time::OffsetDateTime;
-use tokio::{net::TcpListener, sync::OnceCell, time::timeout};
+use tokio::{
+    net::TcpListener,
+    sync::{Notify, OnceCell, watch},
+    time::{Instant, sleep, timeout},
+};
 
 use crate::{
     commands::console::Console,
@@ -24,6 +30,11 @@ use crate::{
 
 /// An event loop that does not answer in this time is stuck.
 const OBSERVE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The pause between two observations, however many ask.
+const OBSERVE_PAUSE: Duration = Duration::from_millis(100);
+/// A request waits for the next observation only if the last is older than this. In a flood, one
+/// that waits is soon the oldest connection, and is closed.
+const OBSERVATION_AGE_MAX: Duration = Duration::from_millis(250);
 
 pub struct Monitored {
     pub handle: NodeHandle,
@@ -36,6 +47,15 @@ struct Monitor {
     node: Monitored,
     /// The console, made for its first visitor, since it is a client with connections of its own.
     console: OnceCell<Console>,
+    wanted: Notify,
+    /// The last observation, and when it ended. It is `None` if the node did not answer.
+    last: watch::Sender<Option<(Instant, Option<Observed>)>>,
+}
+
+#[derive(Clone)]
+struct Observed {
+    unready: Option<String>,
+    metrics: Bytes,
 }
 
 pub async fn start(address: SocketAddr, node: Monitored) -> Result<()> {
@@ -46,7 +66,9 @@ pub async fn start(address: SocketAddr, node: Monitored) -> Result<()> {
         let _inside = tokio.enter();
         TcpListener::from_std(listener)?
     };
-    let monitor = Arc::new(Monitor { node, console: OnceCell::new() });
+    let (console, wanted, last) = Default::default();
+    let monitor = Arc::new(Monitor { node, console, wanted, last });
+    tokio.spawn(monitor.clone().observe_when_wanted());
     let serve = http::serve(listener, move |request| monitor.clone().answer(request));
     std::thread::Builder::new().name("monitor".into()).spawn(move || tokio.block_on(serve))?;
     Ok(())
@@ -58,21 +80,38 @@ impl Monitor {
         if !matches!(path, "/metrics" | "/health" | "/ready") {
             return self.console().await.answer(&request).await;
         }
-        let Ok(Some(observation)) = timeout(OBSERVE_TIMEOUT, self.node.handle.observe()).await
-        else {
+        let Some(Observed { unready, metrics }) = self.observed().await else {
             return http::text(StatusCode::SERVICE_UNAVAILABLE, "the node is starting, or stuck");
         };
-        match (path, observation.unready) {
-            ("/metrics", _) => {
-                let certificate_expiry = self.certificate_expiry().await;
-                let page = prometheus::render(observation, certificate_expiry);
-                http::respond(StatusCode::OK, prometheus::MEDIA_TYPE, page)
-            }
+        match (path, unready) {
+            ("/metrics", _) => http::respond(StatusCode::OK, prometheus::MEDIA_TYPE, metrics),
             ("/health", _) => http::text(StatusCode::OK, "alive"),
             (_, None) => http::text(StatusCode::OK, "ready"),
             (_, Some(why)) => {
                 http::text(StatusCode::SERVICE_UNAVAILABLE, &format!("not ready: {why}"))
             }
+        }
+    }
+
+    async fn observed(&self) -> Option<Observed> {
+        let (asked, mut last) = (Instant::now(), self.last.subscribe());
+        self.wanted.notify_one();
+        let is_recent = |at: Instant| asked.saturating_duration_since(at) <= OBSERVATION_AGE_MAX;
+        let last = last.wait_for(|last| last.as_ref().is_some_and(|(at, _)| is_recent(*at))).await;
+        last.ok()?.clone()?.1
+    }
+
+    async fn observe_when_wanted(self: Arc<Self>) {
+        loop {
+            self.wanted.notified().await;
+            let expiry = self.certificate_expiry().await;
+            let observation = timeout(OBSERVE_TIMEOUT, self.node.handle.observe()).await;
+            let observed = observation.ok().flatten().map(|observation| Observed {
+                unready: observation.unready.map(String::from),
+                metrics: prometheus::render(observation, expiry).into(),
+            });
+            self.last.send_replace(Some((Instant::now(), observed)));
+            sleep(OBSERVE_PAUSE).await;
         }
     }
 
