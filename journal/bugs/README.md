@@ -40,3 +40,11 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [strangers-take-descriptors](strangers-take-descriptors.md) | Under a low limit on descriptors, strangers stopped all commits | fixed |
 | [health-flood](health-flood.md) | Anybody could take half of a node's event loop through `/health` | fixed |
 | [slow-names](slow-names.md) | A name that took over 2 s to resolve could never be dialled, and stuck look-ups hung the log | fixed |
+| [history-goes-back](history-goes-back.md) | After `force-recover`, versions were used again: the backup spliced two histories, feeds skipped, and nodes crashed in turn | fixed |
+| [backup-taken-by-clone](backup-taken-by-clone.md) | A copy of a cluster wrote into the original's backup, which then restored a mixture | fixed |
+| [feed-from-the-future](feed-from-the-future.md) | A feed from a saved version of an earlier cluster skipped commits in silence | fixed |
+| [leap-breaks-holds](leap-breaks-holds.md) | An import or a restore broke every hold at once, and gave a backup a gap | fixed |
+| [until-leaves-hold](until-leaves-hold.md) | `changes --until --hold` did not move the hold, so a periodic reader lost changes | fixed |
+| [write-off-of-healthy-shards](write-off-of-healthy-shards.md) | `force-recover` erased shards whose copies came back while it asked, and could leave them dead | fixed |
+| [write-off-drops-commits](write-off-drops-commits.md) | Commits during a write-off were in feeds and backups, and not in the cluster | fixed |
+| [force-recover-refuses](force-recover-refuses.md) | `force-recover` refused with three logs gone, or while one owner was up with a useless store | fixed |

@@ -20,6 +20,12 @@ pub enum Error {
     OtherBackup,
     #[error("that place is not empty, it has `{0}`: choose an empty one")]
     PlaceNotEmpty(String),
+    #[error(
+        "another cluster has written to this backup, perhaps one that was started from copies of \
+         this one's disks. Its newest versions are not of this cluster: stop the backup, and start \
+         one in an empty place"
+    )]
+    OtherCluster,
     #[error("the backup is damaged: {}", list_damage(.0))]
     Damaged(Vec<Damage>),
     #[error("the backup cannot restore {wanted}: {}", list_windows(.windows))]

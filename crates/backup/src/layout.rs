@@ -77,6 +77,7 @@ impl Stored for Manifest {
             pages: layout.pages.into_iter().map(Into::into).collect(),
             entries: layout.entries.load(),
         })
+        .filter(Self::is_consistent)
     }
 }
 

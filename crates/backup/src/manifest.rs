@@ -6,7 +6,7 @@
 
 use std::ops::RangeInclusive;
 
-use ledgerline_protocol::{Key, Version};
+use ledgerline_protocol::{Key, SYSTEM_BEGIN, Version};
 
 /// Drawn when a backup is started.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -131,6 +131,18 @@ impl Manifest {
         ends.chain(files).chain(pages).chain(self.logged_through).max().unwrap_or_default()
     }
 
+    /// Whether a worker could have made this. The other methods rely on it.
+    pub(crate) fn is_consistent(&self) -> bool {
+        let is_sound = |snapshot: &Snapshot| {
+            snapshot.logged_bytes <= self.logged_bytes
+                && snapshot.log_end.or(self.logged_through).is_some()
+        };
+        let can_go_on = |(snapshot, key): &(Snapshot, Key)| {
+            is_sound(snapshot) && snapshot.log_end.is_none() && *key < *SYSTEM_BEGIN
+        };
+        self.snapshots.iter().all(is_sound) && self.unfinished.iter().all(can_go_on)
+    }
+
     /// The newest complete snapshot, unless the log has had a gap since.
     pub fn current_snapshot(&self) -> Option<&Snapshot> {
         self.snapshots.last().filter(|snapshot| snapshot.log_end.is_none())
@@ -179,7 +191,7 @@ impl Manifest {
             end: end.clone(),
             file,
         });
-        if end == ledgerline_protocol::SYSTEM_BEGIN {
+        if end == SYSTEM_BEGIN {
             self.snapshots.push(snapshot);
         } else {
             self.unfinished = Some((snapshot, end));
@@ -228,6 +240,22 @@ mod tests {
         manifest.add_range(start, end, file(61));
         manifest.add_log(Version(60), Version(70), None);
         manifest
+    }
+
+    #[test]
+    fn a_stored_manifest_that_no_worker_could_have_made_is_malformed() {
+        use ledgerline_protocol::stored::{decode, encode};
+        let decodes_after = |change: fn(&mut Manifest)| {
+            let mut manifest = story();
+            change(&mut manifest);
+            decode::<Manifest>(&encode(&manifest)).is_ok()
+        };
+        assert!(decodes_after(|_| {}));
+        assert!(!decodes_after(|it| it.logged_through = None));
+        assert!(!decodes_after(|it| it.logged_bytes = 0));
+        assert!(!decodes_after(|it| {
+            it.unfinished = it.snapshots.pop().map(|last| (last, Key::from_static(b"\xff\x00")))
+        }));
     }
 
     #[test]

@@ -86,6 +86,11 @@ impl Repository {
         }
     }
 
+    /// The epoch of the newest manifest.
+    pub async fn newest_epoch(&self) -> Result<Option<u64>> {
+        Ok(self.highest(MANIFESTS).await?.map(|(epoch, _)| epoch))
+    }
+
     pub async fn expired_below(&self) -> Result<Version> {
         Ok(Version(self.highest(EXPIRED).await?.map_or(0, |(version, _)| version)))
     }

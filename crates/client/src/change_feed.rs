@@ -19,8 +19,8 @@ const RETRY: Backoff = Backoff::from_millis(10, 500);
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ChangeFeedError {
     #[error(
-        "the reader is too far behind: the cluster no longer has all changes after version {0}. \
-         Read the keys afresh, and follow them from that read's version"
+        "the reader is too far behind: the cluster no longer has all changes after version {0}, \
+         or that version is from before an `init` or was dropped by `force-recover`. Read the keys afresh, and follow them from that read's version"
     )]
     TooFarBehind(Version),
     #[error("a change feed's range must hold some key, and lie below \\xff")]

@@ -107,7 +107,8 @@ pub struct Founding {
     /// The founding whose data this one took over, and as of which revision.
     pub predecessor: Option<(FoundingId, u64)>,
     /// After `force-recover`: the ordinal of the generation that it took over. That generation's
-    /// end is decided by whichever of its logs are left.
+    /// end is decided by whichever of its logs are left, and the versions leap after it. A later
+    /// `readdress` keeps this.
     pub forced_generation: Option<u64>,
 }
 
@@ -276,7 +277,8 @@ pub struct LogSet {
     pub predecessor: Option<GenerationId>,
     /// The first batch held. Those from here to `opening` are the predecessor's copied tail.
     pub first: BatchNumber,
-    /// The predecessor's end, and this generation's first watermark.
+    /// The predecessor's end, and this generation's first watermark. After a forced recovery it is
+    /// one empty batch later.
     pub opening: BatchId,
     #[serde(deserialize_with = "whole_teams")]
     pub teams: Vec<LogTeam>,

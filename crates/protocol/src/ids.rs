@@ -1,6 +1,6 @@
 //! Small values that name things, wrapped so that they cannot be swapped.
 
-use std::{fmt, sync::Arc, time::Duration};
+use std::{cmp::Ordering, fmt, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
@@ -133,9 +133,7 @@ impl BatchNumber {
 }
 
 /// A batch's number and version. As a position, it stands for that batch and all before it.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct BatchId {
     pub number: BatchNumber,
     pub version: Version,
@@ -144,6 +142,20 @@ pub struct BatchId {
 impl BatchId {
     /// Before the first batch, when the store was empty.
     pub const ORIGIN: Self = Self { number: BatchNumber(0), version: Version(0) };
+}
+
+/// By version. Within one history, numbers give the same order. But a forced recovery uses the
+/// numbers of dropped batches again, and a node that comes back may still report one of those.
+impl Ord for BatchId {
+    fn cmp(&self, other: &Self) -> Ordering {
+        (self.version, self.number).cmp(&(other.version, other.number))
+    }
+}
+
+impl PartialOrd for BatchId {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 /// One run of one node, from its start to its end. Roles are given to these.

@@ -259,7 +259,8 @@ pub struct Status {
     /// In plain words, what the cluster is waiting for. Commits may go on meanwhile.
     pub waiting_for: Option<String>,
     /// Too many coordinators are silent or have lost their disks for the rest to prove that they
-    /// have the newest cluster state. Unless some come back, only a forced recovery can go on.
+    /// have the newest cluster state, or likewise too many logs of a team. Unless some come back,
+    /// only a forced recovery can go on.
     pub is_quorum_lost: bool,
     /// In plain words, why transactions are being slowed.
     pub limited_by: Option<String>,

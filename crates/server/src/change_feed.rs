@@ -22,7 +22,7 @@ use ledgerline_rpc::{CallerId, Feed, Incoming, Quota, Rpc, StreamClosed};
 use ledgerline_runtime::{Tasks, probe};
 
 use crate::{
-    cursor::{CommitReader, NoEntry, place_hold},
+    cursor::{CommitReader, NoEntry, place_hold, watermark},
     host::Host,
     pause_if_large,
 };
@@ -129,6 +129,15 @@ impl ChangeFeeds {
         let Some(range) = range.intersection(&KeyRange::USER).filter(|_| is_legal) else {
             return Ok(());
         };
+        // A sequencer that has been replaced may be behind, but a read version never is.
+        if after > watermark(&self.host).await.version {
+            let Ok(present) = self.database.run(|tx| tx.read_version()).await else {
+                return Ok(());
+            };
+            if after > present {
+                return Err(NoEntry::Trimmed);
+            }
+        }
         let mut reader = CommitReader::after(&self.host, self.rpc.clone(), after, &range)
             .await?
             .sharing(&self.fetching);

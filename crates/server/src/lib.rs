@@ -16,6 +16,7 @@ mod formats;
 pub mod fuzzing;
 mod halt;
 mod health;
+mod history;
 mod host;
 mod log;
 mod lost;
@@ -31,6 +32,7 @@ pub mod storage;
 mod twin_file;
 
 pub use controller::pipeline_nodes_wanted;
+pub use history::VERSION_EPOCH;
 pub use metrics::COMMIT_STEPS;
 use metrics::{Histogram, Metrics};
 pub use node::{Exit, Hardware, NodeError, NodeHandle, NodeOptions, Observation, run};

@@ -5,9 +5,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Args;
-use ledgerline_client::{Changes, Mutation, MutationKind, Version};
+use ledgerline_client::{ChangeFeedError, Changes, Mutation, MutationKind, Version};
 use serde_json::{Value, json};
 
 use super::{ClusterArgs, range::RangeArgs};
@@ -53,16 +53,17 @@ impl FollowChanges {
         if let Some(name) = self.hold.as_ref().filter(|_| self.release) {
             return Ok(database.release_changes(name).await?);
         }
-        let mut through = match self.after {
-            Some(version) => Version(version),
-            None => database.run(|tx| tx.read_version()).await?,
-        };
+        let present = database.run(|tx| tx.read_version()).await?;
+        let mut through = self.after.map_or(present, Version);
+        // The feed would say so too, but it is not asked if `--until` is no later.
+        ensure!(through <= present, ChangeFeedError::TooFarBehind(through));
         let until = Version(self.until.unwrap_or(u64::MAX));
         let (mut feed, mut out) = (database.changes(range, through), BufWriter::new(io::stdout()));
         let (mut last_checkpoint, mut has_news) = (None::<Instant>, false);
         loop {
-            let is_due = last_checkpoint.is_none_or(|last| last.elapsed() >= CHECKPOINT_EVERY);
-            if is_due || has_news || through >= until {
+            let is_due = through >= until
+                || last_checkpoint.is_none_or(|last| last.elapsed() >= CHECKPOINT_EVERY);
+            if is_due || has_news {
                 writeln!(out, "{}", json!({"through": through}))?;
                 out.flush()?;
             }

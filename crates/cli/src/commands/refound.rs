@@ -75,10 +75,19 @@ impl ForceRecover {
                 in_time(plan.carry_out(&cluster.database, &cluster.file)).await?;
             }
             None if is_quorum_lost => in_time(until_available(&cluster)).await?,
-            None => bail!(
-                "the cluster does not need a forced recovery, or none would help: \
-                 see `ledgerline status`"
-            ),
+            None => {
+                let obstacles = WriteOff::obstacles(&cluster.database, &cluster.file).await?;
+                let obstacles = Vec::from_iter(obstacles.iter().map(Address::as_str)).join(", ");
+                ensure!(
+                    obstacles.is_empty(),
+                    "some keys have no whole copy, but a part of them may be left on {obstacles}. \
+                     Save what can be read. To give up the rest, stop those nodes, and run this again"
+                );
+                bail!(
+                    "the cluster does not need a forced recovery, or none would help: \
+                     see `ledgerline status`"
+                )
+            }
         }
         say!("The cluster is available.")?;
         Ok(())

@@ -2,7 +2,11 @@
 
 use std::{process::Stdio, time::Duration};
 
-use ledgerline_client::{Database, Scan};
+use ledgerline_client::{Database, Options, Scan};
+use ledgerline_protocol::{
+    holds::{self, Hold},
+    stored,
+};
 use serde_json::{Value, json};
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
@@ -59,6 +63,25 @@ async fn a_feed_has_every_commit_once_although_nodes_die_and_can_be_resumed() {
     seen.push(json!({"version": version, "op": "add", "key": "counted", "operand": operand}));
     seen.push(json!({"version": version, "op": "clear_range", "key": "count", "end": "counu"}));
     assert_eq!(Vec::from_iter(replayed.filter(|line| line["through"].is_null())), seen);
+}
+
+#[tokio::test]
+async fn a_run_that_ends_at_a_version_moves_its_hold_there_and_refuses_a_later_start() {
+    let fixture = Fixture::start(|_| {}).await;
+    let database = &fixture.cluster.database().with_options(Options::system());
+    let present = async || eventually(database.run(|tx| tx.read_version())).await.unwrap();
+    let after = present().await.to_string();
+    increment(database).await;
+    let until = present().await;
+    let run = async |after: &str| {
+        let until = until.to_string();
+        fixture.run(&["changes", "--hold", "job", "--after", after, "--until", &until]).await
+    };
+    run(&after).await.output();
+    let key = holds::key(&format!("{}job", holds::FEED_PREFIX));
+    let hold = eventually(database.run(|tx| tx.get(&key))).await.unwrap().unwrap();
+    assert_eq!(stored::decode(&hold), Ok(Hold { version: until, broken: None }));
+    run(&until.plus(1 << 40).to_string()).await.fails_with(&["too far behind"]);
 }
 
 #[tokio::test]

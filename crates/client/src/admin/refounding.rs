@@ -4,7 +4,8 @@
 //!   those is safe to go on from. Nothing is lost.
 //! - If three have lost their disks, the newest cluster state may have been on those alone, and with it a
 //!   generation that acknowledged commits. A *forced* recovery drops all that, and goes on from the
-//!   newest cluster state that is left.
+//!   newest cluster state that is left. It also goes on without three logs of a team, which may have
+//!   been the only ones with the last commits.
 //!
 //! Nodes and clients of a dropped history may turn up later, and must not mix with the new one. So
 //! the result is a new [`Founding`]. A node moves to it with its data, and restarts, only if it
@@ -31,6 +32,8 @@ pub struct Refounding {
     nodes: Vec<Address>,
     /// The machines with logs that did not answer, and that a forced recovery does without.
     pub absent_logs: BTreeSet<Machine>,
+    /// If the recovery is forced: the addresses at which nodes were looked for too.
+    forced_with: Option<Vec<Address>>,
 }
 
 impl Refounding {
@@ -67,6 +70,7 @@ impl Refounding {
         let found = Found::survey(rpc, cluster, others).await?;
         let mut plan = found.continue_from(found.newest_cluster_state()?)?;
         plan.cluster_state.founding.forced_generation = Some(plan.cluster_state.ordinal());
+        plan.forced_with = Some(others.to_vec());
         for logs in plan.cluster_state.generation.iter().map(|generation| &generation.logs) {
             if (0..logs.teams.len()).any(|team| found.logs_of(logs, team).next().is_none()) {
                 return Err(AdminError::Rejected(
@@ -88,6 +92,15 @@ impl Refounding {
     /// Returns once the cluster commits and has read its shard map, however long that takes. `rpc`
     /// is refused from now on.
     pub async fn carry_out(&self, rpc: &Rpc, cluster: &ClusterFile) -> Result<(), AdminError> {
+        if let Some(others) = &self.forced_with {
+            // Disks may have come back while the operator was being asked.
+            let fresh = Self::force(rpc, cluster, others).await?;
+            if fresh.cluster_state.revision != self.cluster_state.revision
+                || !self.absent_logs.is_subset(&fresh.absent_logs)
+            {
+                return Err(AdminError::Rejected("the cluster has changed meanwhile".into()));
+            }
+        }
         let learn = Learn(Arc::new(self.cluster_state.clone()));
         let moved = join_all(self.nodes.iter().map(|node| call(rpc, node, &learn))).await;
         // One node is enough: the others ask why it refuses them, and follow.
@@ -240,7 +253,10 @@ impl Found {
             AdminError::Rejected(reason.into())
         })?;
         let mut cluster_state = ClusterState {
-            founding: Founding::new(&coordinators, Some((last.founding.id, last.revision))),
+            founding: Founding {
+                forced_generation: last.founding.forced_generation,
+                ..Founding::new(&coordinators, Some((last.founding.id, last.revision)))
+            },
             revision: last.revision + 1,
             coordinators,
             ..last.clone()
@@ -248,6 +264,6 @@ impl Found {
         let current = cluster_state.generation.iter_mut().map(|generation| &mut generation.logs);
         cluster_state.retired.iter_mut().chain(current).for_each(|logs| self.relocate(logs));
         let nodes = nodes.iter().map(|node| node.process.address.clone()).collect();
-        Ok(Refounding { cluster_state, nodes, absent_logs: BTreeSet::new() })
+        Ok(Refounding { cluster_state, nodes, absent_logs: BTreeSet::new(), forced_with: None })
     }
 }

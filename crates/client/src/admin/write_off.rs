@@ -1,27 +1,42 @@
 //! Giving up shards whose every copy is gone, so that the cluster can serve all keys again.
 //!
-//! One transaction gives such a shard to a single new owner, tells it to start empty, and deposes
-//! the distributor, whose successor makes the other copies in the usual way. With several new
-//! owners, each would start at a version of its own, and they would differ by the writes between.
+//! One transaction gives such a shard to a single new owner, marks it to be started empty, and
+//! deposes the distributor, whose successor makes the other copies in the usual way, and then
+//! removes the mark.
 //!
-//! The transaction also clears the range. So backups and change feeds learn of the loss, and so does
-//! a former owner that comes back, which clients may still ask.
+//! The transaction also clears the range, for a former owner that comes back, which clients may
+//! still ask. The new owner clears it once more, and has it from that very version on. So backups
+//! and change feeds have exactly what the cluster has.
+//!
+//! Nothing is given up that can still be reached. The servers themselves are asked what they have,
+//! for the plan, and again before each transaction.
 
-use std::time::Duration;
-
-use futures::TryStreamExt;
-use ledgerline_protocol::{
-    ClusterFile, KeyRange,
-    shard_map::{self, DISTRIBUTOR_LOCK_KEY, DistributorLock, Replica, SHARDS, Shard, WRITTEN_OFF},
-    status::{NodeClass, NodeStatus, Status},
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
 };
 
-use super::requests::{AdminError, POLL, status};
-use crate::{Database, Error, Options, Transaction};
+use futures::{StreamExt, TryStreamExt, future::join_all, stream};
+use ledgerline_protocol::{
+    Address, ClusterFile, Key, KeyRange, NodeId, Version, key_after,
+    messages::{
+        control::Identify,
+        storage::{self, ReadError},
+    },
+    shard_map::{self, DISTRIBUTOR_LOCK_KEY, DistributorLock, Replica, SHARDS, Shard},
+    status::{NodeClass, NodeStatus, Status},
+};
+use ledgerline_rpc::Rpc;
+
+use super::requests::{AdminError, POLL, call, status};
+use crate::{Database, Error, Options, Scan, Transaction};
 
 /// The time limit for each transaction. Without the map's own servers, none can finish.
 const TIMEOUT: Duration = Duration::from_secs(30);
 const SHARDS_PER_TRANSACTION: usize = 50;
+const SHARDS_ASKED_AT_ONCE: usize = 256;
+/// How long a server that status calls down gets to show that it is not.
+const SILENCE: Duration = Duration::from_secs(1);
 
 /// A plan, which changes nothing until it is carried out.
 pub struct WriteOff {
@@ -30,29 +45,28 @@ pub struct WriteOff {
 }
 
 impl WriteOff {
-    /// Finds the shards that have no owner up. `None` if there are none.
+    /// Finds the shards of which no server that is up has anything. `None` if there are none.
     pub async fn plan(
         database: &Database,
         cluster: &ClusterFile,
     ) -> Result<Option<Self>, AdminError> {
-        let status = status(database.rpc(), cluster).await?;
-        if status.distribution.as_ref().is_none_or(|map| map.copies_min > 0) {
-            return Ok(None);
-        }
-        let up = || status.nodes.iter().filter(|node| node.down_for.is_none());
-        let is_lost = |shard: &Shard| {
-            shard.owners.iter().all(|owner| up().all(|node| node.info.id != owner.node))
-        };
-        let find = async |tx: Transaction| {
-            let rows: Vec<_> = tx.scan(SHARDS).try_collect().await?;
-            let shards = rows.iter().map(|(_, value)| Shard::decode(value));
-            shards.collect::<Result<Vec<_>, _>>().map_err(|_| Error::CorruptShardMap)
-        };
-        let mut lost = as_system(database).run(find).await.map_err(rejected)?;
-        lost.retain(is_lost);
-        let heirs = up().filter(|node| could_inherit(&status, node)).cycle();
-        let shards = Vec::from_iter(lost.into_iter().zip(heirs.map(|node| node.info.replica())));
+        let (status, shards) = survey(database, cluster).await?;
+        let lost = shards.into_iter().filter(|(_, left)| *left == Left::Nothing);
+        let heirs = status.nodes.iter().filter(|node| could_inherit(&status, node)).cycle();
+        let heirs = heirs.map(|node| node.info.replica());
+        let shards = Vec::from_iter(lost.map(|(shard, _)| shard).zip(heirs));
         Ok((!shards.is_empty()).then_some(Self { shards }))
+    }
+
+    /// The nodes for whose sake a shard is not given up, although it has no whole copy: they have a
+    /// part of it, or cannot say.
+    pub async fn obstacles(
+        database: &Database,
+        cluster: &ClusterFile,
+    ) -> Result<BTreeSet<Address>, AdminError> {
+        let (_, shards) = survey(database, cluster).await?;
+        let holder = |(_, left)| if let Left::Perhaps(holder) = left { Some(holder) } else { None };
+        Ok(shards.into_iter().filter_map(holder).collect())
     }
 
     /// The keys that are given up, in order.
@@ -60,40 +74,158 @@ impl WriteOff {
         self.shards.iter().map(|(shard, _)| &shard.range)
     }
 
-    /// Returns once every key can be read, however long that takes.
+    /// Returns once every key can be read, however long that takes. Fails if some copy has come back
+    /// since the plan was made.
     pub async fn carry_out(
         &self,
         database: &Database,
         cluster: &ClusterFile,
     ) -> Result<(), AdminError> {
-        let database = as_system(database);
-        for shards in self.shards.chunks(SHARDS_PER_TRANSACTION) {
-            database.run(|tx| hand_over(tx, shards)).await.map_err(rejected)?;
+        let (database, rpc) = (as_system(database), database.rpc());
+        let mut servers = Servers::new(rpc);
+        servers.seek(self.shards.iter().map(|(shard, _)| shard)).await;
+        for (index, shards) in self.shards.chunks(SHARDS_PER_TRANSACTION).enumerate() {
+            servers.add(&status(rpc, cluster).await?);
+            let due = if index == 0 { &self.shards[..] } else { shards };
+            let left = servers.ask(due.iter().map(|(shard, _)| shard)).await;
+            if left.iter().any(|left| *left != Left::Nothing)
+                || !database.run(|tx| hand_over(tx, shards)).await.map_err(rejected)?
+            {
+                return Err(overtaken(index * SHARDS_PER_TRANSACTION));
+            }
         }
-        while !status(database.rpc(), cluster).await.is_ok_and(|status| is_whole(&status)) {
+        for shards in self.shards.chunks(SHARDS_PER_TRANSACTION) {
+            while !database.run(|tx| finish(tx, shards)).await.map_err(rejected)? {
+                database.runtime().sleep(POLL).await;
+            }
+        }
+        while !status(rpc, cluster).await.is_ok_and(|status| is_whole(&status)) {
             database.runtime().sleep(POLL).await;
         }
-        let finish = async |tx: Transaction| {
-            tx.clear_range(WRITTEN_OFF.begin, WRITTEN_OFF.end);
-            Ok(())
-        };
-        database.run(finish).await.map_err(rejected)
+        Ok(())
     }
 }
 
-/// Skips a shard that has changed since the plan was made.
-async fn hand_over(tx: Transaction, shards: &[(Shard, Replica)]) -> crate::Result<()> {
+/// What is left of a shard, on the servers that are up.
+#[derive(PartialEq, Eq)]
+enum Left {
+    Nothing,
+    /// The owner at this address has a part of it, or cannot say.
+    Perhaps(Address),
+    Whole,
+}
+
+/// Every shard with what is left of it, unless status knows of a copy of each.
+async fn survey(
+    database: &Database,
+    cluster: &ClusterFile,
+) -> Result<(Status, Vec<(Shard, Left)>), AdminError> {
+    let status = status(database.rpc(), cluster).await?;
+    if status.distribution.as_ref().is_none_or(|map| map.copies_min > 0) {
+        return Ok((status, Vec::new()));
+    }
+    let read = async |tx: Transaction| {
+        let rows: Vec<_> = tx.scan(SHARDS).try_collect().await?;
+        let shards = rows.iter().map(|(_, value)| Shard::decode(value));
+        shards.collect::<Result<Vec<_>, _>>().map_err(|_| Error::CorruptShardMap)
+    };
+    let shards = as_system(database).run(read).await.map_err(rejected)?;
+    let mut servers = Servers::new(database.rpc());
+    servers.add(&status);
+    servers.seek(shards.iter()).await;
+    let left = servers.ask(shards.iter()).await;
+    Ok((status, shards.into_iter().zip(left).collect()))
+}
+
+/// The servers that are up.
+struct Servers<'a> {
+    rpc: &'a Rpc,
+    addresses: BTreeMap<NodeId, Address>,
+}
+
+impl<'a> Servers<'a> {
+    fn new(rpc: &'a Rpc) -> Self {
+        Self { rpc, addresses: BTreeMap::new() }
+    }
+
+    fn add(&mut self, status: &Status) {
+        let up = status.nodes.iter().filter(|node| node.down_for.is_none());
+        self.addresses.extend(up.map(|node| (node.info.id, node.info.process.address.clone())));
+    }
+
+    /// Adds those of the shards' servers that answer, although the controller may not hear them.
+    async fn seek(&mut self, shards: impl Iterator<Item = &Shard>) {
+        let missing = shards.flat_map(Shard::assignees);
+        let missing = missing.filter(|server| !self.addresses.contains_key(&server.node));
+        let addresses = BTreeSet::from_iter(missing.map(|server| &server.address));
+        let ask = |address| self.rpc.runtime().timeout(SILENCE, self.rpc.call(address, &Identify));
+        let found = join_all(addresses.into_iter().map(ask)).await.into_iter().flatten().flatten();
+        self.addresses.extend(found.map(|it| (it.info.id, it.info.process.address)));
+    }
+
+    async fn ask(&self, shards: impl Iterator<Item = &Shard>) -> Vec<Left> {
+        let answers = stream::iter(shards).map(|shard| self.left_of(shard));
+        answers.buffered(SHARDS_ASKED_AT_ONCE).collect().await
+    }
+
+    async fn left_of(&self, shard: &Shard) -> Left {
+        let address = |server: &Replica| self.addresses.get(&server.node);
+        for server in shard.assignees().filter_map(address) {
+            if self.holds(server, shard.range.clone()).await == Some(true) {
+                return Left::Whole;
+            }
+        }
+        // A copy that was cut short has got one end of the shard, or both.
+        for owner in shard.owners.iter().filter_map(address) {
+            for end in ends_of(&shard.range) {
+                if self.holds(owner, end).await != Some(false) {
+                    return Left::Perhaps(owner.clone());
+                }
+            }
+        }
+        Left::Nothing
+    }
+
+    /// Whether either store of the server has all of `range`, if it can say. It is asked for a
+    /// version that never comes, so that neither its lag nor a bad block affects the answer.
+    async fn holds(&self, server: &Address, range: KeyRange) -> Option<bool> {
+        let (version, reverse, is_bulk) = (Version(u64::MAX), true, true);
+        let scan = storage::Scan { version, range, reverse, rows_max: 1, bytes_max: 1, is_bulk };
+        match call(self.rpc, server, &scan).await {
+            Ok(Err(ReadError::Behind(_))) => Some(true),
+            Ok(Err(ReadError::NotHere)) => Some(false),
+            _ => None,
+        }
+    }
+}
+
+/// The first key of a range, and a sliver before its end.
+fn ends_of(KeyRange { begin, end }: &KeyRange) -> [KeyRange; 2] {
+    let near_end = match end.split_last() {
+        Some((&last @ 1.., rest)) => [rest, &[last - 1], &[0xff; 8]].concat(),
+        _ => end[..end.len().saturating_sub(1)].to_vec(),
+    };
+    [KeyRange::single(begin), KeyRange::new(Key::from(near_end).max(begin.clone()), end.clone())]
+}
+
+/// Changes nothing, and says so, if some shard has got other owners or bounds since the plan was made.
+async fn hand_over(tx: Transaction, shards: &[(Shard, Replica)]) -> crate::Result<bool> {
+    let now = join_all(shards.iter().map(|(old, _)| shard_at(&tx, &old.range.begin))).await;
+    let now = now.into_iter().collect::<crate::Result<Vec<_>>>()?;
+    let is_same = |(now, (old, _)): (&Shard, &(Shard, Replica))| {
+        now.range == old.range && now.owners == old.owners
+    };
+    if !now.iter().zip(shards).all(is_same) {
+        return Ok(false);
+    }
     let distributor_lock =
         tx.get(DISTRIBUTOR_LOCK_KEY).await?.and_then(|value| DistributorLock::decode(&value).ok());
     let revision = distributor_lock.ok_or(Error::CorruptShardMap)?.revision + 1;
     tx.set(DISTRIBUTOR_LOCK_KEY, DistributorLock { holder: 0, revision }.encode());
-    for (old, heir) in shards {
-        let (range, key) = (&old.range, shard_map::shard_key(&old.range.begin));
-        if tx.get(&key).await?.and_then(|value| Shard::decode(&value).ok()).as_ref() != Some(old) {
-            continue;
-        }
+    for (old, (_, heir)) in now.iter().zip(shards) {
+        let range = &old.range;
         let new = Shard { range: range.clone(), owners: vec![heir.clone()], moving: None };
-        tx.set(key, new.encode());
+        tx.set(shard_map::shard_key(&range.begin), new.encode());
         for server in old.assignees().chain([heir]) {
             tx.clear(shard_map::assignment_key(server.node, &range.begin));
             tx.set(shard_map::stamp_key(server.node), shard_map::encode_number(revision));
@@ -102,11 +234,31 @@ async fn hand_over(tx: Transaction, shards: &[(Shard, Replica)]) -> crate::Resul
         tx.set(shard_map::written_off_key(&range.begin), shard_map::encode_number(heir.node.0));
         tx.clear_range(&range.begin, &range.end);
     }
-    Ok(())
+    Ok(true)
+}
+
+/// Says whether each shard has been copied from its new owner, and so will not be started empty
+/// again. Then it removes their marks, which a distributor of an earlier release leaves.
+async fn finish(tx: Transaction, shards: &[(Shard, Replica)]) -> crate::Result<bool> {
+    let snapshot = tx.snapshot();
+    for now in join_all(shards.iter().map(|(old, _)| shard_at(&snapshot, &old.range.begin))).await {
+        if now?.owners.len() == 1 {
+            return Ok(false);
+        }
+    }
+    shards.iter().for_each(|(old, _)| tx.clear(shard_map::written_off_key(&old.range.begin)));
+    Ok(true)
+}
+
+async fn shard_at(tx: &Transaction, key: &[u8]) -> crate::Result<Shard> {
+    let scan = Scan::new(SHARDS.begin, key_after(&shard_map::shard_key(key))).reverse().limit(1);
+    let row = tx.get_range(scan).await?.rows.pop();
+    row.and_then(|(_, value)| Shard::decode(&value).ok()).ok_or(Error::CorruptShardMap)
 }
 
 fn could_inherit(status: &Status, node: &NodeStatus) -> bool {
-    node.info.class != NodeClass::Pipeline
+    node.down_for.is_none()
+        && node.info.class != NodeClass::Pipeline
         && node.report.disk_error.is_none()
         && !status.configuration.excluded.contains(&node.info.process.machine)
 }
@@ -117,6 +269,16 @@ fn is_whole(status: &Status) -> bool {
 
 fn as_system(database: &Database) -> Database {
     database.with_options(Options { timeout: Some(TIMEOUT), ..Options::system() })
+}
+
+fn overtaken(given_up: usize) -> AdminError {
+    let outcome = match given_up {
+        0 => "nothing was changed".into(),
+        _ => format!("only the first {given_up} ranges were given up"),
+    };
+    AdminError::Rejected(format!(
+        "a copy of some of those keys has come back, so {outcome}: see `ledgerline status`"
+    ))
 }
 
 fn rejected(error: Error) -> AdminError {

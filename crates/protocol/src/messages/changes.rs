@@ -30,7 +30,7 @@ pub struct Committed {
     pub mutations: Mutations,
 }
 
-/// The logs no longer reach back to the version that was asked for.
+/// The logs no longer reach back to the version that was asked for, or it is of another history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TooFarBehind;
 

@@ -10,7 +10,7 @@
 //! | `\xff/shards/` begin | the [`Shard`] |
 //! | `\xff/assigned/` node, begin | the end of a shard of which that node is an owner or a destination |
 //! | `\xff/stamp/` node | the last [`Revision`] that changed which keys are assigned to that node |
-//! | `\xff/written-off/` begin | a node: the shard has lost every copy, and this new owner starts it empty |
+//! | `\xff/written-off/` begin | a node: the shard has lost every copy, and this new owner starts it empty. Removed once it has other owners |
 //! | `\xff/trim` | the trim point, a batch number |
 //! | `\xff/distributor` | the [`DistributorLock`], which every change reads and writes |
 //!
@@ -36,8 +36,7 @@ pub const TRIM_KEY: &[u8] = b"\xff/trim";
 pub const DISTRIBUTOR_LOCK_KEY: &[u8] = b"\xff/distributor";
 
 const ASSIGNED: &[u8] = b"\xff/assigned/";
-/// Empty except while an operator writes off shards.
-pub const WRITTEN_OFF: KeyRange = KeyRange::of_static(b"\xff/written-off/", b"\xff/written-off0");
+const WRITTEN_OFF: &[u8] = b"\xff/written-off/";
 const STAMPS: &[u8] = b"\xff/stamp/";
 
 /// Counts the changes to the map, from 1.
@@ -102,7 +101,7 @@ pub fn stamp_key(node: NodeId) -> Key {
 }
 
 pub fn written_off_key(begin: &[u8]) -> Key {
-    [&WRITTEN_OFF.begin[..], begin].concat().into()
+    [WRITTEN_OFF, begin].concat().into()
 }
 
 /// The value of a stamp or of the trim point.

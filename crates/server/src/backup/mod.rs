@@ -3,13 +3,15 @@
 //!
 //! It runs beside the distributor, and so moves on when that node fails. All that lasts is in the
 //! store's manifest. A worker takes a new epoch from the cluster, reads that manifest, and goes on
-//! from it in a [`session`]. After any failure, it begins another session.
+//! from it in a [`session`], if it is of the cluster's own history ([`ownership`]). After any failure,
+//! it begins another session.
 //!
 //! Commits never wait for it. While the store is down, a hold keeps the logs from being trimmed. If
 //! that is broken and commits are lost, the manifest notes a *gap*, and a new snapshot is taken.
 
 mod clock;
 mod log;
+pub mod ownership;
 mod session;
 mod snapshot;
 

@@ -16,12 +16,15 @@ use ledgerline_client::Transaction;
 use ledgerline_protocol::{Version, holds};
 use ledgerline_runtime::{Signal, probe, race};
 
-use super::Backup;
-use crate::{Settings, cursor::place_hold, memory::Share};
+use super::{
+    Backup,
+    ownership::{Announcements, Origin},
+};
+use crate::{Settings, cursor::place_hold, history::FORCED_LEAP_MIN, memory::Share};
 
 /// The checkpoints in a window of versions. That makes one a second.
 const CHECKPOINTS_PER_WINDOW: u64 = 5;
-/// The store is asked about expiry once in so many checkpoints.
+/// The store is asked about expiry, and about other writers, once in so many checkpoints.
 const CHECKPOINTS_PER_EXPIRY_CHECK: u64 = 10;
 /// The most manifest entries that wait before they are moved to a page. Fewer do where files are
 /// small too.
@@ -41,12 +44,17 @@ pub struct Session<'a> {
     pub checkpoints: Signal<u64>,
     repository: Repository,
     epoch: u64,
+    /// The epoch of the manifest that the session went on from.
+    found: Option<u64>,
 }
 
 /// Works until something goes wrong, and tells the cluster what did.
 pub async fn run(backup: &Backup, job: &Job) -> Error {
-    let take_over = transact(backup, job, None, async |_, progress| {
-        progress.epoch += 1;
+    let take_over = transact(backup, job, None, async |tx, progress| {
+        let (mut announced, present) = (Announcements::read(tx).await?, tx.read_version().await?);
+        let random = backup.host.runtime.random();
+        progress.epoch = announced.next_epoch(progress.epoch, present, random);
+        announced.write(tx);
         Ok(())
     });
     let (status, _) = match take_over.await {
@@ -66,11 +74,13 @@ async fn work(backup: &Backup, job: &Job, progress: &Progress) -> Result<Infalli
     let (repository, epoch) =
         (Repository::new(backup.stores.open(&job.url).await?), progress.epoch);
     check_store_id(&repository, job).await?;
-    let manifest = match repository.manifest().await? {
-        Some((written_by, _)) if written_by >= epoch => return Err(Error::Deposed),
-        Some((_, manifest)) => manifest,
-        None => Manifest::default(),
+    let (found, manifest) = match repository.manifest().await? {
+        Some((found, manifest)) => (Some(found), adopt(backup, found, manifest).await?),
+        None => (None, Manifest::default()),
     };
+    if found >= Some(epoch) {
+        return Err(Error::Deposed);
+    }
     let session = Session {
         backup,
         job,
@@ -79,8 +89,36 @@ async fn work(backup: &Backup, job: &Job, progress: &Progress) -> Result<Infalli
         checkpoints: Signal::default(),
         repository,
         epoch,
+        found,
     };
     race(session.keep_checkpointing(), session.keep_copying()).await
+}
+
+/// What to go on from, given the store's newest manifest and its `epoch`.
+async fn adopt(backup: &Backup, epoch: u64, mut manifest: Manifest) -> Result<Manifest> {
+    let read = backup.database.try_run(async |tx| {
+        Ok::<_, Error>((Announcements::read(&tx).await?, tx.read_version().await?))
+    });
+    let ((announced, present), highest) = (read.await?, manifest.highest_version());
+    match announced.origin(epoch, highest, forced_generation(backup)) {
+        Origin::OtherCluster => return Err(Error::OtherCluster),
+        Origin::Own if highest <= present => {}
+        Origin::Own | Origin::Dropped => {
+            probe("backup: had commits that a forced recovery dropped");
+            tracing::warn!("the backup has commits that were dropped: it takes a new snapshot");
+            let known = highest.max(Version(epoch));
+            if known >= present {
+                // The dropped history has leapt further than the recovery did.
+                backup.database.advance_version_past(known.plus(FORCED_LEAP_MIN)).await?;
+            }
+            manifest.add_gap();
+        }
+    }
+    Ok(manifest)
+}
+
+fn forced_generation(backup: &Backup) -> Option<u64> {
+    backup.host.cluster_state()?.founding.forced_generation
 }
 
 /// Checks that the store has this backup's id. A shared folder that is not mounted takes writes
@@ -164,6 +202,9 @@ impl Session<'_> {
             let pause = self.backup.host.runtime.sleep(self.checkpoint_interval());
             let count = self.checkpoints.get();
             if count.is_multiple_of(CHECKPOINTS_PER_EXPIRY_CHECK) {
+                if self.repository.newest_epoch().await? > Some(self.epoch) {
+                    return Err(Error::Deposed);
+                }
                 let floor = self.repository.expired_below().await?;
                 self.manifest.borrow_mut().expire_below(floor);
             }
@@ -190,9 +231,21 @@ impl Session<'_> {
         Ok(())
     }
 
+    /// Commits that a manifest with all that is known so far may be stored.
+    async fn announce(&self) -> Result<()> {
+        let announce = transact(self.backup, self.job, Some(self.epoch), async |tx, _| {
+            let mut announced = Announcements::read(tx).await?;
+            announced.announce(self.epoch, tx.read_version().await?, self.found);
+            announced.write(tx);
+            Ok(())
+        });
+        announce.await.map(drop)
+    }
+
     async fn checkpoint(&self) -> Result<()> {
         self.backup.readings.add_to(&mut self.manifest.borrow_mut());
         let manifest = self.manifest.borrow().clone();
+        self.announce().await?;
         check_store_id(&self.repository, self.job).await?;
         self.writer.put_manifest(&manifest).await?;
         self.backup.readings.on_stored(&manifest);
@@ -205,6 +258,9 @@ impl Session<'_> {
                 is_mending: manifest.is_mending(),
                 trouble: None,
             };
+            let mut announced = Announcements::read(tx).await?;
+            announced.on_stored(forced_generation(self.backup));
+            announced.write(tx);
             match manifest.logged_through {
                 Some(through) => self.hold(tx, through).await,
                 None => Ok(()),

@@ -18,7 +18,9 @@ use ledgerline_protocol::{
     limits::COPIES,
     messages::{
         Call,
-        log::{FetchBatch, Inherit, LogError, Memory, Open, Seal, SealReply, Stripe},
+        log::{
+            Append, Decision, FetchBatch, Inherit, LogError, Memory, Open, Seal, SealReply, Stripe,
+        },
     },
     status::RecoveryStatus,
 };
@@ -31,7 +33,7 @@ use super::{
     roster::Member,
     state::Controller,
 };
-use crate::health::probation::Charge;
+use crate::{health::probation::Charge, history};
 
 const RESEAL_DELAY: Duration = Duration::from_millis(50);
 /// Every recovery waits for logs for a moment. Only after this long is an operator told that the
@@ -84,6 +86,7 @@ impl Controller {
         };
         // There is no await between this check and the swap, which therefore has enough voters.
         let prepared = race(depleted, async { Some(self.prepare(&cluster_state).await) }).await;
+        self.are_logs_lost.set(false);
         let Some((mut next, seal)) = prepared else {
             tracing::warn!("recovery is put off until there are new coordinators");
             return Ok(());
@@ -193,7 +196,9 @@ impl Controller {
             old.is_none_or(|old| ending.end() >= old.opening),
             "a generation ends before it opened"
         );
-        self.check_nothing_lost(ending.end())?;
+        let is_whole = self.check_nothing_lost(ending.end());
+        self.are_logs_lost.set(is_whole.is_err());
+        is_whole?;
 
         let Placement { sequencer, proxies, resolvers, teams } = self.place(cluster_state)?;
         for team in &teams {
@@ -201,11 +206,14 @@ impl Controller {
             assert!(team.len() >= COPIES, "a team has too few logs to commit");
             assert_eq!(machines.len(), team.len(), "two logs of a team share a machine");
         }
+        let founding = &cluster_state.founding;
+        let is_forced = founding.forced_generation == Some(cluster_state.ordinal());
+        let leap = is_forced.then(|| history::leap_after(ending.end(), founding));
         let logs = LogSet {
             generation: id,
             predecessor: old.map(|old| old.generation),
             first: ending.watermark.number.next(),
-            opening: ending.end(),
+            opening: leap.unwrap_or(ending.end()),
             teams,
         };
         let mut next = cluster_state.clone();
@@ -218,6 +226,9 @@ impl Controller {
         probe("controller: about to copy the tail");
         let limit = &TimeLimit { silence_max: limit, last_answer: self.host.runtime.now().into() };
         try_join(self.open(&logs, limit), self.copy_tail(old, &ending, &logs, limit)).await?;
+        if let Some(batch_id) = leap {
+            self.append_empty(batch_id, ending.watermark, &logs, limit).await?;
+        }
         next.generation = Some(Generation { sequencer, proxies, resolvers, logs });
         Ok((next, seal))
     }
@@ -258,9 +269,11 @@ impl Controller {
         };
         self.waiting_for.replace(waited_for);
         ending.map(|ending| (logs, ending)).ok_or_else(|| {
+            self.are_logs_lost.set(true);
             AttemptError::Waiting(
                 "a log's disk: three logs of a team have come back without their data, which \
-                 is more than the cluster can survive. Put one of those disks back"
+                 is more than the cluster can survive. Put one of those disks back. If they are \
+                 gone for good, see `ledgerline force-recover`"
                     .into(),
             )
         })
@@ -289,6 +302,7 @@ impl Controller {
             let answer = self.host.runtime.timeout(ADVISE_AFTER, answers.next()).await;
             let Ok(answer) = answer else {
                 self.waiting_for.replace(Some(self.describe_silent(logs, &teams)));
+                self.are_logs_lost.set(teams.iter().any(ending::is_quorum_lost));
                 continue;
             };
             let Some((team, member, seal_reply)) = answer else {
@@ -329,12 +343,13 @@ impl Controller {
     /// Failures beyond what the cluster is built for must stop it, not shorten its history.
     fn check_nothing_lost(&self, end: BatchId) -> Result<(), AttemptError> {
         let seen = self.roster.read(|roster| roster.highest_watermark());
-        if seen.number <= end.number {
+        if seen <= end {
             return Ok(());
         }
         Err(AttemptError::Waiting(format!(
             "a log's disk: the logs end at batch {}, but batch {} was committed, so more disks were \
-             lost or put back in time than the cluster can survive. Restore the newest of them",
+             lost or put back in time than the cluster can survive. Restore the newest of them. If they \
+             are gone for good, see `ledgerline force-recover`",
             end.number, seen.number
         )))
     }
@@ -384,6 +399,20 @@ impl Controller {
             .buffer_unordered(TAIL_COPIES_FOR_EACH_TEAM * new.teams.len())
             .try_collect()
             .await
+    }
+
+    /// Adds a batch of no transactions to the new logs' tail.
+    async fn append_empty(
+        &self,
+        batch_id: BatchId,
+        watermark: BatchId,
+        logs: &LogSet,
+        limit: &TimeLimit,
+    ) -> Result<(), AttemptError> {
+        let decision = Decision { batch_id, payloads: Vec::new(), aborted: Vec::new() };
+        let append = Append { generation: logs.generation, watermark, decision };
+        let team = &logs.teams[logs.team_of(batch_id.number)];
+        try_join_all(team.iter().map(|log| self.call_log(log, &append, limit))).await.map(drop)
     }
 
     /// Sends at once, and waits for the log to have made it durable.

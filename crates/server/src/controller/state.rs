@@ -54,6 +54,8 @@ pub struct Controller {
     pub(super) throttle: RefCell<Throttle>,
     /// For status. `None` while no change to the cluster state is needed.
     pub(super) waiting_for: RefCell<Option<String>>,
+    /// Set while a recovery waits for logs that only a forced one could do without.
+    pub(super) are_logs_lost: Cell<bool>,
     /// Set while a recovery is under way.
     pub(super) recovering_since: Cell<Option<Instant>>,
     pub(super) last_recovery: Cell<Instant>,
@@ -111,6 +113,7 @@ impl Controller {
             surveyed: RefCell::default(),
             throttle: RefCell::default(),
             waiting_for: RefCell::new(Some("a new controller to hear from the nodes".into())),
+            are_logs_lost: Cell::default(),
             recovering_since: Cell::default(),
             last_recovery: Cell::new(now),
             improvable_since: Cell::default(),

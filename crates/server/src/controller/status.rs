@@ -44,7 +44,7 @@ impl Controller {
                 distribution.as_ref().is_some_and(|d| is_unused(&view, d, machine))
             };
             Status {
-                is_quorum_lost: false,
+                is_quorum_lost: self.are_logs_lost.get(),
                 available,
                 failures_survivable: survivable
                     .map_or(0, |d| failures_survivable(roster, cluster_state, d)),

@@ -1,6 +1,8 @@
 //! Placing and moving a [hold](ledgerline_protocol::holds). The distributor enforces and breaks
 //! holds.
 
+use std::time::Duration;
+
 use ledgerline_client::{Result, Transaction};
 use ledgerline_protocol::{
     Version,
@@ -9,6 +11,7 @@ use ledgerline_protocol::{
     stored,
 };
 
+use super::leaps::Leaps;
 use crate::Settings;
 
 /// The most holds of change feeds, since the distributor reads them all, again and again. The
@@ -29,9 +32,12 @@ pub async fn place_hold(
     // A hold on a future version would never grow old enough to be broken.
     let present = tx.read_version().await?;
     let version = version.min(present);
-    let kept_anyway = present.minus(settings.log_retention_versions);
+    let is_kept_anyway = async || {
+        let retention = Duration::from_micros(settings.log_retention_versions);
+        Result::Ok(Leaps::read(tx).await?.age(version) <= retention)
+    };
     match tx.get(&key).await?.map(|old| stored::decode(&old)) {
-        Some(Ok(Hold { broken: Some(why), .. })) if version < kept_anyway => {
+        Some(Ok(Hold { broken: Some(why), .. })) if !is_kept_anyway().await? => {
             return Ok(Err(HoldError::Broken(why)));
         }
         None if name != holds::BACKUP && !make_room(tx).await? => {

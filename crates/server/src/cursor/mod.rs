@@ -14,6 +14,7 @@
 mod chunks;
 mod commits;
 mod hold;
+mod leaps;
 mod position;
 mod reader;
 mod seek;
@@ -23,6 +24,7 @@ pub use self::{
     chunks::{Assembler, Chunks},
     commits::CommitReader,
     hold::place_hold,
+    leaps::{LEAP_MIN, Leaps},
     position::Cursor,
     reader::{Hedges, NoEntry, Reader},
     seek::watermark,

@@ -5,12 +5,13 @@ use std::{rc::Rc, time::Duration};
 use ledgerline_protocol::{
     BatchId, BatchNumber, RangeList, Version, messages::sequencer::GetWatermark,
 };
+use ledgerline_runtime::probe;
 
 use super::{
     position::Cursor,
     reader::{NoEntry, Reader},
 };
-use crate::host::Host;
+use crate::{history, host::Host};
 
 const WATERMARK_RETRY_AFTER: Duration = Duration::from_millis(100);
 const WATERMARK_TIMEOUT: Duration = Duration::from_secs(1);
@@ -29,7 +30,8 @@ pub async fn watermark(host: &Host) -> BatchId {
     }
 }
 
-/// The last batch at or below `version`. If that version is still to come, this waits for it.
+/// The last batch at or below `version`. If that version is still to come, this waits for it. One
+/// of another [`history`] counts as trimmed.
 ///
 /// The search gallops back from the present, so it stays clear of old logs that it does not need.
 pub async fn position_at(
@@ -47,18 +49,23 @@ pub async fn position_at(
     }
     // Invariant: batch `high` is above the version. Batch `low` is not, or else could not be read,
     // and the error is kept.
-    let (mut low, mut high) = (host.directives.read(|directives| directives.trim), present.number);
-    let mut unreadable = (low > BatchId::ORIGIN.number).then_some(NoEntry::Trimmed);
+    let (mut low, mut high) = (host.directives.read(|directives| directives.trim), present);
+    let is_trimmed = low > BatchId::ORIGIN.number;
+    let mut low_version = if is_trimmed { Err(NoEntry::Trimmed) } else { Ok(Version(0)) };
     let mut step = 1u64;
-    while low.next() < high {
-        let number = BatchNumber(high.0 - step.min(high.since(low) / 2));
+    while low.next() < high.number {
+        let number = BatchNumber(high.number.0 - step.min(high.number.since(low) / 2));
         step = step.saturating_mul(2);
         match version_of(host, number, reader).await {
-            Ok(found) if found > version => high = number,
-            outcome => (low, unreadable) = (number, outcome.err()),
+            Ok(found) if found > version => high = BatchId { number, version: found },
+            outcome => (low, low_version) = (number, outcome),
         }
     }
-    unreadable.map_or(Ok(low), Err)
+    if history::is_skipped(version, low_version?, high.version) {
+        probe("cursor: was asked for a version of another history");
+        return Err(NoEntry::Trimmed);
+    }
+    Ok(low)
 }
 
 /// The version of batch `number`, which must be committed in a generation that the node knows.

@@ -14,7 +14,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::probe;
 
-use crate::host::Host;
+use crate::{cursor::Leaps, host::Host};
 
 const INTERVAL_MAX: Duration = Duration::from_secs(1);
 /// Holds are broken when a log's free disk is under this many times the reserve: long before
@@ -47,7 +47,7 @@ impl Holds {
         let free_min = DISK_RESERVES_MIN * settings.disk_reserve_bytes;
         let crowded = up.clone().filter(|node| node.report.disk_free_bytes < free_min);
         let crowded = crowded.map(|node| &node.info.process.address).find(|it| is_log(it));
-        let newest = up.map(|node| node.report.watermark.number).max().unwrap_or_default();
+        let newest = up.map(|node| node.report.watermark).max().unwrap_or_default().number;
         let batches = newest.since(host.directives.read(|directives| directives.trim));
         self.shortage.replace(match crowded {
             Some(log) => Some(format!("the log on {log} was short of disk")),
@@ -71,12 +71,13 @@ impl Holds {
     /// higher than the transaction's read version, which covers holds placed after it.
     async fn review(&self, tx: Transaction, host: &Host) -> Result<Version> {
         let (present, settings) = (tx.read_version().await?, &host.settings);
-        let mut floor = present;
+        let (mut floor, leaps) = (present, Leaps::update(&tx).await?);
         for (key, value) in tx.snapshot().get_range(HOLDS).await?.rows {
             let Ok(Hold { version, broken: None }) = stored::decode(&value) else { continue };
-            let broken = if present.since(version) <= settings.log_retention_versions {
+            let age = leaps.age(version);
+            let broken = if age <= Duration::from_micros(settings.log_retention_versions) {
                 None
-            } else if present.time_since(version) > settings.hold_limit {
+            } else if age > settings.hold_limit {
                 Some(format!("it was more than {:?} old", settings.hold_limit))
             } else {
                 self.shortage.borrow().clone()

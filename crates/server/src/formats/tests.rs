@@ -29,7 +29,9 @@ use ledgerline_protocol::{
 use serde_reflection::{ContainerFormat, Format, Tracer, TracerConfig};
 
 use crate::{
+    backup::ownership::{self, Announcements},
     coordinator::acceptor::Register,
+    cursor::Leaps,
     log::{
         frame::Frame,
         index::{Index, Listing},
@@ -278,6 +280,23 @@ fn shard_map() {
         ("number", shard_map::encode_number(258).to_vec()),
     ];
     check(&[DistributorLock { holder: 1, revision: 2 }], &context);
+}
+
+#[test]
+fn backup_announcements() {
+    let announced = Announcements {
+        last_epoch: 1,
+        unannounced_through: 2,
+        forced_generation: Some(3),
+        epochs: vec![(4, Version(5))],
+    };
+    check(&[announced], &[("key", ownership::KEY.to_vec())]);
+}
+
+#[test]
+fn leaps() {
+    let leaps = Leaps { noted: Version(3), skipped: vec![(Version(1), Version(2))] };
+    check(&[leaps], &[("key", Leaps::KEY.to_vec())]);
 }
 
 #[test]

@@ -37,6 +37,7 @@ use ledgerline_runtime::{Instant, Pacer, Signal, Tasks, probe, provoke};
 use self::pending::{Pending, Request};
 use crate::{
     health::{Complainer, Laggards},
+    history,
     host::Host,
 };
 
@@ -67,7 +68,7 @@ pub struct Sequencer {
     watermark: Signal<BatchId>,
     /// The highest watermark that the logs have been sent.
     announced: Cell<BatchId>,
-    /// The least version to give out, if an operator has asked for a leap.
+    /// The least version to give out, in a new cluster or if an operator has asked for a leap.
     version_min: Cell<Version>,
     laggards: RefCell<Laggards>,
     /// The first node to have made this generation unfit to go on, and how.
@@ -95,6 +96,10 @@ impl Sequencer {
         let batch_bytes = FULL_PAYLOADS_IN_A_BATCH * host.settings.batch_bytes;
         let is_local = generation.proxies == [generation.sequencer.clone()];
         let pending = Pending::new(generation.proxies.len(), logs.teams.len(), batch_bytes);
+        let version_min = match logs.opening {
+            BatchId::ORIGIN => history::first_version(host.runtime.unix_time()),
+            _ => Version(0),
+        };
         let this = Rc::new(Self {
             tasks: tasks.clone(),
             complainer: Complainer { host: host.clone(), generation: generation.id() },
@@ -105,7 +110,7 @@ impl Sequencer {
             in_flight: Signal::default(),
             watermark: Signal::new(logs.opening),
             announced: logs.opening.into(),
-            version_min: Cell::default(),
+            version_min: version_min.into(),
             laggards: Laggards::new(
                 logs.teams.iter().flatten().map(|log| &log.address),
                 IDLE_INTERVAL,

@@ -3,12 +3,13 @@
 use std::cell::Cell;
 use std::pin::pin;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::poll_immediate;
 use ledgerline_client::Database;
 use ledgerline_protocol::messages::log::{ChunkedCommit, Entry};
-use ledgerline_protocol::{BatchNumber, Mutation, Mutations, Version};
+use ledgerline_protocol::{BatchNumber, ClusterState, Mutation, Mutations, Version};
 use ledgerline_runtime::{Instant, Signal, probe, race, yield_now};
 
 use super::applier::Applier;
@@ -16,6 +17,7 @@ use super::assignment::Shards;
 use super::reads::Reads;
 use super::shared::{Ending, Shared};
 use crate::cursor::{Assembler, Cursor, Hedges, NoEntry, Reader};
+use crate::history;
 use crate::host::Host;
 
 const INQUIRY_TIMEOUT: Duration = Duration::from_secs(60);
@@ -52,7 +54,18 @@ impl<'s> Follower<'s> {
 
     pub async fn run(&self, database: &Database) -> Ending {
         let lost_after = Signal::default();
-        race(self.follow_logs(&lost_after), self.give_up_on_lost_entry(&lost_after, database)).await
+        let lost = self.give_up_on_lost_entry(&lost_after, database);
+        // The first is asked first, so no entry of one history is applied on top of another.
+        race(self.give_up_on_dropped_history(), race(self.follow_logs(&lost_after), lost)).await
+    }
+
+    /// A store that was out of reach during a forced recovery may have more than was kept.
+    async fn give_up_on_dropped_history(&self) -> Ending {
+        let start = self.shared.store.borrow().applied();
+        let dropped = |it: &Arc<ClusterState>| history::is_dropped(start, it).then_some(());
+        self.shared.host.wait_for_cluster_state(dropped).await;
+        tracing::warn!("storage has commits that a forced recovery has dropped");
+        Ending::Trimmed
     }
 
     /// Goes on asking for an entry that seems lost, and only notes the batch before it.

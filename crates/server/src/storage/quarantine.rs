@@ -245,6 +245,12 @@ impl Quarantine {
 
     /// Hands the read back, unless only the old store can answer it.
     pub fn offer(&self, read: Read, new: Option<&Server>) -> Option<Read> {
+        let is_unknown = |new: &Server| new.reads.admit(&read) == Err(ReadError::NotHere);
+        if self.is_opening() && new.is_none_or(is_unknown) {
+            // Whoever hears that the keys are not here may write them off.
+            read.refuse(ReadError::Overloaded);
+            return None;
+        }
         let Some(old) = self.server() else { return Some(read) };
         // A digest is to tell whether this is a whole replica.
         if matches!(read, Read::Digest(..)) || new.is_some_and(|new| new.reads.admit(&read).is_ok())

@@ -240,6 +240,10 @@ impl Map {
         for &node in before.symmetric_difference(&after).chain(destinations) {
             self.stamp(node);
         }
+        if old.shard.owners.len() == 1 && shard.owners.len() > 1 {
+            // If it was written off, it must not be started empty again.
+            self.write(shard_map::written_off_key(&shard.range.begin), None);
+        }
         self.put(Entry { shard, progressed_at: now, ..old });
     }
 

@@ -13,6 +13,7 @@ use std::collections::VecDeque;
 use ledgerline_protocol::{BatchId, BatchNumber, Version};
 
 use super::Planner;
+use crate::cursor::LEAP_MIN;
 
 /// The trim point moves in about this many steps for each span of the retention.
 const STEPS: u64 = 30;
@@ -27,8 +28,9 @@ const SAMPLES_MAX: usize = 1024;
 pub struct Retention {
     versions: u64,
     watermark: BatchId,
-    /// Batch ids that are one step apart, and all still within the retention.
-    samples: VecDeque<BatchId>,
+    /// Batch ids that are one step apart, and all still within the retention. With each is the
+    /// version at which it expires.
+    samples: VecDeque<(BatchId, Version)>,
     expired: BatchNumber,
     /// The samples that have expired, from the last that logs may forget.
     batch_ids: VecDeque<BatchId>,
@@ -50,13 +52,16 @@ impl Retention {
     }
 
     pub fn on_watermark(&mut self, watermark: BatchId) {
-        self.watermark = self.watermark.max(watermark);
-        if self.samples.back().is_none_or(|last| self.is_steps_past(1, last.version)) {
-            self.samples.push_back(self.watermark);
+        let step = watermark.version.since(self.version());
+        if step > LEAP_MIN {
+            self.samples.iter_mut().for_each(|(_, expiry)| *expiry = expiry.plus(step));
         }
-        let oldest_kept = self.version().minus(self.versions);
-        while let Some(batch_id) =
-            self.samples.pop_front_if(|batch_id| batch_id.version <= oldest_kept)
+        self.watermark = self.watermark.max(watermark);
+        let present = self.version();
+        if self.samples.back().is_none_or(|(last, _)| self.is_steps_past(1, last.version)) {
+            self.samples.push_back((self.watermark, present.plus(self.versions)));
+        }
+        while let Some((batch_id, _)) = self.samples.pop_front_if(|(_, expiry)| *expiry <= present)
         {
             self.expired = batch_id.number;
             self.batch_ids.push_back(batch_id);

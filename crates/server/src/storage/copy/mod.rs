@@ -103,7 +103,7 @@ impl Copier {
                 self.change_claim(&claim, Some(&job.range));
                 claim = job.range.clone();
                 tracing::debug!(range = %claim, "copying");
-                is_done = self.copy_range(job).await;
+                is_done = self.copy_range(database, job).await;
                 tracing::debug!(range = %claim, is_done, "copied");
             }
             if !is_done {
@@ -167,7 +167,8 @@ impl Copier {
     ///
     /// Each source may have a bad block in a different part of one chunk. So after a failure it
     /// asks for one row, and gives up only when no source has that.
-    async fn copy_range(&self, Job { range, shard, new_owner, .. }: Job) -> bool {
+    async fn copy_range(&self, database: &Database, job: Job) -> bool {
+        let Job { range, shard, new_owner, .. } = job;
         self.shared.between_entries().await;
         // The stream carries all that is assigned, and a copy is cancelled when it no longer is.
         if self.shards.assigned().max_over(&range).is_none() {
@@ -187,11 +188,10 @@ impl Copier {
                 return false;
             };
             let chunk = if new_owner == Some(self.shared.host.info.id) {
-                Some(Chunk {
-                    version: request.version,
-                    range: request.range.clone(),
-                    rows: Rows::default(),
-                })
+                let Some(empty) = self.start_empty(database, &request.range).await else {
+                    return false;
+                };
+                Some(empty)
             } else {
                 self.fetch(&sources[0], &request).await
             };
@@ -213,6 +213,22 @@ impl Copier {
             }
         }
         false
+    }
+
+    /// Clears a range that is written off to this server. The commits before the copy began have
+    /// passed it by, and only with this clear do the logs say that they are gone.
+    async fn start_empty(&self, database: &Database, range: &KeyRange) -> Option<Chunk> {
+        let own = self.shared.host.info.id;
+        let clear = database.run(async |tx| {
+            let job = look_up(tx.clone(), range.clone()).await?;
+            let job = job.filter(|job| job.new_owner == Some(own) && job.range == *range);
+            job.iter().for_each(|_| tx.clear_range(&range.begin, &range.end));
+            Ok(job.map(|_| tx))
+        });
+        let cleared = self.shared.host.runtime.timeout(CHUNK_TIMEOUT, clear).await.ok()?.ok()??;
+        // Other commits may follow the clear in its batch, so all of that batch must be applied.
+        let version = cleared.committed().expect("it wrote something").version.minus(1);
+        Some(Chunk { version, range: range.clone(), rows: Rows::default() })
     }
 
     async fn fetch(&self, source: &Address, request: &Fetch) -> Option<Chunk> {

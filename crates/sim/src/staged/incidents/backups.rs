@@ -114,6 +114,69 @@ fn a_hold_keeps_a_feed_whole_until_the_logs_are_short_of_disk() {
     });
 }
 
+/// The versions of a FoundationDB cluster after four months.
+const LEAP: u64 = 10_000_000_000_000;
+
+/// A reader is away for twenty seconds, during which the versions leap.
+fn resume_a_feed_across_a_leap(is_held: bool) {
+    stage(Scenario::calm(5), async move |cluster, story| {
+        let database = application(cluster);
+        work(cluster, story, 5).await;
+        let saved = present(&database).await;
+        if is_held {
+            database.hold_changes("reader", saved).await.unwrap();
+        }
+        work(cluster, story, 5).await;
+        story.operator.database.advance_version_past(saved.plus(LEAP)).await.unwrap();
+        work(cluster, story, 15).await;
+        let resumed = database.changes(KeyRange::USER, saved).next().await.map(drop);
+        assert_eq!((resumed, database.hold_changes("reader", saved).await), (Ok(()), Ok(())));
+    });
+}
+
+#[test]
+fn a_hold_lasts_for_twenty_seconds_across_a_leap() {
+    resume_a_feed_across_a_leap(true);
+}
+
+#[test]
+fn the_logs_keep_twenty_seconds_across_a_leap_without_a_hold() {
+    resume_a_feed_across_a_leap(false);
+}
+
+#[test]
+fn a_new_distributor_breaks_a_hold_from_before_a_leap_when_it_is_due() {
+    stage(scenario(), async |cluster, story| {
+        let (database, operator) = (application(cluster), &story.operator.database);
+        let saved = present(&database).await;
+        database.hold_changes("reader", saved).await.unwrap();
+        operator.advance_version_past(saved.plus(LEAP)).await.unwrap();
+        let distributor = operator.view().get().unwrap().distributor.clone().unwrap();
+        cluster.cut_power(&cluster.machine_at(&distributor.address).unwrap());
+        work(cluster, story, 8).await;
+        assert!(database.changes(KeyRange::USER, saved).next().await.is_ok());
+        work(cluster, story, 18).await;
+        let told = database.hold_changes("reader", saved).await;
+        assert!(matches!(told, Err(ChangeFeedError::Hold(HoldError::Broken(_)))), "{told:?}");
+    });
+}
+
+#[test]
+fn a_short_outage_of_the_store_leaves_no_gap_across_a_leap() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        let database = &story.operator.database;
+        BackupDrill::new(cluster, database).start().await;
+        let version = backed_up(cluster, story).await.version;
+        cluster.bucket.set_trouble(Some(BucketTrouble::Refusing));
+        work(cluster, story, 5).await;
+        database.advance_version_past(version.plus(LEAP)).await.unwrap();
+        work(cluster, story, 15).await;
+        cluster.bucket.set_trouble(None);
+        let progress = backed_up(cluster, story).await.progress;
+        assert_eq!(progress.gaps(), 0, "{:?}", progress.windows);
+    });
+}
+
 #[test]
 fn a_leap_of_the_versions_makes_no_server_look_stuck() {
     stage(Scenario::calm(5), async |cluster, story| {

@@ -1,0 +1,112 @@
+//! How old a version is.
+//!
+//! Versions tell the time, except that a restore, an import or a forced recovery makes them leap.
+//! So the distributor notes the present every few seconds, under a system key. When that has moved
+//! much further than usual, the stretch between does not count as age. An age is then wrong by at
+//! most one such step for each leap.
+
+use std::time::Duration;
+
+use ledgerline_client::{Result, Transaction};
+use ledgerline_protocol::{
+    Version,
+    limits::VERSIONS_PER_SECOND,
+    stored::{self, Stored},
+};
+use serde::{Deserialize, Serialize};
+
+const NOTED_EVERY: u64 = 5 * VERSIONS_PER_SECOND;
+/// Versions that have moved by more than this at once count as having leapt.
+pub const LEAP_MIN: u64 = 3 * NOTED_EVERY;
+/// Beyond this many, the oldest two leaps count as one.
+const LEAPS_MAX: usize = 64;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Leaps {
+    /// The present, when it was last noted.
+    pub noted: Version,
+    /// The stretches of versions that took no time, oldest first.
+    pub skipped: Vec<(Version, Version)>,
+}
+
+impl Leaps {
+    pub const KEY: &[u8] = b"\xff/leaps";
+
+    /// The leaps up to the read version of `tx`.
+    pub async fn read(tx: &Transaction) -> Result<Self> {
+        Ok(Self::read_and_advance(tx).await?.0)
+    }
+
+    /// Likewise, and notes the present if that is due.
+    pub async fn update(tx: &Transaction) -> Result<Self> {
+        let (leaps, is_due) = Self::read_and_advance(tx).await?;
+        if is_due {
+            tx.set(Self::KEY, stored::encode(&leaps));
+        }
+        Ok(leaps)
+    }
+
+    async fn read_and_advance(tx: &Transaction) -> Result<(Self, bool)> {
+        let value = tx.snapshot().get(Self::KEY).await?;
+        let mut leaps: Self = value.and_then(|it| stored::decode(&it).ok()).unwrap_or_default();
+        let is_due = leaps.advance(tx.read_version().await?) >= NOTED_EVERY;
+        Ok((leaps, is_due))
+    }
+
+    /// Says by how many versions the present has moved.
+    fn advance(&mut self, present: Version) -> u64 {
+        let last = std::mem::replace(&mut self.noted, present);
+        if present.since(last) > LEAP_MIN {
+            self.skipped.push((last.plus(NOTED_EVERY), present));
+        }
+        if self.skipped.len() > LEAPS_MAX {
+            self.skipped[0].0 = self.skipped.remove(0).0;
+        }
+        present.since(last)
+    }
+
+    /// The time for which the cluster has run since `version`.
+    pub fn age(&self, version: Version) -> Duration {
+        let skipped = self.skipped.iter().map(|&(from, to)| to.since(from.max(version)));
+        skipped.fold(self.noted, Version::minus).time_since(version)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct LeapsLayout {
+    noted: u64,
+    skipped: Vec<(u64, u64)>,
+}
+
+impl Stored for Leaps {
+    const NAME: &'static str = "leaps";
+    const VERSION: u8 = 1;
+    type Layout = LeapsLayout;
+
+    fn to_layout(&self) -> LeapsLayout {
+        let skipped = self.skipped.iter().map(|(from, to)| (from.0, to.0)).collect();
+        LeapsLayout { noted: self.noted.0, skipped }
+    }
+
+    fn from_layout(LeapsLayout { noted, skipped }: LeapsLayout) -> Option<Self> {
+        let skipped = skipped.into_iter().map(|(from, to)| (Version(from), Version(to))).collect();
+        Some(Self { noted: Version(noted), skipped })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_leap_counts_as_one_step_however_many_there_are() {
+        let at = |seconds| Version(seconds * VERSIONS_PER_SECOND);
+        let mut leaps = Leaps::default();
+        [5, 10, 1000, 1005].into_iter().for_each(|seconds| _ = leaps.advance(at(seconds)));
+        let ages = [0, 8, 500, 1001, 2000].map(|seconds| leaps.age(at(seconds)).as_secs());
+        assert_eq!(ages, [20, 12, 5, 4, 0]);
+        (2..200).for_each(|count| _ = leaps.advance(at(1000 * count)));
+        assert_eq!(leaps.skipped.len(), LEAPS_MAX);
+        assert_eq!(leaps.age(at(0)).as_secs(), 15 + 5 * (LEAPS_MAX as u64 - 1));
+    }
+}

@@ -1,0 +1,49 @@
+//! Keeping the versions of different histories apart.
+//!
+//! A feed's reader saves a bare version, and applications keep versionstamps. Neither says which
+//! history it is of, and there can be several: `force-recover` drops commits that were acknowledged,
+//! and `init` starts afresh. So no two histories use the same versions:
+//!
+//! - A new cluster's versions begin at the time of day. Versions rise no faster than that, so an
+//!   earlier cluster's are lower.
+//! - A forced recovery leaps over those that the dropped history can have used.
+//!
+//! A version of another history then lies where this one has none: before its first batch, within
+//! such a leap, or, if a clock was wrong or the other history has leapt further, in the future.
+
+use std::time::Duration;
+
+use ledgerline_protocol::{
+    BatchId, ClusterState, Founding, Version, messages::sequencer::AdvanceVersion,
+};
+
+/// The start of 2025, since 1970. Counting from there keeps versions exact in JSON for longer.
+pub const VERSION_EPOCH: Duration = Duration::from_secs(1_735_689_600);
+/// Nearly nine years of versions.
+pub const FORCED_LEAP_MIN: u64 = 1 << 48;
+
+/// The least version of a new cluster's first batch.
+pub fn first_version(unix_time: Duration) -> Version {
+    let micros = unix_time.saturating_sub(VERSION_EPOCH).as_micros();
+    Version(micros.min((AdvanceVersion::MAX.0 / 2).into()) as u64)
+}
+
+/// The empty batch that follows the `end` of a generation whose recovery was forced. The leap
+/// depends on the founding, since a recovery may be forced twice from the same disks.
+pub fn leap_after(end: BatchId, founding: &Founding) -> BatchId {
+    let leap = FORCED_LEAP_MIN + founding.id.0 % FORCED_LEAP_MIN;
+    BatchId { number: end.number.next(), version: end.version.plus(leap) }
+}
+
+/// Whether a forced recovery has dropped `batch`, and used its number again.
+pub fn is_dropped(batch: BatchId, cluster_state: &ClusterState) -> bool {
+    let mut openings = cluster_state.log_sets().map(|logs| logs.opening);
+    openings.any(|opening| opening.number <= batch.number && opening.version > batch.version)
+}
+
+/// Whether `version`, which lies between those of two consecutive batches, is of another history.
+/// The last before `next` is not, since a reader may name it in order to get that batch.
+pub fn is_skipped(version: Version, previous: Version, next: Version) -> bool {
+    let is_leap = previous == BatchId::ORIGIN.version || next.since(previous) >= FORCED_LEAP_MIN;
+    is_leap && previous < version && version.plus(1) < next
+}

@@ -1,0 +1,18 @@
+# backup-taken-by-clone
+
+**As it stands:** fixed. A cluster adds nothing to a backup that another has written to since they parted, and `backup status` says so.
+
+**How it showed.** Copies of the folders ran for eight seconds at other addresses. The original then went on from the copy's manifest, and a restore had rows of both.
+
+**Cause.** A worker took any manifest, once it had counted its epoch up far enough.
+
+**Fix.** A worker commits its epoch and the present version under `\xff/backup/announced` before it stores a manifest (`server/src/backup/ownership.rs`). It goes on only from a manifest that lies within such an announcement.
+Epochs rise by random steps, and a running worker looks for a higher one every ten seconds. Manifests of an earlier release are taken as before, also after a rollback.
+
+A copy that starts while the original is off cannot be told from the original at new addresses, and does go on with the backup. That backup is then the copy's, exactly, and the original needs a new one.
+
+**Wrong guess.** The founding's id in the manifest would change its format, and would not do: a copy is a rightful successor of the founding, although the original has gone on since.
+
+**Tests.** `a_cluster_does_not_go_on_with_a_backup_that_its_clone_has_written_to`, `a_clone_does_not_take_a_backup_that_has_gone_on_since_it_was_copied`. No test had two clusters on one store.
+
+**Cost.** One more small commit a second, and a new system key, which 3cd6cf4 ignores. No manifest is stored while the cluster cannot commit, so a disaster can cost up to a second more of the backup.

@@ -1,0 +1,16 @@
+# feed-from-the-future
+
+**As it stands:** fixed. A version that is still to come gets `TooFarBehind`. A new cluster's versions begin at the time of day, so those of an earlier one lie before its first batch, and get the same.
+
+**How it showed.** After a new `init`, a reader with a saved version printed nothing until the versions had caught up, and skipped all before.
+
+**Cause.** Every cluster counted from zero, and a cursor waited for a future version.
+
+**Fix.** The feed compares the version with a fresh read version, and so does `ledgerline changes`, which does not ask the feed if `--until` is no later. That alone would fail once the versions had passed the saved one.
+So the first batch has the microseconds since 2025 (`server/src/history.rs`), and readers need save nothing new. Version 0 still means the beginning.
+
+**What is left.** If a clock was wrong at `init`, or the earlier cluster had leapt ahead of the time of day, the new cluster may reach the saved version one day. It is then accepted for the 30 seconds that the logs keep.
+
+**Tests.** `a_feed_refuses_a_version_that_is_still_to_come`, `a_feed_refuses_a_version_from_before_an_init_however_long_it_waits`. The simulator's reader never outlived its cluster.
+
+**Cost.** A new cluster's versions have 14 digits, and take two or three bytes more in a message. A feed can no longer be started ahead of time.

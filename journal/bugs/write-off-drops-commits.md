@@ -1,0 +1,14 @@
+# write-off-drops-commits
+
+**As it stands:** fixed. The new owner clears the range itself, once it follows it, and has it from that commit on.
+
+**How it showed.** A counter was 3285 in the cluster, and 3288 by its feed. A restore differed in the same way.
+
+**Cause.** The command cleared the range at one version, and the new owner started it empty at a later one.
+
+**Wrong guesses.** A second clear at the command's end would leave the versions before it wrong in a backup, and would be missing if the command was killed.
+The empty range first had the clear's own version. That lost the commits which follow the clear in its batch, as the test showed.
+
+**Test.** `a_change_feed_agrees_with_a_shard_that_is_written_to_while_it_is_written_off`. The earlier story wrote nothing meanwhile.
+
+**Cost.** One more commit for each lost shard.
