@@ -8,6 +8,7 @@
 //! - `cluster`, `clients`, `operator`, `stale_proxy`: who lives in that world.
 //! - `workloads` and `faults`: what is done to the cluster. Neither knows of the other.
 //! - `backup` and `change_feed`: two more readers of the logs, which some seeds have.
+//! - `dropped_history`: both of those across a forced recovery, with which some seeds end.
 //! - `model` and `audit`: what must hold all the same.
 //! - `story`: the order in which it all happens. `run` and `sweep` tell it for one seed or many.
 //! - `staged`: other stories, each about one situation.
@@ -22,6 +23,7 @@ mod backup;
 mod change_feed;
 mod clients;
 mod cluster;
+mod dropped_history;
 mod faults;
 mod model;
 mod operator;

@@ -13,6 +13,7 @@ use crate::{
     change_feed::Follower,
     clients::Client,
     cluster::{Cluster, Machine},
+    dropped_history,
     faults::FaultInjector,
     model::{self, History, Row, Snapshots},
     operator::Operator,
@@ -27,6 +28,7 @@ const LANDING: Duration = Duration::from_millis(500);
 const PAUSE_MAX: Duration = Duration::from_secs(10);
 const COMMIT_EVERY: Duration = Duration::from_millis(200);
 const SETTLED: Duration = Duration::from_secs(2);
+const DROPPED_HISTORY_CHANCE: f64 = 0.03;
 
 pub async fn tell(cluster: Rc<Cluster>, history: History) -> Result<(), String> {
     let story = Story::found(cluster.clone(), history).await?;
@@ -63,6 +65,10 @@ pub async fn tell(cluster: Rc<Cluster>, history: History) -> Result<(), String> 
     }
     match backup {
         Some(backup) => backup.conclude(&story, &snapshots, &contents).await,
+        None if cluster.rng.chance(DROPPED_HISTORY_CHANCE) => {
+            cluster.machines().iter().for_each(|machine| cluster.cut_power(machine));
+            dropped_history::tell(&cluster.executor, cluster.rng.fork()).await
+        }
         None => Ok(()),
     }
 }

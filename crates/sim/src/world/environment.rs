@@ -41,6 +41,10 @@ impl Environment for Simulated {
         Instant(self.process.read_clock())
     }
 
+    fn unix_time(&self) -> Duration {
+        ledgerline_server::VERSION_EPOCH + Duration::from_hours(24) + self.process.true_time()
+    }
+
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
         self.process.sleep(duration)
     }
