@@ -14,6 +14,8 @@ mod failure_detection;
 #[cfg(test)]
 mod foundings;
 #[cfg(test)]
+mod histories;
+#[cfg(test)]
 mod incidents;
 #[cfg(test)]
 mod inspect;

@@ -1,0 +1,304 @@
+//! Stories in which a backup, a feed or a store meets another history than its own.
+
+use std::{rc::Rc, time::Duration};
+
+use ledgerline_backup::job::{self, Progress};
+use ledgerline_client::{
+    ChangeFeedError, Database, Transaction,
+    admin::{Refounding, declare_lost},
+};
+use ledgerline_protocol::{KeyRange, Version, messages::storage::Get, status::NodeClass};
+
+use super::incidents::{SECOND, seed};
+use crate::{
+    backup::BackupDrill,
+    cluster::{Cluster, Machine},
+    dropped_history,
+    model::History,
+    operator::Operator,
+    run::run,
+    scenario::Scenario,
+    story::Story,
+    world::DiskImage,
+};
+
+const STORY_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// Plays `plot` on a few seeds. The first five machines are the coordinators.
+fn play(scenario: Scenario, plot: impl AsyncFn(&Rc<Cluster>, &Story) + Copy + 'static) {
+    for seed in (0..4).map(|index| 4 * seed() + index) {
+        let report = run(seed, scenario.clone(), async move |cluster, history| {
+            let first = cluster.nodes().into_iter().take(5);
+            cluster.set_seeds(&Vec::from_iter(first.map(|node| node.address.clone())));
+            let story = Story::found(cluster.clone(), history).await?;
+            story.heal().await?;
+            story.within(STORY_TIMEOUT, "get through the story", plot(&cluster, &story)).await
+        });
+        assert_eq!(report.violation, None, "seed {seed}");
+    }
+}
+
+async fn present(database: &Database) -> Version {
+    database.run(|tx| tx.read_version()).await.unwrap()
+}
+
+async fn set(database: &Database, value: &str) {
+    let write = async |tx: Transaction| {
+        tx.set("k", value);
+        Ok(())
+    };
+    database.run(write).await.unwrap()
+}
+
+async fn get(database: &Database) -> String {
+    let value = database.run(async |tx: Transaction| tx.get("k").await).await.unwrap();
+    String::from_utf8_lossy(&value.unwrap_or_default()).into_owned()
+}
+
+fn image(machine: &Machine) -> DiskImage {
+    machine.nodes[0].drive.borrow().image()
+}
+
+fn put_in(machine: &Machine, image: &DiskImage) {
+    machine.nodes[0].drive.borrow_mut().restore(image);
+}
+
+#[test]
+fn a_backup_and_a_feed_never_splice_a_dropped_history_to_the_new_one() {
+    for seed in (0..30).map(|index| 30 * seed() + index) {
+        let report = run(seed, Scenario::calm(3), async |cluster, _| {
+            dropped_history::tell(&cluster.executor, cluster.rng.fork()).await
+        });
+        assert_eq!(report.violation, None, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_feed_refuses_a_version_from_before_an_init_however_long_it_waits() {
+    play(Scenario::calm(3), async |cluster, story| {
+        cluster.sleep(10 * SECOND).await;
+        let saved = present(&story.operator.database).await;
+        for machine in cluster.machines() {
+            cluster.cut_power(&machine);
+            put_in(&machine, &DiskImage::default());
+        }
+        cluster.machines().iter().for_each(|machine| cluster.restore_power(machine));
+        let second = Story::found(cluster.clone(), History::default()).await.unwrap();
+        let database = &second.operator.database;
+        set(database, "first").await;
+        for _ in 0..4 {
+            let first = database.changes(KeyRange::USER, saved).next().await;
+            assert_eq!(first, Err(ChangeFeedError::TooFarBehind(saved)));
+            assert!(database.changes(KeyRange::USER, Version(0)).next().await.is_ok());
+            cluster.sleep(6 * SECOND).await;
+        }
+    });
+}
+
+#[test]
+fn a_feed_refuses_a_version_that_is_still_to_come() {
+    play(Scenario::calm(3), async |_, story| {
+        let database = &story.operator.database;
+        let saved = present(database).await.plus(2_000_000);
+        let first = database.changes(KeyRange::USER, saved).next().await;
+        assert_eq!(first, Err(ChangeFeedError::TooFarBehind(saved)));
+    });
+}
+
+async fn progress(database: &Database) -> Progress {
+    job::status(database).await.unwrap().unwrap().progress
+}
+
+/// Starts copies of the disks at other addresses, and founds them again.
+async fn start_clone(cluster: &Rc<Cluster>, disks: &[DiskImage]) -> (Vec<Rc<Machine>>, Database) {
+    let seeds = cluster.file().seeds;
+    let copies = Vec::from_iter(disks.iter().map(|_| cluster.add_machine(&[NodeClass::Any])));
+    cluster.set_seeds(&Vec::from_iter(copies.iter().map(|it| it.nodes[0].address.clone())));
+    for (copy, disk) in copies.iter().zip(disks) {
+        cluster.cut_power(copy);
+        put_in(copy, disk);
+        cluster.restore_power(copy);
+    }
+    cluster.sleep(3 * SECOND).await;
+    let (operator, file) = (Operator::new(cluster), cluster.file());
+    let rpc = operator.database.rpc();
+    Refounding::readdress(rpc, &file, &[]).await.unwrap().carry_out(rpc, &file).await.unwrap();
+    let database = Operator::new(cluster).database.clone();
+    set(&database, "test data").await;
+    cluster.set_seeds(&seeds);
+    (copies, database)
+}
+
+/// Backs up, and stops the cluster. Returns its machines and their disks.
+async fn back_up_and_stop(
+    cluster: &Rc<Cluster>,
+    story: &Story,
+) -> (Vec<Rc<Machine>>, Vec<DiskImage>) {
+    BackupDrill::new(cluster, &story.operator.database).start().await;
+    cluster.sleep(8 * SECOND).await;
+    let machines = cluster.machines();
+    machines.iter().for_each(|machine| cluster.cut_power(machine));
+    let disks = machines.iter().map(|machine| image(machine)).collect();
+    (machines, disks)
+}
+
+async fn assert_backup_is_left_alone(cluster: &Cluster, database: &Database) {
+    let objects = || cluster.bucket.tamper(|objects| objects.clone());
+    let before = objects();
+    cluster.sleep(30 * SECOND).await;
+    assert!(objects() == before, "it wrote to another cluster's backup");
+    let trouble = progress(database).await.trouble;
+    assert!(trouble.as_ref().is_some_and(|it| it.contains("another cluster")), "{trouble:?}");
+}
+
+#[test]
+fn a_cluster_does_not_go_on_with_a_backup_that_its_clone_has_written_to() {
+    play(Scenario::calm(3), async |cluster, story| {
+        let (originals, disks) = back_up_and_stop(cluster, story).await;
+        let (copies, clone) = start_clone(cluster, &disks).await;
+        cluster.sleep(8 * SECOND).await;
+        // It cannot know that it is not the original, which has moved.
+        let moved = progress(&clone).await;
+        assert_eq!((moved.trouble, moved.windows.len()), (None, 1));
+        copies.iter().for_each(|machine| cluster.cut_power(machine));
+        cluster.sleep(SECOND).await;
+        originals.iter().for_each(|machine| cluster.restore_power(machine));
+        assert_backup_is_left_alone(cluster, &story.operator.database).await;
+    });
+}
+
+#[test]
+fn a_clone_does_not_take_a_backup_that_has_gone_on_since_it_was_copied() {
+    play(Scenario::calm(3), async |cluster, story| {
+        let (originals, disks) = back_up_and_stop(cluster, story).await;
+        originals.iter().for_each(|machine| cluster.restore_power(machine));
+        cluster.sleep(8 * SECOND).await;
+        originals.iter().for_each(|machine| cluster.cut_power(machine));
+        let (_, clone) = start_clone(cluster, &disks).await;
+        assert_backup_is_left_alone(cluster, &clone).await;
+    });
+}
+
+/// Five machines with the coordinators and the data, and five with the pipeline.
+fn ten_machines() -> Scenario {
+    let mut scenario = Scenario::calm(10);
+    scenario.machines[5..].fill(vec![NodeClass::Pipeline]);
+    scenario
+}
+
+/// The logs' machines, once the roles have settled.
+async fn logs(cluster: &Cluster, story: &Story) -> Vec<Rc<Machine>> {
+    cluster.sleep(20 * SECOND).await;
+    let view = story.operator.database.view().get().unwrap();
+    let team = view.cluster_state.generation.as_ref().unwrap().logs.teams[0].iter();
+    let logs = Vec::from_iter(team.map(|log| cluster.machine_at(&log.address).unwrap()));
+    assert!(logs.len() == 4 && logs.iter().all(|it| it.nodes[0].class == NodeClass::Pipeline));
+    logs
+}
+
+async fn force_recovery(cluster: &Rc<Cluster>) -> Database {
+    let (operator, file) = (Operator::new(cluster), cluster.file());
+    let rpc = operator.database.rpc();
+    Refounding::force(rpc, &file, &[]).await.unwrap().carry_out(rpc, &file).await.unwrap();
+    Operator::new(cluster).database.clone()
+}
+
+#[test]
+fn a_recovery_is_forced_without_three_logs_and_a_held_feed_and_a_backup_lose_nothing() {
+    play(ten_machines(), async |cluster, story| {
+        let (database, logs) = (&story.operator.database, logs(cluster, story).await);
+        BackupDrill::new(cluster, database).start().await;
+        let saved = present(database).await;
+        database.hold_changes("reader", saved).await.unwrap();
+        set(database, "kept").await;
+        cluster.sleep(5 * SECOND).await;
+        // They come back empty, or never.
+        for log in &logs[..3] {
+            cluster.cut_power(log);
+            put_in(log, &DiskImage::default());
+            if cluster.rng.chance(0.5) {
+                cluster.restore_power(log);
+            }
+        }
+        cluster.sleep(5 * SECOND).await;
+
+        let database = force_recovery(cluster).await;
+        assert_eq!(get(&database).await, "kept");
+        cluster.sleep(40 * SECOND).await;
+        assert!(database.changes(KeyRange::USER, saved).next().await.is_ok());
+        let progress = progress(&database).await;
+        assert_eq!((progress.gaps(), progress.trouble), (0, None));
+    });
+}
+
+#[test]
+fn a_recovery_is_not_forced_if_the_logs_are_back_before_the_operator_agrees() {
+    play(ten_machines(), async |cluster, story| {
+        let (database, logs) = (&story.operator.database, logs(cluster, story).await);
+        logs[..3].iter().for_each(|log| cluster.cut_power(log));
+        cluster.sleep(5 * SECOND).await;
+        let plan = Refounding::force(database.rpc(), &cluster.file(), &[]).await.unwrap();
+        // This machine knows no later cluster state, and so would follow the plan.
+        let late = &cluster.machines()[0];
+        cluster.cut_power(late);
+        logs[..3].iter().for_each(|log| cluster.restore_power(log));
+        set(database, "kept").await;
+        let others = Vec::from_iter(cluster.machines().into_iter().skip(1));
+        others.iter().for_each(|machine| cluster.cut_power(machine));
+        cluster.restore_power(late);
+        cluster.sleep(3 * SECOND).await;
+
+        assert!(plan.carry_out(database.rpc(), &cluster.file()).await.is_err());
+        others.iter().for_each(|machine| cluster.restore_power(machine));
+        assert_eq!(get(database).await, "kept");
+    });
+}
+
+#[test]
+fn a_store_that_is_ahead_of_a_forced_recovery_does_not_serve_what_was_dropped() {
+    play(ten_machines(), async |cluster, story| {
+        let (database, logs) = (&story.operator.database, logs(cluster, story).await);
+        // A node that knows a later cluster state would be refused.
+        let cluster_state = || database.view().get().unwrap().cluster_state.clone();
+        while !cluster_state().retired.is_empty() {
+            cluster.sleep(SECOND).await;
+        }
+        set(database, "kept").await;
+        cluster.sleep(SECOND).await;
+        let (machines, revision) = (cluster.machines(), cluster_state().revision);
+        let disks = Vec::from_iter(machines.iter().map(|machine| image(machine)));
+        set(database, "dropped").await;
+        cluster.sleep(15 * SECOND).await;
+        assert_eq!(cluster_state().revision, revision);
+        let shards = database.run(|tx| tx.locations(KeyRange::single(b"k"))).await.unwrap();
+        let ahead = cluster.machine_at(&shards[0].addresses[0]).unwrap();
+        machines.iter().for_each(|machine| cluster.cut_power(machine));
+        let others = || machines.iter().zip(&disks).filter(|(it, _)| it.id != ahead.id);
+        others().for_each(|(machine, disk)| put_in(machine, disk));
+        logs[..3].iter().for_each(|log| put_in(log, &DiskImage::default()));
+        others().for_each(|(machine, _)| cluster.restore_power(machine));
+        cluster.sleep(SECOND).await;
+        declare_lost(database.rpc(), &cluster.file(), ahead.name.clone()).await.unwrap();
+        cluster.sleep(5 * SECOND).await;
+
+        let database = force_recovery(cluster).await;
+        cluster.restore_power(&ahead);
+        let mut last = None;
+        for _ in 0..200 {
+            commit(&database).await;
+            let get = Get { version: present(&database).await, key: "k".into() };
+            last = database.rpc().call(&ahead.nodes[0].address, &get).await.ok();
+            assert_ne!(last, Some(Ok(Some("dropped".into()))));
+            cluster.sleep(SECOND / 20).await;
+        }
+        assert_eq!(last, Some(Ok(Some("kept".into()))));
+    });
+}
+
+async fn commit(database: &Database) {
+    let write = async |tx: Transaction| {
+        tx.set("other", "");
+        Ok(())
+    };
+    database.run(write).await.unwrap()
+}
