@@ -68,3 +68,82 @@ async fn insist(
     _ = disk.remove(TEST_FILE).await;
     Ok(bytes)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        future::ready,
+        sync::{Arc, Mutex},
+    };
+
+    use futures::{FutureExt, future::BoxFuture};
+
+    use super::*;
+
+    type Pending<T> = BoxFuture<'static, io::Result<T>>;
+
+    /// A disk with one file of three blocks, whose second fails so many reads.
+    #[derive(Clone)]
+    struct Worn {
+        failures: Arc<Mutex<usize>>,
+        takes_writes: bool,
+    }
+
+    fn outcome<T: Send + 'static>(value: Option<T>) -> Pending<T> {
+        ready(value.ok_or(io::Error::other("input/output error"))).boxed()
+    }
+
+    impl File for Worn {
+        fn read(&self, offset: u64, len: usize) -> Pending<Bytes> {
+            let (begin, mut failures) = (offset as usize, self.failures.lock().unwrap());
+            let end = begin.saturating_add(len).min(3 * BLOCK_BYTES);
+            let fails = *failures > 0 && begin < 2 * BLOCK_BYTES && end > BLOCK_BYTES;
+            *failures -= usize::from(fails);
+            outcome((!fails).then(|| vec![1; end.saturating_sub(begin)].into()))
+        }
+
+        fn write(&self, _: u64, _: Bytes) -> Pending<()> {
+            outcome(self.takes_writes.then_some(()))
+        }
+    }
+
+    impl Disk for Worn {
+        fn create(&self, _: &str) -> Pending<Arc<dyn File>> {
+            outcome(Some(Arc::new(self.clone()) as _))
+        }
+
+        fn remove(&self, _: &str) -> Pending<()> {
+            outcome(Some(()))
+        }
+
+        fn list(&self) -> Pending<Vec<String>> {
+            unreachable!()
+        }
+
+        fn open(&self, _: &str) -> Pending<Arc<dyn File>> {
+            unreachable!()
+        }
+
+        fn rename(&self, _: &str, _: &str) -> Pending<()> {
+            unreachable!()
+        }
+
+        fn free_bytes(&self) -> u64 {
+            unreachable!()
+        }
+    }
+
+    /// The first byte of each block.
+    fn read(failures: usize, takes_writes: bool) -> Option<Vec<u8>> {
+        let disk = Worn { failures: Arc::new(failures.into()), takes_writes };
+        let content = read_around(&disk, &disk, usize::MAX).now_or_never().unwrap().ok()?;
+        Some(content.iter().copied().step_by(BLOCK_BYTES).collect())
+    }
+
+    #[test]
+    fn only_a_block_that_keeps_failing_on_a_disk_that_works_is_given_up() {
+        assert_eq!(read(usize::MAX, true), Some(vec![1, 0, 1]));
+        assert_eq!(read(8, true), Some(vec![1, 1, 1]));
+        assert_eq!(read(usize::MAX, false), None);
+    }
+}
