@@ -4,11 +4,14 @@
 //! were. When it is not, the controller asks each node which logs its disk holds, and corrects the
 //! addresses: of a retired generation in the cluster state, and of the last one when it seals it.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use futures::{StreamExt, stream};
 use ledgerline_protocol::{
-    Address, BootId, ClusterState, GenerationId, LogSet, NodeId, Process, limits::COPIES,
+    Address, BootId, ClusterState, GenerationId, LogSet, Process, limits::COPIES,
     messages::control::Survey,
 };
 
@@ -22,8 +25,8 @@ const SURVEYS_AT_ONCE: usize = 16;
 #[derive(Default)]
 pub(super) struct Surveyed {
     boots: BTreeMap<Address, BootId>,
-    /// For each team of a generation. Copies of one data folder have one id, and count once.
-    holders: BTreeMap<(GenerationId, usize), BTreeMap<NodeId, Process>>,
+    /// For each team of a generation.
+    holders: BTreeMap<(GenerationId, usize), BTreeMap<Address, Process>>,
 }
 
 impl Controller {
@@ -61,7 +64,11 @@ impl Controller {
             let Ok(Ok(contents)) = answer else { continue };
             let (process, surveyed) = (contents.info.process, &mut *self.surveyed.borrow_mut());
             for team in contents.logs {
-                surveyed.holders.entry(team).or_default().insert(contents.info.id, process.clone());
+                surveyed
+                    .holders
+                    .entry(team)
+                    .or_default()
+                    .insert(process.address.clone(), process.clone());
             }
             surveyed.boots.insert(process.address, process.boot);
         }
@@ -76,7 +83,13 @@ impl Controller {
         for (index, team) in logs.teams.iter().enumerate() {
             let found = surveyed.holders.get(&(logs.generation, index));
             let holders = team.iter().chain(found.into_iter().flat_map(BTreeMap::values));
-            let holders = Vec::from_iter(holders.filter(|holder| self.is_running(holder)));
+            let mut holders = Vec::from_iter(holders.filter(|holder| self.is_running(holder)));
+            // Copies of one data folder have one id. Only one counts: the member, if it is there.
+            holders.sort_by_key(|holder| team.iter().all(|it| it.address != holder.address));
+            let mut disks = BTreeSet::new();
+            self.roster.read(|roster| {
+                holders.retain(|it| disks.insert(roster.get(&it.address).map(|it| it.info.id)))
+            });
             relocated.relocate(index, &holders, |address| {
                 self.roster.read(|roster| roster.get(address).is_some_and(|it| it.is_up()))
             });
