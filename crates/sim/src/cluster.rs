@@ -45,6 +45,8 @@ pub struct Machine {
     pub nodes: Vec<Rc<Node>>,
     power_cuts: Cell<u32>,
     destroyed: Cell<bool>,
+    /// The operator has declared it lost, or removed it, so it must not come back with its data.
+    pub is_given_up: Cell<bool>,
 }
 
 pub struct Node {
@@ -168,7 +170,8 @@ impl Cluster {
             })
         };
         let nodes = classes.iter().enumerate().map(node).collect();
-        let machine = Machine { name, id, nodes, power_cuts: 0.into(), destroyed: false.into() };
+        let (power_cuts, destroyed, is_given_up) = Default::default();
+        let machine = Machine { name, id, nodes, power_cuts, destroyed, is_given_up };
         let machine = Rc::new(machine);
         self.machines.borrow_mut().push(machine.clone());
         machine
@@ -255,6 +258,14 @@ impl Cluster {
             for node in self.nodes() {
                 self.executor.spawn(&self.director, self.clone().restart_if_stray(node));
             }
+        }
+    }
+
+    /// Undoes [`Self::destroy`], unless something else has struck the machine meanwhile.
+    pub fn revive(self: &Rc<Self>, machine: &Machine) {
+        if machine.power_cuts.get() == 1 {
+            machine.destroyed.set(false);
+            self.restore_power(machine);
         }
     }
 

@@ -40,7 +40,7 @@ mod workloads;
 mod world;
 
 pub use performance::Experiment;
-pub use run::{Report, run_seed, scenario_of};
+pub use run::{Report, run_seed, run_wide_seed, scenario_of, wide_scenario_of};
 pub use staged::{
     run_at_scale, run_with_bad_blocks, run_with_dead_owner, run_with_throttling,
     run_with_two_bad_machines,

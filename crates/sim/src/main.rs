@@ -2,7 +2,8 @@ use std::{num::NonZero, ops::Range, process::ExitCode};
 
 use clap::{ArgGroup, Parser};
 use ledgerline_sim::{
-    Experiment, Report, Summary, print_traces, run_at_scale, run_seed, scenario_of, sweep,
+    Experiment, Report, Summary, print_traces, run_at_scale, run_seed, run_wide_seed, scenario_of,
+    sweep, wide_scenario_of,
 };
 use tracing_subscriber::filter::Targets;
 
@@ -26,6 +27,9 @@ struct Arguments {
     /// Runs a staged story on this many nodes in place of the seed's own, and prints its figures.
     #[arg(long, conflicts_with = "seeds", value_parser = clap::value_parser!(u16).range(5..))]
     nodes: Option<u16>,
+    /// Has wider faults, hardware and loads, and waves of damage. A seed takes ten times as long.
+    #[arg(long, conflicts_with = "nodes")]
+    wide: bool,
     /// How many seeds run at once [default: one for each core].
     #[arg(long, short)]
     jobs: Option<NonZero<usize>>,
@@ -43,26 +47,34 @@ fn parse_seeds(text: &str) -> Result<Range<u64>, &'static str> {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, seeds, trace, nodes, jobs, failures, experiment } = Arguments::parse();
+    let Arguments { seed, seeds, trace, nodes, wide, jobs, failures, experiment } =
+        Arguments::parse();
+    let run_seed = if wide { run_wide_seed } else { run_seed };
     let passed = match (seed, seeds) {
-        (Some(seed), _) => run_one(seed, nodes, experiment, trace),
+        (Some(seed), _) => {
+            if trace.is_some() && nodes.is_none() {
+                println!("{:?}", if wide { wide_scenario_of(seed) } else { scenario_of(seed) });
+            }
+            trace.into_iter().for_each(print_traces);
+            run_one(run_seed, seed, nodes, experiment)
+        }
         (None, seeds) => {
             let jobs = jobs.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
-            let summary = sweep(seeds.unwrap_or_default(), jobs, failures.get(), print_violation);
-            print_summary(&summary);
+            let summary =
+                sweep(run_seed, seeds.unwrap_or_default(), jobs, failures.get(), print_violation);
+            print_summary(&summary, wide);
             summary.failed.is_empty()
         }
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn run_one(seed: u64, nodes: Option<u16>, experiment: Experiment, trace: Option<Targets>) -> bool {
-    if let Some(filter) = trace {
-        if nodes.is_none() {
-            println!("{:?}", scenario_of(seed));
-        }
-        print_traces(filter);
-    }
+fn run_one(
+    run_seed: fn(u64) -> Report,
+    seed: u64,
+    nodes: Option<u16>,
+    experiment: Experiment,
+) -> bool {
     let report = match nodes.map(usize::from) {
         None => run_seed(seed),
         Some(nodes) if experiment.rate.is_empty() => run_at_scale(seed, nodes),
@@ -81,7 +93,7 @@ fn print_violation(Report { seed, violation, simulated, .. }: &Report) {
     }
 }
 
-fn print_summary(summary: &Summary) {
+fn print_summary(summary: &Summary, is_wide: bool) {
     println!("{:>12} {:>8}  probe", "times", "seeds");
     for (name, (times, seeds)) in &summary.probes {
         println!("{times:12} {seeds:8}  {name}");
@@ -93,7 +105,8 @@ fn print_summary(summary: &Summary) {
         "{hours:.1} simulated hours; {reads} reads and {commits} commits held against the model"
     );
     if let Some(first) = failed.first() {
-        println!("failed: {failed:?}; to look closer: ledgerline-sim --seed {first} --trace");
+        let wide = if is_wide { " --wide" } else { "" };
+        println!("failed: {failed:?}; to look closer: ledgerline-sim{wide} --seed {first} --trace");
     }
     println!("{} passed, {} failed", seeds - failed.len() as u64, failed.len());
 }

@@ -81,9 +81,11 @@ impl Operator {
                 self.last_whole.set(Some(asked.saturating_sub(STATUS_LAG)));
             }
             for machine in self.cluster.destroyed_machines() {
-                if self.may_need_help()
+                if machine.is_destroyed()
+                    && self.may_need_help()
                     && waiting_for.as_ref().is_some_and(|text| text.contains(machine.name.as_str()))
                 {
+                    machine.is_given_up.set(true);
                     probe("operator: declared a machine lost");
                     tracing::info!(?machine, waiting_for, "declaring lost");
                     _ = admin::declare_lost(self.database.rpc(), &file, machine.name.clone()).await;

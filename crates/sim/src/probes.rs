@@ -12,9 +12,15 @@ pub const DECLARED: &[&str] = &include!(concat!(env!("OUT_DIR"), "/probes.rs"));
 
 pub type Counts = BTreeMap<&'static str, u64>;
 
+struct Ambush {
+    rng: SimRng,
+    aims_at_control: bool,
+    sender: oneshot::Sender<Process>,
+}
+
 thread_local! {
     static COUNTS: RefCell<Counts> = const { RefCell::new(Counts::new()) };
-    static AMBUSH: RefCell<Option<(SimRng, oneshot::Sender<Process>)>> = const { RefCell::new(None) };
+    static AMBUSH: RefCell<Option<Ambush>> = const { RefCell::new(None) };
     static PROVOCATIONS: RefCell<Option<Provocations>> = const { RefCell::new(None) };
 }
 
@@ -62,10 +68,11 @@ pub fn finish() -> Counts {
     COUNTS.take()
 }
 
-/// Waits for a probe, the rarer the likelier, and returns the process that reached it.
-pub async fn next_rare(rng: &SimRng) -> Process {
+/// Waits for a probe, the rarer the likelier, and returns the process that reached it. If it
+/// `aims_at_control`, the steps of elections and recoveries stay likely however often they come.
+pub async fn next_rare(rng: &SimRng, aims_at_control: bool) -> Process {
     let (sender, sprung) = oneshot::channel();
-    AMBUSH.set(Some((rng.clone(), sender)));
+    AMBUSH.set(Some(Ambush { rng: rng.clone(), aims_at_control, sender }));
     sprung.await.expect("there is one ambush at a time")
 }
 
@@ -73,8 +80,13 @@ fn on_probe(name: &'static str) {
     tracing::debug!("probe: {name}");
     let count = COUNTS
         .with_borrow_mut(|counts| *counts.entry(name).and_modify(|count| *count += 1).or_insert(1));
-    let sprung = AMBUSH.with_borrow_mut(|a| a.take_if(|(rng, _)| rng.chance(0.5 / count as f64)));
-    if let Some(((_, sender), process)) = sprung.zip(current_process()) {
+    let is_sprung = |ambush: &mut Ambush| {
+        let is_control = || name.starts_with("controller") || name.starts_with("coordinator");
+        let is_aimed_at = ambush.aims_at_control && is_control();
+        ambush.rng.chance(if is_aimed_at { 0.3 } else { 0.5 / count as f64 })
+    };
+    let sprung = AMBUSH.with_borrow_mut(|ambush| ambush.take_if(is_sprung));
+    if let Some((Ambush { sender, .. }, process)) = sprung.zip(current_process()) {
         _ = sender.send(process);
     }
 }

@@ -41,6 +41,15 @@ pub fn run_seed(seed: u64) -> Report {
     run(seed, scenario_of(seed), story::tell)
 }
 
+/// The seed's scenario, with [wider](crate::faults) faults, hardware and loads.
+pub fn wide_scenario_of(seed: u64) -> Scenario {
+    Scenario::draw_wide(&SimRng::new(seed).fork())
+}
+
+pub fn run_wide_seed(seed: u64) -> Report {
+    run(seed, wide_scenario_of(seed), story::tell)
+}
+
 pub(crate) fn run(
     seed: u64,
     scenario: Scenario,

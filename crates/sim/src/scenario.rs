@@ -127,6 +127,52 @@ impl Scenario {
         scenario.clients[0].extend(rng.chance(0.06).then_some(Workload::Oversized));
         scenario
     }
+
+    /// For a wide run: a storm of one of three kinds, often on larger or worse hardware.
+    pub fn draw_wide(rng: &SimRng) -> Self {
+        let mut this = Self { lasting_fault: false, backup: false, ..Self::draw(rng) };
+        this.hardware.worsen(rng);
+        if rng.chance(0.3) {
+            let shipped = Settings::default();
+            this.settings = Settings {
+                log_segment_bytes: rng.pick(&[8 << 10, 1 << 20]),
+                shard_bytes_max: rng.pick(&[8 << 10, shipped.shard_bytes_max]),
+                disk_reserve_bytes: 1 << 20,
+                ..shipped
+            };
+        }
+        if rng.chance(0.3) {
+            this.settings.replace_after = rng.millis(50.0, 600.0);
+        }
+        let transactions = match rng.below(5) {
+            0 | 1 => {
+                this.machines = vec![vec![NodeClass::Any; rng.pick(&[1, 2])]; rng.within(5..=9)];
+                (this.seeds, this.fault_mix) = (this.machines.len(), FaultMix::draw_busy(rng));
+                this.settings.chunked_bytes_min = rng.pick(&[40, 200, 2000]);
+                let operations = |_| Workload::Operations(Mix::draw(rng));
+                this.clients.push((0..rng.within(2..=8)).map(operations).collect());
+                let increments = Workload::Increments { counters: 4 };
+                this.clients.push(vec![Workload::Totals, Workload::Stubborn, increments]);
+                rng.magnitude(1500.0, 6000.0)
+            }
+            2 | 3 => {
+                this.machines = vec![vec![NodeClass::Any]; rng.pick(&[3, 4, 4, 5, 5, 6, 7])];
+                (this.seeds, this.fault_mix) = (this.machines.len(), FaultMix::draw_dense(rng));
+                this.settings.replace_after = rng.millis(30.0, 1500.0);
+                600.0
+            }
+            _ => {
+                if rng.chance(0.15) {
+                    this.machines = vec![vec![NodeClass::Any]; rng.within(8..=18)];
+                    this.seeds = rng.within(COPIES..=this.machines.len());
+                }
+                this.fault_mix = FaultMix::draw_wide(rng);
+                rng.magnitude(170.0, 6000.0)
+            }
+        };
+        let workers = this.clients.iter().map(Vec::len).sum::<usize>() as f64;
+        Self { pace: this.fault_mix.duration.mul_f64(workers / transactions), ..this }
+    }
 }
 
 fn draw_machines(rng: &SimRng) -> Vec<Vec<NodeClass>> {
@@ -161,6 +207,34 @@ fn draw_settings(rng: &SimRng) -> Settings {
 }
 
 impl Hardware {
+    fn worsen(&mut self, rng: &SimRng) {
+        if rng.chance(0.2) {
+            self.disk.spike_chance = rng.pick(&[0.002, 0.02]);
+            self.disk.spike_max = rng.millis(100.0, 1500.0);
+        }
+        if rng.chance(0.2) {
+            self.network.spike_chance = rng.pick(&[0.0005, 0.003]);
+            self.network.spike_max = rng.millis(100.0, 700.0);
+        }
+        if rng.chance(0.2) {
+            self.scheduling.stall_chance = rng.pick(&[0.0003, 0.002]);
+            self.scheduling.stall_max = rng.millis(200.0, 1500.0);
+        }
+        if rng.chance(0.3) {
+            let slowness = rng.magnitude(1.0, 30.0);
+            let micros = |count| Duration::from_micros(count).mul_f64(slowness);
+            let cpu = CpuCosts {
+                wake_up: micros(12),
+                poll: micros(2),
+                send: micros(10),
+                receive: micros(3),
+                sent_kilobyte: micros(1),
+                received_kilobyte: micros(10),
+            };
+            self.costs = Some(Costs { cpu, bytes_per_second: rng.magnitude(2e6, 1e9) as u64 });
+        }
+    }
+
     fn draw(rng: &SimRng) -> Self {
         let latency = |typical| Latency {
             typical,

@@ -34,7 +34,8 @@ pub async fn tell(cluster: Rc<Cluster>, history: History) -> Result<(), String> 
     let story = Story::found(cluster.clone(), history).await?;
     let clients = story.start_clients();
     let injector = FaultInjector::new(&cluster, &story.operator, &clients);
-    let allowed = cluster.scenario.fault_mix.duration + TIME_LIMIT;
+    let fault_mix = &cluster.scenario.fault_mix;
+    let allowed = fault_mix.duration + fault_mix.overrun() + TIME_LIMIT;
     let backup =
         cluster.scenario.backup.then(|| BackupDrill::new(&cluster, &story.operator.database));
     let follower = cluster.scenario.change_feed.then(|| Follower::new(&cluster));

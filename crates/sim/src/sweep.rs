@@ -12,7 +12,7 @@ use std::{
 
 use parking_lot::Mutex;
 
-use crate::{Report, probes, run_seed};
+use crate::{Report, probes};
 
 /// A seed that takes this long in real time has a loop that never yields.
 const HUNG_AFTER: Duration = Duration::from_secs(300);
@@ -50,6 +50,7 @@ impl Summary {
 /// Shows each report to `on_report` as it comes, and starts no more seeds once `failures_max` have
 /// failed. If a seed hangs, it names the seed and ends the process.
 pub fn sweep(
+    run_seed: fn(u64) -> Report,
     seeds: Range<u64>,
     threads: usize,
     failures_max: usize,

@@ -12,7 +12,7 @@ use std::{
 use futures::future::join_all;
 use ledgerline_engine::Fault;
 use ledgerline_protocol::{Address, BatchNumber, limits::COPIES, status::Status};
-use ledgerline_runtime::probe;
+use ledgerline_runtime::{probe, race};
 
 use super::{FaultInjector, aim::Victims};
 use crate::{
@@ -29,6 +29,8 @@ pub(super) struct Damage {
     /// The last moment at which the cluster was known not to be whole.
     last_degraded: Cell<Duration>,
     images: RefCell<BTreeMap<Address, Vec<DiskImage>>>,
+    /// From when the storm began.
+    pub(super) first_images: RefCell<BTreeMap<Address, DiskImage>>,
     /// The nodes that run on a copy of another's folder.
     clones: RefCell<BTreeSet<Address>>,
 }
@@ -50,13 +52,27 @@ fn within_budget(mut victims: Victims, damaged: &mut Victims) -> Victims {
 }
 
 impl FaultInjector {
-    fn spend_on(&self, victims: Victims) -> Victims {
+    pub(super) fn spend_on(&self, victims: Victims) -> Victims {
         let mut damaged = self.damage.machines.borrow_mut();
         let victims =
             within_budget(self.sparing_a_third_coordinator(victims, &damaged), &mut damaged);
-        self.damage.last_degraded.set(self.cluster.timeline().now());
+        self.note_degraded();
         tracing::info!(?victims, ?damaged, "damaging");
         victims
+    }
+
+    pub(super) fn note_degraded(&self) {
+        self.damage.last_degraded.set(self.cluster.timeline().now());
+    }
+
+    /// Waits until machines may be damaged again, but not for ever.
+    pub(super) async fn await_forgiveness(&self) {
+        let forgiven = async {
+            while !self.damage.machines.borrow().is_empty() {
+                self.cluster.sleep(Duration::from_millis(100)).await;
+            }
+        };
+        race(forgiven, self.cluster.sleep(Duration::from_secs(40))).await;
     }
 
     /// Leaves out a victim that would be the third coordinator to lose its disk. Four machines
@@ -87,7 +103,7 @@ impl FaultInjector {
         within_budget(victims, &mut corrupt)
     }
 
-    fn has_bad_disk(&self, node: &Node) -> bool {
+    pub(super) fn has_bad_disk(&self, node: &Node) -> bool {
         node.drive.borrow().is_corrupt() || self.damage.clones.borrow().contains(&node.address)
     }
 
@@ -100,7 +116,11 @@ impl FaultInjector {
             let unsound = |node: &Rc<Node>| node.process().is_none() || self.has_bad_disk(node);
             let mut machines = machines.borrow_mut();
             let mut nodes = machines.iter().filter(|m| !m.is_destroyed()).flat_map(|m| &m.nodes);
-            if nodes.any(unsound) || self.operator.complaint().is_some() {
+            let survivable = self.operator.with_status(|it| it.failures_survivable as usize);
+            let is_believed = self.cluster.scenario.fault_mix.is_wide
+                && survivable == Some(COPIES - 1)
+                && !nodes.clone().any(|node| self.has_bad_disk(node));
+            if !is_believed && (nodes.any(unsound) || self.operator.complaint().is_some()) {
                 last_degraded.set(self.cluster.timeline().now());
             }
             if asked <= last_degraded.get() + STATUS_LAG {
@@ -128,7 +148,12 @@ impl FaultInjector {
 
     pub(super) async fn take_disk_images(&self) {
         let fault_mix = &self.cluster.scenario.fault_mix;
-        while fault_mix.mix.iter().any(|(fault, _)| *fault == super::Fault::OldDisk) {
+        // After a swap, a first image would come back as a clone of the other node.
+        if fault_mix.has(super::Fault::AncientDisk) && !fault_mix.has(super::Fault::Swap) {
+            let image = |node: &Rc<Node>| (node.address.clone(), node.drive.borrow().image());
+            self.damage.first_images.replace(self.cluster.nodes().iter().map(image).collect());
+        }
+        while fault_mix.has(super::Fault::OldDisk) {
             self.cluster.sleep(self.rng.millis(100.0, 4000.0)).await;
             self.cluster.nodes().iter().for_each(|node| self.take_image(node));
         }
@@ -187,7 +212,7 @@ impl FaultInjector {
     }
 
     /// Changes the victims' disks while they are down, at times along with everybody else.
-    async fn tamper(&self, victims: Victims, change: impl Fn(&Node)) {
+    pub(super) async fn tamper(&self, victims: Victims, change: impl Fn(&Node)) {
         let victims = self.spend_on(victims);
         let bystanders = self.bystanders();
         let tamperings = self.nodes_of(&victims).into_iter().map(async |node| {
@@ -200,7 +225,7 @@ impl FaultInjector {
     }
 
     /// The machines that lose power in the same instant as others lose data.
-    fn bystanders(&self) -> Victims {
+    pub(super) fn bystanders(&self) -> Victims {
         let count = self.rng.pick_weighted(&[(0, 3), (2, 1), (usize::MAX, 2)]);
         self.rng.sample(self.cluster.machines(), count)
     }
@@ -256,7 +281,7 @@ impl FaultInjector {
         self.cluster.sleep(self.rng.millis(500.0, 15_000.0)).await;
         restart_on(&DiskImage::default());
         self.damage.clones.borrow_mut().remove(&twin.address);
-        self.damage.last_degraded.set(self.cluster.timeline().now());
+        self.note_degraded();
     }
 
     /// A machine dies for good, but its disks go on in a new one, under other addresses.

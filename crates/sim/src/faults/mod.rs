@@ -6,11 +6,13 @@
 
 mod aim;
 mod damage;
+mod decay;
 mod duty_cycle;
 mod lasting_fault;
 mod misbehaviour;
 mod outages;
 mod upkeep;
+mod wide;
 
 use std::{cell::Cell, rc::Rc, time::Duration};
 
@@ -74,7 +76,34 @@ enum Fault {
     Exclusion,
     /// The number of proxies, resolvers or log teams changes.
     Reconfiguration,
+
+    // Only wide runs have the rest.
+    HungDisk,
+    /// A share of operations fail, perhaps on all machines.
+    FlakyDisk,
+    /// Disks fail for a few milliseconds at a time.
+    Stutter,
+    LongLag,
+    VersionLeap,
+    /// Many transactions begin at once.
+    Burst,
+    /// Log segments and twin files get many flipped bits, are cut short, or vanish.
+    Rot,
+    /// Some of a disk's last synced writes never happened.
+    LostWrites,
+    BadSector,
+    /// Nodes come back with what their disks held when the storm began.
+    AncientDisk,
+    /// Machines are destroyed, and declared lost before status asks for that.
+    EagerLoss,
+    /// Machines are declared lost, and come back erased.
+    Rejoining,
+    /// Machines are away until they have been replaced, and come back as they were.
+    LongAbsence,
 }
+
+/// The longest that a fault of an ordinary run lasts.
+const DURATION_MAX_MILLIS: f64 = 8000.0;
 
 /// Every fault, with its usual weight.
 const FAULTS: [(Fault, usize); 30] = [
@@ -123,6 +152,13 @@ pub struct FaultMix {
     /// The chance that a fault waits for a probe, and so strikes in the middle of something rare.
     aim_at_probe_chance: f64,
     mix: Vec<(Fault, usize)>,
+    /// Status is taken at its word whatever else is wrong, and roles are configured by the dozen.
+    is_wide: bool,
+    /// Faults come in waves of up to this many, each as soon as the last one's damage has healed.
+    wave_max: Option<usize>,
+    /// Faults lie in wait for the steps of elections and recoveries.
+    aims_at_control: bool,
+    has_many_roles: bool,
 }
 
 impl FaultMix {
@@ -132,11 +168,16 @@ impl FaultMix {
         Self {
             duration,
             mean_gap: duration.div_f64(rng.magnitude(3.0, 30.0)),
-            duration_max: rng.pick(&[300.0, 2000.0, 8000.0]),
+            duration_max: rng.pick(&[300.0, 2000.0, DURATION_MAX_MILLIS]),
             follow_up_chance: rng.pick(&[0.0, 0.3, 0.6]),
             aim_at_probe_chance: rng.pick(&[0.0, 0.3, 0.8]),
             mix: rng.sample(FAULTS, kinds),
+            ..Self::default()
         }
+    }
+
+    fn has(&self, wanted: Fault) -> bool {
+        self.mix.iter().any(|(fault, _)| *fault == wanted)
     }
 }
 
@@ -167,10 +208,24 @@ impl FaultInjector {
     pub async fn run_faults(&self) {
         let fault_mix = &self.cluster.scenario.fault_mix;
         self.choose_role_counts().await;
+        if fault_mix.has_many_roles {
+            self.configure_many_roles().await;
+        }
         let mut faulting = FuturesUnordered::new();
         let strikes = async {
+            let mut left_in_wave = fault_mix.wave_max;
             while !fault_mix.mix.is_empty() {
-                let mut moment = std::pin::pin!(self.next_moment(fault_mix));
+                let is_between_waves = left_in_wave == Some(0);
+                left_in_wave = match is_between_waves {
+                    true => fault_mix.wave_max.map(|most| self.rng.within(0..=most)),
+                    false => left_in_wave.map(|left| left - 1),
+                };
+                let mut moment = std::pin::pin!(async {
+                    if is_between_waves {
+                        self.await_forgiveness().await;
+                    }
+                    self.next_moment(fault_mix).await
+                });
                 let victims = race(&mut moment, async {
                     while faulting.next().await.is_some() {}
                     std::future::pending().await
@@ -195,7 +250,8 @@ impl FaultInjector {
             false => fault_mix.mean_gap.mul_f64(2.0 * self.rng.fraction()),
         };
         if self.rng.chance(fault_mix.aim_at_probe_chance) {
-            let await_probe = async { Some(probes::next_rare(&self.rng).await) };
+            let await_probe =
+                async { Some(probes::next_rare(&self.rng, fault_mix.aims_at_control).await) };
             let give_up = async {
                 self.cluster.sleep(gap).await;
                 None
@@ -245,6 +301,19 @@ impl FaultInjector {
             Fault::Leave => self.leave(&victims),
             Fault::Exclusion => self.exclude(&victims[0]).await,
             Fault::Reconfiguration => self.reconfigure().await,
+            Fault::HungDisk => self.hang_disks(&victims).await,
+            Fault::FlakyDisk => self.make_disks_flaky(&victims).await,
+            Fault::Stutter => self.make_disks_stutter(&victims).await,
+            Fault::LongLag => self.hold_most_storage_far_back().await,
+            Fault::VersionLeap => self.leap_versions().await,
+            Fault::Burst => self.burst().await,
+            Fault::Rot => self.rot(victims).await,
+            Fault::LostWrites => self.lose_writes(victims).await,
+            Fault::BadSector => self.spoil_sectors(victims).await,
+            Fault::AncientDisk => self.bring_back_ancient_disks(victims).await,
+            Fault::EagerLoss => self.lose_eagerly(victims).await,
+            Fault::Rejoining => self.lose_and_rejoin(victims).await,
+            Fault::LongAbsence => self.keep_away_for_long(victims).await,
         }
         tracing::info!(?fault, "FAULT over");
     }

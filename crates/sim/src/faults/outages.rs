@@ -208,7 +208,7 @@ impl FaultInjector {
         self.trouble_disks(victims, DiskTrouble::Failing(self.rng.pick(&[0.1, 1.0]))).await;
     }
 
-    async fn trouble_disks(&self, victims: &[Rc<Machine>], trouble: DiskTrouble) {
+    pub(super) async fn trouble_disks(&self, victims: &[Rc<Machine>], trouble: DiskTrouble) {
         let mut nodes = self.nodes_of(victims);
         nodes.retain(|node| node.drive.borrow().trouble().is_none());
         tracing::info!(?nodes, ?trouble, "troubling disks");

@@ -50,6 +50,7 @@ impl FaultInjector {
             while !machine.is_destroyed() && safe() != Some(true) {
                 self.operator.look_again().await;
             }
+            machine.is_given_up.set(true);
             probe("faults: removed a drained machine");
             self.cluster.destroy(machine);
         } else {
@@ -69,9 +70,10 @@ impl FaultInjector {
 
     pub(super) async fn reconfigure(&self) {
         let count = |most: usize| self.rng.chance(0.9).then(|| self.rng.within(1..=most) as u32);
+        let most = if self.cluster.scenario.fault_mix.is_wide { 9 } else { 4 };
         let change = match self.rng.below(3) {
-            0 => Configure::Proxies(count(4)),
-            1 => Configure::Resolvers(count(4)),
+            0 => Configure::Proxies(count(most)),
+            1 => Configure::Resolvers(count(most)),
             _ => Configure::LogTeams(count((self.cluster.nodes().len() / COPIES).max(1))),
         };
         self.operator.configure(change).await;

@@ -4,7 +4,13 @@
 //! those that overlap end in any order. A crash leaves each one that is under way done, undone or,
 //! if it is a write, torn: any of its sectors may be old, new or rubbish.
 
-use std::{collections::BTreeMap, io, rc::Rc, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    io,
+    rc::Rc,
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::{
@@ -19,6 +25,9 @@ use parking_lot::Mutex;
 use super::{Latency, Process, SimRng, Timeline};
 
 const SECTOR_BYTES: usize = 512;
+const WRITES_REMEMBERED: usize = 32;
+/// Larger writes are never undone, so that remembering them stays cheap.
+const REMEMBERED_BYTES_MAX: usize = 64 << 10;
 const CAPACITY_BYTES: u64 = 1 << 40;
 
 /// Faults that end without leaving damage.
@@ -63,6 +72,8 @@ struct State {
     flips: Vec<(Contents, usize, u8)>,
     /// The places in files that fail every read, until they are written again.
     bad_sectors: Vec<(Contents, usize)>,
+    /// The last writes: the file, the offset, and what was there before.
+    overwritten: VecDeque<(Contents, usize, Vec<u8>)>,
 }
 
 type Contents = Arc<Mutex<Vec<u8>>>;
@@ -89,6 +100,7 @@ impl Drive {
             operations,
             flips,
             bad_sectors,
+            overwritten: VecDeque::new(),
         };
         Self { folder: Folder(Arc::new(Mutex::new(state))), engine: ModelDisk::new(), cold_chance }
     }
@@ -158,17 +170,72 @@ impl Drive {
         bad_sectors.extend(named.map(|(_, file)| (file.clone(), offset)));
     }
 
+    pub fn spoil_some_sectors(&self) {
+        let State { rng, files, bad_sectors, .. } = &mut *self.folder.0.lock();
+        for file in (0..rng.pick(&[1, 3, 10])).filter_map(|_| rng.pick_any(files.values())) {
+            bad_sectors.push((file.clone(), rng.below(file.lock().len().max(1))));
+        }
+    }
+
+    pub fn mend_sectors(&self) {
+        self.folder.0.lock().bad_sectors.clear();
+    }
+
+    /// Flips many bits in some files, anywhere or near their ends.
+    pub fn rot(&self) {
+        let state = &mut *self.folder.0.lock();
+        for _ in 0..state.rng.pick(&[1, 1, 3, 10]) {
+            let Some(name) = state.pick_file() else { continue };
+            let (rng, file) = (&state.rng, &state.files[&name]);
+            let (mut bytes, is_near_end) = (file.lock(), rng.chance(0.5));
+            let used = Vec::from_iter((0..bytes.len()).rev().filter(|&at| bytes[at] != 0));
+            tracing::info!(name, is_near_end, "rot");
+            for _ in 0..rng.pick(&[1, 3, 30]).min(used.len()) {
+                let near_end = used[rng.magnitude(1.0, used.len() as f64).max(1.0) as usize - 1];
+                let at = if is_near_end { near_end } else { rng.pick(&used) };
+                bytes[at] ^= 1 << rng.below(8);
+                state.flips.push((file.clone(), at, bytes[at]));
+            }
+        }
+    }
+
+    /// Cuts a file short, or removes it. Only while no process has the drive mounted.
+    pub fn cut_file(&self) {
+        let state = &mut *self.folder.0.lock();
+        let Some(name) = state.pick_file() else { return };
+        tracing::info!(name, "cut a file");
+        let used = state.files[&name].lock().iter().rposition(|&byte| byte != 0);
+        match used.map(|last| last + 1).filter(|_| state.rng.chance(0.5)) {
+            Some(used) => {
+                let lost = state.rng.magnitude(1.0, used as f64) as usize;
+                state.files[&name].lock().truncate(used - lost);
+            }
+            None => _ = state.files.remove(&name),
+        }
+    }
+
+    /// Undoes some of the last few writes, although they were synced.
+    pub fn lose_writes(&self) {
+        let State { rng, overwritten, .. } = &mut *self.folder.0.lock();
+        let (count, share) = (rng.pick(&[1, 1, 2, 3, 8, 32]), rng.pick(&[1.0, 1.0, 0.5]));
+        for (file, at, old) in overwritten.drain(..).rev().take(count).filter(|_| rng.chance(share))
+        {
+            file.lock().iter_mut().skip(at).zip(old).for_each(|(byte, old)| *byte = old);
+        }
+    }
+
     pub fn corrupt_engine(&self, fault: Fault) {
         self.engine.inject(fault);
     }
 
     /// Whether corruption is still on the drive, noticed or not.
     pub fn is_corrupt(&self) -> bool {
-        let State { files, flips, .. } = &mut *self.folder.0.lock();
+        let State { files, flips, bad_sectors, .. } = &mut *self.folder.0.lock();
         flips.retain(|(file, offset, wrong)| {
-            files.values().any(|kept| Arc::ptr_eq(kept, file)) && file.lock()[*offset] == *wrong
+            files.values().any(|kept| Arc::ptr_eq(kept, file))
+                && file.lock().get(*offset) == Some(wrong)
         });
-        !flips.is_empty() || self.has_corrupt_store()
+        !flips.is_empty() || !bad_sectors.is_empty() || self.has_corrupt_store()
     }
 
     pub fn has_corrupt_store(&self) -> bool {
@@ -177,6 +244,20 @@ impl Drive {
 }
 
 impl State {
+    /// Most often one that a recovery reads: a recent log segment, or the register.
+    fn pick_file(&self) -> Option<String> {
+        let (logs, twins): (Vec<_>, Vec<_>) =
+            self.files.keys().partition(|it| it.starts_with("log-"));
+        let name = match self.rng.below(5) {
+            0 => logs.last(),
+            1 => logs.iter().rev().nth(self.rng.below(3)),
+            2 => self.rng.pick_any(&logs),
+            3 => self.rng.pick_any(twins.iter().filter(|it| it.starts_with("register"))),
+            _ => self.rng.pick_any(&twins),
+        };
+        name.map(|name| name.to_string())
+    }
+
     fn draw_delay(&self) -> Duration {
         let usual = self.latency.draw(&self.rng);
         match self.trouble {
@@ -208,6 +289,12 @@ impl State {
         bytes.resize(old_len.max(end), 0);
         self.bad_sectors
             .retain(|(bad, place)| !(Arc::ptr_eq(bad, file) && (at..end).contains(place)));
+        if new.len() <= REMEMBERED_BYTES_MAX {
+            if self.overwritten.len() == WRITES_REMEMBERED {
+                self.overwritten.pop_front();
+            }
+            self.overwritten.push_back((file.clone(), at, bytes[at..end].to_vec()));
+        }
         if how == Ending::Whole && result.is_ok() || self.rng.chance(0.2) {
             bytes[at..end].copy_from_slice(new);
             return result;
