@@ -11,8 +11,7 @@ use std::{
 
 use futures::{StreamExt, stream};
 use ledgerline_protocol::{
-    Address, BootId, ClusterState, GenerationId, LogSet, Process, limits::COPIES,
-    messages::control::Survey,
+    ClusterState, LogSet, Process, limits::COPIES, messages::control::Survey,
 };
 
 use super::{roster::Health, state::Controller};
@@ -20,14 +19,6 @@ use super::{roster::Health, state::Controller};
 const INTERVAL: Duration = Duration::from_secs(1);
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
 const SURVEYS_AT_ONCE: usize = 16;
-
-/// What the nodes that are up have said of their disks. A boot is asked once.
-#[derive(Default)]
-pub(super) struct Surveyed {
-    boots: BTreeMap<Address, BootId>,
-    /// For each team of a generation.
-    holders: BTreeMap<(GenerationId, usize), BTreeMap<Address, Process>>,
-}
 
 impl Controller {
     /// Never ends.

@@ -9,7 +9,7 @@ use std::{
 };
 
 use ledgerline_protocol::{
-    Address, Ballot, BatchNumber, BootId, ClusterState, Machine, Process, View,
+    Address, Ballot, BatchNumber, BootId, ClusterState, GenerationId, Machine, Process, View,
     messages::control::{Complain, Configure},
     status::{Distribution, RecoveryStatus},
 };
@@ -18,7 +18,6 @@ use ledgerline_runtime::{Instant, Signal, Tasks};
 
 use super::{
     election,
-    moved_logs::Surveyed,
     paxos::{Deposed, Proposer},
     placement::Placement,
     roster::Roster,
@@ -67,6 +66,14 @@ pub struct Controller {
 pub struct Assessment {
     pub failure_timeout: Duration,
     pub suspects: Vec<Process>,
+}
+
+/// What the nodes have said of the logs on their disks. A boot is asked once.
+#[derive(Default)]
+pub(super) struct Surveyed {
+    pub(super) boots: BTreeMap<Address, BootId>,
+    /// For each team of a generation.
+    pub(super) holders: BTreeMap<(GenerationId, usize), BTreeMap<Address, Process>>,
 }
 
 /// One node's heartbeats.
