@@ -4,5 +4,5 @@ A scenario takes a folder and its settings, and returns its `Rig` still running.
 at once by `rig.demand`, or of a stretch of the record by `rig.window`.
 """
 
-from . import applications, backups, commands, disks, links, load, machines, status, upgrades  # noqa: F401
+from . import applications, backups, commands, details, disks, links, load, machines, status, upgrades  # noqa: F401
 from .common import ALL  # noqa: F401

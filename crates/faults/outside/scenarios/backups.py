@@ -4,7 +4,9 @@ import contextlib
 import json
 import os
 import random
+import re
 import shutil
+import signal
 import sys
 import threading
 from pathlib import Path
@@ -50,7 +52,7 @@ def restorable(rig):
 
 
 def start_backup(rig, every, build=BIN):
-    rig.mount("store", "4g")
+    rig.mount("store", "1g")
     place = f"{rig.disk('store')}/backup"
     result = rig.command("backup", "start", "--to", f"file://{place}", "--snapshot-every", every, build=build)
     assert result.returncode == 0, result.stderr
@@ -166,10 +168,7 @@ def dropped_history(folder, away=20):
     rig.settle("X6")
     db = rig.database(shutil.copy(rig.file, f"{folder}/again.cluster"))
     kept = {row.key for row in db.get_range(b"h/", b"h0")}
-    # The rig's own keys may have been on the shards that were written off.
-    del db[model.PREFIX : model.PREFIX + b"\xff"]
-    os.remove(f"{folder}/0.record")
-    rig.recorder("setup", 0).wait(90)
+    rig.set_up_again(db)
     old, new = commits[b"old"], commits[b"new"]
 
     def until(history, version):
@@ -206,4 +205,105 @@ def dropped_history(folder, away=20):
         rig.demand(
             "B1", is_refused or (result.returncode == 0 and is_exact), f"version {version} was not restored exactly"
         )
+    return rig
+
+
+def listed(rig, url):
+    """The ranges of versions that `verify` calls restorable."""
+    result = rig.command("backup", "verify", "--from", url)
+    rig.say(result.stdout)
+    rig.demand("B3", result.returncode == 0, f"verify failed: {result.stderr}")
+    lines = [re.findall(r"\b\d{7,}\b", line) for line in result.stdout.splitlines()]
+    return [(int(it[0]), int(it[1])) for it in lines if len(it) == 2]
+
+
+@scenario
+def backup_turns(folder, seconds=150):
+    """A backup is stopped, started, moved and expired while its worker fails. Whatever is restored is exact (B1, B5, B7)."""
+    rig = Rig(folder, clients=2)
+    urls, target = [f"file://{start_backup(rig, '15s')}"], Target(rig)
+    first, end = rig.status()["version"], now() + seconds
+
+    def backup(*words):
+        result = rig.command("backup", *map(str, words))
+        rig.say(f"backup {words}: exit {result.returncode} {result.stderr.strip()}")
+
+    while now() < end:
+        step = random.choice(["restart", "restart", "move", "expire", "kill", "freeze", "power-cut", "full"])
+        worker = rig.holders("distributor")[0]
+        rig.say(step)
+        if step in ("restart", "move"):
+            backup("stop")
+            sleep(random.choice([0, 3, 40] if step == "restart" else [0]))
+            urls = [f"file://{rig.disk('store')}/{len(urls)}"] * (step == "move") + urls
+            backup(
+                "start", "--to", urls[0], "--snapshot-every", "15s", "--snapshot-rate", random.choice(["1MB", "30MB"])
+            )
+        elif step == "expire":
+            backup("expire", "--from", random.choice(urls), "--before", random.randint(first, rig.status()["version"]))
+        elif step == "freeze":
+            rig.signal(worker, signal.SIGSTOP)
+            sleep(6)
+            rig.signal(worker, signal.SIGCONT)
+        elif step == "full":
+            rig.leave_free("store", 0)
+            sleep(5)
+            rig.leave_free("store", None)
+        else:
+            victims = [worker] if step == "kill" else rig.machines
+            rig.kill(*victims)
+            rig.start(*victims)
+        rig.wait("a distributor", lambda: rig.holders("distributor"), 60)
+        sleep(random.choice([0, 1, 6]))
+    rig.settle()
+    last = rig.status()["version"]
+    rig.demand(
+        "B1", rig.wait("the backup", lambda: restorable(rig) >= last, 90), "the backup did not reach the present"
+    )
+    for url in urls:
+        ranges = listed(rig, url)
+        edges = [version + step for it in ranges for version in it for step in (-1, 0, 1)]
+        for version in edges + [random.randint(first, last) for _ in range(8)]:
+            result = target.restore(url, "--version", version)
+            if result.returncode == 0:
+                target.record(version)
+            is_listed = any(low <= version <= high for low, high in ranges)
+            rig.demand("B1", result.returncode == 0 or not is_listed, f"{version} is listed, but: {result.stderr}")
+    return rig
+
+
+@scenario
+def restore_twice(folder, rounds=6):
+    """A restore freezes, another is run to its end, and the first wakes. It must change nothing then (B4, B8)."""
+    rig = Rig(folder, clients=2, tuning="")
+    db = rig.database()
+    for n in range(600):
+        db[b"filling/%04d" % n] = model.blob(n, 100_000)
+    url, target = f"file://{start_backup(rig, '24h')}", Target(rig)
+    sleep(10)
+    versions = [restorable(rig), (sleep(5), restorable(rig))[1]]
+    began = now()
+    target.restore(url, "--version", versions[0])
+    length = now() - began
+    for _ in range(rounds):
+        argv = [f"{BIN}/ledgerline", "restore", "--cluster", target.file, "--overwrite", "--from", url, "--version"]
+        frozen, version = rig.background("frozen", *argv, str(versions[0])), random.choice(versions)
+        sleep(random.uniform(0.2, 0.9) * length)
+        frozen.send_signal(signal.SIGSTOP)
+        result = target.restore(url, "--version", version)
+        if result.returncode == 0:
+            target.record(version)
+            del target.db[b"filling/":b"filling0"]
+            before = target.rows()
+        frozen.send_signal(signal.SIGCONT)
+        rig.demand("B4", rig.wait("the first restore", lambda: frozen.poll() is not None, 60), "it hangs")
+        said = open(f"{folder}/frozen.log").read()[-200:]
+        rig.say(
+            f"the second exits with {result.returncode} {result.stderr[-200:]}; the first with {frozen.poll()}: {said}"
+        )
+        if result.returncode == 0 and target.rows() != before:
+            # It may have been frozen before it began, and is then simply a later restore.
+            is_whole = frozen.returncode == 0 and len(target.rows(b"filling/")) == 600
+            if rig.demand("B8", is_whole, "the first restore woke, and wrote a part over the second"):
+                target.record(versions[0])
     return rig

@@ -17,6 +17,7 @@ def upgrade(folder, old, machines=6):
     rig = Rig(folder, machines, clients=1, build=old)
     rig.clients.append(rig.recorder("load", 2, build=old))
     url, target = f"file://{start_backup(rig, '15s', old)}", Target(rig)
+    cluster_version = rig.status()["cluster_version"]
     held, versions = rig.status()["version"], [restorable(rig)]
     feed = ["changes", "--prefix", "feed/", "--after", str(held)]
     rig.command(*feed, "--until", str(held), "--hold", "mine", build=old, timeout=20)
@@ -49,7 +50,8 @@ def upgrade(folder, old, machines=6):
     cut_power()
     sleep(20)  # The new build stores all that it will, and takes a snapshot.
     roll(old, random.sample(rig.machines, machines))
-    rig.demand("U2", rig.command("upgrade", "finalize").returncode == 1, "old nodes were finalized")
+    rig.command("upgrade", "finalize")  # With only old nodes, there is nothing to finalize.
+    rig.demand("U2", rig.status()["cluster_version"] == cluster_version, "old nodes were finalized")
     *most, last = random.sample(rig.machines, machines)
     roll(BIN, most)
     cut_power()
