@@ -14,7 +14,7 @@ from time import monotonic as now
 from time import sleep
 
 import model
-from rig import BIN, Rig
+from rig import BIN, HERE, Rig, sh
 
 from .common import DAMAGE, scenario
 
@@ -45,6 +45,11 @@ class Target:
         """Has the checker compare what is here with the replay at `version`."""
         rows = {model.number_of(key): model.digest(value) for key, value in self.rows(model.PREFIX + b"k/").items()}
         self.rig.record("restored", version=version, rows=rows, receipts=len(self.rows(model.RECEIPTS)))
+
+
+def read_version(db):
+    tr = db.create_transaction()
+    return tr.get_read_version().wait()
 
 
 def restorable(rig):
@@ -306,4 +311,42 @@ def restore_twice(folder, rounds=6):
             is_whole = frozen.returncode == 0 and len(target.rows(b"filling/")) == 600
             if rig.demand("B8", is_whole, "the first restore woke, and wrote a part over the second"):
                 target.record(versions[0])
+    return rig
+
+
+@scenario
+def leaps(folder, rounds=8):
+    """Imports raise the versions of a cluster under load, with a backup and a hold, as machines die (C4, B1, F2)."""
+    library = f"{folder}/leap.so"
+    sh(f"cc -shared -fPIC {HERE}/leap.c -Wl,--no-as-needed -L{BIN} -lfdb_c -o {library}")
+    rig = Rig(folder, clients=2)
+    url, other = f"file://{start_backup(rig, '20s')}", Target(rig)
+    other.db[b"legacy/key"] = b"value"
+    held, versions = rig.status()["version"], []
+    feed = ["changes", "--prefix", "legacy/", "--after", str(held)]
+    rig.command(*feed, "--until", str(held), "--hold", "mine")
+    for _ in range(rounds):
+        floor = rig.status()["version"] + random.choice([3_000_000, 1 << 32, 1 << 45])
+        rig.env["LEAP"] = str(floor - read_version(other.db))
+        victims = random.choice([[], rig.holders("sequencer"), rig.holders("distributor"), rig.machines])
+        with rig.window(f"a leap to {floor}, and {victims} restart", gap={"G1": 10}, read_gap={"G1": 10}):
+            words = ["--from", other.file, "--client-lib", library, "--prefix", "legacy/", "--overwrite"]
+            result = rig.command("import", *words)
+            rig.demand("C4", result.returncode == 0, f"import failed: {result.stderr}")
+            rig.kill(*victims)
+            rig.start(*victims)
+            version = read_version(rig.database())
+            rig.demand("C4", version > floor, f"the version is {version}")
+            versions += [floor - 1_000_000, version]
+            sleep(random.choice([1, 6, 12]))
+        rig.wait("status", lambda: rig.status().get("available") and rig.holders("distributor"), 30)
+    result = rig.command(*feed, "--until", str(versions[-1]), timeout=60)
+    rig.demand(
+        "F2", result.stdout.count('"set"') == rounds, f"the held feed gave {result.stdout[-200:]}{result.stderr}"
+    )
+    rig.wait("the backup", lambda: restorable(rig) >= versions[-1], 60)
+    for version in versions:
+        result = other.restore(url, "--prefix", model.PREFIX.decode(), "--version", version)
+        if rig.demand("B1", result.returncode == 0, f"version {version} could not be restored: {result.stderr}"):
+            other.record(version)
     return rig
