@@ -73,6 +73,9 @@ pub struct NodeReport {
     pub write_wait: Duration,
     /// Its log's second longest write of the last minute.
     pub recurring_write: Duration,
+    /// `None` from a node that does not say.
+    #[serde(with = "crate::codec::Since::<10>")]
+    pub present: Option<PresentDelays>,
     /// From the sequencer: the logs that have long been far slower than their teams.
     pub slow_logs: Vec<Address>,
     /// If the node is a coordinator that may vote: in which epoch, and what it has promised.
@@ -111,6 +114,14 @@ pub struct Stalls {
     pub share: f32,
     /// The second longest of the last minute.
     pub recurring: Duration,
+}
+
+/// A node's longest delays of the last five seconds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PresentDelays {
+    pub stall: Duration,
+    /// Of its log, with the write that is under way.
+    pub write: Duration,
 }
 
 /// What a node's probes have shown.

@@ -13,7 +13,7 @@ use ledgerline_protocol::{
     status::{Links, NodeInfo, Stalls},
 };
 use ledgerline_rpc::Rpc;
-use ledgerline_runtime::{Runtime, Signal};
+use ledgerline_runtime::{Instant, Runtime, Signal};
 
 use crate::{
     Histogram, Metrics, Settings,
@@ -40,6 +40,10 @@ pub struct Host {
     pub lost: Signal<Lost>,
     pub halt: Halt,
     pub stalls: Cell<Stalls>,
+    /// The longest of the last few seconds.
+    pub present_stall: Cell<Duration>,
+    /// When the last stall ended that could make a peer seem late.
+    pub stalled_until: Cell<Instant>,
     pub links: RefCell<Links>,
     /// How late storage applies batches. Zero except in drills.
     pub storage_lag: Signal<Duration>,

@@ -6,17 +6,19 @@ use std::{
 };
 
 use ledgerline_protocol::{
-    Address, ClusterState, Machine, Process, limits::COPIES, status::Problem,
+    Address, ClusterState, Machine, Process,
+    limits::COPIES,
+    status::{NodeReport, Problem},
 };
 
 use super::{
-    roster::{Member, Roster},
+    roster::{Health, Member, Roster},
     state::Controller,
 };
 use crate::health::{
     recent,
     timing::TIMEOUTS_NONCRITICAL,
-    verdicts::{self, Limits},
+    verdicts::{self, FAILURE_TIMEOUT_MAX, Limits},
 };
 
 /// The most suspects that are up, and also the most that are missing. Every role holder probes them all.
@@ -27,12 +29,21 @@ impl Controller {
         let now = self.host.runtime.now();
         let has_news = self.roster.update(|roster| {
             let recent = roster.members().filter(|member| now - member.heard < recent::PERIOD);
-            let norm = verdicts::norm(recent.map(Member::as_report));
-            if let Some(norm) = norm {
-                self.adapt_timeout(roster, cluster_state, norm);
+            let norm = verdicts::norm(recent.clone().map(Member::as_report));
+            // A node that stalls at this moment cannot say so.
+            let delay = |it: &Member| verdicts::present_delay(&it.report).max(it.lateness(now));
+            let unheard =
+                cluster_state.processes().filter(|it| roster.health(it) == Health::Unheard);
+            let delays = recent.map(|it| (it.process(), delay(it)));
+            let present_norm =
+                verdicts::norm_of(delays.chain(unheard.map(|it| (it, FAILURE_TIMEOUT_MAX))));
+            let norms = norm.zip(present_norm);
+            if let Some(norms) = norms {
+                self.adapt_timeout(roster, cluster_state, norms);
             }
             let (stall, write) = (self.failure_timeout(), self.timeouts(TIMEOUTS_NONCRITICAL));
-            let limits = Limits { norm: norm.unwrap_or(stall), stall, write };
+            let (norm, present_norm) = norms.unwrap_or((stall, stall));
+            let limits = Limits { norm, present_norm: present_norm.min(norm), stall, write };
             let problems = problems(roster, cluster_state, self.host.address(), &limits);
             let is_given_up = |machine: &Machine| {
                 cluster_state.configuration.excluded.contains(machine) || self.is_lost(machine)
@@ -48,14 +59,30 @@ impl Controller {
         }
     }
 
-    fn adapt_timeout(&self, roster: &Roster, cluster_state: &ClusterState, norm: Duration) {
-        let logs = cluster_state.generation.iter().flat_map(|it| it.logs.teams.iter().flatten());
-        let writes = logs.filter_map(|log| Some(roster.get(&log.address)?.report.recurring_write));
-        let least = self.host.settings.failure_timeout;
-        let timeout = verdicts::failure_timeout(least, norm, writes.min().unwrap_or_default());
-        let current = &mut self.assessment.borrow_mut().failure_timeout;
-        // A new controller has heard only from the quickest nodes, so it does not lower the timeout.
-        *current = if self.is_newly_elected() { timeout.max(*current) } else { timeout };
+    fn adapt_timeout(
+        &self,
+        roster: &Roster,
+        cluster_state: &ClusterState,
+        (norm, present_norm): (Duration, Duration),
+    ) {
+        let timeout_by = |norm, write: fn(&NodeReport) -> Duration| {
+            let teams = cluster_state.generation.iter().flat_map(|it| &it.logs.teams);
+            let writes =
+                teams.flatten().filter_map(|it| Some(write(&roster.get(&it.address)?.report)));
+            let least = self.host.settings.failure_timeout;
+            verdicts::failure_timeout(least, norm, writes.min().unwrap_or_default())
+        };
+        let remembered = timeout_by(norm, |it| it.recurring_write);
+        let present =
+            timeout_by(present_norm, |it| it.present.map_or(it.recurring_write, |it| it.write));
+        let assessment = &mut *self.assessment.borrow_mut();
+        // A new controller has heard only from the quickest nodes, so it keeps what it inherited.
+        let inherited = assessment.failure_timeout;
+        let remembered =
+            if self.is_newly_elected() { remembered.max(inherited) } else { remembered };
+        assessment.present_timeout = present.min(remembered);
+        let is_stuck = roster.steadiness.is_stuck(self.host.runtime.now());
+        assessment.failure_timeout = if is_stuck { assessment.present_timeout } else { remembered };
     }
 }
 

@@ -74,9 +74,9 @@ impl Controller {
         let silent = async {
             let newer = |view: &Rc<View>| (view.edition != edition).then(|| View::clone(view));
             let view = self.host.runtime.timeout(hold, self.view.wait_for(newer)).await;
-            let (hold, timeout) = self.schedule_for(&process.address);
+            let (hold, _) = self.schedule_for(&process.address);
             responder.send(&HeartbeatReply { view: view.ok(), directives: self.directives(hold) });
-            self.host.runtime.sleep_patiently(timeout).await;
+            self.time_out(&process.address).await;
             if hold == HOLD_SHORT {
                 self.wait_while_commits_go_on().await;
             }
@@ -84,6 +84,17 @@ impl Controller {
         };
         let (how, charge) = race(closed, silent).await;
         self.mark_down(process, how, charge);
+    }
+
+    /// Waits for as long as the node may be silent. A long timeout may shrink meanwhile.
+    async fn time_out(&self, address: &Address) {
+        let mut waited = Duration::ZERO;
+        while let left = self.schedule_for(address).1.saturating_sub(waited)
+            && !left.is_zero()
+        {
+            self.host.runtime.sleep_patiently(left.min(INTERVAL_IDLE)).await;
+            waited += left.min(INTERVAL_IDLE);
+        }
     }
 
     /// A node that every commit waits for is alive if others still see commits. Then only its link to
@@ -183,11 +194,16 @@ impl Controller {
     async fn check_on(self: Rc<Self>, process: Process, predecessor: Option<Machine>) {
         let (runtime, address) = (&self.host.runtime, &process.address);
         let is_critical = is_on_every_path(&self.cluster_state(), address);
-        let (hold, timeout) = self.schedule_for(address);
+        let (hold, _) = self.schedule_for(address);
         let is_suspect = Some(&process.machine) == predecessor.as_ref();
-        let limit = if is_critical && is_suspect { ROLL_CALL_WAIT } else { timeout };
-        let identity = runtime.patiently(limit, self.host.rpc.call(address, &Identify)).await;
-        if matches!(identity, Ok(Ok(_))) {
+        let silent = async {
+            match is_critical && is_suspect {
+                true => runtime.sleep_patiently(ROLL_CALL_WAIT).await,
+                false => self.time_out(address).await,
+            }
+            false
+        };
+        if race(async { self.host.rpc.call(address, &Identify).await.is_ok() }, silent).await {
             // It may be unable to dial. If all commits wait for it, that must be found before this
             // controller resigns for being stuck, or every successor would do the same.
             let wait = match is_critical {

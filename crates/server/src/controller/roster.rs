@@ -14,6 +14,7 @@ use ledgerline_protocol::{
 use ledgerline_runtime::Instant;
 
 use crate::health::{
+    Steadiness,
     probation::{Charge, Probations},
     verdicts::Report,
 };
@@ -37,6 +38,7 @@ pub struct Roster {
     /// The highest watermark that any node has reported, and when one last raised it.
     committed: BatchId,
     pub last_commit: Option<Instant>,
+    pub steadiness: Steadiness,
     /// When a node last came or went.
     last_change: Instant,
     /// A log with less than this free stops all but clears and system transactions.
@@ -96,9 +98,14 @@ impl Member {
         self.down_since.is_none()
     }
 
+    /// By how much its next heartbeat is late.
+    pub fn lateness(&self, now: Instant) -> Duration {
+        now - (self.heard + self.hold)
+    }
+
     /// Its heartbeat is late, but has not timed out yet.
     pub fn is_overdue(&self, failure_timeout: Duration, now: Instant) -> bool {
-        now - self.heard > self.hold + failure_timeout / 3
+        self.lateness(now) > failure_timeout / 3
     }
 
     /// Whether a recovery that gave it a role might have to wait for it.
@@ -169,6 +176,7 @@ impl Roster {
             self.committed = new.report.watermark;
             // A node's first report may be of commits long ago.
             self.last_commit = old.map(|_| now).or(self.last_commit);
+            self.steadiness.on_commit(now);
         }
         if old.is_none() {
             self.last_change = now;

@@ -65,6 +65,8 @@ pub struct Controller {
 
 pub struct Assessment {
     pub failure_timeout: Duration,
+    /// What the failure timeout would be, but for delays that are over.
+    pub present_timeout: Duration,
     pub suspects: Vec<Process>,
 }
 
@@ -113,6 +115,7 @@ impl Controller {
             lost: directives.lost.clone().into(),
             assessment: RefCell::new(Assessment {
                 failure_timeout: directives.failure_timeout,
+                present_timeout: directives.failure_timeout,
                 suspects: Vec::new(),
             }),
             distribution: RefCell::default(),

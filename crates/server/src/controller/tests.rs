@@ -330,7 +330,12 @@ fn the_blame_for_a_broken_link_does_not_follow_the_roles() {
     heartbeat.report.links.broken = vec![ends[1].clone()];
     roster.hear(heartbeat, now);
     ends.iter().for_each(|end| roster.charge(&end.address, Charge::Stuck, now));
-    let limits = Limits { norm: Duration::ZERO, stall: Duration::MAX, write: Duration::MAX };
+    let limits = Limits {
+        norm: Duration::ZERO,
+        present_norm: Duration::ZERO,
+        stall: Duration::MAX,
+        write: Duration::MAX,
+    };
     for sequencer in ends {
         let (proxies, resolvers) = Default::default();
         let generation = Some(Generation { sequencer, proxies, resolvers, logs: logs(1) });

@@ -25,7 +25,8 @@ const ROLES_MAX: u32 = 256;
 const RESOLVER_BUSY_RANGES_PER_SECOND: u64 = 300_000;
 const RECUT_INTERVAL: Duration = Duration::from_secs(10);
 /// Where the failure timeout has had to grow, recoveries are slow too. So an optional one waits, from
-/// the last, for this many times that growth.
+/// the last, for this many times that growth. To move roles off a node with a problem is optional
+/// only while most machines are slow, so there only the present counts.
 const REST_PER_TIMEOUT_GROWTH: u32 = 20;
 
 impl Controller {
@@ -45,9 +46,11 @@ impl Controller {
     fn improvement(&self, cluster_state: &ClusterState, generation: &Generation) -> Option<String> {
         let improvable_since = self.improvable_since.take();
         let (better, now) = (self.placement(cluster_state)?, self.host.runtime.now());
-        let timeout_growth =
-            self.failure_timeout().saturating_sub(self.host.settings.failure_timeout);
-        let is_rested = now - self.last_recovery.get() >= timeout_growth * REST_PER_TIMEOUT_GROWTH;
+        let is_rested_for = |timeout: Duration| {
+            let growth = timeout.saturating_sub(self.host.settings.failure_timeout);
+            now - self.last_recovery.get() >= growth * REST_PER_TIMEOUT_GROWTH
+        };
+        let may_avoid = is_rested_for(self.assessment.borrow().present_timeout);
         // Even if verdicts go back and forth, each generation gets time to commit.
         let has_just_recovered = self.has_recovered_within(self.host.settings.failure_timeout);
         self.roster.read(|roster| {
@@ -68,12 +71,11 @@ impl Controller {
                 None
             } else if new.full_logs < old.full_logs && new < old {
                 Some("a log's disk is nearly full".into())
-            } else if !is_rested && !is_urgent {
-                None
-            } else if let Some((node, problem)) = avoided {
+            } else if let Some((node, problem)) = avoided.filter(|_| may_avoid || is_urgent) {
                 probe("controller: moving roles off a node with a problem");
                 Some(format!("{node} {problem}"))
-            } else if !roster.has_settled(now) || is_risky {
+            } else if !is_rested_for(self.failure_timeout()) || !roster.has_settled(now) || is_risky
+            {
                 None
             } else if new < old {
                 // Machines that failed together return one by one, and one recovery should do for all.
@@ -121,7 +123,7 @@ fn failure(roster: &Roster, generation: &Generation) -> Option<String> {
     })
 }
 
-/// A node with a problem that would lose a role, if fewer roles in all would be on such nodes.
+/// The node with the worst problem that would lose a role, if fewer roles in all would be on such nodes.
 fn problem_avoided<'a>(
     roster: &Roster,
     current: &'a Placement,
@@ -140,7 +142,7 @@ fn problem_avoided<'a>(
         teams.chain(placement.front().filter_map(problem)).collect()
     };
     let (before, after) = (troubled(current), troubled(better));
-    let relieved = before.iter().min_by_key(|role| after.contains(role));
+    let relieved = before.iter().min_by_key(|role| (after.contains(role), role.1));
     relieved.copied().filter(|_| after.len() < before.len())
 }
 

@@ -43,6 +43,11 @@ impl DiskHealth {
         self.writes.borrow().recurring(self.runtime.now())
     }
 
+    /// The longest write of the last few seconds, or the one under way.
+    pub fn present_write(&self) -> Duration {
+        self.writes.borrow().present(self.runtime.now()).max(self.write_wait())
+    }
+
     /// Waits for `write`, however long it takes, and notes how it goes.
     pub async fn watch<T>(&self, write: impl Future<Output = io::Result<T>>) -> io::Result<T> {
         let mut write = pin!(write);

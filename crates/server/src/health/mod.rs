@@ -16,6 +16,10 @@
 //!   roles would then be on nodes with a problem.
 //!
 //! Either puts the machine on [`probation`], which is the only history that is kept.
+//!
+//! The timeout grows with the stalls of the last minute, which spares a slow cluster needless
+//! recoveries. That memory must never delay a cure, so once commits have lost their [`steadiness`],
+//! only the stalls of the present count.
 
 mod complaint;
 mod disk;
@@ -25,7 +29,10 @@ pub mod probation;
 pub mod probes;
 pub mod recent;
 pub mod stalls;
+mod steadiness;
 pub mod timing;
 pub mod verdicts;
 
-pub use self::{complaint::Complainer, disk::DiskHealth, laggard::Laggards};
+pub use self::{
+    complaint::Complainer, disk::DiskHealth, laggard::Laggards, steadiness::Steadiness,
+};

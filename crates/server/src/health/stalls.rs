@@ -10,7 +10,7 @@ use ledgerline_protocol::status::Stalls;
 
 use super::{
     recent::RecentDelays,
-    timing::{INTERVAL, INTERVAL_IDLE},
+    timing::{INTERVAL, INTERVAL_IDLE, OUTLIER_FACTOR},
 };
 use crate::host::Host;
 
@@ -42,6 +42,10 @@ pub async fn watch(host: Rc<Host>) {
             && worked < INTERVAL.max(sleep).mul_f32(IDLE)
             && sleeps.longest_stall().is_zero();
         host.stalls.set(Stalls { share: sleeps.share_stalled(), recurring: delays.recurring(now) });
+        host.present_stall.set(delays.present(now));
+        if late * OUTLIER_FACTOR > host.settings.failure_timeout {
+            host.stalled_until.set(now);
+        }
     }
 }
 

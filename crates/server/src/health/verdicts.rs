@@ -1,7 +1,8 @@
 //! What follows from the nodes' latest reports. Pure functions, with no history.
 //!
 //! Slowness is judged against the *norm*: what a majority of machines, and at least three, stay
-//! within. Two bad machines of five cannot move it.
+//! within. Two bad machines of five cannot move it at once. They can by taking turns, so beside the
+//! norm of the last minute there is that of the present.
 
 use std::{
     cmp::Reverse,
@@ -18,7 +19,7 @@ use ledgerline_protocol::{
 use super::timing::OUTLIER_FACTOR;
 
 /// The failure timeout grows to no more than this, since a few may pass before commits resume.
-const FAILURE_TIMEOUT_MAX: Duration = Duration::from_secs(3);
+pub const FAILURE_TIMEOUT_MAX: Duration = Duration::from_secs(3);
 /// A node that loses more than this share of its time to stalls is unfit, however short they are.
 const STALLED_SHARE_MAX: f32 = 0.25;
 
@@ -26,10 +27,20 @@ pub type Report<'a> = (&'a Process, &'a NodeReport);
 
 /// The recurring stall or round trip that is normal in this cluster. `None` with too few machines to tell.
 pub fn norm<'a>(reports: impl Iterator<Item = Report<'a>>) -> Option<Duration> {
+    norm_of(reports.map(|(it, report)| (it, report.stalls.recurring.max(report.links.round_trip))))
+}
+
+/// A node's longest stall of the last few seconds, or its round trip.
+pub fn present_delay(report: &NodeReport) -> Duration {
+    report.present.map_or(report.stalls.recurring, |it| it.stall).max(report.links.round_trip)
+}
+
+/// The delay that most machines stay within, given one for each node.
+pub fn norm_of<'a>(delays: impl Iterator<Item = (&'a Process, Duration)>) -> Option<Duration> {
     let mut by_machine = BTreeMap::<_, Duration>::new();
-    for (process, report) in reports {
+    for (process, delay) in delays {
         let worst = by_machine.entry(&process.machine).or_default();
-        *worst = report.stalls.recurring.max(report.links.round_trip).max(*worst);
+        *worst = delay.max(*worst);
     }
     let mut delays: Vec<_> = by_machine.into_values().collect();
     delays.sort_unstable();
@@ -43,6 +54,8 @@ pub fn failure_timeout(least: Duration, norm: Duration, log_write: Duration) -> 
 
 pub struct Limits {
     pub norm: Duration,
+    /// No more than `norm`.
+    pub present_norm: Duration,
     pub stall: Duration,
     pub write: Duration,
 }
@@ -50,8 +63,9 @@ pub struct Limits {
 /// The problem that a node's own report shows.
 pub fn own_problem(report: &NodeReport, limits: &Limits) -> Option<Problem> {
     let stalls = report.stalls;
-    let is_harmful = stalls.share > STALLED_SHARE_MAX || stalls.recurring > limits.stall;
-    if is_harmful && stalls.recurring > limits.norm * OUTLIER_FACTOR {
+    let exceeds = |norm| stalls.recurring > norm * OUTLIER_FACTOR;
+    let is_starved_now = stalls.share > STALLED_SHARE_MAX && exceeds(limits.present_norm);
+    if is_starved_now || stalls.recurring > limits.stall && exceeds(limits.norm) {
         Some(Problem::Stalls)
     } else if report.write_wait > limits.write {
         Some(Problem::HungDisk)

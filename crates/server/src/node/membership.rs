@@ -3,7 +3,7 @@
 //! A node believes only a controller's own word that it is one, so a dead controller is never
 //! passed around. A chosen cluster state is a fact, and the node with the newer one passes it on.
 
-use std::{collections::BTreeSet, rc::Rc, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, ops::Range, rc::Rc, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use ledgerline_protocol::{
@@ -11,9 +11,10 @@ use ledgerline_protocol::{
     messages::control::{FindController, FindControllerReply, Heartbeat, HeartbeatReply, Learn},
 };
 use ledgerline_rpc::RpcError;
-use ledgerline_runtime::race;
+use ledgerline_runtime::{Instant, race};
 
 use super::state::Node;
+use crate::health::verdicts;
 
 /// How long a node that is not the controller keeps a seeker waiting, in case it becomes it.
 const FIND_CONTROLLER_HOLD: Duration = Duration::from_secs(1);
@@ -21,13 +22,18 @@ const REDIAL_DELAY: Duration = Duration::from_millis(100);
 /// If the coordinators that a node knows stay silent this long, they may all have been replaced.
 const WIDER_SEARCH_AFTER: Duration = Duration::from_secs(1);
 const SEEDS_ASKED_MAX: usize = 8;
+/// A grown failure timeout excuses one stall of the controller. For another it must first be punctual
+/// for this long, unless this node stalls too.
+const PUNCTUAL_TIME_MIN: Duration = Duration::from_secs(1);
 const INFORM_SEEDS_EVERY: Duration = Duration::from_secs(2);
 
 impl Node {
     pub(super) async fn stay_member(self: Rc<Self>) {
+        let mut last = None;
         loop {
-            let controller = self.find_controller().await;
-            self.follow(&controller).await;
+            let (began, controller) = (self.host.runtime.now(), self.find_controller().await);
+            let is_same = last.replace(controller.clone()).as_ref() == Some(&controller);
+            self.follow(&controller, is_same.then(|| began..self.host.runtime.now())).await;
             if self.host.controller.update(Option::take).is_some() {
                 tracing::info!(%controller, "lost touch with the controller");
             }
@@ -161,28 +167,34 @@ impl Node {
         }
     }
 
-    /// Sends heartbeats to `controller`, until that fails or falls silent.
-    async fn follow(&self, controller: &Address) {
+    /// Sends heartbeats to `controller`, until that fails or falls silent. `late` is the last time that
+    /// it kept this node waiting.
+    async fn follow(&self, controller: &Address, mut late: Option<Range<Instant>>) {
         let (host, peer) = (&self.host, self.host.rpc.peer(controller));
         let mut edition = Default::default();
         loop {
             let leaving = self.leaving.get();
             let (info, report) = (host.info.clone(), self.report());
             let hold = host.directives.read(|directives| directives.hold);
-            let reply = peer.call(&Heartbeat {
-                sent: host.runtime.now().0,
-                info,
-                report,
-                edition,
-                hold,
-                leaving,
+            let (least, round_trip) = (host.settings.failure_timeout, report.links.round_trip);
+            let short = verdicts::failure_timeout(least, round_trip, Duration::ZERO);
+            let sent = host.runtime.now();
+            let reply =
+                peer.call(&Heartbeat { sent: sent.0, info, report, edition, hold, leaving });
+            let is_excused = late.as_ref().is_none_or(|late| {
+                sent - late.end > PUNCTUAL_TIME_MIN || host.stalled_until.get() > late.start
             });
-            let limit = hold + host.timeouts(1.0).max(hold);
+            let timeout =
+                if is_excused { host.timeouts(1.0) } else { host.timeouts(1.0).min(short) };
+            let limit = hold + timeout.max(hold);
             let Ok(Ok(HeartbeatReply { view, directives })) =
                 host.runtime.patiently(limit, reply).await
             else {
                 return;
             };
+            if host.runtime.now() - sent > hold + short {
+                late = Some(sent..host.runtime.now());
+            }
             if host.directives.read(|old| *old != directives) {
                 host.directives.set(directives);
             }

@@ -185,6 +185,8 @@ fn new_host(rpc: Rpc, info: NodeInfo, settings: Settings, storage_lag: Signal<Du
         lost: Signal::default(),
         halt: Default::default(),
         stalls: Cell::default(),
+        present_stall: Cell::default(),
+        stalled_until: Cell::default(),
         links: Default::default(),
         storage_lag,
     }

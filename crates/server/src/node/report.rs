@@ -1,6 +1,6 @@
 //! What a node says of itself, in heartbeats and to monitoring.
 
-use ledgerline_protocol::status::{NodeClass, NodeReport};
+use ledgerline_protocol::status::{NodeClass, NodeReport, PresentDelays};
 
 use super::state::Node;
 
@@ -26,6 +26,10 @@ impl Node {
             is_loading: self.log.is_loading(),
             write_wait: log.write_wait().max(coordinator.write_wait()),
             recurring_write: log.recurring_write(),
+            present: Some(PresentDelays {
+                stall: self.host.present_stall.get(),
+                write: log.present_write(),
+            }),
             slow_logs: pipeline.sequencer.iter().flat_map(|it| it.slow_logs()).collect(),
             voting: self.coordinator.voting(),
             watermark: self.log.watermark().max(sequenced.max(applied).unwrap_or_default()),
