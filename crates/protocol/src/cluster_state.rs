@@ -75,6 +75,15 @@ impl ClusterState {
         None
     }
 
+    /// Adds the current generation's `logs` to the retired ones. They are left out if their
+    /// `successor` holds all that they did, so that recoveries between which nothing commits do not
+    /// lengthen the list. The oldest set always stays, since it tells what has been trimmed.
+    pub fn retire(&mut self, logs: &LogSet, successor: &LogSet) {
+        if logs.first < successor.first || self.retired.is_empty() {
+            self.retired.push(logs.clone());
+        }
+    }
+
     /// Every process with a role in the current generation, once for each role.
     pub fn pipeline(&self) -> impl Iterator<Item = &Process> {
         self.generation.iter().flat_map(Generation::processes)

@@ -133,6 +133,9 @@ pub struct Links {
     pub are_tested: bool,
     /// Whether some link has lately lost packets.
     pub has_lost_packets: bool,
+    /// With how many machines.
+    #[serde(with = "crate::codec::Since::<10>")]
+    pub lossy_peers: u32,
     /// That keeps happening, with more peers than could be at fault themselves.
     pub is_lossy: bool,
     pub round_trip: Duration,

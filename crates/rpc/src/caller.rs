@@ -118,6 +118,7 @@ impl Rpc {
                 dialer,
                 connection: Mutex::new(None),
                 signs_of_life: AtomicU64::new(0),
+                requests_reached: AtomicU64::new(0),
             }))
         });
         peer.clone()
@@ -141,6 +142,7 @@ struct PeerState {
     dialer: Arc<Dialer>,
     connection: Mutex<Option<Arc<Connection>>>,
     signs_of_life: AtomicU64,
+    requests_reached: AtomicU64,
 }
 
 impl Peer {
@@ -156,6 +158,12 @@ impl Peer {
     /// Grows whenever anything arrives from the peer.
     pub fn signs_of_life(&self) -> u64 {
         self.0.signs_of_life.load(Relaxed)
+    }
+
+    /// Grows whenever the peer answers a later request than any before. So it stands still if
+    /// requests are not getting through, even while replies to old ones arrive.
+    pub fn requests_reached(&self) -> u64 {
+        self.0.requests_reached.load(Relaxed)
     }
 
     /// Answered by the peer's event loop, whatever its roles are doing.
@@ -363,7 +371,7 @@ impl Connection {
     }
 
     async fn converse(&self, peer: &PeerState) -> RpcError {
-        let PeerState { dialer, address, signs_of_life, .. } = peer;
+        let PeerState { dialer, address, .. } = peer;
         match dialer.dial(address).await {
             Ok(socket) => {
                 let (reader, writer) = tokio::io::split(socket);
@@ -372,9 +380,7 @@ impl Connection {
                     RpcError::Lost
                 };
                 let read = async {
-                    self.read(&dialer.runtime, reader, signs_of_life)
-                        .await
-                        .unwrap_or(RpcError::Lost)
+                    self.read(&dialer.runtime, reader, peer).await.unwrap_or(RpcError::Lost)
                 };
                 race(race(read, write), seldom(self.keep_alive(&dialer.runtime))).await
             }
@@ -401,15 +407,20 @@ impl Connection {
         &self,
         runtime: &Runtime,
         socket: impl AsyncRead + Unpin,
-        signs_of_life: &AtomicU64,
+        peer: &PeerState,
     ) -> io::Result<RpcError> {
         let mut reader = FrameReader::new(socket, Lease::default());
         let refusal = |body: &[u8]| RpcError::Refused(codec::decode(body).unwrap_or_default());
+        let mut last_answered = 0;
         loop {
             reader.fill(runtime).await?;
             self.calls.lock().on_heard();
-            signs_of_life.fetch_add(1, Relaxed);
+            peer.signs_of_life.fetch_add(1, Relaxed);
             while let Some((Header { kind, id, .. }, body)) = reader.next(FRAME_BYTES_MAX)? {
+                if id > last_answered {
+                    last_answered = id;
+                    peer.requests_reached.fetch_add(1, Relaxed);
+                }
                 match kind {
                     Kind::Reply | Kind::Pong => self.deliver(id, |slot| slot.push(body)),
                     Kind::End => self.deliver(id, |slot| slot.end = Some(RpcError::Lost)),

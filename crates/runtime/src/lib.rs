@@ -56,7 +56,12 @@ pub trait Environment: Send + Sync + 'static {
     fn look_up(&self, _address: &Address) -> BoxFuture<'static, bool> {
         Box::pin(async { true })
     }
-    /// The packet counts of the oldest open connection that was dialled to `address`. Zero where they
+    /// Whether the port takes a connection, as it does for a process that is frozen or starved.
+    fn is_listening(&self, address: &Address) -> BoxFuture<'static, bool> {
+        let connecting = self.connect(address);
+        Box::pin(async { connecting.await.is_ok() })
+    }
+    /// The packet counts of the open connections that were dialled to `address`. Zero where they
     /// cannot be known.
     fn packets_to(&self, _address: &Address) -> Packets {
         Packets::default()
@@ -143,6 +148,10 @@ impl Runtime {
     /// See [`Environment::look_up`]. It starts at once, not at the first poll.
     pub fn look_up(&self, address: &Address) -> BoxFuture<'static, bool> {
         self.0.look_up(address)
+    }
+
+    pub fn is_listening(&self, address: &Address) -> BoxFuture<'static, bool> {
+        self.0.is_listening(address)
     }
 
     pub fn packets_to(&self, address: &Address) -> Packets {

@@ -35,6 +35,17 @@ pub fn on_lost_quorum(silent: &[&Process], blank: &[&Process]) -> String {
     )
 }
 
+/// For coordinators whose ports take connections. Their data is there, so nothing need be given up.
+pub fn on_mute_coordinators(mute: &[&Process], silent: &[&Process]) -> String {
+    let others = (!silent.is_empty()).then(|| format!(". {}", start_or_declare_lost(silent)));
+    format!(
+        "coordinators that run, but do not answer in time: {}. They are frozen, or short of \
+         processor time or of a working disk. Relieve or restart them{}",
+        names(mute),
+        others.unwrap_or_default()
+    )
+}
+
 fn names(nodes: &[&Process]) -> String {
     let names = nodes.iter().map(|node| format!("{} (machine {})", node.address, node.machine));
     names.collect::<Vec<_>>().join(", ")

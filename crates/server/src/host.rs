@@ -25,6 +25,10 @@ use crate::{
 pub struct Host {
     pub runtime: Runtime,
     pub rpc: Rpc,
+    /// For batches on their way to resolvers, whose queue must hold up nothing else.
+    pub resolver_rpc: Rpc,
+    /// For failure detection: connections that no role fills.
+    pub bypass: Rpc,
     pub info: NodeInfo,
     pub settings: Settings,
     pub metrics: Metrics,

@@ -10,10 +10,16 @@
 //! | a recovery, for a log | [`Lost::logs`] | the next generation |
 //! | the distributor | `Directives::lost` | the machine is heard from, or nothing names it |
 //!
-//! To forget too soon, as a node does that restarts, is always safe: status names the machine
-//! again.
+//! Nodes that count votes differently may never agree on a controller. So whenever a node looks for
+//! one, it and those that it asks tell each other what they were told, provided that they have the
+//! same cluster state. That reaches a node that was down, or has restarted.
+//!
+//! Nothing is kept on disk, which may be an old one. To forget too soon, as when all restart at once,
+//! is safe: status names the machine again.
 
-use ledgerline_protocol::{ClusterState, Machine};
+use std::collections::BTreeSet;
+
+use ledgerline_protocol::{ClusterState, Machine, messages::control::Declarations};
 
 #[derive(Clone, Default)]
 pub struct Lost {
@@ -27,6 +33,20 @@ impl Lost {
             if !machines.contains(machine) {
                 machines.push(machine.clone());
             }
+        }
+    }
+
+    /// What was said of these `machines`, for another node.
+    pub fn among(&self, machines: &BTreeSet<Machine>) -> Declarations {
+        let among =
+            |lost: &[Machine]| lost.iter().filter(|it| machines.contains(it)).cloned().collect();
+        Declarations { coordinators: among(&self.coordinators), logs: among(&self.logs) }
+    }
+
+    pub fn add(&mut self, Declarations { coordinators, logs }: Declarations) {
+        for (own, told) in [(&mut self.coordinators, coordinators), (&mut self.logs, logs)] {
+            own.retain(|machine| !told.contains(machine));
+            own.extend(told);
         }
     }
 

@@ -67,6 +67,13 @@ pub struct Learn(pub Arc<ClusterState>);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeclareLost(pub Machine);
 
+/// The coordinators and logs of one cluster state that an operator has declared lost.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Declarations {
+    pub coordinators: Vec<Machine>,
+    pub logs: Vec<Machine>,
+}
+
 /// To any node: whether it can reach a node that the cluster state places on this machine.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Seek(pub Machine);
@@ -92,6 +99,9 @@ pub struct FindController {
     /// Sent only after a [`FindControllerReply`] that `is_behind`: all nodes ask at once, and a cluster state can be
     /// large.
     pub cluster_state: Option<Arc<ClusterState>>,
+    /// What the asker has been told about that revision.
+    #[serde(with = "crate::codec::Since::<10>")]
+    pub lost: Declarations,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -101,6 +111,9 @@ pub struct FindControllerReply {
     /// The asker's cluster state is the newer, and it should send it.
     pub is_behind: bool,
     pub is_controller: bool,
+    /// What the receiver has been told, if it has the same cluster state as the asker.
+    #[serde(with = "crate::codec::Since::<10>")]
+    pub lost: Declarations,
 }
 
 /// To the controller, which delays its reply until the view changes or the next heartbeat is due.

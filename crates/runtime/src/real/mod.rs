@@ -118,6 +118,15 @@ impl Environment for Real {
         self.on_tokio(NAMES.look_up(address).first_answer())
     }
 
+    fn is_listening(&self, address: &Address) -> BoxFuture<'static, bool> {
+        let (address, tokio) = (address.clone(), self.tokio.clone());
+        let mut knocking = Box::pin(async move { tcp::is_listening(&address).await });
+        Box::pin(std::future::poll_fn(move |cx| {
+            let _inside = tokio.enter();
+            knocking.as_mut().poll(cx)
+        }))
+    }
+
     fn packets_to(&self, address: &Address) -> Packets {
         self.dialled.packets_to(address)
     }

@@ -20,7 +20,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use super::tcp::Connected;
 use crate::Socket;
 
-/// The open connections to each address, oldest first.
+/// The open connections to each address.
 #[derive(Clone, Default)]
 pub struct Dialled(Arc<Mutex<BTreeMap<Address, Vec<RawFd>>>>);
 
@@ -33,8 +33,14 @@ impl Dialled {
     }
 
     pub fn packets_to(&self, address: &Address) -> Packets {
-        // The lock is held meanwhile, which keeps the descriptor open.
-        self.0.lock().get(address).map(|open| count(open[0])).unwrap_or_default()
+        // The lock is held meanwhile, which keeps the descriptors open.
+        let dialled = self.0.lock();
+        let counts =
+            dialled.get(address).into_iter().flatten().map(|&descriptor| count(descriptor));
+        counts.fold(Packets::default(), |sum, it| Packets {
+            sent: sum.sent.wrapping_add(it.sent),
+            lost: sum.lost.wrapping_add(it.lost),
+        })
     }
 }
 

@@ -40,6 +40,11 @@ pub(super) struct Connected {
     pub has_moved: BoxFuture<'static, bool>,
 }
 
+/// Waits only for the other machine's kernel, and not for its process.
+pub(super) async fn is_listening(address: &Address) -> bool {
+    async { connect_to_any(NAMES.look_up(address).addresses().await?).await }.await.is_ok()
+}
+
 pub(super) async fn dial(address: &Address, tls: Option<&Tls>) -> io::Result<Connected> {
     let mut look_up = NAMES.look_up(address);
     let (mut stream, dialled) = connect_to_any(look_up.addresses().await?).await?;

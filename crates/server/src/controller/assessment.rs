@@ -23,6 +23,11 @@ use crate::health::{
 
 /// The most suspects that are up, and also the most that are missing. Every role holder probes them all.
 const SUSPECTS_MAX: usize = 16;
+/// For so long after a node's return, others may still report links to it that broke with its absence.
+/// Its own probes test both directions, so nothing is missed meanwhile.
+const REPORTS_RENEWED: Duration = Duration::from_secs(3);
+/// A node that loses packets is often silent for a moment, and keeps its problem for this long.
+const SILENCE_FROM_LOSS_MAX: Duration = Duration::from_secs(5);
 
 impl Controller {
     pub(super) fn assess(&self, cluster_state: &ClusterState) {
@@ -44,7 +49,11 @@ impl Controller {
             let (stall, write) = (self.failure_timeout(), self.timeouts(TIMEOUTS_NONCRITICAL));
             let (norm, present_norm) = norms.unwrap_or((stall, stall));
             let limits = Limits { norm, present_norm: present_norm.min(norm), stall, write };
-            let problems = problems(roster, cluster_state, self.host.address(), &limits);
+            let mut problems = problems(roster, cluster_state, self.host.address(), &limits);
+            let is_silent =
+                |it: &&Member| it.down_since.is_some_and(|at| now - at < SILENCE_FROM_LOSS_MAX);
+            let lossy = roster.members().filter(is_silent).filter(|it| it.report.links.is_lossy);
+            problems.extend(lossy.map(|it| (it.process().address.clone(), Problem::PacketLoss)));
             let is_given_up = |machine: &Machine| {
                 cluster_state.configuration.excluded.contains(machine) || self.is_lost(machine)
             };
@@ -92,7 +101,9 @@ pub(super) fn problems(
     controller: &Address,
     limits: &Limits,
 ) -> BTreeMap<Address, Problem> {
-    let is_up = |address: &Address| roster.get(address).is_some_and(Member::is_up);
+    let is_up = |address: &Address| {
+        roster.get(address).is_some_and(|it| it.is_up() && !it.has_returned_within(REPORTS_RENEWED))
+    };
     let edges = verdicts::broken_links(roster.up().map(Member::as_report), is_up);
     let unfit = roster.up().filter(|it| verdicts::own_problem(&it.report, limits).is_some());
     let unfit = BTreeSet::from_iter(unfit.map(|member| &member.process().machine));
@@ -105,7 +116,11 @@ pub(super) fn problems(
         let leads = roster.get(controller).is_some_and(|member| is_there(member.process()));
         let is_idle = !cluster_state.pipeline().any(is_there);
         let blame = roster.probations.blame_of(machine);
-        (unfit.contains(machine), blame, blamed_before.contains(machine), is_idle, !leads)
+        // A few losses in a row look like a broken link, long before either end is found lossy.
+        let nodes = roster.up().filter(|it| is_there(it.process()));
+        let losses = nodes.map(|it| it.report.links.lossy_peers as usize).max().unwrap_or(0);
+        let was_blamed = blamed_before.contains(machine);
+        (unfit.contains(machine), losses >= COPIES, blame, was_blamed, losses, is_idle, !leads)
     });
     let sequencer =
         cluster_state.generation.as_ref().and_then(|it| roster.get(&it.sequencer.address));

@@ -28,6 +28,11 @@ impl Controller {
                 self.waiting_for.replace(Some("three machines to be coordinators".into()));
                 self.await_news(&mut seen).await;
             } else if !depleted && let Some(reason) = self.reason_to_recover(&cluster_state) {
+                let backoff = self.recovery_backoff();
+                if !backoff.is_zero() {
+                    probe("controller: backed off from a recovery");
+                    self.host.runtime.sleep(backoff).await;
+                }
                 self.recovering_since.set(Some(self.host.runtime.now()));
                 self.recover(reason, None).await.map_err(deposed)?;
                 self.recovering_since.set(None);

@@ -103,7 +103,8 @@ pub async fn win(
 }
 
 /// Whether enough coordinators lack a controller too. One that is merely cut off must not stand:
-/// its promise to itself would depose the controller when it came back.
+/// its promise to itself would depose the controller when it came back. Nor must one that has too few
+/// voters: it would only keep giving the others a reason to wait.
 async fn passes_pre_vote(host: &Host) -> bool {
     let Some(known) = host.cluster_state() else { return false };
     let (voters, mut needed) = host.lost.read(|lost| lost.quorum(&known));
@@ -113,7 +114,9 @@ async fn passes_pre_vote(host: &Host) -> bool {
     let count = async {
         while needed > 0 {
             match replies.next().await {
-                Some(Ok(CoordinatorReply::Answer(_))) => needed -= 1,
+                Some(Ok(CoordinatorReply::Answer(answer))) => {
+                    needed -= usize::from(answer.caught_up)
+                }
                 Some(Ok(CoordinatorReply::Superseded(newer))) => {
                     host.learn(newer);
                     return false;

@@ -217,7 +217,7 @@ impl Controller {
             teams,
         };
         let mut next = cluster_state.clone();
-        next.retired.extend(old.cloned());
+        old.inspect(|old| next.retire(old, &logs));
         if old.is_none() {
             let founders = self.roster.read(placement::founders);
             next.founders =

@@ -21,6 +21,7 @@ use crate::health::{
 
 /// A cluster that is starting or growing is left to settle before any optional recovery.
 const SETTLE: Duration = Duration::from_secs(1);
+const LOSS_VERDICT_TIME: Duration = Duration::from_secs(10);
 /// See [`Roster::problem_to_avoid`].
 const NODES_PER_SLOW_MACHINE: usize = 50;
 const LOAD_PERIOD: Duration = Duration::from_secs(10);
@@ -53,6 +54,8 @@ pub struct Member {
     /// The longest that its last heartbeat was held.
     hold: Duration,
     pub down_since: Option<Instant>,
+    /// When it came back, if this controller has known it to be down, or with another boot.
+    returned: Option<Instant>,
     pub problem: Option<Problem>,
     unreachable_since: Option<Instant>,
     /// Since when it has reported a disk error, and no vote as a coordinator.
@@ -96,6 +99,10 @@ pub enum Health {
 impl Member {
     pub fn is_up(&self) -> bool {
         self.down_since.is_none()
+    }
+
+    pub fn has_returned_within(&self, time: Duration) -> bool {
+        self.returned.is_some_and(|at| self.heard - at < time)
     }
 
     /// By how much its next heartbeat is late.
@@ -150,6 +157,7 @@ impl Roster {
         let Heartbeat { info, report, leaving, hold, .. } = heartbeat;
         let address = info.process.address.clone();
         let old = self.members.get(&address).filter(|old| old.is_up() && old.info == info);
+        let was_known = self.members.contains_key(&address) || self.absent.contains(&address);
         let mut load = old.map(|old| old.load).unwrap_or_default();
         load.add(report.busy, now);
         let recent_load = old.map_or(report.busy, |old| {
@@ -166,6 +174,7 @@ impl Roster {
             heard: now,
             hold,
             down_since: None,
+            returned: old.map_or(was_known.then_some(now), |old| old.returned),
             problem: old.and_then(|old| old.problem),
             unreachable_since: old.and_then(|old| old.unreachable_since),
             disabled_since,
@@ -233,7 +242,11 @@ impl Roster {
             let is_unreachable = problem == Some(Problem::Unreachable);
             member.unreachable_since =
                 is_unreachable.then(|| member.unreachable_since.unwrap_or(now));
+            // Lost packets may be why it seemed silent, and that verdict takes longer than a term.
+            let is_in_doubt = member.has_returned_within(LOSS_VERDICT_TIME)
+                && member.report.links.lossy_peers as usize >= COPIES;
             let charge = match reported {
+                None if is_in_doubt => Charge::Suspect,
                 None => continue,
                 Some(Problem::Unreachable | Problem::BrokenLinks) => Charge::Stuck,
                 Some(problem) => Charge::Slow(problem),

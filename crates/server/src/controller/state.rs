@@ -28,6 +28,12 @@ use crate::{health::timing::INTERVAL, host::Host, pacing::backlog::Throttle};
 /// heartbeats cause one pass.
 const REST_FOR_EACH_NODE: Duration = Duration::from_micros(20);
 const RECOVERIES_REMEMBERED: usize = 16;
+/// So many recoveries may follow each other at once: two bad machines can take as many to find.
+const RECOVERIES_AT_ONCE: u32 = 4;
+/// Each further one within [`BACKOFF_PERIOD`] waits twice as long after the last, between these.
+const BACKOFF_MIN: Duration = Duration::from_millis(20);
+const BACKOFF_MAX: Duration = Duration::from_millis(500);
+const BACKOFF_PERIOD: Duration = Duration::from_secs(10);
 /// How long a controller keeps its predecessor's hints about nodes that it has not heard from.
 const HINTS_INHERITED_FOR: Duration = Duration::from_secs(3);
 
@@ -196,6 +202,16 @@ impl Controller {
             recoveries.pop_front();
         }
         recoveries.push_back((self.host.runtime.now(), recovery));
+    }
+
+    /// How long the next recovery must wait. Every one is synced by the coordinators and sent to
+    /// every node, and if the last few have cured nothing, the evidence needs time to come in.
+    pub(super) fn recovery_backoff(&self) -> Duration {
+        let (recoveries, now) = (self.recoveries.borrow(), self.host.runtime.now());
+        let recent = recoveries.iter().filter(|&&(at, _)| now - at < BACKOFF_PERIOD).count() as u32;
+        recent.checked_sub(RECOVERIES_AT_ONCE).map_or(Duration::ZERO, |doublings| {
+            (self.last_recovery.get() + BACKOFF_MAX.min(BACKOFF_MIN * (1 << doublings))) - now
+        })
     }
 
     pub(super) fn has_recovered_within(&self, time: Duration) -> bool {

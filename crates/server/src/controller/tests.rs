@@ -365,3 +365,14 @@ fn a_team_keeps_its_fourth_log_whatever_counts_of_roles_are_configured() {
         }
     }
 }
+
+#[test]
+fn a_generation_that_holds_no_batch_of_its_own_is_not_retired() {
+    let mut state = cluster_state(Configuration::default());
+    let sets = (1..).zip([1, 1, 5, 5, 5, 9, 9]).map(|(ordinal, first)| {
+        let generation = GenerationId { ordinal, attempt: 0 };
+        LogSet { generation, first: BatchNumber(first), ..logs(1) }
+    });
+    Vec::from_iter(sets).windows(2).for_each(|pair| state.retire(&pair[0], &pair[1]));
+    assert_eq!(Vec::from_iter(state.retired.iter().map(|it| it.generation.ordinal)), [1, 2, 5]);
+}

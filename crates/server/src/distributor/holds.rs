@@ -1,7 +1,7 @@
 //! Honouring [holds](ledgerline_protocol::holds), and breaking those that cost too much.
 //!
 //! A hold that is within what the logs keep anyway costs nothing, and is never broken. An older one
-//! is, once it is older than the limit or the logs are short of disk or memory.
+//! is, once it is older than the limit or the logs are short of disk or memory, or of too many generations.
 
 use std::{cell::RefCell, time::Duration};
 
@@ -23,6 +23,9 @@ const DISK_RESERVES_MIN: u64 = 8;
 /// Each batch that the logs keep counts as this much of a node's memory. A log really keeps about a
 /// tenth of it.
 const MEMORY_BYTES_PER_BATCH: u64 = 1024;
+/// Holds are broken beyond this many retired generations. Each is listed in the cluster state, which
+/// a controller must send to every node within a failure timeout.
+const RETIRED_MAX: usize = 100;
 
 pub struct Holds {
     database: Database,
@@ -51,6 +54,9 @@ impl Holds {
         let batches = newest.since(host.directives.read(|directives| directives.trim));
         self.shortage.replace(match crowded {
             Some(log) => Some(format!("the log on {log} was short of disk")),
+            None if cluster_state.retired.len() > RETIRED_MAX => {
+                Some(format!("the logs had to be kept through over {RETIRED_MAX} recoveries"))
+            }
             None => (batches > settings.memory_bytes / MEMORY_BYTES_PER_BATCH)
                 .then(|| format!("the logs had no memory for more than {batches} batches")),
         });

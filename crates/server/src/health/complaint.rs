@@ -3,12 +3,12 @@
 //! The other detectors each look for one kind of fault. A role that is kept waiting notices any
 //! kind, and knows whom to name.
 
-use std::{convert::Infallible, rc::Rc};
+use std::{convert::Infallible, rc::Rc, time::Duration};
 
 use ledgerline_protocol::{Address, GenerationId, messages::control::Complain};
 use ledgerline_runtime::race;
 
-use super::timing::INTERVAL;
+use super::{timing::INTERVAL, verdicts::FAILURE_TIMEOUT_MAX};
 use crate::host::Host;
 
 #[derive(Clone)]
@@ -19,15 +19,28 @@ pub struct Complainer {
 
 impl Complainer {
     /// Waits for `work`, and complains for as long as it has taken over `timeouts` failure timeouts.
+    ///
+    /// While the accused's `progress` with earlier work grows, it is only busy, as behind a full
+    /// network it would be anywhere. That excuses it for a few seconds, which a slow machine must not
+    /// be able to stretch.
     pub async fn watch<T>(
         &self,
         accused: &Address,
         symptom: impl std::fmt::Display,
         timeouts: f32,
+        progress: impl Fn() -> u64,
         work: impl Future<Output = T>,
     ) -> T {
         race(work, async {
-            self.host.runtime.sleep_patiently(self.host.timeouts(timeouts)).await;
+            let (runtime, mut waited) = (&self.host.runtime, Duration::ZERO);
+            loop {
+                let (before, limit) = (progress(), self.host.timeouts(timeouts));
+                runtime.sleep_patiently(limit).await;
+                waited += limit;
+                if progress() == before || waited >= FAILURE_TIMEOUT_MAX {
+                    break;
+                }
+            }
             match self.repeat(accused, &symptom.to_string()).await {}
         })
         .await

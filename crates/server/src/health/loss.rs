@@ -54,7 +54,7 @@ pub struct PacketLoss {
     /// Only since the loss began, so that the calm before it does not dilute it.
     samples: VecDeque<Sample>,
     loaded_until: Instant,
-    last_loss: Option<Instant>,
+    last_losses: BTreeMap<Machine, Instant>,
     lossy_until: Instant,
 }
 
@@ -66,7 +66,8 @@ impl PacketLoss {
             self.loaded_until = now + WINDOW;
         }
         if traffic.into_iter().any(Traffic::is_lossy) {
-            self.last_loss = Some(now);
+            self.last_losses.retain(|_, at| now - *at < WINDOW);
+            self.last_losses.insert(peer.clone(), now);
         }
         while self.samples.pop_front_if(|old| now - old.at > WINDOW).is_some() {}
         if self.is_suspected(now) {
@@ -108,8 +109,13 @@ impl PacketLoss {
         self.has_lost_within(WINDOW, now)
     }
 
+    /// How many links have lately lost a packet. That is no verdict, but tells a link's two ends apart.
+    pub fn lossy_peers(&self, now: Instant) -> u32 {
+        self.last_losses.values().filter(|&&at| now - at < WINDOW).count() as u32
+    }
+
     pub fn has_lost_within(&self, time: Duration, now: Instant) -> bool {
-        self.last_loss.is_some_and(|at| now - at < time)
+        self.last_losses.values().any(|&at| now - at < time)
     }
 
     pub fn is_lossy(&self, now: Instant) -> bool {

@@ -8,6 +8,9 @@
 //! node is a *bystander*: it probes only the controller, and becomes a suspect if that goes badly. So
 //! the cost does not grow with the square of the cluster's size.
 //!
+//! A probe waits behind the roles' requests, so a late one may mean only that the peer is busy. That is
+//! so if the peer keeps getting through those requests, and is prompt on a connection without them.
+//!
 //! These have nothing to do with [`probe`], which marks a rare path for the simulator.
 //!
 //! With each probe, both ends also read their kernel's count of lost packets. Round-trip times would
@@ -15,12 +18,14 @@
 
 use std::{cell::RefCell, collections::BTreeMap, pin::pin, rc::Rc, time::Duration};
 
+use futures::FutureExt;
 use ledgerline_protocol::{
     Address, Process, View,
     messages::control::Probe,
     status::{Links, Packets},
 };
-use ledgerline_runtime::{Instant, Tasks, probe};
+use ledgerline_rpc::PendingReply;
+use ledgerline_runtime::{Instant, Tasks, probe, race};
 
 use super::{
     loss::PacketLoss,
@@ -29,7 +34,7 @@ use super::{
 use crate::host::Host;
 
 /// Between probes under load or suspicion, when a few percent of loss must show within seconds.
-const INTERVAL_UNDER_LOAD: Duration = Duration::from_millis(25);
+const INTERVAL_UNDER_LOAD: Duration = Duration::from_millis(12);
 /// Between probes for a second after a lost packet, and while some peer is new.
 const INTERVAL_ALERT: Duration = Duration::from_millis(5);
 
@@ -75,8 +80,29 @@ pub async fn run(host: Rc<Host>, tasks: Tasks) {
 
 /// The peer's part. `None` if it cannot ping the asker.
 pub async fn answer(host: &Host, Probe { from }: Probe) -> Option<Packets> {
-    host.rpc.peer(&from).ping().await.ok()?;
+    let pinged = async { host.rpc.peer(&from).ping().await.ok() };
+    race(pinged, until_found_busy(host, &from).map(Some)).await?;
     Some(host.runtime.packets_to(&from))
+}
+
+/// Ends once a ping is found to wait in a queue that moves, and not for a slow or broken link.
+async fn until_found_busy(host: &Host, peer: &Address) {
+    // A few steps must fit into the time in which the other end would give up.
+    let (shared, step) = (host.rpc.peer(peer), host.timeouts(TIMEOUTS_NONCRITICAL) / 4);
+    let (mut queued, mut direct) = (None, None);
+    loop {
+        let reached = shared.requests_reached();
+        host.runtime.sleep(step).await;
+        let is_moving = shared.requests_reached() > reached;
+        let answer = |ping: Option<PendingReply<()>>| ping?.now_or_never();
+        let is_queued = answer(queued.take()).is_none();
+        if is_moving && is_queued && answer(direct.take()) == Some(Ok(())) {
+            return probe("health: a peer was only busy");
+        }
+        // A peer that is silent is spared a second connection.
+        (queued, direct) =
+            is_moving.then(|| (shared.ping(), host.bypass.peer(peer).ping())).unzip();
+    }
 }
 
 /// Ends when the peer has answered, or is no longer wanted.
@@ -92,9 +118,13 @@ async fn probe_link(host: Rc<Host>, prober: Rc<RefCell<Prober>>, peer: Address) 
         }
         None
     });
-    let (answer, was_prompt) = match runtime.patiently(limit, &mut attempts).await {
-        Ok(answer) => (answer, true),
-        Err(_) => {
+    let given_up = async {
+        while runtime.patiently(limit, until_found_busy(&host, &peer)).await.is_ok() {}
+        None
+    };
+    let (answer, was_prompt) = match race(attempts.as_mut().map(Some), given_up).await {
+        Some(answer) => (answer, true),
+        None => {
             probe("health: a link is broken");
             if let Some(link) = prober.borrow_mut().links.get_mut(&peer) {
                 link.works = Some(false);
@@ -176,6 +206,7 @@ impl Prober {
                 .collect(),
             are_tested: links().all(|link| link.works.is_some()),
             has_lost_packets: self.loss.is_suspected(now),
+            lossy_peers: self.loss.lossy_peers(now),
             is_lossy: self.loss.is_lossy(now),
             // The least, which no bad peer can raise.
             round_trip: links().filter_map(|link| link.round_trip).min().unwrap_or_default(),

@@ -2,7 +2,7 @@
 
 use std::{rc::Rc, sync::Arc, time::Duration};
 
-use futures::future::join_all;
+use futures::future::{join_all, join3};
 use ledgerline_protocol::{
     ClusterState, Process, Trust,
     limits::COPIES,
@@ -16,7 +16,7 @@ use ledgerline_rpc::{Responder, RpcError};
 use ledgerline_runtime::yield_now;
 
 use super::state::Node;
-use crate::advice;
+use crate::{advice, host::Host};
 
 const TIMEOUT: Duration = Duration::from_millis(700);
 const READ_VERSION_POLL: Duration = Duration::from_millis(50);
@@ -79,14 +79,20 @@ impl Node {
     async fn diagnose(&self, cluster_state: Arc<ClusterState>, status: &mut Status) {
         let inspect = self.host.ask_coordinator(cluster_state.clone(), Question::Inspect);
         let members = &cluster_state.coordinators.members;
-        let replies = members.iter().map(|member| {
-            self.host.runtime.timeout(TIMEOUT, self.host.rpc.call(&member.address, &inspect))
+        let Host { runtime, rpc, .. } = &*self.host;
+        let replies = members.iter().map(|Process { address, .. }| {
+            join3(
+                runtime.timeout(TIMEOUT, rpc.call(address, &inspect)),
+                runtime.timeout(TIMEOUT, rpc.peer(address).ping()),
+                runtime.timeout(TIMEOUT, runtime.is_listening(address)),
+            )
         });
         let (replies, is_committing) = futures::join!(join_all(replies), self.is_committing());
         status.available = is_committing;
         let (mut voters, mut refusal) = (0, None);
         let (mut silent, mut blank) = (Vec::<&Process>::new(), Vec::new());
-        for (member, reply) in members.iter().zip(replies) {
+        let mut mute = Vec::new();
+        for (member, (reply, pong, is_listening)) in members.iter().zip(replies) {
             match reply {
                 Ok(Ok(CoordinatorReply::Answer(answer))) if answer.is_blank => blank.push(member),
                 Ok(Ok(CoordinatorReply::Answer(answer))) => voters += usize::from(answer.caught_up),
@@ -95,13 +101,25 @@ impl Node {
                     refusal = Some(format!(". {} {error}", member.address));
                     silent.push(member);
                 }
+                // Some other node has its address.
+                Ok(Err(_)) if pong == Ok(Ok(())) => silent.push(member),
+                _ if is_listening == Ok(true) => mute.push(member),
                 _ => silent.push(member),
             }
         }
         let (count, needed) = (members.len(), cluster_state.coordinators.votes_needed());
-        status.is_quorum_lost = silent.len() + blank.len() >= COPIES;
+        // The others then refuse to answer this node.
+        let is_given_up = self.host.lost.read(|lost| {
+            lost.depletes(&cluster_state)
+                && lost.coordinators.contains(&self.host.info.process.machine)
+        });
+        status.is_quorum_lost = silent.len() + blank.len() >= COPIES && !is_given_up;
         let reason = if status.is_quorum_lost {
             advice::on_lost_quorum(&silent, &blank)
+        } else if is_given_up {
+            "the other coordinators to elect a controller, since this one was declared lost".into()
+        } else if voters < needed && !mute.is_empty() {
+            advice::on_mute_coordinators(&mute, &silent)
         } else if voters >= needed || silent.is_empty() {
             "the coordinators to elect a controller".into()
         } else {
@@ -116,7 +134,7 @@ impl Node {
         status.generation = cluster_state.ordinal();
         status.cluster_version = Some(cluster_state.cluster_version);
         status.configuration = cluster_state.configuration.clone();
-        status.unheard = silent.iter().map(|member| member.address.clone()).collect();
+        status.unheard = silent.iter().chain(&mute).map(|member| member.address.clone()).collect();
         if cluster_state.coordinators.includes(self.host.address()) {
             status.nodes[0].roles.push(Role::Coordinator);
         }

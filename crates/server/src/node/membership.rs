@@ -8,7 +8,9 @@ use std::{collections::BTreeSet, ops::Range, rc::Rc, sync::Arc, time::Duration};
 use futures::{StreamExt, stream::FuturesUnordered};
 use ledgerline_protocol::{
     Address, ClusterState,
-    messages::control::{FindController, FindControllerReply, Heartbeat, HeartbeatReply, Learn},
+    messages::control::{
+        Declarations, FindController, FindControllerReply, Heartbeat, HeartbeatReply, Learn,
+    },
 };
 use ledgerline_rpc::RpcError;
 use ledgerline_runtime::{Instant, race};
@@ -117,10 +119,12 @@ impl Node {
             let revision = cluster_state.as_ref().map(|cluster_state| cluster_state.revision);
             let request = FindController {
                 revision,
+                lost: self.declarations_at(revision),
                 cluster_state: cluster_state.filter(|_| needs_cluster_state),
             };
-            match self.host.rpc.call(address, &request).await {
-                Ok(FindControllerReply { cluster_state, is_behind, is_controller }) => {
+            match self.host.bypass.call(address, &request).await {
+                Ok(FindControllerReply { cluster_state, is_behind, is_controller, lost }) => {
+                    self.learn_declarations(revision, lost);
                     needs_cluster_state = is_behind;
                     if let Some(cluster_state) = cluster_state {
                         self.host.learn(cluster_state.clone());
@@ -146,7 +150,7 @@ impl Node {
 
     pub(super) async fn on_find_controller(
         &self,
-        FindController { revision: theirs, cluster_state }: FindController,
+        FindController { revision: theirs, cluster_state, lost }: FindController,
     ) -> FindControllerReply {
         let was_given_one =
             cluster_state.map(|cluster_state| self.host.learn(cluster_state)).is_some();
@@ -155,6 +159,7 @@ impl Node {
         let newer = |cluster_state: &Arc<ClusterState>| {
             (Some(cluster_state.revision) > theirs).then(|| cluster_state.clone())
         };
+        self.learn_declarations(theirs, lost);
         if !is_behind() {
             let learned = async { _ = self.host.wait_for_cluster_state(newer).await };
             let news = race(self.controller.wait_until(Option::is_some), learned);
@@ -164,13 +169,30 @@ impl Node {
             cluster_state: self.host.cluster_state().as_ref().and_then(newer),
             is_behind: is_behind(),
             is_controller: self.controller.read(Option::is_some),
+            lost: self.declarations_at(theirs),
+        }
+    }
+
+    /// Empty unless this node's cluster state has that `revision`. A machine that a controller has
+    /// heard from since is left out, so that a declaration does not spread after it has done its work.
+    fn declarations_at(&self, revision: Option<u64>) -> Declarations {
+        let own = self.host.cluster_state().filter(|own| Some(own.revision) == revision);
+        let silent = self.host.directives.read(|directives| directives.lost.clone());
+        own.map(|_| self.host.lost.read(|lost| lost.among(&silent))).unwrap_or_default()
+    }
+
+    fn learn_declarations(&self, revision: Option<u64>, told: Declarations) {
+        let is_same = self.host.cluster_state().is_some_and(|own| Some(own.revision) == revision);
+        if is_same && told != Declarations::default() {
+            self.host.directives.update(|it| it.lost.extend(told.logs.iter().cloned()));
+            self.host.lost.update(|lost| lost.add(told));
         }
     }
 
     /// Sends heartbeats to `controller`, until that fails or falls silent. `late` is the last time that
     /// it kept this node waiting.
     async fn follow(&self, controller: &Address, mut late: Option<Range<Instant>>) {
-        let (host, peer) = (&self.host, self.host.rpc.peer(controller));
+        let (host, peer) = (&self.host, self.host.bypass.peer(controller));
         let mut edition = Default::default();
         loop {
             let leaving = self.leaving.get();

@@ -174,6 +174,8 @@ fn new_host(rpc: Rpc, info: NodeInfo, settings: Settings, storage_lag: Signal<Du
     };
     Host {
         runtime: rpc.runtime().clone(),
+        resolver_rpc: rpc.separate(),
+        bypass: rpc.separate(),
         rpc,
         info,
         settings,

@@ -4,20 +4,21 @@
 //! Both go at once, and the proxy has no part in anything after that. So no other proxy's commit
 //! ever waits for this one.
 
-use std::rc::Rc;
+use std::{convert::Infallible, rc::Rc};
 
+use futures::{FutureExt, TryFutureExt};
 use ledgerline_protocol::{
     Versionstamp,
     limits::COPIES,
     messages::{
         log::{Payload, PayloadId, Stage, StagedChunk},
         proxy::{CommitOutcome, Refusal},
-        sequencer::{Dropped, Order, Ordered},
+        sequencer::{Dropped, GetWatermark, Order, Ordered},
     },
     share,
 };
 use ledgerline_rpc::Peer;
-use ledgerline_runtime::{probe, provoke};
+use ledgerline_runtime::{probe, provoke, race};
 
 use super::{Failed, Proxy, queue::Queue, refused, transaction::Transaction};
 use crate::{memory::Share, pause_if_large};
@@ -124,8 +125,9 @@ impl Proxy {
             let shares = shares.map(|checks| share::encode(&checks)).collect();
             pause_if_large(bytes).await;
             let reply = this.sequencer.call(&Order { shares, ..order });
-            let reply = this.expect(&this.sequencer, "sequencer", ORDER_TIMEOUTS, reply);
-            let reply = this.unless_failed(reply).await;
+            let reply = race(reply, async { match this.watch_sequencer().await {} });
+            let failure = |error| this.fail(&this.sequencer, format!("{error}, as sequencer"));
+            let reply = this.unless_failed(reply.map_err(failure)).await;
             this.queue.update(|it| it.on_settled(sequence, this.host.runtime.now() - began));
             match reply {
                 Ok(Ok(ordered)) => {
@@ -140,6 +142,26 @@ impl Proxy {
                     Err(Unordered::Never)
                 }
                 Err(Failed) => Err(Unordered::Unknown),
+            }
+        }
+    }
+
+    /// Complains once nothing at all has been committed for a while. If the watermark moves, the
+    /// pipeline is only behind with its work, and would be so anywhere.
+    async fn watch_sequencer(&self) -> Infallible {
+        let (runtime, request) = (&self.host.runtime, GetWatermark { generation: self.id() });
+        loop {
+            let (before, half) = (self.watermark.get(), self.host.timeouts(ORDER_TIMEOUTS) / 2);
+            runtime.sleep_patiently(half).await;
+            // This proxy may have no other request by whose answer it would learn of commits.
+            let asked = self.sequencer.call(&request);
+            runtime.sleep_patiently(half).await;
+            if let Some(Ok(watermark)) = asked.now_or_never() {
+                self.raise_watermark(watermark);
+            }
+            if self.watermark.get() == before {
+                let symptom = "keeps a proxy waiting, as sequencer";
+                return self.complainer.repeat(self.sequencer.address(), symptom).await;
             }
         }
     }

@@ -204,7 +204,8 @@ impl Proxy {
         reply: impl Future<Output = Result<T, E>>,
     ) -> Result<T, Failed> {
         let late = format_args!("keeps a proxy waiting, as {role}");
-        let reply = self.complainer.watch(peer.address(), late, timeouts, reply).await;
+        let reached = || peer.requests_reached();
+        let reply = self.complainer.watch(peer.address(), late, timeouts, reached, reply).await;
         reply.map_err(|error| self.fail(peer, format!("{error}, as {role}")))
     }
 

@@ -92,7 +92,8 @@ impl Proxy {
         let (mut silent, mut confirmed) = (Vec::from_iter(0..team.len()), 0);
         while confirmed < COPIES {
             let (suspect, late) = (team[silent[0]].address(), "keeps a proxy waiting, as log");
-            let reply = self.complainer.watch(suspect, late, 2.0, replies.next()).await;
+            let reached = || team[silent[0]].requests_reached();
+            let reply = self.complainer.watch(suspect, late, 2.0, reached, replies.next()).await;
             let (member, reply) = reply.expect("enough logs may still answer");
             silent.retain(|&other| other != member);
             match reply.map_err(|it| it.to_string()).and_then(|it| it.map_err(|it| it.to_string()))

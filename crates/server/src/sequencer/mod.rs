@@ -25,7 +25,7 @@ use std::{
 };
 
 use ledgerline_protocol::{
-    Address, BatchId, Generation, GenerationId, LogSet, Process, Version,
+    Address, BatchId, Generation, GenerationId, LogSet, Process, ResolverPartition, Version,
     messages::{
         log::{Advance, FollowStaged},
         sequencer::{AdvanceVersion, Dropped, FollowWatermark, GetWatermark, Order, Ordered},
@@ -62,6 +62,8 @@ pub struct Sequencer {
     /// By each resolver.
     batches_checked: Vec<Cell<u64>>,
     teams: Vec<Vec<Peer>>,
+    /// By each log of each team.
+    batches_appended: Vec<Vec<Cell<u64>>>,
     pending: Signal<Pending<Responder<Order>>>,
     /// The rounds above the watermark, oldest first.
     in_flight: Signal<VecDeque<InFlight>>,
@@ -92,6 +94,7 @@ struct Answer {
 impl Sequencer {
     pub fn start(host: Rc<Host>, tasks: Tasks, generation: &Generation) -> Rc<Self> {
         let peer = |process: &Process| host.rpc.peer(&process.address);
+        let resolver = |it: &ResolverPartition| host.resolver_rpc.peer(&it.process.address);
         let logs = generation.logs.clone();
         let batch_bytes = FULL_PAYLOADS_IN_A_BATCH * host.settings.batch_bytes;
         let is_local = generation.proxies == [generation.sequencer.clone()];
@@ -103,9 +106,10 @@ impl Sequencer {
         let this = Rc::new(Self {
             tasks: tasks.clone(),
             complainer: Complainer { host: host.clone(), generation: generation.id() },
-            resolvers: generation.resolvers.iter().map(|slot| peer(&slot.process)).collect(),
+            resolvers: generation.resolvers.iter().map(resolver).collect(),
             batches_checked: vec![Cell::default(); generation.resolvers.len()],
             teams: logs.teams.iter().map(|team| team.iter().map(peer).collect()).collect(),
+            batches_appended: logs.teams.iter().map(|it| vec![Cell::default(); it.len()]).collect(),
             pending: Signal::new(pending.with_local_proxy(is_local)),
             in_flight: Signal::default(),
             watermark: Signal::new(logs.opening),

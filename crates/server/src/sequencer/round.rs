@@ -136,7 +136,10 @@ impl Sequencer {
             async move {
                 let log = &this.teams[team][member];
                 match reply.await {
-                    Ok(Ok(())) => Ok(member),
+                    Ok(Ok(())) => {
+                        this.batches_appended[team][member].update(|count| count + 1);
+                        Ok(member)
+                    }
                     Ok(Err(error @ LogError::Skipped)) => Err((member, error.to_string())),
                     Ok(Err(lasting)) => {
                         this.on_fault(log, format!("{lasting}, as log"));
@@ -152,7 +155,9 @@ impl Sequencer {
         while times.len() < COPIES {
             let timeouts = if times.is_empty() { WHOLE_TEAM_TIMEOUTS } else { LOG_TIMEOUTS };
             let (suspect, symptom) = (logs[lacking[0]].address(), "is stuck, as log");
-            match self.complainer.watch(suspect, symptom, timeouts, replies.next()).await {
+            let appended = || self.batches_appended[team][lacking[0]].get();
+            match self.complainer.watch(suspect, symptom, timeouts, appended, replies.next()).await
+            {
                 Some(Ok(member)) => {
                     lacking.retain(|&other| other != member);
                     times.push((member, runtime.now() - began));

@@ -79,6 +79,27 @@ fn roles_return_to_two_machines_by_one_recovery() {
 }
 
 #[test]
+fn no_third_machine_is_blamed_when_two_come_back() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        let rng = cluster.rng.fork();
+        for _ in 0..4 {
+            let pair = rng.sample(cluster.machines(), 2);
+            let away = |it| Misbehaviour::Crash.during(cluster, it, cluster.sleep(4 * SECOND));
+            join_all(pair.iter().map(|it| away(it))).await;
+            let watch = async {
+                loop {
+                    for (node, problem) in problems(story).await {
+                        let has_failed = pair.iter().any(|it| it.nodes[0].address == node);
+                        assert!(has_failed, "{node} {problem}");
+                    }
+                }
+            };
+            race(cluster.sleep(6 * SECOND), watch).await;
+        }
+    });
+}
+
+#[test]
 fn a_fourth_log_that_stalls_now_and_then_keeps_its_place() {
     stage(twelve_machines(), async |cluster, story| {
         let before = view(story);

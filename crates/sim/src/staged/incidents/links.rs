@@ -1,9 +1,12 @@
 //! Links between machines that break and mend.
 
-use ledgerline_protocol::status::NodeClass;
+use futures::future::join_all;
+use ledgerline_client::Transaction;
+use ledgerline_protocol::{limits::VALUE_BYTES_MAX, status::NodeClass};
+use ledgerline_runtime::race;
 
-use super::{SECOND, stage};
-use crate::{scenario::Scenario, world::Link};
+use super::{SECOND, application, stage};
+use crate::{scenario::Scenario, staged::inspect::status, world::Link};
 
 #[test]
 fn a_coordinator_that_was_cut_off_does_not_depose_the_controller() {
@@ -66,5 +69,27 @@ fn a_tail_that_only_the_controller_can_reach_does_not_stall_the_recovery() {
         }
         cluster.sleep(SECOND).await;
         story.within(10 * SECOND, "commit", story.commit()).await.unwrap();
+    });
+}
+
+#[test]
+fn links_that_the_load_fills_are_no_failure() {
+    let mut scenario = Scenario::calm(7);
+    scenario.hardware.socket_buffer_bytes = 256 << 10;
+    stage(scenario, async |cluster, story| {
+        cluster.network.limit_bandwidth(100_000_000 / 8);
+        let (database, before) = (application(cluster), story.operator.generation());
+        let work = async |worker: u8| loop {
+            let write = async |transaction: Transaction| {
+                transaction.set([worker], vec![1; VALUE_BYTES_MAX]);
+                Ok(())
+            };
+            _ = database.run(write).await;
+        };
+        race(cluster.sleep(10 * SECOND), async { _ = join_all((0..60).map(work)).await }).await;
+        let recoveries = status(story).await.recoveries.into_iter();
+        let reasons = recoveries.filter(|it| it.generation > before).map(|it| it.reason);
+        let failures = reasons.filter(|reason| reason != "the roles can be placed better");
+        assert_eq!(Vec::from_iter(failures), [""; 0]);
     });
 }
