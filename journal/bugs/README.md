@@ -48,3 +48,8 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [write-off-of-healthy-shards](write-off-of-healthy-shards.md) | `force-recover` erased shards whose copies came back while it asked, and could leave them dead | fixed |
 | [write-off-drops-commits](write-off-drops-commits.md) | Commits during a write-off were in feeds and backups, and not in the cluster | fixed |
 | [force-recover-refuses](force-recover-refuses.md) | `force-recover` refused with three logs gone, or while one owner was up with a useless store | fixed |
+| [grown-timeout](grown-timeout.md) | After machines had stalled in turn, one flapping machine stopped commits, and status said healthy | fixed |
+| [hidden-proxy](hidden-proxy.md) | A log with any problem hid an unreachable proxy, for up to 48 s | fixed |
+| [missed-declaration](missed-declaration.md) | If one coordinator missed a `declare-lost`, a small cluster never elected a controller again. And each restart forgot one | fixed |
+| [recovery-burst](recovery-burst.md) | 327 recoveries in a second | fixed |
+| [wrong-machine-blamed](wrong-machine-blamed.md) | A sound machine was blamed for a link, and lost its roles by a needless recovery | fixed |

@@ -47,6 +47,9 @@ const RETURN_AFTER: Duration = Duration::from_secs(10);
 /// all have.
 const RETRY_ONE_AFTER: Duration = Duration::from_millis(15);
 const RETRY_ALL_AFTER: Duration = Duration::from_millis(50);
+/// Once every member has been asked in vain, the pauses double up to this. Otherwise every storage
+/// server would wake hundreds of times a second for as long as nothing commits.
+const RETRY_AFTER_MAX: Duration = Duration::from_millis(500);
 /// An entry counts as lost after this many refusals, which take five seconds or so. A log also
 /// refuses while it cannot read its disk, and its teammates may be out of reach for a while.
 const REFUSALS_MAX: u32 = 300;
@@ -153,9 +156,16 @@ impl Subscription {
     async fn refill(&mut self, team: usize, reader: &impl Reader) -> Result<(), NoEntry> {
         let began = self.host.runtime.now();
         self.choose_member(team, reader, began);
+        let (mut tries, mut backoff) = (0, Duration::ZERO);
         let member = loop {
-            let outcome = self.wait(team, reader, began).await;
+            let outcome = self.wait(team, reader, began, backoff).await;
             let Failures { members, refusals, is_trimmed } = &mut self.lanes[team].failures;
+            tries += 1;
+            // Refusals are counted to measure time, so their pace stays.
+            backoff = match tries > 2 * self.logs.teams[team].len() && *refusals == 0 {
+                true => (2 * backoff).clamp(RETRY_ONE_AFTER, RETRY_AFTER_MAX),
+                false => Duration::ZERO,
+            };
             match outcome {
                 Some(Ok(member)) => break member,
                 // A member that is gone for good may never fail: it is only silent.
@@ -169,7 +179,7 @@ impl Subscription {
                 Some(Err(())) if *is_trimmed => return Err(NoEntry::Trimmed),
                 Some(Err(())) => {
                     members.clear();
-                    self.host.runtime.sleep(RETRY_ALL_AFTER).await;
+                    self.host.runtime.sleep(RETRY_ALL_AFTER.max(backoff)).await;
                 }
             }
             self.ask_another(team, None);
@@ -213,6 +223,7 @@ impl Subscription {
         team: usize,
         reader: &impl Reader,
         began: Instant,
+        backoff: Duration,
     ) -> Option<Result<usize, ()>> {
         let (runtime, number) = (&self.host.runtime, self.request.from);
         let (lane, mut next_lane) = {
@@ -238,7 +249,7 @@ impl Subscription {
                 _ = runtime.timeout(left, race(reader.wants_more(), overtaken)).await;
             }
             let delay = reader.hedges().delay(runtime.now());
-            runtime.sleep(if are_all_well { delay } else { RETRY_ONE_AFTER }).await;
+            runtime.sleep(backoff.max(if are_all_well { delay } else { RETRY_ONE_AFTER })).await;
             None
         };
         race(poll_fn(|cx| lane.poll_entries(cx, number).map(Some)), overdue).await

@@ -37,6 +37,8 @@ use crate::host::Host;
 const INTERVAL_UNDER_LOAD: Duration = Duration::from_millis(12);
 /// Between probes for a second after a lost packet, and while some peer is new.
 const INTERVAL_ALERT: Duration = Duration::from_millis(5);
+/// With more probes than this under way, the machines are short of time, and probing slows down.
+const PENDING_MAX: u32 = 8;
 
 #[derive(Default)]
 struct Prober {
@@ -70,7 +72,13 @@ pub async fn run(host: Rc<Host>, tasks: Tasks) {
             host.links.replace(prober.borrow().report(now));
             next_choice = now + INTERVAL;
         }
-        if let Some(peer) = prober.borrow_mut().next_peer(now) {
+        // Without a controller only candidates need to know their links, and they need the processors.
+        let is_wanted = host.controller.read(Option::is_some)
+            || host.cluster_state().is_some_and(|it| it.coordinators.includes(host.address()));
+        if !is_wanted {
+            _ = runtime.timeout(INTERVAL_IDLE, host.controller.wait_until(Option::is_some)).await;
+        }
+        if let Some(peer) = prober.borrow_mut().next_peer(runtime.now()) {
             tasks.spawn(probe_link(host.clone(), prober.clone(), peer));
         }
         let interval = prober.borrow().interval(now);
@@ -183,7 +191,12 @@ impl Prober {
 
     fn interval(&self, now: Instant) -> Duration {
         let usual = INTERVAL_IDLE / self.links.len().max(1) as u32;
-        if self.links.values().any(|link| link.last_probed.is_none()) {
+        let pending =
+            self.links.values().filter(|it| it.is_probe_pending && it.works != Some(false));
+        let pending = pending.count() as u32;
+        if pending > PENDING_MAX {
+            INTERVAL_IDLE.min(usual * (pending - PENDING_MAX))
+        } else if self.links.values().any(|link| link.last_probed.is_none()) {
             usual.min(INTERVAL_ALERT)
         } else if self.is_bystander {
             // All bystanders probe the controller, so they never probe faster.

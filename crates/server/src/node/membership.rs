@@ -23,6 +23,8 @@ const FIND_CONTROLLER_HOLD: Duration = Duration::from_secs(1);
 const REDIAL_DELAY: Duration = Duration::from_millis(100);
 /// If the coordinators that a node knows stay silent this long, they may all have been replaced.
 const WIDER_SEARCH_AFTER: Duration = Duration::from_secs(1);
+/// That search rests for half as long as it has taken, up to this: each round opens new connections.
+const WIDER_SEARCH_REST_MAX: Duration = Duration::from_secs(10);
 const SEEDS_ASKED_MAX: usize = 8;
 /// A grown failure timeout excuses one stall of the controller. For another it must first be punctual
 /// for this long, unless this node stalls too.
@@ -100,7 +102,8 @@ impl Node {
         let holders =
             cluster_state.into_iter().flat_map(ClusterState::pipeline).map(|it| &it.address);
         let contacts: BTreeSet<_> = self.cluster.seeds.iter().chain(holders).collect();
-        let mut turns = contacts.iter().cycle();
+        let (runtime, mut turns) = (&self.host.runtime, contacts.iter().cycle());
+        let began = runtime.now();
         loop {
             let some = turns.by_ref().take(contacts.len().min(SEEDS_ASKED_MAX));
             let mut asked: FuturesUnordered<_> = some.map(|to| self.ask_until_found(to)).collect();
@@ -108,6 +111,12 @@ impl Node {
                 self.host.runtime.timeout(FIND_CONTROLLER_HOLD, asked.next()).await
             {
                 return found;
+            }
+            drop(asked);
+            // A node that has yet to join has only its seeds, and no other way to hear of the cluster.
+            if cluster_state.is_some() {
+                let rest = WIDER_SEARCH_REST_MAX.min((runtime.now() - began) / 2);
+                runtime.sleep(rest.mul_f64(0.5 + runtime.random_fraction())).await;
             }
         }
     }
