@@ -26,6 +26,15 @@ const CATCH_UP_POLL: Duration = Duration::from_millis(200);
 const CATCH_UP_POLLS_MAX: u32 = 100;
 
 pub fn run_with_two_bad_machines(seed: u64) -> Report {
+    run_with(seed, false)
+}
+
+/// The same, with several resolvers at times, and once stalls have made the failure timeout grow.
+pub fn run_with_two_bad_machines_after_stalls(seed: u64) -> Report {
+    run_with(seed, true)
+}
+
+fn run_with(seed: u64, has_past: bool) -> Report {
     let rng = SimRng::new(seed);
     let mut scenario = Scenario::calm(rng.pick(&[5, 5, 5, 6, 7, 9]));
     let (nodes, pipeline_machines) = (rng.pick(&[1, 1, 1, 2]), rng.pick(&[0, 0, 2, 4]));
@@ -36,10 +45,15 @@ pub fn run_with_two_bad_machines(seed: u64) -> Report {
     scenario.machines[..3].fill(vec![NodeClass::Any; nodes]);
     let shipped = scenario.settings.replace_after;
     scenario.settings.replace_after = rng.pick(&[Duration::from_secs(2), shipped]);
-    run(seed, scenario, move |cluster, history| tell(cluster, history, rng))
+    run(seed, scenario, move |cluster, history| tell(cluster, history, rng, has_past))
 }
 
-async fn tell(cluster: Rc<Cluster>, history: History, rng: SimRng) -> Result<(), String> {
+async fn tell(
+    cluster: Rc<Cluster>,
+    history: History,
+    rng: SimRng,
+    has_past: bool,
+) -> Result<(), String> {
     let story = Story::found(cluster.clone(), history).await?;
     story.heal().await?;
     for change in [Configure::Proxies(Some(2)), Configure::LogTeams(Some(2))] {
@@ -47,11 +61,30 @@ async fn tell(cluster: Rc<Cluster>, history: History, rng: SimRng) -> Result<(),
             story.operator.configure(change).await;
         }
     }
+    if has_past {
+        story.operator.configure(Configure::Resolvers(Some(rng.pick(&[1, 1, 2, 3])))).await;
+        stall_most_machines(&cluster, &rng).await;
+    }
     story.heal().await?;
     let bad_machines =
         BadMachines { cluster: &cluster, story: &story, rng, bad: RefCell::default() };
     story.demand_progress(join_all([bad_machines.run(), bad_machines.run()])).await?;
     story.conclude(&[]).await
+}
+
+/// Twice each, in turns or all at once.
+async fn stall_most_machines(cluster: &Rc<Cluster>, rng: &SimRng) {
+    let stall = async |machine: &Rc<Machine>| {
+        for _ in 0..2 {
+            let stall = cluster.sleep(rng.millis(1100.0, 2500.0));
+            Misbehaviour::Pause.during(cluster, machine, stall).await;
+            cluster.sleep(Duration::from_millis(1200)).await;
+        }
+    };
+    let most = rng.sample(cluster.machines(), cluster.machines().len() / 2 + 1);
+    for together in most.chunks(rng.pick(&[1, most.len()])) {
+        join_all(together.iter().map(stall)).await;
+    }
 }
 
 struct BadMachines<'a> {

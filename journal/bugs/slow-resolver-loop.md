@@ -1,0 +1,24 @@
+# slow-resolver-loop
+
+**As it stands:** fixed. A peer that keeps answering is taken for busy.
+
+**How it showed.** With two seconds of batches queued at a resolver, there were 8 recoveries in 10 s. Links of 100 Mbit/s that the load had filled caused recoveries too.
+
+**Cause.** 5fc8bd6 had taught one detector that a queue is no failure. The others all took lateness for one: probes, heartbeats and requests to a log waited on the same connection as the
+batches or payloads, and a proxy complained of any order that was 1.5 s old.
+
+**Fix.**
+
+- The sequencer has connections of its own to the resolvers, and heartbeats have their own too.
+- A proxy complains of an order only if the watermark stands still.
+- Other complaints wait, for up to 3 s, while the accused keeps answering earlier requests. The bound keeps a slow machine from breaking the promise of progress.
+- A late probe breaks no link while the peer gets through newer and newer requests, and is prompt on another connection. Any sign of life would not do: a slow link is never silent either.
+
+**Tests.** `staged/incidents/slow_resolvers.rs`, whose story of two seconds failed before, and `links_that_the_load_fills_are_no_failure`. The simulator's random runs charge nothing for work, so they have no queues.
+
+**Wrong guess.** Excusing probes and orders was enough on twelve machines, but not where a resolver shares its node with a log, whose requests stood in the resolver's queue.
+
+**What is left.** On five machines the story still has 3 to 6 recoveries. There proxies share the resolvers' nodes, and the story charges a resolver's price for every byte that those nodes receive,
+so a resolver really does answer nothing for a whole timeout. We have not seen real nodes do that.
+
+**Cost.** One more connection from each node to the controller, and from the sequencer to each resolver, which a new sequencer must first dial.
