@@ -17,6 +17,6 @@ the size was checked, and a huge name for a hold.
 **Tests.** `incidents::exactly_once` in the simulator, `exactly_once` on real processes, and `a_commit_counts_once_beside_*` and `a_refusal_of_the_connection_is_no_answer_to_a_commit`
 on the fake cluster. The relay's branch has no test: no node sends it such a refusal any more.
 
-**Why the tests missed it.** The test of refusals had no commit in flight, and no random run sent anything oversized. Now the workload `Oversized` does, and catches the mutant `unknown-refusal-is-no`.
+**Why the tests missed it.** The test of refusals had no commit in flight, and no random run sent anything oversized. Now the workload `Oversized` does, and catches the mutant `unknown-refusal-is-no` in 15 of the seeds 0 to 299.
 
 **Cost.** A node reads an oversized frame, of up to 64 MiB, to its end. It keeps none of it. A client of 3cd6cf4 still retries its own oversized commit for ever.

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use ledgerline_client::{self as client, Database, KeyRange, Version};
 
-use crate::{Error, Result, Row, Scan, Store, Transaction};
+use crate::{Claims, Error, Result, Row, Scan, Store, Transaction};
 
 impl Store for Database {
     type Transaction = client::Transaction;
@@ -70,6 +70,10 @@ impl Transaction for client::Transaction {
 
     fn add_read_conflict_key(&self, key: &[u8]) {
         self.add_read_conflict_key(key);
+    }
+
+    fn exclusively<T>(&self, change: impl FnOnce(&Self, &mut Claims) -> T) -> T {
+        self.exclusively(change)
     }
 
     async fn commit(&self) -> Result<Version> {

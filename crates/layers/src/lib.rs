@@ -5,6 +5,7 @@
 //! layers, and the application's own keys, can change together atomically.
 
 mod client;
+mod elements;
 pub mod memory;
 pub mod queue;
 pub mod records;
@@ -16,4 +17,5 @@ pub use foundationdb_tuple as tuple;
 #[doc = include_str!("../../../docs/layers.md")]
 struct Guide;
 
-pub use store::{Error, Result, Row, Scan, Store, Transaction, range_of};
+pub use elements::packed_elements;
+pub use store::{Claims, Error, Result, Row, Scan, Store, Transaction, range_of};

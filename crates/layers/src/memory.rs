@@ -8,11 +8,11 @@ use std::{
 
 use bytes::Bytes;
 use ledgerline_client::Error as ClientError;
-use ledgerline_protocol::{KeyRange, MutationKind, Version, Versionstamp, atomic};
+use ledgerline_protocol::{KeyRange, MutationKind, Version, Versionstamp, atomic, key_after};
 use ledgerline_runtime::yield_now;
 use parking_lot::Mutex;
 
-use crate::{Error, Result, Row, Scan, Store, Transaction};
+use crate::{Claims, Error, Result, Row, Scan, Store, Transaction};
 
 #[derive(Clone, Default)]
 pub struct MemoryStore(Arc<Mutex<History>>);
@@ -50,6 +50,7 @@ pub struct Written {
 pub struct MemoryTransaction {
     store: MemoryStore,
     attempt: Mutex<Attempt>,
+    claims: Mutex<Claims>,
 }
 
 #[derive(Default)]
@@ -79,7 +80,7 @@ impl Store for MemoryStore {
     fn begin(&self) -> MemoryTransaction {
         let attempt =
             Attempt { read_version: self.0.lock().stale_version.take(), ..Attempt::default() };
-        MemoryTransaction { store: self.clone(), attempt: attempt.into() }
+        MemoryTransaction { store: self.clone(), attempt: attempt.into(), claims: Mutex::default() }
     }
 }
 
@@ -146,6 +147,52 @@ fn stamped((kind, key, operand): &Write, version: Version) -> Write {
     }
 }
 
+/// What a read sees of its transaction's writes: those that came before it, as on the client.
+#[derive(Default)]
+struct OwnWrites {
+    writes: Vec<Write>,
+    /// Where the outcome depends on the versionstamp.
+    unreadable: Vec<KeyRange>,
+}
+
+impl OwnWrites {
+    fn within(range: &KeyRange, attempt: &Attempt) -> Self {
+        let (mut own, lowest) = (Self::default(), attempt.read_version.map(|read| read.plus(1)));
+        for write in &attempt.writes {
+            match write.0 {
+                MutationKind::SetVersionstampedKey => {
+                    let [first, last] = [lowest.unwrap_or_default(), Version(u64::MAX)]
+                        .map(|version| extent(&stamped(write, version)));
+                    own.unreadable.push(KeyRange::new(first.begin, last.end));
+                    continue;
+                }
+                _ if !extent(write).intersects(range) => continue,
+                MutationKind::SetVersionstampedValue => own.unreadable.push(extent(write)),
+                MutationKind::Clear | MutationKind::ClearRange => {
+                    own.unreadable = without(own.unreadable, &extent(write));
+                }
+                _ => {}
+            }
+            own.writes.push(stamped(write, Version(u64::MAX)));
+        }
+        own
+    }
+
+    /// The parts of `range` in which a read depends on what is stored.
+    fn unsettled(&self, range: KeyRange) -> Vec<KeyRange> {
+        let settling = self.writes.iter().filter(|(kind, ..)| *kind != MutationKind::Add);
+        settling.fold(vec![range], |ranges, write| without(ranges, &extent(write)))
+    }
+}
+
+fn without(ranges: Vec<KeyRange>, gap: &KeyRange) -> Vec<KeyRange> {
+    let sides = |KeyRange { begin, end }| {
+        let before = KeyRange::new(Bytes::clone(&begin), Bytes::clone(&end).min(gap.begin.clone()));
+        [before, KeyRange::new(begin.max(gap.end.clone()), end)]
+    };
+    ranges.into_iter().flat_map(sides).filter(|range| !range.is_empty()).collect()
+}
+
 impl MemoryTransaction {
     fn write(&self, kind: MutationKind, key: impl Into<Bytes>, operand: impl Into<Bytes>) {
         self.attempt.lock().writes.push((kind, key.into(), operand.into()));
@@ -164,27 +211,29 @@ impl Transaction for MemoryTransaction {
 
     async fn scan(&self, scan: Scan) -> Result<Vec<Row>> {
         check_order(&scan.range)?;
+        let own = OwnWrites::within(&scan.range, &self.attempt.lock());
         let version = self.read_version().await?;
-        let mut attempt = self.attempt.lock();
         let mut rows = self.store.0.lock().rows(&scan.range, version);
-        let mut unreadable = Vec::new();
-        for write in &attempt.writes {
-            let filled = stamped(write, Version(u64::MAX));
-            if extent(&filled).intersects(&scan.range) {
-                overlay(&mut rows, &filled);
-                unreadable.extend((filled != *write).then_some(filled.1));
-            }
-        }
+        own.writes.iter().for_each(|write| overlay(&mut rows, write));
         let mut rows: Vec<_> = rows.into_iter().collect();
         if scan.reverse {
             rows.reverse();
         }
         rows.truncate(scan.limit.unwrap_or(usize::MAX));
-        if rows.iter().any(|(key, _)| unreadable.contains(key)) {
+        let KeyRange { begin, end } = scan.range.clone();
+        let covered = match rows.last() {
+            _ if scan.limit != Some(rows.len()) => KeyRange::new(begin, end),
+            Some((last, _)) if scan.reverse => KeyRange::new(last.clone(), end),
+            Some((last, _)) => KeyRange::new(begin, key_after(last)),
+            None => return Ok(rows),
+        };
+        if own.unreadable.iter().any(|range| range.intersects(&covered)) {
+            // On the client it stays an unfinished read, of all that it was asked for.
+            self.attempt.lock().reads.extend((!scan.snapshot).then_some(scan.range));
             return Err(ClientError::Unreadable.into());
         }
         if !scan.snapshot {
-            attempt.reads.push(scan.range);
+            self.attempt.lock().reads.extend(own.unsettled(covered));
         }
         Ok(rows)
     }
@@ -223,6 +272,10 @@ impl Transaction for MemoryTransaction {
         self.attempt.lock().reads.push(KeyRange::single(key));
     }
 
+    fn exclusively<T>(&self, change: impl FnOnce(&Self, &mut Claims) -> T) -> T {
+        change(self, &mut self.claims.lock())
+    }
+
     async fn commit(&self) -> Result<Version> {
         use CommitFault::*;
         let failure = |code, message: &str, not_committed| {
@@ -258,6 +311,7 @@ impl Transaction for MemoryTransaction {
     async fn on_error(&self, error: Error) -> Result<()> {
         let Error::Foreign { .. } = error else { return Err(error) };
         *self.attempt.lock() = Attempt::default();
+        self.claims.lock().clear();
         Ok(())
     }
 }

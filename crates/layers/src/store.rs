@@ -3,6 +3,7 @@
 //! stores and tested in memory.
 
 use bytes::Bytes;
+pub use ledgerline_client::Claims;
 use ledgerline_client::ErrorKind;
 use ledgerline_protocol::{KeyRange, Version};
 
@@ -20,6 +21,9 @@ pub enum Error {
     /// What was read cannot be right. Retrying cannot help.
     #[error("{0}")]
     Inconsistent(String),
+    /// A layer has written nothing, because it could not keep its rows right. Retrying cannot help.
+    #[error("{0}")]
+    Refused(String),
 }
 
 impl Error {
@@ -28,7 +32,7 @@ impl Error {
         match self {
             Self::Client(error) => error.kind() == ErrorKind::Unknown,
             Self::Foreign { not_committed, .. } => !not_committed,
-            Self::Inconsistent(_) => false,
+            Self::Inconsistent(_) | Self::Refused(_) => false,
         }
     }
 }
@@ -120,7 +124,8 @@ pub trait Store {
     }
 }
 
-/// Each method means what the Rust client's does. A write that is refused fails the commit.
+/// Each method means what the Rust client's does. A write that is refused fails the commit. A read
+/// sees no write that is made after its first poll, however long it then takes.
 pub trait Transaction {
     fn read_version(&self) -> impl Future<Output = Result<Version>>;
     fn get(&self, key: Vec<u8>) -> impl Future<Output = Result<Option<Bytes>>>;
@@ -140,6 +145,9 @@ pub trait Transaction {
     fn next_serial(&self) -> u64;
     /// Conflicts with writers of `key`, as if it had been read.
     fn add_read_conflict_key(&self, key: &[u8]);
+    /// Runs `change` while no other does, with this attempt's claims and with a handle whose writes
+    /// conflict. Writes that follow from a read go in here: another call may have acted on the same.
+    fn exclusively<T>(&self, change: impl FnOnce(&Self, &mut Claims) -> T) -> T;
 
     /// Returns the version of the commit, which means nothing if there were no writes.
     fn commit(&self) -> impl Future<Output = Result<Version>>;

@@ -7,7 +7,7 @@ use std::{cell::RefCell, fmt, time::Duration};
 
 use bytes::Bytes;
 use futures::future::{Either, join};
-use ledgerline_layers::{Error, Result, Row, Scan, Store, Transaction};
+use ledgerline_layers::{Claims, Error, Result, Row, Scan, Store, Transaction};
 use ledgerline_protocol::{KeyRange, Version};
 use ledgerline_runtime::{Instant, Runtime};
 use serde::{Deserialize, Serialize};
@@ -223,6 +223,11 @@ impl<T: Transaction> Transaction for Traced<'_, T> {
 
     fn add_read_conflict_key(&self, key: &[u8]) {
         self.inner.add_read_conflict_key(key);
+    }
+
+    /// The transaction came from [`Store::begin`], so its writes conflict.
+    fn exclusively<R>(&self, change: impl FnOnce(&Self, &mut Claims) -> R) -> R {
+        self.inner.exclusively(|_, claims| change(self, claims))
     }
 
     async fn commit(&self) -> Result<Version> {

@@ -10,7 +10,7 @@ use ledgerline_runtime::provoke;
 use slab::Slab;
 
 use super::{
-    overlay::{Effect, Overlay},
+    overlay::{Effect, Overlay, StampedKeys},
     read_cache::ReadCache,
     spans::deduplicate,
     writes::Writes,
@@ -89,16 +89,21 @@ impl Attempt {
         if !options.read_your_writes || self.writes.bytes() == 0 {
             return None;
         }
-        let mut overlay = self.writes.overlay(reach, self.floor())?.clone();
+        let stamped = StampedKeys {
+            lowest: self.lowest_commit_version(),
+            show_as_given: options.bypass_unreadable,
+        };
+        let mut overlay = self.writes.overlay(reach, stamped)?.clone();
         if options.bypass_unreadable {
             overlay.make_all_readable();
         }
         Some(overlay)
     }
 
-    /// A version that the commit is sure to be above.
-    fn floor(&self) -> Version {
-        self.read_version.as_ref().and_then(|version| version.peek()?.ok()).unwrap_or_default()
+    /// As far as is known: zero until the read version has come.
+    fn lowest_commit_version(&self) -> Version {
+        let read = self.read_version.as_ref().and_then(|version| version.peek()?.ok());
+        read.map_or(Version(0), |read| Version(read.0.saturating_add(1)))
     }
 
     pub fn note_read(&mut self, range: ConflictRange<'_>) {
@@ -145,7 +150,7 @@ impl Attempt {
     }
 
     fn compact(&mut self) {
-        self.writes.compact(self.floor());
+        self.writes.compact();
         deduplicate(&mut self.reads);
     }
 

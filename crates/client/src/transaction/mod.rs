@@ -21,6 +21,7 @@ use std::sync::Arc;
 use ledgerline_protocol::{ConflictRange, METADATA_VERSION_KEY, Mutation};
 use parking_lot::MutexGuard;
 
+pub use self::state::Claims;
 use self::{
     attempt::Attempt,
     spans::coalesce,
@@ -45,7 +46,7 @@ pub struct Transaction {
 impl Transaction {
     pub(crate) fn new(connection: Arc<Connection>, defaults: Options) -> Self {
         let state = State::new(connection.cluster.runtime(), defaults, 0).into();
-        let shared = Arc::new(Shared { connection, defaults, state });
+        let shared = Arc::new(Shared { connection, defaults, state, claims: Default::default() });
         Self { shared, is_snapshot: false, adds_write_conflicts: true }
     }
 
@@ -107,6 +108,18 @@ impl Transaction {
         let attempt = &mut self.state().attempt;
         attempt.serials_taken += 1;
         attempt.serials_taken - 1
+    }
+
+    /// For a layer that must not act twice on what two of its calls have both read. Runs `change`
+    /// while no other does, with the attempt's claims, which no option hides and a retry discards.
+    /// It gets a handle whose reads and writes conflict, and must not call this method again.
+    pub fn exclusively<T>(&self, change: impl FnOnce(&Self, &mut Claims) -> T) -> T {
+        let (claimed_in, claims) = &mut *self.shared.claims.lock();
+        let attempt_number = self.state().attempt_number;
+        if std::mem::replace(claimed_in, attempt_number) != attempt_number {
+            claims.clear();
+        }
+        change(&Self { is_snapshot: false, adds_write_conflicts: true, ..self.clone() }, claims)
     }
 
     /// Any mutation. It applies to whatever value the key has at the commit.

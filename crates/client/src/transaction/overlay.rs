@@ -15,6 +15,15 @@ pub(super) struct Overlay {
     unreadable: Spans<()>,
 }
 
+/// All that decides how a versionstamped key shows, apart from the mutation itself.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) struct StampedKeys {
+    /// The lowest version that the commit can get.
+    pub lowest: Version,
+    /// Whether it reads as set, under the key that was given.
+    pub show_as_given: bool,
+}
+
 /// All but `Cleared` span exactly one key.
 #[derive(Clone)]
 pub(super) enum Effect {
@@ -45,8 +54,7 @@ impl Effect {
 }
 
 impl Overlay {
-    /// `floor` is a version that the commit is sure to be above.
-    pub fn apply(&mut self, Mutation { kind, key, operand }: Mutation<'_>, floor: Version) {
+    pub fn apply(&mut self, Mutation { kind, key, operand }: Mutation<'_>, stamped: StampedKeys) {
         let mut range = KeyRange::single(key);
         let effect = match kind {
             MutationKind::Clear | MutationKind::ClearRange => {
@@ -62,7 +70,11 @@ impl Overlay {
                 Effect::Set(Value::copy_from_slice(operand))
             }
             MutationKind::SetVersionstampedKey => {
-                return self.unreadable.insert(stamped_range(key, floor), ());
+                self.unreadable.insert(stamped_range(key, stamped.lowest), ());
+                if !stamped.show_as_given {
+                    return;
+                }
+                Effect::Set(Value::copy_from_slice(operand))
             }
             _ => self.after_atomic(kind, key, operand),
         };
@@ -113,11 +125,11 @@ impl Overlay {
     }
 }
 
-/// Every key that a well-formed versionstamped key may become, in a commit above `floor`.
-pub(super) fn stamped_range(template: &[u8], floor: Version) -> KeyRange {
+/// Every key that a well-formed versionstamped key may become, in a commit at `lowest` or later.
+pub(super) fn stamped_range(template: &[u8], lowest: Version) -> KeyRange {
     let stamped = |version, index| {
         Mutation::stamped(template, Versionstamp { version, index }).expect("checked when written")
     };
     let end = key_after(&stamped(Version(u64::MAX), u16::MAX));
-    KeyRange::new(stamped(floor, 0), end.min(Key::from_static(KEYSPACE_END)))
+    KeyRange::new(stamped(lowest, 0), end.min(Key::from_static(KEYSPACE_END)))
 }

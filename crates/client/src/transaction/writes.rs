@@ -12,10 +12,10 @@ use ledgerline_protocol::{
 };
 
 use super::{
-    overlay::{Overlay, stamped_range},
+    overlay::{Overlay, StampedKeys, stamped_range},
     spans::{Spans, deduplicate},
 };
-use crate::{Error, MutationKind, Options, Result, Version, Versionstamp};
+use crate::{Error, MutationKind, Options, Result, Versionstamp};
 
 /// Up to this many writes are searched one by one instead of being indexed.
 const UNINDEXED_MAX: usize = 64;
@@ -32,6 +32,8 @@ pub(super) struct Writes {
     /// How much of `mutations` the overlay reflects.
     indexed_bytes: usize,
     unindexed: usize,
+    /// How the overlay shows versionstamped keys, if it has any.
+    indexed_with: Option<StampedKeys>,
 }
 
 impl Writes {
@@ -64,25 +66,41 @@ impl Writes {
     }
 
     /// An overlay that is right within `reach`, or `None` if nothing was written there.
-    pub fn overlay(&mut self, reach: ConflictRange<'_>, floor: Version) -> Option<&Overlay> {
+    pub fn overlay(&mut self, reach: ConflictRange<'_>, stamped: StampedKeys) -> Option<&Overlay> {
         let mut unindexed = self.mutations.iter_from(self.indexed_bytes);
-        if self.unindexed > UNINDEXED_MAX || unindexed.any(|m| touches(m, reach, floor)) {
+        if self.unindexed > UNINDEXED_MAX
+            || self.is_outdated(stamped)
+            || unindexed.any(|m| touches(m, reach, stamped))
+        {
             drop(unindexed);
-            self.index(floor);
+            self.index(stamped);
         }
         self.overlay.as_ref()
     }
 
-    fn index(&mut self, floor: Version) {
+    /// That happens when the read version comes, or the option changes.
+    fn is_outdated(&self, stamped: StampedKeys) -> bool {
+        self.indexed_with.is_some_and(|indexed_with| indexed_with != stamped)
+    }
+
+    fn index(&mut self, stamped: StampedKeys) {
+        if self.is_outdated(stamped) {
+            (self.overlay, self.indexed_bytes) = (None, 0);
+        }
         let overlay = self.overlay.get_or_insert_default();
-        self.mutations.iter_from(self.indexed_bytes).for_each(|m| overlay.apply(m, floor));
+        for mutation in self.mutations.iter_from(self.indexed_bytes) {
+            overlay.apply(mutation, stamped);
+            if mutation.kind == MutationKind::SetVersionstampedKey {
+                self.indexed_with = Some(stamped);
+            }
+        }
         (self.indexed_bytes, self.unindexed) = (self.mutations.len(), 0);
     }
 
     /// Drops the mutations that later ones overwrite, and the conflict ranges that repeat.
-    pub fn compact(&mut self, floor: Version) {
+    pub fn compact(&mut self) {
         // A clear that is dropped here may still have made a key readable.
-        self.index(floor);
+        self.index(self.indexed_with.unwrap_or_default());
         let all = std::mem::take(&mut self.mutations).finish();
         surviving(&all).for_each(|mutation| self.mutations.push(mutation));
         self.indexed_bytes = self.mutations.len();
@@ -127,11 +145,11 @@ pub(super) fn written_by(mutation: Mutation<'_>) -> Option<ConflictRange<'_>> {
     }
 }
 
-fn touches(mutation: Mutation<'_>, reach: ConflictRange<'_>, floor: Version) -> bool {
+fn touches(mutation: Mutation<'_>, reach: ConflictRange<'_>, stamped: StampedKeys) -> bool {
     if mutation.kind == MutationKind::SetVersionstampedKey {
-        let range = stamped_range(mutation.key, floor);
-        return ConflictRange::between(&range.begin, &range.end)
-            .is_some_and(|r| r.intersects(reach));
+        let range = stamped_range(mutation.key, stamped.lowest);
+        let range = ConflictRange::between(&range.begin, &range.end);
+        return stamped.show_as_given || range.is_some_and(|range| range.intersects(reach));
     }
     written_by(mutation).is_some_and(|written| written.intersects(reach))
 }
@@ -200,8 +218,8 @@ mod tests {
         let mut writes = Writes::default();
         writes.push(Mutation::new(MutationKind::Set, b"key", b"old"));
         writes.push(Mutation::new(MutationKind::Set, b"key", b"new"));
-        writes.compact(Version(0));
-        let overlay = writes.overlay(ConflictRange::Key(b"key"), Version(0)).unwrap();
+        writes.compact();
+        let overlay = writes.overlay(ConflictRange::Key(b"key"), StampedKeys::default()).unwrap();
         assert_eq!(overlay.effect_on(b"key").unwrap().over(None).as_deref(), Some(&b"new"[..]));
     }
 }

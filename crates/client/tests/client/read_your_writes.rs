@@ -307,3 +307,17 @@ proptest! {
         tokio.enable_time().start_paused(true).build().unwrap().block_on(check(stored, steps, overwrites));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn bypass_unreadable_shows_a_versionstamped_key_as_it_was_given() {
+    let tx = FakeCluster::new().connect().begin();
+    let template = Key::from([&b"q"[..], &[0; 10], &1u32.to_le_bytes()].concat());
+    tx.set_versionstamped_key(&template, "v");
+    let rows = async || tx.get_range(KeyRange::prefix(b"q")).await.map(|page| page.rows);
+    assert_eq!(rows().await, Err(Error::Unreadable));
+    tx.configure(|options| options.bypass_unreadable = true);
+    assert_eq!(rows().await, Ok(vec![(template.clone(), "v".into())]));
+    assert_eq!(tx.get(&template).await, Ok(Some("v".into())));
+    tx.clear_range("q", "r");
+    assert_eq!(rows().await, Ok(Vec::new()));
+}

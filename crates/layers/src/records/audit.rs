@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use super::{COUNTERS, HEADER, Head, RECORDS, Record, RecordId, RecordStore, Slot, Usage};
+use super::{
+    COUNTERS, Entries, HEADER, Head, RECORDS, Record, RecordId, RecordStore, Slot, Stored, Usage,
+};
 use crate::{Error, Result, Row, Scan, Transaction, ensure, range_of, tuple};
 
 impl<R: Record> RecordStore<R> {
@@ -18,7 +20,7 @@ impl<R: Record> RecordStore<R> {
             .partition(|(key, _)| key.starts_with(&parts));
         let slots = self.slots(&parts)?;
 
-        let mut expected = self.derived_rows(&slots);
+        let mut expected = self.derived_rows(&slots)?;
         for (key, value) in derived {
             let (name, expected) = (key.escape_ascii(), expected.remove(&key[..]));
             let Some(expected) = expected else {
@@ -47,17 +49,22 @@ impl<R: Record> RecordStore<R> {
             for (number, (key, _)) in parts.iter().enumerate() {
                 ensure!(*key == self.part_key(id, number), "record {id} lacks part {number}");
             }
-            slots.push(Slot::assemble(id, first, &parts[1..])?);
+            slots.push(Slot::decode(id, Stored::assemble(id, first, &parts[1..])?)?);
         }
         Ok(slots)
     }
 
-    fn derived_rows(&self, slots: &[Slot<R>]) -> BTreeMap<Vec<u8>, Vec<u8>> {
+    fn derived_rows(&self, slots: &[Slot<R>]) -> Result<BTreeMap<Vec<u8>, Vec<u8>>> {
         let mut rows = BTreeMap::new();
         let mut usage = Usage::default();
         for slot in slots {
-            let entries = self.index_keys(slot.id, slot.record.as_ref());
-            rows.extend(entries.into_iter().map(|key| (key, Vec::new())));
+            let (id, entries) = (slot.id, Entries::of(slot.record.as_ref()));
+            let is_current = slot.stored.entries()?.is_none_or(|listed| listed == entries);
+            ensure!(
+                is_current,
+                "record {id} lists other index entries than it calls for: see `reindex`"
+            );
+            rows.extend(entries.0.iter().map(|entry| (self.entry_key(id, entry), Vec::new())));
             rows.extend(slot.change().map(|change| {
                 (self.change_key(change.at), tuple::pack(&(change.revision, change.deleted)))
             }));
@@ -68,6 +75,6 @@ impl<R: Record> RecordStore<R> {
         for (counter, total) in usage.counters() {
             rows.insert(self.key(&(COUNTERS, counter)), total.to_le_bytes().to_vec());
         }
-        rows
+        Ok(rows)
     }
 }

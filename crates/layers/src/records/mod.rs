@@ -3,8 +3,8 @@
 //!
 //! ```text
 //! (HEADER)                   the format, and a label of the application's
-//! (RECORDS, id, 0)           stamp, revision, length, and the first part of the record
-//! (RECORDS, id, 1..)         further parts of a long record
+//! (RECORDS, id, 0)           stamp, revision, lengths, and the first part of the record
+//! (RECORDS, id, 1..)         further parts of a long record, which ends in a list of its entries
 //! (INDEXES, index, value, id)
 //! (CHANGES, stamp, id)       (revision, deleted); only each record's latest change is kept
 //! (COUNTERS, counter)        changed by atomic add, so writers of different records never conflict
@@ -13,15 +13,20 @@
 //! A deleted record leaves its first row behind, so that devices that sync later learn of it.
 
 mod audit;
+mod entries;
 mod slot;
+mod write;
 
 use std::marker::PhantomData;
 
 use bytes::Bytes;
+use entries::Entries;
+pub use entries::IndexEntries;
 use futures::future::try_join3;
+use ledgerline_client::Error as ClientError;
 use ledgerline_protocol::{KeyRange, Version, Versionstamp, key_after};
 pub use slot::Slot;
-use slot::{Head, PART_BYTES};
+use slot::{Head, Stored};
 
 use crate::{
     Error, Result, Row, Scan, Transaction, ensure, range_of,
@@ -42,20 +47,9 @@ pub type IndexId = u16;
 pub trait Record: Sized {
     fn encode(&self) -> Vec<u8>;
     fn decode(bytes: Bytes) -> Option<Self>;
-    /// Lists the record's index entries, which must depend on nothing but the record.
+    /// Lists the record's index entries, which must depend on nothing but the record. A later
+    /// release may list others: each record then changes over when it is saved or [reindexed](RecordStore::reindex).
     fn index(&self, entries: &mut IndexEntries<'_>);
-}
-
-pub struct IndexEntries<'a> {
-    space: &'a Subspace,
-    id: RecordId,
-    keys: Vec<Vec<u8>>,
-}
-
-impl IndexEntries<'_> {
-    pub fn add(&mut self, index: IndexId, value: impl TuplePack) {
-        self.keys.push(key(self.space, &(INDEXES, index, value, self.id)));
-    }
 }
 
 /// A place in the change log.
@@ -116,59 +110,28 @@ impl<R: Record> RecordStore<R> {
         Ok(Some(header.slice(1..)))
     }
 
-    pub fn destroy(&self, transaction: &impl Transaction) {
-        transaction.clear_range(range_of(&self.space));
-    }
-
     /// Fails if this transaction has written the record, whose stamp is not yet known.
     pub async fn load(&self, transaction: &impl Transaction, id: RecordId) -> Result<Slot<R>> {
-        let Some(first) = transaction.get(self.part_key(id, 0)).await? else {
-            return Ok(Slot::vacant(id));
+        Slot::decode(id, self.fetch(transaction, id).await?)
+    }
+
+    async fn fetch(&self, transaction: &impl Transaction, id: RecordId) -> Result<Stored> {
+        let key = self.part_key(id, 0);
+        let check_unwritten = || match transaction.exclusively(|_, claims| claims.contains(&key)) {
+            true => Err(ClientError::Unreadable),
+            false => Ok(()),
         };
+        check_unwritten()?;
+        let Some(first) = transaction.get(key.clone()).await? else { return Ok(Stored::default()) };
         let head = Head::decode(&first)?;
         let mut rest = Vec::new();
         if head.parts() > 1 {
             let range = KeyRange::new(self.part_key(id, 1), self.part_key(id, head.parts()));
             rest = transaction.scan(Scan::of(range)).await?;
+            // Otherwise these could be parts of a save that came after the first row was read.
+            check_unwritten()?;
         }
-        Slot::assemble(id, &first, &rest)
-    }
-
-    /// Replaces what each slot holds; `None` deletes. Each slot must have been loaded by this
-    /// transaction, and only once.
-    pub fn write<'a>(
-        &self,
-        transaction: &impl Transaction,
-        changes: impl IntoIterator<Item = (Slot<R>, Option<&'a R>)>,
-    ) where
-        R: 'a,
-    {
-        let mut growth = Usage::default();
-        for (old, new) in changes {
-            let bytes = new.map(R::encode);
-            self.write_parts(transaction, &old, bytes.as_deref());
-            self.move_index_entries(transaction, &old, new);
-            self.move_change(transaction, &old, new.is_none());
-            growth.records += i64::from(new.is_some()) - i64::from(old.record.is_some());
-            growth.bytes += bytes.map_or(0, |bytes| bytes.len()) as i64 - old.bytes() as i64;
-            growth.changes += 1;
-        }
-        for (counter, amount) in growth.counters() {
-            if amount != 0 {
-                transaction.add(self.key(&(COUNTERS, counter)), amount);
-            }
-        }
-    }
-
-    pub async fn save(&self, transaction: &impl Transaction, id: RecordId, new: &R) -> Result<()> {
-        self.write(transaction, [(self.load(transaction, id).await?, Some(new))]);
-        Ok(())
-    }
-
-    pub async fn delete(&self, transaction: &impl Transaction, id: RecordId) -> Result<()> {
-        let old = self.load(transaction, id).await?;
-        self.write(transaction, old.record.is_some().then_some((old, None)));
-        Ok(())
+        Stored::assemble(id, &first, &rest)
     }
 
     /// The records that have changed since `cursor`, in the order of their latest commits.
@@ -179,7 +142,11 @@ impl<R: Record> RecordStore<R> {
         limit: usize,
     ) -> Result<Vec<Change>> {
         let begin = cursor.map_or_else(|| self.key(&CHANGES), |cursor| self.change_key(cursor));
-        let range = KeyRange::new(key_after(&begin), self.key(&(CHANGES + 1)));
+        // With `bypass_unreadable`, this transaction's own changes would show from there on.
+        let end = self.key(&(CHANGES, tuple::Versionstamp::complete([0xff; 10], 0)));
+        let range = KeyRange::new(key_after(&begin).min(end.clone().into()), end);
+        // Until the client has it, a change of this transaction might sort anywhere.
+        transaction.read_version().await?;
         let rows = transaction.scan(Scan::of(range).limit(limit)).await?;
         rows.iter().map(|row| self.decode_change(row)).collect()
     }
@@ -223,51 +190,11 @@ impl<R: Record> RecordStore<R> {
         Ok(Usage { records, bytes, changes })
     }
 
-    fn write_parts(&self, transaction: &impl Transaction, old: &Slot<R>, new: Option<&[u8]>) {
-        let mut parts = new.unwrap_or_default().chunks(PART_BYTES);
-        let first = parts.next().unwrap_or_default();
-        let length = new.map(<[u8]>::len);
-        let template = Head::template(old.revision() + 1, length, first);
-        transaction.set_versionstamped_value(self.part_key(old.id, 0), template);
-        let count = 1 + parts.len();
-        for (number, part) in (1..).zip(parts) {
-            transaction.set(self.part_key(old.id, number), part.to_vec());
-        }
-        // Engines clear a few single keys more cheaply than a range.
-        for number in count..old.parts() {
-            transaction.clear(self.part_key(old.id, number));
-        }
-    }
-
-    fn move_index_entries(&self, transaction: &impl Transaction, old: &Slot<R>, new: Option<&R>) {
-        let mut added = self.index_keys(old.id, new);
-        for key in self.index_keys(old.id, old.record.as_ref()) {
-            match added.iter().position(|new| *new == key) {
-                Some(kept) => _ = added.swap_remove(kept),
-                None => transaction.clear(key),
-            }
-        }
-        added.into_iter().for_each(|key| transaction.set(key, Vec::new()));
-    }
-
-    fn move_change(&self, transaction: &impl Transaction, old: &Slot<R>, deleted: bool) {
-        if let Some(change) = old.change() {
-            transaction.clear(self.change_key(change.at));
-        }
-        let key = (CHANGES, tuple::Versionstamp::incomplete(0), old.id);
-        let value = tuple::pack(&(old.revision() + 1, deleted));
-        transaction.set_versionstamped_key(self.space.pack_with_versionstamp(&key), value);
-    }
-
-    /// The keys of a record's index entries, without duplicates.
-    fn index_keys(&self, id: RecordId, record: Option<&R>) -> Vec<Vec<u8>> {
-        let mut entries = IndexEntries { space: &self.space, id, keys: Vec::new() };
-        if let Some(record) = record {
-            record.index(&mut entries);
-        }
-        entries.keys.sort_unstable();
-        entries.keys.dedup();
-        entries.keys
+    fn entry_key(&self, id: RecordId, entry: &[u8]) -> Vec<u8> {
+        let mut key = self.key(&INDEXES);
+        key.extend_from_slice(entry);
+        tuple::pack_into(&id, &mut key);
+        key
     }
 
     fn decode_change(&self, (key, value): &Row) -> Result<Change> {
@@ -285,15 +212,11 @@ impl<R: Record> RecordStore<R> {
         self.key(&(RECORDS, id, part))
     }
 
+    /// [`Subspace::pack`] in one allocation.
     fn key(&self, tuple: &impl TuplePack) -> Vec<u8> {
-        key(&self.space, tuple)
+        let mut key = Vec::with_capacity(self.space.bytes().len() + 48);
+        key.extend_from_slice(self.space.bytes());
+        tuple::pack_into(tuple, &mut key);
+        key
     }
-}
-
-/// [`Subspace::pack`] in one allocation.
-fn key(space: &Subspace, tuple: &impl TuplePack) -> Vec<u8> {
-    let mut key = Vec::with_capacity(space.bytes().len() + 48);
-    key.extend_from_slice(space.bytes());
-    tuple::pack_into(tuple, &mut key);
-    key
 }

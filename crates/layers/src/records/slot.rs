@@ -3,7 +3,7 @@
 use bytes::{Buf, BufMut, Bytes};
 use ledgerline_protocol::Versionstamp;
 
-use super::{Change, Cursor, Record, RecordId};
+use super::{Change, Cursor, Record, RecordId, entries::Entries};
 use crate::{Error, Result, Row, ensure};
 
 /// Records are cut into parts of this size, well under the limit on values.
@@ -15,73 +15,127 @@ pub struct Slot<R> {
     pub id: RecordId,
     /// `None` if it was never saved, or has been deleted.
     pub record: Option<R>,
-    head: Option<Head>,
+    pub(super) stored: Stored,
 }
 
-/// The start of a record's first row: the stamp (10 bytes), then the revision and the length as
-/// little-endian 64-bit integers. A deleted record's length is all ones.
+/// A record's rows, joined but not decoded.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Stored {
+    head: Option<Head>,
+    /// The record, and then the list of its index entries.
+    body: Bytes,
+}
+
+/// The start of a record's first row. Numbers are little-endian.
+///
+/// | bytes | field |
+/// |---|---|
+/// | 10 | the stamp |
+/// | 8 | the revision |
+/// | 4 | the record's length |
+/// | 4 | one more than the length of its list of entries, or zero if it has no list |
+///
+/// A deleted record has all ones in both lengths. Builds up to 3cd6cf4 wrote no list, and read the two
+/// as one number. So they refuse a record that has a list, and cannot leave its entries behind.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Head {
     stamp: Versionstamp,
     revision: u64,
     length: Option<usize>,
+    list_length: Option<usize>,
 }
 
 impl<R> Slot<R> {
-    /// What loading returns for an id that has never been written. It can stand in for loading
-    /// in the transaction that finds no header and makes the store.
+    /// What loading returns for an id that has never been written.
     pub fn vacant(id: RecordId) -> Self {
-        Self { id, record: None, head: None }
+        Self { id, record: None, stored: Stored::default() }
     }
 
     /// How many times the record has been saved or deleted.
     pub fn revision(&self) -> u64 {
-        self.head.map_or(0, |head| head.revision)
+        self.stored.revision()
     }
 
     /// The record's entry in the change log.
     pub fn change(&self) -> Option<Change> {
-        let Head { stamp, revision, length } = self.head?;
-        Some(Change { at: Cursor { stamp, id: self.id }, revision, deleted: length.is_none() })
+        self.stored.change(self.id)
     }
 
     /// The encoded record's size.
     pub fn bytes(&self) -> usize {
-        self.head.and_then(|head| head.length).unwrap_or(0)
+        self.stored.length().unwrap_or(0)
     }
 
-    pub(super) fn parts(&self) -> usize {
-        self.head.map_or(0, Head::parts)
-    }
-
-    pub(super) fn assemble(id: RecordId, first: &Bytes, rest: &[Row]) -> Result<Self>
+    pub(super) fn decode(id: RecordId, stored: Stored) -> Result<Self>
     where
         R: Record,
     {
-        let head = Head::decode(first)?;
-        let mut bytes = first.slice(Head::BYTES..);
-        if !rest.is_empty() {
-            let parts = [&bytes].into_iter().chain(rest.iter().map(|(_, part)| part));
-            bytes = parts.map(|part| &part[..]).collect::<Vec<_>>().concat().into();
-        }
-        let (found, expected) = (bytes.len(), head.length.unwrap_or(0));
-        ensure!(found == expected, "record {id} has {found} of its {expected} bytes");
         let malformed = || Error::Inconsistent(format!("record {id} cannot be decoded"));
-        let record = head.length.map(|_| R::decode(bytes).ok_or_else(malformed)).transpose()?;
-        Ok(Self { id, record, head: Some(head) })
+        let decode = |length| R::decode(stored.body.slice(..length)).ok_or_else(malformed);
+        Ok(Self { id, record: stored.length().map(decode).transpose()?, stored })
+    }
+}
+
+impl Stored {
+    pub fn assemble(id: RecordId, first: &Bytes, rest: &[Row]) -> Result<Self> {
+        let head = Head::decode(first)?;
+        let mut body = first.slice(Head::BYTES..);
+        if !rest.is_empty() {
+            let parts = [&body].into_iter().chain(rest.iter().map(|(_, part)| part));
+            body = parts.map(|part| &part[..]).collect::<Vec<_>>().concat().into();
+        }
+        let (found, expected) = (body.len(), head.body_bytes());
+        ensure!(found == expected, "record {id} has {found} of its {expected} bytes");
+        Ok(Self { head: Some(head), body })
+    }
+
+    pub fn revision(&self) -> u64 {
+        self.head.map_or(0, |head| head.revision)
+    }
+
+    pub fn change(&self, id: RecordId) -> Option<Change> {
+        let Head { stamp, revision, length, .. } = self.head?;
+        Some(Change { at: Cursor { stamp, id }, revision, deleted: length.is_none() })
+    }
+
+    /// The encoded record's size, if there is a record.
+    pub fn length(&self) -> Option<usize> {
+        self.head?.length
+    }
+
+    pub fn parts(&self) -> usize {
+        self.head.map_or(0, Head::parts)
+    }
+
+    pub fn lists_its_entries(&self) -> bool {
+        self.head.is_none_or(|head| head.length.is_none() || head.list_length.is_some())
+    }
+
+    /// The index entries that were written with the record. `None` if it has no list of them.
+    pub fn entries(&self) -> Result<Option<Entries>> {
+        match self.head {
+            Some(Head { length: Some(length), list_length, .. }) => {
+                list_length.map(|_| Entries::decode(&self.body[length..])).transpose()
+            }
+            _ => Ok(Some(Entries::default())),
+        }
     }
 }
 
 impl Head {
     const BYTES: usize = Versionstamp::BYTES + 16;
-    const DELETED: u64 = u64::MAX;
+    const DELETED: (u32, u32) = (u32::MAX, u32::MAX);
 
-    /// A first row for `set_versionstamped_value`.
-    pub fn template(revision: u64, length: Option<usize>, first_part: &[u8]) -> Vec<u8> {
+    /// A first row for `set_versionstamped_value`, given the lengths of the record and of its list.
+    /// No transaction can commit one whose lengths do not fit.
+    pub fn template(revision: u64, lengths: Option<(usize, usize)>, first_part: &[u8]) -> Vec<u8> {
+        let (length, list) =
+            lengths.map_or(Self::DELETED, |(record, list)| (record as u32, list as u32 + 1));
         let mut row = Vec::with_capacity(Self::BYTES + first_part.len() + 4);
         row.put_bytes(0, Versionstamp::BYTES);
         row.put_u64_le(revision);
-        row.put_u64_le(length.map_or(Self::DELETED, |length| length as u64));
+        row.put_u32_le(length);
+        row.put_u32_le(list);
         row.put_slice(first_part);
         row.put_u32_le(0);
         row
@@ -91,12 +145,19 @@ impl Head {
         ensure!(row.len() >= Self::BYTES, "a record's first row is too short");
         let mut stamp = [0; Versionstamp::BYTES];
         row.copy_to_slice(&mut stamp);
-        let (revision, length) = (row.get_u64_le(), row.get_u64_le());
-        let length = (length != Self::DELETED).then_some(length as usize);
-        Ok(Self { stamp: Versionstamp::from_bytes(stamp), revision, length })
+        let revision = row.get_u64_le();
+        let (length, list_length) = match (row.get_u32_le(), row.get_u32_le()) {
+            Self::DELETED => (None, None),
+            (length, list) => (Some(length as usize), (list as usize).checked_sub(1)),
+        };
+        Ok(Self { stamp: Versionstamp::from_bytes(stamp), revision, length, list_length })
+    }
+
+    fn body_bytes(self) -> usize {
+        self.length.unwrap_or(0) + self.list_length.unwrap_or(0)
     }
 
     pub fn parts(self) -> usize {
-        self.length.unwrap_or(0).div_ceil(PART_BYTES).max(1)
+        self.body_bytes().div_ceil(PART_BYTES).max(1)
     }
 }

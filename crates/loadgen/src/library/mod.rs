@@ -12,7 +12,7 @@
 mod api;
 
 use std::{
-    cell::Cell,
+    cell::{Cell, RefCell},
     ffi::{CString, c_int},
     fs,
     os::unix::ffi::OsStrExt,
@@ -25,7 +25,7 @@ use std::{
 use anyhow::Context;
 use api::{Api, Handle, KeyValue, Pending};
 use bytes::Bytes;
-use ledgerline_layers::{Error, Result, Row, Scan, Store, Transaction};
+use ledgerline_layers::{Claims, Error, Result, Row, Scan, Store, Transaction};
 use ledgerline_protocol::{KeyRange, Version, key_after};
 
 /// One loaded copy, whose network thread runs until this is dropped.
@@ -88,7 +88,7 @@ impl Store for ForeignStore {
         let created =
             api.check(unsafe { (api.database_create_transaction)(self.handle, &mut handle) });
         created.expect("making a transaction needs nothing but memory");
-        ForeignTransaction { api, handle, serials_taken: Cell::new(0) }
+        ForeignTransaction { api, handle, serials_taken: Cell::new(0), claims: RefCell::default() }
     }
 }
 
@@ -102,6 +102,7 @@ pub struct ForeignTransaction {
     api: &'static Api,
     handle: Handle,
     serials_taken: Cell<u64>,
+    claims: RefCell<Claims>,
 }
 
 /// Calls a function of the transaction, passing each `bytes` as a pointer and a length.
@@ -270,6 +271,10 @@ impl Transaction for ForeignTransaction {
         self.api.check(code).expect("a key that was read can be depended on");
     }
 
+    fn exclusively<T>(&self, change: impl FnOnce(&Self, &mut Claims) -> T) -> T {
+        change(self, &mut self.claims.borrow_mut())
+    }
+
     async fn commit(&self) -> Result<Version> {
         self.pending(call!(self.transaction_commit())).done().await?;
         let mut version = 0;
@@ -280,6 +285,7 @@ impl Transaction for ForeignTransaction {
     async fn on_error(&self, error: Error) -> Result<()> {
         let Error::Foreign { code, .. } = error else { return Err(error) };
         self.serials_taken.set(0);
+        self.claims.take();
         self.pending(call!(self.transaction_on_error(; code))).done().await
     }
 }

@@ -334,8 +334,8 @@ impl<T: Transaction> Visit<'_, T> {
         let writes: Vec<_> = slots.iter().map(write).collect();
         let note = |write: &Write| (!deleted).then(|| self.note(write.id, write.revision, time));
         let notes: Vec<_> = writes.iter().map(note).collect();
-        let changes = slots.into_iter().zip(notes.iter().map(Option::as_ref));
-        self.records.write(self.transaction, changes);
+        let changes = slots.iter().map(|slot| slot.id).zip(notes.iter().map(Option::as_ref));
+        self.records.save_all(self.transaction, changes).await?;
 
         self.model.lock().on_sending(&writes);
         let outcome = self.transaction.commit().await;

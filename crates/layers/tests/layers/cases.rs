@@ -1,0 +1,445 @@
+//! The record store and the queue, on whichever store the parent module's `run` gives them.
+
+use bytes::Bytes;
+use futures::future::{join, try_join_all};
+use ledgerline_client::Error as ClientError;
+use ledgerline_layers::{
+    Error, Scan, Store, Transaction,
+    queue::Queue,
+    range_of,
+    records::{IndexEntries, Record, RecordId, RecordStore, Usage},
+    tuple::{Subspace, Versionstamp, pack},
+};
+
+use super::run;
+
+const BY_WORD: u16 = 0;
+const BY_LENGTH: u16 = 1;
+const BY_LOWER_CASE_WORD: u16 = 2;
+
+/// Release 2 of the application has one index of release 1 changed, one dropped, and one added.
+#[derive(Debug, PartialEq)]
+pub struct Text<const RELEASE: u8 = 1>(pub String);
+
+impl<const RELEASE: u8> Record for Text<RELEASE> {
+    fn encode(&self) -> Vec<u8> {
+        self.0.clone().into()
+    }
+
+    fn decode(bytes: Bytes) -> Option<Self> {
+        String::from_utf8(bytes.into()).ok().map(Self)
+    }
+
+    fn index(&self, entries: &mut IndexEntries<'_>) {
+        let words = self.0.split_whitespace();
+        if RELEASE == 1 {
+            words.for_each(|word| entries.add(BY_WORD, word));
+            entries.add(BY_LENGTH, self.0.len());
+        } else {
+            entries.add(BY_LENGTH, words.clone().count());
+            words.for_each(|word| entries.add(BY_LOWER_CASE_WORD, word.to_lowercase()));
+        }
+    }
+}
+
+pub struct Texts<'a, S, const RELEASE: u8 = 1>(pub &'a S, pub RecordStore<Text<RELEASE>>);
+
+fn space() -> Subspace {
+    Subspace::from("texts")
+}
+
+/// Hides the methods of the client's own, which have the same names.
+fn begin(store: &impl Store) -> impl Transaction {
+    store.begin()
+}
+
+impl<'a, S: Store> Texts<'a, S> {
+    /// Whatever the store held before is gone.
+    pub async fn with(store: &'a S, texts: &[&str]) -> Self {
+        let this = Self(store, RecordStore::new(space()));
+        let destroy = async |tx: &_| {
+            this.1.destroy(tx);
+            Ok(())
+        };
+        store.transact(destroy).await.unwrap();
+        for (id, text) in (0..).zip(texts) {
+            this.save(id, text).await;
+        }
+        this
+    }
+
+    fn next_release(&self) -> Texts<'a, S, 2> {
+        Texts(self.0, RecordStore::new(space()))
+    }
+
+    /// Writes the rows of a new record as 3cd6cf4 did, with no list of its entries.
+    async fn save_without_list(&self, id: RecordId, text: &str) {
+        let write = async |tx: &S::Transaction| {
+            let (first, rest) = text.as_bytes().split_at(text.len().min(10_000));
+            let numbers = [1, text.len() as u64].map(u64::to_le_bytes).concat();
+            let first = [&[0; 10], &numbers[..], first, &[0; 4]].concat();
+            tx.set_versionstamped_value(space().pack(&(1, id, 0)), first);
+            for (number, part) in (1..).zip(rest.chunks(10_000)) {
+                tx.set(space().pack(&(1, id, number)), part.into());
+            }
+            for word in text.split_whitespace() {
+                tx.set(space().pack(&(2, BY_WORD, word, id)), Vec::new());
+            }
+            tx.set(space().pack(&(2, BY_LENGTH, text.len(), id)), Vec::new());
+            let change = space().pack_with_versionstamp(&(3, Versionstamp::incomplete(0), id));
+            tx.set_versionstamped_key(change, pack(&(1, false)));
+            for (counter, amount) in [(0, 1), (1, text.len() as i64), (2, 1)] {
+                tx.add(space().pack(&(4, counter)), amount);
+            }
+            Ok(())
+        };
+        self.0.transact(write).await.unwrap();
+    }
+}
+
+impl<S: Store, const RELEASE: u8> Texts<'_, S, RELEASE> {
+    async fn try_save(&self, id: RecordId, text: &str) -> Result<(), Error> {
+        self.0.transact(async |tx| self.1.save(tx, id, &Text(text.into())).await).await
+    }
+
+    pub async fn save(&self, id: RecordId, text: &str) {
+        self.try_save(id, text).await.unwrap();
+    }
+
+    async fn delete(&self, id: RecordId) {
+        self.0.transact(async |tx| self.1.delete(tx, id).await).await.unwrap();
+    }
+
+    async fn load(&self, id: RecordId) -> Option<String> {
+        self.1.load(&self.0.begin(), id).await.unwrap().record.map(|text| text.0)
+    }
+
+    async fn containing(&self, word: &str) -> Vec<RecordId> {
+        let (tx, scan) = (self.0.begin(), self.1.index_equal(BY_WORD, word));
+        self.1.entries::<String>(&tx, scan).await.unwrap().iter().map(|entry| entry.1).collect()
+    }
+
+    async fn reindex(&self, limit: usize) {
+        let mut cursor = None;
+        let step = async |cursor: Option<Bytes>| {
+            self.0
+                .transact(async |tx| self.1.reindex(tx, cursor.clone(), limit).await)
+                .await
+                .unwrap()
+        };
+        while let Some(next) = step(cursor).await {
+            cursor = Some(next);
+        }
+    }
+
+    pub async fn audit(&self) -> Result<usize, Error> {
+        self.1.audit(&self.0.begin()).await.map(|slots| slots.len())
+    }
+}
+
+pub async fn queue_with(store: &impl Store, batches: &[&[u8]]) -> Queue {
+    let queue = Queue::new(Subspace::from("jobs"));
+    for batch in batches {
+        let tx = begin(store);
+        queue.push(&tx, batch.iter().map(|&item| vec![item]));
+        tx.commit().await.unwrap();
+    }
+    queue
+}
+
+async fn refusal<T>(work: impl Future<Output = Result<T, Error>>) -> ClientError {
+    match work.await.map(drop) {
+        Err(Error::Client(error)) => error,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn indexes_and_counters_follow_the_records() {
+    run(async |store| {
+        let texts = Texts::with(&store, &["a b", "b c c", "c"]).await;
+        assert_eq!(texts.containing("b").await, [0, 1]);
+        texts.save(0, "c d e f").await;
+        texts.delete(1).await;
+        texts.delete(9).await;
+        assert_eq!(texts.containing("b").await, [0; 0]);
+        assert_eq!(texts.containing("c").await, [0, 2]);
+
+        let tx = begin(&store);
+        let longest = texts.1.index_between(BY_LENGTH, 0, 100).reverse().limit(1);
+        assert_eq!(texts.1.entries(&tx, longest).await.unwrap(), [(7, 0)]);
+        assert_eq!(texts.1.usage(&tx).await.unwrap(), Usage { records: 2, bytes: 8, changes: 5 });
+        assert_eq!(texts.audit().await.unwrap(), 3);
+    });
+}
+
+#[test]
+fn long_records_grow_and_shrink() {
+    run(async |store| {
+        let texts = Texts::with(&store, &[]).await;
+        for length in [250_000, 20_000, 10_001, 10_000, 9_994, 9_993, 0, 30_000] {
+            texts.save(0, &" ".repeat(length)).await;
+            assert_eq!(texts.load(0).await, Some(" ".repeat(length)));
+            texts.audit().await.unwrap();
+        }
+        texts.delete(0).await;
+        texts.audit().await.unwrap();
+    });
+}
+
+#[test]
+fn the_change_log_keeps_each_records_latest_change() {
+    run(async |store| {
+        let texts = Texts::with(&store, &["a", "b", "c"]).await;
+        let changes = async |cursor| texts.1.changes(&begin(&store), cursor, 10).await.unwrap();
+        let cursor = changes(None).await[2].at;
+        assert_eq!(changes(Some(cursor)).await, []);
+        texts.save(1, "d").await;
+        texts.delete(0).await;
+        texts.save(1, "e").await;
+        let news =
+            changes(Some(cursor)).await.into_iter().map(|c| (c.at.id, c.revision, c.deleted));
+        assert_eq!(news.collect::<Vec<_>>(), [(0, 2, true), (1, 3, false)]);
+    });
+}
+
+#[test]
+fn the_audit_notices_any_row_that_is_missing_changed_or_extra() {
+    run(async |store| {
+        let texts = Texts::with(&store, &["a b", &" ".repeat(25_000), "c"]).await;
+        for (key, value) in begin(&store).scan(Scan::of(range_of(&space()))).await.unwrap() {
+            let longer = |bytes: &[u8]| [bytes, &[0x14]].concat();
+            for damage in ["missing", "changed", "extra"] {
+                let (tx, repair) = (begin(&store), begin(&store));
+                match damage {
+                    "missing" => tx.clear(key.to_vec()),
+                    "changed" => tx.set(key.to_vec(), longer(&value)),
+                    _ => tx.set(longer(&key), value.to_vec()),
+                }
+                tx.commit().await.unwrap();
+                let audit = texts.audit().await;
+                assert!(matches!(audit, Err(Error::Inconsistent(_))), "{damage} {key:?}");
+                repair.clear(longer(&key));
+                repair.set(key.to_vec(), value.to_vec());
+                repair.commit().await.unwrap();
+                texts.audit().await.unwrap();
+            }
+        }
+    });
+}
+
+#[test]
+fn of_two_writes_of_one_record_at_once_the_second_is_refused() {
+    run(async |store| {
+        let texts = Texts::with(&store, &["old", "old"]).await;
+        let (tx, records, first, second) =
+            (begin(&store), &texts.1, Text("a".into()), Text("b".into()));
+        let outcomes = [
+            join(records.save(&tx, 0, &first), records.save(&tx, 0, &second)).await,
+            join(records.save(&tx, 1, &first), records.delete(&tx, 1)).await,
+            join(records.save(&tx, 2, &first), records.save(&tx, 2, &second)).await,
+        ];
+        assert!(outcomes.iter().all(|(this, that)| this.is_ok() != that.is_ok()), "{outcomes:?}");
+        let twice = records.save_all(&tx, [(3, Some(&first)), (3, Some(&second))]).await;
+        assert!(matches!(twice, Err(Error::Refused(_))), "{twice:?}");
+        tx.commit().await.unwrap();
+        assert_eq!(texts.audit().await.unwrap(), 3);
+    });
+}
+
+#[test]
+fn a_save_that_overlaps_with_destroying_the_store_writes_all_its_entries() {
+    run(async |store| {
+        let texts = Texts::with(&store, &["kept old", "other"]).await;
+        let (tx, new) = (begin(&store), Text("kept new".into()));
+        join(texts.1.save(&tx, 0, &new), async { texts.1.destroy(&tx) }).await.0.unwrap();
+        tx.commit().await.unwrap();
+        assert_eq!((texts.audit().await.unwrap(), texts.containing("kept").await), (1, vec![0]));
+    });
+}
+
+#[test]
+fn two_releases_side_by_side_leave_no_entry_of_each_other_behind() {
+    run(async |store| {
+        let old = Texts::with(&store, &["Milk and tea"]).await;
+        let new = old.next_release();
+        new.save(0, "Milk and Eggs").await;
+        new.audit().await.unwrap();
+        old.save(0, "Eggs").await;
+        old.audit().await.unwrap();
+        assert!(matches!(new.audit().await, Err(Error::Inconsistent(_))));
+        new.delete(0).await;
+        assert_eq!((old.audit().await.unwrap(), new.audit().await.unwrap()), (1, 1));
+    });
+}
+
+#[test]
+fn a_record_without_a_list_is_read_and_leaves_no_entry_behind() {
+    run(async |store| {
+        let old = Texts::with(&store, &[]).await;
+        let long = "Tea ".repeat(6000);
+        // The packed 20 ends in the packed 0.
+        for (id, text) in [(0, "Milk tea"), (20, "Milk"), (u64::MAX, &long)] {
+            old.save_without_list(id, text).await;
+            assert_eq!(old.load(id).await.unwrap(), text);
+        }
+        old.audit().await.unwrap();
+        old.save(0, "Milk eggs").await;
+        old.audit().await.unwrap();
+        let new = old.next_release();
+        new.save(20, "Milk").await;
+        new.delete(0).await;
+        new.delete(u64::MAX).await;
+        new.audit().await.unwrap();
+    });
+}
+
+#[test]
+fn reindexing_brings_every_record_into_line_with_the_present_definitions() {
+    run(async |store| {
+        for limit in [1, 3, 100] {
+            let old = Texts::with(&store, &["Milk tea", "gone", "Eggs"]).await;
+            old.delete(1).await;
+            old.save_without_list(3, "Tea for two").await;
+            let tx = begin(&store);
+            (0..5).for_each(|id| tx.set(space().pack(&(2, BY_WORD, "stale", id)), Vec::new()));
+            tx.commit().await.unwrap();
+            let new = old.next_release();
+            new.save(2, "Eggs").await;
+            new.reindex(limit).await;
+            assert_eq!(new.audit().await.unwrap(), 4);
+            assert_eq!(new.1.load(&begin(&store), 2).await.unwrap().revision(), 2);
+        }
+    });
+}
+
+#[test]
+fn a_record_without_a_list_in_a_large_store_is_refused_until_that_is_reindexed() {
+    run(async |store| {
+        let texts = Texts::with(&store, &[]).await;
+        for id in 0..300 {
+            let words = Vec::from_iter((0..20).map(|word| format!("{word:01000}")));
+            texts.save_without_list(id, &words.join(" ")).await;
+        }
+        let refused = texts.try_save(0, "new").await;
+        assert!(
+            matches!(&refused, Err(Error::Refused(why)) if why.contains("reindex")),
+            "{refused:?}"
+        );
+        texts.reindex(200).await;
+        texts.save(0, "new").await;
+        texts.audit().await.unwrap();
+    });
+}
+
+#[test]
+fn competing_consumers_take_each_item_once() {
+    run(async |store| {
+        let items = Vec::from_iter(0..60);
+        let queue = queue_with(&store, &[&items[..30], &items[30..]]).await;
+        let first = store.transact(async |tx| queue.pop(tx).await).await.unwrap();
+        assert_eq!(first.unwrap()[..], [0]);
+
+        let consume = async |consumer| {
+            let mut taken = Vec::new();
+            while let Some(item) =
+                store.transact(async |tx| queue.pop_among(tx, 3, consumer).await).await?
+            {
+                taken.push(item[0]);
+            }
+            Ok::<_, Error>(taken)
+        };
+        let mut taken = try_join_all((0..5).map(consume)).await.unwrap().concat();
+        taken.sort();
+        assert_eq!(taken, items[1..]);
+    });
+}
+
+#[test]
+fn pops_at_once_take_the_oldest_items_once_each() {
+    run(async |store| {
+        let items = Vec::from_iter(0..20);
+        let queue = queue_with(&store, &[&items]).await;
+        for (pops, expected) in [(12, &items[..12]), (12, &items[12..])] {
+            let tx = begin(&store);
+            let taken = try_join_all((0..pops).map(|_| queue.pop(&tx))).await.unwrap();
+            tx.commit().await.unwrap();
+            let mut taken = Vec::from_iter(taken.iter().flatten().map(|item| item[0]));
+            taken.sort();
+            assert_eq!(taken, expected);
+        }
+    });
+}
+
+#[test]
+fn a_transaction_that_has_pushed_sees_just_the_older_items() {
+    run(async |store| {
+        let (queue, tx) = (queue_with(&store, &[b"a", b"b"]).await, begin(&store));
+        // With so many writes, the client indexes them at the next read, before it has its version.
+        queue.push(&tx, vec![b"c".to_vec(); 100]);
+        tx.get(b"other".into()).await.unwrap();
+        assert_eq!(queue.peek(&tx, 5).await.unwrap(), ["a", "b"]);
+        assert_eq!(queue.pop_among(&tx, 5, 1).await.unwrap().unwrap(), "b");
+        assert_eq!(queue.pop(&tx).await.unwrap().unwrap(), "a");
+        assert_eq!(refusal(queue.pop(&tx)).await, ClientError::Unreadable);
+        tx.commit().await.unwrap();
+        assert_eq!(queue.peek(&begin(&store), 200).await.unwrap(), ["c"; 100]);
+    });
+}
+
+#[test]
+fn pushes_in_one_transaction_keep_every_item_in_order() {
+    run(async |store| {
+        let (queue, tx) = (queue_with(&store, &[]).await, begin(&store));
+        let item = |number: u32| number.to_le_bytes().to_vec();
+        for numbers in [0..1, 1..3, 3..70_000] {
+            queue.push(&tx, numbers.map(item));
+        }
+        tx.commit().await.unwrap();
+        let items = queue.peek(&begin(&store), usize::MAX).await.unwrap();
+        assert!(items.into_iter().eq((0..70_000).map(item)));
+    });
+}
+
+#[test]
+fn the_store_in_memory_refuses_what_the_client_does() {
+    run(async |store| {
+        let (Texts(_, texts), tx) = (Texts::with(&store, &["a"]).await, begin(&store));
+        let backwards = texts.index_between(BY_LENGTH, 9, 1);
+        assert_eq!(refusal(tx.scan(backwards.clone())).await, ClientError::ReversedRange);
+
+        texts.save(&tx, 1, &Text("b".into())).await.unwrap();
+        assert_eq!(refusal(texts.load(&tx, 1)).await, ClientError::Unreadable);
+        assert_eq!(refusal(texts.changes(&tx, None, 2)).await, ClientError::Unreadable);
+        assert_eq!(texts.changes(&tx, None, 1).await.unwrap().len(), 1);
+
+        tx.clear_range(backwards.range);
+        assert_eq!(refusal(tx.commit()).await, ClientError::ReversedRange);
+    });
+}
+
+#[test]
+fn the_store_in_memory_reads_as_the_client_does() {
+    run(async |store| {
+        let (queue, tx) = (queue_with(&store, &[b"ab"]).await, begin(&store));
+        let first = || Scan::of(range_of(&Subspace::from("jobs"))).limit(1);
+        queue.push(&tx, [b"c".to_vec()]);
+        let scan = refusal(tx.scan(first().snapshot())).await;
+        assert_eq!(
+            scan,
+            ClientError::Unreadable,
+            "without a read version, a push could sort anywhere"
+        );
+        tx.read_version().await.unwrap();
+        assert_eq!(tx.scan(first()).await.unwrap()[0].1, "a");
+
+        let (read, ()) =
+            join(tx.get(b"key".into()), async { tx.set(b"key".into(), vec![1]) }).await;
+        assert_eq!(read.unwrap(), None, "a read saw a write that came after it");
+
+        let rival = begin(&store);
+        assert_eq!(queue.pop_among(&rival, 2, 1).await.unwrap().unwrap(), "b");
+        rival.commit().await.unwrap();
+        tx.commit().await.expect("a scan depends on nothing beyond its limit");
+    });
+}

@@ -1,0 +1,14 @@
+# bypass-hides-key
+
+**As it stands:** fixed.
+
+**How it showed.** After `set_versionstamped_key`, a range read with that option gave no row.
+
+**Cause.** The option lifted the ban on reading, but the client's index of its writes had no effect for such a key. No test used the option with one.
+
+**Fix.** With the option, the key reads as set, exactly as it was given, its offset included, as a versionstamped value already did. The index is rebuilt if the option changes.
+The queue and the change log stop short of such keys. The bytes of the key were not compared with those that FoundationDB shows.
+
+**Test.** `bypass_unreadable_shows_a_versionstamped_key_as_it_was_given`.
+
+**Cost.** None.

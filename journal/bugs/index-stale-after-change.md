@@ -1,0 +1,20 @@
+# index-stale-after-change
+
+**As it stands:** fixed.
+
+**How it showed.** With words now indexed in lower case, deleting "Milk" left its entry. With an index added, a save wrote no entry if the value had not changed.
+
+**Cause.** The old entries were worked out from the old record with the *present* `Record::index`.
+
+**Fix.** Each record is stored with the list of the entries that were written for it, and a write moves from that list to the new one. A record of 3cd6cf4 has no list, so its first write searches the
+store's indexes for its id. Beyond 5 MiB that could outlast the transaction, so the write is refused, and names `reindex`. That goes through a store in pages, clears the entries that
+belong to no record, and saves again each record whose list is missing or is not what the present definitions call for.
+
+**Options not taken.** A version of the definitions, declared by the application, fails when somebody forgets to raise it. A list in a row of its own would let builds of 3cd6cf4 go on reading,
+but also writing, and so leaving stale entries. It would also cost a read and a mutation more for each save.
+
+**Tests.** `a_record_that_is_saved_after_an_index_was_added_is_in_that_index` and `a_record_that_is_deleted_after_an_index_was_changed_leaves_no_entry` on real processes. On both stores: two releases side by side, records without a list,
+and `reindex`. No earlier test had two definitions.
+
+**Cost.** The format of records. **A program built with the layers of 3cd6cf4 fails on a record that this build has saved** (by reading: it says that bytes are missing), so all programs that use one store
+are upgraded together, and cannot go back. A record grows by its index values and three bytes or so for each. A large store of 3cd6cf4 takes no writes of its old records until it is reindexed, which counts as a change of each record.
