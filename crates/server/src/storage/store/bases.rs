@@ -7,7 +7,7 @@
 use ledgerline_engine::{Cached, Engine, Result};
 use ledgerline_protocol::messages::log::Entry;
 use ledgerline_protocol::{KeyRange, Mutation, MutationKind, Version};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Store;
 use crate::storage::window::LATEST;
@@ -21,7 +21,11 @@ const BASES_BUDGET_DIVISOR: usize = 8;
 #[derive(Default)]
 pub struct Bases<'a> {
     pub(super) values: FxHashMap<&'a [u8], Option<Vec<u8>>>,
-    pub(super) bytes: usize,
+    /// The keys whose large bases are in the window. Those need no gathering, but they count: an
+    /// append copies its base, and a base that leaves the window mid-entry must be read after all.
+    in_window: FxHashSet<&'a [u8]>,
+    /// The size of both kinds.
+    bytes: usize,
     /// The only keys that are to be applied, if the entry is too heavy for all.
     pub(super) slice: Option<KeyRange>,
 }
@@ -33,6 +37,11 @@ impl<'a> Bases<'a> {
 
     pub fn is_for_a_slice(&self) -> bool {
         self.slice.is_some()
+    }
+
+    /// How many keys count towards the size.
+    pub(super) fn len(&self) -> usize {
+        self.values.len() + self.in_window.len()
     }
 
     pub fn insert(&mut self, key: &'a [u8], value: Option<Vec<u8>>) {
@@ -78,10 +87,14 @@ impl Store {
             && let Some((mutation @ Mutation { key, .. }, version)) = mutations.next()
         {
             work.spend_on(key.len());
-            if !self.lacks_base(mutation, version, bases) || bases.values.contains_key(key) {
-                continue;
-            } else if self.is_too_heavy(bases) {
+            if self.is_too_heavy(bases) {
                 return Ok(Vec::new());
+            } else if !self.lacks_base(mutation, version, bases) {
+                let bytes = self.large_base_in_window(mutation, version, bases);
+                bases.bytes += bytes.filter(|_| bases.in_window.insert(key)).unwrap_or(0);
+                continue;
+            } else if bases.values.contains_key(key) {
+                continue;
             }
             if let Some((_, copy)) = self.unwritten_copies().find(|(range, _)| range.contains(key))
             {
@@ -114,7 +127,24 @@ impl Store {
         })
     }
 
-    pub(super) fn lacks_base(
+    pub(super) fn lacks_base(&self, mutation: Mutation, version: Version, bases: &Bases) -> bool {
+        self.needs_base(mutation, version, bases) && self.window.get(mutation.key, LATEST).is_none()
+    }
+
+    /// The size of the mutation's base, if the window has that and it is larger than the operand.
+    /// What comes of a smaller one is in proportion to the entry itself.
+    pub(super) fn large_base_in_window(
+        &self,
+        mutation: Mutation,
+        version: Version,
+        bases: &Bases,
+    ) -> Option<usize> {
+        self.needs_base(mutation, version, bases).then_some(())?;
+        Some(self.window.get(mutation.key, LATEST)??.len())
+            .filter(|it| *it > mutation.operand.len())
+    }
+
+    fn needs_base(
         &self,
         Mutation { kind, key, .. }: Mutation,
         version: Version,
@@ -123,7 +153,6 @@ impl Store {
         !matches!(kind, MutationKind::Set | MutationKind::Clear | MutationKind::ClearRange)
             && bases.slice.as_ref().is_none_or(|slice| slice.contains(key))
             && self.held.get(key).is_some_and(|snapshot| snapshot < version)
-            && self.window.get(key, LATEST).is_none()
     }
 
     /// Whether gathering has stopped short, and less must be tried. Mid-entry it is too late, and
@@ -131,6 +160,6 @@ impl Store {
     pub fn is_too_heavy(&self, bases: &Bases) -> bool {
         !self.is_mid_entry()
             && bases.bytes > self.budget_bytes / BASES_BUDGET_DIVISOR
-            && bases.values.len() > 1
+            && bases.len() > 1
     }
 }

@@ -12,6 +12,7 @@ use ledgerline_runtime::probe;
 
 use super::{Partial, Store};
 use crate::cursor::Chunks;
+use crate::storage::range_map::RangeMap;
 use crate::storage::window::{LATEST, Segment};
 
 /// Each segment costs every read a search, so a commit gets one of its own only if it takes this
@@ -112,7 +113,7 @@ impl Store {
         }
         probe("storage: adopted a prepared segment");
         // No backlog needs these mutations, since copies are of ranges that are not held.
-        self.freeze(Vec::new());
+        self.freeze(RangeMap::default());
         self.window.begin_top(std::mem::take(&mut commit_chunks.segment), version);
         self.partial = Some(Partial::new(version));
         true

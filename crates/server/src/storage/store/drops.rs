@@ -18,7 +18,7 @@ use ledgerline_protocol::{Key, KeyRange};
 use ledgerline_runtime::probe;
 
 use super::{Source, Store, Unwritten};
-use crate::storage::range_map::RangeSet;
+use crate::storage::range_map::{RangeMap, RangeSet};
 use crate::storage::size_sample;
 use crate::storage::window::Segment;
 
@@ -69,23 +69,29 @@ impl Store {
             probe("storage: wrote its window early, to copy a range that it had dropped");
             self.drain_through = Some(self.applied.version);
             if !self.top_dropped.is_empty() {
-                self.freeze(Vec::new());
+                self.freeze(RangeMap::default());
             }
         }
     }
 
     /// Takes `range` out of the drops that are not written yet. Says whether it was in any.
+    ///
+    /// The chunk overtakes all those segments, so none may speak for the range in the manifest any
+    /// more. A slice does, even for keys that it has not written.
     pub(super) fn take_over_drops(&mut self, range: &KeyRange) -> bool {
         self.formerly_held.remove(range);
-        let dropped = self.unwritten.iter_mut().filter_map(|it| match &mut it.source {
-            Source::Stream { dropped, .. } => Some(dropped),
-            Source::Copy { .. } => None,
-        });
         let mut was_dropped = false;
-        for dropped in dropped.chain([&mut self.top_dropped]) {
+        let mut take_over = |dropped: &mut RangeSet| {
             was_dropped |= !dropped.overlapping(&range.begin, &range.end).is_empty();
             dropped.remove(range);
+        };
+        for unwritten in &mut self.unwritten {
+            if let Source::Stream { dropped, ahead, .. } = &mut unwritten.source {
+                take_over(dropped);
+                ahead.remove(range);
+            }
         }
+        take_over(&mut self.top_dropped);
         was_dropped
     }
 }

@@ -13,8 +13,9 @@ use ledgerline_runtime::probe;
 
 use super::Store;
 use super::bases::Bases;
+use crate::storage::range_map::RangeMap;
 
-/// The lowest keys that need bases: half as many as were too heavy.
+/// The lowest keys whose bases count: half as many as were too heavy.
 #[derive(Default)]
 pub struct SliceKeys<'a>(BTreeSet<&'a [u8]>);
 
@@ -36,9 +37,13 @@ impl Store {
         heavy: &Bases,
         SliceKeys(keys): &mut SliceKeys<'a>,
     ) {
-        let keys_max = heavy.values.len() / 2;
+        let keys_max = heavy.len() / 2;
         let is_low = keys.len() < keys_max || keys.last() > Some(&mutation.key);
-        if is_low && self.lacks_base(mutation, version, heavy) {
+        let is_weighty = || {
+            self.lacks_base(mutation, version, heavy)
+                || self.large_base_in_window(mutation, version, heavy).is_some()
+        };
+        if is_low && is_weighty() {
             keys.insert(mutation.key);
         }
         if keys.len() > keys_max {
@@ -51,9 +56,11 @@ impl Store {
         probe("storage: applied a heavy batch in slices");
         let held = self.held.overlapping(&slice.begin, &slice.end).iter();
         let behind = held.filter(|(_, snapshot)| *snapshot < version);
-        let ahead: Vec<_> =
-            behind.filter_map(|(held, _)| Some((held.intersection(slice)?, version))).collect();
-        ahead.iter().for_each(|(range, version)| self.held.insert(range.clone(), *version));
+        let mut ahead = RangeMap::default();
+        for range in Vec::from_iter(behind.filter_map(|(held, _)| held.intersection(slice))) {
+            self.held.insert(range.clone(), version);
+            ahead.insert(range, version);
+        }
         self.freeze(ahead);
     }
 }

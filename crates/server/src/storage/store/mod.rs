@@ -54,7 +54,7 @@ pub struct Unwritten {
 pub enum Source {
     /// The commit stream up to `position`, during which some ranges were dropped. Those
     /// `ahead` have had the next batch too: see [`heavy`].
-    Stream { position: BatchId, dropped: RangeSet, ahead: Vec<(KeyRange, Version)> },
+    Stream { position: BatchId, dropped: RangeSet, ahead: RangeMap<Version> },
     /// A chunk copied from another server. A move may be waiting for it to be durable.
     Copy { range: KeyRange, version: Version, is_awaited: bool },
 }
@@ -108,11 +108,17 @@ impl Manifest {
                 assert!(*position >= self.position, "the engine's position went back");
                 self.position = *position;
                 dropped.ranges().for_each(|range| self.held.remove(range));
-                ahead.iter().for_each(|(range, at)| self.held.insert(range.clone(), *at));
+                ahead.entries().iter().for_each(|(range, at)| self.bring_forward(range, *at));
                 self.held.forget_up_to(position.version);
             }
             Source::Copy { range, version, .. } => self.held.insert(range.clone(), *version),
         }
+    }
+
+    fn bring_forward(&mut self, range: &KeyRange, version: Version) {
+        let parts = self.held.overlapping(&range.begin, &range.end);
+        assert!(parts.iter().all(|(_, at)| *at <= version), "a restart would repeat mutations");
+        self.held.insert(range.clone(), version);
     }
 }
 
@@ -281,11 +287,11 @@ impl Store {
         if self.applied.version >= self.top_ends
             || self.window.top_bytes() >= self.segment_bytes_max()
         {
-            self.freeze(Vec::new());
+            self.freeze(RangeMap::default());
         }
     }
 
-    fn freeze(&mut self, ahead: Vec<(KeyRange, Version)>) {
+    fn freeze(&mut self, ahead: RangeMap<Version>) {
         assert!(!self.is_mid_entry(), "the engine must never get part of an entry");
         self.top_ends = self.applied.version.plus(self.window_versions);
         let dropped = std::mem::take(&mut self.top_dropped);

@@ -265,6 +265,7 @@ impl Writes {
 
     fn store(&mut self, value: &[u8], room: usize) -> Span {
         if self.slabs.last().is_none_or(|slab| slab.capacity() - slab.len() < room) {
+            self.bytes += self.slabs.last().map_or(0, |full| full.capacity() - full.len());
             let doubled = self.slabs.last().map_or(SLAB_BYTES.start, |slab| 2 * slab.capacity());
             self.slabs.push(Vec::with_capacity(doubled.min(SLAB_BYTES.end).max(room)));
         }
