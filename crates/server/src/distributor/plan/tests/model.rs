@@ -341,7 +341,16 @@ impl Model {
         let is_lost = |owner: &Replica| self.lost.contains(&owner.machine);
         let survivors = machines_with_copies(&old.owners, &|old| !is_lost(old));
         for dropped in old.owners.iter().filter(|owner| !is_among(&shard.owners, owner)) {
-            let needed = if is_lost(dropped) { survivors.max(1) } else { 3 };
+            // After `declare-lost`, shards have two copies while there is no room for a third.
+            let is_full_fallback = server(dropped).is_some_and(|it| {
+                it.class == NodeClass::Pipeline
+                    && it.disk_free_bytes <= Settings::default().disk_reserve_bytes
+            });
+            let needed = match is_lost(dropped) {
+                true => survivors.max(1),
+                false if is_full_fallback && !self.lost.is_empty() => 2,
+                false => 3,
+            };
             assert!(copies >= needed, "dropped an owner that was needed");
         }
     }
