@@ -61,3 +61,16 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [queue-pops-one-item](queue-pops-one-item.md) | Pops at once in one transaction all took the same item | fixed |
 | [push-then-pop](push-then-pop.md) | A transaction that had pushed could not pop the older items | fixed |
 | [bypass-hides-key](bypass-hides-key.md) | `BYPASS_UNREADABLE` hid a versionstamped key | fixed |
+| [atomic-replayed-after-move](atomic-replayed-after-move.md) | After a move away and back and a restart, a replica applied atomic operations twice | fixed |
+| [appends-memory](appends-memory.md) | One small transaction of appends took all replicas far over their memory budget | fixed |
+| [damaged-store-deleted](damaged-store-deleted.md) | Opening a store with a damaged MANIFEST, or without CURRENT, deleted its data | fixed |
+| [collector-fills-disk](collector-fills-disk.md) | One range clear made the collector fill the disk, and then it could free nothing | fixed |
+| [small-clear-frees-nothing](small-clear-frees-nothing.md) | On a full disk, clearing under a sixth of the data freed nothing | fixed |
+| [load-passes-reserve](load-passes-reserve.md) | Admitted commits filled the disk, and clearing everything then freed nothing | fixed |
+| [full-disks-keep-shards](full-disks-keep-shards.md) | Shards never left full disks: not for new nodes, from a full zone, or from fallback servers | fixed |
+| [range-tombstones](range-tombstones.md) | Small range clears took every replica far past its memory budget, and held its thread | fixed |
+| [long-keys-memory](long-keys-memory.md) | With long keys, memory grew with the data, even after a restart | fixed |
+| [manifest-grows](manifest-grows.md) | RocksDB's MANIFEST grew with uptime, and so did the next start | fixed |
+| [leftover-store](leftover-store.md) | A node took an earlier founding's store into a new one, which then never started | fixed |
+| [unknown-engine-layout](unknown-engine-layout.md) | A store of an unknown layout did not stop the node | fixed |
+| [bad-sector](bad-sector.md) | A sector that answers EIO was never repaired or reported, and could stop the cluster | fixed |

@@ -32,7 +32,7 @@ pub const KEY_END: &[u8] = b"\xff\xff\xff";
 /// Sorted by what the owner should do next.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum EngineError {
-    /// Some stored data failed its checksum, though the rest may be readable:
+    /// Some stored data failed its checksum, is gone, or is in a bad sector. The rest may be readable:
     /// [`Engine::put_in_quarantine`] and copy afresh.
     #[error("stored data is corrupt: {0}")]
     Corrupt(String),
@@ -42,6 +42,9 @@ pub enum EngineError {
     /// Nothing durable is known to be lost: [`Engine::open`] again.
     #[error("disk error: {0}")]
     Io(String),
+    /// Another release wrote the store, which has been left as it is: stop.
+    #[error("the store has layout {found}, and this build reads layout {known}")]
+    UnknownLayout { found: u8, known: u8 },
     #[error("the engine is not open")]
     Closed,
 }
@@ -101,7 +104,7 @@ pub trait Batch: Send + Sync {
 pub trait Engine {
     /// Opens the store, creating it if it is missing and closing it first if it is open. This is
     /// like a crash: writes that were not made durable may be lost. Returns the metadata of the
-    /// last write that survived.
+    /// last write that survived. A store that it finds damaged is left as it is.
     fn open(&self) -> Pending<Option<Vec<u8>>>;
 
     /// Durably destroys all contents, and leaves the engine closed.
@@ -154,4 +157,9 @@ pub trait Engine {
 
     /// Makes all completed writes survive a power cut.
     fn make_durable(&self) -> Pending<()>;
+
+    /// The disk space that it will need for a while, to merge what it has been given.
+    fn promised_bytes(&self) -> u64 {
+        0
+    }
 }

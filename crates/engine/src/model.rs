@@ -46,6 +46,8 @@ pub enum Fault {
     Full,
     /// Everything fails, until [`ModelDisk::heal`].
     Io,
+    /// Only reads fail, until [`ModelDisk::heal`].
+    FailingReads,
     /// Reads that reach the range fail their checksum, until the store is destroyed.
     CorruptRange(Range<Vec<u8>>),
     /// Opening fails its checksum, until the store is destroyed.
@@ -55,7 +57,7 @@ pub enum Fault {
 impl Fault {
     /// Whether the fault is in the stored data, and not in the device.
     fn is_damage(&self) -> bool {
-        !matches!(self, Self::Full | Self::Io)
+        !matches!(self, Self::Full | Self::Io | Self::FailingReads)
     }
 }
 
@@ -183,6 +185,9 @@ impl Disk {
 
     fn check_readable(&self, first: &[u8], last: &[u8]) -> Result<()> {
         self.check_open()?;
+        if self.faults.contains(&Fault::FailingReads) {
+            return Err(EngineError::Io("injected".into()));
+        }
         let touches = |bad: &Range<Vec<u8>>| first < &bad.end[..] && &bad.start[..] <= last;
         if self.faults.iter().any(|fault| matches!(fault, Fault::CorruptRange(bad) if touches(bad)))
         {

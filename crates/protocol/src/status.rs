@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Address, BatchId, BatchNumber, Configuration, Key, KeyRange, Machine, NodeId, Process,
-    ProtocolVersion, Release, Version, Zone, shard_map::Replica,
+    ProtocolVersion, Release, Version, Zone, codec::Since, shard_map::Replica,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -65,6 +65,9 @@ pub struct NodeReport {
     pub stalls: Stalls,
     pub links: Links,
     pub disk_free_bytes: u64,
+    /// The same for nodes that share their free space, if that is known.
+    #[serde(with = "Since::<10>")]
+    pub volume: Option<u64>,
     /// Why the disk cannot be written now, if it cannot.
     pub disk_error: Option<String>,
     /// The node's log is still reading the disk, and would keep a recovery waiting.
@@ -202,6 +205,9 @@ pub struct StorageReport {
     pub is_beyond_memory: bool,
     /// How full the memory for versions not yet in the engine is, from 0 to 1.
     pub window_fullness: f32,
+    /// The disk space that what it has applied is yet to take.
+    #[serde(with = "Since::<10>")]
+    pub unwritten_bytes: u64,
     /// The age of the read version of the freshest recent read, when the server got to it. Unless
     /// all transactions are long ones, this is how long reads wait in their sockets.
     pub read_age_min: Duration,

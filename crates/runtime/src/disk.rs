@@ -21,6 +21,10 @@ pub trait Disk: Send + Sync {
     fn remove(&self, name: &str) -> BoxFuture<'static, io::Result<()>>;
     /// The disk's free space, perhaps as of a moment ago. Never blocks for long.
     fn free_bytes(&self) -> u64;
+    /// The same for all folders that share their free space, and for no others. `None` if unknown.
+    fn volume(&self) -> Option<u64> {
+        None
+    }
 }
 
 pub trait File: Send + Sync {

@@ -8,7 +8,7 @@
 //! |---|---|---|
 //! | coordinators, and whoever counts their votes | [`Lost::coordinators`] | the next epoch or generation |
 //! | a recovery, for a log | [`Lost::logs`] | the next generation |
-//! | the distributor | `Directives::lost` | the machine is heard from, or nothing names it |
+//! | the distributor | `Directives::lost` | the machine is heard from, or nothing names it and no fallback server is in use |
 //!
 //! Nodes that count votes differently may never agree on a controller. So whenever a node looks for
 //! one, it and those that it asks tell each other what they were told, provided that they have the

@@ -2,7 +2,9 @@
 
 use std::{
     fs,
+    net::Ipv4Addr,
     path::{Path, PathBuf},
+    process::Stdio,
     sync::Arc,
 };
 
@@ -11,12 +13,26 @@ use ledgerline_engine::{Engine, RocksEngine, SimpleBatch};
 use ledgerline_protocol::codec;
 use tempfile::TempDir;
 
-use crate::{Fixture, LEDGERLINE, increment, run};
+use crate::{Fixture, LEDGERLINE, command, increment, run};
 
 /// A node's data folder, as written by the last build without disk formats of their own. The log
 /// segment is cut short.
 const OLD_FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/operations/format-1-folder");
 const OLD_CLUSTER: &str = "1f0c83b8e4bcff10";
+
+/// The folders of three nodes of 3cd6cf4, which name their addresses.
+const LAST_RELEASE: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/operations/3cd6cf4-cluster.tar.gz");
+const LAST_RELEASE_HOST: Ipv4Addr = Ipv4Addr::new(127, 60, 205, 4);
+
+/// The plan has addresses of its own, which do for a node that is to refuse its folder.
+fn last_release() -> (Plan, TempDir) {
+    let dir = TempDir::new().unwrap();
+    let unpacked =
+        std::process::Command::new("tar").args(["-xzf", LAST_RELEASE]).current_dir(&dir).status();
+    assert!(unpacked.unwrap().success());
+    (Plan { nodes: 3, ..Plan::for_test(LEDGERLINE, dir.path()) }, dir)
+}
 
 fn files_named(folder: &Path, prefix: &str) -> Vec<(PathBuf, Vec<u8>)> {
     let entries = fs::read_dir(folder).unwrap().map(Result::unwrap);
@@ -61,6 +77,13 @@ async fn check_refuses_store(plan: &Plan, words: &[&str]) {
     assert!(!folder.join("storage/quarantine").exists());
 }
 
+async fn check_refuses_untouched_store(plan: &Plan, store: &str, words: &[&str]) {
+    let folder = plan.data_dir(0).join("storage").join(store);
+    let before = files_named(&folder, "");
+    check_refuses(plan, words).await;
+    assert!(files_named(&folder, "") == before, "the store changed");
+}
+
 fn with_checksum(content: &[u8]) -> Vec<u8> {
     [content, &codec::checksum(content).to_le_bytes()].concat()
 }
@@ -90,7 +113,70 @@ async fn each_part_of_an_old_folder_is_refused() {
         check_refuses_files(&plan, prefix, &words).await;
     }
     let (_dir, plan) = with_files("", "storage/live");
-    check_refuses_store(&plan, &["storage", "version 1"]).await;
+    check_refuses_untouched_store(&plan, "live", &["storage", "version 1"]).await;
+}
+
+#[tokio::test]
+async fn a_store_of_an_unknown_layout_is_refused_even_in_quarantine() {
+    let (plan, _dir) = last_release();
+    let storage = plan.data_dir(0).join("storage");
+    let index = rust_rocksdb::DB::open_default(storage.join("live")).unwrap();
+    index.put(b"\xff\xff\xffl", [200]).unwrap();
+    index.flush().unwrap();
+    drop(index);
+    check_refuses_untouched_store(&plan, "live", &["storage", "version 200"]).await;
+    fs::rename(storage.join("live"), storage.join("quarantine")).unwrap();
+    check_refuses_untouched_store(&plan, "quarantine", &["storage", "version 200"]).await;
+}
+
+/// As after `rm FOLDER/*`. The store may be of an earlier founding.
+#[tokio::test]
+async fn a_store_without_its_identity_is_refused() {
+    let (plan, _dir) = last_release();
+    files_named(&plan.data_dir(0), "").iter().for_each(|(path, _)| fs::remove_file(path).unwrap());
+    for _ in 0..2 {
+        let outcome = run(&plan.argv(0)[1..]).await;
+        assert!(
+            !outcome.success && outcome.stderr.contains("erase the whole folder"),
+            "{outcome:#?}"
+        );
+    }
+}
+
+/// Rows 0 to 59 were set, 10 to 39 cleared, and all that made durable. Then `last` was set, and the
+/// nodes were killed at once, so that only the logs have it.
+#[tokio::test]
+async fn the_folders_of_the_last_release_are_read_and_written() {
+    let (plan, _dir) = last_release();
+    let plan = Plan { host: LAST_RELEASE_HOST, ..plan };
+    let start = |index| command(&plan.argv(index)[1..]).stderr(Stdio::null()).spawn().unwrap();
+    let cluster = plan.nodes_cluster_file();
+    let run_there = async |arguments: &[&str]| {
+        run(&[arguments, &["--cluster", cluster.to_str().unwrap()]].concat()).await.output()
+    };
+    let shell = async |statements: &str| {
+        run_there(&["shell", "--timeout", "60s", "--exec", statements]).await
+    };
+    let mut cleared = 10..40;
+    for _ in 0..2 {
+        let mut nodes = [0, 1, 2].map(start);
+        assert!(shell("get last").await.contains("yes"));
+        let rows = shell("range 00 99 limit 100").await;
+        for row in 0..60 {
+            let key = format!("{row:02}{}'", "k".repeat([0, 100, 1000][row % 3]));
+            let value =
+                format!("'{}'", (row % 10).to_string().repeat([1, 300, 5000, 20_000][row % 4]));
+            let found = rows.lines().any(|line| line.contains(&key) && line.contains(&value));
+            assert_eq!(found, !cleared.contains(&row), "row {row}");
+        }
+        run_there(&["check"]).await;
+        shell("clearrange 40 50").await;
+        cleared.end = 50;
+        for node in &mut nodes {
+            node.kill().await.unwrap();
+        }
+    }
+    assert!((0..3).all(|it| !plan.data_dir(it).join("storage/quarantine").exists()));
 }
 
 #[tokio::test]

@@ -3,12 +3,16 @@
 //! The sweep advances in proportion to what is written, which spreads its work evenly and bounds the
 //! garbage. It rests after each step for at least as long as that took, so a busy disk slows it
 //! down. If it falls too far behind, writes take steps themselves, which slows their owner.
+//!
+//! The same thread compacts the index's deletions, when they take too much memory or the disk is full.
 #![allow(clippy::disallowed_methods, reason = "it paces the real disk")]
 
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
+use super::index;
+use super::room::Room;
 use super::store::Disk;
 use super::writer::Writer;
 use crate::{Batch, EngineError, Result};
@@ -23,6 +27,9 @@ const SPACE_RATIO_MAX: f64 = 1.45;
 /// When the collector has no need to hurry, it rests this many times as long as a step took.
 const IDLE_REST_FACTOR: u32 = 30;
 const REST_MAX: Duration = Duration::from_secs(1);
+/// With nothing to do, it still looks again after this long, since the disk's free space may change.
+const IDLE_WAIT_MAX: Duration = Duration::from_secs(5);
+const COMPACTION_POLL: Duration = Duration::from_millis(20);
 
 pub(super) struct Collector {
     state: Mutex<State>,
@@ -54,6 +61,7 @@ impl State {
     fn is_urgent(&mut self, disk: &Disk) -> bool {
         let space = self.change(|writer| writer.space(disk));
         self.debt_bytes > 0
+            || disk.room().is_ok_and(Room::is_scarce)
             || space.is_ok_and(|it| it.used as f64 > SPACE_RATIO_MAX * it.live as f64)
     }
 }
@@ -73,6 +81,7 @@ impl Collector {
             while state.debt_bytes > debt_max && state.step(disk)? {}
             state.debt_bytes += SWEPT_FOR_EACH_WRITTEN * written_bytes;
             self.changed.notify_one();
+            wait_for_tombstones(disk)?;
         }
         Ok(())
     }
@@ -83,13 +92,17 @@ impl Collector {
 
     /// The collector's thread. A failure ends it, and the owner's next write reports that.
     pub fn run(&self, disk: &Disk) {
-        let mut state = self.state.lock();
+        let (mut state, mut last_table) = (self.state.lock(), String::new());
         while state.is_collecting {
             let began = Instant::now();
-            match state.step(disk) {
-                Ok(true) => self.rest(&mut state, disk, began.elapsed()),
-                Ok(false) => self.changed.wait(&mut state),
-                Err(_) => return,
+            let Ok(has_swept) = state.step(disk) else { return };
+            let is_due = disk.tombstones.are_over_budget() || disk.room().is_ok_and(Room::is_full);
+            // What goes wrong here does no harm, and RocksDB's own compactions will report it.
+            let compact = || compact_deletions(disk, &mut last_table) == Ok(true);
+            if (is_due && MutexGuard::unlocked(&mut state, compact)) || has_swept {
+                self.rest(&mut state, disk, began.elapsed());
+            } else if state.is_collecting {
+                _ = self.changed.wait_for(&mut state, IDLE_WAIT_MAX);
             }
         }
     }
@@ -111,4 +124,24 @@ impl Collector {
             }
         }
     }
+}
+
+/// Says whether it has compacted anything.
+fn compact_deletions(disk: &Disk, last_table: &mut String) -> Result<bool> {
+    match disk.room()? {
+        room if room.is_full() => {
+            disk.tombstones.free_space(&disk.db, last_table, room.for_one_file())
+        }
+        _ => disk.tombstones.compact_some(&disk.db),
+    }
+}
+
+/// Gives up if compactions fail, which the next write reports.
+fn wait_for_tombstones(disk: &Disk) -> Result<()> {
+    while disk.tombstones.are_far_over_budget() && !index::has_failed_to_compact(&disk.db)? {
+        if !disk.tombstones.compact_some(&disk.db)? {
+            std::thread::sleep(COMPACTION_POLL);
+        }
+    }
+    Ok(())
 }

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use parking_lot::RwLock;
 
 use super::budget::Budget;
+use super::sectors;
 use super::store::{Condition, Store};
 use crate::Result;
 
@@ -38,7 +39,8 @@ impl Slot {
             .take(2)
             .filter(|folder| folder.is_dir())
             .try_for_each(sync_folder)?;
-        let (store, metadata) = Store::open(&self.path(), self.budget, self.condition, self.tidy)?;
+        let attempt = || Store::open(&self.path(), self.budget, self.condition, self.tidy);
+        let (store, metadata) = sectors::read(&self.path(), attempt)?;
         *open = Some(store);
         Ok(metadata)
     }

@@ -2,6 +2,7 @@
 
 use rust_rocksdb::{DB, properties};
 
+use super::index::total_of_tables;
 use crate::Result;
 
 /// The memory that an open store needs, in bytes.
@@ -13,23 +14,17 @@ pub struct Footprint {
     /// the block cache.
     pub table_indexes: u64,
     pub filters: u64,
-    /// What cannot be evicted: open tables, and the top levels of their indexes and filters.
+    /// What cannot be evicted: open tables, and the blocks that are in use.
     pub pinned: u64,
 }
 
 impl Footprint {
     pub(super) fn of(db: &DB) -> Result<Self> {
         let number = |name| db.property_int_value(name).map(Option::unwrap_or_default);
-        let totals =
-            db.property_value(properties::AGGREGATED_TABLE_PROPERTIES)?.unwrap_or_default();
-        let total = |name| {
-            let field = totals.split("; ").find(|field| field.starts_with(name));
-            field.and_then(|field| field.rsplit_once('=')?.1.parse().ok()).unwrap_or(0)
-        };
         Ok(Self {
             tables: number(properties::LIVE_SST_FILES_SIZE)?,
-            table_indexes: total("index block size"),
-            filters: total("filter block size"),
+            table_indexes: total_of_tables(db, "index block size")?,
+            filters: total_of_tables(db, "filter block size")?,
             pinned: number(properties::BLOCK_CACHE_PINNED_USAGE)?
                 + number(properties::ESTIMATE_TABLE_READERS_MEM)?,
         })

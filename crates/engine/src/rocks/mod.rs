@@ -11,7 +11,8 @@
 //!                                                           └ sweep: which files to empty
 //! ```
 //!
-//! [`writer`] has the rules that make a crash safe.
+//! [`writer`] has the rules that make a crash safe, [`inspection`] and [`sectors`] find damage, and
+//! [`room`] keeps the collector from filling the disk.
 
 mod budget;
 mod collector;
@@ -20,7 +21,10 @@ mod folder;
 mod footprint;
 mod hit_rate;
 mod index;
+mod inspection;
 mod pool;
+mod room;
+mod sectors;
 mod store;
 mod sweep;
 mod usage;
@@ -31,6 +35,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::{FutureExt, TryFutureExt};
 use rust_rocksdb::{ErrorKind, ReadOptions, ReadTier};
@@ -55,19 +60,30 @@ pub struct RocksEngine {
 }
 
 impl RocksEngine {
-    /// A closed engine that keeps its files in `folder` and uses about `memory_bytes`.
+    /// A closed engine that keeps its files in `folder` and uses about `memory_bytes`. It takes the
+    /// disk's reserve to be half as much.
     pub fn new(folder: impl Into<PathBuf>, memory_bytes: usize) -> Self {
-        Self::tidying(folder, memory_bytes, || {})
+        Self::for_node(folder, memory_bytes, memory_bytes as u64 / 2, || {})
     }
 
+    /// With less than `disk_reserve_bytes` free, the node's cluster refuses commits.
+    ///
     /// RocksDB's own threads never end. They call `tidy` after each job, which can have the
     /// allocator take back what it keeps for them.
-    pub fn tidying(folder: impl Into<PathBuf>, memory_bytes: usize, tidy: fn()) -> Self {
-        let (folder, budget) = (folder.into(), Budget(memory_bytes));
+    pub fn for_node(
+        folder: impl Into<PathBuf>,
+        memory_bytes: usize,
+        disk_reserve_bytes: u64,
+        tidy: fn(),
+    ) -> Self {
+        let (folder, budget) = (folder.into(), Budget { memory_bytes, disk_reserve_bytes });
         let slot = |condition, budget| Arc::new(Slot::new(folder.clone(), condition, budget, tidy));
         Self {
             own: slot(Condition::Sound, budget),
-            quarantine: slot(Condition::Damaged, Budget(memory_bytes / 4)),
+            quarantine: slot(
+                Condition::Damaged,
+                Budget { memory_bytes: memory_bytes / 4, ..budget },
+            ),
             readers: Arc::new(Pool::new("engine-read", budget.reader_threads())),
             urgent_readers: Arc::new(Pool::new("engine-urgent", budget.reader_threads())),
             writer: Arc::new(Pool::new("engine-write", 1)),
@@ -77,7 +93,7 @@ impl RocksEngine {
     }
 
     pub fn footprint(&self) -> Pending<Footprint> {
-        self.run(&self.readers, |store| Footprint::of(&store.disk()?.db))
+        self.run(&self.readers, |store| Footprint::of(&store.disk().db))
     }
 
     fn run<T: Send + 'static>(
@@ -167,6 +183,13 @@ impl Engine for RocksEngine {
 
     fn make_durable(&self) -> Pending<()> {
         self.run(&self.writer, Store::make_durable)
+    }
+
+    fn promised_bytes(&self) -> u64 {
+        let store = self.own.store.try_read();
+        store
+            .and_then(|store| Some(store.as_ref()?.disk().flushed_bytes.load(Relaxed)))
+            .unwrap_or(0)
     }
 }
 

@@ -1,10 +1,12 @@
 //! One open store, with calls that block: the index, the value files, and reads that join the two.
+#![allow(clippy::disallowed_methods, reason = "it times real scans")]
 
 use std::ops::{ControlFlow, Range};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
 
 use rust_rocksdb::event_listener::{CompactionJobInfo, EventListener, FlushJobInfo};
 use rust_rocksdb::{DB, ErrorKind, ReadOptions, ReadTier};
@@ -12,10 +14,17 @@ use rust_rocksdb::{DB, ErrorKind, ReadOptions, ReadTier};
 use super::budget::Budget;
 use super::collector::Collector;
 use super::deleter::Deleter;
-use super::index::{self, Entry, LAYOUT, LAYOUT_KEY, METADATA_KEY};
+use super::index::{self, Entry, METADATA_KEY, Tombstones};
+use super::room::Room;
 use super::values::{Pointer, Reads, ValueFiles};
 use super::writer::Writer;
+use super::{inspection, sectors};
 use crate::{Batch, Cached, Direction, EngineError, Limit, Result, Rows, Visitor};
+
+/// A cached scan runs on the event loop, which counts only the rows that it is shown. So it turns
+/// cold at a run of this many deleted keys, or once shorter runs have taken this long.
+const SKIPPED_INLINE_MAX: u64 = 1024;
+const INLINE_TIME_MAX: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Condition {
@@ -28,18 +37,20 @@ pub(super) enum Condition {
 pub(super) struct Store {
     shared: Arc<(Disk, Collector)>,
     collecting: Option<JoinHandle<()>>,
-    /// Another release wrote the store. Only its metadata can be read, which tells the owner so.
-    is_foreign: bool,
 }
 
 /// What readers and the writer share.
 pub(super) struct Disk {
     pub db: DB,
     pub values: ValueFiles,
+    pub tombstones: Tombstones,
     pub deleter: Deleter,
     pub budget: Budget,
+    pub condition: Condition,
     /// The index is durable through the write with this sequence number.
     pub flushed_sequence: Arc<AtomicU64>,
+    /// The size of the tables that have not been compacted yet, as of the last flush that was asked for.
+    pub flushed_bytes: AtomicU64,
 }
 
 impl Store {
@@ -50,48 +61,64 @@ impl Store {
         condition: Condition,
         tidy: fn(),
     ) -> Result<(Self, Option<Vec<u8>>)> {
+        let is_blank = inspection::is_blank(path)?;
+        if !is_blank {
+            let index = inspection::open_index(path, budget)?;
+            if condition == Condition::Sound {
+                inspection::check_value_files(&index, path)?;
+            }
+        } else if condition == Condition::Damaged {
+            return Err(EngineError::Corrupt("the store is empty".into()));
+        }
         let deleter = Deleter::start()?;
         let mut options = index::options(budget);
         options.add_event_listener(deleter.for_tables());
         let flushed_sequence = Arc::<AtomicU64>::default();
         options.add_event_listener(AfterJob { tidy, flushed_sequence: flushed_sequence.clone() });
         options.set_disable_auto_compactions(condition == Condition::Damaged);
-        options.create_if_missing(condition == Condition::Sound);
+        options.create_if_missing(is_blank);
         let (db, is_full) = match DB::open(&options, path).map_err(EngineError::from) {
             // Opening for writing takes a little space, and what is there should be readable without.
             Err(EngineError::DiskFull) => {
-                // With no limit, RocksDB may pick a special read path that we never exercise.
-                options.set_max_open_files(i32::MAX);
-                let db = DB::open_for_read_only(&options, path, false);
-                (db.map_err(|_| EngineError::DiskFull)?, true)
+                (inspection::open_index(path, budget).map_err(|_| EngineError::DiskFull)?, true)
             }
             opened => (opened?, false),
         };
         let metadata = db.get(METADATA_KEY)?;
-        let is_foreign = metadata.is_some() && db.get(LAYOUT_KEY)?.as_deref() != Some(LAYOUT);
-        let disk = Disk { db, values: ValueFiles::open(path)?, deleter, budget, flushed_sequence };
+        let (values, tombstones) = (ValueFiles::open(path)?, Tombstones::count(&db, budget)?);
+        let disk = Disk {
+            db,
+            values,
+            tombstones,
+            deleter,
+            budget,
+            condition,
+            flushed_sequence,
+            flushed_bytes: 0.into(),
+        };
         let writer = match condition {
-            _ if is_foreign => Err(foreign()),
             // Recover on a full disk too: the leftovers of a failed write may be what has filled
             // it.
-            Condition::Sound => Ok(Writer::recover(&disk)?),
-            Condition::Damaged => Ok(Writer::without_checks(&disk)?),
+            Condition::Sound => Writer::recover(&disk)?,
+            Condition::Damaged => Writer::without_checks(&disk)?,
         };
-        let writer = if is_full { Err(EngineError::DiskFull) } else { writer };
+        let writer = if is_full { Err(EngineError::DiskFull) } else { Ok(writer) };
         let shared = Arc::new((disk, Collector::new(writer, condition == Condition::Sound)));
         let (thread, own) = (std::thread::Builder::new(), shared.clone());
         let collecting = thread.name("engine-collect".into()).spawn(move || own.1.run(&own.0))?;
-        Ok((Self { shared, collecting: Some(collecting), is_foreign }, metadata))
+        Ok((Self { shared, collecting: Some(collecting) }, metadata))
     }
 
     pub fn write(&self, batch: &dyn Batch, metadata: &[u8]) -> Result<()> {
         let (disk, collector) = &*self.shared;
-        collector.write(disk, batch, metadata)
+        let written = collector.write(disk, batch, metadata);
+        written.map_err(|error| sectors::explain_failed_write(disk.folder(), error))
     }
 
     pub fn make_durable(&self) -> Result<()> {
         let (disk, collector) = &*self.shared;
-        collector.make_durable(disk)
+        let flushed = collector.make_durable(disk);
+        flushed.map_err(|error| sectors::explain_failed_write(disk.folder(), error))
     }
 
     /// A get that `options` keep to the block cache.
@@ -101,7 +128,10 @@ impl Store {
         key: &[u8],
         value: &mut Vec<u8>,
     ) -> Result<Cached<bool>> {
-        let stored = match self.disk()?.db.get_pinned_opt(key, options) {
+        if self.disk().tombstones.are_slow_to_sort() {
+            return Ok(Cached::Cold);
+        }
+        let stored = match self.disk().db.get_pinned_opt(key, options) {
             Err(error) if error.kind() == ErrorKind::Incomplete => return Ok(Cached::Cold),
             stored => stored?,
         };
@@ -119,20 +149,35 @@ impl Store {
         direction: Direction,
         visit: Visitor,
     ) -> Result<Cached<()>> {
-        let (options, mut met_pointer) = (index::read_options(ReadTier::BlockCache), false);
+        if self.disk().tombstones.are_slow_to_walk() {
+            return Ok(Cached::Cold);
+        }
+        let mut options = index::read_options(ReadTier::BlockCache);
+        options.set_max_skippable_internal_keys(SKIPPED_INLINE_MAX);
+        let (began, mut rows, mut is_cut_short) = (Instant::now(), 0u32, false);
         let is_complete =
-            index::scan(&self.disk()?.db, options, range, direction, |key, stored| {
-                let Entry::Inline(value) = Entry::decode(stored)? else {
-                    met_pointer = true;
-                    return Ok(ControlFlow::Break(()));
-                };
-                Ok(visit(key, value))
+            index::scan(&self.disk().db, options, range, direction, |key, stored| {
+                rows += 1;
+                let is_late = rows.is_multiple_of(16) && began.elapsed() > INLINE_TIME_MAX;
+                match Entry::decode(stored)? {
+                    Entry::Inline(value) if !is_late => return Ok(visit(key, value)),
+                    _ => is_cut_short = true,
+                }
+                Ok(ControlFlow::Break(()))
             })?;
-        Ok(if is_complete && !met_pointer { Cached::Hit(()) } else { Cached::Cold })
+        Ok(if is_complete && !is_cut_short { Cached::Hit(()) } else { Cached::Cold })
     }
 
     pub fn get(&self, keys: &[Vec<u8>]) -> Result<Vec<Option<Vec<u8>>>> {
-        let disk = self.disk()?;
+        sectors::read(self.disk().folder(), || self.get_once(keys))
+    }
+
+    pub fn scan(&self, range: Range<&[u8]>, direction: Direction, limit: Limit) -> Result<Rows> {
+        sectors::read(self.disk().folder(), || self.scan_once(range.clone(), direction, limit))
+    }
+
+    fn get_once(&self, keys: &[Vec<u8>]) -> Result<Vec<Option<Vec<u8>>>> {
+        let disk = self.disk();
         let (mut values, reads) = disk.look_up(|wanted| {
             // Neighbouring keys share the search for their blocks, which costs a lone key more.
             let found = match keys {
@@ -156,8 +201,8 @@ impl Store {
         Ok(values)
     }
 
-    pub fn scan(&self, range: Range<&[u8]>, direction: Direction, limit: Limit) -> Result<Rows> {
-        let disk = self.disk()?;
+    fn scan_once(&self, range: Range<&[u8]>, direction: Direction, limit: Limit) -> Result<Rows> {
+        let disk = self.disk();
         let (mut rows, reads) = disk.look_up(|wanted| {
             let (options, mut rows) = (index::read_options(ReadTier::All), Rows::default());
             index::scan(&disk.db, options, range.clone(), direction, |key, stored| {
@@ -175,8 +220,8 @@ impl Store {
         Ok(rows)
     }
 
-    pub fn disk(&self) -> Result<&Disk> {
-        if self.is_foreign { Err(foreign()) } else { Ok(&self.shared.0) }
+    pub fn disk(&self) -> &Disk {
+        &self.shared.0
     }
 }
 
@@ -192,6 +237,14 @@ impl Drop for Store {
 type Wanted<'a> = &'a mut dyn FnMut(usize, &[u8], Pointer);
 
 impl Disk {
+    pub fn folder(&self) -> &Path {
+        self.values.folder()
+    }
+
+    pub fn room(&self) -> Result<Room> {
+        Room::measure(self.folder(), self.budget.disk_reserve_bytes)
+    }
+
     /// Runs `search`, and keeps hold of the files that it wants. The collector may have removed one
     /// since the search began, and then a new search finds where the value has gone.
     fn look_up<T>(&self, mut search: impl FnMut(Wanted) -> Result<T>) -> Result<(T, Reads)> {
@@ -208,10 +261,6 @@ impl Disk {
             }
         }
     }
-}
-
-fn foreign() -> EngineError {
-    EngineError::Io("the store has the layout of another release".into())
 }
 
 /// Runs on RocksDB's threads as they finish their jobs.

@@ -14,7 +14,8 @@ use std::ops::Range;
 use rust_rocksdb::DB;
 
 use super::index::{Changes, SWEEP_KEY};
-use super::usage::{Position, Usage};
+use super::room::Room;
+use super::usage::{Position, Usage, short_end};
 use super::values::FileNumber;
 use crate::Result;
 
@@ -27,42 +28,66 @@ pub(super) struct Sweep {
     position: Position,
 }
 
-/// What victims are chosen by, in bytes.
-pub(super) struct Room {
-    /// The live bytes of the index and the values.
-    pub live: u64,
-    pub garbage_min: u64,
-    pub free_on_disk: u64,
-}
-
 impl Sweep {
     pub fn load(db: &DB) -> Result<Self> {
         let position = db.get(SWEEP_KEY)?.map(|stored| postcard::from_bytes(&stored));
         Ok(Self { position: position.transpose()?.unwrap_or_default() })
     }
 
+    /// Lets go of the fullest victims, until what is left to move fits into `room`.
+    pub fn release_victims(usage: &mut Usage, room: Room, changes: &mut Changes) {
+        let mut victims = Vec::from_iter(usage.files.iter_mut().filter(|(_, it)| it.is_victim()));
+        let mut to_move: u64 = victims.iter().map(|(_, file)| file.live_bytes()).sum();
+        victims.sort_by(|(_, a), (_, b)| a.live_share().total_cmp(&b.live_share()));
+        while to_move > room.for_many_files()
+            && let Some((number, file)) = victims.pop()
+        {
+            if victims.is_empty() && to_move <= room.for_one_file() {
+                return;
+            }
+            to_move -= file.live_bytes();
+            file.empty_at = None;
+            file.store(*number, changes);
+        }
+    }
+
     /// Takes the emptiest files first. Their live values may be on the disk twice for a lap, so they
-    /// must fit in half of what is free.
-    pub fn choose_victims(&self, usage: &mut Usage, room: Room, changes: &mut Changes) {
+    /// must fit in half of the room. `live_bytes` are those of the index and the values.
+    ///
+    /// A store keeps no more garbage than its disk has room above the reserve. That goes only for
+    /// files in which something has died, since moving the others would never end.
+    pub fn choose_victims(
+        &self,
+        usage: &mut Usage,
+        live_bytes: u64,
+        garbage_min: u64,
+        room: Room,
+        changes: &mut Changes,
+    ) {
         let (victims, mut others): (Vec<_>, Vec<_>) =
             usage.files.iter_mut().partition(|(_, file)| file.is_victim());
         let mut to_move: u64 = victims.iter().map(|(_, file)| file.live_bytes()).sum();
         let mut garbage: u64 = others.iter().map(|(_, file)| file.garbage_bytes()).sum();
-        let garbage_max = (room.live as f64 * GARBAGE_SHARE_MAX) as u64 + room.garbage_min;
-        if garbage <= garbage_max {
+        let garbage_max = (live_bytes as f64 * GARBAGE_SHARE_MAX) as u64 + garbage_min;
+        if garbage <= garbage_max.min(room.above_reserve()) {
             return;
         }
+        let mut for_first = victims.is_empty().then(|| room.for_one_file());
         others.sort_by(|(_, a), (_, b)| a.live_share().total_cmp(&b.live_share()));
         for (number, file) in others {
-            to_move += file.live_bytes();
-            if garbage <= garbage_max || to_move > room.free_on_disk / 2 {
-                break;
+            let is_due =
+                garbage > garbage_max || garbage > room.above_reserve() && file.has_dead_values();
+            let fits =
+                to_move + file.live_bytes() <= for_first.unwrap_or(room.for_many_files() / 2);
+            if !is_due || !fits {
+                continue;
             }
+            (to_move, for_first) = (to_move + file.live_bytes(), None);
             garbage -= file.garbage_bytes();
             let ((lap, at), keys) = (&self.position, &file.keys);
             file.empty_at = Some(match *at <= keys.start {
                 true => (*lap, keys.end.clone()),
-                false => (lap + 1, at.min(&keys.end).clone()),
+                false => (lap + 1, short_end(at.min(&keys.end))),
             });
             file.store(*number, changes);
         }

@@ -5,23 +5,29 @@
 //! for the bytes that it stands for. A write or clear of such a key removes it. The estimates are
 //! always current, cost no reads, and decide only *when* a file is collected.
 //!
-//! Both the files and the samples are rows of the index, so they change atomically with it.
+//! Both the files and the samples are rows of the index, so they change atomically with it. Keys may
+//! be long, so memory has only their beginnings.
+#![allow(clippy::disallowed_types, reason = "no client may know which keys have the same hash")]
 
 use std::collections::BTreeMap;
-use std::ops::Bound::{Excluded, Included, Unbounded};
-use std::ops::Range;
+use std::hash::{BuildHasher, RandomState};
+use std::ops::Bound::{Included, Unbounded};
+use std::ops::{ControlFlow, Range};
 
-use rust_rocksdb::DB;
+use rust_rocksdb::{DB, ReadTier};
 use twox_hash::XxHash3_64;
 
-use super::index::{self, Changes, FILE_PREFIX, SAMPLE_PREFIX};
+use super::index::{self, Changes, FILE_PREFIX, SAMPLE_PREFIX, Tombstones};
 use super::values::{FileNumber, Pointer};
-use crate::{EngineError, Result};
+use crate::{Direction, EngineError, Result};
 
 /// With this many samples, a file's live share is known to about 6%.
 const SAMPLES_IN_A_FILE: u64 = 64;
 /// What a file costs merely by existing, so that tiny ones are merged.
 const FILE_OVERHEAD_BYTES: u64 = 64 << 10;
+/// So much of a sample's key is kept, and so much of the bounds of a file's keys.
+const HEAD_BYTES: usize = 48;
+const BOUND_BYTES: usize = 256;
 
 /// A lap of the [sweep](super::sweep), and a key in it.
 pub(super) type Position = (u64, Vec<u8>);
@@ -29,9 +35,11 @@ pub(super) type Position = (u64, Vec<u8>);
 #[derive(Default)]
 pub(super) struct Usage {
     pub files: BTreeMap<FileNumber, FileUsage>,
+    /// By [`Self::name`].
     samples: BTreeMap<Vec<u8>, Sample>,
-    /// No key from the start of this range up to its end is sampled. Writes come in key order, so
-    /// this spares nearly all a search.
+    hasher: RandomState,
+    /// No sampled key has its head in this range. Writes come in key order, so this spares nearly
+    /// all a search.
     unsampled: Range<Vec<u8>>,
 }
 
@@ -74,7 +82,14 @@ impl FileUsage {
     fn load(stored: &[u8]) -> Result<Self> {
         let ((bytes, record_bytes, weight, begin, end), rest) = postcard::take_from_bytes(stored)?;
         let empty_at = (!rest.is_empty()).then(|| postcard::from_bytes(rest)).transpose()?;
-        Ok(Self { bytes, record_bytes, keys: begin..end, weight, live_weight: 0, empty_at })
+        // Older releases stored whole keys.
+        let empty_at = empty_at.map(|(lap, key)| (lap, short_end(key)));
+        let keys = short_start(begin)..short_end(end);
+        Ok(Self { bytes, record_bytes, keys, weight, live_weight: 0, empty_at })
+    }
+
+    pub fn has_dead_values(&self) -> bool {
+        self.live_weight < self.weight
     }
 
     pub fn live_bytes(&self) -> u64 {
@@ -92,19 +107,25 @@ impl FileUsage {
 
 impl Usage {
     pub fn load(db: &DB) -> Result<Self> {
-        let mut usage = Self::default();
-        index::scan_prefix(db, FILE_PREFIX, |number, stored| {
-            usage.files.insert(postcard::from_bytes(number)?, FileUsage::load(stored)?);
-            Ok(())
-        })?;
+        let mut usage = Self { files: Self::load_files(db)?, ..Self::default() };
         index::scan_prefix(db, SAMPLE_PREFIX, |key, stored| {
             let (file, weight) = postcard::from_bytes(stored)?;
             let stray = || EngineError::Corrupt(format!("value file {file} is sampled, but gone"));
             usage.files.get_mut(&file).ok_or_else(stray)?.live_weight += weight;
-            usage.samples.insert(key.to_vec(), Sample { file, weight });
+            usage.samples.insert(usage.name(key), Sample { file, weight });
             Ok(())
         })?;
         Ok(usage)
+    }
+
+    /// Without their samples, so that nothing counts as live.
+    pub fn load_files(db: &DB) -> Result<BTreeMap<FileNumber, FileUsage>> {
+        let mut files = BTreeMap::new();
+        index::scan_prefix(db, FILE_PREFIX, |number, stored| {
+            files.insert(postcard::from_bytes(number)?, FileUsage::load(stored)?);
+            Ok(())
+        })?;
+        Ok(files)
     }
 
     pub fn is_victim(&self, number: FileNumber) -> bool {
@@ -121,18 +142,36 @@ impl Usage {
 
     /// Notes that whatever value `key` had is dead.
     pub fn on_change(&mut self, key: &[u8], changes: &mut Changes) {
-        if &self.unsampled.start[..] <= key && key < &self.unsampled.end[..] {
+        let from = head(key);
+        if &self.unsampled.start[..] <= from && from < &self.unsampled.end[..] {
             return;
         }
-        self.remove_sample(key, changes);
-        let next = self.samples.range::<[u8], _>((Excluded(key), Unbounded)).next();
-        self.unsampled = key.to_vec()..next.map_or(crate::KEY_END, |(next, _)| next).to_vec();
+        if self.forget_sample(key) {
+            changes.batch.delete([SAMPLE_PREFIX, key].concat());
+        }
+        self.unsampled =
+            from.to_vec()..self.first_head_from(from).unwrap_or(crate::KEY_END).to_vec();
     }
 
-    pub fn on_clear(&mut self, range: Range<&[u8]>, changes: &mut Changes) {
-        let cleared = self.samples.range::<[u8], _>((Included(range.start), Excluded(range.end)));
-        let keys: Vec<_> = cleared.map(|(key, _)| key.clone()).collect();
-        keys.iter().for_each(|key| self.remove_sample(key, changes));
+    /// It must come before any other change to `range` in `changes`, since it asks the index.
+    pub fn on_clear(
+        &mut self,
+        db: &DB,
+        tombstones: &Tombstones,
+        range: Range<&[u8]>,
+        changes: &mut Changes,
+    ) -> Result<()> {
+        if self.first_head_from(head(range.start)).is_none_or(|first| first >= range.end) {
+            return Ok(());
+        }
+        let [start, end] = [range.start, range.end].map(|key| [SAMPLE_PREFIX, key].concat());
+        tombstones.clear(db, &start..&end, changes);
+        let options = index::read_options(ReadTier::All);
+        let forget = |row: &[u8], _: &[u8]| {
+            self.forget_sample(&row[SAMPLE_PREFIX.len()..]);
+            Ok(ControlFlow::Continue(()))
+        };
+        index::scan(db, options, &start..&end, Direction::Forward, forget).map(drop)
     }
 
     /// Notes a new value, in a file that is to grow to `file_bytes_max`. It follows
@@ -147,11 +186,10 @@ impl Usage {
         let file = self.files.entry(pointer.file).or_default();
         assert!(!file.is_victim(), "the sweep would miss a value that is added to a victim");
         if file.record_bytes == 0 || key < &file.keys.start[..] {
-            file.keys.start = key.to_vec();
+            file.keys.start = short_start(key);
         }
         if key >= &file.keys.end[..] {
-            file.keys.end.clear();
-            file.keys.end.extend(key.iter().chain(&[0]));
+            file.keys.end = short_end(&[&key[..key.len().min(BOUND_BYTES)], &[0]].concat());
         }
         file.record_bytes += pointer.record_bytes();
         let Some(overdue) = file.record_bytes.checked_sub(file.weight + 1) else { return };
@@ -162,7 +200,7 @@ impl Usage {
         file.weight += weight;
         file.live_weight += weight;
         changes.put_own(&[SAMPLE_PREFIX, key].concat(), &(pointer.file, weight));
-        let old = self.samples.insert(key.to_vec(), Sample { file: pointer.file, weight });
+        let old = self.samples.insert(self.name(key), Sample { file: pointer.file, weight });
         assert!(old.is_none(), "the key's last value was not noted as dead");
         self.unsampled = Range::default();
     }
@@ -182,11 +220,48 @@ impl Usage {
         file.bytes
     }
 
-    fn remove_sample(&mut self, key: &[u8], changes: &mut Changes) {
-        if let Some(Sample { file, weight }) = self.samples.remove(key) {
-            self.files.get_mut(&file).expect("a sample's file is known").live_weight -= weight;
-            changes.batch.delete([SAMPLE_PREFIX, key].concat());
+    /// Says whether the key was sampled.
+    fn forget_sample(&mut self, key: &[u8]) -> bool {
+        let Some(Sample { file, weight }) = self.samples.remove(&self.name(key)) else {
+            return false;
+        };
+        self.files.get_mut(&file).expect("a sample's file is known").live_weight -= weight;
+        true
+    }
+
+    /// A short key itself, and otherwise its head and a hash that is too long to collide.
+    fn name(&self, key: &[u8]) -> Vec<u8> {
+        if key.len() <= HEAD_BYTES {
+            return key.to_vec();
         }
+        let hash = [0, 1].map(|half| self.hasher.hash_one((half, key)).to_le_bytes());
+        [head(key), hash.as_flattened()].concat()
+    }
+
+    fn first_head_from(&self, from: &[u8]) -> Option<&[u8]> {
+        self.samples
+            .range::<[u8], _>((Included(from), Unbounded))
+            .next()
+            .map(|(name, _)| head(name))
+    }
+}
+
+fn head(key: &[u8]) -> &[u8] {
+    &key[..key.len().min(HEAD_BYTES)]
+}
+
+/// A short key that is no later than `start`.
+fn short_start(start: &[u8]) -> Vec<u8> {
+    start[..start.len().min(BOUND_BYTES)].to_vec()
+}
+
+/// `end` if it is short, and otherwise a short key after all that begin as it does. It is never
+/// beyond [`crate::KEY_END`].
+pub(super) fn short_end(end: &[u8]) -> Vec<u8> {
+    let Some((kept, [_, ..])) = end.split_at_checked(BOUND_BYTES) else { return end.to_vec() };
+    match kept.iter().rposition(|byte| *byte < u8::MAX) {
+        Some(last) => [&kept[..last], &[kept[last] + 1]].concat(),
+        None => crate::KEY_END.to_vec(),
     }
 }
 

@@ -11,14 +11,17 @@
 use std::collections::VecDeque;
 use std::ops::ControlFlow;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use rust_rocksdb::{ReadTier, properties};
 
-use super::index::{self, Changes, Entry, LAYOUT, LAYOUT_KEY, METADATA_KEY};
-use super::store::Disk;
-use super::sweep::{Room, Sweep};
+use super::index::{self, COUNT_KEY, Changes, Entry, LAYOUT, LAYOUT_KEY, METADATA_KEY};
+use super::room::Room;
+use super::store::{Condition, Disk};
+use super::sweep::Sweep;
 use super::usage::{FileUsage, Usage};
 use super::values::{Appender, FileNumber, Reads};
+use super::{inspection, sectors};
 use crate::{Batch, Direction, EngineError, Limit, Result, Rows};
 
 /// Smaller values stay in the index, where a scan finds them without a read each.
@@ -29,8 +32,13 @@ const VALUE_FILES: u64 = 128;
 const VALUE_FILE_BYTES_MAX: u64 = 256 << 20;
 /// A step that finds little to move still ends after this many rows.
 const STEP_ROWS_MAX: usize = 32_000;
-/// Empty files usually wait for the owner's next flush, but not with this share of all value bytes.
+/// Empty files usually wait for the owner's next flush, but not with this share of all value bytes,
+/// or with more than the disk has to spare.
 const EMPTIED_SHARE_MAX: f64 = 0.04;
+/// With this many tables that have been flushed and not compacted, writes wait.
+const FLUSHED_TABLES_MAX: u64 = 20;
+const COMPACTION_POLL: Duration = Duration::from_millis(5);
+const UNMERGED_WRITES_MAX: u32 = 12;
 
 pub(super) struct Writer {
     usage: Usage,
@@ -40,14 +48,19 @@ pub(super) struct Writer {
     next_file: FileNumber,
     /// Oldest first.
     emptied: VecDeque<Emptied>,
+    /// How many times the index has been changed.
+    count: u64,
+    /// The writes that have not waited for compactions, since those have failed.
+    unmerged_writes: u32,
 }
 
 /// A file that must stay until the index is durable without any pointer to it.
 struct Emptied {
     number: FileNumber,
     bytes: u64,
-    /// Of the write that took its last pointers away.
+    /// RocksDB's number and ours for the change that took its last pointers away.
     sequence: u64,
+    count: u64,
 }
 
 /// Values that have outlived a file are likely to live on, so they are kept apart from new ones.
@@ -71,16 +84,9 @@ pub(super) struct Space {
 }
 
 impl Writer {
-    /// Checks the value files against the index, and cuts off what that does not know of.
+    /// Cuts off what the index does not know of. The store must have passed its [`inspection`].
     pub fn recover(disk: &Disk) -> Result<Self> {
         let (usage, lengths) = (Usage::load(&disk.db)?, disk.values.list()?);
-        for (number, file) in &usage.files {
-            if lengths.get(number).is_none_or(|bytes| *bytes < file.bytes) {
-                return Err(EngineError::Corrupt(format!(
-                    "value file {number} is missing or short"
-                )));
-            }
-        }
         for (&number, &bytes) in &lengths {
             match usage.files.get(&number) {
                 None => drop(disk.values.remove(number)?),
@@ -102,15 +108,30 @@ impl Writer {
         let numbers = disk.values.list()?.into_keys().chain(usage.files.keys().copied());
         let next_file = numbers.max().unwrap_or(0) + 1;
         let (heads, emptied) = Default::default();
-        Ok(Self { usage, sweep, heads, next_file, emptied })
+        Ok(Self {
+            usage,
+            sweep,
+            heads,
+            next_file,
+            emptied,
+            count: index::count_of_changes(&disk.db)?,
+            unmerged_writes: 0,
+        })
     }
 
     /// Returns the size of the keys and values.
     pub fn write(&mut self, disk: &Disk, batch: &dyn Batch, metadata: &[u8]) -> Result<u64> {
+        self.wait_for_compactions(disk)?;
         let (mut changes, mut bytes) = (Changes::default(), 0);
         for range in batch.clears() {
-            self.usage.on_clear(range.clone(), &mut changes);
-            changes.clear(&disk.db, range);
+            let Disk { db, tombstones, .. } = disk;
+            let unsample = || self.usage.on_clear(db, tombstones, range.clone(), &mut changes);
+            // A damaged store collects no garbage, so its samples do not matter.
+            let unsampled = sectors::read(disk.folder(), unsample);
+            if disk.condition == Condition::Sound {
+                unsampled?;
+            }
+            tombstones.clear(db, range, &mut changes);
         }
         for (key, value) in batch.rows() {
             self.usage.on_change(key, &mut changes);
@@ -124,13 +145,46 @@ impl Writer {
             }
         }
         changes.batch.put(METADATA_KEY, metadata);
-        changes.batch.put(LAYOUT_KEY, LAYOUT);
+        changes.batch.put(LAYOUT_KEY, [LAYOUT]);
         self.sync(Origin::Written, &mut changes)?;
-        changes.apply(&disk.db).map(|()| bytes as u64)
+        self.apply(disk, changes)?;
+        if disk.tombstones.are_slow_to_sort() || disk.tombstones.are_far_over_budget() {
+            self.make_durable(disk)?;
+        }
+        Ok(bytes as u64)
+    }
+
+    /// After a compaction has run out of room, RocksDB begins none whose *inputs* are larger than the
+    /// free space, even if a clear has left nothing of them. So a few writes go ahead, which may bring
+    /// that clear, and then one fails, so that the store is opened afresh.
+    #[allow(clippy::disallowed_methods, reason = "it waits for RocksDB's threads")]
+    fn wait_for_compactions(&mut self, disk: &Disk) -> Result<()> {
+        let flushed_tables = properties::num_files_at_level(0);
+        while disk.condition == Condition::Sound
+            && disk.db.property_int_value(&flushed_tables)? >= Some(FLUSHED_TABLES_MAX)
+        {
+            if index::has_failed_to_compact(&disk.db)? {
+                self.unmerged_writes += 1;
+                let may_go_on = self.unmerged_writes <= UNMERGED_WRITES_MAX;
+                return if may_go_on { Ok(()) } else { Err(EngineError::DiskFull) };
+            }
+            std::thread::sleep(COMPACTION_POLL);
+        }
+        Ok(())
+    }
+
+    fn apply(&mut self, disk: &Disk, mut changes: Changes) -> Result<()> {
+        self.count += 1;
+        changes.put_own(COUNT_KEY, &self.count);
+        changes.apply(&disk.db)
     }
 
     pub fn make_durable(&mut self, disk: &Disk) -> Result<()> {
         disk.db.flush()?;
+        inspection::note_durable(disk.folder(), self.count);
+        disk.tombstones.on_flush(&disk.db)?;
+        let flushed = disk.db.live_files()?.into_iter().filter(|table| table.level == 0);
+        disk.flushed_bytes.store(flushed.map(|table| table.size as u64).sum(), Relaxed);
         self.remove_emptied(disk, u64::MAX)?;
         self.choose_caching(disk);
         Ok(())
@@ -149,14 +203,10 @@ impl Writer {
     }
 
     /// Says whether there are any, old or new.
-    fn choose_victims(&mut self, disk: &Disk, changes: &mut Changes) -> Result<bool> {
-        let volume = rustix::fs::statvfs(disk.values.folder()).map_err(std::io::Error::from)?;
-        let room = Room {
-            live: self.space(disk)?.live,
-            garbage_min: disk.budget.value_file_bytes_min(),
-            free_on_disk: volume.f_bavail * volume.f_frsize,
-        };
-        self.sweep.choose_victims(&mut self.usage, room, changes);
+    fn choose_victims(&mut self, disk: &Disk, room: Room, changes: &mut Changes) -> Result<bool> {
+        let (live, garbage_min) = (self.space(disk)?.live, disk.budget.value_file_bytes_min());
+        Sweep::release_victims(&mut self.usage, room, changes);
+        self.sweep.choose_victims(&mut self.usage, live, garbage_min, room, changes);
         for head in &mut self.heads {
             head.take_if(|head| self.usage.is_victim(head.appender.number));
         }
@@ -167,10 +217,15 @@ impl Writer {
     /// data that it has passed over.
     pub fn collect(&mut self, disk: &Disk) -> Result<Option<u64>> {
         let mut changes = Changes::default();
-        if !self.choose_victims(disk, &mut changes)? {
+        let room = disk.room()?;
+        if !self.choose_victims(disk, room, &mut changes)? {
+            // The index must hear of released victims before the sweep passes them by.
+            if !changes.batch.is_empty() {
+                self.apply(disk, changes)?;
+            }
             return Ok(None);
         }
-        let (rows, next, passed_bytes) = self.read_ahead(disk)?;
+        let (rows, next, passed_bytes) = sectors::read(disk.folder(), || self.read_ahead(disk))?;
         for (key, value) in rows.iter() {
             self.usage.on_change(key, &mut changes);
             self.append(disk, Origin::Moved, key, value, &mut changes)?;
@@ -180,18 +235,23 @@ impl Writer {
         self.heads[Origin::Moved as usize].take_if(|_| next.is_none());
         let empty = self.sweep.advance(next, &self.usage, &mut changes).into_iter();
         let empty = Vec::from_iter(empty.map(|it| (it, self.usage.remove_file(it, &mut changes))));
-        changes.apply(&disk.db)?;
-        let sequence = disk.db.latest_sequence_number();
+        self.apply(disk, changes)?;
+        let (sequence, count) = (disk.db.latest_sequence_number(), self.count);
         self.emptied.extend(empty.into_iter().map(|(number, bytes)| Emptied {
             number,
             bytes,
             sequence,
+            count,
         }));
-        self.remove_emptied(disk, disk.flushed_sequence.load(Relaxed))?;
+        let flushed = disk.flushed_sequence.load(Relaxed);
+        if let Some(last) = self.emptied.iter().rfind(|file| file.sequence <= flushed) {
+            inspection::note_durable(disk.folder(), last.count);
+            self.remove_emptied(disk, flushed)?;
+        }
 
         let emptied_bytes: u64 = self.emptied.iter().map(|file| file.bytes).sum();
         let waiting_max = (self.usage.file_bytes() as f64 * EMPTIED_SHARE_MAX) as u64;
-        if emptied_bytes > waiting_max {
+        if emptied_bytes > waiting_max.min(room.above_reserve()) {
             self.make_durable(disk)?;
         }
         Ok(Some(passed_bytes))
@@ -275,10 +335,23 @@ mod tests {
     use crate::rocks::{budget::Budget, deleter::Deleter, values::ValueFiles};
 
     fn open(path: &std::path::Path) -> (Disk, Writer) {
-        let budget = Budget(4 << 20);
-        let db = rust_rocksdb::DB::open(&index::options(budget), path).unwrap();
+        let budget = Budget { memory_bytes: 4 << 20, disk_reserve_bytes: 0 };
+        let mut options = index::options(budget);
+        options.create_if_missing(true);
+        let db = rust_rocksdb::DB::open(&options, path).unwrap();
+        let tombstones = index::Tombstones::count(&db, budget).unwrap();
         let (values, deleter) = (ValueFiles::open(path).unwrap(), Deleter::start().unwrap());
-        let disk = Disk { db, values, deleter, budget, flushed_sequence: Default::default() };
+        let (condition, flushed_sequence) = (Condition::Sound, Default::default());
+        let disk = Disk {
+            db,
+            values,
+            tombstones,
+            deleter,
+            budget,
+            condition,
+            flushed_sequence,
+            flushed_bytes: 0.into(),
+        };
         let writer = Writer::recover(&disk).unwrap();
         (disk, writer)
     }

@@ -31,6 +31,7 @@ struct Locked {
     path: PathBuf,
     /// Holds the lock, which the kernel releases however the process ends.
     handle: fs::File,
+    volume: Option<u64>,
 }
 
 impl Folder {
@@ -48,7 +49,8 @@ impl Folder {
         }
         // A predecessor that was killed may have left names that a power cut would take back.
         handle.sync_all()?;
-        Ok(Self(Arc::new(Locked { path, handle })))
+        let volume = volume_of(&handle);
+        Ok(Self(Arc::new(Locked { path, handle, volume })))
     }
 
     /// Runs `change` on the folder's entries, and makes it durable.
@@ -63,6 +65,13 @@ impl Folder {
             Ok(outcome)
         })
     }
+}
+
+/// A device's number means something only to one running kernel, which all its containers share.
+fn volume_of(folder: &fs::File) -> Option<u64> {
+    let kernel = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    let kernel = u64::from_str_radix(kernel.replace('-', "").get(..16)?, 16).ok()?;
+    Some(kernel ^ folder.metadata().ok()?.dev())
 }
 
 fn create_durably(path: &Path) -> io::Result<()> {
@@ -136,6 +145,10 @@ impl Disk for Folder {
 
     fn free_bytes(&self) -> u64 {
         rustix::fs::fstatvfs(&self.0.handle).map_or(0, |disk| disk.f_bavail * disk.f_frsize)
+    }
+
+    fn volume(&self) -> Option<u64> {
+        self.0.volume
     }
 }
 

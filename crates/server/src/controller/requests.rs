@@ -43,6 +43,10 @@ impl Controller {
 
     /// Forgets the lost machines that nothing waits for any more.
     fn forget_replaced(&self, distribution: &Distribution) {
+        // Fallback servers that fill up may drop its shards only on the strength of the declaration.
+        if !distribution.fallback_servers.is_empty() {
+            return;
+        }
         let cluster_state = self.cluster_state();
         self.lost.borrow_mut().retain(|machine| {
             distribution.servers_in_use.iter().any(|server| server.machine == *machine)

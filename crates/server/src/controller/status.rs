@@ -149,6 +149,11 @@ fn missing_storage(
     if down.is_empty() && roster.up().any(is_rebuilding) {
         return Some("a whole copy of some shards, to be rebuilt from damaged ones".into());
     }
+    if down.is_empty() {
+        return Some(
+            "an owner of some shards to write its disk again. Free some space, or add nodes".into(),
+        );
+    }
     Some(format!(
         "a copy of some shards, which have none that is up. Down: {}. If their data is gone for good, see \
          `ledgerline force-recover`",

@@ -21,6 +21,7 @@ use std::{cell::Cell, rc::Rc, sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt};
 use ledgerline_client::Database;
+use ledgerline_engine::Engine;
 use ledgerline_protocol::{
     BatchNumber, BootId, ClusterId, ClusterState, NodeId, Process, Release, Trust, View,
     messages::{
@@ -53,7 +54,7 @@ use crate::{
     log::Log,
     memory::Share,
     proxy::ClientLines,
-    storage::Storage,
+    storage::{self, Storage},
     twin_file::TwinFile,
 };
 
@@ -74,7 +75,7 @@ pub async fn run(
 ) -> Result<Exit, NodeError> {
     let NodeOptions { cluster, address, machine, zone, class, settings } = options;
     let Hardware { runtime, listener, disk, engine, object_stores } = hardware;
-    let (file, identity) = load_identity(&runtime, &*disk, cluster.id).await?;
+    let (file, identity) = load_identity(&runtime, &*disk, &*engine, cluster.id).await?;
     let release = Release::speaking(runtime.protocols());
     // Before any role opens its files.
     identity.cluster_state.iter().try_for_each(|it| release.check(it.cluster_version))?;
@@ -146,8 +147,14 @@ pub async fn run(
 async fn load_identity(
     runtime: &Runtime,
     disk: &dyn Disk,
+    engine: &dyn Engine,
     expected: ClusterId,
 ) -> Result<(TwinFile<Identity>, Identity), NodeError> {
+    // The store may be of any founding. This comes first, since opening makes the missing files.
+    let has_identity = disk.list().await?.iter().any(|name| name.starts_with("identity."));
+    if !has_identity && !storage::is_blank(engine).await? {
+        return Err(NodeError::StoreWithoutIdentity);
+    }
     match TwinFile::<Identity>::open(disk, "identity").await? {
         (_, Some(Identity { cluster: found, .. })) if found != expected => {
             Err(NodeError::WrongCluster { found, expected })

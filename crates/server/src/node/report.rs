@@ -22,6 +22,7 @@ impl Node {
             stalls: self.host.stalls.get(),
             links: self.host.links.borrow().clone(),
             disk_free_bytes: self.disk.free_bytes(),
+            volume: self.disk.volume(),
             disk_error: log.error().or(self.storage.disk_error()).or(coordinator.error()),
             is_loading: self.log.is_loading(),
             write_wait: log.write_wait().max(coordinator.write_wait()),

@@ -5,7 +5,11 @@
 //! the busiest node decides, with the median proxy's queue. In a small cluster the sequencer's node
 //! has a replica too, and that one must keep up: while it catches up, every commit waits for it.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    time::Duration,
+};
 
 use ledgerline_protocol::{
     Address, ClusterState, Machine, NodeId, Version,
@@ -36,6 +40,11 @@ const MACHINES_PER_STRAGGLER: usize = 10;
 const BACKLOG_WHEN_REFUSING_READS: Duration = Duration::from_millis(200);
 /// This share of the disk's reserve is kept even from transactions that only clear.
 const RESERVE_SPENT_DIVISOR: u64 = 4;
+/// This share of it may be promised. Even idle storage has something to write, and commits must not
+/// stay refused for a disk that everybody else, who goes by its free space, takes to have room.
+const RESERVE_LENT_DIVISOR: u64 = 16;
+/// A server that is further behind is catching up, and its rate says nothing of what is to come.
+const LAG_PROMISED_MAX: Duration = Duration::from_secs(2);
 
 /// A node that is up, with its last report.
 pub struct Node<'a> {
@@ -65,6 +74,35 @@ struct Bottleneck<'a> {
 /// A node that is up, and what holds back its storage.
 type Server<'a> = (NodeId, &'a Machine, Option<Bottleneck<'a>>);
 
+/// The disk space that commits which have been admitted are yet to take. Storage writes them five
+/// to ten seconds later, which can be far more than the reserve.
+struct Promises<'a>(BTreeMap<Volume<'a>, u64>);
+
+/// A node whose volume is unknown is taken to have its own.
+type Volume<'a> = Result<u64, &'a Address>;
+
+impl<'a> Promises<'a> {
+    fn of(nodes: &Nodes<'a>, watermark: Version) -> Self {
+        let mut by_volume = BTreeMap::new();
+        for node in nodes.values() {
+            let Some(storage) = &node.report.storage else { continue };
+            let behind = watermark.time_since(storage.applied.version).min(LAG_PROMISED_MAX);
+            let unapplied = (storage.written_bytes_per_second as f64 * behind.as_secs_f64()) as u64;
+            let sum: &mut u64 = by_volume.entry(volume(node)).or_default();
+            *sum = sum.saturating_add(storage.unwritten_bytes).saturating_add(unapplied);
+        }
+        Self(by_volume)
+    }
+
+    fn on_disk_of(&self, node: &Node<'a>) -> u64 {
+        self.0.get(&volume(node)).copied().unwrap_or(0)
+    }
+}
+
+fn volume<'a>(node: &Node<'a>) -> Volume<'a> {
+    node.report.volume.ok_or(&node.info.process.address)
+}
+
 /// `distribution` is unknown while a distributor takes over.
 pub fn assess(
     nodes: &Nodes,
@@ -73,8 +111,9 @@ pub fn assess(
     watermark: Version,
     settings: &Settings,
 ) -> Throttle {
+    let promises = Promises::of(nodes, watermark);
     let servers = nodes.values().map(|node| {
-        let bottleneck = storage_bottleneck(node, settings, watermark);
+        let bottleneck = storage_bottleneck(node, promises.on_disk_of(node), settings, watermark);
         (node.info.id, &node.info.process.machine, bottleneck)
     });
     let teams = distribution.map(|distribution| &distribution.teams[..]);
@@ -82,7 +121,14 @@ pub fn assess(
 
     let generation = cluster_state.generation.iter();
     let logs = generation.clone().flat_map(|generation| generation.logs.teams.iter().flatten());
-    let full_logs = logs.filter_map(|log| full_disk(nodes.get(&log.address)?, settings));
+    // While other machines have room, a log moves there once its disk is really full.
+    let has_room = |node: &&Node| full_disk(node, promises.on_disk_of(node), settings).is_none();
+    let roomy = nodes.values().filter(has_room).map(|node| &node.info.process.machine);
+    let can_logs_move = BTreeSet::from_iter(roomy).len() >= COPIES;
+    let full_logs = logs.filter_map(|log| {
+        let node = nodes.get(&log.address)?;
+        full_disk(node, if can_logs_move { 0 } else { promises.on_disk_of(node) }, settings)
+    });
     let pipeline = generation.flat_map(|generation| generation.processes());
     let pipeline = pipeline.filter_map(|process| saturation(nodes.get(&process.address)?));
 
@@ -129,10 +175,16 @@ fn bottleneck<'a>(node: &Node<'a>, backlog: Duration, cause: &'static str) -> Bo
     Bottleneck { space: Space::Enough, backlog, cause, node: &node.info.process.address }
 }
 
-fn full_disk<'a>(node: &Node<'a>, settings: &Settings) -> Option<Bottleneck<'a>> {
+fn full_disk<'a>(
+    node: &Node<'a>,
+    promised_bytes: u64,
+    settings: &Settings,
+) -> Option<Bottleneck<'a>> {
+    let promised =
+        promised_bytes.saturating_sub(settings.disk_reserve_bytes / RESERVE_LENT_DIVISOR);
     let space = match node.report.disk_free_bytes {
         free if free < settings.disk_reserve_bytes / RESERVE_SPENT_DIVISOR => Space::Spent,
-        free if free < settings.disk_reserve_bytes => Space::Low,
+        free if free.saturating_sub(promised) < settings.disk_reserve_bytes => Space::Low,
         _ => return None,
     };
     Some(Bottleneck { space, ..bottleneck(node, Duration::ZERO, "the disk is nearly full") })
@@ -182,6 +234,7 @@ fn lag(node: &Node, storage: &StorageReport, watermark: Version) -> Duration {
 
 fn storage_bottleneck<'a>(
     node: &Node<'a>,
+    promised_bytes: u64,
     settings: &Settings,
     watermark: Version,
 ) -> Option<Bottleneck<'a>> {
@@ -204,11 +257,13 @@ fn storage_bottleneck<'a>(
         .then(|| (wait.unwrap_or_default(), "storage's processors are saturated, as"));
     let causes = backlogs.into_iter().filter(|(backlog, _)| !backlog.is_zero()).chain(saturated);
     let bottlenecks = causes.map(|(backlog, cause)| bottleneck(node, backlog, cause));
-    bottlenecks.chain(full_disk(node, settings)).max()
+    bottlenecks.chain(full_disk(node, promised_bytes, settings)).max()
 }
 
 #[cfg(test)]
 mod tests {
+    use ledgerline_protocol::{BootId, Process, ProtocolRange, Release, status::NodeClass};
+
     use super::*;
 
     /// Of `count` machines, in teams of neighbours, each that is `behind` is so by its number.
@@ -232,6 +287,45 @@ mod tests {
         assert_eq!(backlog(100, &[10, 11, 12, 50, 60, 70], &[], true), Some(10));
         assert_eq!(backlog(100, &[10, 11, 50], &[12], true), Some(10));
         assert_eq!(backlog(100, &[10, 20, 30], &[], false), Some(10));
+    }
+
+    /// Three machines, each with a gigabyte free and with these volumes and unwritten bytes.
+    fn space(volumes: [Option<u64>; 3], unwritten_bytes: u64) -> Space {
+        let infos = [0, 1, 2].map(|n| {
+            let (address, machine) =
+                (Address::new(format!("m{n}:1")), Machine::new(format!("m{n}")));
+            let process = Process { address, machine, boot: BootId(n) };
+            let (class, release) =
+                (NodeClass::Any, Release::speaking(ProtocolRange { oldest: 9, newest: 10 }));
+            NodeInfo { id: NodeId(n), process, class, zone: None, release }
+        });
+        let reports = volumes.map(|volume| {
+            let storage =
+                StorageReport { holds_shards: true, unwritten_bytes, ..Default::default() };
+            NodeReport {
+                disk_free_bytes: 1 << 30,
+                volume,
+                storage: Some(storage),
+                ..Default::default()
+            }
+        });
+        let nodes = infos.iter().zip(&reports).map(|(info, report)| {
+            (&info.process.address, Node { info, report, age: Duration::ZERO })
+        });
+        let (nodes, settings) = (nodes.collect(), Settings::default());
+        let promises = Promises::of(&nodes, Version(0));
+        let full =
+            |node| storage_bottleneck(node, promises.on_disk_of(node), &settings, Version(0));
+        nodes.values().filter_map(full).map(|it| it.space).min().unwrap_or(Space::Enough)
+    }
+
+    #[test]
+    fn the_reserve_counts_what_all_nodes_on_a_disk_have_yet_to_write() {
+        assert_eq!(space([None; 3], 300 << 20), Space::Enough);
+        assert_eq!(space([1, 2, 3].map(Some), 300 << 20), Space::Enough);
+        assert_eq!(space([Some(1); 3], 300 << 20), Space::Low);
+        assert_eq!(space([None; 3], 600 << 20), Space::Low);
+        assert_eq!(space([None; 3], u64::MAX), Space::Low, "clears must still commit");
     }
 
     #[test]

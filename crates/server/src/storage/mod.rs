@@ -55,6 +55,7 @@ use self::assignment::Assignment;
 use self::cache::Cache;
 use self::copy::CopyLimiter;
 use self::persist::DISK_RETRY_AFTER;
+pub use self::persist::is_blank;
 use self::quarantine::Quarantine;
 use self::reads::Read;
 use self::server::Server;
@@ -171,7 +172,8 @@ impl Storage {
             State::Opening(error) => error.as_ref().map(EngineError::to_string),
             State::Blank => None,
             State::Serving(server) => {
-                server.persister.disk_error().as_ref().map(EngineError::to_string)
+                let error = server.persister.disk_error().or_else(|| server.shared.read_error());
+                error.as_ref().map(EngineError::to_string)
             }
         }
     }
@@ -318,7 +320,7 @@ impl Storage {
     }
 
     async fn live(&self, may_found: bool) -> Result<Ending, Ending> {
-        let metadata = self.engine.open().await?;
+        let metadata = persist::open(&self.host.halt, &*self.engine).await?;
         self.state.replace(State::Opening(None));
         let manifest = match &metadata {
             Some(metadata) => persist::load_manifest(&self.host.halt, metadata).await?,

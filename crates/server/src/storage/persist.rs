@@ -1,11 +1,12 @@
 //! Handing segments to the engine, and riding out a disk that is full or failing.
 
 use std::cell::RefCell;
+use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_engine::EngineError;
+use ledgerline_engine::{Engine, EngineError};
 use ledgerline_protocol::BatchId;
 use ledgerline_protocol::stored::{self, FormatError};
 use ledgerline_runtime::{probe, yield_now};
@@ -13,9 +14,10 @@ use ledgerline_runtime::{probe, yield_now};
 use super::shared::{Ending, Shared};
 use super::store::{Manifest, Source, Unwritten};
 use super::window::Segment;
-use crate::halt::Halt;
+use crate::halt::{Halt, Unreadable};
 
 pub const DISK_RETRY_AFTER: Duration = Duration::from_secs(1);
+const STORE: &str = "a store in the folder `storage`";
 
 pub fn encode_manifest(manifest: &Manifest) -> Vec<u8> {
     stored::with_checksum(stored::encode(manifest))
@@ -24,6 +26,30 @@ pub fn encode_manifest(manifest: &Manifest) -> Vec<u8> {
 /// `None` if it is damaged.
 pub fn decode_manifest(metadata: &[u8]) -> Result<Option<Manifest>, FormatError> {
     stored::intact(metadata).map(stored::decode).transpose()
+}
+
+/// [`Engine::open`], which stops the node if another release wrote the store.
+pub async fn open(halt: &Halt, engine: &dyn Engine) -> Result<Option<Vec<u8>>, EngineError> {
+    halt.unless_understood(STORE, understood(engine.open().await)).await
+}
+
+/// Whether the engine has never been written to. Another release's store is an error.
+pub async fn is_blank(engine: &dyn Engine) -> io::Result<bool> {
+    let opened = understood(engine.open().await).map_err(|it| Unreadable::new(STORE, it))?;
+    match opened {
+        Ok(None) => Ok(engine.quarantine().await.map_err(io::Error::other)?.is_none()),
+        Ok(Some(_)) | Err(EngineError::Corrupt(_)) => Ok(false),
+        Err(error) => Err(io::Error::other(error)),
+    }
+}
+
+fn understood<T>(opened: Result<T, EngineError>) -> Result<Result<T, EngineError>, FormatError> {
+    match opened {
+        Err(EngineError::UnknownLayout { found, known }) => {
+            Err(FormatError::Version { name: "engine", found, known })
+        }
+        opened => Ok(opened),
+    }
 }
 
 /// Stops the node if the manifest is intact but not understood.

@@ -35,7 +35,7 @@ use ledgerline_runtime::{Disk, Signal, Tasks, probe, race};
 use super::assignment::Assignment;
 use super::cache::Cache;
 use super::copy;
-use super::persist::{DISK_RETRY_AFTER, load_manifest};
+use super::persist::{DISK_RETRY_AFTER, load_manifest, open};
 use super::range_map::RangeSet;
 use super::reads::Read;
 use super::server::Server;
@@ -120,7 +120,7 @@ impl Quarantine {
         if let Some(engine) = engine {
             self.state.replace(State::Opening);
             // A store that is not understood must stop the node before it can be discarded.
-            if let Ok(Some(metadata)) = engine.open().await {
+            if let Ok(Some(metadata)) = open(&self.host.halt, &*engine).await {
                 _ = load_manifest(&self.host.halt, &metadata).await;
             }
             let needless = race(self.rebuilt(new), self.confirmed_by_others());
@@ -232,7 +232,7 @@ impl Quarantine {
     }
 
     async fn live(&self, engine: &Rc<dyn Engine>) -> Result<Ending, Ending> {
-        let metadata = engine.open().await?.ok_or(Ending::Emptied)?;
+        let metadata = open(&self.host.halt, &**engine).await?.ok_or(Ending::Emptied)?;
         let manifest = load_manifest(&self.host.halt, &metadata).await?;
         Ok(Tasks::run(&self.host.runtime, async |tasks| {
             let (host, sizes) = (self.host.clone(), SizeSample::new());

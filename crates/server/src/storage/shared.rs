@@ -3,14 +3,19 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::time::Duration;
 
 use ledgerline_engine::{Engine, EngineError};
 use ledgerline_protocol::messages::storage::ReadError;
-use ledgerline_runtime::Signal;
+use ledgerline_runtime::{Instant, Signal};
 
 use super::store::Store;
 use super::traffic::Traffic;
 use crate::host::Host;
+
+/// A disk error costs a node its roles, so one failed read is only logged.
+const READ_ERROR_REPORTED_AFTER: Duration = Duration::from_secs(2);
+const READ_ERROR_REMEMBERED: Duration = Duration::from_secs(5);
 
 /// Why a server's life ends.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -36,7 +41,15 @@ pub struct Shared {
     pub traffic: RefCell<Traffic>,
     /// The engine is corrupt, or is being reopened and may hold less than the store believes.
     pub is_suspect: Cell<bool>,
+    failing_reads: RefCell<Option<FailingReads>>,
     ending: Signal<Option<Ending>>,
+}
+
+#[derive(Clone)]
+struct FailingReads {
+    error: EngineError,
+    first: Instant,
+    last: Instant,
 }
 
 impl Shared {
@@ -46,6 +59,7 @@ impl Shared {
             changed: Signal::default(),
             traffic: RefCell::new(Traffic::new(host.runtime.clone())),
             is_suspect: Cell::new(false),
+            failing_reads: RefCell::default(),
             ending: Signal::default(),
             host,
             engine,
@@ -68,9 +82,30 @@ impl Shared {
         if self.is_suspect.get() { Err(EngineError::Closed) } else { Ok(()) }
     }
 
+    /// Why reads fail, if they have kept failing.
+    pub fn read_error(&self) -> Option<EngineError> {
+        let FailingReads { error, first, last } = self.failing_reads.borrow().clone()?;
+        let is_over = self.host.runtime.now() - last > READ_ERROR_REMEMBERED;
+        (last - first >= READ_ERROR_REPORTED_AFTER && !is_over).then_some(error)
+    }
+
     /// Corruption is the end, unless the store is quarantined already. Any other failed read can be tried
     /// again. Returns what to tell a client.
     pub fn on_read_error(&self, error: EngineError) -> ReadError {
+        if let EngineError::Io(_) = error {
+            let now = self.host.runtime.now();
+            let earlier =
+                self.failing_reads.take().filter(|it| now - it.last <= READ_ERROR_REMEMBERED);
+            if earlier.is_none() {
+                tracing::warn!(%error, "storage cannot read its disk");
+            }
+            let first = earlier.map_or(now, |earlier| earlier.first);
+            self.failing_reads.replace(Some(FailingReads {
+                error: error.clone(),
+                first,
+                last: now,
+            }));
+        }
         if matches!(error, EngineError::Corrupt(_)) && !self.is_quarantined {
             self.is_suspect.set(true);
             self.end(error.into());

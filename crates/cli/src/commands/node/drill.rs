@@ -64,6 +64,10 @@ impl Disk for Slowed<dyn Disk> {
     fn free_bytes(&self) -> u64 {
         self.inner.free_bytes()
     }
+
+    fn volume(&self) -> Option<u64> {
+        self.inner.volume()
+    }
 }
 
 impl File for Slowed<dyn File> {

@@ -168,8 +168,12 @@ impl Node {
         tokio::spawn(heap::follow_load(runtime.clone(), self.memory.as_u64()));
         let listener = resources::bind(listen, || TcpListener::bind(listen, tls.clone())).await?;
         let engine_bytes = settings.memory(Share::Engine);
-        let engine =
-            RocksEngine::tidying(self.data_dir.join("storage"), engine_bytes, heap::tidy_thread);
+        let engine = RocksEngine::for_node(
+            self.data_dir.join("storage"),
+            engine_bytes,
+            settings.disk_reserve_bytes,
+            heap::tidy_thread,
+        );
         let (handle, mut disk) = (NodeHandle::default(), Arc::new(disk) as Arc<dyn Disk>);
         if self.drills {
             disk = drill::start(self.data_dir.clone(), disk, handle.clone());

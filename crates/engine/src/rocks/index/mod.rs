@@ -3,6 +3,7 @@
 //! ```text
 //! key               nothing, for an empty value; 0 and the value; or 1 and a pointer
 //! KEY_END           the owner's metadata
+//! KEY_END c         how many changes there have been: see `inspection`
 //! KEY_END f FILE    what a value file holds: see `usage`
 //! KEY_END l         the version of this layout
 //! KEY_END p         how far the sweep has come: see `sweep`
@@ -13,27 +14,29 @@
 //! order, so a crash takes the index back to the end of some write.
 
 mod options;
+mod tombstones;
 
 use std::ops::{ControlFlow, Range};
 
 pub(super) use options::options;
-use rust_rocksdb::{DB, ErrorKind, ReadOptions, ReadTier, WriteBatch, WriteOptions};
+use rust_rocksdb::{DB, ErrorKind, ReadOptions, ReadTier, WriteBatch, WriteOptions, properties};
+pub(super) use tombstones::Tombstones;
 
 use super::values::Pointer;
-use crate::{Direction, EngineError, KEY_END, Limit, Result, Rows};
+use crate::{Direction, EngineError, KEY_END, Result};
 
 pub(super) const METADATA_KEY: &[u8] = KEY_END;
+pub(super) const COUNT_KEY: &[u8] = b"\xff\xff\xffc";
 pub(super) const FILE_PREFIX: &[u8] = b"\xff\xff\xfff";
 pub(super) const LAYOUT_KEY: &[u8] = b"\xff\xff\xffl";
 pub(super) const SWEEP_KEY: &[u8] = b"\xff\xff\xffp";
 pub(super) const SAMPLE_PREFIX: &[u8] = b"\xff\xff\xffs";
 /// The value of the row that names the store's layout. The first layout had no such row, and no
 /// value files.
-pub(super) const LAYOUT: &[u8] = &[2];
+pub(super) const LAYOUT: u8 = 2;
 
 const INLINE: u8 = 0;
 const POINTER: u8 = 1;
-const FEW_KEYS: Limit = Limit { rows: 16, bytes: usize::MAX };
 
 /// What the index has for a key.
 #[derive(Clone, Copy)]
@@ -91,16 +94,6 @@ impl Changes {
         self.batch.put(key, &self.encoded);
     }
 
-    pub fn clear(&mut self, db: &DB, range: Range<&[u8]>) {
-        if range.end.strip_suffix(&[0]) == Some(range.start) {
-            return self.batch.delete(range.start);
-        }
-        match few_keys(db, range.clone()) {
-            Some(keys) => keys.iter().for_each(|(key, _)| self.batch.delete(key)),
-            None => self.batch.delete_range(range.start, range.end),
-        }
-    }
-
     pub fn apply(self, db: &DB) -> Result<()> {
         let mut options = WriteOptions::default();
         options.disable_wal(true);
@@ -156,13 +149,19 @@ pub(super) fn scan_prefix(
     scan(db, read_options(ReadTier::All), prefix..&end, Direction::Forward, visit).map(drop)
 }
 
-/// The keys of `range`, if they are few and cheap to find. A read that meets new range tombstones
-/// has to sort them all, on the event loop, so small ranges are better cleared key by key.
-fn few_keys(db: &DB, range: Range<&[u8]>) -> Option<Rows> {
-    let mut options = read_options(ReadTier::BlockCache);
-    options.set_max_skippable_internal_keys(4 * FEW_KEYS.rows as u64);
-    let mut keys = Rows::default();
-    let visit = |key: &[u8], _: &[u8]| Ok(keys.push(key, &[], FEW_KEYS));
-    let is_complete = scan(db, options, range, Direction::Forward, visit).ok()?;
-    (is_complete && !keys.is_limited()).then_some(keys)
+/// How many times the index has been changed. Older releases did not count.
+pub(super) fn count_of_changes(db: &DB) -> Result<u64> {
+    Ok(db.get(COUNT_KEY)?.map(|stored| postcard::from_bytes(&stored)).transpose()?.unwrap_or(0))
+}
+
+/// The sum over all tables of the property whose name begins so.
+pub(super) fn total_of_tables(db: &DB, name: &str) -> Result<u64> {
+    let totals = db.property_value(properties::AGGREGATED_TABLE_PROPERTIES)?.unwrap_or_default();
+    let field = totals.split("; ").find(|field| field.starts_with(name));
+    Ok(field.and_then(|field| field.rsplit_once('=')?.1.parse().ok()).unwrap_or(0))
+}
+
+/// Whether a compaction or a flush has failed since the index was opened.
+pub(super) fn has_failed_to_compact(db: &DB) -> Result<bool> {
+    Ok(db.property_int_value(properties::BACKGROUND_ERRORS)? > Some(0))
 }

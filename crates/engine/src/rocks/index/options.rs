@@ -7,8 +7,6 @@ use rust_rocksdb::{
 
 use crate::rocks::budget::Budget;
 
-const MIB: u64 = 1 << 20;
-
 /// High enough that all the cached blocks of a deleted file make room for live ones at once.
 const UNCACHE_AGGRESSIVENESS: u32 = 300;
 const WRITEBACK_BYTES: u64 = 256 << 10;
@@ -16,7 +14,7 @@ const READAHEAD_BYTES: usize = 512 << 10;
 /// A cold read fetches, checks and decompresses a whole block, which has a few hundred rows.
 const BLOCK_BYTES: usize = 4 << 10;
 /// More than the longest key. Otherwise each such key would have a partition to itself, and an entry
-/// in the top-level index, which stays in memory.
+/// in the top-level index, which every read passes through.
 const INDEX_PARTITION_BYTES: usize = 12 << 10;
 /// Only one key in so many of a table's index is stored whole.
 const INDEX_RESTART_KEYS: i32 = 8;
@@ -28,11 +26,12 @@ const LEVEL_GROWTH: f64 = 5.0;
 const FLUSHES_IN_A_MERGE: i32 = 8;
 /// The share of a memtable that goes to a filter, which spares most reads a search of it.
 const MEMTABLE_FILTER_SHARE: f64 = 0.02;
+/// Every flush adds to the MANIFEST, and a start reads it all. RocksDB allows a large store more.
+const MANIFEST_BYTES_MAX: usize = 1 << 20;
 
 pub fn options(budget: Budget) -> Options {
     let memtable_bytes = budget.memtable_bytes();
     let mut options = compressing();
-    options.create_if_missing(true);
     options.set_block_based_table_factory(&table_options(budget.block_cache_bytes()));
     options.set_write_buffer_size(memtable_bytes);
     options.set_max_write_buffer_number(2);
@@ -41,12 +40,14 @@ pub fn options(budget: Budget) -> Options {
     options.set_memtable_whole_key_filtering(true);
     options.set_max_background_jobs(3);
     options.set_uncache_aggressiveness(UNCACHE_AGGRESSIVENESS);
-    // Every few flushes rewrite the whole first level, so it must not dwarf them.
-    let first_level_bytes = (4 * memtable_bytes as u64).min(256 * MIB);
     options.set_level_zero_file_num_compaction_trigger(FLUSHES_IN_A_MERGE);
-    options.set_max_bytes_for_level_base(first_level_bytes);
+    options.set_max_bytes_for_level_base(budget.first_level_bytes());
     options.set_max_bytes_for_level_multiplier(LEVEL_GROWTH);
-    options.set_target_file_size_base(first_level_bytes / 4);
+    options.set_target_file_size_base(budget.table_bytes());
+    options.set_max_compaction_bytes(budget.compaction_bytes_max());
+    // The writer waits for compactions itself. RocksDB would wait for ever for one that has no room.
+    options.set_level_zero_slowdown_writes_trigger(i32::MAX);
+    options.set_level_zero_stop_writes_trigger(i32::MAX);
     // The last level's filters would crowd the others out of the cache, only to help reads of
     // absent keys.
     options.set_optimize_filters_for_hits(true);
@@ -61,6 +62,7 @@ pub fn options(budget: Budget) -> Options {
     options.set_avoid_flush_during_shutdown(true);
     options.set_avoid_unnecessary_blocking_io(true);
     options.set_log_level(LogLevel::Warn);
+    options.set_max_manifest_file_size(MANIFEST_BYTES_MAX);
     options.set_keep_log_file_num(2);
     options.set_stats_dump_period_sec(0);
     // A file's index is built in memory, and with long keys that compress well it can be hundreds
@@ -92,7 +94,8 @@ fn table_options(cache_bytes: usize) -> BlockBasedOptions {
     table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
     table.set_metadata_block_size(INDEX_PARTITION_BYTES);
     table.set_partition_filters(true);
-    table.set_top_level_index_pinning_tier(BlockBasedPinningTier::All);
-    table.set_partition_pinning_tier(BlockBasedPinningTier::FlushAndSimilar);
+    // Nothing is pinned: with long keys that share a prefix, even the top levels outgrow the budget.
+    table.set_top_level_index_pinning_tier(BlockBasedPinningTier::None);
+    table.set_partition_pinning_tier(BlockBasedPinningTier::None);
     table
 }

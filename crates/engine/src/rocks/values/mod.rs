@@ -28,7 +28,7 @@ pub(super) use read::Reads;
 use rustix::fs::{Advice, AtFlags, OFlags, StatxFlags};
 use twox_hash::XxHash3_64;
 
-const EXTENSION: &str = "values";
+pub(super) const EXTENSION: &str = "values";
 const CHECKSUM_BYTES: usize = 4;
 /// Direct I/O is aligned to this, unless the file system allows less.
 const BLOCK_BYTES: usize = 4096;

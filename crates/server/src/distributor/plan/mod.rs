@@ -11,6 +11,7 @@ mod filling;
 mod handoff;
 mod map;
 mod moves;
+mod relief;
 mod repair;
 mod resize;
 mod roster;
@@ -117,7 +118,7 @@ impl Planner {
 
     /// The servers to take inventory of, each with whether a move is waiting for its answer.
     pub fn inventories(&self) -> impl Iterator<Item = (&Replica, bool)> {
-        self.roster.servers().filter(|server| server.is_up()).map(|server| {
+        self.roster.servers().filter(|server| server.is_running()).map(|server| {
             let share = self.map.shares().get(&server.replica.node);
             (&server.replica, share.is_some_and(|share| share.inbound.moves > 0))
         })
@@ -149,6 +150,7 @@ impl Planner {
         self.finish_moves();
         let repairing = self.repair();
         if self.surveyor.has_seen_all() {
+            self.relieve_full_disks();
             self.note_growth();
             self.split();
             if !repairing {

@@ -102,7 +102,8 @@ impl Planner {
         let shard = &entry.shard;
         let is_source = |owner: &Replica| {
             let outbound = self.map.shares()[&owner.node].outbound;
-            self.holds(owner, shard)
+            (self.holds(owner, shard)
+                || self.roster.server(owner.node).is_disabled_with(&shard.range))
                 && outbound.bytes < OUTBOUND_FACTOR * self.flow_bytes_max(urgency)
         };
         !self.map.edit_is_full()
@@ -114,11 +115,18 @@ impl Planner {
         let server = self.roster.server(node);
         let inbound = self.map.shares().get(&node).map_or(Flow::default(), |share| share.inbound);
         let is_trusted = urgency == Urgency::Repair || server.takes_a_share();
+        let margin = if urgency == Urgency::Routine { self.margin_bytes() } else { 0 };
         server.is_eligible()
             && is_trusted
             && inbound.moves < INBOUND_MOVES_MAX * urgency.allowance()
             && inbound.bytes < self.flow_bytes_max(urgency)
-            && inbound.bytes + bytes < self.spare_bytes(server)
+            && inbound.bytes + bytes + margin < self.spare_bytes(server)
+    }
+
+    /// A server is given a shard that could stay where it is only if it has this much more to spare.
+    /// Otherwise it would soon be full, and give the shard away again.
+    pub(super) fn margin_bytes(&self) -> u64 {
+        self.settings.disk_reserve_bytes
     }
 
     /// The disk space that a server can give to more shards. A fallback server is probably a log

@@ -32,7 +32,7 @@ const DESTINATION_GRACE_DIVISOR: u32 = 4;
 const MOVE_GRACE_FACTOR: u32 = 30;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Kind {
+pub(super) enum Kind {
     Storage,
     StandIn,
 }
@@ -190,13 +190,20 @@ impl Planner {
     }
 
     /// Whether some server could join `team` in the end, however busy it is now.
-    fn could_join(&self, kind: Kind, team: &[Replica], entry: &Entry) -> bool {
+    pub(super) fn could_join(&self, kind: Kind, team: &[Replica], entry: &Entry) -> bool {
         self.roster.servers().any(|server| {
             kind.fits(server)
                 && server.is_staying()
                 && self.is_apart(team, &server.replica)
-                && entry.load.bytes < self.spare_bytes(server)
+                && self.room_needed(entry) < self.spare_bytes(server)
         })
+    }
+
+    /// What a recruit must have to spare. Only a shard that is losing an owner takes the last of it.
+    fn room_needed(&self, entry: &Entry) -> u64 {
+        let is_staying = |owner: &Replica| self.roster.server(owner.node).is_staying();
+        let can_wait = entry.shard.owners.iter().all(is_staying);
+        entry.load.bytes + if can_wait { self.margin_bytes() } else { 0 }
     }
 
     /// The failed owners that nobody can replace, for want of a machine or of room on one.
@@ -215,11 +222,11 @@ impl Planner {
     }
 
     /// The emptiest server that could join `team`, within the limit on teams if that is possible.
-    fn recruit(&self, kind: Kind, team: &[Replica], entry: &Entry) -> Option<Replica> {
+    pub(super) fn recruit(&self, kind: Kind, team: &[Replica], entry: &Entry) -> Option<Replica> {
         let is_free = |server: &&Server| {
             let Replica { node, .. } = server.replica;
             kind.fits(server)
-                && self.has_room(node, entry.load.bytes, Urgency::Repair)
+                && self.has_room(node, self.room_needed(entry), Urgency::Repair)
                 && self.is_apart(team, &server.replica)
                 && !is_assigned(&entry.shard, &server.replica)
         };

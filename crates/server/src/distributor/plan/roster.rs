@@ -26,6 +26,8 @@ pub struct Server {
     pub disk_free_bytes: u64,
     /// The controller counts the server as up, and its disk works.
     up: bool,
+    /// The controller counts the server as up, but it reports a disk error. It may still be read.
+    is_disabled: bool,
     /// Whether the server answered the last request for an inventory, if there has been one.
     answering: Option<bool>,
     /// Another disk has taken the server's address, or it is `lost`.
@@ -56,6 +58,8 @@ pub struct Roster {
     stuck_after_versions: u64,
     /// The cluster's version at the last review.
     reviewed_at: Version,
+    /// An operator has declared a machine lost, and with it every storage machine that is down.
+    accepts_two_copies: bool,
 }
 
 impl Server {
@@ -65,6 +69,7 @@ impl Server {
             inventory_report: None,
             disk_free_bytes: 0,
             up: false,
+            is_disabled: false,
             answering: None,
             gone: false,
             lost: false,
@@ -78,8 +83,9 @@ impl Server {
         }
     }
 
-    pub fn is_up(&self) -> bool {
-        self.up
+    /// Whether the server is running, whatever the state of its disk.
+    pub fn is_running(&self) -> bool {
+        self.up || self.is_disabled
     }
 
     /// Whether the server works at this moment, as far as anyone knows.
@@ -139,6 +145,14 @@ impl Server {
             && first_lack(inventory_report, range).is_none()
     }
 
+    /// Whether the server cannot write its disk, but says that it has `range`. That is no copy to
+    /// count on, but it can be copied from: the three owners of a shard fill up together.
+    pub fn is_disabled_with(&self, range: &KeyRange) -> bool {
+        self.is_disabled
+            && self.answering == Some(true)
+            && self.inventory_report.as_ref().is_some_and(|it| first_lack(it, range).is_none())
+    }
+
     /// The key from which the server has said that it has all the rest of `range`.
     pub fn holds_from(&self, range: &KeyRange, revision: Revision) -> Key {
         let inventory_report =
@@ -155,6 +169,7 @@ impl Server {
         self.gone = false;
         self.is_fallback = status.info.class == NodeClass::Pipeline;
         self.up = status.down_for.is_none() && status.report.disk_error.is_none();
+        self.is_disabled = !self.up;
         self.disk_free_bytes = status.report.disk_free_bytes;
         if let Some(silence) = status.down_for {
             self.on_silence(silence, now);
@@ -164,7 +179,7 @@ impl Server {
     /// Notes how long the server has been silent. The controller may have been counting for longer
     /// than this distributor has run.
     fn on_silence(&mut self, silence: Duration, now: Instant) {
-        self.up = false;
+        (self.up, self.is_disabled) = (false, false);
         let since = Instant(now.0.saturating_sub(silence));
         self.troubled_since = Some(self.troubled_since.map_or(since, |known| known.min(since)));
     }
@@ -180,6 +195,7 @@ impl Roster {
             replace_after,
             stuck_after_versions,
             reviewed_at: Version(0),
+            accepts_two_copies: false,
         }
     }
 
@@ -190,6 +206,10 @@ impl Roster {
 
     pub fn servers(&self) -> impl Iterator<Item = &Server> {
         self.servers.values()
+    }
+
+    pub fn accepts_two_copies(&self) -> bool {
+        self.accepts_two_copies
     }
 
     pub fn has_asked_all(&self) -> bool {
@@ -213,6 +233,12 @@ impl Roster {
                 self.register(&status.info.replica(), now);
             }
         }
+        let is_awaited = |status: &&NodeStatus| {
+            status.down_for.is_some()
+                && status.info.class != NodeClass::Pipeline
+                && !membership.lost.contains(&status.info.process.machine)
+        };
+        self.accepts_two_copies = !membership.lost.is_empty() && !heard.values().any(is_awaited);
         let taken = |replica: &Replica| {
             membership.nodes.iter().any(|status| status.info.process.address == replica.address)
         };

@@ -16,7 +16,7 @@ impl Planner {
         let could_take_a_shard = |server: &&Server| {
             server.is_staying()
                 && !server.is_fallback()
-                && self.spare_bytes(server) > self.settings.shard_bytes_max
+                && self.spare_bytes(server) > self.settings.shard_bytes_max + self.margin_bytes()
         };
         let mut domains = BTreeSet::new();
         let servers = self.roster.servers().filter(could_take_a_shard);

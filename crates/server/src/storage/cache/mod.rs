@@ -260,4 +260,8 @@ impl Engine for Cache {
     fn make_durable(&self) -> Pending<()> {
         self.0.engine.make_durable()
     }
+
+    fn promised_bytes(&self) -> u64 {
+        self.0.engine.promised_bytes()
+    }
 }

@@ -1,3 +1,4 @@
+mod full_disks;
 mod model;
 
 use std::collections::BTreeSet;

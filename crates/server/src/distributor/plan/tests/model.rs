@@ -43,6 +43,9 @@ pub struct Server {
     pub replica: Replica,
     pub class: NodeClass,
     pub disk_free_bytes: u64,
+    /// Its shards count against `disk_free_bytes`.
+    pub is_disk_small: bool,
+    pub disk_error: Option<String>,
     pub down_since: Option<u64>,
     /// It does not notice that its stamp has changed.
     pub deaf: bool,
@@ -117,6 +120,8 @@ impl Model {
             replica: replica(self.servers.len()),
             class: NodeClass::Any,
             disk_free_bytes: 1 << 50,
+            is_disk_small: false,
+            disk_error: None,
             down_since: None,
             deaf: false,
             stuck_at: None,
@@ -204,10 +209,14 @@ impl Model {
 
     fn membership(&self) -> Membership {
         let status = |server: &Server| {
+            let held = (0..CELLS)
+                .filter(|&it| server.is_disk_small && server.holds(it..it + 1, self.tick));
+            let held_bytes = held.map(|cell| self.cells[cell].bytes).sum();
             let down_for = server.down_since.map(|since| TICK * (self.tick - since) as u32);
             let mut status = status(&server.replica, batch_id(self.tick));
             status.info.class = server.class;
-            status.report.disk_free_bytes = server.disk_free_bytes;
+            status.report.disk_free_bytes = server.disk_free_bytes.saturating_sub(held_bytes);
+            status.report.disk_error.clone_from(&server.disk_error);
             NodeStatus { down_for, ..status }
         };
         let nodes = self.servers.iter().map(status).collect();

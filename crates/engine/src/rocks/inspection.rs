@@ -1,0 +1,82 @@
+//! Looking at a store, without changing it, before it is opened for writing.
+//!
+//! Opening deletes every table and value that the index does not know of, which is right after a
+//! crash. But RocksDB takes a MANIFEST that is cut short, or has a bad length, for one that a crash
+//! has torn. It then comes back at some earlier write, and all that is later looks like leftovers.
+//!
+//! So the index counts its changes, and the file `DURABLE` says how many are known to be durable:
+//! the count in eight bytes, and their XXH3 in eight more, both little-endian. An index that has
+//! fewer is damaged. The file is only a lower bound, so it does no harm if it is stale or lost.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use rust_rocksdb::DB;
+use twox_hash::XxHash3_64;
+
+use super::budget::Budget;
+use super::index::{self, LAYOUT, LAYOUT_KEY, METADATA_KEY};
+use super::usage::Usage;
+use super::values::{self, ValueFiles};
+use crate::{EngineError, Result};
+
+const DURABLE: &str = "DURABLE";
+
+/// Whether there is no store in `folder` yet, or only the beginnings of one.
+pub(super) fn is_blank(folder: &Path) -> Result<bool> {
+    if folder.join("CURRENT").try_exists()? {
+        return Ok(false);
+    }
+    for entry in fs::read_dir(folder)? {
+        if entry?.path().extension().is_some_and(|it| it == "sst" || it == values::EXTENSION) {
+            return Err(EngineError::Corrupt("the store has lost its file CURRENT".into()));
+        }
+    }
+    Ok(true)
+}
+
+/// Opens the index for reading, unless it is another release's, or has lost durable changes.
+pub(super) fn open_index(folder: &Path, budget: Budget) -> Result<DB> {
+    let mut options = index::options(budget);
+    // With no limit, RocksDB may pick a special read path that we never exercise.
+    options.set_max_open_files(i32::MAX);
+    let db = DB::open_for_read_only(&options, folder, false)?;
+    let found = match db.get(LAYOUT_KEY)? {
+        Some(layout) => layout.first().copied().unwrap_or(0),
+        None if db.get(METADATA_KEY)?.is_some() => 1,
+        None => LAYOUT,
+    };
+    if found != LAYOUT {
+        return Err(EngineError::UnknownLayout { found, known: LAYOUT });
+    }
+    let (count, durable) = (index::count_of_changes(&db)?, durable_count(folder).unwrap_or(0));
+    if count < durable {
+        let loss = format!("the index ends at change {count}, but change {durable} was durable");
+        return Err(EngineError::Corrupt(loss));
+    }
+    Ok(db)
+}
+
+pub(super) fn check_value_files(db: &DB, folder: &Path) -> Result<()> {
+    let lengths = ValueFiles::open(folder)?.list()?;
+    for (number, file) in Usage::load_files(db)? {
+        if lengths.get(&number).is_none_or(|bytes| *bytes < file.bytes) {
+            return Err(EngineError::Corrupt(format!("value file {number} is missing or short")));
+        }
+    }
+    Ok(())
+}
+
+/// Notes that the index is durable through `count` changes, if the disk allows.
+pub(super) fn note_durable(folder: &Path, count: u64) {
+    let bytes = [count, XxHash3_64::oneshot(&count.to_le_bytes())].map(u64::to_le_bytes);
+    let file = File::options().write(true).create(true).truncate(false).open(folder.join(DURABLE));
+    _ = file.and_then(|file| file.write_all_at(bytes.as_flattened(), 0).and(file.sync_data()));
+}
+
+fn durable_count(folder: &Path) -> Option<u64> {
+    let bytes = fs::read(folder.join(DURABLE)).ok()?;
+    let (count, checksum) = bytes.split_first_chunk()?;
+    (checksum == XxHash3_64::oneshot(count).to_le_bytes()).then(|| u64::from_le_bytes(*count))
+}

@@ -1,0 +1,53 @@
+//! How much of the disk's free space the collector may use.
+//!
+//! It has to copy before it frees, and nothing sets that space aside: commits are admitted down to
+//! the reserve, and other stores may share the disk. So each step looks at the disk again.
+//!
+//! - A lap with many victims stays above the reserve. As room shrinks, it lets victims go.
+//! - One victim may use the reserve, but not its last quarter, which lets clears commit. A store
+//!   moves on only while it could finish, so of those that share a disk, one always can.
+#![allow(clippy::disallowed_types, reason = "real stores must not all draw the same")]
+
+use std::hash::{BuildHasher, RandomState};
+use std::path::Path;
+
+use crate::Result;
+
+/// The free space and the reserve, in bytes.
+#[derive(Clone, Copy)]
+pub(super) struct Room {
+    pub free: u64,
+    pub reserve: u64,
+}
+
+impl Room {
+    pub fn measure(folder: &Path, reserve: u64) -> Result<Self> {
+        let volume = rustix::fs::statvfs(folder).map_err(std::io::Error::from)?;
+        Ok(Self { free: volume.f_bavail * volume.f_frsize, reserve })
+    }
+
+    /// Whether commits are refused for want of room.
+    pub fn is_full(self) -> bool {
+        self.free < self.reserve
+    }
+
+    pub fn is_scarce(self) -> bool {
+        self.above_reserve() < self.reserve
+    }
+
+    pub fn above_reserve(self) -> u64 {
+        self.free.saturating_sub(self.reserve)
+    }
+
+    /// The most that may be left to move out of several victims.
+    pub fn for_many_files(self) -> u64 {
+        self.above_reserve().max(self.free / 16)
+    }
+
+    /// The most that may be left to write to free one file. Stores that step at the same moment can
+    /// each take what the other needed to finish, so the limit varies, and one gets ahead.
+    pub fn for_one_file(self) -> u64 {
+        let kept_share = 5 + RandomState::new().hash_one(()) % 4;
+        self.free.saturating_sub(self.reserve / 16 * kept_share).max(self.free / 8)
+    }
+}

@@ -1,0 +1,133 @@
+//! Opening a store that is damaged, or that another release wrote, changes nothing in it.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use futures::executor::block_on;
+use ledgerline_engine::{Engine, EngineError, RocksEngine, SimpleBatch};
+
+const MEMORY_BYTES: usize = 32 << 20;
+
+fn numbered_key(number: u32) -> Vec<u8> {
+    format!("a/long/shared/prefix/{number:08}").into_bytes()
+}
+
+/// Five durable writes, each with a table and values of its own. Returns the store's folder.
+async fn five_flushes(folder: &Path) -> PathBuf {
+    let engine = RocksEngine::new(folder, MEMORY_BYTES);
+    engine.open().await.unwrap();
+    for write in 0..5 {
+        let rows = (100 * write..100 * (write + 1)).map(|n| (numbered_key(n), Some(vec![7; 9000])));
+        let batch = SimpleBatch { clears: Vec::new(), rows: rows.collect() };
+        engine.write(Arc::new(batch), vec![write as u8]).await.unwrap();
+        engine.make_durable().await.unwrap();
+    }
+    folder.join("live")
+}
+
+/// The size of the tables, and of the value files, in all the stores of `folder`.
+fn stored_bytes(folder: &Path) -> [u64; 2] {
+    ["sst", "values"].map(|extension| {
+        let stores = fs::read_dir(folder).unwrap().flatten();
+        let files = stores.flat_map(|store| fs::read_dir(store.path()).unwrap().flatten());
+        let files = files.filter(|file| file.path().extension().is_some_and(|it| it == extension));
+        files.map(|file| file.metadata().unwrap().len()).sum()
+    })
+}
+
+/// Opens the store as storage does, with a quarantine if it is corrupt, and closes it again.
+async fn check_that_opening_deletes_nothing(folder: &Path) {
+    let (before, engine) = (stored_bytes(folder), RocksEngine::new(folder, MEMORY_BYTES));
+    let opened = engine.open().await;
+    if let Err(EngineError::Corrupt(_)) = opened {
+        engine.put_in_quarantine().await.unwrap();
+        _ = engine.quarantine().await.unwrap().unwrap().open().await;
+    }
+    drop(engine);
+    assert_eq!(stored_bytes(folder), before, "bytes of tables and of values, after {opened:?}");
+}
+
+#[test]
+fn an_intact_store_keeps_its_files() {
+    let folder = tempfile::tempdir().unwrap();
+    block_on(five_flushes(folder.path()));
+    block_on(check_that_opening_deletes_nothing(folder.path()));
+}
+
+#[test]
+fn a_store_without_its_current_file_keeps_its_files() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::remove_file(block_on(five_flushes(folder.path())).join("CURRENT")).unwrap();
+    block_on(check_that_opening_deletes_nothing(folder.path()));
+}
+
+#[test]
+fn a_store_with_a_flipped_bit_in_its_manifest_keeps_its_files() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = block_on(five_flushes(folder.path()));
+    let manifest = store.join(fs::read_to_string(store.join("CURRENT")).unwrap().trim());
+    let mut bytes = fs::read(&manifest).unwrap();
+    // A record is a checksum of four bytes, a length of two, a type of one, and its contents.
+    let next = |&at: &usize| {
+        let length = u16::from_le_bytes(*bytes.get(at + 4..)?.first_chunk()?);
+        Some(at + 7 + usize::from(length))
+    };
+    let records = Vec::from_iter(std::iter::successors(Some(0), next));
+    bytes[records[records.len() / 2] + 5] ^= 0x10;
+    fs::write(&manifest, bytes).unwrap();
+    block_on(check_that_opening_deletes_nothing(folder.path()));
+}
+
+fn contents(store: &Path) -> BTreeMap<std::ffi::OsString, Vec<u8>> {
+    let files = fs::read_dir(store).unwrap().flatten();
+    files.map(|file| (file.file_name(), fs::read(file.path()).unwrap())).collect()
+}
+
+/// Opens the store, and then the same in quarantine. Returns the errors.
+fn open_without_change(folder: &Path) -> [EngineError; 2] {
+    let (before, engine) = (contents(&folder.join("live")), RocksEngine::new(folder, MEMORY_BYTES));
+    let sound = block_on(engine.open()).unwrap_err();
+    block_on(engine.put_in_quarantine()).unwrap();
+    let damaged = block_on(block_on(engine.quarantine()).unwrap().unwrap().open()).unwrap_err();
+    assert!(contents(&folder.join("quarantine")) == before, "a file has changed");
+    [sound, damaged]
+}
+
+#[test]
+fn a_store_whose_manifest_is_cut_short_anywhere_is_corrupt_and_is_not_touched() {
+    for eighths in 0..8 {
+        let folder = tempfile::tempdir().unwrap();
+        let store = block_on(five_flushes(folder.path()));
+        let manifest = store.join(fs::read_to_string(store.join("CURRENT")).unwrap().trim());
+        let bytes = fs::read(&manifest).unwrap();
+        fs::write(&manifest, &bytes[..bytes.len() * eighths / 8]).unwrap();
+        let errors = open_without_change(folder.path());
+        assert!(errors.iter().all(|it| matches!(it, EngineError::Corrupt(_))), "{errors:?}");
+    }
+}
+
+#[test]
+fn value_files_without_an_index_are_not_taken_for_an_empty_store() {
+    let folder = tempfile::tempdir().unwrap();
+    for file in fs::read_dir(block_on(five_flushes(folder.path()))).unwrap().flatten() {
+        if file.path().extension().is_none_or(|it| it != "values") {
+            fs::remove_file(file.path()).unwrap();
+        }
+    }
+    let errors = open_without_change(folder.path());
+    assert!(errors.iter().all(|it| matches!(it, EngineError::Corrupt(_))), "{errors:?}");
+}
+
+#[test]
+fn a_store_of_an_unknown_layout_is_refused_and_is_not_touched() {
+    let folder = tempfile::tempdir().unwrap();
+    let index = rust_rocksdb::DB::open_default(block_on(five_flushes(folder.path()))).unwrap();
+    index.put(b"\xff\xff\xffl", [200]).unwrap();
+    index.flush().unwrap();
+    drop(index);
+    for error in open_without_change(folder.path()) {
+        assert!(error.to_string().contains("layout 200"), "{error}");
+    }
+}

@@ -1,0 +1,56 @@
+//! Takes shards off disks that are full, however little of the cluster's data those have.
+//!
+//! A server that has nothing to spare gives its shards to any that has room, with a margin, until its
+//! disk shows the space. A fallback server's disk is needed for a log. So if nobody can have its
+//! shards, and an operator has accepted two copies by declaring the owner lost, it just drops them.
+
+use ledgerline_protocol::{Key, NodeId, limits::COPIES, shard_map::Replica};
+use ledgerline_runtime::probe;
+
+use super::{Planner, map::Team, moves::Urgency, repair::Kind, roster::Server};
+
+impl Planner {
+    pub(super) fn relieve_full_disks(&mut self) {
+        let has_room = |it: &Server| it.is_eligible() && self.spare_bytes(it) > self.margin_bytes();
+        if !self.roster.accepts_two_copies() && !self.roster.servers().any(has_room) {
+            return;
+        }
+        let full = self.map.shares().iter().filter(|(node, _)| self.is_full(**node));
+        let full = full.flat_map(|(node, share)| share.teams.iter().map(|it| (*node, it.clone())));
+        for (node, team) in Vec::<(NodeId, Team)>::from_iter(full) {
+            while self.is_full(node)
+                && let Some(begin) = self.first_at_rest(&team)
+                && self.relieve(node, &begin)
+            {}
+        }
+    }
+
+    fn is_full(&self, node: NodeId) -> bool {
+        let server = self.roster.server(node);
+        server.is_running() && self.spare_bytes(server) == 0
+    }
+
+    /// Says whether it could take the shard off `node`.
+    fn relieve(&mut self, node: NodeId, begin: &Key) -> bool {
+        let entry = self.map.entry(begin);
+        let others = entry.shard.owners.iter().filter(|owner| owner.node != node);
+        let mut team: Vec<Replica> = others.cloned().collect();
+        // Any other shard is in the hands of repair.
+        let is_sound =
+            team.len() == COPIES - 1 && team.iter().all(|it| self.holds(it, &entry.shard));
+        if !is_sound || !self.can_leave(entry, Urgency::Routine) {
+            return false;
+        }
+        let is_fallback = self.roster.server(node).is_fallback();
+        let kinds = [Kind::Storage].into_iter().chain(is_fallback.then_some(Kind::StandIn));
+        match kinds.clone().find_map(|kind| self.recruit(kind, &team, entry)) {
+            Some(recruit) => team.push(recruit),
+            None if is_fallback
+                && self.roster.accepts_two_copies()
+                && !kinds.clone().any(|kind| self.could_join(kind, &team, entry)) => {}
+            None => return false,
+        }
+        probe("distributor: took a shard off a full disk");
+        self.send(begin, team)
+    }
+}

@@ -1,0 +1,72 @@
+//! Shards leave disks that are full.
+
+use super::*;
+
+fn reserve() -> u64 {
+    Settings::default().disk_reserve_bytes
+}
+
+fn held(model: &Model, server: usize) -> u64 {
+    model.totals(|cell| cell.bytes)[server]
+}
+
+#[test]
+fn owners_that_cannot_write_give_their_shards_to_new_servers() {
+    let mut model = settled(3);
+    for server in &mut model.servers {
+        (server.disk_free_bytes, server.stuck_at) = (0, Some(model.tick));
+        server.disk_error = Some("the disk is full".into());
+    }
+    model.run(30);
+    (0..3).for_each(|_| model.add_server());
+    model.run(60);
+    assert!((0..3).all(|server| !is_in_use(&mut model, server)));
+    assert_healthy(&mut model);
+}
+
+#[test]
+fn small_disks_give_shards_away_until_they_have_room_and_do_not_take_them_back() {
+    let mut model = settled(6);
+    for server in 0..3 {
+        model.servers[server].disk_free_bytes = held(&model, server) + reserve() - MB;
+        model.servers[server].is_disk_small = true;
+    }
+    model.run(60);
+    assert!((0..3).all(|it| model.servers[it].disk_free_bytes - held(&model, it) > reserve()));
+    assert_healthy(&mut model);
+    assert_at_rest(&mut model);
+}
+
+/// The fallback server has all the shards of a dead owner, and then its disk fills.
+fn with_a_full_fallback_server() -> (Model, usize) {
+    let mut model = settled(3);
+    let fallback = add_pipeline_node(&mut model);
+    model.kill(2);
+    model.run(60);
+    model.servers[fallback].disk_free_bytes = reserve() - MB;
+    model.run(30);
+    assert_eq!(model.summary().copies_min, 3, "nobody has accepted two copies");
+    (model, fallback)
+}
+
+#[test]
+fn a_full_fallback_server_gives_its_shards_to_another() {
+    let (mut model, fallback) = with_a_full_fallback_server();
+    add_pipeline_node(&mut model);
+    model.run(60);
+    assert!(!is_in_use(&mut model, fallback));
+    assert_eq!(model.summary().copies_min, 3);
+}
+
+#[test]
+fn a_full_fallback_server_drops_its_shards_once_their_owner_is_declared_lost() {
+    let (mut model, fallback) = with_a_full_fallback_server();
+    model.lost.push(model::replica(2).machine);
+    model.run(30);
+    assert!(!is_in_use(&mut model, fallback));
+    assert_eq!(model.summary().copies_min, 2);
+    assert_at_rest(&mut model);
+    model.add_server();
+    model.run(60);
+    assert_healthy(&mut model);
+}

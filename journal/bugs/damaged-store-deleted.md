@@ -1,0 +1,18 @@
+# damaged-store-deleted
+
+**As it stands:** fixed. A store is inspected, read-only, before it is opened for writing.
+
+**How it showed.** With one flipped bit in a record's length in MANIFEST, a store opened without an error at the first of its five durable writes, and the files of the other four were deleted.
+Without CURRENT, RocksDB made a blank store over the old one.
+
+**Cause.** RocksDB takes a length that runs past the end for a torn tail, and both it and `Writer::recover` delete what the index does not know of. `create_if_missing` was always on.
+
+**Fix.** [`inspection.rs`](../../crates/engine/src/rocks/inspection.rs). A store is created only in a folder without tables and value files. The index counts its changes, and the file `DURABLE` has the last count that was
+flushed. An index that is behind that is corrupt, and is opened for writing neither as the live store nor in quarantine. Missing value files are also found before anything is written.
+
+A store of 3cd6cf4 has no `DURABLE` until this build first flushes it, some seconds after its start. So damage to a MANIFEST from before the upgrade is still taken for a crash.
+
+**Tests.** `crates/engine/tests/opening.rs`, whose tests of damage failed before. The earlier tests damaged only tables and value files.
+`the_folders_of_the_last_release_are_read_and_written` starts this build on a cluster's folders of 3cd6cf4.
+
+**Cost.** One more small sync for each flush, and a start reads the MANIFEST twice. A new row in the index and a new file, which 3cd6cf4 does not look at, so the layout's version stays.

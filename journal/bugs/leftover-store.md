@@ -1,0 +1,15 @@
+# leftover-store
+
+**As it stands:** fixed. A node refuses a folder that has a store and no identity files.
+
+**How it showed.** One folder was erased by `rm FOLDER/*`, which leaves `storage`. The new cluster said that batches had been lost, and never started.
+
+**Cause.** A folder without an identity got a new one, whatever else it held.
+
+**Fix.** `load_identity` first asks the engine whether it is blank. Quarantine would not do, since a store there goes on answering.
+
+**Wrong guess.** To refuse identity files that are there but both damaged, too. Seed 95 of the simulator showed that such a node heals by itself, as a new one, so it still starts.
+
+**Tests.** `a_store_without_its_identity_is_refused`, which failed before. The simulator erases and restores only whole disks.
+
+**Cost.** None.
