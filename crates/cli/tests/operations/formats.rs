@@ -163,10 +163,10 @@ async fn the_folders_of_the_last_release_are_read_and_written() {
         assert!(shell("get last").await.contains("yes"));
         let rows = shell("range 00 99 limit 100").await;
         for row in 0..60 {
-            let key = format!("{row:02}{}'", "k".repeat([0, 100, 1000][row % 3]));
-            let value =
-                format!("'{}'", (row % 10).to_string().repeat([1, 300, 5000, 20_000][row % 4]));
-            let found = rows.lines().any(|line| line.contains(&key) && line.contains(&value));
+            let key = format!("{row:02}{}", "k".repeat([0, 100, 1000][row % 3]));
+            let value = (row % 10).to_string().repeat([1, 300, 5000, 20_000][row % 4]);
+            let found =
+                rows.lines().any(|line| line.replace('"', "") == format!("{key} = {value}"));
             assert_eq!(found, !cleared.contains(&row), "row {row}");
         }
         run_there(&["check"]).await;

@@ -101,19 +101,7 @@ impl Unwritten {
     pub fn batch(&self) -> Arc<dyn Batch> {
         match &self.source {
             Source::Stream { dropped, .. } if !dropped.is_empty() => {
-                let owned = |clear: Range<&[u8]>| {
-                    KeyRange::new(
-                        Key::copy_from_slice(clear.start),
-                        Key::copy_from_slice(clear.end),
-                    )
-                };
-                let mut clears: RangeSet = self.segment.clears().map(owned).collect();
-                dropped.ranges().for_each(|range| clears.insert(range.clone(), ()));
-                Arc::new(WithDrops {
-                    segment: self.segment.clone(),
-                    dropped: dropped.clone(),
-                    clears,
-                })
+                Arc::new(WithDrops { segment: self.segment.clone(), dropped: dropped.clone() })
             }
             _ => self.segment.clone(),
         }
@@ -123,8 +111,6 @@ impl Unwritten {
 struct WithDrops {
     segment: Arc<Segment>,
     dropped: RangeSet,
-    /// The segment's own, and the dropped ranges.
-    clears: RangeSet,
 }
 
 impl Batch for WithDrops {
@@ -133,8 +119,21 @@ impl Batch for WithDrops {
         self.segment.bytes() + bounds.sum::<usize>()
     }
 
+    /// The segment's own and the dropped ranges, joined on the way: there may be a million.
     fn clears(&self) -> Box<dyn Iterator<Item = Range<&[u8]>> + '_> {
-        Box::new(self.clears.ranges().map(|range| &range.begin[..]..&range.end[..]))
+        let mut own = self.segment.clears().peekable();
+        let mut dropped = self.dropped.ranges().map(|it| &it.begin[..]..&it.end[..]).peekable();
+        Box::new(std::iter::from_fn(move || {
+            let is_first = |next: &Range<&[u8]>| own.peek().is_none_or(|it| next.start < it.start);
+            let mut joined = dropped.next_if(is_first).or_else(|| own.next())?;
+            loop {
+                let touches = |next: &Range<&[u8]>| next.start <= joined.end;
+                match own.next_if(touches).or_else(|| dropped.next_if(touches)) {
+                    Some(next) => joined.end = joined.end.max(next.end),
+                    None => return Some(joined),
+                }
+            }
+        }))
     }
 
     fn rows(&self) -> Box<dyn Iterator<Item = Change<'_>> + '_> {
