@@ -14,7 +14,8 @@
 | A running digest in the checkpoint | Every restore would have to read each key before its log changes it |
 | A change feed from the interruption on | It proves nothing once its hold is broken, after an hour at most |
 
-**Test.** `an_interrupted_restore_goes_on_only_if_nobody_has_changed_its_keys`, with four sorts of change at three points, and the mutants `backup-resumes-unaudited` and `backup-resumes-beside-another`.
+**Test.** `an_interrupted_restore_goes_on_only_if_nobody_has_changed_its_keys`, with four sorts of change at three points, catches the mutant `backup-resumes-unaudited`.
+`a_second_command_takes_a_restore_over_and_does_not_mistake_the_first_for_a_stranger` catches `backup-resumes-beside-another`, which 200 seeds of the drill did not.
 The simulator's drill now has every resumed restore pass the audit. It had missed the bug because nobody else wrote to its target.
 
 **Cost.** Nothing for a restore that is not interrupted. One that is resumed reads back all that it had written, and those files again. It reads the log so far once for each 256 MB of distinct changes in it,

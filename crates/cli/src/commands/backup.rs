@@ -248,7 +248,9 @@ impl Expire {
         let deleted = catalog.expire_before(before).await?;
         say!("Deleted {deleted} objects.")?;
         if let Some(database) = database {
-            job::on_expired(&database, &catalog).await?;
+            job::on_expired(&database, &catalog)
+                .await
+                .context("the expiry is done, but the cluster cannot be told")?;
         }
         print_windows(&catalog).await
     }

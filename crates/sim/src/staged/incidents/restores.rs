@@ -2,6 +2,7 @@
 
 use std::{rc::Rc, sync::Arc, time::Duration};
 
+use futures::future::join;
 use ledgerline_backup::{
     Catalog, Error, Repository,
     job::{self, Schedule},
@@ -148,6 +149,28 @@ fn an_interrupted_restore_goes_on_only_if_nobody_has_changed_its_keys() {
                 assert_eq!(site.rows().await, rows);
             }
         }
+    });
+}
+
+#[test]
+fn a_second_command_takes_a_restore_over_and_does_not_mistake_the_first_for_a_stranger() {
+    stage(scenario(), async |cluster, story| {
+        let site = Site::new(cluster, story);
+        site.back_up_some_work().await;
+        job::stop(&site.database).await.unwrap();
+        let (rows, catalog) = (site.rows().await, site.catalog().await);
+        let (overwrite, again) = (request(Moment::Newest, true), request(Moment::Newest, false));
+        let is_writing = Signal::new(false);
+        let on_progress = |progress| is_writing.set(matches!(progress, Progress::Writing { .. }));
+        let second = async {
+            is_writing.wait_until(|is_writing| *is_writing).await;
+            restore(&site.database, &catalog, &again, drop).await
+        };
+        let (first, second) =
+            join(restore(&site.database, &catalog, &overwrite, on_progress), second).await;
+        assert!(matches!(first, Err(Error::RestoreTakenOver)), "{first:?}");
+        assert!(second.unwrap().was_resumed);
+        assert_eq!(site.rows().await, rows);
     });
 }
 
