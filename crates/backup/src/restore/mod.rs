@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join_all, stream};
 use ledgerline_client::{Database, Options, Priority};
-use ledgerline_protocol::{KeyRange, Version};
+use ledgerline_protocol::{KeyRange, Version, limits::VERSIONS_PER_SECOND};
 
 use self::{
     audit::Audit,
@@ -34,6 +34,9 @@ use crate::{Catalog, Error, Repository, Result, manifest::Object, spawned};
 const LANES_AT_ONCE: usize = 64;
 /// While one stage of the log is written, the next are read and sorted.
 const STAGES_AT_ONCE: usize = 3;
+/// If versions must leap, they go a day past the backup. Its cluster has given out later ones, which
+/// the readers of change feeds may have saved.
+const LEAP_MARGIN: u64 = 24 * 3600 * VERSIONS_PER_SECOND;
 
 pub struct Request {
     /// The keys to restore. Not empty, and within the user keys.
@@ -162,7 +165,10 @@ async fn begin(
     let on_verified = |done| on_progress(Progress::Verifying { done, total });
     catalog.verify_files(runtime, files, on_verified).await?;
 
-    database.advance_version_past(catalog.manifest.highest_version()).await?;
+    let highest = catalog.manifest.highest_version();
+    if database.run(|tx| tx.read_version()).await? <= highest {
+        database.advance_version_past(highest.plus(LEAP_MARGIN)).await?;
+    }
     let plan_checksum = plan.checksum(request.moment);
     let checkpoint = Checkpoint { id: runtime.random(), goal, plan_checksum, stage: 0 };
     checkpoint.begin(database, request.may_overwrite).await?;

@@ -1,8 +1,12 @@
 //! Stories in which a backup, a feed or a store meets another history than its own.
 
-use std::{rc::Rc, time::Duration};
+use std::{rc::Rc, sync::Arc, time::Duration};
 
-use ledgerline_backup::job::{self, Progress};
+use ledgerline_backup::{
+    Catalog, Repository,
+    job::{self, Progress},
+    restore::{Moment, Request, Sizes, restore},
+};
 use ledgerline_client::{
     ChangeFeedError, Database, Transaction,
     admin::{Refounding, declare_lost},
@@ -101,6 +105,30 @@ fn a_feed_refuses_a_version_that_is_still_to_come() {
         let database = &story.operator.database;
         let saved = present(database).await.plus(2_000_000);
         let first = database.changes(KeyRange::USER, saved).next().await;
+        assert_eq!(first, Err(ChangeFeedError::TooFarBehind(saved)));
+    });
+}
+
+#[test]
+fn a_restored_cluster_refuses_a_feed_from_what_its_backup_lacked() {
+    play(Scenario::calm(3), async |cluster, story| {
+        let old = &story.operator.database;
+        // As after a forced recovery, it is ahead of the time of day.
+        old.advance_version_past(Version(1 << 50)).await.unwrap();
+        BackupDrill::new(cluster, old).start().await;
+        cluster.sleep(8 * SECOND).await;
+        let catalog = Catalog::load(Repository::new(Arc::new(cluster.bucket.clone()))).await;
+        cluster.sleep(2 * SECOND).await;
+        let saved = present(old).await;
+
+        let target = Cluster::new(Scenario::calm(3), cluster.executor.clone(), cluster.rng.fork());
+        let second = Story::found(target, History::default()).await.unwrap();
+        let sizes = Sizes { transaction_bytes: 100_000, log_stage_bytes: 1 << 20 };
+        let (range, moment, new) = (KeyRange::USER, Moment::Newest, &second.operator.database);
+        let request = Request { range, moment, may_overwrite: false, sizes };
+        restore(new, &catalog.unwrap(), &request, drop).await.unwrap();
+        cluster.sleep(10 * SECOND).await;
+        let first = new.changes(KeyRange::USER, saved).next().await;
         assert_eq!(first, Err(ChangeFeedError::TooFarBehind(saved)));
     });
 }

@@ -155,6 +155,7 @@ fn a_new_distributor_breaks_a_hold_from_before_a_leap_when_it_is_due() {
         cluster.cut_power(&cluster.machine_at(&distributor.address).unwrap());
         work(cluster, story, 8).await;
         assert!(database.changes(KeyRange::USER, saved).next().await.is_ok());
+        assert_eq!(database.hold_changes("reader", saved).await, Ok(()));
         work(cluster, story, 18).await;
         let told = database.hold_changes("reader", saved).await;
         assert!(matches!(told, Err(ChangeFeedError::Hold(HoldError::Broken(_)))), "{told:?}");
