@@ -23,6 +23,7 @@ Also `a_store_that_is_ahead_of_a_forced_recovery_does_not_serve_what_was_dropped
 
 **Wrong guesses.** To let the sequencer leap, it must know that nothing has committed since the forced generation. Moving `forced_generation` along would say so, but coordinators take any change of the founding for a new one.
 The worker first leapt just past the manifest. The new story found a feed whose saved version was a little later still, and so was accepted.
+In 2 of its first 900 runs it also found that the dropped history's last window, being higher, passed for the present. So `backup stop` now waits until a gap is mended.
 
 **What is left.** If the dropped history had leapt by over nine years, in an import or a restore, and no backup saw it, its versions are above the new ones. A feed refuses them as still to come, but versionstamps are lower than those that were dropped.
 

@@ -55,6 +55,12 @@ impl Progress {
         self.windows.last().map(|window| *window.end())
     }
 
+    /// Whether the cluster's state at `version`, or a later one, can be restored. A window that a gap
+    /// has closed does not count: it may be of a dropped history, whose versions were higher.
+    pub fn has_reached(&self, version: Version) -> bool {
+        !self.is_mending && self.restorable_to() >= Some(version)
+    }
+
     /// Stretches that cannot be restored, after the first that can.
     pub fn gaps(&self) -> usize {
         self.windows.len().saturating_sub(1) + usize::from(self.is_mending)

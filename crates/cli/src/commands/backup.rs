@@ -172,7 +172,7 @@ async fn status(database: &Database) -> Result<Option<Status>> {
 async fn stop(database: &Database, at_once: bool) -> Result<()> {
     let status = job::status(database).await?.filter(|status| status.job.is_running);
     let Status { job, version: present, .. } = status.context("no backup is running")?;
-    let is_current = |status: &Status| status.progress.restorable_to() >= Some(present);
+    let is_current = |status: &Status| status.progress.has_reached(present);
     let is_gone = |status: &Status| status.job.id != job.id || !status.job.is_running;
     if !at_once {
         let mut line = Progress::default();
