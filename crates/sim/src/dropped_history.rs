@@ -97,7 +97,7 @@ impl Drill {
             return Err(format!("a change feed across a forced recovery: {difference}"));
         }
         let status = async || job::status(new).await.ok().flatten().map(|it| it.progress);
-        while status().await.and_then(|progress| progress.restorable_to()) < Some(end) {
+        while !status().await.is_some_and(|progress| progress.has_reached(end)) {
             cluster.sleep(POLL).await;
         }
         cluster.machines().iter().for_each(|machine| cluster.cut_power(machine));

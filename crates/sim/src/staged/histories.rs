@@ -69,7 +69,8 @@ fn put_in(machine: &Machine, image: &DiskImage) {
 
 #[test]
 fn a_backup_and_a_feed_never_splice_a_dropped_history_to_the_new_one() {
-    for seed in (0..30).map(|index| 30 * seed() + index) {
+    // In the last two, the dropped history's versions are higher than the forced recovery's.
+    for seed in (0..30).map(|index| 30 * seed() + index).chain([536, 785]) {
         let report = run(seed, Scenario::calm(3), async |cluster, _| {
             dropped_history::tell(&cluster.executor, cluster.rng.fork()).await
         });
