@@ -18,6 +18,7 @@
 `a_second_command_takes_a_restore_over_and_does_not_mistake_the_first_for_a_stranger` catches `backup-resumes-beside-another`, which 200 seeds of the drill did not.
 The simulator's drill now has every resumed restore pass the audit. It had missed the bug because nobody else wrote to its target.
 
-**Cost.** Nothing for a restore that is not interrupted. One that is resumed reads back all that it had written, and those files again. It reads the log so far once for each 256 MB of distinct changes in it,
+**Cost.** Nothing for a restore that is not interrupted. One that is resumed reads back all that it had written, and those files again: one of 621 MiB that was killed near its end took 5.3 s to resume and finish, after 25 s for its first part, on a busy machine.
+It reads the log so far once for each 256 MB of distinct changes in it,
 which is quadratic: after many gigabytes of log, beginning again is faster, and with `--overwrite` it then does that. Two commands no longer share one restore: the later one ends the earlier.
 So the mutant `backup-lane-count-unguarded`, which needed two at once, has gone. No format changes.
