@@ -12,10 +12,16 @@
   of the intake's bound. That covers many storage servers that catch up from one log, too.
 - Feeds, the backup's reader and relayed requests go over separate connections (`Rpc::separate`). So storage does not wait in the feeds' line, and a proxy that hangs up on a relay for its large commits ends nothing else.
 - At the bound, any client that holds much goes before any node.
+- A client pays in time for the feeds that it opens, what they send, and what they throw away (`pacing/feed_debts.rs`).
+
+The last came from attacking the first three. With 320 *live* feeds over commits of 0.9 or 9.5 MB there was no recovery, but users kept only a half and a fifth of their commits.
+Charging only for what was thrown away did not help, since live feeds take their turns and waste nothing. Nor did a debt with a cap, or 48 MB a second, which in the largest commits took most of a thread. At 24, users kept 95% and 98% over 15 s.
 
 Not counting a node's unread replies at all would have left their memory without a bound.
 
 **Tests.** `feeds_that_catch_up_cause_no_recovery` failed before. Now there is no recovery, users go from 997 commits a second to 989, and the largest node takes 151 MiB of 256.
+The story `many_feeds_of_one_client_are_slowed_and_each_still_gets_every_commit` checks the rate.
 The earlier test of many feeds had three nodes, and did not count recoveries.
 
-**Cost.** Up to three more connections from a node to another, while they are in use. A subscriber that does not read a reply of several megabytes can hold up large replies to others for 250 ms. Speed was not measured.
+**Cost.** A client with more than one feed on a node gets about 24 MB a second from it, and opens about 50 a second.
+Up to three more connections from a node to another, while they are in use. A subscriber that does not read a reply of several megabytes can hold up large replies to others for 250 ms. Speed was not measured.

@@ -24,6 +24,7 @@ use ledgerline_runtime::{Tasks, probe};
 use crate::{
     cursor::{CommitReader, NoEntry, place_hold, watermark},
     host::Host,
+    pacing::feed_debts::FeedDebts,
     pause_if_large,
 };
 
@@ -47,6 +48,7 @@ pub struct ChangeFeeds {
     database: Database,
     requests: Cell<usize>,
     memory: RefCell<Quota>,
+    debts: FeedDebts,
     /// One feed at a time may have to fetch a commit's chunks again, before it can count them.
     fetching: Rc<Mutex<()>>,
 }
@@ -90,6 +92,7 @@ impl ChangeFeeds {
             database,
             requests,
             memory,
+            debts: FeedDebts::default(),
             fetching,
         })
     }
@@ -129,6 +132,7 @@ impl ChangeFeeds {
         let Some(range) = range.intersection(&KeyRange::USER).filter(|_| is_legal) else {
             return Ok(());
         };
+        let mut open_feed = self.debts.open(&self.host.runtime, feed.caller().client).await;
         // A sequencer that has been replaced may be behind, but a read version never is.
         if after > watermark(&self.host).await.version {
             let Ok(present) = self.database.run(|tx| tx.read_version()).await else {
@@ -151,13 +155,15 @@ impl ChangeFeeds {
             );
             // A chunked commit is far larger than the group of entries that it came in.
             let bytes = commits.last().map_or(0, |last| last.mutations.packed().len());
-            if !reservation.resize(reader.bytes() + bytes) {
+            open_feed.held_bytes = reader.bytes() + bytes;
+            if !reservation.resize(open_feed.held_bytes) {
                 probe("change feed: had no room for a commit");
                 return Ok(());
             }
             pause_if_large(bytes).await;
             let is_due = !commits.is_empty() || version.since(sent) >= PROGRESS_VERSIONS;
             if is_due && (!reader.has_more() || bytes >= self.host.settings.batch_bytes) {
+                let sent_bytes = commits.iter().map(|it| it.mutations.packed().len()).sum();
                 let changes =
                     Ok(Changes { commits: std::mem::take(&mut commits), through: version });
                 let mut sending = pin!(feed.send(&changes));
@@ -168,7 +174,7 @@ impl ChangeFeeds {
                     }
                     None => Err(StreamClosed),
                 };
-                if outcome.is_err() {
+                if outcome.is_err() || !open_feed.pay_for(sent_bytes) {
                     return Ok(());
                 }
                 reservation.resize(reader.bytes());

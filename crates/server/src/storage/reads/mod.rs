@@ -14,11 +14,11 @@ use std::time::Duration;
 
 use futures::lock::Mutex;
 use ledgerline_engine::{Cached, Direction, Limit, Rows};
-use ledgerline_protocol::Version;
 use ledgerline_protocol::limits::VERSIONS_PER_SECOND;
 use ledgerline_protocol::messages::storage::{self, Digest, Fetch, Get, ReadError, Watch};
+use ledgerline_protocol::{Trust, Version};
 use ledgerline_rpc::{CallerId, Feed, Quota, Responder};
-use ledgerline_runtime::{Instant, Signal, Tasks, probe, yield_now};
+use ledgerline_runtime::{ClientId, Instant, Signal, Tasks, probe, yield_now};
 
 use self::request::Raw;
 pub use self::request::Read;
@@ -80,6 +80,8 @@ pub struct Reads {
 struct ReadPressure {
     since: Instant,
     age_versions_min: Option<u64>,
+    /// The client that has made all those reads, if one has. It may have chosen old versions.
+    sole_client: Option<ClientId>,
     any_refused: bool,
     before: (Duration, bool),
 }
@@ -126,7 +128,10 @@ impl Reads {
         // A refused read may name any version, so its age says nothing of how long it has waited.
         if matches!(admitted, Ok(()) | Err(ReadError::Behind(_))) {
             let age = self.shared.store.borrow().applied().version.since(read.version());
+            let client = (read.trust() == Trust::Client).then_some(read.caller().client);
             self.pressure.update(|it| ReadPressure {
+                sole_client: client
+                    .filter(|_| it.age_versions_min.is_none() || it.sole_client == client),
                 age_versions_min: Some(it.age_versions_min.map_or(age, |least| least.min(age))),
                 ..it
             });
@@ -174,7 +179,8 @@ impl Reads {
     pub fn pressure(&self) -> (Duration, bool) {
         let (pressure, now) = (self.pressure.get(), self.shared.host.runtime.now());
         if now - pressure.since >= PRESSURE_INTERVAL {
-            let age = pressure.age_versions_min.unwrap_or(0) as f64 / VERSIONS_PER_SECOND as f64;
+            let age = pressure.age_versions_min.filter(|_| pressure.sole_client.is_none());
+            let age = age.unwrap_or(0) as f64 / VERSIONS_PER_SECOND as f64;
             let before = (Duration::from_secs_f64(age), pressure.any_refused);
             self.pressure.set(ReadPressure { since: now, before, ..ReadPressure::default() });
         }

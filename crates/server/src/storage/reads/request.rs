@@ -2,7 +2,7 @@
 
 use ledgerline_engine::Rows;
 use ledgerline_protocol::messages::storage::{Digest, Digested, Fetch, Get, ReadError, Scan};
-use ledgerline_protocol::{Key, KeyRange, Version, codec, key_after};
+use ledgerline_protocol::{Key, KeyRange, Trust, Version, codec, key_after};
 use ledgerline_rpc::{CallerId, Responder};
 use serde::{Serialize, Serializer};
 
@@ -41,6 +41,15 @@ impl Read {
             Self::Scan(_, responder) | Self::Part(_, responder) => responder.caller(),
             Self::Digest(_, responder) => responder.caller(),
             Self::Fetch(_, responder) => responder.caller(),
+        }
+    }
+
+    pub fn trust(&self) -> Trust {
+        match self {
+            Self::Get(_, responder) => responder.trust(),
+            Self::Scan(_, responder) | Self::Part(_, responder) => responder.trust(),
+            Self::Digest(_, responder) => responder.trust(),
+            Self::Fetch(_, responder) => responder.trust(),
         }
     }
 

@@ -3,9 +3,10 @@
 use std::cell::{Cell, RefCell};
 
 use futures::future::join_all;
-use ledgerline_protocol::{Trust, Version};
+use ledgerline_client::Transaction;
+use ledgerline_protocol::{KeyRange, Trust, Version};
 
-use super::{SECOND, stage};
+use super::{SECOND, application, stage};
 use crate::{scenario::Scenario, world::Link};
 
 /// A distant client gets only so many read versions a second, so enough callers make a queue stand.
@@ -42,5 +43,39 @@ fn a_standing_queue_gives_fresh_versions_soon_to_most_and_in_the_end_to_all() {
         waits.sort_unstable();
         let median = waits[waits.len() / 2];
         assert!(waits.len() > 15_000 && median < SECOND / 4, "{} {median:?}", waits.len());
+    });
+}
+
+/// Each feed reads every commit anew, so together they would multiply these 9 MB a second by 40.
+#[test]
+fn many_feeds_of_one_client_are_slowed_and_each_still_gets_every_commit() {
+    const COMMITS: usize = 20;
+    const VALUES: usize = 9;
+    const VALUE_BYTES: usize = 100_000;
+    const FEEDS: usize = 40;
+    stage(Scenario::calm(3), async |cluster, story| {
+        let (writer, reader) = (&story.operator.database, application(cluster));
+        let after = writer.run(|tx| tx.read_version()).await.unwrap();
+        let began = reader.runtime().now();
+        let write = async {
+            for _ in 0..COMMITS {
+                let fill = async |tx: Transaction| {
+                    (0..VALUES).for_each(|key| tx.set(format!("feed/{key}"), vec![0; VALUE_BYTES]));
+                    Ok(())
+                };
+                writer.run(fill).await.unwrap();
+                cluster.sleep(SECOND / 10).await;
+            }
+        };
+        let follow = async |_| {
+            let (mut feed, mut commits) = (reader.changes(KeyRange::prefix(b"feed/"), after), 0);
+            while commits < COMMITS {
+                commits += feed.next().await.unwrap().commits.len();
+            }
+        };
+        futures::join!(write, join_all((0..FEEDS).map(follow)));
+        let seconds = (reader.runtime().now() - began).as_secs_f64();
+        let rate = (FEEDS * COMMITS * VALUES * VALUE_BYTES) as f64 / 3.0 / seconds;
+        assert!((8e6..60e6).contains(&rate), "each node served {rate} bytes a second");
     });
 }
