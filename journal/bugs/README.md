@@ -74,3 +74,15 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [leftover-store](leftover-store.md) | A node took an earlier founding's store into a new one, which then never started | fixed |
 | [unknown-engine-layout](unknown-engine-layout.md) | A store of an unknown layout did not stop the node | fixed |
 | [bad-sector](bad-sector.md) | A sector that answers EIO was never repaired or reported, and could stop the cluster | fixed |
+| [survivable-counts-bad-logs](survivable-counts-bad-logs.md) | Status counted a log with a dead disk or known damage as a copy | fixed |
+| [survivable-counts-bad-disks](survivable-counts-bad-disks.md) | `failures_survivable` and `vital_zones` counted machines whose disks hang, crawl or are full | fixed |
+| [exclude-ignores-holds](exclude-ignores-holds.md) | "Safe to remove" was said of the only copies of held commits, and a feed whose logs were gone hung | fixed |
+| [node-without-zone](node-without-zone.md) | A node without `--zone` counted as outside its own machine's zone | fixed |
+| [vital-zones-empty](vital-zones-empty.md) | Without a controller, `vital_zones` said that any zone could be lost | fixed |
+| [status-forgets-nodes](status-forgets-nodes.md) | Status said healthy with a dead node, and allowed `finalize`. It also kept nodes that were gone | fixed |
+| [ready-is-wrong](ready-is-wrong.md) | `/ready` succeeded on a server that was stuck, and any client could make it fail | fixed |
+| [healthy-while-starved](healthy-while-starved.md) | Status said healthy while starved machines committed nothing | fixed |
+| [declare-lost-frozen](declare-lost-frozen.md) | `declare-lost` took a frozen machine that held only shards | fixed |
+| [exclude-never-ends](exclude-never-ends.md) | `exclude` waited for ever for a machine whose replacement had its address | fixed |
+| [holds-stop-trim](holds-stop-trim.md) | A client could stop the trim point, and its holds were never broken | fixed |
+| [feed-places](feed-places.md) | One connection could take all feeds and holds, and feeds with holds deadlocked at the limit | fixed |

@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use ledgerline_protocol::{
     limits::KEY_BYTES_MAX,
-    messages::changes::{Changes, FollowChanges, HoldChanges, HoldError, TooFarBehind},
+    messages::{
+        changes::{Changes, FollowChanges, HoldChanges, HoldError, TooFarBehind},
+        control::GetStatus,
+    },
 };
 use ledgerline_rpc::{Replies, RpcError};
 
@@ -15,6 +18,7 @@ use crate::{Address, Database, Error, KeyRange, Version, backoff::Backoff};
 const SILENCE: Duration = Duration::from_secs(1);
 const SILENCE_MAX: Duration = Duration::from_secs(16);
 const RETRY: Backoff = Backoff::from_millis(10, 500);
+const DROPS_BEFORE_ANY_NODE: u32 = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ChangeFeedError {
@@ -82,7 +86,7 @@ impl Database {
         }
         let mut retries = Retries::default();
         loop {
-            let node = self.feed_node(&KeyRange::single(request.name.as_bytes())).await?;
+            let node = self.feed_node(&KeyRange::single(request.name.as_bytes()), &retries).await?;
             if let Some(outcome) = retries.answer(self, self.rpc().call(&node, &request)).await {
                 return Ok(outcome?);
             }
@@ -90,7 +94,8 @@ impl Database {
     }
 
     /// Any node will do. Owners of the keys spread the work, and those of the map are never stale.
-    async fn feed_node(&self, range: &KeyRange) -> Result<Address, Error> {
+    /// If those keep dropping the request they may be full, and all the others get a turn.
+    async fn feed_node(&self, range: &KeyRange, retries: &Retries) -> Result<Address, Error> {
         let first = &KeyRange::single(&range.begin);
         let locations = self.run(|tx| tx.locations(first.clone())).await?;
         let mut nodes: Vec<_> = locations.into_iter().flat_map(|shard| shard.addresses).collect();
@@ -98,6 +103,17 @@ impl Database {
             view.as_ref().map(|view| view.map_holders.clone()).filter(|all| !all.is_empty())
         });
         nodes.extend(map_holders.await);
+        if retries.dropped >= DROPS_BEFORE_ANY_NODE {
+            let node = &nodes[self.runtime().random_below(nodes.len())];
+            let status = self.rpc().call(node, &GetStatus { forwarded: false });
+            if let Ok(Ok(status)) = self.runtime().timeout(SILENCE, status).await {
+                let up = status.nodes.into_iter().filter(|node| node.down_for.is_none());
+                let all = Vec::from_iter(up.map(|node| node.info.process.address));
+                if !all.is_empty() {
+                    nodes = all;
+                }
+            }
+        }
         Ok(nodes.swap_remove(self.runtime().random_below(nodes.len())))
     }
 }
@@ -121,11 +137,13 @@ impl ChangeFeed {
             let replies = match stream {
                 Some(replies) => replies,
                 None => {
-                    let node = database.feed_node(&request.range).await?;
+                    let node = database.feed_node(&request.range, &retries).await?;
                     stream.insert(database.rpc().stream(&node, request))
                 }
             };
             match retries.answer(database, replies.next()).await {
+                // The node is waiting for logs that may be gone, and will say if they are.
+                Some(Ok(changes)) if changes.through == request.after => {}
                 Some(Ok(changes)) => {
                     request.after = changes.through;
                     return Ok(changes);
@@ -142,11 +160,12 @@ impl ChangeFeed {
 struct Retries {
     silence: Duration,
     backoff: Backoff,
+    dropped: u32,
 }
 
 impl Default for Retries {
     fn default() -> Self {
-        Self { silence: SILENCE, backoff: RETRY }
+        Self { silence: SILENCE, backoff: RETRY, dropped: 0 }
     }
 }
 
@@ -159,7 +178,10 @@ impl Retries {
     ) -> Option<T> {
         match database.runtime().patiently(self.silence, reply).await {
             Ok(Ok(reply)) => return Some(reply),
-            Ok(Err(_)) => self.backoff.wait(database.runtime()).await,
+            Ok(Err(_)) => {
+                self.dropped = self.dropped.saturating_add(1);
+                self.backoff.wait(database.runtime()).await;
+            }
             Err(_) => self.silence = SILENCE_MAX.min(2 * self.silence),
         }
         None

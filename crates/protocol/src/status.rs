@@ -91,6 +91,20 @@ pub struct NodeReport {
     pub resolver: Option<ResolverReport>,
     /// From the node that runs the backup, if one is running.
     pub backup: Option<BackupReport>,
+    /// How the node's latest tests of its disk went.
+    #[serde(with = "Since::<10>")]
+    pub disk_test: Option<DiskTest>,
+    /// The last batch that its log should have, and has found damaged or missing, or zero. `None`
+    /// while it cannot tell.
+    #[serde(with = "Since::<10>")]
+    pub log_lacks_through: Option<BatchNumber>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum DiskTest {
+    /// A small write takes about this long, or longer.
+    Took(Duration),
+    Failed,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -254,6 +268,16 @@ pub struct Distribution {
     /// The servers that have failed, and that no other can replace. The logs keep all that these
     /// have missed.
     pub irreplaceable: Vec<Replica>,
+    /// Of the holds that are not broken, the one that has the logs keep most.
+    #[serde(with = "Since::<10>")]
+    pub oldest_hold: Option<NamedHold>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NamedHold {
+    /// As in [`crate::holds::key`].
+    pub name: String,
+    pub version: Version,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -271,8 +295,8 @@ pub struct NodeStatus {
 pub struct Status {
     /// Whether transactions can commit, and every key can be read.
     pub available: bool,
-    /// How many more machines, the worst chosen, could be lost with no data lost and commits
-    /// going on.
+    /// How many more machines, the worst chosen, could be lost with no data lost, held commits
+    /// included, and commits going on.
     pub failures_survivable: u32,
     /// The zones that could not be lost whole, with no data lost and commits going on.
     pub vital_zones: Vec<Zone>,
@@ -294,15 +318,15 @@ pub struct Status {
     pub disk_reserve_bytes: u64,
     /// The timeout in force: the setting, or more while most machines are slow.
     pub failure_timeout: Duration,
-    /// Excluded machines that no longer hold any role or data.
+    /// Excluded machines that no longer hold any role, shard, or commit that the logs keep.
     pub safe_to_remove: Vec<Machine>,
     /// `None` until the distributor has reported to this controller.
     pub distribution: Option<Distribution>,
     pub nodes: Vec<NodeStatus>,
-    /// Nodes that the cluster state or the map names, or that earlier controllers missed, but that the one
+    /// Nodes that the cluster state or the map names, or that earlier controllers knew, but that the one
     /// answering has never heard from.
     pub unheard: Vec<Address>,
-    /// One node of each machine that is silent, and has been neither excluded nor declared lost.
+    /// Silent nodes whose machines have been neither excluded nor declared lost: at least one of each.
     pub missing: Vec<Process>,
     /// The last few recoveries, oldest first.
     pub recoveries: Vec<RecoveryStatus>,
@@ -327,6 +351,9 @@ impl Status {
             if let Some(trouble) = report.backup.as_mut().and_then(|it| it.trouble.as_mut()) {
                 *trouble = "`ledgerline backup status` says why it is not advancing".into();
             }
+        }
+        if let Some(hold) = self.distribution.as_mut().and_then(|it| it.oldest_hold.as_mut()) {
+            hold.name = "hidden".into();
         }
         self
     }

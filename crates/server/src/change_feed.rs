@@ -1,36 +1,38 @@
 //! Serves change feeds. Any node can, since a feed is only a cursor on the logs, and a client that
 //! loses its node goes on at another from the last version that it got.
 
-use std::{
-    cell::{Cell, RefCell},
-    pin::pin,
-    rc::Rc,
-};
+use std::{cell::RefCell, pin::pin, rc::Rc, time::Duration};
 
 use futures::{future::poll_immediate, lock::Mutex};
 use ledgerline_client::{Database, Options};
 use ledgerline_protocol::{
-    KeyRange, Mutation, MutationKind, Mutations,
+    KeyRange, Mutation, MutationKind, Mutations, Version,
     holds::{self, FEED_PREFIX},
     limits::{KEY_BYTES_MAX, TRANSACTION_BYTES_MAX, VERSIONS_PER_SECOND},
     messages::{
         Request,
         changes::{Changes, Committed, FollowChanges, HoldChanges, HoldError, TooFarBehind},
+        control::GetStatus,
     },
 };
 use ledgerline_rpc::{CallerId, Feed, Incoming, Quota, Rpc, StreamClosed};
-use ledgerline_runtime::{Tasks, probe};
+use ledgerline_runtime::{Tasks, probe, race};
 
 use crate::{
     cursor::{CommitReader, NoEntry, place_hold, watermark},
     host::Host,
     pacing::feed_debts::FeedDebts,
     pause_if_large,
+    redundancy::Redundancy,
 };
 
-/// Each feed costs the logs as much as a storage server does. Beyond this many requests at once, a
-/// node drops them, and their clients try other nodes.
-const REQUESTS_MAX: usize = 64;
+/// Each feed costs the logs as much as a storage server does, so a node serves only so many, and one
+/// connection gets half. Beyond that it drops them, and their clients try other nodes.
+const FEEDS_MAX: usize = 128;
+/// Likewise for changes of holds. They are counted apart, since a reader keeps its feed open meanwhile.
+const HOLD_CHANGES_MAX: usize = 64;
+/// A [`Quota`] counts bytes, and assures everybody of a few. So a request counts as this many.
+const REQUEST_WEIGHT: usize = 1 << 20;
 /// A feed hands over whole commits, so a few of the largest must fit. Beyond this, a feed is ended,
 /// and its client goes on from where it was.
 const BYTES_MAX: usize = 32 << 20;
@@ -39,6 +41,12 @@ const READ_AHEAD_BYTES: usize = TRANSACTION_BYTES_MAX;
 const NAME_BYTES_MAX: usize = 100;
 /// How often a feed whose keys do not change reports the version that it has reached.
 const PROGRESS_VERSIONS: u64 = VERSIONS_PER_SECOND / 5;
+/// How often a client is told to stay, while its feed waits for logs that may never come back.
+const KEEP_ALIVE: Duration = Duration::from_millis(400);
+/// Meanwhile the controller is asked about those logs once in so many times.
+const KEEP_ALIVES_PER_INQUIRY: u32 = 10;
+/// The commits count as lost after this multiple of `replace_after`, as they do for a backup.
+const STALL_WAITS: u32 = 2;
 
 pub struct ChangeFeeds {
     host: Rc<Host>,
@@ -46,7 +54,8 @@ pub struct ChangeFeeds {
     /// The connections over which feeds read the logs, and nothing else does.
     rpc: Rpc,
     database: Database,
-    requests: Cell<usize>,
+    feeds: RefCell<Quota>,
+    hold_changes: RefCell<Quota>,
     memory: RefCell<Quota>,
     debts: FeedDebts,
     /// One feed at a time may have to fetch a commit's chunks again, before it can count them.
@@ -83,51 +92,45 @@ impl ChangeFeeds {
     pub fn new(host: Rc<Host>, tasks: Tasks, database: &Database) -> Rc<Self> {
         // Holds are system keys, so this needs system access, but it gets only a client's priority.
         let options = Options { priority: Options::default().priority, ..Options::system() };
-        let (database, (requests, memory, fetching)) =
+        let (database, (feeds, hold_changes, memory, fetching)) =
             (database.with_options(options), Default::default());
-        Rc::new(Self {
-            rpc: host.rpc.separate(),
-            host,
-            tasks,
-            database,
-            requests,
-            memory,
-            debts: FeedDebts::default(),
-            fetching,
-        })
+        let (rpc, debts) = (host.rpc.separate(), FeedDebts::default());
+        Rc::new(Self { host, tasks, rpc, database, feeds, hold_changes, memory, debts, fetching })
     }
 
     pub fn handle(self: &Rc<Self>, incoming: Incoming) {
-        if self.requests.get() == REQUESTS_MAX {
-            return;
-        }
-        self.requests.update(|requests| requests + 1);
         let this = self.clone();
-        self.tasks.spawn(async move {
-            this.serve(incoming).await;
-            this.requests.update(|requests| requests - 1);
-        });
-    }
-
-    async fn serve(&self, incoming: Incoming) -> Option<()> {
         if incoming.tag() == HoldChanges::TAG {
-            let (request, responder) = incoming.call::<HoldChanges>()?;
-            responder.send(&self.hold(request).await.ok()?);
-        } else {
-            let (request, feed) = incoming.stream::<FollowChanges>()?;
-            if feed.while_open(self.follow(request, &feed)).await == Ok(Err(NoEntry::Trimmed)) {
-                probe("change feed: its reader was too far behind");
-                feed.finish(&Err(TooFarBehind));
+            if let Some((request, responder)) = incoming.call::<HoldChanges>()
+                && let caller = responder.caller()
+                && admit(&self.hold_changes, caller, HOLD_CHANGES_MAX)
+            {
+                self.tasks.spawn(async move {
+                    if let Ok(outcome) = this.hold(request).await {
+                        responder.send(&outcome);
+                    }
+                    this.hold_changes.borrow_mut().release(caller, REQUEST_WEIGHT);
+                });
             }
+        } else if let Some((request, feed)) = incoming.stream::<FollowChanges>()
+            && let caller = feed.caller()
+            && admit(&self.feeds, caller, FEEDS_MAX)
+        {
+            self.tasks.spawn(async move {
+                if let Ok(Err(TooFarBehind)) = feed.while_open(this.follow(request, &feed)).await {
+                    probe("change feed: its reader was too far behind");
+                    feed.finish(&Err(TooFarBehind));
+                }
+                this.feeds.borrow_mut().release(caller, REQUEST_WEIGHT);
+            });
         }
-        None
     }
 
     async fn follow(
         &self,
         FollowChanges { range, after }: FollowChanges,
         feed: &Feed<FollowChanges>,
-    ) -> Result<(), NoEntry> {
+    ) -> Result<(), TooFarBehind> {
         let is_legal = range.begin.len().max(range.end.len()) <= KEY_BYTES_MAX + 1;
         let Some(range) = range.intersection(&KeyRange::USER).filter(|_| is_legal) else {
             return Ok(());
@@ -139,16 +142,18 @@ impl ChangeFeeds {
                 return Ok(());
             };
             if after > present {
-                return Err(NoEntry::Trimmed);
+                return Err(TooFarBehind);
             }
         }
-        let mut reader = CommitReader::after(&self.host, self.rpc.clone(), after, &range)
-            .await?
-            .sharing(&self.fetching);
+        let open = async || CommitReader::after(&self.host, self.rpc.clone(), after, &range).await;
+        let reader = race(persist(open), self.give_up_if_lost(feed, after)).await?;
+        let mut reader = reader.sharing(&self.fetching);
         let mut reservation = Reservation { memory: &self.memory, caller: feed.caller(), bytes: 0 };
         let (mut commits, mut sent) = (Vec::new(), after);
         loop {
-            let Committed { version, mutations } = reader.next().await?;
+            let next = persist(async || reader.next().await);
+            let Committed { version, mutations } =
+                race(next, self.give_up_if_lost(feed, sent)).await?;
             let is_empty = mutations.is_empty();
             commits.extend(
                 (!is_empty).then(|| Committed { version, mutations: cut(mutations, &range) }),
@@ -183,6 +188,47 @@ impl ChangeFeeds {
         }
     }
 
+    /// Runs while a feed that has been sent everything `through` some version waits for the logs.
+    ///
+    /// Logs that are gone are only silent, and a client leaves a silent node for another, where the wait
+    /// would begin again. So once the controller confirms that the next commits may have no copy, the
+    /// client is kept here until they come or count as lost.
+    async fn give_up_if_lost<T>(
+        &self,
+        feed: &Feed<FollowChanges>,
+        through: Version,
+    ) -> Result<T, TooFarBehind> {
+        let (runtime, limit) = (&self.host.runtime, STALL_WAITS * self.host.settings.replace_after);
+        let mut waited = Duration::ZERO;
+        runtime.sleep(KEEP_ALIVE).await;
+        loop {
+            let may_be_lost = self.may_be_lost_above(through).await == Some(true);
+            if may_be_lost && waited >= limit {
+                probe("change feed: gave up waiting for the logs");
+                return Err(TooFarBehind);
+            }
+            for _ in 0..KEEP_ALIVES_PER_INQUIRY {
+                if may_be_lost {
+                    _ = feed.send(&Ok(Changes { commits: Vec::new(), through })).await;
+                }
+                runtime.sleep(KEEP_ALIVE).await;
+                waited = if may_be_lost { waited + KEEP_ALIVE } else { Duration::ZERO };
+            }
+        }
+    }
+
+    /// `None` if there is no telling, as in an outage of the whole cluster.
+    async fn may_be_lost_above(&self, version: Version) -> Option<bool> {
+        let cluster_state = self.host.cluster_state()?;
+        if cluster_state.generation.as_ref()?.logs.opening.version <= version {
+            return Some(false);
+        }
+        let status =
+            self.host.rpc.call(&self.host.controller.get()?, &GetStatus { forwarded: true });
+        let status = status.await.ok().filter(|status| status.available)?;
+        Some(Redundancy::of(&status, &cluster_state)?.may_have_lost_commits_above(version))
+    }
+
     async fn hold(
         &self,
         HoldChanges { name, version }: HoldChanges,
@@ -199,6 +245,21 @@ impl ChangeFeeds {
             Ok(Ok(()))
         });
         change.await
+    }
+}
+
+fn admit(requests: &RefCell<Quota>, caller: CallerId, requests_max: usize) -> bool {
+    requests.borrow_mut().take(caller, REQUEST_WEIGHT, requests_max * REQUEST_WEIGHT)
+}
+
+/// Asks again for an entry that only seems lost.
+async fn persist<T>(mut read: impl AsyncFnMut() -> Result<T, NoEntry>) -> Result<T, TooFarBehind> {
+    loop {
+        match read().await {
+            Ok(found) => return Ok(found),
+            Err(NoEntry::Trimmed) => return Err(TooFarBehind),
+            Err(NoEntry::Lost) => {}
+        }
     }
 }
 

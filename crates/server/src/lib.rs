@@ -25,6 +25,7 @@ mod metrics;
 mod node;
 mod pacing;
 mod proxy;
+mod redundancy;
 pub mod resolver;
 mod sequencer;
 mod settings;

@@ -108,6 +108,15 @@ fn describe_drain(status: &Status, machines: &[Machine]) -> String {
         return "The cluster is recovering. If this lasts, see `ledgerline status`".into();
     }
     let nodes = status.nodes.iter().filter(|node| machines.contains(&node.info.process.machine));
+    let is_in_use = status.distribution.as_ref().is_none_or(|map| {
+        map.servers_in_use.iter().any(|server| machines.contains(&server.machine))
+    });
+    if !is_in_use && nodes.clone().all(|node| node.roles.is_empty()) {
+        return match super::status::old_hold(status) {
+            Some(hold) => format!("Only old logs are left. They are needed for {hold}"),
+            None => "Only old logs are left. They are kept for about half a minute".into(),
+        };
+    }
     let bytes = nodes.clone().filter_map(|node| Some(node.report.storage.as_ref()?.bytes)).sum();
     let roles: usize = nodes.map(|node| node.roles.len()).sum();
     let moves = status.distribution.clone().unwrap_or_default();

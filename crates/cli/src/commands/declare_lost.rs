@@ -2,6 +2,7 @@
 //! in two, so the command first looks for any sign that the machine still runs.
 
 use std::{
+    collections::BTreeSet,
     io::{self, IsTerminal},
     time::Duration,
 };
@@ -10,7 +11,10 @@ use anyhow::{Result, bail, ensure};
 use clap::Args;
 use futures::future::join_all;
 use ledgerline_client::admin;
-use ledgerline_protocol::{Address, Machine, status::NodeStatus};
+use ledgerline_protocol::{
+    Address, Machine,
+    status::{NodeStatus, Status},
+};
 use tokio::{io::AsyncReadExt, net::TcpStream, time::timeout};
 
 use super::{Cluster, ClusterArgs};
@@ -43,7 +47,7 @@ impl DeclareLost {
         }
         let (life, freeze) = futures::join!(
             admin::sign_of_life(cluster.database.rpc(), &cluster.file, &machine),
-            sign_of_freeze(&cluster, &machine),
+            sign_of_freeze(&cluster, &status, &machine),
         );
         if let Some(sign) = life.or(freeze) {
             bail!(
@@ -59,7 +63,7 @@ impl DeclareLost {
 
 /// Looks for a frozen process on `machine`. One answers nobody, but its kernel still takes
 /// connections for it.
-async fn sign_of_freeze(cluster: &Cluster, machine: &Machine) -> Option<String> {
+async fn sign_of_freeze(cluster: &Cluster, status: &Status, machine: &Machine) -> Option<String> {
     const LIMIT: Duration = Duration::from_secs(2);
     let is_mute = async |address: &Address| {
         let connecting = timeout(LIMIT, TcpStream::connect(address.as_str()));
@@ -67,9 +71,17 @@ async fn sign_of_freeze(cluster: &Cluster, machine: &Machine) -> Option<String> 
         let silence = timeout(LIMIT, stream.read_u8()).await.err();
         silence.map(|_| format!("it takes connections at {address}, although it says nothing"))
     };
-    let cluster_state =
-        admin::newest_view(cluster.database.rpc(), &cluster.file).await.ok()?.cluster_state;
-    let signs = join_all(cluster_state.addresses_on(machine).into_iter().map(is_mute)).await;
+    let view = admin::newest_view(cluster.database.rpc(), &cluster.file).await.ok();
+    let mut addresses =
+        BTreeSet::from_iter(view.iter().flat_map(|view| view.cluster_state.addresses_on(machine)));
+    let nodes = status.nodes.iter().map(|node| &node.info.process).chain(&status.missing);
+    addresses.extend(nodes.filter(|it| it.machine == *machine).map(|it| &it.address));
+    let servers = status.distribution.iter().flat_map(|map| &map.servers_in_use);
+    addresses.extend(servers.filter(|it| it.machine == *machine).map(|it| &it.address));
+    // Another machine may have taken an address over.
+    let up = status.nodes.iter().filter(|node| node.down_for.is_none());
+    up.for_each(|node| _ = addresses.remove(&node.info.process.address));
+    let signs = join_all(addresses.into_iter().map(is_mute)).await;
     signs.into_iter().flatten().next()
 }
 

@@ -1,9 +1,11 @@
 //! Excluding machines, declaring them lost, and restarting them in turn.
 
-use ledgerline_cli::local::Signal;
-use ledgerline_protocol::status::{Role, Status};
+use std::process::Stdio;
 
-use crate::{Fixture, eventually, increment};
+use ledgerline_cli::local::Signal;
+use ledgerline_protocol::status::{NodeStatus, Role, Status};
+
+use crate::{Fixture, command, eventually, increment};
 
 #[tokio::test]
 async fn an_excluded_machine_is_drained_unless_the_cluster_needs_it() {
@@ -34,6 +36,37 @@ async fn a_frozen_machine_cannot_be_declared_lost() {
     fixture.run(&declare).await.fails_with(&["still running"]);
     fixture.cluster.node(4).kill();
     assert!(fixture.run(&declare).await.output().contains("is lost"));
+}
+
+#[tokio::test]
+async fn a_frozen_machine_that_is_neither_a_coordinator_nor_a_log_cannot_be_declared_lost() {
+    let mut fixture = Fixture::start(|plan| plan.nodes = 5).await;
+    eventually(fixture.cluster.wait_for_full_strength()).await;
+    let added = eventually(fixture.cluster.add_node()).await.unwrap();
+    eventually(fixture.cluster.wait_for(|status| status.nodes.len() == 6)).await;
+    fixture.cluster.node(added).signal(Signal::STOP);
+    eventually(fixture.cluster.wait_for(|s| s.nodes.iter().any(|it| it.down_for.is_some()))).await;
+    let declare = ["declare-lost", "--yes", "node-5"];
+    fixture.run(&declare).await.fails_with(&["still running"]);
+    fixture.cluster.node(added).kill();
+    assert!(fixture.run(&declare).await.output().contains("is lost"));
+}
+
+#[tokio::test]
+async fn a_coordinator_that_was_replaced_at_its_own_address_leaves_no_name_behind() {
+    let mut fixture = Fixture::start(|plan| plan.nodes = 5).await;
+    let status = eventually(fixture.cluster.wait_for_full_strength()).await;
+    let index = status.nodes.iter().position(|it| !it.roles.contains(&Role::Controller)).unwrap();
+    let dead = fixture.cluster.node(index);
+    dead.kill();
+    std::fs::remove_dir_all(&dead.data_dir).unwrap();
+    let (name, mut argv) = (dead.machine.to_string(), dead.argv.clone());
+    let at = argv.iter().position(|argument| argument == "--machine").unwrap();
+    argv[at + 1] = "replacement".into();
+    let _replacement = command(&argv[1..]).stderr(Stdio::null()).spawn().unwrap();
+    let is_new = |node: &NodeStatus| node.info.process.machine.as_str() == "replacement";
+    eventually(fixture.cluster.wait_for(|s| s.available && s.nodes.iter().any(is_new))).await;
+    assert!(fixture.run(&["exclude", &name]).await.output().contains("safe to remove"));
 }
 
 #[tokio::test]

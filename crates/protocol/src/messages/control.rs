@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Address, Ballot, BatchNumber, BootId, ClusterState, FoundingId, GenerationId, Machine, Process,
-    ProtocolVersion, View,
+    ProtocolVersion, Version, View,
+    codec::Since,
     messages::coordinator::Answer,
     status::{Distribution, NodeInfo, NodeReport, NodeStatus},
 };
@@ -138,6 +139,9 @@ pub struct HeartbeatReply {
     /// The current view, or `None` if it has not changed.
     pub view: Option<View>,
     pub directives: Directives,
+    /// The highest version that the controller knows to be committed.
+    #[serde(with = "Since::<10>")]
+    pub committed: Option<Version>,
 }
 
 /// What the controller tells nodes that changes too often to belong in the view.

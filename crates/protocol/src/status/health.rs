@@ -3,13 +3,46 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use super::{NodeStatus, Problem, Status};
+use super::{DiskTest, NodeStatus, Problem, Role, Status};
 use crate::limits::{COPIES, failures_survivable_max};
 
 /// A storage server that is further behind than this serves no reads.
-const LAG_MAX: Duration = Duration::from_secs(1);
+pub const LAG_MAX: Duration = Duration::from_secs(1);
 /// A disk counts as nearly full when its free space is under this many times the reserve.
 const DISK_LOW_RESERVES: u64 = 4;
+/// A log is replaced if its writes take about this much longer than the failure timeout.
+const WRITE_ALLOWANCE: Duration = Duration::from_millis(250);
+/// A node that loses more than this share of its time, to stalls longer than this, is starved.
+const STARVED: (f32, Duration) = (0.5, Duration::from_millis(250));
+
+/// Whether the node's disk fails, hangs, or is too slow for a log.
+pub fn has_bad_disk(status: &Status, node: &NodeStatus) -> bool {
+    let write = match node.report.disk_test {
+        Some(DiskTest::Failed) => return true,
+        Some(DiskTest::Took(time)) => time,
+        None => node.report.recurring_write,
+    };
+    write > status.failure_timeout + WRITE_ALLOWANCE
+        || node.report.disk_error.is_some()
+        || node.problem == Some(Problem::HungDisk)
+}
+
+/// Whether the node's log lacks a batch that it should have, and that the logs still keep.
+pub fn has_damaged_log(status: &Status, node: &NodeStatus) -> bool {
+    status.distribution.as_ref().is_some_and(|map| node.report.log_lacks_through > Some(map.trim))
+}
+
+/// Whether starved nodes are in every transaction's way. The pipeline's empty batches may still
+/// commit then, but a transaction takes many more steps, and has five seconds for them.
+pub fn is_starved(status: &Status) -> bool {
+    let mut starved = status.nodes.iter().filter(|node| {
+        let stalls = node.report.stalls;
+        node.down_for.is_none() && stalls.share > STARVED.0 && stalls.recurring > STARVED.1
+    });
+    let is_front = |role: &Role| matches!(role, Role::Sequencer | Role::Proxy | Role::Resolver);
+    BTreeSet::from_iter(starved.clone().map(|node| &node.info.process.machine)).len() >= COPIES
+        || starved.any(|node| node.roles.iter().any(is_front))
+}
 
 pub fn is_rebuilding(node: &NodeStatus) -> bool {
     node.report.storage.as_ref().is_some_and(|storage| storage.is_rebuilding)
@@ -26,7 +59,7 @@ pub fn is_healthy(status: &Status) -> bool {
             // A machine that is merely slow keeps its data and its vote, so that alone does not
             // make the cluster unhealthy.
             || node.problem.is_some_and(|problem| !matches!(problem, Problem::Stalls | Problem::SlowLog))
-            || node.report.disk_error.is_some()
+            || has_bad_disk(status, node)
             || is_nearly_full(status, node)
             || is_rebuilding(node)
             || is_lagging(status, node)
@@ -36,6 +69,7 @@ pub fn is_healthy(status: &Status) -> bool {
         && status.failures_survivable >= failures_survivable_max(machines_included(status))
         && status.distribution.as_ref().is_some_and(|map| map.copies_min as usize >= COPIES)
         && status.unheard.is_empty()
+        && !is_starved(status)
         && !status.nodes.iter().any(|node| in_trouble(node) && !is_excluded(status, node))
 }
 

@@ -69,6 +69,8 @@ impl Controller {
         if let Configure::Finalize(version) = change {
             return self.finalize(version).await;
         }
+        // The change may end an exclusion that has only just begun.
+        self.give_up_nodes();
         match self
             .roster
             .read(|roster| upkeep::configured(roster, &cluster_state.configuration, change))

@@ -75,7 +75,9 @@ impl Controller {
             let newer = |view: &Rc<View>| (view.edition != edition).then(|| View::clone(view));
             let view = self.host.runtime.timeout(hold, self.view.wait_for(newer)).await;
             let (hold, _) = self.schedule_for(&process.address);
-            responder.send(&HeartbeatReply { view: view.ok(), directives: self.directives(hold) });
+            let (view, directives) = (view.ok(), self.directives(hold));
+            let committed = Some(self.roster.read(|roster| roster.committed.version));
+            responder.send(&HeartbeatReply { view, directives, committed });
             self.time_out(&process.address).await;
             if hold == HOLD_SHORT {
                 self.wait_while_commits_go_on().await;

@@ -13,7 +13,8 @@
 //! - The other [`monitor`]s the nodes' health ([`assessment`]), the view's hints and the
 //!   [backlog](crate::pacing::backlog), and decides on the controller's own [`resignation`].
 //!
-//! A third only looks for [`moved_logs`]. They share one [`state`], which [`requests`] feed too. [`crate::health`] explains failure detection as a whole.
+//! Two lesser ones look for [`moved_logs`], and keep the list of [`known_nodes`]. All share one [`state`], which
+//! [`requests`] feed too. [`crate::health`] explains failure detection as a whole.
 
 mod assessment;
 mod changes;
@@ -21,6 +22,7 @@ mod complaints;
 mod election;
 pub mod ending;
 mod heartbeats;
+pub mod known_nodes;
 mod monitor;
 mod moved_logs;
 pub mod paxos;
@@ -42,15 +44,21 @@ mod zones;
 use std::rc::Rc;
 
 use futures::FutureExt;
+use ledgerline_client::Database;
 use ledgerline_protocol::Ballot;
 use ledgerline_runtime::{Signal, Tasks, probe, race};
 
-pub use self::{shape::pipeline_nodes_wanted, state::Controller};
+pub use self::{roster::KnownNode, shape::pipeline_nodes_wanted, state::Controller};
 use crate::host::Host;
 
 /// Stands for election whenever there is no controller. `current` holds the controller while this
 /// node is it. Ends once the node is `leaving` and has handed over what it can.
-pub async fn run(host: Rc<Host>, current: Signal<Option<Rc<Controller>>>, leaving: Signal<bool>) {
+pub async fn run(
+    host: Rc<Host>,
+    database: &Database,
+    current: Signal<Option<Rc<Controller>>>,
+    leaving: Signal<bool>,
+) {
     let (mut last_ballot, mut backoff) = (Ballot::default(), election::Backoff::default());
     loop {
         let left = leaving.wait_until(|leaving| *leaving).map(|()| None);
@@ -64,8 +72,10 @@ pub async fn run(host: Rc<Host>, current: Signal<Option<Rc<Controller>>>, leavin
             let controller = Controller::new(host.clone(), tasks, ballot, cluster_state);
             controller.call_roll(predecessor.as_ref());
             current.set(Some(controller.clone()));
+            controller.give_up_nodes();
+            let listing = async { match controller.keep_known_nodes(database).await {} };
             let watch = race(controller.monitor(), controller.look_for_moved_logs());
-            race(controller.maintain_cluster_state(), watch).await
+            race(controller.maintain_cluster_state(), race(watch, listing)).await
         });
         let why = why.await;
         current.set(None);

@@ -20,6 +20,7 @@ impl Controller {
             let (view, now) = (self.view.get(), self.host.runtime.now());
             let cluster_state = &view.cluster_state;
             self.assess(cluster_state);
+            self.give_up_nodes();
             let why =
                 self.roster.read(|it| self.reason_to_resign(it, cluster_state, &mut outdone_since));
             if let Some(why) = why {

@@ -39,6 +39,7 @@ impl Controller {
 
     pub fn on_declared_lost(&self, machine: Machine) {
         self.lost.borrow_mut().insert(machine);
+        self.give_up_nodes();
     }
 
     /// Forgets the lost machines that nothing waits for any more.

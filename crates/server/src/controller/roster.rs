@@ -6,7 +6,7 @@ use std::{
 };
 
 use ledgerline_protocol::{
-    Address, BatchId, Configuration, Machine, Process,
+    Address, BatchId, BootId, Configuration, Machine, NodeId, Process, Zone,
     limits::COPIES,
     messages::control::Heartbeat,
     status::{NodeInfo, NodeReport, Problem},
@@ -35,9 +35,14 @@ pub struct Roster {
     absent: BTreeSet<Address>,
     /// The machines that are silent and that no operator has given up, each with one of its nodes.
     missing: BTreeMap<Machine, Process>,
+    /// The [known nodes](super::known_nodes) that this controller has not heard from, once it has
+    /// read their list.
+    unheard: Option<KnownNodes>,
+    /// The machines that were given up before then.
+    given_up_early: BTreeSet<Machine>,
     pub probations: Probations,
     /// The highest watermark that any node has reported, and when one last raised it.
-    committed: BatchId,
+    pub committed: BatchId,
     pub last_commit: Option<Instant>,
     pub steadiness: Steadiness,
     /// When a node last came or went.
@@ -46,8 +51,21 @@ pub struct Roster {
     pub disk_reserve_bytes: u64,
 }
 
+pub type KnownNodes = BTreeMap<Address, KnownNode>;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct KnownNode {
+    pub id: NodeId,
+    pub machine: Machine,
+}
+
 pub struct Member {
+    /// If the node names no zone, this has that of its machine's other nodes.
     pub info: NodeInfo,
+    named_zone: Option<Zone>,
+    /// It is down, and nobody expects it back: its disk is at another address, or its machine has been
+    /// excluded or declared lost.
+    pub is_given_up: bool,
     pub report: NodeReport,
     pub leaving: bool,
     pub heard: Instant,
@@ -154,10 +172,13 @@ impl Roster {
 
     /// Takes in a heartbeat, and says whether it brought news that somebody should act on.
     pub fn hear(&mut self, heartbeat: Heartbeat, now: Instant) -> bool {
-        let Heartbeat { info, report, leaving, hold, .. } = heartbeat;
+        let Heartbeat { mut info, report, leaving, hold, .. } = heartbeat;
         let address = info.process.address.clone();
-        let old = self.members.get(&address).filter(|old| old.is_up() && old.info == info);
         let was_known = self.members.contains_key(&address) || self.absent.contains(&address);
+        let old = self.members.get(&address);
+        let old = old.filter(|old| old.is_up() && old.info.process == info.process);
+        let (is_new, named_zone) = (old.is_none(), info.zone.clone());
+        info.zone = old.map_or(info.zone, |old| old.info.zone.clone());
         let mut load = old.map(|old| old.load).unwrap_or_default();
         load.add(report.busy, now);
         let recent_load = old.map_or(report.busy, |old| {
@@ -169,6 +190,8 @@ impl Roster {
             is_disabled.then(|| old.and_then(|old| old.disabled_since).unwrap_or(now));
         let new = Member {
             info,
+            named_zone,
+            is_given_up: false,
             report,
             leaving,
             heard: now,
@@ -196,8 +219,77 @@ impl Roster {
         };
         let news = old.map(notable) != Some(notable(&new));
         self.missing.remove(&new.process().machine);
+        let (id, machine) = (new.info.id, new.process().machine.clone());
+        if let Some(unheard) = self.unheard.as_mut().filter(|_| is_new) {
+            unheard.retain(|at, node| *at != address && node.id != id);
+        }
         self.members.insert(address, new);
+        if is_new {
+            self.share_zone(&machine);
+            self.give_up_old_addresses(id);
+        }
         news
+    }
+
+    /// A machine is in one place, even if only some of its nodes have been told which.
+    fn share_zone(&mut self, machine: &Machine) {
+        let nodes = self.members.values_mut().filter(|it| it.process().machine == *machine);
+        let nodes = Vec::from_iter(nodes);
+        let named = nodes.iter().filter(|it| it.named_zone.is_some());
+        let zone = named.max_by_key(|it| it.is_up()).and_then(|it| it.named_zone.clone());
+        nodes.into_iter().for_each(|it| it.info.zone = it.named_zone.clone().or(zone.clone()));
+    }
+
+    fn give_up_old_addresses(&mut self, id: NodeId) {
+        if self.up().any(|member| member.info.id == id) {
+            let old = self.members.values_mut().filter(|it| it.info.id == id && !it.is_up());
+            old.for_each(|member| member.is_given_up = true);
+        }
+    }
+
+    /// Stops expecting the silent nodes of these machines.
+    pub fn give_up(&mut self, machines: BTreeSet<Machine>) {
+        for member in self.members.values_mut().filter(|member| !member.is_up()) {
+            member.is_given_up |= machines.contains(&member.info.process.machine);
+        }
+        match &mut self.unheard {
+            Some(unheard) => unheard.retain(|_, node| !machines.contains(&node.machine)),
+            None => self.given_up_early.extend(machines),
+        }
+    }
+
+    /// Takes in the nodes that earlier controllers knew.
+    pub fn inherit(&mut self, mut known: KnownNodes) {
+        let ids = BTreeSet::from_iter(self.members().map(|member| member.info.id));
+        known.retain(|at, node| !self.members.contains_key(at) && !ids.contains(&node.id));
+        self.unheard = Some(known);
+        let given_up = std::mem::take(&mut self.given_up_early);
+        self.give_up(given_up);
+    }
+
+    pub fn has_inherited(&self) -> bool {
+        self.unheard.is_some()
+    }
+
+    /// Every node that is up, or is expected back.
+    pub fn known_nodes(&self) -> KnownNodes {
+        let heard = self.members.iter().filter(|(_, member)| !member.is_given_up);
+        let heard = heard.map(|(at, Member { info, .. })| {
+            (at.clone(), KnownNode { id: info.id, machine: info.process.machine.clone() })
+        });
+        heard.chain(self.unheard.clone().unwrap_or_default()).collect()
+    }
+
+    /// The nodes that are expected back. Without the list of known nodes, one of each machine.
+    pub fn silent(&self) -> Vec<Process> {
+        let Some(unheard) = &self.unheard else { return self.missing().cloned().collect() };
+        let unheard = unheard.iter().map(|(at, KnownNode { machine, .. })| Process {
+            address: at.clone(),
+            machine: machine.clone(),
+            boot: BootId::default(),
+        });
+        let down = self.members().filter(|member| !member.is_up() && !member.is_given_up);
+        down.map(|member| member.process().clone()).chain(unheard).collect()
     }
 
     /// What was measured under one placement says little about the next.
@@ -207,7 +299,11 @@ impl Roster {
 
     pub fn mark_down(&mut self, process: &Process, now: Instant) {
         match self.members.get_mut(&process.address) {
-            Some(member) => _ = member.down_since.get_or_insert(now),
+            Some(member) => {
+                member.down_since.get_or_insert(now);
+                let id = member.info.id;
+                self.give_up_old_addresses(id);
+            }
             None => _ = self.absent.insert(process.address.clone()),
         }
         self.missing.insert(process.machine.clone(), process.clone());

@@ -3,8 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use ledgerline_protocol::{
-    Address, ClusterState, LogSet, LogTeam, Machine, View,
-    limits::COPIES,
+    Address, ClusterState, Process, View,
     messages::control::Space,
     shard_map::Replica,
     status::{Distribution, NodeStatus, RecoveryStatus, Role, Status},
@@ -13,8 +12,8 @@ use ledgerline_protocol::{
 use super::{
     roster::{Health, Member, Roster},
     state::Controller,
-    zones,
 };
+use crate::redundancy::Redundancy;
 
 /// An idle generation commits an empty batch at least twice a second.
 const TIMEOUTS_WITHOUT_COMMITS: f32 = 4.0;
@@ -26,29 +25,35 @@ impl Controller {
     pub fn status(&self) -> Status {
         let (view, distribution) = (self.view.get(), self.distribution.borrow().clone());
         let cluster_state = &view.cluster_state;
-        let nodes = self.nodes();
-        self.roster.read(|roster| {
+        let mut nodes = self.nodes();
+        let is_list_due = distribution.is_some() && self.is_reading_known_nodes();
+        let mut status = self.roster.read(|roster| {
             let outage = self.stoppage(roster, cluster_state);
             let outage = outage.or_else(|| missing_storage(roster, &view, distribution.as_ref()));
             let available = outage.is_none();
-            let waiting_for = self.waiting_for.borrow().clone().or(outage);
-            let survivable = distribution.as_ref().filter(|_| waiting_for.is_none());
-            let needed = survivable.into_iter().flat_map(|d| still_needed(cluster_state, d));
-            let needed: Vec<_> =
-                needed.chain(cluster_state.generation.iter().map(|it| &it.logs)).collect();
-            let named =
-                cluster_state.processes().chain(roster.missing()).map(|process| &process.address);
-            let servers = distribution.iter().flat_map(|d| &d.servers_in_use);
-            let unheard: BTreeSet<_> = named.chain(servers.map(|server| &server.address)).collect();
-            let removable = |machine: &&Machine| {
-                distribution.as_ref().is_some_and(|d| is_unused(&view, d, machine))
-            };
+            let waiting_for = self.waiting_for.borrow().clone().or(outage).or_else(|| {
+                is_list_due.then(|| "a new controller to read the list of nodes".into())
+            });
+
+            let servers = distribution.iter().flat_map(|it| &it.servers_in_use);
+            let named = cluster_state.processes().map(|process| &process.address);
+            let named = BTreeSet::from_iter(named.chain(servers.map(|server| &server.address)));
+            nodes.retain(|node| {
+                let Process { address, machine, .. } = &node.info.process;
+                roster.get(address).is_some_and(|member| !member.is_given_up)
+                    || named.contains(address)
+                    || cluster_state.configuration.excluded.contains(machine)
+            });
+            let missing = roster.silent();
+            let mut unheard = named;
+            unheard.extend(missing.iter().map(|process| &process.address));
+            let unheard =
+                unheard.into_iter().filter(|it| roster.get(it).is_none()).cloned().collect();
             Status {
                 is_quorum_lost: self.are_logs_lost.get(),
                 available,
-                failures_survivable: survivable
-                    .map_or(0, |d| failures_survivable(roster, cluster_state, d)),
-                vital_zones: zones::vital(roster, cluster_state, needed.into_iter(), survivable),
+                failures_survivable: 0,
+                vital_zones: Vec::new(),
                 waiting_for,
                 limited_by: self.throttle.borrow().reason.clone(),
                 generation: cluster_state.ordinal(),
@@ -57,20 +62,16 @@ impl Controller {
                 configuration: cluster_state.configuration.clone(),
                 disk_reserve_bytes: roster.disk_reserve_bytes,
                 failure_timeout: self.failure_timeout(),
-                safe_to_remove: cluster_state
-                    .configuration
-                    .excluded
-                    .iter()
-                    .filter(removable)
-                    .cloned()
-                    .collect(),
-                unheard: unheard.into_iter().filter(|a| roster.get(a).is_none()).cloned().collect(),
-                missing: roster.missing().cloned().collect(),
+                safe_to_remove: Vec::new(),
+                unheard,
+                missing,
                 distribution: distribution.clone(),
                 nodes,
                 recoveries: self.recent_recoveries(),
             }
-        })
+        });
+        add_margins(&mut status, &view);
+        status
     }
 
     /// Why nothing commits, if that is so. It goes by the watermark, and not by what the
@@ -167,68 +168,18 @@ fn is_serving(roster: &Roster, server: &Replica) -> bool {
         .is_some_and(|member| member.is_connected() && member.info.id == server.node)
 }
 
-/// The least of the margins in votes, in machines for logs, and in copies of shards and of batches.
-fn failures_survivable(
-    roster: &Roster,
-    cluster_state: &ClusterState,
-    distribution: &Distribution,
-) -> u32 {
-    let coordinators = &cluster_state.coordinators;
-    let votes = |member: &&Member| {
-        member.is_connected()
-            && member.report.voting.is_some_and(|(epoch, _)| epoch == coordinators.epoch)
-    };
-    let voters = coordinators.addresses().filter_map(|a| roster.get(a)).filter(votes).count();
-
-    let machines = |fit: fn(&Member) -> bool| {
-        roster
-            .up()
-            .filter(|m| m.is_connected() && fit(m))
-            .map(|m| &m.process().machine)
-            .collect::<BTreeSet<_>>()
-            .len()
-    };
-    let log_machines = machines(|member| member.report.disk_error.is_none());
-    let stores = machines(|member| member.report.storage.is_some());
-
-    // The distributor may not have heard of the latest failures yet.
-    let down = distribution.servers_in_use.iter().filter(|server| !is_serving(roster, server));
-    let down = down.map(|server| &server.machine).collect::<BTreeSet<_>>().len();
-    let copies = (distribution.copies_min as usize).min(COPIES.saturating_sub(down)).min(stores);
-
-    // Until storage has a batch on disk, its logs hold the only copies. A restarted one may not.
-    let current = cluster_state.generation.iter().map(|generation| &generation.logs);
-    let needed = still_needed(cluster_state, distribution).chain(current);
-    let intact = |team: &LogTeam| {
-        COPIES.saturating_sub(team.iter().filter(|log| roster.health(log) != Health::Up).count())
-    };
-    let log_copies = needed.flat_map(|logs| &logs.teams).map(intact).min().unwrap_or(0);
-
-    let margins = [
-        voters.saturating_sub(coordinators.votes_needed()),
-        log_machines.saturating_sub(COPIES),
-        copies.saturating_sub(1),
-        log_copies.saturating_sub(1),
-    ];
-    margins.into_iter().min().unwrap_or(0) as u32
-}
-
-/// The retired logs whose generation storage does not have on disk to its very end. The tail counts,
-/// although the next logs have copied it, since it may commit chunks that only the retired ones have.
-fn still_needed<'a>(
-    cluster_state: &'a ClusterState,
-    distribution: &'a Distribution,
-) -> impl Iterator<Item = &'a LogSet> {
-    let successions = cluster_state.retired.iter().zip(cluster_state.log_sets().skip(1));
-    successions.filter(|(_, next)| next.opening.number > distribution.durable).map(|(logs, _)| logs)
-}
-
-/// Whether the machine has no role, no shard, and no batch that storage may still need.
-fn is_unused(view: &View, distribution: &Distribution, machine: &Machine) -> bool {
-    let cluster_state = &view.cluster_state;
-    let old_logs =
-        still_needed(cluster_state, distribution).flat_map(|logs| logs.teams.iter().flatten());
-    let mut processes = cluster_state.processes().chain(old_logs).chain(&view.distributor);
-    processes.all(|process| process.machine != *machine)
-        && distribution.servers_in_use.iter().all(|server| server.machine != *machine)
+/// Fills in what the cluster can do without. While it waits for something, that is nothing.
+fn add_margins(status: &mut Status, view: &View) {
+    let redundancy = Redundancy::of(status, &view.cluster_state);
+    let settled = redundancy.as_ref().filter(|_| status.waiting_for.is_none());
+    let up = status.nodes.iter().filter(|node| node.down_for.is_none());
+    let mut vital_zones = BTreeSet::from_iter(up.filter_map(|node| node.info.zone.clone()));
+    vital_zones.retain(|zone| settled.is_none_or(|it| !it.can_lose(zone)));
+    let mut safe_to_remove = status.configuration.excluded.clone();
+    safe_to_remove.retain(|machine| {
+        redundancy.as_ref().is_some_and(|it| it.is_unused(machine))
+            && view.distributor.iter().all(|distributor| distributor.machine != *machine)
+    });
+    status.failures_survivable = settled.map_or(0, Redundancy::failures_survivable);
+    (status.vital_zones, status.safe_to_remove) = (Vec::from_iter(vital_zones), safe_to_remove);
 }

@@ -8,7 +8,9 @@
 
 use std::collections::BTreeSet;
 
-use ledgerline_protocol::{ClusterState, Coordinators, NodeId, Process, limits::COPIES};
+use ledgerline_protocol::{
+    Address, ClusterState, Coordinators, Machine, NodeId, Process, limits::COPIES,
+};
 use ledgerline_runtime::Instant;
 
 use super::{
@@ -47,7 +49,8 @@ impl Controller {
         let places = self.roster.read(|roster| self.best_coordinators(roster, cluster_state))?;
         let (members, disks) = places.into_iter().unzip();
         let coordinators = Coordinators { epoch: old.epoch + 1, members, disks };
-        let is_due = BTreeSet::from_iter(coordinators.addresses()) != old.addresses().collect()
+        // Another machine may have taken a member's address, and the old name must not stay behind.
+        let is_due = places_of(&coordinators) != places_of(old)
             || self.host.lost.read(|lost| lost.depletes(cluster_state));
         is_due.then(|| ClusterState { coordinators, ..cluster_state.clone() })
     }
@@ -137,6 +140,10 @@ impl Controller {
         };
         Some((preference, member.map_or(coordinator, Member::process)))
     }
+}
+
+fn places_of(coordinators: &Coordinators) -> BTreeSet<(&Address, &Machine)> {
+    coordinators.members.iter().map(|member| (&member.address, &member.machine)).collect()
 }
 
 fn could_vote(spare: &Member) -> bool {

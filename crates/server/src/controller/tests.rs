@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ledgerline_protocol::{
     Address, BatchId, BatchNumber, BootId, ClusterState, Configuration, Coordinators, Generation,
-    GenerationId, Key, LogSet, Machine, NodeId, Process, ResolverPartition, Version,
+    GenerationId, Key, LogSet, Machine, NodeId, Process, ResolverPartition, Version, Zone,
     messages::{
         control::{Configure, Heartbeat},
         log::{Memory, Memory::*, SealReply},
@@ -375,4 +375,28 @@ fn a_generation_that_holds_no_batch_of_its_own_is_not_retired() {
     });
     Vec::from_iter(sets).windows(2).for_each(|pair| state.retire(&pair[0], &pair[1]));
     assert_eq!(Vec::from_iter(state.retired.iter().map(|it| it.generation.ordinal)), [1, 2, 5]);
+}
+
+#[test]
+fn a_node_without_a_zone_is_in_that_of_its_machine() {
+    for is_heard_first in [false, true] {
+        let mut heartbeats = Vec::from_iter((0..12).map(|node| {
+            let machine = if node < 9 { node } else { (node - 9) * 3 };
+            let class = if node < 9 { NodeClass::Any } else { NodeClass::Pipeline };
+            let mut heartbeat = heartbeat(process(node, machine), class);
+            heartbeat.info.zone = (node < 9).then(|| Zone::new(format!("z{}", machine % 3)));
+            heartbeat
+        }));
+        if is_heard_first {
+            heartbeats.reverse();
+        }
+        let mut roster = Roster::default();
+        for heartbeat in heartbeats.iter().chain(&heartbeats) {
+            roster.hear(heartbeat.clone(), Instant::default());
+        }
+        assert!(roster.members().all(|member| member.info.zone.is_some()));
+        let team = place(&roster, Configuration::default()).unwrap().teams.remove(0);
+        let in_z0 = team.iter().filter(|log| ["m0", "m3", "m6"].contains(&log.machine.as_str()));
+        assert_eq!(in_z0.count(), 2);
+    }
 }

@@ -32,7 +32,10 @@ impl Controller {
     /// Why the cluster version cannot be raised to `version` now, if it cannot.
     pub(super) fn objection_to(&self, version: ProtocolVersion) -> Option<String> {
         let status = self.status();
-        let obstacles = upgrade::obstacles(&status, version);
+        let mut obstacles = upgrade::obstacles(&status, version);
+        if obstacles.is_empty() && self.is_reading_known_nodes() {
+            obstacles.push(upgrade::Obstacle::UnknownOwners);
+        }
         (!obstacles.is_empty())
             .then(|| format!("the upgrade cannot be finalized: {}", upgrade::describe(&obstacles)))
     }

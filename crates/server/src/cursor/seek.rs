@@ -52,6 +52,12 @@ pub async fn position_at(
     let (mut low, mut high) = (host.directives.read(|directives| directives.trim), present);
     let is_trimmed = low > BatchId::ORIGIN.number;
     let mut low_version = if is_trimmed { Err(NoEntry::Trimmed) } else { Ok(Version(0)) };
+    // The logs of the generations before the version's are not needed, and may be gone.
+    let cluster_state = host.cluster_state();
+    let mut openings = cluster_state.iter().flat_map(|it| it.log_sets()).map(|logs| logs.opening);
+    if let Some(opening) = openings.rfind(|it| it.version <= version && it.number > low) {
+        (low, low_version) = (opening.number, Ok(opening.version));
+    }
     let mut step = 1u64;
     while low.next() < high.number {
         let number = BatchNumber(high.number.0 - step.min(high.number.since(low) / 2));

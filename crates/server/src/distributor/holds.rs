@@ -2,14 +2,19 @@
 //!
 //! A hold that is within what the logs keep anyway costs nothing, and is never broken. An older one
 //! is, once it is older than the limit or the logs are short of disk or memory, or of too many generations.
+//!
+//! Any client can write holds, so how far the logs are trimmed never waits for a commit that such a
+//! write could abort.
 
 use std::{cell::RefCell, time::Duration};
 
+use futures::future::join_all;
 use ledgerline_client::{Database, Options, Result, Transaction};
 use ledgerline_protocol::{
-    Address, Version,
+    Address, Key, Version,
     holds::{HOLDS, Hold},
     messages::control::Membership,
+    status::NamedHold,
     stored,
 };
 use ledgerline_runtime::probe;
@@ -17,6 +22,9 @@ use ledgerline_runtime::probe;
 use crate::{cursor::Leaps, host::Host};
 
 const INTERVAL_MAX: Duration = Duration::from_secs(1);
+/// A hold that is written so often that it cannot be marked as broken in this time is ignored all the
+/// same, until the next review.
+const BREAK_TIMEOUT: Duration = Duration::from_secs(2);
 /// Holds are broken when a log's free disk is under this many times the reserve: long before
 /// commits would stop.
 const DISK_RESERVES_MIN: u64 = 8;
@@ -31,11 +39,19 @@ pub struct Holds {
     database: Database,
     /// Why the logs cannot keep more than they must, if they cannot.
     shortage: RefCell<Option<String>>,
+    /// The oldest hold that counts, if there is one. `None` until the first review.
+    oldest: RefCell<Option<Option<NamedHold>>>,
 }
 
 impl Holds {
     pub fn new(database: &Database) -> Self {
-        Self { database: database.with_options(Options::system()), shortage: RefCell::default() }
+        let (shortage, oldest) = Default::default();
+        Self { database: database.with_options(Options::system()), shortage, oldest }
+    }
+
+    /// `None` while the holds are not known.
+    pub fn oldest(&self) -> Option<Option<NamedHold>> {
+        self.oldest.borrow().clone()
     }
 
     pub fn on_membership(&self, host: &Host, membership: &Membership) {
@@ -66,7 +82,7 @@ impl Holds {
     pub async fn enforce(&self, host: &Host, on_floor: impl Fn(Version)) {
         let interval = Duration::from_micros(host.settings.log_retention_versions / 2);
         loop {
-            if let Ok(floor) = self.database.run(|tx| self.review(tx, host)).await {
+            if let Ok(floor) = self.review(host).await {
                 on_floor(floor);
             }
             host.runtime.sleep(interval.min(INTERVAL_MAX)).await;
@@ -74,30 +90,67 @@ impl Holds {
     }
 
     /// Breaks the holds that cost too much, and returns the lowest that is left. That floor is no
-    /// higher than the transaction's read version, which covers holds placed after it.
-    async fn review(&self, tx: Transaction, host: &Host) -> Result<Version> {
-        let (present, settings) = (tx.read_version().await?, &host.settings);
-        let (mut floor, leaps) = (present, Leaps::update(&tx).await?);
-        for (key, value) in tx.snapshot().get_range(HOLDS).await?.rows {
-            let Ok(Hold { version, broken: None }) = stored::decode(&value) else { continue };
-            let age = leaps.age(version);
-            let broken = if age <= Duration::from_micros(settings.log_retention_versions) {
-                None
-            } else if age > settings.hold_limit {
-                Some(format!("it was more than {:?} old", settings.hold_limit))
-            } else {
-                self.shortage.borrow().clone()
-            };
-            if let Some(reason) = &broken {
-                probe("distributor: broke a hold");
-                let name = String::from_utf8_lossy(&key[HOLDS.begin.len()..]);
-                tracing::warn!(?name, reason, "breaking a hold on the logs");
-                tx.add_read_conflict_key(&key);
-                tx.set(key, stored::encode(&Hold { version, broken }));
-            } else {
-                floor = floor.min(version);
+    /// higher than the version at which they were read, which covers holds placed after it.
+    async fn review(&self, host: &Host) -> Result<Version> {
+        let read = async |tx: Transaction| {
+            let leaps = Leaps::update(&tx).await?;
+            Ok((tx.read_version().await?, leaps, tx.snapshot().get_range(HOLDS).await?.rows))
+        };
+        let (present, leaps, rows) = self.database.run(read).await?;
+        let judge = async |(key, value): &(Key, Key)| {
+            let mut version = unbroken(value)?;
+            if self.reason_to_break(host, leaps.age(version)).is_some() {
+                let breaking =
+                    self.database.run(|tx| self.break_unless_moved(tx, host, &leaps, key));
+                version = host.runtime.timeout(BREAK_TIMEOUT, breaking).await.ok()?.ok()??;
             }
-        }
+            Some(NamedHold { name: name_in(key), version })
+        };
+        let holds = join_all(rows.iter().map(judge)).await.into_iter().flatten();
+        let oldest = holds.min_by_key(|hold| hold.version);
+        let floor = oldest.as_ref().map_or(present, |hold| hold.version.min(present));
+        self.oldest.replace(Some(oldest));
         Ok(floor)
     }
+
+    /// Returns the hold's version if its owner has just moved it far enough.
+    async fn break_unless_moved(
+        &self,
+        tx: Transaction,
+        host: &Host,
+        leaps: &Leaps,
+        key: &Key,
+    ) -> Result<Option<Version>> {
+        let Some(version) = tx.get(key).await?.and_then(|it| unbroken(&it)) else {
+            return Ok(None);
+        };
+        let Some(reason) = self.reason_to_break(host, leaps.age(version)) else {
+            return Ok(Some(version));
+        };
+        probe("distributor: broke a hold");
+        tracing::warn!(name = ?name_in(key), reason, "breaking a hold on the logs");
+        tx.set(key, stored::encode(&Hold { version, broken: Some(reason) }));
+        Ok(None)
+    }
+
+    fn reason_to_break(&self, host: &Host, age: Duration) -> Option<String> {
+        let settings = &host.settings;
+        if age <= Duration::from_micros(settings.log_retention_versions) {
+            None
+        } else if age > settings.hold_limit {
+            Some(format!("it was more than {:?} old", settings.hold_limit))
+        } else {
+            self.shortage.borrow().clone()
+        }
+    }
+}
+
+/// The version of a stored hold, unless it is broken.
+fn unbroken(value: &[u8]) -> Option<Version> {
+    let Ok(Hold { version, broken: None }) = stored::decode(value) else { return None };
+    Some(version)
+}
+
+fn name_in(key: &[u8]) -> String {
+    String::from_utf8_lossy(&key[HOLDS.begin.len()..]).into()
 }

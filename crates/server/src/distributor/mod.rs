@@ -33,6 +33,7 @@ use ledgerline_protocol::{
         storage::{Cut, Inventory, Measure, Measurement},
     },
     shard_map::Replica,
+    status::Distribution,
 };
 use ledgerline_runtime::{Signal, Tasks, probe, race};
 
@@ -88,7 +89,11 @@ pub async fn run(host: Rc<Host>, database: Database) {
 /// Sends the controller summaries of the map, and gets the state of the nodes in reply.
 async fn report(host: &Host, active: &RefCell<Option<Rc<Distributor>>>) {
     let Host { runtime, rpc, .. } = host;
-    let summary = || active.borrow().as_ref()?.planner.borrow_mut().summary(runtime.now());
+    let summary = || {
+        let distributor = active.borrow().clone()?;
+        let summary = distributor.planner.borrow_mut().summary(runtime.now())?;
+        Some(Distribution { oldest_hold: distributor.holds.oldest()?, ..summary })
+    };
     loop {
         let controller = host.controller.wait_for(Clone::clone).await;
         let interval = runtime.sleep(REPORT_INTERVAL);

@@ -5,6 +5,7 @@
 //! | `identity`, `register` | [twin files](crate::twin_file) | [`node`], [`cluster_state`] |
 //! | `log-frame`, `log-index` | [log segments](crate::log::segment) | [`log`] |
 //! | `manifest` | the engine's metadata | [`storage`] |
+//! | `known-node` | system keys | [`known_node`] |
 //! | `shard`, `shard-map` | system keys | [`ledgerline_protocol::shard_map`], as clients read them |
 //!
 //! `samples/` has a file for each version of each format, with its schema and the bytes of some
@@ -18,6 +19,7 @@
 //!    see "Changing a stored format" in CONTRIBUTING.md. If none has, delete the sample.
 
 mod cluster_state;
+mod known_node;
 mod log;
 mod node;
 mod storage;

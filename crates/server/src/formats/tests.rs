@@ -300,6 +300,13 @@ fn leaps() {
 }
 
 #[test]
+fn known_node() {
+    let node = crate::controller::KnownNode { id: NodeId(7), machine: Machine::new("m") };
+    let key = crate::controller::known_nodes::key(&Address::new("m:4500"));
+    check(&[node], &[("key", key.to_vec())]);
+}
+
+#[test]
 fn hold() {
     let hold = Hold { version: Version(7), broken: Some("why".into()) };
     check(&[hold], &[("key", holds::key(holds::BACKUP).to_vec())]);

@@ -17,6 +17,7 @@
 
 mod archive;
 mod batch_cache;
+mod coverage;
 mod filter;
 pub mod frame;
 pub mod index;
@@ -141,6 +142,32 @@ impl Log {
     pub fn watermark(&self) -> BatchId {
         let replicas = self.replicas.borrow();
         replicas.values().map(|replica| replica.watermark.get()).max().unwrap_or_default()
+    }
+
+    /// See [`NodeReport::log_lacks_through`](ledgerline_protocol::status::NodeReport).
+    pub fn lacks_through(&self) -> Option<BatchNumber> {
+        let cluster_state = self.host.cluster_state().filter(|_| self.loaded.get())?;
+        let own = &self.host.info.process;
+        let (mut lacks_through, mut end) = (BatchNumber(0), None);
+        for logs in cluster_state.log_sets().rev() {
+            for (team, members) in logs.teams.iter().enumerate() {
+                let Some(log) = members.iter().find(|it| it.address == own.address) else {
+                    continue;
+                };
+                let replica = self.replica_for(logs.generation, team);
+                let coverage = replica.as_ref().map(|replica| replica.coverage.borrow());
+                // What this boot has skipped is on three other logs. A gap from before may be anything.
+                let gap = match &coverage {
+                    _ if log == own => BatchNumber(0),
+                    Some(coverage) => coverage.last_gap(end?),
+                    None => end?,
+                };
+                let damaged = coverage.map(|it| it.damaged_through).unwrap_or_default();
+                lacks_through = lacks_through.max(gap).max(damaged);
+            }
+            end = Some(logs.first.previous());
+        }
+        Some(lacks_through)
     }
 
     pub fn handle(self: &Rc<Self>, incoming: Incoming) {

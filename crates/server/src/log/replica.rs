@@ -13,7 +13,8 @@ use ledgerline_protocol::{
 use ledgerline_runtime::Signal;
 
 use super::{
-    archive::Archive, filter::MutationFilter, segment::Location, staged_payloads::StagedPayloads,
+    archive::Archive, coverage::Coverage, filter::MutationFilter, segment::Location,
+    staged_payloads::StagedPayloads,
 };
 
 pub struct Replica {
@@ -26,6 +27,7 @@ pub struct Replica {
     /// The batch that the log took last.
     pub latest: Signal<BatchNumber>,
     pub filter: MutationFilter,
+    pub coverage: RefCell<Coverage>,
     batches: RefCell<BTreeMap<BatchNumber, Held>>,
     /// Takes over the oldest of `batches`, once they are committed and only on disk.
     archive: Archive,
@@ -48,6 +50,7 @@ impl Replica {
             staging: Signal::default(),
             latest: Signal::default(),
             filter: MutationFilter::default(),
+            coverage: Coverage::new(stripe).into(),
             batches: RefCell::default(),
             archive: Archive::new(stripe.generation),
         })
@@ -86,6 +89,7 @@ impl Replica {
         let held = batches.entry(number).or_insert(Held { version, cached: None, location: None });
         assert_eq!(held.version, version, "one batch has two versions");
         held.location = Some(location);
+        self.coverage.borrow_mut().on_written(number);
         self.archive_oldest(&mut batches);
     }
 
@@ -116,6 +120,7 @@ impl Replica {
         let mut batches = self.batches.borrow_mut();
         *batches = batches.split_off(&number.next());
         self.archive.forget_through(number);
+        self.coverage.borrow_mut().forget_through(number);
     }
 
     /// A batch's version, or `None` if only the disk can tell.
@@ -139,6 +144,14 @@ impl Replica {
     }
 
     pub async fn batch(&self, number: BatchNumber) -> Option<Rc<Batch>> {
+        let batch = self.read(number).await;
+        if batch.is_none() {
+            self.coverage.borrow_mut().on_unreadable(number);
+        }
+        batch
+    }
+
+    async fn read(&self, number: BatchNumber) -> Option<Rc<Batch>> {
         let location = match self.batches.borrow().get(&number) {
             Some(Held { cached: Some(batch), .. }) => return Some(batch.clone()),
             held => held.and_then(|held| held.location.clone()),

@@ -154,8 +154,8 @@ impl Node {
     }
 
     /// Whether this node can reach a machine that an operator is about to declare lost. It dials
-    /// only addresses that the cluster state names, so that nobody can make a node dial other
-    /// hosts.
+    /// only addresses that the cluster state or the controller names, so that nobody can make a node
+    /// dial other hosts.
     pub(super) async fn on_seek(&self, Seek(machine): Seek) -> bool {
         let Some(cluster_state) = self.host.cluster_state() else { return false };
         let is_there = async |address| {
@@ -163,8 +163,9 @@ impl Node {
             let identity = self.host.runtime.timeout(SEEK_TIMEOUT, identity).await;
             matches!(identity, Ok(Ok(it)) if it.info.process.machine == machine)
         };
-        join_all(cluster_state.addresses_on(&machine).into_iter().map(is_there))
-            .await
-            .contains(&true)
+        let suspects = self.host.directives.get().suspects;
+        let mut addresses = cluster_state.addresses_on(&machine);
+        addresses.extend(suspects.iter().filter(|it| it.machine == machine).map(|it| &it.address));
+        join_all(addresses.into_iter().map(is_there)).await.contains(&true)
     }
 }

@@ -218,7 +218,7 @@ impl Node {
             let timeout =
                 if is_excused { host.timeouts(1.0) } else { host.timeouts(1.0).min(short) };
             let limit = hold + timeout.max(hold);
-            let Ok(Ok(HeartbeatReply { view, directives })) =
+            let Ok(Ok(HeartbeatReply { view, directives, committed })) =
                 host.runtime.patiently(limit, reply).await
             else {
                 return;
@@ -226,6 +226,7 @@ impl Node {
             if host.runtime.now() - sent > hold + short {
                 late = Some(sent..host.runtime.now());
             }
+            self.committed.update(|known| committed.and(committed.max(known)));
             if host.directives.read(|old| *old != directives) {
                 host.directives.set(directives);
             }

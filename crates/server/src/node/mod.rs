@@ -6,6 +6,7 @@
 
 mod address;
 mod diagnosis;
+mod disk_test;
 mod founding;
 mod load;
 mod membership;
@@ -110,6 +111,8 @@ pub async fn run(
             relayed_resolves: ClientLines::new(1),
             refusal_logged: Cell::default(),
             status_requests: Default::default(),
+            disk_tester: Default::default(),
+            committed: Cell::default(),
             tasks: tasks.clone(),
             database: database.clone(),
             host,
@@ -122,6 +125,7 @@ pub async fn run(
         tasks.spawn(node.clone().stay_member());
         tasks.spawn(stalls::watch(node.host.clone()));
         tasks.spawn(probes::run(node.host.clone(), tasks.clone()));
+        tasks.spawn(node.clone().test_disk());
         tasks.spawn(node.clone().keep_seeds_informed());
         tasks.spawn(node.pipeline.clone().follow_generations());
         tasks.spawn(node.clone().distribute_when_named(database));
@@ -205,7 +209,8 @@ impl Node {
     async fn run_until_left(&self) {
         let Host { runtime, view, info, .. } = &*self.host;
         let handed_over = async {
-            controller::run(self.host.clone(), self.controller.clone(), self.leaving.clone()).await;
+            let (current, leaving) = (self.controller.clone(), self.leaving.clone());
+            controller::run(self.host.clone(), &self.database, current, leaving).await;
             let has_role = |cluster_state: &ClusterState| {
                 cluster_state.pipeline().any(|it| *it == info.process)
             };
@@ -219,6 +224,10 @@ impl Node {
             tracing::warn!("stopping, although no other node has taken over this one's roles");
         };
         race(handed_over, out_of_time).await;
+    }
+
+    async fn test_disk(self: Rc<Self>) {
+        match self.disk_tester.run(&self.host.runtime, &*self.disk).await {}
     }
 
     async fn accept(self: Rc<Self>, mut listener: Box<dyn Listener>) {

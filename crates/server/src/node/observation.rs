@@ -5,7 +5,7 @@ use std::{rc::Rc, time::Duration};
 use futures::channel::oneshot;
 use ledgerline_protocol::{
     metrics::NodeMetrics,
-    status::{NodeReport, Status},
+    status::{NodeReport, Status, StorageReport, health::LAG_MAX},
 };
 use ledgerline_runtime::Signal;
 
@@ -115,8 +115,17 @@ impl Node {
             (self.host.controller.read(Option::is_none), "it is not in touch with a controller"),
             (report.disk_error.is_some(), "it cannot write its disk"),
             (is_coordinator && report.voting.is_none(), "its coordinator is catching up"),
-            (self.storage.is_behind(), "its storage is catching up"),
+            (self.is_storage_behind(report), "its storage is catching up"),
         ];
         troubles.into_iter().find_map(|(applies, reason)| applies.then_some(reason))
+    }
+
+    /// Readers are no measure of this: there may be none, and any client can name any version.
+    fn is_storage_behind(&self, report: &NodeReport) -> bool {
+        let Some(committed) = self.committed.get() else { return self.storage.is_behind() };
+        let newest = committed.max(report.watermark.version);
+        let is_lagging =
+            |it: &StorageReport| it.holds_shards && newest.time_since(it.applied.version) > LAG_MAX;
+        self.storage.is_opening() || report.storage.as_ref().is_some_and(is_lagging)
     }
 }

@@ -42,6 +42,8 @@ impl Node {
             storage,
             backup: self.backup.report(),
             resolver: pipeline.resolver.as_ref().map(|resolver| resolver.report()),
+            disk_test: Some(self.disk_tester.report(self.host.runtime.now())),
+            log_lacks_through: self.log.lacks_through(),
         }
     }
 }

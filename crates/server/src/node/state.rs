@@ -7,11 +7,11 @@ use std::{
 };
 
 use ledgerline_client::Database;
-use ledgerline_protocol::{ClusterFile, ClusterState, messages::control::GetStatus};
+use ledgerline_protocol::{ClusterFile, ClusterState, Version, messages::control::GetStatus};
 use ledgerline_rpc::{Intake, Responder, Rpc};
 use ledgerline_runtime::{Disk, Instant, Signal, Tasks};
 
-use super::{load::Load, pipeline::Pipelines};
+use super::{disk_test::DiskTester, load::Load, pipeline::Pipelines};
 use crate::{
     backup::Backup, change_feed::ChangeFeeds, controller::Controller, coordinator::Coordinator,
     host::Host, log::Log, proxy::ClientLines, storage::Storage,
@@ -41,6 +41,9 @@ pub(super) struct Node {
     pub(super) backup: Backup,
     pub(super) change_feeds: Rc<ChangeFeeds>,
     pub(super) load: RefCell<Load>,
+    pub(super) disk_tester: DiskTester,
+    /// The highest version that a controller has said to be committed, if the last one says.
+    pub(super) committed: Cell<Option<Version>>,
     /// Those that this node may forward, and those that it may not.
     pub(super) status_requests: [StatusRequests; 2],
 }

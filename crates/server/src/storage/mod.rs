@@ -159,7 +159,12 @@ impl Storage {
         Some([parked, cold, ("storage_window_bytes", server.shared.store.borrow().window.bytes())])
     }
 
-    /// Whether storage is still opening, or refuses readers for lack of their versions.
+    pub fn is_opening(&self) -> bool {
+        matches!(*self.state.borrow(), State::Opening(_))
+    }
+
+    /// Whether storage is still opening, or refuses readers for lack of their versions. Only needed
+    /// under a controller of protocol version 9, which does not say what is committed.
     pub fn is_behind(&self) -> bool {
         match self.server() {
             Ok(server) => server.reads.is_behind(),

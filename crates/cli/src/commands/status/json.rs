@@ -12,11 +12,13 @@ pub fn status(status: &Status) -> Value {
     let map = status.distribution.as_ref();
     let heard = status.nodes.iter().map(|one| node(status, one));
     let unheard = status.unheard.iter().map(|at| json!({"address": at, "up": false, "roles": []}));
+    // Without a controller nobody knows the zones, and an empty list would say that any can be lost.
+    let are_zones_known = map.is_some() || !status.vital_zones.is_empty();
     json!({
         "available": status.available,
         "healthy": super::is_healthy(status),
         "failures_survivable": status.failures_survivable,
-        "vital_zones": status.vital_zones,
+        "vital_zones": are_zones_known.then_some(&status.vital_zones),
         "waiting_for": status.waiting_for,
         "limited_by": status.limited_by,
         "failure_timeout_seconds": status.failure_timeout.as_secs_f64(),
@@ -30,6 +32,7 @@ pub fn status(status: &Status) -> Value {
         "copies_min": map.map(|map| map.copies_min),
         "fallback_servers": map.map_or(Vec::new(), |map| addresses(&map.fallback_servers)),
         "irreplaceable": map.map_or(Vec::new(), |map| addresses(&map.irreplaceable)),
+        "oldest_hold": map.and_then(|map| map.oldest_hold.as_ref()),
         "backup": status.backup().map(|backup| json!({
             "behind": backup.is_behind(),
             "lag_seconds": backup.lag.map(|lag| lag.as_secs_f64()),
@@ -89,6 +92,8 @@ fn node(status: &Status, node: &NodeStatus) -> Value {
         "recurring_stall_seconds": report.stalls.recurring.as_secs_f64(),
         "disk_free_bytes": report.disk_free_bytes,
         "disk_error": report.disk_error,
+        "bad_disk": super::has_bad_disk(status, node),
+        "damaged_log": super::has_damaged_log(status, node),
         "rebuilding": super::is_rebuilding(node),
         "storage": storage,
         "resolver": resolver,
@@ -104,4 +109,17 @@ pub fn recovery(recovery: &RecoveryStatus) -> Value {
         "copy_tail_seconds": recovery.copy_tail.as_secs_f64(),
         "swap_seconds": recovery.swap.as_secs_f64(),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn vital_zones_are_unknown_without_a_controller() {
+        let unaided = Status { available: true, ..Status::default() };
+        assert_eq!(status(&unaided)["vital_zones"], Value::Null);
+        let informed = Status { distribution: Some(Default::default()), ..unaided };
+        assert_eq!(status(&informed)["vital_zones"], json!([]));
+    }
 }

@@ -12,7 +12,8 @@ use clap::Args;
 use ledgerline_protocol::status::{
     NodeStatus, Status,
     health::{
-        is_excluded, is_healthy, is_lagging, is_nearly_full, is_rebuilding, lag, machines_included,
+        has_bad_disk, has_damaged_log, is_excluded, is_healthy, is_lagging, is_nearly_full,
+        is_rebuilding, is_starved, lag, machines_included,
     },
 };
 pub use text::Report;
@@ -24,6 +25,7 @@ const POLL: Duration = Duration::from_millis(250);
 /// How many healthy answers in a row `--wait` wants. The controller's reports can be a second old,
 /// so one proves little.
 const HEALTHY_POLLS: u32 = 6;
+const HOLD_AGE_USUAL: Duration = Duration::from_secs(15);
 
 #[derive(Args)]
 pub struct ShowStatus {
@@ -88,4 +90,11 @@ async fn wait_until_healthy(cluster: &Cluster) -> Result<()> {
 
 pub fn role_names(node: &NodeStatus) -> Vec<String> {
     node.roles.iter().map(|role| format!("{role:?}").to_lowercase()).collect()
+}
+
+/// The oldest hold, in words, if it is further behind than a reader that keeps up would leave it.
+pub fn old_hold(status: &Status) -> Option<String> {
+    let hold = status.distribution.as_ref()?.oldest_hold.as_ref()?;
+    let is_old = status.version.time_since(hold.version) > HOLD_AGE_USUAL;
+    is_old.then(|| format!("the hold {:?} at version {}", hold.name, hold.version))
 }

@@ -9,14 +9,14 @@ use std::{
 use bytesize::ByteSize;
 use ledgerline_protocol::{
     KeyRange, key_after,
-    limits::COPIES,
+    limits::{COPIES, failures_survivable_max},
     shard_map::Replica,
     status::{BackupReport, Distribution, NodeStatus, Problem, Status},
 };
 
 use super::{
-    is_excluded, is_healthy, is_lagging, is_nearly_full, is_rebuilding, lag, machines_included,
-    role_names,
+    has_bad_disk, has_damaged_log, is_excluded, is_healthy, is_lagging, is_nearly_full,
+    is_rebuilding, is_starved, lag, machines_included, role_names,
 };
 use crate::escape::Escaped;
 
@@ -181,6 +181,7 @@ impl Report<'_> {
             }
             None if node.report.disk_error.is_some() => "DISK ERROR".into(),
             None if node.problem == Some(Problem::HungDisk) => "DISK HANGS".into(),
+            None if has_bad_disk(self.0, node) => "BAD DISK".into(),
             None if node.problem == Some(Problem::BrokenLinks) => "BROKEN LINK".into(),
             None if node.problem == Some(Problem::PacketLoss) => "PACKET LOSS".into(),
             None if node.problem == Some(Problem::Stalls) => "STARVED".into(),
@@ -210,6 +211,20 @@ impl Report<'_> {
         if machines_included(self.0) < 5 {
             steps.push("Add machines: it takes five to keep committing after losing two.".into());
         }
+        if is_starved(self.0) {
+            steps.push(
+                "Machines are starved of processor time, and transactions may not get through: \
+                 check their CPU quotas, and what else runs there."
+                    .into(),
+            );
+        }
+        let draining = self.0.configuration.excluded.len() > self.0.safe_to_remove.len();
+        steps.extend(super::old_hold(self.0).filter(|_| draining || self.is_margin_short()).map(
+            |hold| {
+                format!("Old logs are needed for {hold}, until it is moved, released or broken.")
+            },
+        ));
+        steps.extend(super::zones::next_steps(self.0).take(ROWS_MAX));
         if steps.is_empty() && !is_healthy(self.0) {
             steps.push(
                 "Stop no machine yet: `ledgerline status --wait` returns when it is safe.".into(),
@@ -228,6 +243,10 @@ impl Report<'_> {
         let running = drained.filter(|&m| self.up().any(|node| node.info.process.machine == *m));
         steps.extend(running.map(|machine| format!("{machine} is drained, and safe to remove.")));
         steps
+    }
+
+    fn is_margin_short(&self) -> bool {
+        self.0.failures_survivable < failures_survivable_max(machines_included(self.0))
     }
 
     fn remedy(&self, node: &NodeStatus, problem: Problem) -> String {
@@ -268,6 +287,13 @@ impl Report<'_> {
                 ))
             } else if let Some(error) = &node.report.disk_error {
                 Some(format!("Free or repair the disk of {address}: {error}"))
+            } else if has_bad_disk(self.0, node) {
+                Some(format!("The disk of {address} fails, hangs or crawls: check or replace it."))
+            } else if has_damaged_log(self.0, node) && self.is_margin_short() {
+                Some(format!(
+                    "The log on {address} lacks commits that are still kept, and counts as no copy \
+                     of them. Unless it was away or erased, suspect its disk."
+                ))
             } else if is_rebuilding(node) {
                 Some(format!(
                     "{address} quarantined a damaged or outdated store, and is copying its shards \

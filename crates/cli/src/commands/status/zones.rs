@@ -29,3 +29,13 @@ pub fn describe(status: &Status) -> Option<String> {
     (!zones.is_empty())
         .then(|| format!("machines up: {}. {verdict}", Vec::from_iter(counts).join(", ")))
 }
+
+/// One for each machine whose nodes disagree about where it is.
+pub fn next_steps(status: &Status) -> impl Iterator<Item = String> {
+    let mut zones = BTreeMap::<_, BTreeSet<_>>::new();
+    for node in status.nodes.iter().filter(|node| node.down_for.is_none()) {
+        zones.entry(&node.info.process.machine).or_default().extend(&node.info.zone);
+    }
+    let split = zones.into_iter().filter(|(_, zones)| zones.len() > 1);
+    split.map(|(machine, _)| format!("The nodes of {machine} name different zones: give them one."))
+}

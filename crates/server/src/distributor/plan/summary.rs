@@ -76,6 +76,7 @@ impl Planner {
             teams: self.teams_in_use(),
             fallback_servers: fallback_servers.map(|server| server.replica.clone()).collect(),
             irreplaceable: self.irreplaceable().into_iter().collect(),
+            oldest_hold: None,
         }
     }
 

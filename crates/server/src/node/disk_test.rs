@@ -1,0 +1,61 @@
+//! Testing the disk by a small write every few seconds.
+//!
+//! A node without a role writes nothing, and so would look like a sound spare for ever, whatever had
+//! become of its disk. Only `status` goes by this test: it moves no role.
+
+use std::{cell::Cell, convert::Infallible, io, sync::Arc, time::Duration};
+
+use ledgerline_protocol::status::DiskTest;
+use ledgerline_runtime::{BLOCK_BYTES, Disk, File, Instant, Runtime};
+
+/// Nothing ever reads it.
+const FILE_NAME: &str = "disk-test";
+const INTERVAL: Duration = Duration::from_secs(3);
+/// Between tests after one that has failed, or has taken longer than this.
+const INTERVAL_IN_DOUBT: Duration = Duration::from_millis(200);
+/// Any disk has a slow write now and then. So one alone counts for this much less.
+const LONE_DELAY_DIVISOR: u32 = 4;
+
+#[derive(Default)]
+pub(super) struct DiskTester {
+    /// How long the last three tests took, the latest first.
+    times: Cell<[Duration; 3]>,
+    has_failed: Cell<bool>,
+    testing_since: Cell<Option<Instant>>,
+}
+
+impl DiskTester {
+    pub fn report(&self, now: Instant) -> DiskTest {
+        if self.has_failed.get() {
+            return DiskTest::Failed;
+        }
+        let mut times = self.times.get();
+        let latest = times[0].max(self.testing_since.get().map_or(Duration::ZERO, |at| now - at));
+        times.sort();
+        DiskTest::Took(times[1].max(latest / LONE_DELAY_DIVISOR))
+    }
+
+    pub async fn run(&self, runtime: &Runtime, disk: &dyn Disk) -> Infallible {
+        let mut file = None;
+        loop {
+            let began = runtime.now();
+            self.testing_since.set(Some(began));
+            file = write(disk, file).await.ok();
+            self.testing_since.set(None);
+            self.has_failed.set(file.is_none());
+            self.times.update(|[last, before, _]| [runtime.now() - began, last, before]);
+            let was_slow = self.times.get()[..2].iter().any(|time| *time > INTERVAL_IN_DOUBT);
+            let is_in_doubt = was_slow || file.is_none();
+            runtime.sleep(if is_in_doubt { INTERVAL_IN_DOUBT } else { INTERVAL }).await;
+        }
+    }
+}
+
+async fn write(disk: &dyn Disk, file: Option<Arc<dyn File>>) -> io::Result<Arc<dyn File>> {
+    let file = match file {
+        Some(file) => file,
+        None => disk.create(FILE_NAME).await?,
+    };
+    file.write(0, vec![0; BLOCK_BYTES].into()).await?;
+    Ok(file)
+}

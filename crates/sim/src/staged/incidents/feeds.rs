@@ -1,0 +1,80 @@
+//! Change feeds and holds that compete for a node, or for the logs.
+
+use futures::future::join_all;
+use ledgerline_client::Database;
+use ledgerline_protocol::{KeyRange, Version, messages::changes::FollowChanges};
+use ledgerline_runtime::race;
+
+use super::{SECOND, application, stage};
+use crate::{scenario::Scenario, staged::inspect::status, world::Latency};
+
+async fn present(database: &Database) -> Version {
+    database.run(|tx| tx.read_version()).await.unwrap()
+}
+
+#[test]
+fn old_holds_that_keep_being_placed_do_not_stop_the_trim_point() {
+    let mut scenario = Scenario::calm(3);
+    scenario.hardware.network = Latency::steady(SECOND / 1000);
+    (scenario.settings.log_retention_versions, scenario.settings.hold_limit) = (1_000_000, SECOND);
+    scenario.settings.window_versions = 1_000_000;
+    stage(scenario, async |cluster, story| {
+        let client = &application(cluster);
+        let place = async |name: String| loop {
+            if client.hold_changes(&name, Version(1)).await.is_err() {
+                client.release_changes(&name).await.unwrap();
+            }
+            cluster.sleep((SECOND * 2 / 25).mul_f64(cluster.rng.fraction())).await;
+        };
+        let attack = async { _ = join_all((0..250).map(|number| place(number.to_string()))).await };
+        let measure = async {
+            cluster.sleep(2 * SECOND).await;
+            let watermarks = status(story).await.nodes.into_iter().map(|it| it.report.watermark);
+            let passed = watermarks.max().unwrap().number;
+            cluster.sleep(8 * SECOND).await;
+            let trim = status(story).await.distribution.unwrap().trim;
+            assert!(trim >= passed, "the logs keep all after {trim}, and {passed} is 8 s old");
+        };
+        race(measure, attack).await;
+    });
+}
+
+#[test]
+fn one_connection_leaves_change_feeds_for_others() {
+    for feeds in [64, 500] {
+        stage(Scenario::calm(3), async move |cluster, story| {
+            let (attacker, other) = (application(cluster), application(cluster));
+            let endless = FollowChanges { range: KeyRange::USER, after: present(&attacker).await };
+            let nodes = cluster.nodes();
+            let nodes = nodes.iter().cycle().take(3 * feeds);
+            let _feeds =
+                Vec::from_iter(nodes.map(|it| attacker.rpc().stream(&it.address, &endless)));
+            cluster.sleep(SECOND).await;
+
+            let now = present(&other).await;
+            let hold = story.within(10 * SECOND, "take a hold", other.hold_changes("other", now));
+            hold.await.unwrap().unwrap();
+            let mut feed = other.changes(KeyRange::USER, now);
+            story.within(10 * SECOND, "serve a feed", feed.next()).await.unwrap().unwrap();
+        });
+    }
+}
+
+/// Each reader keeps its feed open while it moves its hold, as `ledgerline changes --hold` does.
+#[test]
+fn every_node_serves_its_64_feeds_although_they_have_holds() {
+    for machines in [3, 4] {
+        stage(Scenario::calm(machines), async move |cluster, story| {
+            let database = &application(cluster);
+            let after = present(database).await;
+            let mut feeds =
+                Vec::from_iter((0..64 * machines).map(|_| database.changes(KeyRange::USER, after)));
+            let open = join_all(feeds.iter_mut().map(async |feed| feed.next().await.unwrap()));
+            story.within(20 * SECOND, "serve all feeds", open).await.unwrap();
+            let holds = (0..feeds.len()).map(async |reader| {
+                database.hold_changes(&reader.to_string(), after).await.unwrap()
+            });
+            story.within(20 * SECOND, "take their holds", join_all(holds)).await.unwrap();
+        });
+    }
+}
