@@ -11,6 +11,7 @@
 //! - `dropped_history`: both of those across a forced recovery, with which some seeds end.
 //! - `model` and `audit`: what must hold all the same.
 //! - `story`: the order in which it all happens. `run` and `sweep` tell it for one seed or many.
+//! - `dares`: some runs end by taking status at its word.
 //! - `staged`: other stories, each about one situation.
 //! - `performance`: the main job with costs for CPU and bandwidth, to compare designs.
 //!
@@ -23,6 +24,7 @@ mod backup;
 mod change_feed;
 mod clients;
 mod cluster;
+mod dares;
 mod dropped_history;
 mod faults;
 mod model;

@@ -13,6 +13,7 @@ use crate::{
     change_feed::Follower,
     clients::Client,
     cluster::{Cluster, Machine},
+    dares::Dare,
     dropped_history,
     faults::FaultInjector,
     model::{self, History, Row, Snapshots},
@@ -28,6 +29,7 @@ const LANDING: Duration = Duration::from_millis(500);
 const PAUSE_MAX: Duration = Duration::from_secs(10);
 const COMMIT_EVERY: Duration = Duration::from_millis(200);
 const SETTLED: Duration = Duration::from_secs(2);
+const DARE_CHANCE: f64 = 0.2;
 const DROPPED_HISTORY_CHANCE: f64 = 0.03;
 
 pub async fn tell(cluster: Rc<Cluster>, history: History) -> Result<(), String> {
@@ -69,6 +71,10 @@ pub async fn tell(cluster: Rc<Cluster>, history: History) -> Result<(), String> 
         None if cluster.rng.chance(DROPPED_HISTORY_CHANCE) => {
             cluster.machines().iter().for_each(|machine| cluster.cut_power(machine));
             dropped_history::tell(&cluster.executor, cluster.rng.fork()).await
+        }
+        None if cluster.rng.chance(DARE_CHANCE) => {
+            let dare = cluster.rng.pick(&[Dare::RemoveHeldLogs, Dare::FailBesideBadDisks]);
+            dare.play(&cluster, &story).await
         }
         None => Ok(()),
     }
