@@ -28,7 +28,7 @@ pub struct Status {
     pub nodes: Vec<NodeStatus>,
     pub upgrading_to: Option<u32>,
     #[serde(default)]
-    pub vital_zones: Vec<serde_json::Value>,
+    pub vital_zones: Option<Vec<serde_json::Value>>,
     #[serde(default)]
     pub fallback_servers: Vec<serde_json::Value>,
     #[serde(default)]

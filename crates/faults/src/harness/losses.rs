@@ -156,7 +156,7 @@ pub fn replace(rig: &mut Rig) -> Result<()> {
 /// A zone may have any number of machines, and all of them may lose their disks.
 pub fn lose_zone(rig: &mut Rig) -> Result<()> {
     rig.await_status("any zone can be lost", |_, status| {
-        status.healthy && status.vital_zones.is_empty()
+        status.healthy && status.vital_zones.as_ref().is_some_and(Vec::is_empty)
     })?;
     let zones = rig.cluster.shape.zones;
     let (zone, mut victims) = (rig.rng.random_range(0..zones), rig.all());
