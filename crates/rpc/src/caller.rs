@@ -160,8 +160,9 @@ impl Peer {
         self.0.signs_of_life.load(Relaxed)
     }
 
-    /// Grows whenever the peer answers a later request than any before. So it stands still if
-    /// requests are not getting through, even while replies to old ones arrive.
+    /// Grows whenever the peer answers a later request than any before, or says that a large one is
+    /// arriving. So it stands still if requests are not getting through, even while replies to old
+    /// ones arrive.
     pub fn requests_reached(&self) -> u64 {
         self.0.requests_reached.load(Relaxed)
     }
@@ -417,8 +418,8 @@ impl Connection {
             self.calls.lock().on_heard();
             peer.signs_of_life.fetch_add(1, Relaxed);
             while let Some((Header { kind, id, .. }, body)) = reader.next(FRAME_BYTES_MAX)? {
-                if id > last_answered {
-                    last_answered = id;
+                if id > last_answered || kind == Kind::Pong {
+                    last_answered = last_answered.max(id);
                     peer.requests_reached.fetch_add(1, Relaxed);
                 }
                 match kind {

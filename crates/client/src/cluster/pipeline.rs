@@ -26,6 +26,8 @@ use crate::{Error, Result, backoff::Backoff, error::Rejection};
 
 /// A new generation ends the wait early, so this matters only if the same proxies come back.
 const RETRY: Backoff = Backoff::from_millis(10, 200);
+/// Each retry asks every proxy, so the wait is that of [`RETRY`] for each of them, up to this.
+const RETRY_ALL_MAX: Duration = Duration::from_secs(2);
 const FINAL_WAIT: Duration = Duration::from_secs(2);
 
 /// Clones share their state.
@@ -195,7 +197,8 @@ impl Pipeline {
                 .await
                 .answer;
                 if answer.is_none() {
-                    backoff.wait(self.runtime()).await;
+                    let wait = backoff.draw(self.runtime()) * proxies.servers.len() as u32;
+                    self.runtime().sleep(wait.min(RETRY_ALL_MAX)).await;
                 }
                 answer
             };

@@ -21,6 +21,9 @@ use crate::health::verdicts;
 /// How long a node that is not the controller keeps a seeker waiting, in case it becomes it.
 const FIND_CONTROLLER_HOLD: Duration = Duration::from_secs(1);
 const REDIAL_DELAY: Duration = Duration::from_millis(100);
+/// Every node dials every coordinator, and a busy one must not be kept busy by that. So after a dial
+/// that has timed out, the delay is this for each role, by which a node can tell the cluster's size.
+const REDIAL_DELAY_FOR_EACH_ROLE: Duration = Duration::from_millis(50);
 /// If the coordinators that a node knows stay silent this long, they may all have been replaced.
 const WIDER_SEARCH_AFTER: Duration = Duration::from_secs(1);
 /// That search rests for half as long as it has taken, up to this: each round opens new connections.
@@ -131,6 +134,7 @@ impl Node {
                 lost: self.declarations_at(revision),
                 cluster_state: cluster_state.filter(|_| needs_cluster_state),
             };
+            let asked = self.host.runtime.now();
             match self.host.bypass.call(address, &request).await {
                 Ok(FindControllerReply { cluster_state, is_behind, is_controller, lost }) => {
                     self.learn_declarations(revision, lost);
@@ -152,9 +156,20 @@ impl Node {
                     self.on_refused(address, error).await;
                     self.host.runtime.sleep(FIND_CONTROLLER_HOLD).await;
                 }
-                Err(_) => self.host.runtime.sleep(REDIAL_DELAY).await,
+                Err(_) => self.host.runtime.sleep(self.redial_delay(asked)).await,
             }
         }
+    }
+
+    fn redial_delay(&self, asked: Instant) -> Duration {
+        let runtime = &self.host.runtime;
+        let was_slow = runtime.now() - asked > FIND_CONTROLLER_HOLD;
+        let may_wait =
+            |it: &Arc<ClusterState>| was_slow && !it.coordinators.includes(self.host.address());
+        let roles =
+            self.host.cluster_state().filter(may_wait).map_or(0, |it| it.pipeline().count());
+        let delay = REDIAL_DELAY_FOR_EACH_ROLE * roles as u32;
+        REDIAL_DELAY.max(delay.mul_f64(0.5 + runtime.random_fraction()))
     }
 
     pub(super) async fn on_find_controller(
