@@ -2,7 +2,7 @@
 
 **As it stands:** the controller judges a node by what its peers observe: they probe each other in both directions, and it blames the fewest machines that
 explain the broken links. It resigns when another coordinator reaches more. Coordinators are replaced, but only an operator makes them fewer. The failure
-timeout follows what most machines do, and keeps no history. Packet loss is read from TCP's own counters.
+timeout follows what most machines do, and [only the present](bugs/grown-timeout.md) while commits are stuck. [A busy peer has not failed](bugs/slow-resolver-loop.md). Packet loss is read from TCP's own counters.
 A slow log is a problem like any other, but one of four is left alone for 30 s.
 [The rules](../docs/failure-detection.md) fit on a page.
 

@@ -46,7 +46,6 @@ fn nodes_do_less_without_a_controller_than_at_rest() {
         vital.iter().flat_map(|it| it.processes()).for_each(|process| process.pause());
         cluster.sleep(20 * SECOND).await;
         let in_outage = polls_in(3 * SECOND).await;
-        println!("{in_outage} polls, and {at_rest} at rest");
         assert!(in_outage < at_rest, "{in_outage} polls, and {at_rest} at rest");
 
         vital.iter().flat_map(|it| it.processes()).for_each(|process| process.resume());
