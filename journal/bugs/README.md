@@ -87,3 +87,9 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [holds-stop-trim](holds-stop-trim.md) | A client could stop the trim point, and its holds were never broken | fixed |
 | [feed-places](feed-places.md) | One connection could take all feeds and holds, and feeds with holds deadlocked at the limit | fixed |
 | [crowded-machine](crowded-machine.md) | Hundreds of nodes on few cores stay down after the load has gone, and status advised `force-recover` | open |
+| [client-changes-route](client-changes-route.md) | Beside starved machines a client changed its route for ever, and committed nothing | fixed |
+| [client-keeps-bad-link](client-keeps-bad-link.md) | A client stayed on a lossy link to the proxy, and had no commit for over ten seconds | fixed |
+| [old-client-hangs](old-client-hangs.md) | A client that was too old waited in silence during a rolling upgrade | fixed |
+| [shard-map-too-long](shard-map-too-long.md) | At 40 TB, size estimates, split points and boundary keys failed at every retry | fixed |
+| [watches-starve-gets](watches-starve-gets.md) | 300,000 watches held up their own client's reads for seconds | fixed |
+| [sockets-linger](sockets-linger.md) | A destroyed database kept its sockets for half a minute | fixed |

@@ -87,6 +87,15 @@ impl RangeRead {
         KeyRange::new(self.begin.pivot(), self.end.pivot())
     }
 
+    /// How many rows [`Self::answer_from`] needs, from the last one that is not after the begin key.
+    pub fn rows_needed(&self) -> usize {
+        match (self.reverse, self.begin.offset, self.end.offset) {
+            // The first may be left out, and one more tells that there are more.
+            (false, 1, 1) => self.limits.rows.saturating_add(2),
+            _ => usize::MAX,
+        }
+    }
+
     /// Answers the read from `rows`, which are sorted, instead of from the cluster.
     pub fn answer_from(&self, mut rows: Vec<(Key, Value)>) -> Answer {
         let position = |selector: &KeySelector| {

@@ -91,7 +91,8 @@ pub fn boundaries(transaction: &Transaction, read: RangeRead) -> Pending<Answer>
         None => KeyRange::ALL.end,
     };
     let (begin, end) = (bound(&read.begin.key), bound(&read.end.key));
-    let locations = transaction.locations(KeyRange::new(begin.clone(), end.max(begin)));
+    let locations = transaction
+        .first_locations(KeyRange::new(begin.clone(), end.max(begin)), read.rows_needed());
     async move {
         let row = |begin: &[u8]| ([BOUNDARIES, begin].concat().into(), Value::new());
         Ok(read.answer_from(locations.await?.iter().map(|shard| row(&shard.range.begin)).collect()))

@@ -643,6 +643,11 @@ impl<R: Request> Feed<R> {
         !self.ticket.session.outbox.is_open_and_below(QUEUED_BYTES_MAX)
     }
 
+    /// Whether streams that stay open for long should end, to leave room for the caller's other requests.
+    pub fn is_crowded(&self) -> bool {
+        self.ticket.session.open_requests.load(Relaxed) > OPEN_REQUESTS_MAX / 2
+    }
+
     /// Sends a last reply.
     pub fn finish(self, reply: &R::Reply) {
         self.ticket.session.send(Header::new(Kind::Reply, self.ticket.id), reply);

@@ -18,7 +18,7 @@ use ledgerline_protocol::{
     Address, ClusterId, FoundingId, ProtocolRange, codec,
     messages::{self, Request},
 };
-use ledgerline_runtime::{Runtime, Socket, race, seldom};
+use ledgerline_runtime::{Runtime, Signal, Socket, race, seldom};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::io::AsyncRead;
@@ -39,6 +39,7 @@ const SILENT_TICKS_MAX: u32 = 4;
 const UNPINGED_TICKS_MAX: u32 = 10;
 /// A connection that has been unused for this many ticks is closed.
 const IDLE_TICKS_MAX: u32 = 30;
+const ORPHAN_POLL: Duration = Duration::from_millis(20);
 const LOOPBACK_BYTES: usize = 1 << 20;
 const LOOPBACK_BACKLOG: usize = 4;
 
@@ -113,13 +114,9 @@ impl Rpc {
         let mut peers = self.peers.lock();
         let peer = peers.entry(address.clone()).or_insert_with(|| {
             let (address, dialer) = (address.clone(), self.dialer.clone());
-            Peer(Arc::new(PeerState {
-                address,
-                dialer,
-                connection: Mutex::new(None),
-                signs_of_life: AtomicU64::new(0),
-                requests_reached: AtomicU64::new(0),
-            }))
+            let (signs_of_life, requests_reached) = Default::default();
+            let route = Arc::new(Route { address, dialer, signs_of_life, requests_reached });
+            Peer(Arc::new(PeerState { route, connection: Mutex::new(None) }))
         });
         peer.clone()
     }
@@ -138,16 +135,27 @@ impl Rpc {
 pub struct Peer(Arc<PeerState>);
 
 struct PeerState {
+    route: Arc<Route>,
+    connection: Mutex<Option<Arc<Connection>>>,
+}
+
+impl Drop for PeerState {
+    fn drop(&mut self) {
+        self.connection.get_mut().as_ref().inspect(|connection| connection.is_orphan.set(true));
+    }
+}
+
+/// What a connection's task shares with its peer, which it must not keep alive.
+struct Route {
     address: Address,
     dialer: Arc<Dialer>,
-    connection: Mutex<Option<Arc<Connection>>>,
     signs_of_life: AtomicU64,
     requests_reached: AtomicU64,
 }
 
 impl Peer {
     pub fn address(&self) -> &Address {
-        &self.0.address
+        &self.0.route.address
     }
 
     /// How much waits for the next write, which a request sent now would share.
@@ -157,14 +165,14 @@ impl Peer {
 
     /// Grows whenever anything arrives from the peer.
     pub fn signs_of_life(&self) -> u64 {
-        self.0.signs_of_life.load(Relaxed)
+        self.0.route.signs_of_life.load(Relaxed)
     }
 
     /// Grows whenever the peer answers a later request than any before, or says that a large one is
     /// arriving. So it stands still if requests are not getting through, even while replies to old
     /// ones arrive.
     pub fn requests_reached(&self) -> u64 {
-        self.0.requests_reached.load(Relaxed)
+        self.0.route.requests_reached.load(Relaxed)
     }
 
     /// Answered by the peer's event loop, whatever its roles are doing.
@@ -211,7 +219,7 @@ impl Peer {
     }
 
     fn open_slot(&self) -> (Arc<Connection>, u64) {
-        let Dialer { cluster_identity, protocols, .. } = &*self.0.dialer;
+        let Dialer { cluster_identity, protocols, .. } = &*self.0.route.dialer;
         let mut current = self.0.connection.lock();
         if let Some(connection) = &*current
             && let Some(id) = connection.open_slot()
@@ -226,7 +234,7 @@ impl Peer {
         connection.name_founding(cluster_identity);
         connection.name_version(cluster_identity, *protocols);
         drop(current);
-        self.0.dialer.runtime.spawn(connection.clone().run(self.0.clone()));
+        self.0.route.dialer.runtime.spawn(connection.clone().run(self.0.route.clone()));
         (connection, id)
     }
 }
@@ -249,6 +257,8 @@ impl Dialer {
 pub(crate) struct Connection {
     pub outbox: Outbox,
     pub calls: Mutex<Calls>,
+    /// Its peer has been dropped, so no new request can come.
+    is_orphan: Signal<bool>,
     has_named_founding: AtomicBool,
     request_version: AtomicU32,
     /// Settled before the first reply arrives.
@@ -362,7 +372,7 @@ impl Connection {
         waker.inspect(|waker| waker.wake_by_ref());
     }
 
-    async fn run(self: Arc<Self>, peer: Arc<PeerState>) {
+    async fn run(self: Arc<Self>, peer: Arc<Route>) {
         let ending = AssertUnwindSafe(self.converse(&peer)).catch_unwind().await;
         // Even after a panic, or the open calls would wait for ever.
         let failure = ending.as_ref().map_or(RpcError::Lost, RpcError::clone);
@@ -371,8 +381,8 @@ impl Connection {
         ending.unwrap_or_else(|panic| resume_unwind(panic));
     }
 
-    async fn converse(&self, peer: &PeerState) -> RpcError {
-        let PeerState { dialer, address, .. } = peer;
+    async fn converse(&self, peer: &Route) -> RpcError {
+        let Route { dialer, address, .. } = peer;
         match dialer.dial(address).await {
             Ok(socket) => {
                 let (reader, writer) = tokio::io::split(socket);
@@ -383,7 +393,8 @@ impl Connection {
                 let read = async {
                     self.read(&dialer.runtime, reader, peer).await.unwrap_or(RpcError::Lost)
                 };
-                race(race(read, write), seldom(self.keep_alive(&dialer.runtime))).await
+                let end = race(self.keep_alive(&dialer.runtime), self.unwanted(&dialer.runtime));
+                race(race(read, write), seldom(end)).await
             }
             // That is how a failed handshake shows.
             Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
@@ -408,7 +419,7 @@ impl Connection {
         &self,
         runtime: &Runtime,
         socket: impl AsyncRead + Unpin,
-        peer: &PeerState,
+        peer: &Route,
     ) -> io::Result<RpcError> {
         let mut reader = FrameReader::new(socket, Lease::default());
         let refusal = |body: &[u8]| RpcError::Refused(codec::decode(body).unwrap_or_default());
@@ -437,7 +448,16 @@ impl Connection {
         }
     }
 
-    /// Ends when the connection is dead or unwanted. Pings now and then even while replies flow,
+    /// Ends when nobody can use the connection any more, and what was sent on it has left.
+    async fn unwanted(&self, runtime: &Runtime) -> RpcError {
+        self.is_orphan.wait_until(|is_orphan| *is_orphan).await;
+        while self.calls.lock().is_in_use() || self.outbox.unsent_bytes() > 0 {
+            runtime.sleep(ORPHAN_POLL).await;
+        }
+        RpcError::Lost
+    }
+
+    /// Ends when the connection is dead or idle. Pings now and then even while replies flow,
     /// because the callee too drops a silent peer.
     async fn keep_alive(&self, runtime: &Runtime) -> RpcError {
         let mut unpinged_ticks = 0;

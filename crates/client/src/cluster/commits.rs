@@ -6,6 +6,7 @@
 //! connection ever decides an outcome.
 
 use std::{
+    collections::BTreeMap,
     pin::pin,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
     time::Duration,
@@ -144,10 +145,16 @@ impl Commits {
             let answer = self.pipeline.ask_proxies(RESOLVE_HEDGE, request).await;
             let asked = asked.into_inner();
             match answer {
-                Ok(resolutions) if resolutions.len() == asked.len() => {
+                Ok((request, resolutions)) if resolutions.len() == request.attempts.len() => {
                     backoff = RESOLVE_RETRY;
-                    for (doubt, resolution) in asked.into_iter().zip(resolutions) {
-                        _ = doubt.resolution.send(Ok(resolution));
+                    // An earlier request may have been answered, which named other attempts.
+                    let resolutions =
+                        BTreeMap::from_iter(request.attempts.into_iter().zip(resolutions));
+                    for doubt in asked {
+                        match resolutions.get(&doubt.attempt) {
+                            Some(&resolution) => _ = doubt.resolution.send(Ok(resolution)),
+                            None => self.unasked.update(|doubts| doubts.push(doubt)),
+                        }
                     }
                 }
                 Err(Rejection { error: Error::Refused(reason), .. }) => {

@@ -39,6 +39,8 @@ pub(super) struct Outcome<T, E> {
     pub answer: Option<(T, usize)>,
     /// One for each server that failed: `None` if it could not be reached.
     pub failures: Vec<Option<E>>,
+    /// The address and the reason of each of those that will not talk to this client.
+    pub refusals: Vec<String>,
 }
 
 #[derive(Clone, Copy)]
@@ -71,7 +73,7 @@ pub(super) async fn ask<R: Call, T, E>(
     let mut now = runtime.now();
     let mut queue = worst_first(servers, home, now);
     let mut flights = Flights::<R> { runtime, flights: SmallVec::new() };
-    let mut failures = Vec::new();
+    let (mut failures, mut refusals) = (Vec::new(), Vec::new());
     match miss {
         Some(Miss::Overdue(flight)) => {
             queue.retain(|(_, other)| *other != flight.index);
@@ -88,7 +90,7 @@ pub(super) async fn ask<R: Call, T, E>(
         if let Some((_, index)) = queue.pop() {
             flights.flights.push(Flight::send(servers, index, request, now));
         } else if flights.flights.is_empty() {
-            return Outcome { answer: None, failures };
+            return Outcome { answer: None, failures, refusals };
         }
         let wait = match queue.last() {
             Some((next, _)) => {
@@ -105,15 +107,19 @@ pub(super) async fn ask<R: Call, T, E>(
         let Some((flight, reply)) = landed else {
             flights.mark_overdue();
             if queue.is_empty() {
-                return Outcome { answer: None, failures };
+                return Outcome { answer: None, failures, refusals };
             }
             continue;
         };
         failures.push(match reply.map(&judge) {
             Ok(Reply::Answer(answer)) => {
-                return Outcome { answer: Some((answer, flight.succeed(now))), failures };
+                return Outcome { answer: Some((answer, flight.succeed(now))), failures, refusals };
             }
             Ok(Reply::Failure(failure)) => Some(failure),
+            Err(RpcError::Refused(reason)) => {
+                refusals.push(format!("{}: {reason}", servers[flight.index].peer.address()));
+                None
+            }
             Err(_) => None,
         });
         flight.fail(now);

@@ -4,6 +4,7 @@
 //! *relays*: coordinators that pass them on.
 
 use std::{
+    pin::Pin,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -11,16 +12,17 @@ use std::{
     time::Duration,
 };
 
+use futures::future::pending;
 use ledgerline_protocol::{
     Address, Key, View,
     messages::{Call, proxy::Refusal},
 };
 use ledgerline_rpc::Rpc;
-use ledgerline_runtime::{Runtime, Signal, probe, race};
+use ledgerline_runtime::{Instant, Runtime, Signal, probe, race};
 
 use super::{
     hedge::{self, Reply, Timeouts},
-    server::Server,
+    server::{Link, Server},
 };
 use crate::{Error, Result, backoff::Backoff, error::Rejection};
 
@@ -51,6 +53,8 @@ pub(super) struct Proxies {
     routes: Arc<Routes>,
     /// The servers to ask: proxies, or else relays.
     servers: Vec<Arc<Server>>,
+    /// Why no route will take this client, if that is why none is left.
+    refusal: Option<String>,
     last_to_answer: AtomicUsize,
 }
 
@@ -63,15 +67,36 @@ struct Routes {
     resolvers: Vec<(Key, Arc<Server>)>,
 }
 
+impl Routes {
+    /// It takes a majority, since one refusal among nodes that are down may be a reused address.
+    fn refusal(&self) -> Option<String> {
+        let refusals = self.proxies.iter().chain(&self.relays).filter_map(|it| match it.link() {
+            Link::Refused(reason) => Some(format!("{}: {reason}", it.peer.address())),
+            _ => None,
+        });
+        let mut refusals: Vec<_> = refusals.collect();
+        let is_majority = refusals.len() > (self.proxies.len() + self.relays.len()) / 2;
+        refusals.pop().filter(|_| is_majority)
+    }
+}
+
 impl Proxies {
     fn new(ordinal: u64, routes: Arc<Routes>) -> Arc<Self> {
-        let within_reach = |servers: &Vec<Arc<Server>>| {
-            let servers: Vec<_> = servers.iter().filter(|s| !s.is_cut_off()).cloned().collect();
+        let with = |link, servers: &Vec<Arc<Server>>| {
+            let servers: Vec<_> = servers.iter().filter(|it| it.link() == link).cloned().collect();
             (!servers.is_empty()).then_some(servers)
         };
-        let servers = within_reach(&routes.proxies).or_else(|| within_reach(&routes.relays));
+        let best =
+            |link: Link| with(link.clone(), &routes.proxies).or_else(|| with(link, &routes.relays));
+        let servers = best(Link::Well).or_else(|| best(Link::Avoided));
+        let refusal = servers.is_none().then(|| routes.refusal()).flatten();
         let servers = servers.unwrap_or_else(|| routes.proxies.clone());
-        Arc::new(Self { ordinal, routes, servers, last_to_answer: AtomicUsize::new(0) })
+        Arc::new(Self { ordinal, routes, servers, refusal, last_to_answer: AtomicUsize::new(0) })
+    }
+
+    pub fn has_relay_answered_since(&self, moment: Instant, except: &Server) -> bool {
+        let mut others = self.routes.relays.iter().filter(|&relay| !std::ptr::eq(&**relay, except));
+        others.any(|relay| relay.has_answered_since(moment))
     }
 
     /// A commit cannot be hedged, so it goes to the proxy that was last seen to be well.
@@ -126,7 +151,7 @@ impl Pipeline {
         servers
     }
 
-    /// Call it when a server has been cut off, or has come back.
+    /// Call it when a server's link has changed.
     pub fn reroute(&self) {
         self.state.update(|State { proxies, .. }| {
             *proxies = proxies.take().map(|old| Proxies::new(old.ordinal, old.routes.clone()));
@@ -168,39 +193,39 @@ impl Pipeline {
         self.state.wait_until(|state| state.is_past(ordinal) || server.is_cut_off()).await;
     }
 
-    /// Asks until some proxy of some generation answers, or says that it is overloaded.
+    /// Asks until some proxy of some generation answers, or says that it is overloaded. The request
+    /// is made anew for each try, and the one that was answered comes back with the answer.
     pub async fn ask_proxies<T, R: Call<Reply = Result<T, Refusal>>>(
         &self,
         hedge: Duration,
         request: impl Fn(u64) -> R,
-    ) -> Result<T, Rejection> {
-        let judge = |reply| match reply {
-            Ok(answer) => Reply::Answer(Ok(answer)),
-            Err(Refusal::Overloaded { retry_after }) => Reply::Answer(Err(overloaded(retry_after))),
-            Err(Refusal::Unavailable) => Reply::Failure(()),
-        };
-        let time_limit = Timeouts { hedge, renewals: 0, final_wait: FINAL_WAIT };
+    ) -> Result<(R, T), Rejection> {
         let mut backoff = RETRY;
+        // The oldest try that a change of route has left behind, with its generation. It goes on,
+        // or a client whose route changed more often than answers came would never get one.
+        let mut earlier: Option<(u64, Pin<Box<_>>)> = None;
         loop {
             let proxies = self.proxies().await?;
-            let ask = async {
-                let request = request(proxies.ordinal);
-                let answer = hedge::ask(
-                    self.runtime(),
-                    &proxies.servers,
-                    None,
-                    &request,
-                    None,
-                    time_limit,
-                    judge,
-                )
-                .await
-                .answer;
+            earlier.take_if(|(ordinal, _)| *ordinal != proxies.ordinal);
+            let mut current =
+                Some(Box::pin(self.ask_once(proxies.clone(), request(proxies.ordinal), hedge)));
+            let answer = async {
+                let answer = current.as_mut()?.await;
+                current = None;
                 if answer.is_none() {
                     let wait = backoff.draw(self.runtime()) * proxies.servers.len() as u32;
                     self.runtime().sleep(wait.min(RETRY_ALL_MAX)).await;
                 }
                 answer
+            };
+            let earlier_answer = async {
+                if let Some((_, ask)) = &mut earlier
+                    && let answer @ Some(_) = ask.await
+                {
+                    return answer;
+                }
+                earlier = None;
+                pending().await
             };
             let superseded = async {
                 let is_current = |current: &Arc<Proxies>| Arc::ptr_eq(current, &proxies);
@@ -209,11 +234,30 @@ impl Pipeline {
                 probe("client: asked again in a new generation, or by another way");
                 None
             };
-            if let Some((answer, index)) = race(ask, superseded).await {
-                proxies.last_to_answer.store(index, Relaxed);
+            if let Some(answer) = race(race(answer, earlier_answer), superseded).await {
                 return answer;
             }
+            earlier = earlier.or(current.map(|ask| (proxies.ordinal, ask)));
         }
+    }
+
+    async fn ask_once<T, R: Call<Reply = Result<T, Refusal>>>(
+        &self,
+        proxies: Arc<Proxies>,
+        request: R,
+        hedge: Duration,
+    ) -> Option<Result<(R, T), Rejection>> {
+        let judge = |reply| match reply {
+            Ok(answer) => Reply::Answer(Ok(answer)),
+            Err(Refusal::Overloaded { retry_after }) => Reply::Answer(Err(overloaded(retry_after))),
+            Err(Refusal::Unavailable) => Reply::Failure(()),
+        };
+        let time_limit = Timeouts { hedge, renewals: 0, final_wait: FINAL_WAIT };
+        let ask =
+            hedge::ask(self.runtime(), &proxies.servers, None, &request, None, time_limit, judge);
+        let (answer, index) = ask.await.answer?;
+        proxies.last_to_answer.store(index, Relaxed);
+        Some(answer.map(|answer| (request, answer)))
     }
 }
 
@@ -230,7 +274,8 @@ impl State {
         if self.is_broken {
             return Err(Error::Broken);
         }
-        self.refusal.clone().map_or(Ok(()), |reason| Err(Error::Refused(reason)))
+        let refusal = self.refusal.as_ref().or_else(|| self.proxies.as_ref()?.refusal.as_ref());
+        refusal.cloned().map_or(Ok(()), |reason| Err(Error::Refused(reason)))
     }
 }
 

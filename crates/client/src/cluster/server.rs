@@ -25,6 +25,7 @@ const OWN_WRITE_FACTOR: u64 = 2;
 /// A range's home is asked until it costs this many times as much as another replica, so a hot
 /// range still spills over.
 const HOME_FACTOR: u64 = 8 * OWN_WRITE_FACTOR;
+const SLOW: Duration = Duration::from_millis(100);
 const AVOID_FIRST: Duration = Duration::from_millis(10);
 const AVOID_DOUBLINGS_MAX: u32 = 6;
 
@@ -45,13 +46,25 @@ struct Health {
     overdue: u32,
     avoided_until: Instant,
     failures_in_a_row: u32,
-    is_cut_off: bool,
+    link: Link,
     /// Known only of the owners of shards.
     zone: Option<Zone>,
     /// The client has named its zone, and the server is not known to be in it.
     is_remote: bool,
     /// Waits for the next request.
     watcher: Option<Waker>,
+}
+
+/// What [`super::links`] has found of the way to a server.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub(super) enum Link {
+    #[default]
+    Well,
+    /// It is alive, but another way is likely to be better.
+    Avoided,
+    CutOff,
+    /// The server will not talk to this client, for this reason.
+    Refused(String),
 }
 
 /// A sort key for choosing among servers. Lower is better.
@@ -99,12 +112,27 @@ impl Server {
         health.is_remote = client.is_some() && health.zone.as_ref() != client;
     }
 
-    pub fn is_cut_off(&self) -> bool {
-        self.health.lock().is_cut_off
+    pub fn link(&self) -> Link {
+        self.health.lock().link.clone()
     }
 
-    pub fn set_cut_off(&self, is_cut_off: bool) {
-        self.health.lock().is_cut_off = is_cut_off;
+    pub fn set_link(&self, link: Link) {
+        self.health.lock().link = link;
+    }
+
+    /// Whether its answers can no longer be counted on.
+    pub fn is_cut_off(&self) -> bool {
+        matches!(self.health.lock().link, Link::CutOff | Link::Refused(_))
+    }
+
+    /// Whether its last few answers took long, or it has been asked long after its last.
+    pub fn is_slow(&self) -> bool {
+        let health = self.health.lock();
+        health.latency > SLOW || health.last_tried > health.last_answered + SLOW
+    }
+
+    pub fn has_answered_since(&self, moment: Instant) -> bool {
+        self.health.lock().last_answered >= moment
     }
 
     /// Ends at once if a request is in flight, or else with the next. For one task at a time.
@@ -157,7 +185,7 @@ impl InFlight {
 
     /// Whether its server has answered any request at or after `moment`.
     pub fn has_server_answered_since(&self, moment: Instant) -> bool {
-        self.server.health.lock().last_answered >= moment
+        self.server.has_answered_since(moment)
     }
 
     pub fn mark_overdue(&mut self) {

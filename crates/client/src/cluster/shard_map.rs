@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use futures::future::{try_join, try_join_all};
 use ledgerline_protocol::{
-    KeyRange, SYSTEM_BEGIN, Version, key_after,
+    Key, KeyRange, SYSTEM_BEGIN, Version, key_after,
     messages::proxy::Priority,
     shard_map::{SHARDS, shard_key},
 };
@@ -20,6 +20,8 @@ use crate::{Error, ErrorKind, Result, backoff::Backoff};
 
 /// How many shards on each side of a wanted key come along with it.
 const NEIGHBOURS: usize = 64;
+/// How many shards a listing asks for at once. A server gives fewer if they take many bytes.
+const PAGE_SHARDS: usize = 4096;
 const LOOKUPS_AT_ONCE: usize = 8;
 const RETRY: Backoff = Backoff::from_millis(5, 500);
 
@@ -58,34 +60,51 @@ impl ShardMap {
         let version = self.read_versions.ask(Priority::System).get().await?;
         let wanted = self.locations.take_wanted();
         let keys = wanted.iter().step_by(wanted.len().div_ceil(LOOKUPS_AT_ONCE).max(1));
-        for shards in try_join_all(keys.map(|key| self.shards_around(version, key))).await? {
+        let around = |key: &Key| self.shards_around(version, key.clone(), NEIGHBOURS, NEIGHBOURS);
+        for shards in try_join_all(keys.map(around)).await? {
             self.locations.remember(&shards);
         }
         Ok(())
     }
 
-    async fn shards_around(&self, version: Version, key: &[u8]) -> Result<Vec<Location>> {
-        let pivot = key_after(&shard_key(key));
+    /// Up to so many shards that begin at or before `key`, and so many after it.
+    async fn shards_around(
+        &self,
+        version: Version,
+        key: Key,
+        rows_before: usize,
+        rows_after: usize,
+    ) -> Result<Vec<Location>> {
+        let pivot = key_after(&shard_key(&key));
         let before = KeyRange::new(SHARDS.begin, pivot.clone());
         let after = KeyRange::new(pivot, SHARDS.end);
-        let wanted =
-            |reverse| Wanted { reverse, rows: NEIGHBOURS, bytes: usize::MAX, is_bulk: false };
+        let wanted = |reverse, rows| Wanted { reverse, rows, bytes: usize::MAX, is_bulk: false };
         let version = ReadVersion::Given(version);
         let (before, after) = try_join(
-            self.storage.scan(&version, before, wanted(true)),
-            self.storage.scan(&version, after, wanted(false)),
+            self.storage.scan(&version, before, wanted(true, rows_before)),
+            self.storage.scan(&version, after, wanted(false, rows_after)),
         )
         .await?;
         before.rows.iter().chain(&after.rows).map(|row| self.locations.decode(row)).collect()
     }
 
-    /// The shards that touch `range`, from the map as it is now.
-    pub async fn shards(&self, range: &KeyRange) -> Result<Vec<Location>> {
-        let version = self.read_versions.ask(Priority::System).get().await?;
+    /// The first `limit` shards that touch `range`. A long list may outlast a read version, and then
+    /// goes on from the map as it is by then, with no gap and no overlap.
+    pub async fn shards(&self, range: &KeyRange, limit: usize) -> Result<Vec<Location>> {
+        let present = || self.read_versions.ask(Priority::System).get();
+        let (mut version, mut has_served) = (present().await?, false);
         let mut shards: Vec<Location> = Vec::new();
         let mut next = range.begin.clone();
-        while next < range.end {
-            let mut found = self.shards_around(version, &next).await?;
+        while next < range.end && shards.len() < limit {
+            let rows = if shards.is_empty() { NEIGHBOURS } else { PAGE_SHARDS };
+            let mut found = match self.shards_around(version, next.clone(), 1, rows).await {
+                Err(Error::TooOld) if has_served => {
+                    (version, has_served) = (present().await?, false);
+                    continue;
+                }
+                found => found?,
+            };
+            has_served = true;
             self.locations.remember(&found);
             if found.is_empty() {
                 let holders = self.locations.locate(Position::At(SYSTEM_BEGIN)).await?;
@@ -94,9 +113,13 @@ impl ShardMap {
             }
             found.retain(|shard| shard.range.end > next && shard.range.begin < range.end);
             found.sort_by(|a, b| a.range.cmp(&b.range));
+            if let Some(first) = found.first_mut().filter(|_| !shards.is_empty()) {
+                first.range.begin = next;
+            }
             next = found.last().ok_or(Error::CorruptShardMap)?.range.end.clone();
             shards.extend(found);
         }
+        shards.truncate(limit);
         Ok(shards)
     }
 }

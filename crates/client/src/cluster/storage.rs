@@ -13,7 +13,7 @@ use ledgerline_protocol::{
 use ledgerline_runtime::{Runtime, probe, race};
 
 use super::{
-    hedge::{self, Miss, Reply, Timeouts, worst_first},
+    hedge::{self, Miss, Outcome, Reply, Timeouts, worst_first},
     locations::{Location, Locations, Position, Team},
     pipeline::Pipeline,
     read_queue::{Read, ReadQueue, Reads},
@@ -205,7 +205,7 @@ impl Storage {
             self.pipeline.check_welcome()?;
             let now = self.runtime().now();
             if now - *failing_since.get_or_insert(now) >= FAILING_MAX
-                && let Some(error) = explain(&outcome.failures)
+                && let Some(error) = explain(&outcome, team.servers.len())
             {
                 return Err(error);
             }
@@ -251,9 +251,15 @@ impl Storage {
     }
 }
 
-/// The error for a read that no replica would serve. If none could be reached there is none, since
-/// another read version would not help.
-fn explain(failures: &[Option<ReadError>]) -> Option<Error> {
+/// The error for a read that none of so many replicas would serve. If none could be reached there is
+/// none, since another read version would not help. One refusal may be a reused address.
+fn explain<T>(outcome: &Outcome<T, ReadError>, replicas: usize) -> Option<Error> {
+    let Outcome { failures, refusals, .. } = outcome;
+    if let [.., reason] = &refusals[..]
+        && refusals.len() == replicas
+    {
+        return Some(Error::Refused(reason.clone()));
+    }
     let (_, error) = (failures.iter().flatten())
         .map(|failure| match failure {
             ReadError::Behind(_) => (0, Error::FutureVersion),

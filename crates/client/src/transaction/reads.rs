@@ -164,8 +164,13 @@ impl Transaction {
 
     /// The shards that touch `range`, in order.
     pub fn locations(&self, range: KeyRange) -> Pending<Vec<Location>> {
-        self.survey(range, |context, range| async move {
-            context.cluster().shard_map.shards(&range).await
+        self.first_locations(range, usize::MAX)
+    }
+
+    /// Likewise, but no more than `limit`.
+    pub fn first_locations(&self, range: KeyRange, limit: usize) -> Pending<Vec<Location>> {
+        self.survey(range, move |context, range| async move {
+            context.cluster().shard_map.shards(&range, limit).await
         })
     }
 

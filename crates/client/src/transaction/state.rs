@@ -129,6 +129,6 @@ impl CallContext {
         cut: Option<Cut>,
     ) -> Result<Vec<(KeyRange, Measurement)>> {
         let Cluster { shard_map, storage, .. } = self.cluster();
-        storage.measure(&shard_map.shards(range).await?, range, cut).await
+        storage.measure(&shard_map.shards(range, usize::MAX).await?, range, cut).await
     }
 }

@@ -64,3 +64,13 @@ async fn a_panic_in_a_connection_costs_only_that_connection() {
     let db = cluster.connect_to(CLUSTER, [0]);
     tokio::time::timeout(millis(60_000), increment(&db)).await.unwrap().unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_database_that_is_dropped_closes_its_connections_at_once() {
+    let (cluster, db) = stage([]);
+    increment(&db).await.unwrap();
+    assert_eq!(counter(&db).await, 1);
+    drop(db);
+    tokio::time::sleep(millis(50)).await;
+    assert_eq!(cluster.world.read(|world| world.connections), 0);
+}

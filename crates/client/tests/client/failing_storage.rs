@@ -5,7 +5,7 @@ use ledgerline_client::{Error, KeyRange, Scan};
 use ledgerline_protocol::messages::storage;
 use tokio::time::sleep;
 
-use crate::fake_cluster::{Health, Mishap};
+use crate::fake_cluster::{FakeCluster, Health, Mishap};
 use crate::helpers::{counter, increment, last_to_get, millis, stage, timed};
 
 #[tokio::test(start_paused = true)]
@@ -147,4 +147,22 @@ async fn beyond_memory_a_shard_has_several_homes_even_for_a_client_that_missed_i
         reads[last_to_get::<storage::Get>(&cluster)] += usize::from(round >= 5100);
     }
     assert!(reads.iter().all(|count| (250..350).contains(count)), "{reads:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_whose_owners_all_refuse_the_client_fails_with_the_reason() {
+    let cluster = FakeCluster::new();
+    cluster.place(&[(b"", [1, 2, 3])]);
+    cluster.recover(&[4]);
+    [1, 2].into_iter().for_each(|node| cluster.set_health(node, Health::Foreign));
+    cluster.set_health(3, Health::Dead);
+    let mut read = cluster.connect().begin().get("key");
+    let early = tokio::time::timeout(millis(5000), &mut read).await;
+    assert!(early.is_err(), "an owner that is down may yet come back: {early:?}");
+    cluster.set_health(3, Health::Foreign);
+    let outcome = tokio::time::timeout(millis(5000), read).await.unwrap();
+    assert!(
+        matches!(&outcome, Err(Error::Refused(why)) if why.contains("cluster file")),
+        "{outcome:?}"
+    );
 }

@@ -44,6 +44,8 @@ pub enum Health {
     Behind,
     /// Well, but nothing passes between it and the client.
     CutOff,
+    /// Its address is now that of another cluster's node.
+    Foreign,
 }
 
 /// What happens to one commit.
@@ -418,7 +420,9 @@ impl Environment for FakeCluster {
             let handle = |incoming| _ = tokio::spawn(this.clone().handle(node, incoming));
             this.world.update(|world| world.connections += 1);
             let intake = ledgerline_rpc::Intake::new(usize::MAX);
-            let cluster_identity = ledgerline_rpc::ClusterIdentity::new(CLUSTER);
+            let is_foreign = this.world.read(|world| world.health[node] == Health::Foreign);
+            let cluster = if is_foreign { ClusterId(0) } else { CLUSTER };
+            let cluster_identity = ledgerline_rpc::ClusterIdentity::new(cluster);
             let serving = serve(&runtime, &cluster_identity, &intake, accepted, handle);
             let mut serving = std::pin::pin!(race(this.world.wait_until(is_dead), serving));
             let is_cut_off = |world: &World| world.health[node] == Health::CutOff;

@@ -22,13 +22,15 @@ const OVERHEAD_BYTES: usize = 1024;
 
 pub fn serve(server: &Rc<Shared>, tasks: &Tasks, watch: Watch, feed: Feed<Watch>) {
     // Repair waits for each node's watch of the shard map, so no client may crowd that out.
-    let bytes_max = match feed.trust() == Trust::Node && watch.key >= SYSTEM_BEGIN {
+    let is_vital = feed.trust() == Trust::Node && watch.key >= SYSTEM_BEGIN;
+    let bytes_max = match is_vital {
         true => usize::MAX,
         false => server.host.settings.memory(Share::Watches).max(1 << 20),
     };
     let bytes = OVERHEAD_BYTES + watch.key.len() + watch.value.as_ref().map_or(0, Value::len);
-    let (server, reservation) =
-        (server.clone(), server.store.borrow().watches.reserve(feed.caller(), bytes, bytes_max));
+    let reserve = || server.store.borrow().watches.reserve(feed.caller(), bytes, bytes_max);
+    let reservation = (is_vital || !feed.is_crowded()).then(reserve).flatten();
+    let server = server.clone();
     tasks.spawn(async move {
         if let Ok(outcome) =
             feed.while_open(wait_for_change(&server, &watch, reservation.is_some())).await

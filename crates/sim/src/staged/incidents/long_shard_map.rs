@@ -1,0 +1,79 @@
+//! A shard map that takes longer to read than a read version lasts.
+
+use std::time::Duration;
+
+use ledgerline_client::{Options, Transaction};
+use ledgerline_protocol::{
+    Key, KeyRange,
+    shard_map::{Shard, shard_key},
+};
+
+use super::{SECOND, application, stage};
+use crate::{
+    scenario::Scenario,
+    story::Story,
+    world::{Latency, Link},
+};
+
+/// Cuts the one shard of a cluster of three into `count`, as clients see it.
+async fn write_map(story: &Story, count: u32) {
+    let database = story.operator.database.with_options(Options::system());
+    let whole = database.run(|tx| tx.get(shard_key(b""))).await.unwrap().unwrap();
+    let whole = &Shard::decode(&whole).unwrap();
+    assert_eq!(whole.range, KeyRange::USER);
+    let bound = |index: u32| match index {
+        0 => KeyRange::USER.begin,
+        _ if index == count => KeyRange::USER.end,
+        _ => Key::from(format!("user/{index:08}")),
+    };
+    for first in (0..count).step_by(1000).rev() {
+        let write = |tx: Transaction| async move {
+            for index in first..count.min(first + 1000) {
+                let range = KeyRange::new(bound(index), bound(index + 1));
+                tx.set(shard_key(&range.begin), Shard { range, ..whole.clone() }.encode());
+            }
+            Ok(())
+        };
+        database.run(write).await.unwrap();
+    }
+}
+
+/// The round trip is that of the 120 machines in `docs/capacity.md`: 2.6 ms.
+fn list_shards(count: u32) {
+    let mut scenario = Scenario::calm(3);
+    scenario.hardware.network = Latency::steady(Duration::from_micros(1300));
+    scenario.hardware.cold_chance = 0.0;
+    stage(scenario, async move |cluster, story| {
+        write_map(story, count).await;
+        let options = Options { retry_limit: Some(3), ..Options::default() };
+        let database = application(cluster).with_options(options);
+        let shards = database.run(|tx| tx.locations(KeyRange::USER)).await;
+        let size = database.run(|tx| tx.estimated_size(KeyRange::new("user/", "user0"))).await;
+        assert_eq!((shards.map(|all| all.len()), size), (Ok(count as usize), Ok(0)));
+    });
+}
+
+#[test]
+fn the_shards_and_the_size_of_ten_terabytes_can_be_asked_for() {
+    list_shards(40_000);
+}
+
+#[test]
+fn the_shards_and_the_size_of_forty_terabytes_can_be_asked_for() {
+    list_shards(160_000);
+}
+
+#[test]
+fn a_list_of_shards_goes_on_where_its_version_became_too_old() {
+    stage(Scenario::calm(3), async |cluster, story| {
+        write_map(story, 60_000).await;
+        let database = application(cluster);
+        let from = *cluster.network.machines().last().unwrap();
+        let links =
+            cluster.machines().into_iter().flat_map(|to| Link { from, to: to.id }.both_ways());
+        cluster.network.slow_down(&Vec::from_iter(links), SECOND / 5);
+        let shards = database.begin().locations(KeyRange::USER).await.unwrap();
+        assert_eq!(shards.len(), 60_000);
+        assert!(shards.is_sorted_by(|this, next| this.range.end == next.range.begin));
+    });
+}
