@@ -93,3 +93,5 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [shard-map-too-long](shard-map-too-long.md) | At 40 TB, size estimates, split points and boundary keys failed at every retry | fixed |
 | [watches-starve-gets](watches-starve-gets.md) | 300,000 watches held up their own client's reads for seconds | fixed |
 | [sockets-linger](sockets-linger.md) | A destroyed database kept its sockets for half a minute | fixed |
+| [mapped-range-tuples](mapped-range-tuples.md) | A stored value killed the application that read it by a mapped range, and the id 2^64 - 1 was missed | fixed |
+| [client-status-healthy](client-status-healthy.md) | The C API said `Healthy` of a dead cluster | fixed |

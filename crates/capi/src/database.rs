@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use ledgerline_client::{ClusterFile, Database, Zone};
+use ledgerline_client::{ClusterFile, Database, Error, Options, Zone};
 use ledgerline_runtime::{Instant, real};
 use parking_lot::Mutex;
 
@@ -26,6 +26,7 @@ const CLUSTER_FILE_VARIABLE: &str = "FDB_CLUSTER_FILE";
 const DEFAULT_CLUSTER_FILES: [&str; 3] =
     ["ledgerline.cluster", "fdb.cluster", "/etc/foundationdb/fdb.cluster"];
 const ADVISE_AFTER: Duration = Duration::from_secs(2);
+const HEALTH_TIMEOUT: Duration = Duration::from_secs(2);
 const WATCHES_MAX_DEFAULT: usize = 10_000;
 const WATCHES_MAX_LIMIT: i64 = 1_000_000;
 
@@ -140,11 +141,17 @@ impl FDBDatabase {
         last.share
     }
 
-    /// The client's status as JSON. Healthy means that this client has heard from the cluster.
-    pub fn client_status(&self) -> String {
-        let healthy = self.client.view().get().is_some();
-        serde_json::json!({ "Healthy": healthy, "ConnectionRecord": self.connection_string })
-            .to_string()
+    /// The client's status as JSON. Healthy means that the cluster has just answered a request for a
+    /// read version, if only to say that it is overloaded.
+    pub fn client_status(&self) -> impl Future<Output = String> + use<> {
+        let options = Options { timeout: Some(HEALTH_TIMEOUT), ..Options::system() };
+        let version = self.client.with_options(options).begin().read_version();
+        let connection_string = self.connection_string.clone();
+        async move {
+            let healthy = matches!(version.await, Ok(_) | Err(Error::Overloaded));
+            serde_json::json!({ "Healthy": healthy, "ConnectionRecord": connection_string })
+                .to_string()
+        }
     }
 }
 

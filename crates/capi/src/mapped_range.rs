@@ -3,11 +3,14 @@
 //! FoundationDB follows the entries on a storage server. Here the client does, with many reads at
 //! once, which costs a round trip more and needs nothing from the cluster.
 
-use std::sync::Arc;
+use std::{cell::LazyCell, sync::Arc};
 
-use foundationdb_tuple::{Element, pack, unpack};
 use futures::future::try_join_all;
 use ledgerline_client::{Key, KeyRange, Page, Scan, Transaction, Value, key_after};
+use ledgerline_layers::{
+    packed_elements,
+    tuple::{self, pack, unpack},
+};
 
 use crate::{
     answer::{Answer, MappedRow},
@@ -42,15 +45,11 @@ impl Mapper {
     /// `template` is a packed tuple.
     pub fn parse(template: &[u8]) -> Result<Self> {
         let mut mapper = Self { parts: Vec::new(), is_prefix: false };
-        for element in elements(template).ok_or(Code::MAPPER_NOT_TUPLE)? {
+        for element in packed_elements(template).ok_or(Code::MAPPER_NOT_TUPLE)? {
             if mapper.is_prefix {
                 return Err(Code::MAPPER_RANGE_NOT_LAST);
             }
-            let text = match &element {
-                Element::String(text) => text.as_bytes(),
-                Element::Bytes(bytes) => bytes,
-                _ => b"",
-            };
+            let text = &text_of(element)[..];
             let unescaped = unescape(text);
             let part = match text {
                 // As in FoundationDB, an escaped string comes out as a byte string.
@@ -61,7 +60,7 @@ impl Mapper {
                     mapper.is_prefix = true;
                     continue;
                 }
-                _ => Part::Literal(pack(&(&element,))),
+                _ => Part::Literal(element.into()),
             };
             mapper.parts.push(part);
         }
@@ -70,14 +69,12 @@ impl Mapper {
 
     /// Where the records of the entry with this key and value are.
     fn map(&self, key: &[u8], value: &[u8]) -> Result<KeyRange> {
-        let (key, value) = (elements(key), elements(value));
-        let pick = |tuple: &Option<Vec<Element<'_>>>, index: usize, not_tuple: Code| {
-            tuple
-                .as_ref()
-                .ok_or(not_tuple)?
-                .get(index)
-                .map(|element| pack(&(element,)))
-                .ok_or(Code::MAPPER_BAD_INDEX)
+        // Elements are copied as they are, and only from a side that the mapper names.
+        let (key, value) =
+            (LazyCell::new(|| packed_elements(key)), LazyCell::new(|| packed_elements(value)));
+        let pick = |tuple: &Option<Vec<&[u8]>>, index: usize, not_tuple: Code| {
+            let element = tuple.as_ref().ok_or(not_tuple)?.get(index);
+            element.map(|element| element.to_vec()).ok_or(Code::MAPPER_BAD_INDEX)
         };
         let mut mapped = Vec::new();
         for part in &self.parts {
@@ -93,8 +90,10 @@ impl Mapper {
     }
 }
 
-fn elements(packed: &[u8]) -> Option<Vec<Element<'_>>> {
-    unpack(packed).ok()
+/// What a packed string or byte string holds. Other elements give nothing.
+fn text_of(element: &[u8]) -> Vec<u8> {
+    let bytes = || unpack::<tuple::Bytes<'_>>(element).map(tuple::Bytes::into_owned);
+    unpack::<String>(element).map(String::into_bytes).or_else(|_| bytes()).unwrap_or_default()
 }
 
 fn number(digits: &[u8]) -> Result<usize> {
@@ -171,7 +170,7 @@ fn covered(asked: KeyRange, entries: &[(Key, Value)], more: bool, reverse: bool)
 
 #[cfg(test)]
 mod tests {
-    use foundationdb_tuple::TuplePack;
+    use ledgerline_layers::tuple::TuplePack;
 
     use super::*;
 
@@ -191,5 +190,26 @@ mod tests {
         check(("{V[0]}",), Err(Code::VALUE_NOT_TUPLE));
         check(("{...}", "last"), Err(Code::MAPPER_RANGE_NOT_LAST));
         assert_eq!(Mapper::parse(b"\xfe"), Err(Code::MAPPER_NOT_TUPLE));
+    }
+
+    #[test]
+    fn no_depth_of_nesting_overflows_the_stack() {
+        let (unclosed, key) = ([0x05; 100_000], pack(&("index", 1)));
+        let closed = [[0x05; 50_000], [0x00; 50_000]].concat();
+        let map = |template, value| Mapper::parse(&pack(&(template,)))?.map(&key, value);
+        assert_eq!(map("{K[1]}", &unclosed), Ok(KeyRange::single(&pack(&1))));
+        assert_eq!(map("{V[0]}", &unclosed), Err(Code::VALUE_NOT_TUPLE));
+        assert_eq!(map("{V[0]}", &closed), Ok(KeyRange::single(&closed)));
+        assert_eq!(Mapper::parse(&unclosed), Err(Code::MAPPER_NOT_TUPLE));
+        assert!(Mapper::parse(&closed).is_ok());
+    }
+
+    #[test]
+    fn elements_keep_the_bytes_that_their_binding_gave_them() {
+        // 2^64 - 1 and its negative, as FoundationDB's Python binding packs them.
+        for id in [[&[0x1d, 8][..], &[0xff; 8]].concat(), [&[0x0b, !8][..], &[0; 8]].concat()] {
+            let mapper = Mapper::parse(&[&id[..], &pack(&"{K[0]}")].concat()).unwrap();
+            assert_eq!(mapper.map(&id, b""), Ok(KeyRange::single(&id.repeat(2))));
+        }
     }
 }

@@ -75,7 +75,8 @@ pub unsafe extern "C" fn fdb_database_get_client_status(
     database: *mut FDBDatabase,
 ) -> *mut FDBFuture {
     future(|| {
-        Ok(FDBFuture::ready(Ok(Answer::Key(unsafe { handle(database) }?.client_status().into()))))
+        let status = unsafe { handle(database) }?.client_status();
+        FDBFuture::detached(async { Ok(Answer::Key(status.await.into())) })
     })
 }
 

@@ -55,6 +55,22 @@ fn the_standard_retry_loop_commits_exactly_once_through_crashes() {
 }
 
 #[test]
+fn the_client_status_of_a_dead_cluster_is_not_healthy() {
+    let cluster = Cluster::start();
+    let mut client = python_script(&cluster, TESTS, "health.py");
+    let mut client = client.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let mut answers = BufReader::new(client.stdout.take().unwrap()).lines();
+    let mut is_healthy = || {
+        writeln!(client.stdin.as_mut().unwrap()).unwrap();
+        answers.next().expect("health.py answers").unwrap() == "True"
+    };
+    assert!((0..30).any(|_| is_healthy()));
+    drop(cluster);
+    assert!(!is_healthy());
+    assert!(client.wait().unwrap().success());
+}
+
+#[test]
 fn java() {
     let cluster = Cluster::start();
     let java = || java_with(&cluster, EXAMPLES, "java");
