@@ -95,3 +95,5 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [sockets-linger](sockets-linger.md) | A destroyed database kept its sockets for half a minute | fixed |
 | [mapped-range-tuples](mapped-range-tuples.md) | A stored value killed the application that read it by a mapped range, and the id 2^64 - 1 was missed | fixed |
 | [client-status-healthy](client-status-healthy.md) | The C API said `Healthy` of a dead cluster | fixed |
+| [example-stops-at-large-commit](example-stops-at-large-commit.md) | The example `search_index` ended at one large commit or one long key, and again at each restart | fixed |
+| [fork-child-waits](fork-child-waits.md) | A child of `fork()` that used the C API waited for ever | fixed |

@@ -9,7 +9,7 @@
 **Fix.** The two are apart now (`cluster/links.rs`). New requests avoid a link on which a ping takes over 350 ms, whatever else arrives. That limit is fixed, since nothing in flight is lost by it.
 The other timeout does not grow if a relay answered while the link was silent, because that shows the link to be at fault. Such a link is avoided for 1 s after its second fault, doubling to 16 s, but only while relays keep answering.
 
-On real processes, once each, the longest gap was 0.11 s for the cut after flapping, and 0.12 s for the trickle.
+On real processes, once each, the longest gap was 0.11 s for the cut after flapping, 0.12 s and 0.37 s for the trickle, and 0.49 s with 35% of packets lost.
 
 **Tests.** `incidents::client_routes`. Two of its three stories failed before. The simulator's faults on a client's links were judged only by the ten seconds, and none flapped first.
 

@@ -140,6 +140,9 @@ impl FDBFuture {
     }
 
     pub fn block_until_ready(&self) -> Result<()> {
+        if !self.is_ready() {
+            network::check_not_forked()?;
+        }
         let mut state = self.state.lock();
         if state.outcome.is_none() && network::is_current_thread() {
             return Err(Code::BLOCKED_NETWORK_THREAD);

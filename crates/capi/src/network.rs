@@ -4,7 +4,10 @@ use std::{
     cell::Cell,
     ffi::{c_int, c_void},
     ops::RangeInclusive,
-    sync::OnceLock,
+    sync::{
+        OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use parking_lot::Mutex;
@@ -23,6 +26,8 @@ pub const API_VERSIONS: RangeInclusive<c_int> = 510..=800;
 
 static API_VERSION: OnceLock<c_int> = OnceLock::new();
 static NETWORK: OnceLock<Network> = OnceLock::new();
+/// This process was forked from one whose network thread had started, and so lacks that thread.
+static IS_FORKED: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
     static IS_NETWORK_THREAD: Cell<bool> = const { Cell::new(false) };
@@ -45,6 +50,25 @@ pub fn api_predates(version: c_int) -> bool {
 
 pub fn is_current_thread() -> bool {
     IS_NETWORK_THREAD.get()
+}
+
+/// Fails where nothing would ever answer. It takes no lock, since a thread that is gone may hold it.
+pub fn check_not_forked() -> Result<()> {
+    static IS_EXPLAINED: AtomicBool = AtomicBool::new(false);
+    const WHY: &str = "libfdb_c: this process was forked after the network had started, and cannot \
+                       use the library. Fork before `fdb_run_network`.\n";
+    if !IS_FORKED.load(Relaxed) {
+        return Ok(());
+    }
+    if !IS_EXPLAINED.swap(true, Relaxed) {
+        // SAFETY: the pointer and the length are those of one string.
+        unsafe { libc::write(libc::STDERR_FILENO, WHY.as_ptr().cast(), WHY.len()) };
+    }
+    Err(Code::INVALID_CALL)
+}
+
+extern "C" fn on_fork_in_child() {
+    IS_FORKED.store(true, Relaxed);
 }
 
 pub struct Network {
@@ -81,11 +105,14 @@ impl Network {
     }
 
     pub fn get() -> Result<&'static Self> {
+        check_not_forked()?;
         NETWORK.get().ok_or(Code::NETWORK_NOT_SET_UP)
     }
 
     pub fn run(&'static self) -> Result<()> {
         let event_loop = self.event_loop.lock().take().ok_or(Code::NETWORK_ALREADY_RUN)?;
+        // SAFETY: the handler only sets a flag.
+        unsafe { libc::pthread_atfork(None, None, Some(on_fork_in_child)) };
         block_sigpipe();
         IS_NETWORK_THREAD.set(true);
         event_loop.spawn(tokio::task::unconstrained(self.tasks.run()));

@@ -10,6 +10,7 @@ use super::fdb_error_t;
 use crate::{
     error::{Code, Result},
     future::FDBFuture,
+    network::check_not_forked,
 };
 
 pub fn guarded<T>(body: impl FnOnce() -> Result<T>) -> Result<T> {
@@ -23,7 +24,8 @@ pub fn status(body: impl FnOnce() -> Result<()>) -> fdb_error_t {
 
 /// The body of a function that returns a future.
 pub fn future(body: impl FnOnce() -> Result<Arc<FDBFuture>>) -> *mut FDBFuture {
-    Arc::into_raw(guarded(body).unwrap_or_else(|code| FDBFuture::ready(Err(code)))).cast_mut()
+    let future = check_not_forked().and_then(|()| guarded(body));
+    Arc::into_raw(future.unwrap_or_else(|code| FDBFuture::ready(Err(code)))).cast_mut()
 }
 
 pub unsafe fn handle<'a, T>(pointer: *mut T) -> Result<&'a T> {

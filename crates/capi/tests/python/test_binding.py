@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 import struct
 import tempfile
 import threading
@@ -253,6 +254,18 @@ class Lifecycle(Case):
         with tempfile.NamedTemporaryFile("w") as file:
             print("fake:fake@127.0.0.1:1", file=file, flush=True)
             self.assertEqual(fdb.open(file.name)[b"\xff\xff/connection_string"], b"fake:fake@127.0.0.1:1")
+
+    def test_a_forked_child_gets_an_error_and_does_not_wait(self):
+        child = os.fork()
+        if child == 0:
+            try:
+                signal.alarm(60)
+                self.assertFails(2000, db.create_transaction().get_read_version())
+                os._exit(0)
+            finally:
+                os._exit(1)
+        self.assertEqual(os.waitpid(child, 0)[1], 0)
+        self.assertIsNone(db[b"absent"])
 
     def test_tenants_are_refused(self):
         with self.assertRaises(fdb.FDBError):

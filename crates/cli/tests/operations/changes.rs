@@ -102,6 +102,27 @@ async fn the_example_keeps_its_search_index_current_across_a_restart() {
     index_becomes(database, &["eggs/notes/b"]).await;
 }
 
+#[tokio::test]
+async fn the_example_gets_past_large_commits_and_long_keys() {
+    let fixture = Fixture::start(|_| {}).await;
+    let database = fixture.cluster.database();
+    let mut example = Command::new(built("examples/search_index"));
+    let _running = example.arg(fixture.cluster.cluster_file()).kill_on_drop(true).spawn().unwrap();
+    fixture.shell("set notes/a first").await.output();
+    index_becomes(database, &["first/notes/a"]).await;
+
+    // The entries of these notes take 16 MB.
+    let words = &Vec::from_iter((0..200).map(|word| word.to_string())).join(" ");
+    let fill = database.run(|tx| async move {
+        (0..80).for_each(|note| tx.set(format!("notes/{note:01000}"), words));
+        tx.set(format!("notes/{:09990}", 0), "unindexable");
+        Ok(())
+    });
+    eventually(fill).await.unwrap();
+    fixture.shell("clearrange notes/ notes0; set notes/b last").await.output();
+    index_becomes(database, &["last/notes/b"]).await;
+}
+
 async fn index_becomes(database: &Database, expected: &[&str]) {
     const PREFIX: &str = "search/word/";
     eventually(async {

@@ -1,0 +1,14 @@
+# example-stops-at-large-commit
+
+**As it stands:** fixed.
+
+**How it showed.** It was found by reading, and then by a commit of 80 notes whose entries take 16 MB.
+
+**Cause.** It applied a whole answer of the feed in one transaction, and made keys that are longer than the notes' own.
+
+**Fix.** It takes as many transactions as it needs, also for one range clear, and the last saves the position. Repeating the others after a crash is harmless.
+A note whose key is too long for an entry, or whose entries take over 2 MB, is left out of the index, with a line on standard error.
+
+**Test.** `the_example_gets_past_large_commits_and_long_keys`.
+
+**Cost.** Readers of the index can see part of a large commit.
