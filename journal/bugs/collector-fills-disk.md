@@ -10,7 +10,7 @@
 and only while what is left of it fits, so of the stores on one disk some one can finish. With less than that free, a step takes at most an eighth of it.
 
 **A second way, found by the new tests.** With small rows, a compaction ran out of room, and RocksDB began no other. Twenty flushes later `flush` waited for it for ever, with no error, so no clear could
-reach the store. Now the writer does that waiting, lets a few writes pass once a compaction has failed, and then fails one, so that the store is opened again. Compactions are also planned to fit half of the reserve.
+reach the store. Now the writer does that waiting, lets writes pass once a compaction has failed, and fails the one after a clear, or else the thirteenth, so that the store is opened again. Compactions are also planned to fit half of the reserve.
 
 **Tests.** `the_collector_does_not_fill_the_disk_for_good` and `a_clear_frees_a_disk_that_has_no_room_for_a_compaction`, which failed before. The earlier tests filled a disk and then gave the room back themselves.
 With real processes the case above now left 29 MiB free at the least, with a reserve of 32, and ended with 270.

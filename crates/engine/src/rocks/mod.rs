@@ -188,7 +188,7 @@ impl Engine for RocksEngine {
     fn promised_bytes(&self) -> u64 {
         let store = self.own.store.try_read();
         store
-            .and_then(|store| Some(store.as_ref()?.disk().flushed_bytes.load(Relaxed)))
+            .and_then(|store| Some(store.as_ref()?.disk().promised_bytes.load(Relaxed)))
             .unwrap_or(0)
     }
 }

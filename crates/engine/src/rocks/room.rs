@@ -13,22 +13,24 @@ use std::path::Path;
 
 use crate::Result;
 
-/// The free space and the reserve, in bytes.
+/// In bytes.
 #[derive(Clone, Copy)]
 pub(super) struct Room {
-    pub free: u64,
-    pub reserve: u64,
+    free: u64,
+    reserve: u64,
+    /// What the next compaction needs beside the reserve.
+    promised: u64,
 }
 
 impl Room {
-    pub fn measure(folder: &Path, reserve: u64) -> Result<Self> {
+    pub fn measure(folder: &Path, reserve: u64, promised: u64) -> Result<Self> {
         let volume = rustix::fs::statvfs(folder).map_err(std::io::Error::from)?;
-        Ok(Self { free: volume.f_bavail * volume.f_frsize, reserve })
+        Ok(Self { free: volume.f_bavail * volume.f_frsize, reserve, promised })
     }
 
     /// Whether commits are refused for want of room.
     pub fn is_full(self) -> bool {
-        self.free < self.reserve
+        self.above_reserve() == 0
     }
 
     pub fn is_scarce(self) -> bool {
@@ -36,7 +38,7 @@ impl Room {
     }
 
     pub fn above_reserve(self) -> u64 {
-        self.free.saturating_sub(self.reserve)
+        self.free.saturating_sub(self.reserve).saturating_sub(self.promised)
     }
 
     /// The most that may be left to move out of several victims.

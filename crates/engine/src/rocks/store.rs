@@ -49,8 +49,8 @@ pub(super) struct Disk {
     pub condition: Condition,
     /// The index is durable through the write with this sequence number.
     pub flushed_sequence: Arc<AtomicU64>,
-    /// The size of the tables that have not been compacted yet, as of the last flush that was asked for.
-    pub flushed_bytes: AtomicU64,
+    /// The room that the next compaction needs beside the reserve, as of the last flush that was asked for.
+    pub promised_bytes: AtomicU64,
 }
 
 impl Store {
@@ -94,7 +94,7 @@ impl Store {
             budget,
             condition,
             flushed_sequence,
-            flushed_bytes: 0.into(),
+            promised_bytes: 0.into(),
         };
         let writer = match condition {
             // Recover on a full disk too: the leftovers of a failed write may be what has filled
@@ -242,7 +242,8 @@ impl Disk {
     }
 
     pub fn room(&self) -> Result<Room> {
-        Room::measure(self.folder(), self.budget.disk_reserve_bytes)
+        let promised = self.promised_bytes.load(Relaxed);
+        Room::measure(self.folder(), self.budget.disk_reserve_bytes, promised)
     }
 
     /// Runs `search`, and keeps hold of the files that it wants. The collector may have removed one

@@ -15,7 +15,9 @@ use std::time::Duration;
 
 use rust_rocksdb::{ReadTier, properties};
 
-use super::index::{self, COUNT_KEY, Changes, Entry, LAYOUT, LAYOUT_KEY, METADATA_KEY};
+use super::index::{
+    self, COUNT_KEY, Changes, Entry, FLUSHES_IN_A_MERGE, LAYOUT, LAYOUT_KEY, METADATA_KEY,
+};
 use super::room::Room;
 use super::store::{Condition, Disk};
 use super::sweep::Sweep;
@@ -50,8 +52,8 @@ pub(super) struct Writer {
     emptied: VecDeque<Emptied>,
     /// How many times the index has been changed.
     count: u64,
-    /// The writes that have not waited for compactions, since those have failed.
-    unmerged_writes: u32,
+    /// How many more writes may go ahead although compactions have failed.
+    writes_left: u32,
 }
 
 /// A file that must stay until the index is durable without any pointer to it.
@@ -115,13 +117,13 @@ impl Writer {
             next_file,
             emptied,
             count: index::count_of_changes(&disk.db)?,
-            unmerged_writes: 0,
+            writes_left: UNMERGED_WRITES_MAX,
         })
     }
 
     /// Returns the size of the keys and values.
     pub fn write(&mut self, disk: &Disk, batch: &dyn Batch, metadata: &[u8]) -> Result<u64> {
-        self.wait_for_compactions(disk)?;
+        self.wait_for_compactions(disk, batch)?;
         let (mut changes, mut bytes) = (Changes::default(), 0);
         for range in batch.clears() {
             let Disk { db, tombstones, .. } = disk;
@@ -155,18 +157,23 @@ impl Writer {
     }
 
     /// After a compaction has run out of room, RocksDB begins none whose *inputs* are larger than the
-    /// free space, even if a clear has left nothing of them. So a few writes go ahead, which may bring
-    /// that clear, and then one fails, so that the store is opened afresh.
+    /// free space, even if a clear has left nothing of them. So writes go ahead, and the one after
+    /// such a clear fails, so that the store is opened afresh. If none comes, that is still done
+    /// now and then.
     #[allow(clippy::disallowed_methods, reason = "it waits for RocksDB's threads")]
-    fn wait_for_compactions(&mut self, disk: &Disk) -> Result<()> {
+    fn wait_for_compactions(&mut self, disk: &Disk, batch: &dyn Batch) -> Result<()> {
         let flushed_tables = properties::num_files_at_level(0);
-        while disk.condition == Condition::Sound
-            && disk.db.property_int_value(&flushed_tables)? >= Some(FLUSHED_TABLES_MAX)
-        {
-            if index::has_failed_to_compact(&disk.db)? {
-                self.unmerged_writes += 1;
-                let may_go_on = self.unmerged_writes <= UNMERGED_WRITES_MAX;
-                return if may_go_on { Ok(()) } else { Err(EngineError::DiskFull) };
+        while disk.condition == Condition::Sound {
+            let tables = disk.db.property_int_value(&flushed_tables)?.unwrap_or(0);
+            if tables >= FLUSHES_IN_A_MERGE as u64 && index::has_failed_to_compact(&disk.db)? {
+                if self.writes_left == 0 {
+                    return Err(EngineError::DiskFull);
+                }
+                let has_clears = batch.clears().next().is_some();
+                self.writes_left = if has_clears { 0 } else { self.writes_left - 1 };
+                break;
+            } else if tables < FLUSHED_TABLES_MAX {
+                break;
             }
             std::thread::sleep(COMPACTION_POLL);
         }
@@ -183,8 +190,7 @@ impl Writer {
         disk.db.flush()?;
         inspection::note_durable(disk.folder(), self.count);
         disk.tombstones.on_flush(&disk.db)?;
-        let flushed = disk.db.live_files()?.into_iter().filter(|table| table.level == 0);
-        disk.flushed_bytes.store(flushed.map(|table| table.size as u64).sum(), Relaxed);
+        disk.promised_bytes.store(index::room_for_compaction(&disk.db, disk.budget)?, Relaxed);
         self.remove_emptied(disk, u64::MAX)?;
         self.choose_caching(disk);
         Ok(())
@@ -350,7 +356,7 @@ mod tests {
             budget,
             condition,
             flushed_sequence,
-            flushed_bytes: 0.into(),
+            promised_bytes: 0.into(),
         };
         let writer = Writer::recover(&disk).unwrap();
         (disk, writer)

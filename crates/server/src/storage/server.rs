@@ -117,7 +117,8 @@ impl Server {
             bytes: store.sizes.total(),
             is_beyond_memory: cache.is_outgrown_by(store.sizes.total()),
             window_fullness: store.fullness(),
-            unwritten_bytes: store.window.bytes() as u64 + self.shared.engine.promised_bytes(),
+            // Small rows need their room twice, once the engine comes to compact them.
+            unwritten_bytes: 2 * store.window.bytes() as u64 + self.shared.engine.promised_bytes(),
             reads_per_second,
             written_bytes_per_second,
         }

@@ -18,10 +18,11 @@ mod tombstones;
 
 use std::ops::{ControlFlow, Range};
 
-pub(super) use options::options;
+pub(super) use options::{FLUSHES_IN_A_MERGE, options};
 use rust_rocksdb::{DB, ErrorKind, ReadOptions, ReadTier, WriteBatch, WriteOptions, properties};
 pub(super) use tombstones::Tombstones;
 
+use super::budget::Budget;
 use super::values::Pointer;
 use crate::{Direction, EngineError, KEY_END, Result};
 
@@ -164,4 +165,16 @@ pub(super) fn total_of_tables(db: &DB, name: &str) -> Result<u64> {
 /// Whether a compaction or a flush has failed since the index was opened.
 pub(super) fn has_failed_to_compact(db: &DB) -> Result<bool> {
     Ok(db.property_int_value(properties::BACKGROUND_ERRORS)? > Some(0))
+}
+
+/// The flushed tables are merged with all of the first level, and are on the disk twice meanwhile.
+/// Half of the reserve is there for that, and this is the rest.
+pub(super) fn room_for_compaction(db: &DB, budget: Budget) -> Result<u64> {
+    let tables = db.live_files()?;
+    let bytes_at =
+        |level| tables.iter().filter(move |it| it.level == level).map(|it| it.size as u64);
+    let first = tables.iter().map(|table| table.level).filter(|level| *level > 0).min();
+    let first_bytes =
+        first.map_or(0, |level| bytes_at(level).sum()).min(budget.first_level_bytes());
+    Ok((bytes_at(0).sum::<u64>() + first_bytes).saturating_sub(budget.disk_reserve_bytes / 2))
 }

@@ -23,7 +23,7 @@ const INDEX_RESTART_KEYS: i32 = 8;
 const LEVEL_GROWTH: f64 = 5.0;
 /// How many flushed files start a compaction. Against the usual four, the first level is rewritten
 /// less often, and a cold scan has more files to look in.
-const FLUSHES_IN_A_MERGE: i32 = 8;
+pub const FLUSHES_IN_A_MERGE: i32 = 8;
 /// The share of a memtable that goes to a filter, which spares most reads a search of it.
 const MEMTABLE_FILTER_SHARE: f64 = 0.02;
 /// Every flush adds to the MANIFEST, and a start reads it all. RocksDB allows a large store more.

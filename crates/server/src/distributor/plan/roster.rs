@@ -23,6 +23,7 @@ pub struct Server {
     pub replica: Replica,
     /// The server's last inventory, however old.
     pub inventory_report: Option<InventoryReport>,
+    /// Less what the server has yet to write.
     pub disk_free_bytes: u64,
     /// The controller counts the server as up, and its disk works.
     up: bool,
@@ -170,7 +171,8 @@ impl Server {
         self.is_fallback = status.info.class == NodeClass::Pipeline;
         self.up = status.down_for.is_none() && status.report.disk_error.is_none();
         self.is_disabled = !self.up;
-        self.disk_free_bytes = status.report.disk_free_bytes;
+        let unwritten = status.report.storage.as_ref().map_or(0, |it| it.unwritten_bytes);
+        self.disk_free_bytes = status.report.disk_free_bytes.saturating_sub(unwritten);
         if let Some(silence) = status.down_for {
             self.on_silence(silence, now);
         }
