@@ -13,6 +13,6 @@ and only while what is left of it fits, so of the stores on one disk some one ca
 reach the store. Now the writer does that waiting, lets writes pass once a compaction has failed, and fails the one after a clear, or else the thirteenth, so that the store is opened again. Compactions are also planned to fit half of the reserve.
 
 **Tests.** `the_collector_does_not_fill_the_disk_for_good` and `a_clear_frees_a_disk_that_has_no_room_for_a_compaction`, which failed before. The earlier tests filled a disk and then gave the room back themselves.
-With real processes the case above now left 29 MiB free at the least, with a reserve of 32, and ended with 270.
+With real processes the case above now left 28 MiB free at the least, with a reserve of 32, and ended with 262.
 
 **Cost.** Near a full disk, laps free less each. Tables in the upper levels are cut smaller. Neither was measured.

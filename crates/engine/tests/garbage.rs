@@ -138,3 +138,31 @@ fn damage_anywhere_is_harmless_or_reported_as_corruption() {
     }
     assert!(2 * reported > tried, "only {reported} of {tried} were noticed");
 }
+
+/// The engine knows its samples, and the bounds of its files, only by the beginnings of their keys.
+#[test]
+fn space_comes_back_and_nothing_is_lost_with_long_keys() {
+    for (shared_bytes, filler) in [(0, 0xff), (46, 0), (254, 0xff), (600, 0xfe)] {
+        let (folder, engine, mut churn) = churned(0);
+        let key = |row: u32| {
+            [vec![1], vec![filler; shared_bytes], row.to_be_bytes().into(), vec![filler; 300]]
+                .concat()
+        };
+        for write in 0..60 {
+            let first = rand::random_range(0..2000);
+            let cleared = key(first)..key(first + 100);
+            let row = |_| (key(rand::random_range(0..2000)), Some(vec![write; 5000]));
+            let batch =
+                SimpleBatch { clears: vec![cleared.clone()], rows: (0..100).map(row).collect() };
+            churn.rows.retain(|key, _| !cleared.contains(key));
+            churn.rows.extend(batch.rows.keys().map(|key| (key.clone(), vec![write; 5000])));
+            block_on(engine.write(Arc::new(batch), Vec::new())).unwrap();
+            if write % 10 == 9 {
+                block_on(engine.make_durable()).unwrap();
+                block_on(engine.open()).unwrap();
+            }
+        }
+        wait_until_files_fit(folder.path(), data_bytes(&churn));
+        block_on(churn.check(&engine)).unwrap();
+    }
+}
