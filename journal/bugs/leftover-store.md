@@ -6,9 +6,10 @@
 
 **Cause.** A folder without an identity got a new one, whatever else it held.
 
-**Fix.** `load_identity` first asks the engine whether it is blank. Quarantine would not do, since a store there goes on answering.
+**Fix.** `load_identity` first asks the engine whether it has a store that would answer reads. Quarantine would not do, since a store there goes on answering.
 
 **Wrong guess.** To refuse identity files that are there but both damaged, too. Seed 95 of the simulator showed that such a node heals by itself, as a new one, so it still starts.
+And to refuse a store that cannot be opened at all: it answers nothing, and about one seed in a hundred left a node down for it.
 
 **Tests.** `a_store_without_its_identity_is_refused`, which failed before. The simulator erases and restores only whole disks.
 

@@ -162,8 +162,11 @@ impl Writer {
     /// now and then.
     #[allow(clippy::disallowed_methods, reason = "it waits for RocksDB's threads")]
     fn wait_for_compactions(&mut self, disk: &Disk, batch: &dyn Batch) -> Result<()> {
+        if disk.condition == Condition::Damaged {
+            return Ok(());
+        }
         let flushed_tables = properties::num_files_at_level(0);
-        while disk.condition == Condition::Sound {
+        loop {
             let tables = disk.db.property_int_value(&flushed_tables)?.unwrap_or(0);
             if tables >= FLUSHES_IN_A_MERGE as u64 && index::has_failed_to_compact(&disk.db)? {
                 if self.writes_left == 0 {

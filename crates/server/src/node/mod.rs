@@ -156,7 +156,7 @@ async fn load_identity(
 ) -> Result<(TwinFile<Identity>, Identity), NodeError> {
     // The store may be of any founding. This comes first, since opening makes the missing files.
     let has_identity = disk.list().await?.iter().any(|name| name.starts_with("identity."));
-    if !has_identity && !storage::is_blank(engine).await? {
+    if !has_identity && storage::has_usable_store(engine).await? {
         return Err(NodeError::StoreWithoutIdentity);
     }
     match TwinFile::<Identity>::open(disk, "identity").await? {

@@ -55,7 +55,7 @@ use self::assignment::Assignment;
 use self::cache::Cache;
 use self::copy::CopyLimiter;
 use self::persist::DISK_RETRY_AFTER;
-pub use self::persist::is_blank;
+pub use self::persist::has_usable_store;
 use self::quarantine::Quarantine;
 use self::reads::Read;
 use self::server::Server;

@@ -33,13 +33,24 @@ pub async fn open(halt: &Halt, engine: &dyn Engine) -> Result<Option<Vec<u8>>, E
     halt.unless_understood(STORE, understood(engine.open().await)).await
 }
 
-/// Whether the engine has never been written to. Another release's store is an error.
-pub async fn is_blank(engine: &dyn Engine) -> io::Result<bool> {
-    let opened = understood(engine.open().await).map_err(|it| Unreadable::new(STORE, it))?;
-    match opened {
-        Ok(None) => Ok(engine.quarantine().await.map_err(io::Error::other)?.is_none()),
-        Ok(Some(_)) | Err(EngineError::Corrupt(_)) => Ok(false),
-        Err(error) => Err(io::Error::other(error)),
+/// Whether the engine has a store that would answer reads, if only from quarantine. Another
+/// release's store is an error.
+pub async fn has_usable_store(engine: &dyn Engine) -> io::Result<bool> {
+    // `None` if the store is too damaged to be opened.
+    let has_data = async |engine: &dyn Engine| -> io::Result<Option<bool>> {
+        match understood(engine.open().await).map_err(|it| Unreadable::new(STORE, it))? {
+            Err(EngineError::Corrupt(_)) => Ok(None),
+            opened => Ok(Some(opened.map_err(io::Error::other)?.is_some())),
+        }
+    };
+    match has_data(engine).await? {
+        Some(true) => return Ok(true),
+        Some(false) => {}
+        None => engine.put_in_quarantine().await.map_err(io::Error::other)?,
+    }
+    match engine.quarantine().await.map_err(io::Error::other)? {
+        Some(quarantined) => Ok(has_data(&*quarantined).await? == Some(true)),
+        None => Ok(false),
     }
 }
 
