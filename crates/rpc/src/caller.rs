@@ -114,8 +114,14 @@ impl Rpc {
         let mut peers = self.peers.lock();
         let peer = peers.entry(address.clone()).or_insert_with(|| {
             let (address, dialer) = (address.clone(), self.dialer.clone());
-            let (signs_of_life, requests_reached) = Default::default();
-            let route = Arc::new(Route { address, dialer, signs_of_life, requests_reached });
+            let (signs_of_life, requests_reached, has_dial_failed) = Default::default();
+            let route = Arc::new(Route {
+                address,
+                dialer,
+                signs_of_life,
+                requests_reached,
+                has_dial_failed,
+            });
             Peer(Arc::new(PeerState { route, connection: Mutex::new(None) }))
         });
         peer.clone()
@@ -151,6 +157,7 @@ struct Route {
     dialer: Arc<Dialer>,
     signs_of_life: AtomicU64,
     requests_reached: AtomicU64,
+    has_dial_failed: AtomicBool,
 }
 
 impl Peer {
@@ -173,6 +180,11 @@ impl Peer {
     /// ones arrive.
     pub fn requests_reached(&self) -> u64 {
         self.0.route.requests_reached.load(Relaxed)
+    }
+
+    /// Whether the last attempt to connect that has ended was a failure.
+    pub fn has_dial_failed(&self) -> bool {
+        self.0.route.has_dial_failed.load(Relaxed)
     }
 
     /// Answered by the peer's event loop, whatever its roles are doing.
@@ -383,7 +395,9 @@ impl Connection {
 
     async fn converse(&self, peer: &Route) -> RpcError {
         let Route { dialer, address, .. } = peer;
-        match dialer.dial(address).await {
+        let dialled = dialer.dial(address).await;
+        peer.has_dial_failed.store(dialled.is_err(), Relaxed);
+        match dialled {
             Ok(socket) => {
                 let (reader, writer) = tokio::io::split(socket);
                 let write = async {

@@ -2,6 +2,7 @@
 //!
 //! A proxy trusts a relay as a node, so the relay holds each request to its caller's own rights and
 //! share. It has connections of its own, so a proxy that hangs up on it stops nothing else.
+//! Only while those cannot be opened does it use the node's.
 
 use std::rc::Rc;
 
@@ -115,7 +116,12 @@ impl Node {
             return None;
         }
         let proxy = proxies.get(self.host.runtime.random_below(proxies.len()))?;
-        Some(self.relay_rpc.peer(&proxy.address))
-            .filter(|peer| peer.unsent_bytes() < UNSENT_BYTES_MAX)
+        let mut peer = self.relay_rpc.peer(&proxy.address);
+        // A proxy that takes no new connections is not replaced while the node's own one works.
+        if peer.has_dial_failed() {
+            drop(peer.ping());
+            peer = self.host.rpc.peer(&proxy.address);
+        }
+        Some(peer).filter(|peer| peer.unsent_bytes() < UNSENT_BYTES_MAX)
     }
 }

@@ -12,7 +12,7 @@ use crate::{
     scenario::Scenario,
     staged::inspect::{machine_at, view},
     story::Story,
-    world::Link,
+    world::{Barrier, Link},
 };
 
 /// A new client, and its links to the proxy's machine.
@@ -92,4 +92,17 @@ fn a_client_does_not_stay_on_a_lossy_link() {
 #[test]
 fn a_client_does_not_stay_on_a_link_that_only_just_answers() {
     assert_goes_round(|cluster, links| cluster.network.slow_down(links, SECOND / 2));
+}
+
+#[test]
+fn a_new_client_is_relayed_to_a_proxy_that_takes_no_new_connections() {
+    for barrier in [Barrier::Refuse, Barrier::Drop] {
+        stage(Scenario::calm(5), async move |cluster, story| {
+            let (database, [Link { to, .. }, _]) = client(cluster, story);
+            let links = cluster.network.machines().into_iter().map(|from| Link { from, to });
+            cluster.network.bar_dials(&Vec::from_iter(links), barrier);
+            let (longest, _) = work_during(cluster, &database, cluster.sleep(15 * SECOND)).await;
+            assert!(longest < 10 * SECOND, "nothing was committed for {longest:?}");
+        });
+    }
 }
