@@ -23,5 +23,5 @@ Not counting a node's unread replies at all would have left their memory without
 The story `many_feeds_of_one_client_are_slowed_and_each_still_gets_every_commit` checks the rate.
 The earlier test of many feeds had three nodes, and did not count recoveries.
 
-**Cost.** A client with more than one feed on a node gets about 24 MB a second from it, and opens about 50 a second.
+**Cost.** A client with more than one feed on a node gets about 24 MB a second from it, and after 75 at once opens about five a second.
 Up to three more connections from a node to another, while they are in use. A subscriber that does not read a reply of several megabytes can hold up large replies to others for 250 ms. Speed was not measured.
