@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{SECOND, stage};
+use super::{SECOND, chosen_seed, stage, stage_on};
 use crate::{
     scenario::{Costs, Scenario},
     staged::inspect::{machine_at, status, view},
@@ -57,6 +57,11 @@ fn nodes_do_less_without_a_controller_than_at_rest() {
 #[test]
 #[should_panic(expected = "did not commit on a share of a core")]
 fn commits_go_on_when_each_node_has_a_small_share_of_a_core() {
+    // About one seed in three fails, and any change draws them anew.
+    chosen_seed().map_or(1..=20, |seed| seed..=seed).for_each(commit_on_a_share_of_a_core);
+}
+
+fn commit_on_a_share_of_a_core(seed: u64) {
     let costs = |slowness: u32| CpuCosts {
         wake_up: Duration::from_micros(12) * slowness,
         poll: Duration::from_micros(2) * slowness,
@@ -66,7 +71,7 @@ fn commits_go_on_when_each_node_has_a_small_share_of_a_core() {
     };
     let mut scenario = Scenario::calm(120);
     scenario.hardware.costs = Some(Costs { cpu: costs(1), bytes_per_second: 1_250_000_000 });
-    stage(scenario, async move |cluster, story| {
+    stage_on(seed, scenario, async move |cluster, story| {
         // As with 1,000 nodes on five cores.
         let processes = cluster.machines().into_iter().flat_map(|it| it.processes());
         processes.for_each(|process| process.charge_for_cpu(costs(200)));
