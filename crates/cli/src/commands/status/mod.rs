@@ -18,7 +18,7 @@ use ledgerline_protocol::status::{
 };
 pub use text::Report;
 
-use super::{Cluster, ClusterArgs, is_refusal};
+use super::{ClusterArgs, is_refusal};
 use crate::terminal::{Progress, print, say};
 
 const POLL: Duration = Duration::from_millis(250);
@@ -47,17 +47,21 @@ impl ShowStatus {
     /// Fails if the cluster is unavailable, or did not become healthy in the time that it was given.
     pub async fn run(self) -> Result<()> {
         let cluster = self.cluster.connect()?;
-        let mut waited = Ok(());
+        let (mut waited, mut healthy) = (Ok(()), None);
         if self.wait {
-            match tokio::time::timeout(self.timeout, wait_until_healthy(&cluster)).await {
-                Ok(outcome) => outcome?,
+            let wait = wait_until_healthy(async || cluster.status().await);
+            match tokio::time::timeout(self.timeout, wait).await {
+                Ok(outcome) => healthy = Some(outcome?),
                 Err(_) => {
                     let timeout = humantime::format_duration(self.timeout);
                     waited = Err(anyhow!("the cluster did not become healthy within {timeout}"));
                 }
             }
         }
-        let answer = cluster.status().await;
+        let answer = match healthy {
+            Some(status) => Ok(status),
+            None => cluster.status().await,
+        };
         match &answer {
             Ok(status) if self.json => say!("{:#}", json::status(status))?,
             Ok(status) => print(Report(status))?,
@@ -73,11 +77,14 @@ impl ShowStatus {
     }
 }
 
-async fn wait_until_healthy(cluster: &Cluster) -> Result<()> {
+/// Returns the answer that ended the wait. A later one might fall into a recovery of a few milliseconds.
+async fn wait_until_healthy(ask: impl AsyncFn() -> Result<Status>) -> Result<Status> {
     let (mut progress, mut in_a_row) = (Progress::default(), 0);
-    while in_a_row < HEALTHY_POLLS {
-        let trouble = match cluster.status().await {
-            Ok(status) => (!is_healthy(&status)).then(|| Report(&status).verdict()),
+    loop {
+        let trouble = match ask().await {
+            Ok(status) if !is_healthy(&status) => Some(Report(&status).verdict()),
+            Ok(status) if in_a_row + 1 == HEALTHY_POLLS => return Ok(status),
+            Ok(_) => None,
             Err(error) if is_refusal(&error) => return Err(error),
             Err(error) => Some(format!("{error:#}")),
         };
@@ -85,7 +92,6 @@ async fn wait_until_healthy(cluster: &Cluster) -> Result<()> {
         trouble.into_iter().for_each(|trouble| progress.show(format!("Waiting. {trouble}")));
         tokio::time::sleep(POLL).await;
     }
-    Ok(())
 }
 
 pub fn role_names(node: &NodeStatus) -> Vec<String> {
@@ -97,4 +103,26 @@ pub fn old_hold(status: &Status) -> Option<String> {
     let hold = status.distribution.as_ref()?.oldest_hold.as_ref()?;
     let is_old = status.version.time_since(hold.version) > HOLD_AGE_USUAL;
     is_old.then(|| format!("the hold {:?} at version {}", hold.name, hold.version))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use ledgerline_protocol::status::Distribution;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_wait_ends_with_the_last_of_its_healthy_answers() {
+        let asked = Cell::new(0);
+        let ask = async || {
+            asked.update(|count| count + 1);
+            let distribution = Some(Distribution { copies_min: 3, ..Distribution::default() });
+            let available = (2..2 + HEALTHY_POLLS).contains(&asked.get());
+            Ok(Status { available, distribution, ..Status::default() })
+        };
+        assert!(is_healthy(&wait_until_healthy(ask).await.unwrap()));
+        assert_eq!(asked.get(), 1 + HEALTHY_POLLS);
+    }
 }
