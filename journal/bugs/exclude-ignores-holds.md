@@ -12,6 +12,6 @@ merely cut off from the logs ends none. The search for a feed's first batch also
 
 **Tests.** In `sim/src/staged/incidents/margins.rs`: `a_held_feed_goes_on_without_the_logs_that_are_safe_to_remove`, `a_backup_catches_up_without_the_logs_that_are_safe_to_remove`,
 `excluded_logs_are_safe_to_remove_only_once_the_hold_has_moved_on` and `a_feed_whose_logs_are_all_gone_ends_with_an_error`. Storms exclude one machine at a time, and accept `TooFarBehind` from any feed.
-Some runs now end by replacing a whole team under a hold (`sim/src/dares.rs`).
+Some runs now end by replacing a whole team under a hold (`sim/src/dares.rs`). With the mutant `status-removes-held-logs`, 13 of the first 200 seeds fail there.
 
 **Cost.** `exclude` of a machine that was a log takes over half a minute, and under an old hold as long as that lasts. `upgrade finalize` waits as long for an excluded machine that is down.

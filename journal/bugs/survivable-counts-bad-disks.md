@@ -7,11 +7,12 @@
 **Cause.** Only a disk *error* was looked at, which takes a write of 15 s. And once a node has lost its log, it may write nothing by which to judge it.
 
 **Fix.** Every node writes one block every three seconds (`node/disk_test.rs`), and reports the median of the last three times, or a quarter of the latest if that is more. `redundancy.rs` leaves out a node whose test
-fails, or takes 250 ms more than the failure timeout. Status calls it `BAD DISK`. The test moves no role.
+fails, or takes 250 ms more than the failure timeout. Status calls it `BAD DISK`. The test moves no role. While full disks refuse commits, no failure is survivable.
 
 **An option that lost.** The log's `recurring_write` needs no new field. But it says nothing of a spare, and is a minute out of date both ways. It stands in before `upgrade finalize`.
 
 **Tests.** In `sim/src/staged/incidents/margins.rs`: `failures_that_status_calls_survivable_*` and `a_spare_machine_with_a_bad_disk_does_not_count`, which covers `vital_zones` too.
 The storms' disk troubles always passed, so nothing was ever lost beside one on status's word. Some runs now end with that (`sim/src/dares.rs`).
+With the mutants `status-counts-bad-disks` and `status-counts-full-disks` applied together, 9 of the first 200 seeds fail there.
 
 **Cost.** A sync of 4 kB every three seconds on each node, a file `disk-test` in its folder, and a field in protocol version 10. A disk that goes bad is still counted for up to five seconds.

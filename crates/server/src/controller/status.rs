@@ -70,7 +70,7 @@ impl Controller {
                 recoveries: self.recent_recoveries(),
             }
         });
-        add_margins(&mut status, &view);
+        add_margins(&mut status, &view, self.throttle.borrow().admission.space);
         status
     }
 
@@ -168,10 +168,12 @@ fn is_serving(roster: &Roster, server: &Replica) -> bool {
         .is_some_and(|member| member.is_connected() && member.info.id == server.node)
 }
 
-/// Fills in what the cluster can do without. While it waits for something, that is nothing.
-fn add_margins(status: &mut Status, view: &View) {
+/// Fills in what the cluster can do without. While it waits for something, or refuses commits for want of
+/// room, that is nothing.
+fn add_margins(status: &mut Status, view: &View, space: Space) {
     let redundancy = Redundancy::of(status, &view.cluster_state);
-    let settled = redundancy.as_ref().filter(|_| status.waiting_for.is_none());
+    let settled =
+        redundancy.as_ref().filter(|_| status.waiting_for.is_none() && space == Space::Enough);
     let up = status.nodes.iter().filter(|node| node.down_for.is_none());
     let mut vital_zones = BTreeSet::from_iter(up.filter_map(|node| node.info.zone.clone()));
     vital_zones.retain(|zone| settled.is_none_or(|it| !it.can_lose(zone)));

@@ -407,3 +407,17 @@ fn a_spare_machine_with_a_bad_disk_does_not_count() {
         });
     }
 }
+
+#[test]
+fn nothing_is_survivable_while_full_disks_refuse_commits() {
+    stage(storage_machines(), async |cluster, story| {
+        let storage = cluster.nodes();
+        add_pipeline_machines(cluster, story, 5).await;
+        let full = Some(DiskTrouble::Full(300 << 20));
+        storage.iter().for_each(|node| node.drive.borrow().set_trouble(full));
+        cluster.sleep(2 * SECOND).await;
+        let status = status(story).await;
+        assert!(status.available && status.limited_by.is_some(), "{status:?}");
+        assert_eq!(status.failures_survivable, 0);
+    });
+}
