@@ -15,9 +15,10 @@ use ledgerline_layers::{Error, tuple::Subspace};
 use rand::random_range;
 use tokio::time::Instant;
 
-struct Note(String);
+/// Two releases of the application index the same notes differently.
+struct Note<const RELEASE: u8>(String);
 
-impl Record for Note {
+impl<const RELEASE: u8> Record for Note<RELEASE> {
     fn encode(&self) -> Vec<u8> {
         self.0.clone().into()
     }
@@ -27,12 +28,17 @@ impl Record for Note {
     }
 
     fn index(&self, entries: &mut IndexEntries<'_>) {
-        self.0.split(' ').for_each(|word| entries.add(0, word));
+        if RELEASE == 1 {
+            self.0.split(' ').for_each(|word| entries.add(0, word));
+        } else {
+            self.0.split(' ').for_each(|word| entries.add(0, word.to_uppercase()));
+            entries.add(1, self.0.len() as u64);
+        }
     }
 }
 
 /// Some are of several parts.
-fn random_note() -> Note {
+fn random_note<const RELEASE: u8>() -> Note<RELEASE> {
     let count = if random_range(0..10) == 0 { 6000 } else { random_range(1..6) };
     Note(Vec::from_iter((0..count).map(|_| format!("w{}", random_range(0..40)))).join(" "))
 }
@@ -117,13 +123,13 @@ impl Application {
     }
 
     /// Saves and deletes a few records at once, now and then the same one twice.
-    async fn keep_records(&self) -> Result<()> {
-        let notes = &RecordStore::<Note>::new(Subspace::from("notes"));
+    async fn change_records<const RELEASE: u8>(&self) {
+        let notes = &RecordStore::<Note<RELEASE>>::new(Subspace::from("notes"));
         let change = async || {
             let draw = |_| (random_range(0..30), (random_range(0..4) > 0).then(random_note));
             let changes = &Vec::from_iter((0..random_range(1..5)).map(draw));
             let outcome = self.db.try_run(|tx| async move {
-                let apply = async |(id, note): &(u64, Option<Note>)| match note {
+                let apply = async |(id, note): &(u64, Option<Note<RELEASE>>)| match note {
                     Some(note) => notes.save(&tx, *id, note).await,
                     None => notes.delete(&tx, *id).await,
                 };
@@ -134,7 +140,22 @@ impl Application {
             demand("L3", is_done || (0..changes.len()).any(repeats), "a plain save failed".into());
             is_done
         };
-        println!("{} changes of records", self.repeat(6, 20, change).await);
+        println!("{} changes of records", self.repeat(3, 20, change).await);
+    }
+
+    /// Runs both releases side by side. Once the second has indexed all anew, nothing may be stale.
+    async fn keep_records(&self) -> Result<()> {
+        tokio::join!(self.change_records::<1>(), self.change_records::<2>());
+        let (notes, mut cursor) = (&RecordStore::<Note<2>>::new(Subspace::from("notes")), None);
+        loop {
+            let from = &cursor;
+            let page =
+                self.db.try_run(|tx| async move { notes.reindex(&tx, from.clone(), 7).await });
+            cursor = page.await?;
+            if cursor.is_none() {
+                break;
+            }
+        }
         let audit = self.db.try_run(|tx| async move { notes.audit(&tx).await }).await;
         demand("L1", audit.is_ok(), format!("the audit says {:?}", audit.err()));
         Ok(())

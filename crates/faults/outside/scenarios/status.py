@@ -4,7 +4,7 @@ import json
 import random
 from time import sleep
 
-from rig import CLIENTS, Rig, between, cut, ip
+from rig import BIN, CLIENTS, Rig, between, cut, ip
 
 from .common import GREY, scenario
 
@@ -193,4 +193,20 @@ def status_key(folder):
         sleep(4)
     rig.start(*rig.machines)
     rig.settle()
+    return rig
+
+
+@scenario
+def waiting(folder, delays=(1.0, 1.2, 1.35, 1.45, 1.6)):
+    """Trouble begins just as `status --wait` is about to return. It must say that all is well, or wait on (O3)."""
+    rig = Rig(folder, clients=1)
+    for delay in delays:
+        command = rig.background("wait", f"{BIN}/ledgerline", "status", "--wait", "--timeout", "120s")
+        sleep(delay)
+        rig.kill(0, 1, 2)
+        sleep(6)
+        rig.start(0, 1, 2)
+        code, text = command.wait(130), open(f"{folder}/wait.log").read()
+        rig.demand("O3", code == 0 and "Healthy." in text, f"after {delay} s it exits with {code}: {text[:120]}")
+        rig.settle()
     return rig
