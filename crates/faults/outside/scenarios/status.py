@@ -2,6 +2,7 @@
 
 import json
 import random
+import signal
 from time import sleep
 
 from rig import BIN, CLIENTS, Rig, between, cut, ip
@@ -209,4 +210,30 @@ def waiting(folder, delays=(1.0, 1.2, 1.35, 1.45, 1.6)):
         code, text = command.wait(130), open(f"{folder}/wait.log").read()
         rig.demand("O3", code == 0 and "Healthy." in text, f"after {delay} s it exits with {code}: {text[:120]}")
         rig.settle()
+    return rig
+
+
+@scenario
+def held_restart(folder, faults=("term", "kill", "power-cut", "kill-then-power-cut")):
+    """Under a hold that stands still, logs restart with their disks intact. The cluster must get healthy again (G13)."""
+    rig = Rig(folder, 6, clients=2)
+    version = str(rig.status()["version"])
+    rig.command("changes", "--prefix", "feed/", "--after", version, "--until", version, "--hold", "mine")
+    for fault in faults:
+        m = rig.holders("log")[-1]
+        rig.say(f"machine {m}: {fault}")
+        if fault == "term":
+            rig.signal(m, signal.SIGTERM)
+            rig.nodes.pop(m).wait(30)
+            rig.start(m)
+        if "kill" in fault:
+            rig.kill(m)
+            sleep(0.3)
+            rig.start(m)
+        if "power-cut" in fault:
+            rig.kill(*rig.machines)
+            rig.start(*rig.machines)
+        sleep(5)
+        if not rig.settle(seconds=60):
+            break
     return rig
