@@ -17,6 +17,9 @@
 The last came from attacking the first three. With 320 *live* feeds over commits of 0.9 or 9.5 MB there was no recovery, but users kept only a half and a fifth of their commits.
 Charging only for what was thrown away did not help, since live feeds take their turns and waste nothing. Nor did a debt with a cap, or 48 MB a second, which in the largest commits took most of a thread. At 24, users kept 95% and 98% over 15 s.
 
+The separate connections brought a bug of their own: a peer that takes no *new* connections is well to the cluster, but could not be reached by a relay, a feed or the backup.
+While the dial fails, those now use the node's usual connection (`a_node_that_can_open_no_new_connection_still_serves_a_feed`).
+
 Not counting a node's unread replies at all would have left their memory without a bound.
 
 **Tests.** `feeds_that_catch_up_cause_no_recovery` failed before. Now there is no recovery, users go from 997 commits a second to 989, and the largest node takes 151 MiB of 256.

@@ -273,7 +273,14 @@ impl Subscription {
 
     fn ask(&mut self, team: usize, member: usize) {
         self.request.team = team;
-        let stream = self.rpc.stream(&self.logs.teams[team][member].address, &self.request);
+        let address = &self.logs.teams[team][member].address;
+        let mut peer = self.rpc.peer(address);
+        // A log that takes no new connections is not replaced while the node's usual one works.
+        if peer.has_dial_failed() {
+            drop(peer.ping());
+            peer = self.host.rpc.peer(address);
+        }
+        let stream = peer.stream(&self.request);
         self.lanes[team].streams.push((member, stream));
     }
 }

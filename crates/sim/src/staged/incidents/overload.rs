@@ -4,10 +4,13 @@ use std::cell::{Cell, RefCell};
 
 use futures::future::join_all;
 use ledgerline_client::Transaction;
-use ledgerline_protocol::{KeyRange, Trust, Version};
+use ledgerline_protocol::{KeyRange, Trust, Version, messages::changes::FollowChanges};
 
 use super::{SECOND, application, stage};
-use crate::{scenario::Scenario, world::Link};
+use crate::{
+    scenario::Scenario,
+    world::{Barrier, Link},
+};
 
 /// A distant client gets only so many read versions a second, so enough callers make a queue stand.
 #[test]
@@ -77,5 +80,23 @@ fn many_feeds_of_one_client_are_slowed_and_each_still_gets_every_commit() {
         let seconds = (reader.runtime().now() - began).as_secs_f64();
         let rate = (FEEDS * COMMITS * VALUES * VALUE_BYTES) as f64 / 3.0 / seconds;
         assert!((8e6..60e6).contains(&rate), "each node served {rate} bytes a second");
+    });
+}
+
+/// Feeds have connections of their own to the logs, which are opened only when they are needed.
+#[test]
+fn a_node_that_can_open_no_new_connection_still_serves_a_feed() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        let (database, machines) = (&story.operator.database, cluster.machines());
+        let after = database.run(|tx| tx.read_version()).await.unwrap();
+        let from = |from| machines.iter().map(move |to| Link { from, to: to.id });
+        let links = Vec::from_iter(machines.iter().flat_map(|machine| from(machine.id)));
+        cluster.network.bar_dials(&links, Barrier::Refuse);
+        let (reader, request) =
+            (application(cluster), FollowChanges { range: KeyRange::USER, after });
+        for node in cluster.nodes() {
+            reader.rpc().stream(&node.address, &request).next().await.unwrap().unwrap();
+        }
+        cluster.network.allow_dials(&links, Barrier::Refuse);
     });
 }
