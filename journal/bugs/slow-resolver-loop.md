@@ -21,7 +21,7 @@ batches or payloads, and a proxy complained of any order that was 1.5 s old.
 **Found later.** The story on seven machines still failed on 4 of the seeds 1 to 24, and a change to the client made seed 1 one of them: a resolver had checked no batch for a whole timeout.
 Now signs of life on its connection, which a node gives while a large frame arrives, excuse it for up to 3 s too. All 24 pass. A resolver on a link that only trickles is accused that much later.
 
-**What is left.** On five machines the story still has 3 to 6 recoveries. There proxies share the resolvers' nodes, and the story charges a resolver's price for every byte that those nodes receive,
+**What is left.** On five machines the story had 3 to 6 recoveries when last tried, and it is played on seven and twelve. There proxies share the resolvers' nodes, and the story charges a resolver's price for every byte that those nodes receive,
 so a resolver really does answer nothing for a whole timeout. We have not seen real nodes do that.
 
 **Cost.** One more connection from each node to the controller, and from the sequencer to each resolver, which a new sequencer must first dial.
