@@ -34,6 +34,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [backup-wrong-clock](backup-wrong-clock.md) | One wrong clock made `expire --keep` delete new versions, and `restore --time` give old data | fixed |
 | [restore-time-too-early](restore-time-too-early.md) | `restore --time` was early by the length of an outage | fixed |
 | [restore-resumes-stale](restore-resumes-stale.md) | A restore resumed over keys that had changed since, and succeeded with rows missing | fixed |
+| [restore-audit-rereads-log](restore-audit-rereads-log.md) | A restore that is interrupted after gigabytes of log begins again, or checks for very long | open |
 | [restore-time-resume](restore-time-resume.md) | An interrupted `restore --time` did not resume while the backup ran | fixed |
 | [backup-status-lists-missing](backup-status-lists-missing.md) | `backup status` listed versions that had expired, or that a copy lacked | fixed |
 | [missing-certificate](missing-certificate.md) | A node whose certificate was missing served in plain text, and said nothing | fixed |

@@ -6,8 +6,10 @@
 
 **Cause.** Only a running worker learned of an expiry. `start` compared only the backup's id.
 
-**What remains.** If `expire --from` thins a stopped backup, and `backup status` then runs where it cannot reach the store within a second, it has only the cluster's older word.
+**What remains.** If `expire --from` thins a stopped backup, and `backup status` then runs where it cannot reach the store within 20 s, it has only the cluster's older word.
 
 **Test.** `status_lists_nothing_that_has_expired_or_that_a_copy_lacks`, on real processes. The earlier tests expired only a running backup, and never moved one.
 
-**Cost.** `backup status` reads the manifest, and waits up to a second for a store that is down. `start` with a new URL lists the whole backup.
+**Cost.** `backup status` reads the manifest, and waits for a store that hangs: a second if the backup runs, and else 20. `start` with a new URL lists the whole backup.
+
+**Found by a second reader.** For a stopped backup, `status` gave the store one second for four requests in a row. A store that is merely slow, or a busy machine, would bring the bug back. It now has 20. That was found by reading, and has no test.

@@ -13,3 +13,6 @@ while a snapshot is needed, and silence is an error.
 **Test.** `a_stop_waits_for_the_present_or_fails_and_leaves_the_backup_running`, on real processes. The earlier tests, and the fault harness, stopped only a backup that was healthy.
 
 **Cost.** `stop` takes as long as a first snapshot does. Scripts that relied on its stopping regardless need `--now`.
+
+**Found by a second reader.** `start` with an older copy of the backup reported success although no node could reach it: the command took the copy's windows, which it had put in itself, for a worker's answer.
+Test: `start_fails_for_an_older_copy_that_the_nodes_cannot_reach`.

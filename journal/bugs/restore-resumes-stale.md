@@ -20,5 +20,5 @@ The simulator's drill now has every resumed restore pass the audit. It had misse
 
 **Cost.** Nothing for a restore that is not interrupted. One that is resumed reads back all that it had written, and those files again: one of 621 MiB that was killed near its end took 5.3 s to resume and finish, after 25 s for its first part, on a busy machine.
 It reads the log so far once for each 256 MB of distinct changes in it,
-which is quadratic: after many gigabytes of log, beginning again is faster, and with `--overwrite` it then does that. Two commands no longer share one restore: the later one ends the earlier.
+which is quadratic: after many gigabytes of log, beginning again is faster, and with `--overwrite` it then does that ([restore-audit-rereads-log](restore-audit-rereads-log.md)). Two commands no longer share one restore: the later one ends the earlier.
 So the mutant `backup-lane-count-unguarded`, which needed two at once, has gone. No format changes.

@@ -6,7 +6,7 @@
 use std::{future::ready, ops::RangeInclusive, pin::pin, time::Duration};
 
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
-use ledgerline_protocol::{Version, codec};
+use ledgerline_protocol::{KeyRange, Mutation, MutationKind, Version, codec};
 use ledgerline_runtime::Runtime;
 
 use crate::{
@@ -82,11 +82,50 @@ impl Catalog {
         let last_reading = self.manifest.clock.map_or(newest, |(reading, _)| reading.version);
         if to > newest && from >= newest.min(last_reading) {
             Err(Error::EndsEarlier(newest))
-        } else if to.since(from) > DOUBT_MAX {
+        } else if to.since(from) > DOUBT_MAX || (from < to && clock.is_in_outage(time)) {
             Err(Error::TimeInDoubt { from, to: to.min(newest) })
         } else {
             Ok(from)
         }
+    }
+
+    /// Like [`Self::version_at`], but any doubt will do in which the keys in `range` did not change.
+    pub(crate) async fn version_for(&self, time: Duration, range: &KeyRange) -> Result<Version> {
+        match self.version_at(time).await {
+            Err(Error::TimeInDoubt { from, to }) if self.is_unchanged(range, from, to).await? => {
+                Ok(from)
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// Whether the log shows that nothing was written to `range` after `from`, through `to`.
+    async fn is_unchanged(&self, range: &KeyRange, from: Version, to: Version) -> Result<bool> {
+        // A doubt that reaches a window's end may go on beyond it.
+        if !self.windows().iter().any(|window| window.contains(&from) && to < *window.end()) {
+            return Ok(false);
+        }
+        let touches = |Mutation { kind, key, operand }: Mutation| match kind {
+            MutationKind::ClearRange => *key < *range.end && *range.begin < *operand,
+            _ => range.contains(key),
+        };
+        let mut pages = pin!(self.pages(from));
+        while let Some((_, entries)) = pages.next().await {
+            for entry in entries? {
+                let Entry::Log { after, file } = entry else { continue };
+                if after >= to {
+                    return Ok(true);
+                } else if file.version > from {
+                    let commits = self.repository.read_data(&file).await?;
+                    let mut within =
+                        commits.iter().filter(|it| from < it.version && it.version <= to);
+                    if within.any(|commit| commit.mutations.iter().any(touches)) {
+                        return Ok(false);
+                    }
+                }
+            }
+        }
+        Ok(true)
     }
 
     /// A version from which on the backup has its last `span` of time, even if a clock is wrong.

@@ -32,6 +32,11 @@ impl ClockReading {
         Self { version, unix_micros: predicted.max(earliest).min(micros(answered)) }
     }
 
+    /// Whether it is too long before its commit was `answered` to be more than a guess.
+    pub fn is_guess(self, answered: Duration) -> bool {
+        micros(answered).saturating_sub(self.unix_micros) > TOLERANCE_MICROS
+    }
+
     /// Whether there was no break between the two.
     pub fn agrees_with(self, other: Self) -> bool {
         self.disagreement(other) <= TOLERANCE_MICROS
@@ -114,6 +119,18 @@ impl Clock {
             }
         }
         Some(*bounds.iter().min()?..=*bounds.iter().max()?)
+    }
+
+    /// Whether the versions may have stood still at `time`. Then even the nearest of them may have been
+    /// committed long before.
+    pub(crate) fn is_in_outage(&self, time: Duration) -> bool {
+        let time = micros(time);
+        self.readings.windows(2).enumerate().any(|(index, pair)| {
+            let (from, to) = (pair[0], pair[1]);
+            (from.unix_micros.saturating_add(DOUBT_MAX)..to.unix_micros).contains(&time)
+                && to.unix_micros.saturating_sub(from.time_at(to.version)) > DOUBT_MAX
+                && !self.is_detour(index, time)
+        })
     }
 
     /// Whether the clock jumped over `time` after the reading at `index` only because it was wrong:

@@ -1,4 +1,4 @@
-//! Backups whose worker had a wrong clock.
+//! Backups whose worker had a wrong clock, or whose versions stood still.
 
 mod store;
 
@@ -64,4 +64,17 @@ fn a_time_gives_its_version_or_an_error_although_a_clock_was_wrong() {
     let outcome = at(&wrong_in(10..60, 40 * SECOND), 70);
     let both = (Version(30 * SECOND), Version(70 * SECOND));
     assert!(matches!(outcome, Err(Error::TimeInDoubt { from, to }) if (from, to) == both));
+}
+
+#[test]
+fn a_time_in_an_outage_is_in_doubt_however_few_versions_lie_around_it() {
+    let outage = |at| if at > 50 * SECOND { DAY } else { 0 };
+    let catalog = backup(|at| {
+        let version = at - outage(at).min(SECOND * 9 / 10);
+        (version, START + version + outage(at))
+    });
+    let at = |since_start| block_on(catalog.version_at(time(since_start)));
+    assert!(matches!(at(DAY / 2), Err(Error::TimeInDoubt { .. })));
+    assert_eq!(at(50 * SECOND + SECOND / 20).unwrap(), Version(50 * SECOND));
+    assert_eq!(at(DAY + 60 * SECOND).unwrap(), Version(60 * SECOND));
 }

@@ -148,7 +148,7 @@ async fn begin(
     let version = match request.moment {
         Moment::Newest => catalog.newest()?,
         Moment::Version(version) => version,
-        Moment::Time(time) => catalog.version_at(time).await?,
+        Moment::Time(time) => catalog.version_for(time, &request.range).await?,
     };
     let snapshot = catalog.manifest.snapshot_for(version);
     let snapshot = snapshot.ok_or_else(|| catalog.not_restorable(format!("version {version}")))?;

@@ -27,8 +27,9 @@ use crate::{
 const POLL_EVERY: Duration = Duration::from_millis(100);
 /// How long `start` and `stop` wait for a backup that gets no further.
 const WORKER_TIMEOUT: Duration = Duration::from_secs(20);
-/// How long `status` waits for the store, to learn what has expired.
-const STORE_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long `status` waits for the store, to learn what has expired. A worker soon learns that too.
+const STORE_TIMEOUT_IF_RUNNING: Duration = Duration::from_secs(1);
+const STORE_TIMEOUT_IF_STOPPED: Duration = Duration::from_secs(20);
 
 #[derive(Subcommand)]
 pub enum Backup {
@@ -140,8 +141,9 @@ impl Start {
         if let Location::Folder(folder) = Location::parse(&self.to)? {
             std::fs::create_dir_all(&folder).with_context(|| folder.display().to_string())?;
         }
-        let before = job::status(&database).await?.map(|status| status.progress.windows);
         job::start(&database, &open(&self.to).await?, &self.to, schedule).await?;
+        // Not earlier, since starting puts in the windows of a copy.
+        let before = job::status(&database).await?.map(|status| status.progress.windows);
 
         // The nodes may lack the folder or the credentials that this command has.
         let has_news = |Status { progress, .. }: &Status| {
@@ -163,7 +165,9 @@ impl Start {
 /// The cluster's word, less what the store says has expired since. `expire --from` tells no cluster.
 async fn status(database: &Database) -> Result<Option<Status>> {
     let Some(mut status) = job::status(database).await? else { return Ok(None) };
-    if let Ok(Ok(catalog)) = timeout(STORE_TIMEOUT, load_catalog(&status.job.url)).await {
+    let patience =
+        if status.job.is_running { STORE_TIMEOUT_IF_RUNNING } else { STORE_TIMEOUT_IF_STOPPED };
+    if let Ok(Ok(catalog)) = timeout(patience, load_catalog(&status.job.url)).await {
         status.apply_expiry(&catalog);
     }
     Ok(Some(status))

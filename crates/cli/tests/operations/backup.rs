@@ -324,6 +324,22 @@ async fn status_lists_nothing_that_has_expired_or_that_a_copy_lacks() {
 }
 
 #[tokio::test]
+async fn start_fails_for_an_older_copy_that_the_nodes_cannot_reach() {
+    let (fixture, destination) = (Fixture::start(|_| {}).await, BackupFolder::new());
+    let start = ["backup", "start", "--to", &destination.url()];
+    fixture.run(&start).await.output();
+    fixture.run(&["backup", "stop"]).await.output();
+    let copy = BackupFolder::copy_of(destination.path());
+    fixture.run(&start).await.output();
+    fixture.run(&["backup", "stop"]).await.output();
+
+    // Each process finds another folder by this name.
+    let mut start = command(&["backup", "start", "--to", "file:///proc/self/cwd/backup", "-C"]);
+    start.arg(fixture.cluster.cluster_file()).current_dir(copy.0.path());
+    finish(start).await.fails_with(&["keeps trying", "trouble"]);
+}
+
+#[tokio::test]
 async fn a_backup_that_3cd6cf4_wrote_is_verified_restored_and_expired() {
     let (fixture, backup) = (Fixture::start(|_| {}).await, BackupFolder::copy_of(OLD_BACKUP));
     let from = &backup.url();

@@ -29,6 +29,9 @@ const READINGS_MAX: usize = 1000;
 pub struct Readings {
     /// Those that a stored manifest may lack, oldest first.
     waiting: RefCell<Vec<ClockReading>>,
+    /// The newest reading, if its commit was slow. The versions may have stood still during that, and
+    /// then its time is too early. So it counts only once the next one agrees.
+    guess: Cell<Option<ClockReading>>,
     /// The version of the newest reading in a stored manifest.
     stored: Cell<Version>,
 }
@@ -61,7 +64,16 @@ impl Readings {
         });
         let (mut waiting, sent, tx) = commit.await?;
         let version = tx.committed().expect("it wrote something").version;
-        append(&mut waiting, ClockReading::of_commit(version, sent, runtime.unix_time(), last));
+        let (answered, guess) = (runtime.unix_time(), self.guess.take());
+        let reading = ClockReading::of_commit(version, sent, answered, guess.or(last));
+        if let Some(guess) = guess.filter(|guess| guess.agrees_with(reading)) {
+            append(&mut waiting, guess);
+        }
+        if reading.is_guess(answered) {
+            self.guess.set(Some(reading));
+        } else {
+            append(&mut waiting, reading);
+        }
         self.waiting.replace(waiting);
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use std::{rc::Rc, sync::Arc, time::Duration};
 
-use futures::future::join;
+use futures::future::{join, join_all};
 use ledgerline_backup::{
     Catalog, Error, Repository,
     job::{self, Schedule},
@@ -14,8 +14,13 @@ use ledgerline_runtime::{Signal, race};
 
 use super::{SECOND, stage};
 use crate::{
-    audit, backup::URL, cluster::Cluster, model::Row, scenario::Scenario, story::Story,
-    world::BucketTrouble,
+    audit,
+    backup::URL,
+    cluster::Cluster,
+    model::Row,
+    scenario::Scenario,
+    story::Story,
+    world::{BucketTrouble, DiskTrouble},
 };
 
 /// A cluster that backs itself up, and into whose keys under `k` that backup is restored.
@@ -36,6 +41,11 @@ fn request(moment: Moment, may_overwrite: bool) -> Request {
 impl Site {
     fn new(cluster: &Rc<Cluster>, story: &Story) -> Self {
         Self { cluster: cluster.clone(), database: story.operator.database.clone() }
+    }
+
+    /// The time of day.
+    fn now(&self) -> Duration {
+        self.database.runtime().unix_time()
     }
 
     fn repository(&self) -> Repository {
@@ -95,17 +105,19 @@ impl Site {
         restore(&self.database, &self.catalog().await, &request(moment, may_overwrite), drop).await
     }
 
-    /// Begins a restore, and kills it once it has written this part of its files.
     async fn abandon_restore(&self, moment: Moment, part: f64) {
-        let (catalog, request) = (self.catalog().await, request(moment, true));
-        let is_due = Signal::new(false);
+        self.abandon(&request(moment, true), part).await;
+    }
+
+    /// Begins a restore, and kills it once it has written this part of its files.
+    async fn abandon(&self, request: &Request, part: f64) {
+        let (catalog, is_due) = (self.catalog().await, Signal::new(false));
         let on_progress = |progress| {
             if let Progress::Writing { done, total } = progress {
                 is_due.set(done as f64 >= part * total as f64);
             }
         };
-        let restore =
-            async { Some(restore(&self.database, &catalog, &request, on_progress).await) };
+        let restore = async { Some(restore(&self.database, &catalog, request, on_progress).await) };
         let kill = async {
             is_due.wait_until(|is_due| *is_due).await;
             None
@@ -232,6 +244,91 @@ fn a_time_is_exact_although_the_store_was_away_and_then_the_power() {
             site.restore(Moment::Time(time), true).await.unwrap();
             assert_eq!(site.rows().await, rows);
         }
+    });
+}
+
+#[test]
+fn a_time_has_no_later_commit_although_the_disks_stalled() {
+    let mut scenario = Scenario::calm(5);
+    scenario.settings.failure_timeout = 5 * SECOND;
+    stage(scenario, async |cluster, story| {
+        let site = &Site::new(cluster, story);
+        site.start_backup(3600 * SECOND).await;
+        // So many commits that the sequencer runs out of rounds, and the versions stand still.
+        let commits = (0..9000).map(async |number| {
+            cluster.sleep(number * SECOND / 500).await;
+            let sent = site.now();
+            let commit = site.database.run(async |tx| {
+                tx.set("k", number.to_string());
+                Ok(tx)
+            });
+            (sent, commit.await.unwrap().committed().unwrap().version)
+        });
+        let stalls = async {
+            for delay in [None, Some(2 * SECOND)].repeat(3).into_iter().chain([None]) {
+                let trouble = delay.map(DiskTrouble::Slow);
+                cluster.nodes().iter().for_each(|node| node.drive.borrow().set_trouble(trouble));
+                cluster.sleep(if delay.is_some() { SECOND / 10 } else { 4 * SECOND }).await;
+            }
+        };
+        let (commits, ()) = join(join_all(commits), stalls).await;
+        site.backed_up().await;
+
+        let (catalog, mut answers) = (site.catalog().await, 0);
+        for (time, _) in commits.iter().step_by(25) {
+            let Ok(found) = catalog.version_at(*time).await else { continue };
+            let had = commits.iter().filter(|(_, version)| *version <= found);
+            let late_by = had.map(|(sent, _)| sent.saturating_sub(*time)).max().unwrap_or_default();
+            assert!(late_by <= SECOND / 10, "it has a commit that began {late_by:?} later");
+            answers += 1;
+        }
+        assert!(answers >= 100, "only {answers} times have a version");
+    });
+}
+
+#[test]
+fn a_time_in_an_outage_is_refused_only_if_its_keys_changed_around_it() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        let site = Site::new(cluster, story);
+        site.start_backup(3600 * SECOND).await;
+        let outage = async |key: &str| {
+            site.write(|tx| tx.set("k", "before")).await;
+            cluster.sleep(2 * SECOND).await;
+            site.write(|tx| tx.set(key, "just before")).await;
+            cluster.machines().iter().for_each(|machine| cluster.cut_power(machine));
+            cluster.sleep(2 * SECOND).await;
+            let time = site.now();
+            cluster.sleep(2 * SECOND).await;
+            cluster.machines().iter().for_each(|machine| cluster.restore_power(machine));
+            site.write(|tx| tx.set(key, "just after")).await;
+            cluster.sleep(2 * SECOND).await;
+            site.write(|tx| tx.set("k", "after")).await;
+            site.backed_up().await;
+            site.restore(Moment::Time(time), true).await
+        };
+        outage("elsewhere").await.unwrap();
+        assert_eq!(site.rows().await, [("k".into(), "before".into())]);
+        match outage("k").await {
+            Ok(_) => assert_eq!(site.rows().await, [("k".into(), "just before".into())]),
+            Err(error) => assert!(matches!(error, Error::TimeInDoubt { .. }), "{error}"),
+        }
+    });
+}
+
+/// Known issue: restore-audit-rereads-log.
+#[test]
+#[should_panic(expected = "it began again")]
+fn a_restore_that_has_replayed_many_stages_of_log_goes_on() {
+    stage(scenario(), async |cluster, story| {
+        let site = Site::new(cluster, story);
+        site.back_up_some_work().await;
+        job::stop(&site.database).await.unwrap();
+        // The log is then as long as dozens of stages, which in earnest is gigabytes.
+        let mut request = request(Moment::Newest, true);
+        request.sizes.log_stage_bytes = 100;
+        site.abandon(&request, 0.8).await;
+        let restored = restore(&site.database, &site.catalog().await, &request, drop).await;
+        assert!(restored.unwrap().was_resumed, "it began again");
     });
 }
 
