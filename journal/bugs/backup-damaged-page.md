@@ -11,3 +11,5 @@
 **Test.** `a_damaged_page_costs_only_the_versions_that_need_it`, in the simulator. The drill there, and the test on real processes, damaged files and the manifest, but never a page.
 
 **Cost.** `verify` no longer knows the total size while it works.
+
+**Second reader.** The story passed on 40 seeds. The mutants `planted-restore-skips-straddling-log` and `backup-expires-needed-log`, which the fix had changed, are still caught.

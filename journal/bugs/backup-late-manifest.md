@@ -11,3 +11,5 @@
 **Test.** `a_write_of_the_manifest_that_may_still_land_is_a_failure`, against a server on loopback. The simulator missed it because its bucket had no client that retries. Now its `put` does.
 
 **Cost.** One failed write of the manifest costs a new session, and so about a second of lag. Other objects are still retried.
+
+**Second reader.** Nothing found, by reading and in 400 seeds with a backup in each.

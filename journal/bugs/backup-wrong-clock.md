@@ -13,3 +13,5 @@ All three measures fail only together: a leap, and a wrong clock both in the wor
 **Tests.** `crates/backup/tests/wrong_clock.rs`, and those of `clock.rs`. The simulator's clocks are wrong all the time, but its drill never named a time.
 
 **Cost.** `--keep` keeps more after an outage, by its length. An ambiguous time needs `--version`.
+
+**Second reader.** Nothing found by reading about wrong clocks. [restore-time-too-early](restore-time-too-early.md) has what stalls and outages showed.

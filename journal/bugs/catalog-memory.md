@@ -11,3 +11,5 @@
 **Test.** `the_newest_version_of_a_backup_of_half_a_year_is_found_within_a_gigabyte` also goes through all entries and expires them, and the process's peak rises by under a megabyte. No earlier test had a backup older than minutes.
 
 **Cost.** `verify` and `expire` read the pages twice, the second time for the times that they print.
+
+**Second reader.** Nothing found by reading.

@@ -9,3 +9,5 @@
 **Test.** `a_cluster_is_not_its_own_source_whatever_the_comments_in_its_file`. The earlier test used the target's own file.
 
 **Cost.** None.
+
+**Second reader.** With another id in the copy of the cluster file, the nodes refuse the source, and nothing is cleared.

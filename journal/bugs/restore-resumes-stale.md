@@ -22,3 +22,6 @@ The simulator's drill now has every resumed restore pass the audit. It had misse
 It reads the log so far once for each 256 MB of distinct changes in it,
 which is quadratic: after many gigabytes of log, beginning again is faster, and with `--overwrite` it then does that ([restore-audit-rereads-log](restore-audit-rereads-log.md)). Two commands no longer share one restore: the later one ends the earlier.
 So the mutant `backup-lane-count-unguarded`, which needed two at once, has gone. No format changes.
+
+**Second reader.** On real processes, restores of all keys and of prefixes were killed up to nine times each, some with a key changed meanwhile. The log had a hot counter, range clears and seven sorts of atomic operation. Every one ended with the right rows.
+So did 400 seeds with a backup in each. The removed mutant survived 240 such seeds. Its guard stays, for a commit whose outcome stays unknown and which may still land, but no test has that case.

@@ -9,3 +9,5 @@
 **Test.** `only_the_same_request_resumes_a_restore_and_a_time_does_while_the_backup_runs`, in the simulator. The earlier tests resumed only by version, from a stopped backup.
 
 **Cost.** A `restore --time` that 3cd6cf4 began is resumed by `--version`, with the version that the error names. Those that this build begins with `--time` or `--version`, 3cd6cf4 cannot resume.
+
+**Second reader.** Nothing found. The story passed on 40 seeds.

@@ -10,3 +10,5 @@ With an answer of 120 kB, no trouble was recorded at all.
 **Test.** `an_error_is_short_and_has_nothing_that_the_store_quotes`, for each operation, with a token in `<Message>`. No earlier test read a refusal from S3.
 
 **Cost.** The server's `<Message>` is no longer shown, since it may quote the request too.
+
+**Second reader.** Nothing found by reading. A web identity's token travels in a URL, which the S3 library leaves out of its errors.

@@ -4,7 +4,12 @@ use std::{error::Error, io, path::PathBuf, sync::Arc, sync::LazyLock, time::Dura
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use futures::{FutureExt, SinkExt, StreamExt, channel::mpsc, future::BoxFuture, stream::BoxStream};
+use futures::{
+    FutureExt, SinkExt, StreamExt,
+    channel::mpsc,
+    future::BoxFuture,
+    stream::{self, BoxStream},
+};
 use ledgerline_runtime::{ObjectStore, ObjectStores};
 use object_store::{
     BackoffConfig, ClientConfigKey, ObjectStoreExt, RetryConfig, RetryError,
@@ -25,6 +30,8 @@ const TIMEOUTS: [(ClientConfigKey, &str); 2] =
 const THREADS: usize = 4;
 /// A listing waits once its reader is this many names behind.
 const NAMES_AHEAD_MAX: usize = 1024;
+/// The root of a file system has this folder even when empty, and only the superuser may read it.
+const LOST_AND_FOUND: &str = "lost+found";
 /// An error's text is cut here, since the cluster keeps it for every client to read.
 const ERROR_CHARS_MAX: usize = 400;
 
@@ -165,8 +172,16 @@ impl ObjectStore for Store {
 
     fn list(&self, folder: &str) -> BoxStream<'static, io::Result<(String, u64)>> {
         let (mut sender, listed) = mpsc::channel(NAMES_AHEAD_MAX);
+        let may_be_a_mount = folder.is_empty() && self.folder.is_some();
         let listing = self.run(&self.retrying, folder, async move |store, path| {
-            let mut objects = store.list(Some(&path));
+            let (mut files, mut folders) = (Vec::new(), vec![path.clone()]);
+            if may_be_a_mount {
+                let top = store.list_with_delimiter(None).await?;
+                (files, folders) = (top.objects, top.common_prefixes);
+                folders.retain(|folder| folder.as_ref() != LOST_AND_FOUND);
+            }
+            let inside = stream::iter(folders).flat_map(|folder| store.list(Some(&folder)));
+            let mut objects = stream::iter(files).map(Ok).chain(inside);
             while let Some(object) = objects.next().await.transpose()? {
                 // Some tools mark a folder in a bucket by an empty object of that name.
                 if object.location != path
@@ -256,6 +271,17 @@ mod tests {
         assert!(writer.put_manifest(&Manifest::default()).await.is_err());
         let writer = Writer::new(Repository::new(bucket(times_out_once).await), 1);
         writer.put_page(Vec::new()).await.expect("what is written once is tried again");
+    }
+
+    #[tokio::test]
+    async fn a_listing_stays_out_of_the_lost_and_found_of_a_file_system() {
+        let root = tempfile::tempdir().unwrap();
+        let store = Location::Folder(root.path().into()).open().unwrap();
+        for name in ["backup", "logs/1", "lost+found/2"] {
+            store.put(name, Bytes::new()).await.unwrap();
+        }
+        let names: Vec<_> = store.list("").map_ok(|(name, _)| name).try_collect().await.unwrap();
+        assert_eq!(names, ["backup", "logs/1"]);
     }
 
     #[tokio::test]
