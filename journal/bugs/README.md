@@ -44,6 +44,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [history-goes-back](history-goes-back.md) | After `force-recover`, versions were used again: the backup spliced two histories, feeds skipped, and nodes crashed in turn | fixed |
 | [backup-taken-by-clone](backup-taken-by-clone.md) | A copy of a cluster wrote into the original's backup, which then restored a mixture | fixed |
 | [feed-from-the-future](feed-from-the-future.md) | A feed from a saved version of an earlier cluster skipped commits in silence | fixed |
+| [feed-position-reached-again](feed-position-reached-again.md) | A feed accepts another cluster's version, if its own versions are just passing that number | open |
 | [leap-breaks-holds](leap-breaks-holds.md) | An import or a restore broke every hold at once, and gave a backup a gap | fixed |
 | [until-leaves-hold](until-leaves-hold.md) | `changes --until --hold` did not move the hold, so a periodic reader lost changes | fixed |
 | [write-off-of-healthy-shards](write-off-of-healthy-shards.md) | `force-recover` erased shards whose copies came back while it asked, and could leave them dead | fixed |

@@ -16,3 +16,7 @@ A copy that starts while the original is off cannot be told from the original at
 **Tests.** `a_cluster_does_not_go_on_with_a_backup_that_its_clone_has_written_to`, `a_clone_does_not_take_a_backup_that_has_gone_on_since_it_was_copied`. No test had two clusters on one store.
 
 **Cost.** One more small commit a second, and a new system key, which 3cd6cf4 ignores. No manifest is stored while the cluster cannot commit, so a disaster can cost up to a second more of the backup.
+
+**Found by a second reader.** A copy that was started by `force-recover` took the running original's manifest for a dropped history's, and so took its backup away.
+A worker now watches such a manifest first. If it grows twice in ten seconds, the worker leaves that backup alone for good. A real forced recovery mends its backup five seconds later for that.
+Test: `a_forced_clone_does_not_take_the_backup_of_a_cluster_that_runs`. While the original is off there can be no fix: the copy's disks and the store are exactly as if the original had moved, or lost its disks.

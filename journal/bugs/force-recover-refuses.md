@@ -9,9 +9,16 @@
 **Fix.** The controller sets the status's `is_quorum_lost` while a recovery waits for a team with three logs silent or blank, or for a batch that no log has. The write-off asks the owners what they hold.
 If one has a part of the shard, or cannot say, nothing of that shard is erased, and the command names the node. A server whose quarantined store is still opening no longer says that it lacks a key.
 
-**What is left.** By reading: if a store that is up has made more durable than the last log has, the forced recovery still waits, since stores cannot be taken back. The operator must stop that node, and force again.
-And if the last log has skipped a batch that the stores still need, they cannot go on, as when all four logs are gone.
+**What is left.** If some stores have made a batch durable that no log has, and others have not, one side must be given up. That cannot be fixed: the batch is gone, and a store keeps only one version.
 
 **Tests.** `a_recovery_is_forced_without_three_logs_and_a_held_feed_and_a_backup_lose_nothing`, `a_shard_is_written_off_although_an_owner_is_up_with_a_useless_old_disk`. In the earlier stories, the logs' machines were the coordinators' too.
 
 **Cost.** Planning a write-off takes a request for each shard.
+
+**Found by a second reader.** Two hangs.
+
+- The last log lacked a batch that its teammates had committed, and another team's logs knew that watermark. The forced recovery went on from there, and no store could ever pass the batch.
+  A forced recovery without a witness now reads the logs from the furthest store on, and ends before the first batch that none has. That takes five seconds more if there is one, and it waits until some store is up.
+- With a running store ahead of the logs, the forced recovery waited, and advised `force-recover`. It now names those nodes, and goes on once they are stopped. It does not give them up by itself, since they may be the last copies.
+
+Tests: `a_recovery_is_forced_although_the_last_log_lacks_a_batch_that_another_team_knows_of`, `a_forced_recovery_names_a_running_store_that_is_ahead_and_goes_on_once_that_is_stopped`.

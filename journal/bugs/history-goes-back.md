@@ -26,6 +26,11 @@ The worker first leapt just past the manifest. The new story found a feed whose 
 In 2 of its first 900 runs it also found that the dropped history's last window, being higher, passed for the present. So `backup stop` now waits until a gap is mended.
 
 **What is left.** If the dropped history had leapt by over nine years, in an import or a restore, and no backup saw it, its versions are above the new ones. A feed refuses them as still to come, but versionstamps are lower than those that were dropped.
+That cannot be fixed: no disk that is left knows of the leap, and it may have gone to any version.
 
 **Cost.** No format or message changes. A controller of 3cd6cf4 does not leap, so run `force-recover` with all nodes on this release. After some twenty forced recoveries, versions pass 2^53, beyond which JavaScript rounds them.
 Until a gap is mended, `backup status` gives the lag in years.
+
+**Found by a second reader.** A store whose dropped history had leapt further than the recovery was not recognised, and its node aborted on "versions must rise".
+In a cluster that has ever been forced, a store that starts now compares its position with a read version, and with the logs' batch of that number. Until it has applied something, its position is not reported as a watermark, which would stop the trimming.
+Tests: `a_store_whose_dropped_history_had_leapt_neither_serves_it_nor_stops_the_trimming`, `a_store_does_not_serve_a_dropped_history_if_both_have_leapt`.

@@ -12,3 +12,5 @@
 Random seeds leapt only at their end, and their checks allow a gap and `TooFarBehind`.
 
 **Cost.** A small commit every five seconds, and a new system key, which 3cd6cf4 ignores. Holds that are there at the upgrade begin their hour again.
+
+**Second reader.** Read the ages for a first note, a stopped distributor and a version within a leap: each errs towards keeping more. Played its stories on 40 seeds. Found nothing.

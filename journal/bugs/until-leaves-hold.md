@@ -9,3 +9,5 @@
 **Test.** `a_run_that_ends_at_a_version_moves_its_hold_there_and_refuses_a_later_start`, on real processes. No test had both options.
 
 **Cost.** One more commit for each run.
+
+**Second reader.** Read the loop: the hold moves only after the last line is flushed. Found nothing.

@@ -12,3 +12,5 @@ The empty range first had the clear's own version. That lost the commits which f
 **Test.** `a_change_feed_agrees_with_a_shard_that_is_written_to_while_it_is_written_off`. The earlier story wrote nothing meanwhile.
 
 **Cost.** One more commit for each lost shard.
+
+**Second reader.** Read the clear against a late commit and a stale mark: it reads the mark in its own transaction, and a mark counts only while the shard has that one owner. Played its story on 40 seeds. Found nothing.

@@ -16,3 +16,6 @@
 `a_recovery_is_not_forced_if_the_logs_are_back_before_the_operator_agrees`. The one earlier story carried its plan out at once.
 
 **Cost.** The command takes a second more for each look at silent nodes, and waits for the copies.
+
+**Second reader.** Tried 178 and 338 lost shards, and a new owner that dies for good (`a_shard_is_written_off_again_if_its_new_owner_dies`). All held.
+What is left cannot be fixed: a copy can come back at any moment after the last question, and to give up those that are out of reach is what the operator has agreed to.

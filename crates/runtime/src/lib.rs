@@ -34,7 +34,7 @@ pub use time::{Instant, Race, TimedOut, race, yield_now};
 /// The world as one process sees it. Use it through [`Runtime`].
 pub trait Environment: Send + Sync + 'static {
     fn now(&self) -> Instant;
-    /// The time of day, since 1970. It may leap either way, so it is only for telling people.
+    /// The time of day, since 1970. It may leap either way, so no transaction may depend on it.
     fn unix_time(&self) -> Duration {
         self.now().0
     }

@@ -4,8 +4,8 @@
 //! history it is of, and there can be several: `force-recover` drops commits that were acknowledged,
 //! and `init` starts afresh. So no two histories use the same versions:
 //!
-//! - A new cluster's versions begin at the time of day. Versions rise no faster than that, so an
-//!   earlier cluster's are lower.
+//! - A new cluster's versions begin at twice the time of day. Versions rise no faster than time, so
+//!   an earlier cluster's are lower by at least its age, even if it still runs.
 //! - A forced recovery leaps over those that the dropped history can have used.
 //!
 //! A version of another history then lies where this one has none: before its first batch, within
@@ -24,7 +24,7 @@ pub const FORCED_LEAP_MIN: u64 = 1 << 48;
 
 /// The least version of a new cluster's first batch.
 pub fn first_version(unix_time: Duration) -> Version {
-    let micros = unix_time.saturating_sub(VERSION_EPOCH).as_micros();
+    let micros = 2 * unix_time.saturating_sub(VERSION_EPOCH).as_micros();
     Version(micros.min((AdvanceVersion::MAX.0 / 2).into()) as u64)
 }
 
@@ -33,6 +33,11 @@ pub fn first_version(unix_time: Duration) -> Version {
 pub fn leap_after(end: BatchId, founding: &Founding) -> BatchId {
     let leap = FORCED_LEAP_MIN + founding.id.0 % FORCED_LEAP_MIN;
     BatchId { number: end.number.next(), version: end.version.plus(leap) }
+}
+
+/// Whether some store may be of a history that a forced recovery has dropped.
+pub fn was_forced(cluster_state: &ClusterState) -> bool {
+    cluster_state.founding.forced_generation.is_some()
 }
 
 /// Whether a forced recovery has dropped `batch`, and used its number again.

@@ -29,7 +29,8 @@ pub struct Announcements {
     pub last_epoch: u64,
     /// Up to this epoch, workers were of a release that announced nothing.
     pub unannounced_through: u64,
-    /// That of the [founding](ledgerline_protocol::Founding) that last stored a manifest.
+    /// That of the [founding](ledgerline_protocol::Founding) that last stored a manifest, or saw
+    /// another cluster store them.
     pub forced_generation: Option<u64>,
     /// The epochs that have announced a manifest, each with a version that none of those exceeds.
     pub epochs: Vec<(u64, Version)>,
@@ -83,6 +84,12 @@ impl Announcements {
         if self.epochs.len() > EPOCHS_MAX {
             self.epochs.remove(usize::from(Some(self.epochs[0].0) == found));
         }
+    }
+
+    /// Takes note that another cluster writes to the store, so that no manifest which was not
+    /// announced here passes for a dropped one, or one of an earlier release.
+    pub fn on_other_writer(&mut self, forced_generation: Option<u64>) {
+        (self.forced_generation, self.unannounced_through) = (forced_generation, 0);
     }
 
     /// Takes note that the manifest which was announced last is in the store.

@@ -75,7 +75,9 @@ async fn work(backup: &Backup, job: &Job, progress: &Progress) -> Result<Infalli
         (Repository::new(backup.stores.open(&job.url).await?), progress.epoch);
     check_store_id(&repository, job).await?;
     let (found, manifest) = match repository.manifest().await? {
-        Some((found, manifest)) => (Some(found), adopt(backup, found, manifest).await?),
+        Some((found, manifest)) => {
+            (Some(found), adopt(backup, &repository, found, manifest).await?)
+        }
         None => (None, Manifest::default()),
     };
     if found >= Some(epoch) {
@@ -95,7 +97,12 @@ async fn work(backup: &Backup, job: &Job, progress: &Progress) -> Result<Infalli
 }
 
 /// What to go on from, given the store's newest manifest and its `epoch`.
-async fn adopt(backup: &Backup, epoch: u64, mut manifest: Manifest) -> Result<Manifest> {
+async fn adopt(
+    backup: &Backup,
+    repository: &Repository,
+    epoch: u64,
+    mut manifest: Manifest,
+) -> Result<Manifest> {
     let read = backup.database.try_run(async |tx| {
         Ok::<_, Error>((Announcements::read(&tx).await?, tx.read_version().await?))
     });
@@ -103,6 +110,16 @@ async fn adopt(backup: &Backup, epoch: u64, mut manifest: Manifest) -> Result<Ma
     match announced.origin(epoch, highest, forced_generation(backup)) {
         Origin::OtherCluster => return Err(Error::OtherCluster),
         Origin::Own if highest <= present => {}
+        Origin::Dropped if is_growing(backup, repository, highest).await? => {
+            let disown = backup.database.try_run(async |tx| {
+                let mut announced = Announcements::read(&tx).await?;
+                announced.on_other_writer(forced_generation(backup));
+                announced.write(&tx);
+                Ok::<_, Error>(())
+            });
+            disown.await?;
+            return Err(Error::OtherCluster);
+        }
         Origin::Own | Origin::Dropped => {
             probe("backup: had commits that a forced recovery dropped");
             tracing::warn!("the backup has commits that were dropped: it takes a new snapshot");
@@ -115,6 +132,24 @@ async fn adopt(backup: &Backup, epoch: u64, mut manifest: Manifest) -> Result<Ma
         }
     }
     Ok(manifest)
+}
+
+/// Whether the store's manifest goes on growing beyond `highest`. Its history has then not been
+/// dropped: this cluster was forced from copies of its disks. Once may be a write that came late.
+async fn is_growing(
+    backup: &Backup,
+    repository: &Repository,
+    mut highest: Version,
+) -> Result<bool> {
+    for _ in 0..2 {
+        let window = Duration::from_micros(backup.host.settings.window_versions);
+        backup.host.runtime.sleep(window).await;
+        match repository.manifest().await?.map(|(_, manifest)| manifest.highest_version()) {
+            Some(now) if now > highest => highest = now,
+            _ => return Ok(false),
+        }
+    }
+    Ok(true)
 }
 
 fn forced_generation(backup: &Backup) -> Option<u64> {

@@ -9,7 +9,7 @@
 use std::{cell::Cell, collections::BTreeSet, num::NonZeroU64, pin::pin, time::Duration};
 
 use futures::{
-    StreamExt, TryFutureExt, TryStreamExt,
+    FutureExt, StreamExt, TryFutureExt, TryStreamExt,
     future::{try_join, try_join_all},
     stream::{self, FuturesUnordered},
 };
@@ -33,7 +33,7 @@ use super::{
     roster::Member,
     state::Controller,
 };
-use crate::{health::probation::Charge, history};
+use crate::{cursor::last_readable, health::probation::Charge, history};
 
 const RESEAL_DELAY: Duration = Duration::from_millis(50);
 /// Every recovery waits for logs for a moment. Only after this long is an operator told that the
@@ -196,7 +196,12 @@ impl Controller {
             old.is_none_or(|old| ending.end() >= old.opening),
             "a generation ends before it opened"
         );
-        let is_whole = self.check_nothing_lost(ending.end());
+        let founding = &cluster_state.founding;
+        let is_forced = founding.forced_generation == Some(cluster_state.ordinal());
+        let is_whole = match is_forced {
+            true => self.check_no_store_is_ahead(ending.end()),
+            false => self.check_nothing_lost(ending.end()),
+        };
         self.are_logs_lost.set(is_whole.is_err());
         is_whole?;
 
@@ -206,8 +211,6 @@ impl Controller {
             assert!(team.len() >= COPIES, "a team has too few logs to commit");
             assert_eq!(machines.len(), team.len(), "two logs of a team share a machine");
         }
-        let founding = &cluster_state.founding;
-        let is_forced = founding.forced_generation == Some(cluster_state.ordinal());
         let leap = is_forced.then(|| history::leap_after(ending.end(), founding));
         let logs = LogSet {
             generation: id,
@@ -307,8 +310,11 @@ impl Controller {
             };
             let Some((team, member, seal_reply)) = answer else {
                 let forced = self.cluster_state().founding.forced_generation;
-                let is_forced = forced == Some(logs.generation.ordinal);
-                return is_forced.then(|| ending::of_what_is_held(logs, &teams));
+                if forced != Some(logs.generation.ordinal) {
+                    return None;
+                }
+                let held = ending::of_what_is_held(logs, &teams);
+                return Some(self.end_before_gap(logs, held).boxed_local().await);
             };
             teams[team][member] = Some(seal_reply);
             if let Some(ending) = ending::decide(logs, &teams) {
@@ -342,7 +348,9 @@ impl Controller {
 
     /// Failures beyond what the cluster is built for must stop it, not shorten its history.
     fn check_nothing_lost(&self, end: BatchId) -> Result<(), AttemptError> {
-        let seen = self.roster.read(|roster| roster.highest_watermark());
+        let seen = self.roster.read(|roster| {
+            roster.members().filter_map(applied).fold(roster.highest_watermark(), BatchId::max)
+        });
         if seen <= end {
             return Ok(());
         }
@@ -352,6 +360,47 @@ impl Controller {
              are gone for good, see `ledgerline force-recover`",
             end.number, seen.number
         )))
+    }
+
+    /// A forced recovery may drop commits. But a store that has them would be given up, and it may be
+    /// the last copy of its shards, so that is left to an operator.
+    fn check_no_store_is_ahead(&self, end: BatchId) -> Result<(), AttemptError> {
+        let ahead = self.roster.read(|roster| {
+            let ahead = roster.up().filter(|member| applied(member) > Some(end));
+            Vec::from_iter(ahead.map(|member| member.process().address.as_str())).join(", ")
+        });
+        if ahead.is_empty() {
+            return Ok(());
+        }
+        Err(AttemptError::Waiting(format!(
+            "a log's disk: the logs that are left end at batch {}, but the stores on {ahead} have \
+             later ones, and cannot go back. Put a log's disk back, or stop those nodes to go on \
+             without their copies",
+            end.number
+        )))
+    }
+
+    /// The last log of a team may lack a batch that its teammates committed without it. No store can
+    /// pass that batch, so the generation must end before it.
+    async fn end_before_gap(&self, logs: &LogSet, ending: Ending) -> Ending {
+        let watermark = ending.watermark;
+        if watermark == logs.opening {
+            return ending;
+        }
+        loop {
+            let furthest = self.roster.read(|roster| roster.up().filter_map(applied).max());
+            if let Some(furthest) = furthest.filter(|&it| it > BatchId::ORIGIN)
+                && let Some(end) = last_readable(&self.host, furthest, watermark.number).await
+            {
+                if !(logs.opening..watermark).contains(&end) {
+                    return ending;
+                }
+                probe("controller: a forced recovery ended before a batch that no log had");
+                return Ending { watermark: end, tail: Vec::new() };
+            }
+            self.waiting_for.replace(Some("a node with a recent store: start one".into()));
+            self.host.runtime.sleep(RESEAL_DELAY).await;
+        }
     }
 
     async fn open(&self, logs: &LogSet, limit: &TimeLimit) -> Result<(), AttemptError> {
@@ -460,4 +509,9 @@ impl Controller {
         };
         format!("the logs that may hold the last commits. {advice}")
     }
+}
+
+/// The last batch that the member's store has applied.
+fn applied(member: &Member) -> Option<BatchId> {
+    member.report.storage.as_ref().map(|storage| storage.applied)
 }

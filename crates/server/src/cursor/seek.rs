@@ -1,15 +1,15 @@
 //! Finding the batch at a version. Logs are addressed by batch number, and people know versions.
 
-use std::{rc::Rc, time::Duration};
+use std::{future::pending, rc::Rc, time::Duration};
 
 use ledgerline_protocol::{
     BatchId, BatchNumber, RangeList, Version, messages::sequencer::GetWatermark,
 };
-use ledgerline_runtime::probe;
+use ledgerline_runtime::{Instant, probe};
 
 use super::{
     position::Cursor,
-    reader::{NoEntry, Reader},
+    reader::{Hedges, NoEntry, Reader},
 };
 use crate::{history, host::Host};
 
@@ -72,6 +72,46 @@ pub async fn position_at(
         return Err(NoEntry::Trimmed);
     }
     Ok(low)
+}
+
+/// Whether the logs show that the committed batch with the number of `batch` is another.
+pub async fn is_other_batch(host: &Rc<Host>, batch: BatchId) -> bool {
+    batch != BatchId::ORIGIN
+        && version_of(host, batch.number, &Unhurried::default())
+            .await
+            .is_ok_and(|version| version != batch.version)
+}
+
+/// How far the logs can be read without a gap, from `after` on to the committed batch `last`.
+/// `None` if they do not reach back that far.
+pub async fn last_readable(host: &Rc<Host>, after: BatchId, last: BatchNumber) -> Option<BatchId> {
+    let mut cursor = Cursor::after(host.clone(), after.number, RangeList::default()).up_to(last);
+    let (reader, mut reached) = (Unhurried::default(), after);
+    while reached.number < last {
+        match cursor.next(&reader).await {
+            Ok(entries) => reached = entries.last()?.batch_id,
+            Err(NoEntry::Lost) => break,
+            Err(NoEntry::Trimmed) => return None,
+        }
+    }
+    Some(reached)
+}
+
+#[derive(Default)]
+struct Unhurried(Hedges);
+
+impl Reader for Unhurried {
+    fn wanted_since(&self) -> Option<Instant> {
+        None
+    }
+
+    async fn wants_more(&self) {
+        pending().await
+    }
+
+    fn hedges(&self) -> &Hedges {
+        &self.0
+    }
 }
 
 /// The version of batch `number`, which must be committed in a generation that the node knows.

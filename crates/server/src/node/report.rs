@@ -3,6 +3,7 @@
 use ledgerline_protocol::status::{NodeClass, NodeReport, PresentDelays};
 
 use super::state::Node;
+use crate::history;
 
 impl Node {
     pub(super) fn report(&self) -> NodeReport {
@@ -13,7 +14,10 @@ impl Node {
                 || report.is_rebuilding
         });
         let sequenced = pipeline.sequencer.as_ref().map(|sequencer| sequencer.watermark());
-        let applied = storage.as_ref().map(|storage| storage.applied);
+        // Until it has applied something, a store may yet turn out to be of a dropped history.
+        let was_forced = self.host.cluster_state().is_some_and(|it| history::was_forced(&it));
+        let following = storage.as_ref().filter(|it| !was_forced || it.applied > it.durable);
+        let applied = following.map(|storage| storage.applied);
         let (log, coordinator) = (&self.log.disk_health, &self.coordinator.disk_health);
         let network_load = pipeline.proxy.as_ref().map_or(0.0, |proxy| proxy.network_load());
         NodeReport {

@@ -1,6 +1,7 @@
 //! Keeping the store up with the commit stream, which a [`Cursor`] reads from the logs.
 
 use std::cell::Cell;
+use std::future::pending;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -16,7 +17,7 @@ use super::applier::Applier;
 use super::assignment::Shards;
 use super::reads::Reads;
 use super::shared::{Ending, Shared};
-use crate::cursor::{Assembler, Cursor, Hedges, NoEntry, Reader};
+use crate::cursor::{Assembler, Cursor, Hedges, NoEntry, Reader, is_other_batch};
 use crate::history;
 use crate::host::Host;
 
@@ -31,6 +32,8 @@ pub struct Follower<'s> {
     hedges: Hedges,
     /// The last version that was applied without a drill's delay, and when.
     last_on_time: Cell<(Version, Instant)>,
+    /// Whether the store's position has been compared with the logs.
+    is_position_checked: Cell<bool>,
 }
 
 impl Reader for Follower<'_> {
@@ -49,23 +52,49 @@ impl Reader for Follower<'_> {
 
 impl<'s> Follower<'s> {
     pub fn new(shared: &'s Shared, reads: &'s Rc<Reads>, shards: &'s Shards) -> Self {
-        Self { shared, reads, shards, hedges: Hedges::default(), last_on_time: Cell::default() }
+        let (hedges, last_on_time, is_position_checked) = Default::default();
+        Self { shared, reads, shards, hedges, last_on_time, is_position_checked }
     }
 
     pub async fn run(&self, database: &Database) -> Ending {
         let lost_after = Signal::default();
         let lost = self.give_up_on_lost_entry(&lost_after, database);
         // The first is asked first, so no entry of one history is applied on top of another.
-        race(self.give_up_on_dropped_history(), race(self.follow_logs(&lost_after), lost)).await
+        race(self.give_up_on_dropped_history(database), race(self.follow_logs(&lost_after), lost))
+            .await
     }
 
     /// A store that was out of reach during a forced recovery may have more than was kept.
-    async fn give_up_on_dropped_history(&self) -> Ending {
-        let start = self.shared.store.borrow().applied();
-        let dropped = |it: &Arc<ClusterState>| history::is_dropped(start, it).then_some(());
-        self.shared.host.wait_for_cluster_state(dropped).await;
+    async fn give_up_on_dropped_history(&self, database: &Database) -> Ending {
+        let (host, applied) = (&self.shared.host, || self.shared.store.borrow().applied());
+        let dropped = |it: &Arc<ClusterState>| history::is_dropped(applied(), it).then_some(());
+        // The dropped history may have leapt further than the recovery did.
+        let start = applied().version;
+        let in_the_future = async {
+            host.wait_for_cluster_state(|it| it.founding.forced_generation).await;
+            if !database.run(|tx| tx.read_version()).await.is_ok_and(|present| present < start) {
+                pending().await
+            }
+        };
+        race(host.wait_for_cluster_state(dropped), in_the_future).await;
         tracing::warn!("storage has commits that a forced recovery has dropped");
         Ending::Trimmed
+    }
+
+    /// If both histories have leapt, only the logs can tell which one the store is of. To be called
+    /// once the next batch has come, which shows that the store's own number is committed.
+    async fn check_position(&self) -> Result<(), NoEntry> {
+        let (host, applied) = (&self.shared.host, self.shared.store.borrow().applied());
+        let was_forced = || host.cluster_state().is_some_and(|it| history::was_forced(&it));
+        if !self.is_position_checked.get()
+            && was_forced()
+            && Box::pin(is_other_batch(host, applied)).await
+        {
+            tracing::warn!("storage has commits that a forced recovery has dropped");
+            return Err(NoEntry::Trimmed);
+        }
+        self.is_position_checked.set(true);
+        Ok(())
     }
 
     /// Goes on asking for an entry that seems lost, and only notes the batch before it.
@@ -142,6 +171,7 @@ impl<'s> Follower<'s> {
                     }
                 }
             };
+            self.check_position().await?;
             let last = entries.last().expect("the cursor has no end");
             self.delay_for_drill(last.batch_id.version).await;
             let mut applied = 0;

@@ -9,9 +9,14 @@ use ledgerline_backup::{
 };
 use ledgerline_client::{
     ChangeFeedError, Database, Transaction,
-    admin::{Refounding, declare_lost},
+    admin::{Refounding, declare_lost, status},
 };
-use ledgerline_protocol::{KeyRange, Version, messages::storage::Get, status::NodeClass};
+use ledgerline_protocol::{
+    KeyRange, Version,
+    messages::{control::Configure, storage::Get},
+    status::NodeClass,
+};
+use ledgerline_runtime::race;
 
 use super::incidents::{SECOND, seed};
 use crate::{
@@ -23,7 +28,7 @@ use crate::{
     run::run,
     scenario::Scenario,
     story::Story,
-    world::DiskImage,
+    world::{DiskImage, DiskTrouble, Link},
 };
 
 const STORY_TIMEOUT: Duration = Duration::from_secs(300);
@@ -100,6 +105,43 @@ fn a_feed_refuses_a_version_from_before_an_init_however_long_it_waits() {
     });
 }
 
+/// Known issue: feed-position-reached-again.
+#[test]
+#[should_panic(expected = "took another cluster's version")]
+fn a_feed_refuses_the_version_of_an_earlier_cluster_that_had_leapt() {
+    play(Scenario::calm(3), async |cluster, story| {
+        let old = &story.operator.database;
+        old.advance_version_past(present(old).await.plus(60_000_000)).await.unwrap();
+        let saved = present(old).await;
+        cluster.machines().iter().for_each(|machine| cluster.cut_power(machine));
+        let new = Cluster::new(Scenario::calm(3), cluster.executor.clone(), cluster.rng.fork());
+        let new = Story::found(new, History::default()).await.unwrap();
+        while present(&new.operator.database).await < saved {
+            cluster.sleep(SECOND).await;
+        }
+        let told = new.operator.database.changes(KeyRange::USER, saved).next().await;
+        assert!(told.is_err(), "took another cluster's version");
+    });
+}
+
+/// As when a reader is switched over to a standby, in either direction.
+#[test]
+fn a_feed_refuses_the_present_of_another_cluster_that_runs_beside_its_own() {
+    play(Scenario::calm(3), async |cluster, story| {
+        cluster.sleep(60 * SECOND).await;
+        let other = Cluster::new(Scenario::calm(3), cluster.executor.clone(), cluster.rng.fork());
+        let other = Story::found(other, History::default()).await.unwrap();
+        cluster.sleep(10 * SECOND).await;
+        let (first, second) = (&story.operator.database, &other.operator.database);
+        for (from, to) in [(first, second), (second, first)] {
+            let saved = present(from).await;
+            cluster.sleep(3 * SECOND).await;
+            let told = to.changes(KeyRange::USER, saved).next().await;
+            assert_eq!(told, Err(ChangeFeedError::TooFarBehind(saved)));
+        }
+    });
+}
+
 #[test]
 fn a_feed_refuses_a_version_that_is_still_to_come() {
     play(Scenario::calm(3), async |_, story| {
@@ -138,9 +180,8 @@ async fn progress(database: &Database) -> Progress {
     job::status(database).await.unwrap().unwrap().progress
 }
 
-/// Starts copies of the disks at other addresses, and founds them again.
-async fn start_clone(cluster: &Rc<Cluster>, disks: &[DiskImage]) -> (Vec<Rc<Machine>>, Database) {
-    let seeds = cluster.file().seeds;
+/// Starts copies of the disks at other addresses, and makes them the seeds.
+fn start_copies(cluster: &Rc<Cluster>, disks: &[DiskImage]) -> Vec<Rc<Machine>> {
     let copies = Vec::from_iter(disks.iter().map(|_| cluster.add_machine(&[NodeClass::Any])));
     cluster.set_seeds(&Vec::from_iter(copies.iter().map(|it| it.nodes[0].address.clone())));
     for (copy, disk) in copies.iter().zip(disks) {
@@ -148,6 +189,13 @@ async fn start_clone(cluster: &Rc<Cluster>, disks: &[DiskImage]) -> (Vec<Rc<Mach
         put_in(copy, disk);
         cluster.restore_power(copy);
     }
+    copies
+}
+
+/// Starts copies of the disks at other addresses, and founds them again.
+async fn start_clone(cluster: &Rc<Cluster>, disks: &[DiskImage]) -> (Vec<Rc<Machine>>, Database) {
+    let seeds = cluster.file().seeds;
+    let copies = start_copies(cluster, disks);
     cluster.sleep(3 * SECOND).await;
     let (operator, file) = (Operator::new(cluster), cluster.file());
     let rpc = operator.database.rpc();
@@ -205,6 +253,32 @@ fn a_clone_does_not_take_a_backup_that_has_gone_on_since_it_was_copied() {
         originals.iter().for_each(|machine| cluster.cut_power(machine));
         let (_, clone) = start_clone(cluster, &disks).await;
         assert_backup_is_left_alone(cluster, &clone).await;
+    });
+}
+
+/// A forced recovery expects to find a backup that has gone on without it.
+#[test]
+fn a_forced_clone_does_not_take_the_backup_of_a_cluster_that_runs() {
+    play(Scenario::calm(3), async |cluster, story| {
+        let (originals, disks) = back_up_and_stop(cluster, story).await;
+        let (network, before) = (&cluster.network, cluster.network.machines());
+        start_copies(cluster, &disks);
+        let (operator, file) = (Operator::new(cluster), cluster.file());
+        for from in network.machines().into_iter().filter(|it| !before.contains(it)) {
+            before.iter().for_each(|&to| network.cut(&Link { from, to }.both_ways()));
+        }
+        originals.iter().for_each(|machine| cluster.restore_power(machine));
+        cluster.sleep(15 * SECOND).await;
+        let rpc = operator.database.rpc();
+        Refounding::force(rpc, &file, &[]).await.unwrap().carry_out(rpc, &file).await.unwrap();
+        cluster.sleep(30 * SECOND).await;
+        let kept = progress(&story.operator.database).await;
+        assert_eq!((kept.gaps(), kept.trouble), (0, None));
+
+        // Nor later, when the original pauses.
+        originals.iter().for_each(|machine| cluster.cut_power(machine));
+        cluster.sleep(SECOND).await;
+        assert_backup_is_left_alone(cluster, &Operator::new(cluster).database).await;
     });
 }
 
@@ -283,44 +357,145 @@ fn a_recovery_is_not_forced_if_the_logs_are_back_before_the_operator_agrees() {
     });
 }
 
+/// One log is slower than its team, which is the rule under load, and then the power fails.
 #[test]
-fn a_store_that_is_ahead_of_a_forced_recovery_does_not_serve_what_was_dropped() {
-    play(ten_machines(), async |cluster, story| {
-        let (database, logs) = (&story.operator.database, logs(cluster, story).await);
-        // A node that knows a later cluster state would be refused.
-        let cluster_state = || database.view().get().unwrap().cluster_state.clone();
-        while !cluster_state().retired.is_empty() {
-            cluster.sleep(SECOND).await;
-        }
+fn a_recovery_is_forced_although_the_last_log_lacks_a_batch_that_another_team_knows_of() {
+    let mut scenario = Scenario::calm(14);
+    scenario.machines[5..].fill(vec![NodeClass::Pipeline]);
+    play(scenario, async |cluster, story| {
+        let database = &story.operator.database;
+        assert!(story.operator.configure(Configure::LogTeams(Some(2))).await);
+        let logs = logs(cluster, story).await;
         set(database, "kept").await;
         cluster.sleep(SECOND).await;
-        let (machines, revision) = (cluster.machines(), cluster_state().revision);
-        let disks = Vec::from_iter(machines.iter().map(|machine| image(machine)));
-        set(database, "dropped").await;
-        cluster.sleep(15 * SECOND).await;
-        assert_eq!(cluster_state().revision, revision);
-        let shards = database.run(|tx| tx.locations(KeyRange::single(b"k"))).await.unwrap();
-        let ahead = cluster.machine_at(&shards[0].addresses[0]).unwrap();
-        machines.iter().for_each(|machine| cluster.cut_power(machine));
-        let others = || machines.iter().zip(&disks).filter(|(it, _)| it.id != ahead.id);
-        others().for_each(|(machine, disk)| put_in(machine, disk));
+        logs[3].nodes[0].drive.borrow().set_trouble(Some(DiskTrouble::Slow(SECOND / 10)));
+        let load = async {
+            loop {
+                commit(database).await;
+            }
+        };
+        race(load, cluster.sleep(SECOND / 10)).await;
+        cluster.machines().iter().for_each(|machine| cluster.cut_power(machine));
+        logs[3].nodes[0].drive.borrow().set_trouble(None);
         logs[..3].iter().for_each(|log| put_in(log, &DiskImage::default()));
-        others().for_each(|(machine, _)| cluster.restore_power(machine));
-        cluster.sleep(SECOND).await;
-        declare_lost(database.rpc(), &cluster.file(), ahead.name.clone()).await.unwrap();
+        cluster.machines().iter().for_each(|machine| cluster.restore_power(machine));
         cluster.sleep(5 * SECOND).await;
 
         let database = force_recovery(cluster).await;
+        assert_eq!(get(&database).await, "kept");
+        set(&database, "new").await;
+        assert_eq!(get(&database).await, "new");
+    });
+}
+
+/// Commits "kept" and then "dropped", after a leap to `leap` if there is one. Then it cuts the power,
+/// takes all disks but one store's back to between the two, and erases three logs. Returns that
+/// store's machine, which stays off.
+async fn leave_a_store_ahead(
+    cluster: &Rc<Cluster>,
+    story: &Story,
+    leap: Option<Version>,
+) -> Rc<Machine> {
+    let (database, logs) = (&story.operator.database, logs(cluster, story).await);
+    // A node that knows a later cluster state would be refused.
+    let cluster_state = || database.view().get().unwrap().cluster_state.clone();
+    while !cluster_state().retired.is_empty() {
+        cluster.sleep(SECOND).await;
+    }
+    set(database, "kept").await;
+    cluster.sleep(SECOND).await;
+    let (machines, revision) = (cluster.machines(), cluster_state().revision);
+    let disks = Vec::from_iter(machines.iter().map(|machine| image(machine)));
+    if let Some(version) = leap {
+        database.advance_version_past(version).await.unwrap();
+    }
+    set(database, "dropped").await;
+    cluster.sleep(15 * SECOND).await;
+    assert_eq!(cluster_state().revision, revision);
+    let shards = database.run(|tx| tx.locations(KeyRange::single(b"k"))).await.unwrap();
+    let ahead = cluster.machine_at(&shards[0].addresses[0]).unwrap();
+    machines.iter().for_each(|machine| cluster.cut_power(machine));
+    let others = || machines.iter().zip(&disks).filter(|(it, _)| it.id != ahead.id);
+    others().for_each(|(machine, disk)| put_in(machine, disk));
+    logs[..3].iter().for_each(|log| put_in(log, &DiskImage::default()));
+    others().for_each(|(machine, _)| cluster.restore_power(machine));
+    ahead
+}
+
+async fn force_recovery_without(
+    cluster: &Rc<Cluster>,
+    story: &Story,
+    absent: &Machine,
+) -> Database {
+    cluster.sleep(SECOND).await;
+    let rpc = story.operator.database.rpc();
+    declare_lost(rpc, &cluster.file(), absent.name.clone()).await.unwrap();
+    cluster.sleep(5 * SECOND).await;
+    force_recovery(cluster).await
+}
+
+async fn assert_store_comes_round(cluster: &Rc<Cluster>, database: &Database, ahead: &Machine) {
+    cluster.restore_power(ahead);
+    let mut last = None;
+    for _ in 0..200 {
+        commit(database).await;
+        let get = Get { version: present(database).await, key: "k".into() };
+        last = database.rpc().call(&ahead.nodes[0].address, &get).await.ok();
+        assert_ne!(last, Some(Ok(Some("dropped".into()))));
+        cluster.sleep(SECOND / 20).await;
+    }
+    assert_eq!(last, Some(Ok(Some("kept".into()))));
+}
+
+#[test]
+fn a_store_that_is_ahead_of_a_forced_recovery_does_not_serve_what_was_dropped() {
+    play(ten_machines(), async |cluster, story| {
+        let ahead = leave_a_store_ahead(cluster, story, None).await;
+        let database = force_recovery_without(cluster, story, &ahead).await;
+        assert_store_comes_round(cluster, &database, &ahead).await;
+    });
+}
+
+#[test]
+fn a_store_whose_dropped_history_had_leapt_neither_serves_it_nor_stops_the_trimming() {
+    play(ten_machines(), async |cluster, story| {
+        let ahead = leave_a_store_ahead(cluster, story, Some(Version(1 << 55))).await;
+        let database = force_recovery_without(cluster, story, &ahead).await;
+        assert_store_comes_round(cluster, &database, &ahead).await;
+        let saved = present(&database).await;
+        cluster.sleep(60 * SECOND).await;
+        let told = database.changes(KeyRange::USER, saved).next().await;
+        assert_eq!(told, Err(ChangeFeedError::TooFarBehind(saved)));
+    });
+}
+
+/// As when an import was dropped, and has been run again.
+#[test]
+fn a_store_does_not_serve_a_dropped_history_if_both_have_leapt() {
+    play(ten_machines(), async |cluster, story| {
+        let ahead = leave_a_store_ahead(cluster, story, Some(Version(1 << 55))).await;
+        let database = force_recovery_without(cluster, story, &ahead).await;
+        database.advance_version_past(Version(1 << 56)).await.unwrap();
+        assert_store_comes_round(cluster, &database, &ahead).await;
+    });
+}
+
+#[test]
+fn a_forced_recovery_names_a_running_store_that_is_ahead_and_goes_on_once_that_is_stopped() {
+    play(ten_machines(), async |cluster, story| {
+        let ahead = leave_a_store_ahead(cluster, story, None).await;
         cluster.restore_power(&ahead);
-        let mut last = None;
-        for _ in 0..200 {
-            commit(&database).await;
-            let get = Get { version: present(&database).await, key: "k".into() };
-            last = database.rpc().call(&ahead.nodes[0].address, &get).await.ok();
-            assert_ne!(last, Some(Ok(Some("dropped".into()))));
-            cluster.sleep(SECOND / 20).await;
-        }
-        assert_eq!(last, Some(Ok(Some("kept".into()))));
+        cluster.sleep(6 * SECOND).await;
+        let stop_it = async {
+            cluster.sleep(20 * SECOND).await;
+            let operator = Operator::new(cluster);
+            let said = status(operator.database.rpc(), &cluster.file()).await.unwrap();
+            let said = said.waiting_for.unwrap();
+            assert!(said.contains(ahead.nodes[0].address.as_str()), "{said}");
+            cluster.cut_power(&ahead);
+        };
+        let (database, ()) = futures::join!(force_recovery(cluster), stop_it);
+        assert_store_comes_round(cluster, &database, &ahead).await;
     });
 }
 
