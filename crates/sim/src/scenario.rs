@@ -249,6 +249,7 @@ impl Hardware {
             cold_chance: rng.pick(&[0.0, 0.05, 0.5]),
             scheduling: Scheduling {
                 drift: rng.pick(&[0.0, 0.001, 0.1]),
+                knows_time_of_day: false,
                 timer_tick: rng.pick(&[Duration::from_micros(1), Duration::from_millis(1)]),
                 stall_chance: rng.pick(&[0.0, 0.01, 0.1]),
                 stall_max: rng.millis(0.1, 10.0),

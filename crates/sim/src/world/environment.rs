@@ -42,7 +42,7 @@ impl Environment for Simulated {
     }
 
     fn unix_time(&self) -> Duration {
-        ledgerline_server::VERSION_EPOCH + Duration::from_hours(24) + self.process.true_time()
+        ledgerline_server::VERSION_EPOCH + Duration::from_hours(24) + self.process.time_of_day()
     }
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {

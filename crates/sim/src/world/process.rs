@@ -25,6 +25,8 @@ const SPIN_PAUSE: Duration = Duration::from_micros(200);
 pub struct Scheduling {
     /// The most by which its clock's rate may differ from 1.
     pub drift: f64,
+    /// If not, its time of day goes by its own clock, which is days off, and drifts and leaps.
+    pub knows_time_of_day: bool,
     /// Its timers fire on multiples of this, as a timer wheel's do.
     pub timer_tick: Duration,
     /// The chance that it has to wait for a core when it wakes.
@@ -35,6 +37,7 @@ pub struct Scheduling {
 impl Scheduling {
     pub const PERFECT: Self = Self {
         drift: 0.0,
+        knows_time_of_day: true,
         timer_tick: Duration::from_nanos(1),
         stall_chance: 0.0,
         stall_max: Duration::ZERO,
@@ -181,6 +184,10 @@ impl Process {
 
     pub(super) fn read_clock(&self) -> Duration {
         self.0.state.lock().clock.read(self.0.timeline.now())
+    }
+
+    pub(super) fn time_of_day(&self) -> Duration {
+        if self.0.scheduling.knows_time_of_day { self.true_time() } else { self.read_clock() }
     }
 
     pub(super) fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
