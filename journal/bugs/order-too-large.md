@@ -18,3 +18,9 @@
 **Not chosen.** Refusing such a commit: it is within every documented limit.
 
 **Cost.** No format changes: a share could already stamp any place. A transaction that reads other keys under this one's future versionstamp may conflict needlessly, and a conflict over a long range may name only one resolver's part of it.
+
+**Found by a second reader.** A fence also goes whole to every resolver, and one for the 20,000 attempts that a client may ask about at once is 440 kB. From 153 resolvers on, that is more than a frame:
+with 160, the request failed. Now a fence that is longer than a full payload is committed in parts, one after another, which takes more rounds with 20 resolvers or more.
+`resolving_the_most_attempts_causes_no_recovery_with_160_resolvers` failed before.
+
+`resolvers_find_every_conflict_with_cut_bounds_and_stamped_prefixes` compares shares, encoded, decoded and checked, with a plain model. It missed no conflict in 30,000 cases, with edges inside versionstamps and indexes up to 65,534, the last that a batch has.

@@ -13,7 +13,7 @@ use std::{
 
 use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use ledgerline_protocol::{
-    BatchNumber, ClusterState, CommitId, LogTeam, Trust, Version,
+    BatchNumber, ClusterState, CommitId, LogTeam, Trust, Version, Versionstamp,
     messages::{
         log::{FindCommits, FoundCommits},
         proxy::{CommitOutcome, Priority, Refusal, Resolution, ResolveCommits},
@@ -28,6 +28,8 @@ use crate::pacing::heavy_hitter::Weight;
 
 /// A request's fence counts as this many attempts, however few it names.
 const FENCE_ATTEMPTS_MIN: usize = 64;
+/// A fence key, packed.
+const FENCE_BYTES_FOR_EACH_ATTEMPT: usize = 22;
 /// How many requests of one client a proxy works on at a time.
 pub(super) const RESOLVES_AT_ONCE: usize = 16;
 
@@ -105,16 +107,9 @@ impl Proxy {
         ids.sort_unstable();
         ids.dedup();
         // Fences go ahead of all commits, and any client may ask for them.
-        let outcome = self.fence_line.run(ids.len().max(FENCE_ATTEMPTS_MIN), async {
-            let (fence, outcome) = Transaction::fence(&ids);
-            self.enqueue(fence, Priority::System, Weight::Even);
-            outcome.await
-        });
-        let Ok(CommitOutcome::Committed(fence)) = outcome.await else {
-            return Err(Refusal::Unavailable);
-        };
+        let fence = self.fence_line.run(ids.len().max(FENCE_ATTEMPTS_MIN), self.fence(&ids));
+        let fence = fence.await?;
         let watermark = self.watermark.get();
-        assert!(watermark.version >= fence.version, "a fence was answered before it committed");
         let cluster_state = self.host.cluster_state().ok_or(Refusal::Unavailable)?;
 
         let after = attempts.iter().map(|&(_, read)| read).min().unwrap_or(fence.version);
@@ -136,6 +131,28 @@ impl Proxy {
             }
         };
         Ok(attempts.iter().map(resolution).collect())
+    }
+
+    /// Commits a fence for `ids`. Every resolver gets all of it, so a long one goes in parts, each of
+    /// which fits in a payload. Returns the versionstamp of the first.
+    async fn fence(&self, ids: &[CommitId]) -> Result<Versionstamp, Refusal> {
+        let ids_max = self.partitions.payload_bytes_max() / FENCE_BYTES_FOR_EACH_ATTEMPT;
+        let (mut rest, mut first) = (ids, None);
+        loop {
+            let part;
+            (part, rest) = rest.split_at(rest.len().min(ids_max));
+            let (fence, outcome) = Transaction::fence(part);
+            self.enqueue(fence, Priority::System, Weight::Even);
+            let Ok(CommitOutcome::Committed(stamp)) = outcome.await else {
+                return Err(Refusal::Unavailable);
+            };
+            let watermark = self.watermark.get().version;
+            assert!(watermark >= stamp.version, "a fence was answered before it committed");
+            let first = *first.get_or_insert(stamp);
+            if rest.is_empty() {
+                return Ok(first);
+            }
+        }
     }
 
     /// Asks every team that may hold a batch above `after` and up to `last`.
@@ -215,7 +232,7 @@ fn forgotten_through(cluster_state: &ClusterState) -> Version {
 #[cfg(test)]
 mod tests {
     use futures::executor::block_on;
-    use ledgerline_protocol::{GenerationId, Versionstamp};
+    use ledgerline_protocol::GenerationId;
 
     use super::*;
 

@@ -132,9 +132,13 @@ impl Partitions {
 
 #[cfg(test)]
 mod tests {
+    use ledgerline_protocol::{messages::resolver::Verdict, share};
     use proptest::{collection, prelude::*};
 
     use super::*;
+    use crate::resolver::Checker;
+
+    const VERSION: Version = Version(0x0100_0000_0000_0001);
 
     fn key() -> impl Strategy<Value = Vec<u8>> {
         collection::vec(proptest::sample::select(vec![0, 1, 0xff]), 0..4)
@@ -168,6 +172,88 @@ mod tests {
             prop_assert_eq!(shares.iter().any(meet), clash(&pair[0], &pair[1]));
             for place in 0..2 {
                 prop_assert!(shares.iter().flatten().any(|check| check.place == place));
+            }
+        }
+    }
+
+    /// A key of the stored ones, often with a versionstamp of [`VERSION`] in it, or a part of one.
+    fn key_near_a_stamp() -> impl Strategy<Value = Vec<u8>> {
+        let index = proptest::sample::select(vec![0, 1, 255, 256, u16::MAX - 1, u16::MAX]);
+        let length = prop_oneof![Just(0), Just(Versionstamp::BYTES), 0..Versionstamp::BYTES];
+        (short_key(), index, length, short_key()).prop_map(|(before, index, length, after)| {
+            let stamp = Versionstamp { version: VERSION, index }.to_bytes();
+            [&before, &stamp[..length], &after].concat()
+        })
+    }
+
+    fn short_key() -> impl Strategy<Value = Vec<u8>> {
+        collection::vec(0..2u8, 0..3)
+    }
+
+    fn narrow_ranges() -> impl Strategy<Value = ConflictRanges> {
+        let pairs = collection::vec((key_near_a_stamp(), key_near_a_stamp(), any::<bool>()), 0..3);
+        pairs.prop_map(|pairs| {
+            let ranges = pairs.iter().map(|(begin, end, is_span)| {
+                let span = ConflictRange::between(begin, end).filter(|_| *is_span);
+                span.unwrap_or(ConflictRange::Key(begin))
+            });
+            ranges.collect()
+        })
+    }
+
+    /// Has each resolver judge its share of a payload that holds only `check`.
+    fn passes(
+        partitions: &Partitions,
+        checkers: &mut [Checker],
+        check: Check,
+        first: Versionstamp,
+    ) -> bool {
+        let shares = partitions.partition([check].into_iter());
+        let verdicts = shares.iter().zip(checkers).flat_map(|(checks, checker)| {
+            let mut footprints = Vec::new();
+            share::decode(&share::encode(checks), first, |_, it| footprints.push(it)).unwrap();
+            checker.check(first.version, &footprints)
+        });
+        verdicts.filter(|verdict| *verdict != Verdict::Pass).count() == 0
+    }
+
+    proptest! {
+        /// Only a read under the writer's own versionstamp may conflict needlessly.
+        #[test]
+        fn resolvers_find_every_conflict_with_cut_bounds_and_stamped_prefixes(
+            mut begins in collection::btree_set(key_near_a_stamp(), 0..12),
+            writes in narrow_ranges(),
+            stamped in collection::vec((short_key(), short_key()), 0..4),
+            index in proptest::sample::select(vec![0, 1, 255, u16::MAX - 1]),
+            readers in collection::vec(narrow_ranges(), 40),
+            list_bytes_min in proptest::sample::select(vec![1, 1000]),
+        ) {
+            begins.insert(Vec::new());
+            let partitions = Partitions(begins.into_iter().map(Key::from).collect());
+            let checker = |_| Checker::new(Version(0), u64::MAX, u64::MAX).listing_from(list_bytes_min);
+            let mut checkers = Vec::from_iter(partitions.0.iter().map(checker));
+            let stamp = |index| Versionstamp { version: VERSION, index };
+            let template = |(before, after): &(Vec<u8>, Vec<u8>)| {
+                let offset = (before.len() as u32).to_le_bytes();
+                Key::from([before, &[0; Versionstamp::BYTES][..], after, &offset].concat())
+            };
+            let (place, stamped_keys) = (index.min(1), stamped.iter().map(template).collect());
+            let writer = Check { place, writes: writes.clone(), stamped_keys, ..Check::default() };
+            prop_assert!(passes(&partitions, &mut checkers, writer, stamp(index - place)));
+
+            for (reads, later) in readers.into_iter().zip(1..) {
+                let is_read = |write: ConflictRange| reads.iter().any(|read| read.intersects(write));
+                let (mut must, mut may) = (writes.iter().any(is_read), false);
+                for (before, after) in &stamped {
+                    let [begin, end] =
+                        [index, index + 1].map(|it| [&before[..], &stamp(it).to_bytes()].concat());
+                    must |= is_read(ConflictRange::Key(&[&begin[..], after].concat()));
+                    may |= is_read(ConflictRange::Span { begin: &begin, end: &end });
+                }
+                let reader = Check { read_version: Some(Version(0)), reads, ..Check::default() };
+                let first = Versionstamp { version: Version(VERSION.0 + later), index: 0 };
+                let conflicts = !passes(&partitions, &mut checkers, reader, first);
+                prop_assert!(conflicts == must || conflicts && may);
             }
         }
     }

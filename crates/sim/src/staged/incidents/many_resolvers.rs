@@ -1,7 +1,14 @@
 //! The largest transactions, where each of their ranges concerns every resolver.
 
 use ledgerline_client::{Options, Transaction};
-use ledgerline_protocol::{limits::KEY_BYTES_MAX, messages::control::Configure};
+use ledgerline_protocol::{
+    CommitId,
+    limits::KEY_BYTES_MAX,
+    messages::{
+        control::Configure,
+        proxy::{Resolution, ResolveCommits},
+    },
+};
 
 use super::{SECOND, application, stage};
 use crate::scenario::Scenario;
@@ -50,5 +57,28 @@ fn wide_ranges_with_long_bounds_cause_no_recovery_with_eight_resolvers() {
             transaction.add_write_conflict_range(bound(0), bound(0xfe));
         }
         transaction.set("key", "");
+    });
+}
+
+/// Every resolver gets the whole of a fence, which is 440 kB for the most attempts that may be named.
+#[test]
+fn resolving_the_most_attempts_causes_no_recovery_with_160_resolvers() {
+    const RESOLVERS: usize = 160;
+    stage(Scenario::calm(RESOLVERS + 10), async |cluster, story| {
+        assert!(story.operator.configure(Configure::Resolvers(Some(RESOLVERS as u32))).await);
+        cluster.sleep(3 * SECOND).await;
+        let client = application(cluster);
+        let version = client.run(|tx| tx.read_version()).await.unwrap();
+        let state = client.view().get().unwrap().cluster_state.clone();
+        let generation = state.generation.as_ref().unwrap();
+        assert_eq!(generation.resolvers.len(), RESOLVERS);
+
+        let attempts = 0..ResolveCommits::ATTEMPTS_MAX as u64;
+        let attempts = attempts.map(|attempt| (CommitId { client: 1, attempt }, version));
+        let request = ResolveCommits { ordinal: state.ordinal(), attempts: attempts.collect() };
+        let resolutions = client.rpc().call(&generation.proxies[0].address, &request).await;
+        let resolutions = resolutions.unwrap().unwrap();
+        assert!(resolutions == vec![Resolution::NotCommitted; request.attempts.len()]);
+        assert_eq!(story.operator.generation(), state.ordinal());
     });
 }
