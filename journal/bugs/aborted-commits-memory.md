@@ -11,3 +11,5 @@
 **Test.** `commits_that_lose_a_conflict`, on real processes. The simulator measures no memory, and the search for costly requests ends before 30 s of batches have piled up.
 
 **Cost.** One more pass over a batch's transactions.
+
+**Second reader.** Read that the room and the batch come from the same transactions, and ran the test again (36 MiB). Nothing was found.

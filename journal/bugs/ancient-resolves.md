@@ -14,3 +14,5 @@ Searching only the window after the read version would not have been enough: a c
 **Tests.** `resolving_ancient_commits_slows_nobody_else` failed before. Now users keep 1,000 commits a second, and the largest node takes 92 MiB. The earlier flood resolved only recent versions.
 
 **Cost.** A search that goes to the disk takes up to twice as long, and longer beside others.
+
+**Second reader.** Read the fix, and ran its tests on real processes again, on a loaded machine. Nothing was found. No variation was tried.

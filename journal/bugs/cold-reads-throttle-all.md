@@ -18,3 +18,5 @@ The story `a_client_beyond_its_share_of_cold_reads_slows_nobody` is the same in 
 
 **Cost.** A cluster whose disks are overrun by one client alone no longer paces that client's read versions. Its reads are refused, and it backs off.
 With TLS, a sole client that saturates storage's processors is paced only by the queueing delay, and by its own limit on reads in flight. Not measured.
+
+**Second reader.** One client kept 3,000 scans under way, and sent 4,000 to 6,000 commits a second with read versions 3 s old. Another kept 68% to 92% of its commits, on a loaded machine. Two hostile clients together were not tried.

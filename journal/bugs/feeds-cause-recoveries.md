@@ -28,3 +28,6 @@ The earlier test of many feeds had three nodes, and did not count recoveries.
 
 **Cost.** A client with more than one feed on a node gets about 24 MB a second from it, and after 75 at once opens about five a second.
 Up to three more connections from a node to another, while they are in use. A subscriber that does not read a reply of several megabytes can hold up large replies to others for 250 ms. Speed was not measured.
+
+**Second reader.** Quiet feeds count as company. With 20 of them open on three nodes, one more feed of the same client caught up on 300 MB in 7 s, where 3cd6cf4 took 3, on a loaded machine. The quiet ones paused for up to 1.1 s, and all went on to the end.
+So a reader that must follow more than that should have a certificate of its own.

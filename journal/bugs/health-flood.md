@@ -11,3 +11,5 @@
 **Test.** `however_many_ask_a_node_is_observed_ten_times_a_second_at_most` counts distinct answers, of which there were 500 in 0.4 s before. The earlier test of the port only held idle sockets.
 
 **Cost.** `/health`, `/ready` and `/metrics` may be a quarter of a second old.
+
+**Second reader.** Read the fix, and ran its tests on real processes again, on a loaded machine. Nothing was found. No variation was tried.

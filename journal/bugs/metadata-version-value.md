@@ -9,3 +9,5 @@
 **Test.** `a_client_can_set_the_metadata_version_to_nothing_but_a_versionstamp`, which failed before. The other tests of that key went through our client.
 
 **Cost.** None.
+
+**Second reader.** Read the fix, and ran its tests on real processes again, on a loaded machine. Nothing was found. No variation was tried.

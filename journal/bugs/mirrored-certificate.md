@@ -9,3 +9,5 @@
 **Test.** `a_certificate_with_its_signature_mirrored_is_the_same_client`, which failed before. The simulator has no certificates.
 
 **Cost.** None.
+
+**Second reader.** Read the fix, and ran its tests on real processes again, on a loaded machine. Nothing was found. No variation was tried.

@@ -17,3 +17,6 @@
 
 **Cost.** A cluster file of FoundationDB's with `:tls` no longer works with a cluster that has none. 3cd6cf4 ignores both marks, so a rollback is not affected.
 A client with a copy of the cluster file from before the mark is protected only once that copy is replaced: a client keeps no state.
+
+**Second reader.** Beside a cluster without TLS, a node and twelve commands all refused a marked file, as did `status` with one address marked, or an empty `LEDGERLINE_CERTIFICATE`. So did a `ledgerline.pem` that was empty, a folder, or a link to itself.
+A Rust program that itself passes `None` to `Database::connect_with` still gets plain text. The systemd unit no longer starts a node that never had TLS, until the variable is emptied; the guide now says so.

@@ -13,3 +13,5 @@ When the floor rises for want of memory, the sweep goes on by the bytes that it 
 **Tests.** `many_ranges_written_beside_many_more_read` and `conflict_ranges_keep_a_resolver_within_its_memory` on real processes, and `the_copies_of_a_span_count_against_the_memory`.
 
 **Cost.** One copy of each large transaction's writes. A resolver that is at its share keeps somewhat fewer seconds than it did, since it now counts more.
+
+**Second reader.** Read that the counts change no verdict but `TooOld`, and that a copied list keeps its offsets. Ran the tests on real processes again, and the model of `order-too-large` with and without lists. Nothing was found.

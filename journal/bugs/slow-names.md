@@ -18,3 +18,5 @@ With long timeouts in the resolver, abandoned look-ups took all 512 of the threa
 Every earlier test used numbers or `localhost`, and the simulator has no names.
 
 **Cost.** A thread is started for each dial by name that finds no look-up under way. While DNS is silent, a command takes up to 12 s longer for each step before it fails.
+
+**Second reader.** Read the fix, and ran its tests on real processes again, on a loaded machine. Nothing was found. No variation was tried.

@@ -13,3 +13,5 @@ Shown at a dead node's address, the same chain froze the event loop of every nod
 `strangers_with_unfinished_hellos_keep_a_node_within_its_memory`. All three failed before. The earlier floods sent only well-formed hellos and noise, and never played the callee.
 
 **Cost.** None for certificates of `ledgerline certificates`. A caller whose handshake is over 8 kB cannot connect.
+
+**Second reader.** Read the fix, and ran its tests on real processes again, on a loaded machine. Nothing was found. No variation was tried.

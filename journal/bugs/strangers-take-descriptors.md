@@ -11,3 +11,5 @@
 **Test.** `strangers_and_clients_leave_a_node_descriptors_for_its_files` counts a node's descriptors, and failed before. Other tests ran with the machine's own high limit.
 
 **Cost.** Under a low limit, fewer clients can connect. The systemd unit's limit is high enough to change nothing.
+
+**Second reader.** Read the fix, and ran its tests on real processes again, on a loaded machine. Nothing was found. No variation was tried.

@@ -16,3 +16,5 @@ In the earlier stories a turn always began its own line.
 
 **Seen by reading, and not tried.** A claim that is first in one line while it waits in another is not charged. It refuses no commit, but a transaction that has lost a conflict there
 waits out its greatest back-off before it runs without a turn.
+
+**Second reader.** Read the fix, and ran its tests on real processes again, on a loaded machine. Nothing was found. No variation was tried.
