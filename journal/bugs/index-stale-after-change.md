@@ -18,3 +18,9 @@ and `reindex`. No earlier test had two definitions.
 
 **Cost.** The format of records. **A program built with the layers of 3cd6cf4 fails on a record that this build has saved** (by reading: it says that bytes are missing), so all programs that use one store
 are upgraded together, and cannot go back. A record grows by its index values and three bytes or so for each. A large store of 3cd6cf4 takes no writes of its old records until it is reindexed, which counts as a change of each record.
+
+**Found by a second reader.** `reindex` saved again the records of a store that its own transaction had destroyed, if its reads did not see that, as without `read_your_writes`. Now it writes nothing there
+(`no_option_lets_reindexing_bring_back_a_store_that_is_destroyed`, which failed before).
+
+The record store of 3cd6cf4 was compiled beside this one, and both raced on one `MemoryStore`, with `reindex` and nested index values: 2,999 seeds, 84,203 commits, and an audit after every three transactions. All audits passed.
+The old code failed 13,165 calls, the first with "record 3 has 9990 of its 4294977286 bytes". By reading: `reindex` does not mend the counters, nor clear the leftover parts, of a double save by an old build. `audit` reports them.

@@ -18,3 +18,6 @@ makes unreadable, and in what a limited scan conflicts with. The simulator runs 
 **Tests.** `two_saves_of_one_record_at_once_leave_no_stale_index_entry` on real processes, `layers/tests/layers/cases.rs` on both stores, and `no_option_lets_a_stale_index_entry_be_committed`.
 
 **Cost.** A change of the API. Each write adds a conflict range, and a caller that has loaded a record reads it once more, from the transaction's cache. The speed was not measured.
+
+**Found by a second reader.** [layer-call-overtaken](layer-call-overtaken.md). Otherwise it held: `incidents/layers/jumble.rs` overlaps random saves, deletes, batches, reindexing, `destroy` and pops,
+within and between transactions, drops some halfway, retries, and draws the options and the release. It found nothing.

@@ -12,3 +12,5 @@ and pops in two transactions if one had a handle without write conflicts.
 **Tests.** `pops_at_once_in_one_transaction_take_different_items` on real processes, `pops_at_once_take_the_oldest_items_once_each` on both stores, and `no_option_lets_an_item_be_taken_twice`.
 
 **Cost.** N pops at once take about log N rounds of reads.
+
+**Found by a second reader.** [layer-call-overtaken](layer-call-overtaken.md). Random pops that overlap, are dropped and are retried (`incidents/layers/jumble.rs`) took each item once.

@@ -55,7 +55,7 @@ pub use ledgerline_protocol::{
 };
 pub use options::{Options, SystemKeys};
 pub use scan::{KeySelector, Page, Scan};
-pub use transaction::{Claims, Transaction};
+pub use transaction::{Claims, Epoch, Transaction};
 
 /// An operation's result to come. It borrows nothing, so any number can be in flight.
 pub type Pending<T> = futures::future::BoxFuture<'static, Result<T>>;

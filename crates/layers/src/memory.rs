@@ -281,6 +281,7 @@ impl Transaction for MemoryTransaction {
         let failure = |code, message: &str, not_committed| {
             Err(Error::Foreign { code, message: message.into(), not_committed })
         };
+        self.claims.lock().on_commit();
         let read_version = self.read_version().await?;
         let attempt = self.attempt.lock();
         if attempt.writes.is_empty() {
@@ -311,7 +312,7 @@ impl Transaction for MemoryTransaction {
     async fn on_error(&self, error: Error) -> Result<()> {
         let Error::Foreign { .. } = error else { return Err(error) };
         *self.attempt.lock() = Attempt::default();
-        self.claims.lock().clear();
+        self.claims.lock().on_new_attempt();
         Ok(())
     }
 }

@@ -52,17 +52,22 @@ impl Queue {
         random: u64,
     ) -> Result<Option<Bytes>> {
         let (mut begin, mut limit) = (self.first_key(Version(0)), oldest.max(1));
+        let epoch = transaction.epoch();
         loop {
             let rows = self.oldest(transaction, begin, limit).await?;
             let taken = transaction.exclusively(|transaction, claims| {
+                claims.check_epoch(epoch)?;
                 let free = rows.iter().filter(|(key, _)| !claims.contains(&key[..]));
                 let free = Vec::from_iter(free.take(oldest.max(1)));
-                let (key, item) = free[(random as usize).checked_rem(free.len())?];
+                let Some(choice) = (random as usize).checked_rem(free.len()) else {
+                    return Ok(None);
+                };
+                let (key, item) = free[choice];
                 claims.insert(key.to_vec());
                 transaction.add_read_conflict_key(key);
                 transaction.clear(key.to_vec());
-                Some(item.clone())
-            });
+                Ok::<_, Error>(Some(item.clone()))
+            })?;
             match rows.last() {
                 Some((last, _)) if taken.is_none() => begin = key_after(last),
                 _ => return Ok(taken),

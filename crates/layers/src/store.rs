@@ -3,8 +3,8 @@
 //! stores and tested in memory.
 
 use bytes::Bytes;
-pub use ledgerline_client::Claims;
 use ledgerline_client::ErrorKind;
+pub use ledgerline_client::{Claims, Epoch};
 use ledgerline_protocol::{KeyRange, Version};
 
 use crate::tuple::{PackError, Subspace};
@@ -148,6 +148,10 @@ pub trait Transaction {
     /// Runs `change` while no other does, with this attempt's claims and with a handle whose writes
     /// conflict. Writes that follow from a read go in here: another call may have acted on the same.
     fn exclusively<T>(&self, change: impl FnOnce(&Self, &mut Claims) -> T) -> T;
+    /// Take it before the read, and check it with the writes: see [`Claims::check_epoch`].
+    fn epoch(&self) -> Epoch {
+        self.exclusively(|_, claims| claims.epoch())
+    }
 
     /// Returns the version of the commit, which means nothing if there were no writes.
     fn commit(&self) -> impl Future<Output = Result<Version>>;

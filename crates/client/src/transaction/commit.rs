@@ -41,6 +41,8 @@ impl Transaction {
     /// If the answer is lost, it finds out what happened, so short of a timeout the outcome is
     /// definite. Dropping the future leaves the outcome unknown.
     pub fn commit(&self) -> Pending<Option<Versionstamp>> {
+        let claims = &mut self.shared.claims.lock();
+        claims.on_commit();
         match self.prepare(seal) {
             Ok(Some(sealed)) => Box::pin(sealed.commit()),
             Ok(None) => Box::pin(ready(Ok(None))),

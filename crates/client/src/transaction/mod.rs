@@ -5,6 +5,7 @@
 //! are polled, and no future that is dropped or neglected can hold up another.
 
 mod attempt;
+mod claims;
 mod commit;
 mod cursor;
 mod overlay;
@@ -21,7 +22,7 @@ use std::sync::Arc;
 use ledgerline_protocol::{ConflictRange, METADATA_VERSION_KEY, Mutation};
 use parking_lot::MutexGuard;
 
-pub use self::state::Claims;
+pub use self::claims::{Claims, Epoch};
 use self::{
     attempt::Attempt,
     spans::coalesce,
@@ -112,13 +113,10 @@ impl Transaction {
 
     /// For a layer that must not act twice on what two of its calls have both read. Runs `change`
     /// while no other does, with the attempt's claims, which no option hides and a retry discards.
-    /// It gets a handle whose reads and writes conflict, and must not call this method again.
+    /// It gets a handle whose reads and writes conflict. A commit, a retry or a reset waits for it,
+    /// so it must not call those, nor this method again.
     pub fn exclusively<T>(&self, change: impl FnOnce(&Self, &mut Claims) -> T) -> T {
-        let (claimed_in, claims) = &mut *self.shared.claims.lock();
-        let attempt_number = self.state().attempt_number;
-        if std::mem::replace(claimed_in, attempt_number) != attempt_number {
-            claims.clear();
-        }
+        let claims = &mut self.shared.claims.lock();
         change(&Self { is_snapshot: false, adds_write_conflicts: true, ..self.clone() }, claims)
     }
 

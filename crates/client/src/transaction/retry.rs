@@ -20,10 +20,13 @@ impl Transaction {
     /// Like FoundationDB, and unlike [`Database::run`](crate::Database::run), it retries after
     /// [`Error::CommitForgotten`].
     pub fn on_error(&self, error: Error) -> Pending<()> {
+        let claims = &mut self.shared.claims.lock();
         let state = &mut *self.state();
         state.attempt.fail_waiters(&error);
-        let prepared =
-            self.next_attempt(state, error).and_then(|delay| Ok((self.context(state)?, delay)));
+        let prepared = self.next_attempt(state, error).and_then(|delay| {
+            claims.on_new_attempt();
+            Ok((self.context(state)?, delay))
+        });
         Box::pin(async move {
             let (context, delay) = prepared?;
             if delay.is_zero() {
@@ -65,6 +68,8 @@ impl Transaction {
 
     /// Makes this like a transaction that has just begun, with the database's options.
     pub fn reset(&self) {
+        let claims = &mut self.shared.claims.lock();
+        claims.on_new_attempt();
         let mut state = self.state();
         *state = State::new(self.shared.runtime(), self.shared.defaults, state.attempt_number + 1);
     }

@@ -1,6 +1,6 @@
 //! What the handles and the futures of one transaction share.
 
-use std::{collections::BTreeSet, sync::Arc, task::Poll};
+use std::{sync::Arc, task::Poll};
 
 use futures::{FutureExt, future::poll_fn};
 use ledgerline_protocol::messages::storage::{Cut, Measurement};
@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 
 use super::{
     attempt::{Attempt, Phase},
+    claims::Claims,
     retry_delay::Retries,
 };
 use crate::{
@@ -17,17 +18,13 @@ use crate::{
     connection::Connection,
 };
 
-/// Keys that layers have noted in one attempt, to mean what they like. See
-/// [`Transaction::exclusively`](crate::Transaction::exclusively).
-pub type Claims = BTreeSet<Vec<u8>>;
-
 pub(super) struct Shared {
     pub connection: Arc<Connection>,
     /// The database's options, to which a reset returns.
     pub defaults: Options,
     pub state: Mutex<State>,
-    /// With the number of their attempt. It is locked before `state`.
-    pub claims: Mutex<(u64, Claims)>,
+    /// It is locked before `state`, and by whatever ends an attempt.
+    pub claims: Mutex<Claims>,
 }
 
 pub(super) struct State {

@@ -116,10 +116,12 @@ impl<R: Record> RecordStore<R> {
     }
 
     async fn fetch(&self, transaction: &impl Transaction, id: RecordId) -> Result<Stored> {
-        let key = self.part_key(id, 0);
-        let check_unwritten = || match transaction.exclusively(|_, claims| claims.contains(&key)) {
-            true => Err(ClientError::Unreadable),
-            false => Ok(()),
+        let (key, epoch) = (self.part_key(id, 0), transaction.epoch());
+        let check_unwritten = || {
+            transaction.exclusively(|_, claims| match claims.contains(&key) {
+                true => Err(ClientError::Unreadable),
+                false => claims.check_epoch(epoch),
+            })
         };
         check_unwritten()?;
         let Some(first) = transaction.get(key.clone()).await? else { return Ok(Stored::default()) };

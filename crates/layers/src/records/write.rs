@@ -7,6 +7,7 @@
 //! - An attempt changes a record at most once. It claims the record's first row in the same step as
 //!   it writes, so this holds for calls that overlap, and under any options.
 //! - That step conflicts over the first row, whichever handle has read it.
+//! - That step is in the same attempt as the read, and no commit or retry comes in the middle of it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,7 +20,7 @@ use super::{
     entries::Entries,
     slot::{Head, PART_BYTES, Stored},
 };
-use crate::{Claims, Error, Result, Scan, Transaction, packed_elements, range_of, tuple};
+use crate::{Claims, Epoch, Error, Result, Scan, Transaction, packed_elements, range_of, tuple};
 
 /// How much of the indexes is searched for the entries of a record that has no list. More could
 /// outlast the transaction, at every attempt.
@@ -59,10 +60,11 @@ impl<R: Record> RecordStore<R> {
 
     /// Does nothing if there is no such record.
     pub async fn delete(&self, transaction: &impl Transaction, id: RecordId) -> Result<()> {
+        let epoch = transaction.epoch();
         let old = self.fetch(transaction, id).await?;
         match old.length() {
             Some(_) => {
-                self.replace(transaction, vec![Replacement::new(id, old, None::<&R>)?]).await
+                self.replace(transaction, epoch, vec![Replacement::new(id, old, None::<&R>)?]).await
             }
             None => Ok(()),
         }
@@ -79,11 +81,12 @@ impl<R: Record> RecordStore<R> {
         R: 'a,
     {
         let (ids, records): (Vec<_>, Vec<_>) = changes.into_iter().unzip();
+        let epoch = transaction.epoch();
         let old = try_join_all(ids.iter().map(|&id| self.fetch(transaction, id))).await?;
         let changes = ids.into_iter().zip(old).zip(records);
         let changes: Result<_> =
             changes.map(|((id, old), new)| Replacement::new(id, old, new)).collect();
-        self.replace(transaction, changes?).await
+        self.replace(transaction, epoch, changes?).await
     }
 
     pub fn destroy(&self, transaction: &impl Transaction) {
@@ -107,6 +110,7 @@ impl<R: Record> RecordStore<R> {
         cursor: Option<Bytes>,
         limit: usize,
     ) -> Result<Option<Bytes>> {
+        let epoch = transaction.epoch();
         // Backwards, so that a record gets its list only once no other entry of its own is left.
         let end = cursor.unwrap_or_else(|| self.key(&CHANGES).into());
         let scan = Scan::of(KeyRange::new(self.key(&RECORDS), end));
@@ -133,6 +137,10 @@ impl<R: Record> RecordStore<R> {
             }
         }
         transaction.exclusively(|transaction, claims| {
+            claims.check_epoch(epoch)?;
+            if self.is_destroyed(claims) {
+                return Ok(());
+            }
             strays.iter().try_for_each(|&(id, _)| self.check_unclaimed(claims, id))?;
             changes.iter().try_for_each(|change| self.check_unclaimed(claims, change.id))?;
             for (id, key) in strays {
@@ -147,12 +155,16 @@ impl<R: Record> RecordStore<R> {
     async fn replace(
         &self,
         transaction: &impl Transaction,
+        epoch: Epoch,
         mut changes: Vec<Replacement>,
     ) -> Result<()> {
         let unlisted = changes.iter_mut().filter(|change| !change.old.lists_its_entries());
         let unlisted = BTreeMap::from_iter(unlisted.map(|change| (change.id, &mut change.found)));
         self.find_entries(transaction, unlisted).await?;
-        transaction.exclusively(|transaction, claims| self.write(transaction, claims, changes))
+        transaction.exclusively(|transaction, claims| {
+            claims.check_epoch(epoch)?;
+            self.write(transaction, claims, changes)
+        })
     }
 
     /// Searches all indexes for the entries of records that have no list. That needs no conflict,
@@ -194,7 +206,7 @@ impl<R: Record> RecordStore<R> {
             self.check_unclaimed(claims, id)?;
             ids.insert(id).then_some(()).ok_or_else(|| written_twice(id))?;
         }
-        let (is_destroyed, mut growth) = (claims.contains(self.space.bytes()), Usage::default());
+        let (is_destroyed, mut growth) = (self.is_destroyed(claims), Usage::default());
         for mut change in changes {
             if is_destroyed {
                 (change.old, change.listed) = Default::default();
@@ -216,6 +228,10 @@ impl<R: Record> RecordStore<R> {
             }
         }
         Ok(())
+    }
+
+    fn is_destroyed(&self, claims: &Claims) -> bool {
+        claims.contains(self.space.bytes())
     }
 
     fn check_unclaimed(&self, claims: &Claims, id: RecordId) -> Result<()> {

@@ -68,12 +68,12 @@ impl<'a, S: Store> Texts<'a, S> {
         this
     }
 
-    fn next_release(&self) -> Texts<'a, S, 2> {
+    pub fn next_release(&self) -> Texts<'a, S, 2> {
         Texts(self.0, RecordStore::new(space()))
     }
 
     /// Writes the rows of a new record as 3cd6cf4 did, with no list of its entries.
-    async fn save_without_list(&self, id: RecordId, text: &str) {
+    pub async fn save_without_list(&self, id: RecordId, text: &str) {
         let write = async |tx: &S::Transaction| {
             let (first, rest) = text.as_bytes().split_at(text.len().min(10_000));
             let numbers = [1, text.len() as u64].map(u64::to_le_bytes).concat();
@@ -255,6 +255,21 @@ fn a_save_that_overlaps_with_destroying_the_store_writes_all_its_entries() {
         join(texts.1.save(&tx, 0, &new), async { texts.1.destroy(&tx) }).await.0.unwrap();
         tx.commit().await.unwrap();
         assert_eq!((texts.audit().await.unwrap(), texts.containing("kept").await), (1, vec![0]));
+    });
+}
+
+#[test]
+fn a_pop_or_a_save_that_the_commit_overtakes_fails() {
+    run(async |store| {
+        let (texts, queue) =
+            (Texts::with(&store, &["old"]).await, queue_with(&store, &[b"a"]).await);
+        let (tx, new) = (begin(&store), Text("new".into()));
+        tx.read_version().await.unwrap();
+        let ((popped, saved), committed) =
+            join(join(queue.pop(&tx), texts.1.save(&tx, 0, &new)), tx.commit()).await;
+        committed.unwrap();
+        assert_eq!(popped.is_ok(), queue.peek(&begin(&store), 1).await.unwrap().is_empty());
+        assert_eq!(saved.is_ok(), texts.load(0).await.unwrap() == "new");
     });
 }
 

@@ -276,6 +276,7 @@ impl Transaction for ForeignTransaction {
     }
 
     async fn commit(&self) -> Result<Version> {
+        self.claims.borrow_mut().on_commit();
         self.pending(call!(self.transaction_commit())).done().await?;
         let mut version = 0;
         self.api.check(call!(self.transaction_get_committed_version(; &mut version)))?;
@@ -285,7 +286,7 @@ impl Transaction for ForeignTransaction {
     async fn on_error(&self, error: Error) -> Result<()> {
         let Error::Foreign { code, .. } = error else { return Err(error) };
         self.serials_taken.set(0);
-        self.claims.take();
+        self.claims.borrow_mut().on_new_attempt();
         self.pending(call!(self.transaction_on_error(; code))).done().await
     }
 }
