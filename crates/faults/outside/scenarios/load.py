@@ -1,8 +1,10 @@
 """Too much load, or load of an awkward kind, with no fault."""
 
+import contextlib
 import json
 import subprocess
 import sys
+from time import monotonic as now
 from time import sleep
 
 from rig import BIN, HERE, Rig
@@ -175,4 +177,54 @@ def priorities(folder, seconds=15, rate=300):
     light, batch, heavy = (rates[name]["p50_ms"] for name in ("light", "batch", "heavy"))
     rig.demand("G16", light < batch and light < heavy, f"medians of {light}, {batch} and {heavy} ms")
     rig.demand("G16", rates["light"]["per_second"] > 0.9 * rate, "the light client fell behind")
+    return rig
+
+
+@scenario
+def many_resolvers(folder):
+    """With seven resolvers, the largest transaction of stamped keys commits, and causes no recovery (T10, G14)."""
+    rig = Rig(folder, 13, tuning="", clients=1)
+    rig.command("configure", "--resolvers", "7")
+    assert rig.wait("the resolvers", lambda: len(rig.holders("resolver")) == 7, 30)
+    sleep(3)
+    tr, error = rig.database().create_transaction(), None
+    with rig.window("990 keys of 10 kB that begin with their stamp", gap={"G14": 10}, recoveries={"G14": 0}):
+        for n in range(990):
+            tr.set_versionstamped_key(bytes(10) + b"%04d" % n + bytes(9_980) + bytes(4), b"")
+        try:
+            tr.commit().wait()
+        except sys.modules["fdb"].FDBError as failure:
+            error = failure.code
+        sleep(3)
+    rig.demand("T10", not error, f"it failed with {error}")
+    return rig
+
+
+@scenario
+def memory(folder, seconds=27, values=700):
+    """Large commits lose conflicts, and small ones append to many large values. Nodes keep to their memory (D6)."""
+    rig = Rig(folder, tuning="", clients=1, memory="256MiB")
+    db, end = rig.database(), now() + seconds
+    while now() < end:
+        tr = db.create_transaction()
+        tr[b"contested"].wait()
+        db[b"contested"] = b""
+        tr[b"lost/a"] = tr[b"lost/b"] = bytes(100_000)
+        with contextlib.suppress(sys.modules["fdb"].FDBError):
+            tr.commit().wait()
+    keys = [b"long/%04d" % n for n in range(values)]
+    for key in keys:
+        db[key] = bytes(66_000)
+    sleep(11)
+
+    @sys.modules["fdb"].transactional
+    def append(tr, keys):
+        for key in keys:
+            tr.append_if_fits(key, b"+")
+
+    for _ in range(4):
+        for part in range(10):
+            append(db, keys[part::10])
+        append(db, keys * 2)
+    rig.demand("T4", all(db[key] == bytes(66_000) + b"+" * 12 for key in keys[::20]), "the appends are wrong")
     return rig
