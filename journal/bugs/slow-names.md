@@ -19,4 +19,5 @@ Every earlier test used numbers or `localhost`, and the simulator has no names.
 
 **Cost.** A thread is started for each dial by name that finds no look-up under way. While DNS is silent, a command takes up to 12 s longer for each step before it fails.
 
-**Second reader.** Read the fix, and ran its tests on real processes again, on a loaded machine. Nothing was found. No variation was tried.
+**Second reader.** Read the fix, and ran its tests on real processes again, on a loaded machine. With TLS and look-ups of 3 s, one node moved to a new address, and then two swapped theirs:
+commits went on each time, and `check` agreed. Nothing was found.
