@@ -72,6 +72,8 @@ struct State {
     flips: Vec<(Contents, usize, u8)>,
     /// The places in files that fail every read, until they are written again.
     bad_sectors: Vec<(Contents, usize)>,
+    /// Whether every read of a file fails, while writes work.
+    fails_reads: bool,
     /// The last writes: the file, the offset, and what was there before.
     overwritten: VecDeque<(Contents, usize, Vec<u8>)>,
 }
@@ -100,6 +102,7 @@ impl Drive {
             operations,
             flips,
             bad_sectors,
+            fails_reads: false,
             overwritten: VecDeque::new(),
         };
         Self { folder: Folder(Arc::new(Mutex::new(state))), engine: ModelDisk::new(), cold_chance }
@@ -161,6 +164,10 @@ impl Drive {
         bytes[offset] ^= 1 << rng.below(8);
         flips.push((file.clone(), offset, bytes[offset]));
         tracing::info!(name, offset, used, "flipped a bit");
+    }
+
+    pub fn fail_reads(&self, fails_reads: bool) {
+        self.folder.0.lock().fails_reads = fails_reads;
     }
 
     /// Makes a sector unreadable, in each file whose name begins with `prefix`.
@@ -431,7 +438,7 @@ impl File for OpenFile {
             let read = offset as usize..offset as usize + len.min(rest.len());
             let is_hit =
                 |(bad, at): &(Contents, usize)| Arc::ptr_eq(bad, &contents) && read.contains(at);
-            match state.bad_sectors.iter().any(is_hit) {
+            match state.fails_reads && !read.is_empty() || state.bad_sectors.iter().any(is_hit) {
                 true => Err(io::Error::other("input/output error")),
                 false => Ok(Bytes::copy_from_slice(&rest[..read.len()])),
             }
