@@ -21,8 +21,11 @@ were also using did not form in two runs of two. We had no quiet cores to try, s
 
 To try next: fewer roles while most machines are short of time, and a longer timeout once more controllers in a row have been lost than two bad machines can explain.
 
-**Tests.** `staged/incidents/crowds.rs`. The story of the advice failed before. `nodes_do_less_without_a_controller_than_at_rest` guards the back-off, by a thin margin: seed 19 has failed it by 2%, so idle nodes should ask still less. `commits_go_on_when_each_node_has_a_small_share_of_a_core`
+**Tests.** `staged/incidents/crowds.rs`. The story of the advice failed before. `nodes_do_less_without_a_controller_than_at_rest` guards the back-off: without it, nodes did nearly four times as much as at rest. `commits_go_on_when_each_node_has_a_small_share_of_a_core`
 is expected to fail: since the fixes of the client's routes it fails on only three of the seeds 1 to 8, so it plays up to twenty. The simulator gives every process a core of its own, so nothing that one wastes is missed by another.
 
 **Cost.** After a long outage, a client of many proxies that all return in the same generation may wait 2 s more, and a node that is no coordinator may take 50 ms for each role to find the controller.
 To force a recovery without frozen coordinators, first kill them.
+
+**Found by a second reader.** That story failed on seed 19, by 2%: each node's own client still asked every proxy every second or two. A read version of system priority now waits up to twice as long between tries, if there are several proxies, and nodes do about four fifths
+of what they do at rest. So after a long outage that ends without a recovery, they may wait 4 s, and not 2, to read the shard map.

@@ -142,7 +142,7 @@ impl Commits {
                 });
                 ResolveCommits { ordinal, attempts: asked.iter().map(|d| d.attempt).collect() }
             };
-            let answer = self.pipeline.ask_proxies(RESOLVE_HEDGE, request).await;
+            let answer = self.pipeline.ask_proxies(RESOLVE_HEDGE, false, request).await;
             let asked = asked.into_inner();
             match answer {
                 Ok((request, resolutions)) if resolutions.len() == request.attempts.len() => {

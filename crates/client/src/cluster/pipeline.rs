@@ -195,9 +195,13 @@ impl Pipeline {
 
     /// Asks until some proxy of some generation answers, or says that it is overloaded. The request
     /// is made anew for each try, and the one that was answered comes back with the answer.
+    ///
+    /// Every node has a client of its own, and all of them ask throughout an outage. So a request
+    /// that `is_of_system` waits up to twice as long between tries, if there are several proxies.
     pub async fn ask_proxies<T, R: Call<Reply = Result<T, Refusal>>>(
         &self,
         hedge: Duration,
+        is_of_system: bool,
         request: impl Fn(u64) -> R,
     ) -> Result<(R, T), Rejection> {
         let mut backoff = RETRY;
@@ -213,8 +217,10 @@ impl Pipeline {
                 let answer = current.as_mut()?.await;
                 current = None;
                 if answer.is_none() {
-                    let wait = backoff.draw(self.runtime()) * proxies.servers.len() as u32;
-                    self.runtime().sleep(wait.min(RETRY_ALL_MAX)).await;
+                    let count = proxies.servers.len() as u32;
+                    let wait = RETRY_ALL_MAX.min(backoff.draw(self.runtime()) * count);
+                    let more = if is_of_system { wait - wait / count } else { Duration::ZERO };
+                    self.runtime().sleep(wait + more).await;
                 }
                 answer
             };

@@ -176,7 +176,8 @@ impl ReadVersions {
     async fn serve(&self, priority: Priority, round: Round) {
         let transactions = round.transactions;
         let request = |ordinal| GetReadVersion { ordinal, priority, transactions };
-        let outcome = self.pipeline.ask_proxies(HEDGE, request).await.map(|(_, version)| version);
+        let answer = self.pipeline.ask_proxies(HEDGE, priority == Priority::System, request).await;
+        let outcome = answer.map(|(_, version)| version);
         round.answer(&outcome, &self.read_queue);
     }
 }
