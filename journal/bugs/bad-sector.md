@@ -26,3 +26,7 @@ an error that passes, on all machines at once, must not lose commits. A read of 
 **Tests.** `an_unreadable_sector_in_a_log_keeps_no_cluster_down` and `an_unreadable_twin_keeps_no_cluster_down` failed before, and all three cases now pass on real processes. `only_a_block_that_keeps_failing_on_a_disk_that_works_is_given_up` guards the other side.
 
 **Cost.** Ten syncs and failed reads for each bad block, at a start.
+
+**Found by a second reader.** A disk that took writes and failed every read passed for one with bad sectors. When all machines' disks did so for 20 s after a power cut, every node gave up both copies of its small files, and
+the cluster never came back: status advised `init`. The test write is now read back. It goes around the kernel's cache, so the read comes from the device.
+`disks_that_all_take_writes_and_fail_reads_for_a_while_lose_nothing` failed before. The simulator's failing disks had failed reads and writes alike.

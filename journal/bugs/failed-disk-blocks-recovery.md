@@ -14,3 +14,5 @@ It says the same of a log that is up and cannot load its disk. Before, it said "
 **Not chosen.** Counting such a log as blank with no operator. An error that passes, beside two old disks, would then lose a commit that waiting saves.
 
 **Cost.** None.
+
+**Second reader.** Read against the rule for a witness: a suspect was sealed by the attempt that it failed, and once declared lost it counts as any other blank log. Nothing was found.

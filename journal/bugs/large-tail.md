@@ -20,3 +20,6 @@ commits now resume with no failed fetch. The random runs missed it because their
 **Not chosen.** A queue at the holder: the requests of a failed attempt would stay ahead of the next one's. Sizes in the seal reply, with the controller scheduling the copies: a new message, and a second place that knows the holders' load.
 
 **Cost.** No message changes, but a log of protocol version 9 asks only once, so holders drop requests only after `upgrade finalize`. A new log that hangs is noticed one time limit after the others have finished, not after they began.
+
+**Found by a second reader.** An earlier attempt's batch need not be a copy. After `force-recover`, an attempt adds an empty batch that leaps the versions. If it then failed, and the next heard from a log with a longer tail,
+a new log took that leap for the batch of the same number. Empty batches are no longer taken from an earlier attempt. `the_leap_of_a_failed_attempt_is_not_taken_for_a_batch_of_the_tail` failed before. It plays the controller's part itself: we did not stage the whole recovery.

@@ -17,3 +17,5 @@ The model check has no pre-vote, and already lets every node know of a declarati
 **Tests.** `staged/incidents/declared_lost.rs`, where three stories failed before. The simulator's operator repeats a declaration for as long as status asks for it, which hid both.
 
 **Cost.** One field in `FindController`, and one in its reply.
+
+**Second reader.** Read for a declaration that outlives its machine's return. It spreads only between nodes of one revision, and each forgets it with the next generation, so it cannot reach a log that was recruited later. Nothing was found.

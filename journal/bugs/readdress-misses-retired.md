@@ -14,3 +14,5 @@ That also covers logs that move while the coordinators stay, where `readdress` d
 **Not chosen.** Having `readdress` demand the retired logs: one may be gone for good, and it would still leave no cure for a log that is started later.
 
 **Cost.** After a power cut, one more request to each node. No message changes.
+
+**Second reader.** Retired logs were relocated by the same flawed rule as in [readdress-refuses](readdress-refuses.md), and share its fix. Nothing else was found.

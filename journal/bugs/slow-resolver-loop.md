@@ -1,6 +1,6 @@
 # slow-resolver-loop
 
-**As it stands:** fixed. A peer that keeps answering is taken for busy.
+**As it stands:** partly fixed. A peer that keeps answering is taken for busy. But where proxies share the resolvers' nodes, there can still be a few recoveries.
 
 **How it showed.** With two seconds of batches queued at a resolver, there were 8 recoveries in 10 s. Links of 100 Mbit/s that the load had filled caused recoveries too.
 
@@ -25,3 +25,6 @@ Now signs of life on its connection, which a node gives while a large frame arri
 so a resolver really does answer nothing for a whole timeout. We have not seen real nodes do that.
 
 **Cost.** One more connection from each node to the controller, and from the sequencer to each resolver, which a new sequencer must first dial.
+
+**Second reader.** On five machines the story now fails on 2 of the seeds 1 to 48, and with twice the load on 2 of 20. Each has two or three recoveries, and begins with a proxy's complaint that the sequencer keeps it waiting.
+`a_resolver_that_is_behind_causes_no_recovery_on_five_machines` plays the latter on up to 100 seeds, and is expected to fail.

@@ -3,7 +3,7 @@
 //! A worn disk answers a bad sector with an error, not with wrong bytes. That is damage, like a
 //! failed checksum, and other machines have copies. But an error may also pass, and on all machines
 //! at once. To take that for damage would lose commits. So a block is given up only if it fails
-//! again and again while the same disk takes writes in between.
+//! again and again while the same disk writes another in between, and reads that back.
 
 use std::io;
 
@@ -16,6 +16,8 @@ const ROUNDS: usize = 10;
 const BAD_BLOCKS_MAX: usize = 64;
 /// What has failed is read again in pieces of this size, and a piece that fails, block by block.
 const PIECE_BYTES: usize = 1 << 20;
+/// Never removed: that would empty it for another reader who is testing the disk, and whose reads
+/// could then not fail.
 const TEST_FILE: &str = "disk-test";
 
 /// As [`File::read`] from the file's start, with zeros in place of each bad block.
@@ -57,16 +59,16 @@ async fn insist(
     offset: u64,
     len: usize,
 ) -> io::Result<Option<Bytes>> {
-    let (test_file, mut bytes) = (disk.create(TEST_FILE).await?, None);
+    let test_file = disk.create(TEST_FILE).await?;
     for _ in 0..ROUNDS {
         test_file.write(0, vec![0; BLOCK_BYTES].into()).await?;
-        bytes = file.read(offset, len).await.ok();
-        if bytes.is_some() {
-            break;
+        // A whole block is written around the kernel's cache, so this comes from the device.
+        test_file.read(0, BLOCK_BYTES).await?;
+        if let Ok(bytes) = file.read(offset, len).await {
+            return Ok(Some(bytes));
         }
     }
-    _ = disk.remove(TEST_FILE).await;
-    Ok(bytes)
+    Ok(None)
 }
 
 #[cfg(test)]
@@ -113,7 +115,7 @@ mod tests {
         }
 
         fn remove(&self, _: &str) -> Pending<()> {
-            outcome(Some(()))
+            unreachable!()
         }
 
         fn list(&self) -> Pending<Vec<String>> {

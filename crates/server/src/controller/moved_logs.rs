@@ -75,6 +75,14 @@ impl Controller {
             let found = surveyed.holders.get(&(logs.generation, index));
             let holders = team.iter().chain(found.into_iter().flat_map(BTreeMap::values));
             let mut holders = Vec::from_iter(holders.filter(|holder| self.is_running(holder)));
+            // A node at a member's address may be that member, until it has said what it holds.
+            let unsurveyed = self.roster.read(|roster| {
+                let up =
+                    team.iter().filter_map(|it| roster.get(&it.address).filter(|it| it.is_up()));
+                let is_new = |it: &&Process| surveyed.boots.get(&it.address) != Some(&it.boot);
+                Vec::from_iter(up.map(|it| it.process()).filter(is_new).cloned())
+            });
+            holders.extend(&unsurveyed);
             // Copies of one data folder have one id. Only one counts: the member, if it is there.
             holders.sort_by_key(|holder| team.iter().all(|it| it.address != holder.address));
             let mut disks = BTreeSet::new();

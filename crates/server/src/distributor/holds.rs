@@ -1,7 +1,8 @@
 //! Honouring [holds](ledgerline_protocol::holds), and breaking those that cost too much.
 //!
 //! A hold that is within what the logs keep anyway costs nothing, and is never broken. An older one
-//! is, once it is older than the limit or the logs are short of disk or memory, or of too many generations.
+//! is, once it is older than the limit or the logs are short of disk or memory, or once it has been kept
+//! through too many recoveries.
 //!
 //! Any client can write holds, so how far the logs are trimmed never waits for a commit that such a
 //! write could abort.
@@ -31,8 +32,8 @@ const DISK_RESERVES_MIN: u64 = 8;
 /// Each batch that the logs keep counts as this much of a node's memory. A log really keeps about a
 /// tenth of it.
 const MEMORY_BYTES_PER_BATCH: u64 = 1024;
-/// Holds are broken beyond this many retired generations. Each is listed in the cluster state, which
-/// a controller must send to every node within a failure timeout.
+/// A hold is broken once it needs more retired generations than this. Each is listed in the cluster
+/// state, which a controller must send to every node within a failure timeout.
 const RETIRED_MAX: usize = 100;
 
 pub struct Holds {
@@ -70,9 +71,6 @@ impl Holds {
         let batches = newest.since(host.directives.read(|directives| directives.trim));
         self.shortage.replace(match crowded {
             Some(log) => Some(format!("the log on {log} was short of disk")),
-            None if cluster_state.retired.len() > RETIRED_MAX => {
-                Some(format!("the logs had to be kept through over {RETIRED_MAX} recoveries"))
-            }
             None => (batches > settings.memory_bytes / MEMORY_BYTES_PER_BATCH)
                 .then(|| format!("the logs had no memory for more than {batches} batches")),
         });
@@ -99,7 +97,7 @@ impl Holds {
         let (present, leaps, rows) = self.database.run(read).await?;
         let judge = async |(key, value): &(Key, Key)| {
             let mut version = unbroken(value)?;
-            if self.reason_to_break(host, leaps.age(version)).is_some() {
+            if self.reason_to_break(host, &leaps, version).is_some() {
                 let breaking =
                     self.database.run(|tx| self.break_unless_moved(tx, host, &leaps, key));
                 version = host.runtime.timeout(BREAK_TIMEOUT, breaking).await.ok()?.ok()??;
@@ -124,7 +122,7 @@ impl Holds {
         let Some(version) = tx.get(key).await?.and_then(|it| unbroken(&it)) else {
             return Ok(None);
         };
-        let Some(reason) = self.reason_to_break(host, leaps.age(version)) else {
+        let Some(reason) = self.reason_to_break(host, leaps, version) else {
             return Ok(Some(version));
         };
         probe("distributor: broke a hold");
@@ -133,12 +131,16 @@ impl Holds {
         Ok(None)
     }
 
-    fn reason_to_break(&self, host: &Host, age: Duration) -> Option<String> {
-        let settings = &host.settings;
+    fn reason_to_break(&self, host: &Host, leaps: &Leaps, version: Version) -> Option<String> {
+        let (settings, age, cluster_state) =
+            (&host.settings, leaps.age(version), host.cluster_state());
+        let successors = cluster_state.iter().flat_map(|it| it.log_sets().skip(1));
         if age <= Duration::from_micros(settings.log_retention_versions) {
             None
         } else if age > settings.hold_limit {
             Some(format!("it was more than {:?} old", settings.hold_limit))
+        } else if successors.filter(|logs| logs.opening.version > version).count() > RETIRED_MAX {
+            Some(format!("the logs had to be kept through over {RETIRED_MAX} recoveries"))
         } else {
             self.shortage.borrow().clone()
         }

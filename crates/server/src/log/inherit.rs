@@ -56,11 +56,16 @@ impl Log {
 
     /// The wanted batch, if this log had it in the old generation, or got it in an earlier attempt
     /// of this recovery. A generation has only one batch of each number, so any copy is the right one.
+    ///
+    /// But an earlier attempt's empty batch may be no copy: it may be the [leap](crate::history) after
+    /// an earlier end.
     async fn own_copy(&self, Inherit { generation, batch: wanted, .. }: &Inherit) -> Option<Batch> {
         let may_have_it = |id: GenerationId| id == wanted.generation || generation.is_retry_of(id);
         let replicas = self.replicas.borrow().clone();
-        for (_, replica) in replicas.iter().filter(|(id, _)| may_have_it(**id)) {
-            if let Some(batch) = replica.batch(wanted.number).await {
+        for (id, replica) in replicas.iter().filter(|(id, _)| may_have_it(**id)) {
+            if let Some(batch) = replica.batch(wanted.number).await
+                && (*id == wanted.generation || batch.bytes() > 0)
+            {
                 return Some(Batch::clone(&batch));
             }
         }

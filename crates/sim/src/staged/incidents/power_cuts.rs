@@ -13,7 +13,7 @@ use crate::{
     scenario::Scenario,
     staged::inspect::{links_between, machine_at, status, view},
     story::Story,
-    world::DiskTrouble,
+    world::{DiskImage, DiskTrouble},
 };
 
 fn logs(cluster: &Cluster, story: &Story) -> Vec<Rc<Machine>> {
@@ -127,6 +127,20 @@ fn disks_that_all_fail_for_a_while_after_a_power_cut_lose_nothing() {
     }
 }
 
+#[test]
+fn disks_that_all_take_writes_and_fail_reads_for_a_while_lose_nothing() {
+    stage(Scenario::calm(5), async move |cluster, story| {
+        write(&application(cluster)).await;
+        let (nodes, machines) = (cluster.nodes(), cluster.machines());
+        machines.iter().for_each(|machine| cluster.cut_power(machine));
+        nodes.iter().for_each(|node| node.drive.borrow().fail_reads(true));
+        machines.iter().for_each(|machine| cluster.restore_power(machine));
+        cluster.sleep(20 * SECOND).await;
+        nodes.iter().for_each(|node| node.drive.borrow().fail_reads(false));
+        read_back_and_write(cluster, story).await;
+    });
+}
+
 /// Five coordinators that store, and five machines for the pipeline, with a commit just made.
 fn with_pipeline_machines(incident: impl AsyncFnOnce(&Rc<Cluster>, &Story) + 'static) {
     let mut scenario = Scenario::calm(5);
@@ -162,6 +176,41 @@ fn logs_that_move_in_a_power_cut_are_found() {
             read_back_and_write(cluster, story).await;
         });
     }
+}
+
+/// The last commit is on three logs. Two come back with old disks, and the third is slow to load. The
+/// fourth log has moved, and an empty node has its address.
+#[test]
+fn a_log_that_has_moved_never_takes_the_place_of_one_that_is_loading() {
+    with_pipeline_machines(async |cluster, story| {
+        let [loading, moved, old @ ..] = &logs(cluster, story)[..] else { unreachable!() };
+        let database = application(cluster);
+        // With so many unreadable blocks, a log keeps trying to load.
+        let fill = async |transaction: Transaction| {
+            (0..10).for_each(|key| transaction.set(vec![key], vec![0; 20 * BLOCK_BYTES]));
+            Ok::<_, ledgerline_client::Error>(())
+        };
+        database.run(fill).await.unwrap();
+        let images = Vec::from_iter(old.iter().map(|it| it.nodes[0].drive.borrow().image()));
+        let transaction = database.begin();
+        transaction.set("last", "yes");
+        transaction.read_version().await.unwrap();
+        moved.processes().iter().for_each(|process| process.pause());
+        transaction.commit().await.unwrap();
+        let mut machines = cluster.machines();
+        machines.iter().for_each(|machine| cluster.cut_power(machine));
+
+        machines.push(move_disk(cluster, moved));
+        moved.nodes[0].drive.borrow_mut().restore(&DiskImage::default());
+        old.iter().zip(&images).for_each(|(it, old)| it.nodes[0].drive.borrow_mut().restore(old));
+        let drive = &loading.nodes[0].drive;
+        (0..1000).for_each(|block| drive.borrow().spoil_sector("log-", block * BLOCK_BYTES));
+        machines.iter().for_each(|machine| cluster.restore_power(machine));
+        cluster.sleep(10 * SECOND).await;
+        drive.borrow().mend_sectors();
+        read_back_and_write(cluster, story).await;
+        assert_eq!(database.run(|tx: Transaction| tx.get("last")).await, Ok(Some("yes".into())));
+    });
 }
 
 async fn readdress(cluster: &Rc<Cluster>, others: &[Address]) {

@@ -1,14 +1,27 @@
 //! Many recoveries in a row.
 
+use std::num::NonZeroU64;
+
 use ledgerline_client::admin;
+use ledgerline_engine::Fault;
 use ledgerline_protocol::{
-    Trust, codec,
-    messages::control::{Complain, Configure},
+    BatchId, GenerationId, Process, Trust, codec,
+    messages::{
+        control::{Complain, Configure},
+        log::{Append, Decision, FetchBatch, Inherit, Open, Stripe},
+    },
+    status::NodeClass,
 };
 use ledgerline_runtime::race;
 
 use super::{SECOND, seed, stage};
-use crate::{run::run, scenario::Scenario, staged::inspect::view, story::Story};
+use crate::{
+    cluster::Cluster,
+    run::run,
+    scenario::Scenario,
+    staged::inspect::{status, view},
+    story::Story,
+};
 
 /// So it is when the controller keeps recruiting a node that refuses every connection.
 #[test]
@@ -55,4 +68,92 @@ fn the_cluster_state_stays_small_through_many_recoveries_under_a_hold() {
         Ok(())
     });
     assert_eq!(report.violation, None);
+}
+
+async fn recover_times(cluster: &Cluster, story: &Story, times: u64) {
+    let ordinal = || view(story).cluster_state.ordinal();
+    let last = ordinal() + times;
+    for round in (0..).take_while(|_| ordinal() < last) {
+        let change = Configure::Resolvers(Some(1 + round % 2));
+        _ = admin::configure(story.operator.database.rpc(), &cluster.file(), change).await;
+        cluster.sleep(SECOND / 2).await;
+    }
+}
+
+#[test]
+fn too_many_recoveries_break_only_the_hold_that_has_been_kept_through_them() {
+    let report = run(seed(), Scenario::calm(7), async |cluster, history| {
+        let story = Story::found(cluster.clone(), history).await?;
+        story.heal().await?;
+        let database = &story.operator.database;
+        let mut versions = Vec::new();
+        for (name, recoveries) in [("reader", 30), ("backup", 60)] {
+            versions.push(database.run(|tx| tx.read_version()).await.unwrap());
+            database.hold_changes(name, *versions.last().unwrap()).await.unwrap();
+            recover_times(&cluster, &story, recoveries).await;
+        }
+        cluster.sleep(30 * SECOND).await;
+        recover_times(&cluster, &story, 20).await;
+        cluster.sleep(5 * SECOND).await;
+        assert!(database.hold_changes("reader", versions[0]).await.is_err());
+        database.hold_changes("backup", versions[1]).await.unwrap();
+        Ok(())
+    });
+    assert_eq!(report.violation, None);
+}
+
+/// Known issue: retired-generations.
+#[test]
+#[should_panic(expected = "retired generations")]
+fn the_cluster_state_stays_small_through_many_recoveries_while_storage_makes_nothing_durable() {
+    let mut scenario = Scenario::calm(5);
+    scenario.machines.fill(vec![NodeClass::Storage]);
+    let report = run(seed(), scenario, async |cluster, history| {
+        let story = Story::found(cluster.clone(), history).await?;
+        (0..5).for_each(|_| _ = cluster.add_machine(&[NodeClass::Pipeline]));
+        cluster.sleep(10 * SECOND).await;
+        story.heal().await?;
+        let storing = cluster.nodes().into_iter().filter(|it| it.class == NodeClass::Storage);
+        storing.for_each(|node| node.drive.borrow().corrupt_engine(Fault::Io));
+        recover_times(&cluster, &story, 300).await;
+        let state = view(&story).cluster_state.clone();
+        let (retired, bytes) = (state.retired.len(), codec::encode(&*state).len());
+        assert!(bytes < 20_000, "{retired} retired generations, {bytes} bytes");
+        Ok(())
+    });
+    assert_eq!(report.violation, None);
+}
+
+/// Plays the controller of a forced recovery. Its first attempt ends the old generation early, and
+/// adds the empty batch that leaps. The second has heard from a log that holds a batch of that number.
+#[test]
+fn the_leap_of_a_failed_attempt_is_not_taken_for_a_batch_of_the_tail() {
+    stage(Scenario::calm(7), async |cluster, story| {
+        let node = cluster.connect(&cluster.director, cluster.network.add_machine(), Trust::Node);
+        let (rpc, old) = (node.rpc(), view(story).cluster_state.generation.clone().unwrap().logs);
+        let holders = Vec::from_iter(old.teams[0].iter().map(|log| log.address.clone()));
+        let nodes = status(story).await.nodes.into_iter().map(|node| node.info.process);
+        let Process { address, boot, .. } =
+            nodes.into_iter().find(|it| !holders.contains(&it.address)).unwrap();
+        let wanted = FetchBatch { generation: old.generation, number: old.opening.number.next() };
+        let real = rpc.call(&holders[0], &wanted).await.unwrap().unwrap().batch_id;
+        let open = async |generation| {
+            let stripe = Stripe { generation, first: real.number, stride: NonZeroU64::MIN };
+            rpc.call(&address, &Open { boot, stripe }).await.unwrap().unwrap();
+        };
+
+        let (generation, watermark) =
+            (GenerationId { ordinal: old.generation.ordinal + 100, attempt: 0 }, old.opening);
+        open(generation).await;
+        let batch_id = BatchId { version: real.version.plus(1 << 48), ..real };
+        let decision = Decision { batch_id, payloads: Vec::new(), aborted: Vec::new() };
+        rpc.call(&address, &Append { generation, watermark, decision }).await.unwrap().unwrap();
+
+        let generation = generation.retry();
+        open(generation).await;
+        let inherit = Inherit { generation, watermark, batch: wanted, holders, time_limit: SECOND };
+        rpc.call(&address, &inherit).await.unwrap().unwrap();
+        let inherited = rpc.call(&address, &FetchBatch { generation, number: real.number }).await;
+        assert_eq!(inherited.unwrap().unwrap().batch_id, real);
+    });
 }
