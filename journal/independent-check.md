@@ -270,3 +270,22 @@ Two more runs could not tell, though their audits were clean:
 
 We stopped three further runs before their verdicts, to free the machine. One of them was the only one in which the proxy left the sequencer's node *because of load*, so that is checked only as an operator's `configure`.
 And in all but one of the finished runs the keys that clients fight over happened to be 3 kB long. They are short now.
+
+## The seventh time: scenarios, and a verdict for every promise
+
+Reviews of 3cd6cf4 found about a hundred [bugs](bugs/README.md), mostly where the harness did not go: backups, operators' commands, large requests, layers, and what `status` says.
+So there is now a second checker, [of scenarios](../docs/promises.md#the-scenarios), and [a list of 116 promises](../docs/verdicts.md) with a verdict for each. Those who wrote them wrote none of the fixes.
+
+On the old build, `application`, `dropped-history`, `leaps` and `many-resolvers` each showed a known bug. `memory` did not, so it is too light. What nobody had tried held there: damaged backups,
+forged and damaged replicas, random damage to any file of two machines, two restores at once, batch priority, and power cuts on XFS.
+
+The fixes were checked as they came, at six commits from 255d647 to 1669bc5. No commit was lost, and no read, feed or restore was wrong but by a known bug whose fix had yet to come. Two bugs were new:
+
+- **wait-gives-up.** `status --wait` asked once more after its wait, and failed at once if that met a recovery. It was as old as 3cd6cf4. `waiting` shows it.
+- **degraded-under-a-hold** came with the fixes to `status`. Under a hold that stands still, one crash of a log kept the cluster degraded until the hold moved. `held-restart` shows it. It was not fixed at 1669bc5.
+
+**What it could not tell.** The machine's load average was 60 to 230. `frozen`, `huge` and `many-resolvers` failed at 1669bc5, and `loss` at 68f3be2, by pauses or recoveries while nodes were starved.
+The first two had passed at bc723d2, with less than half that load. All four need a run on a quiet machine.
+
+**Our own mistakes.** Five new scenarios were mended after a first run, for a wrong expectation or an error in the script. One run of `rot` is void, because we removed its disks.
+On XFS, `old-logs` stopped the harness itself, which cannot look at a disk that it has shut down. The run without that fault passed.
