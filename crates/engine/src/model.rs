@@ -44,6 +44,8 @@ impl Timing for Immediate {
 pub enum Fault {
     /// Writes and syncs fail, until [`ModelDisk::heal`].
     Full,
+    /// A write fails if its values have more bytes than this, until [`ModelDisk::heal`].
+    RoomFor(usize),
     /// Everything fails, until [`ModelDisk::heal`].
     Io,
     /// Only reads fail, until [`ModelDisk::heal`].
@@ -52,12 +54,21 @@ pub enum Fault {
     CorruptRange(Range<Vec<u8>>),
     /// Opening fails its checksum, until the store is destroyed.
     CorruptMetadata,
+    /// The disk fails the reads that reach the range, until [`ModelDisk::heal`] or until the store is
+    /// destroyed.
+    UnreadableRange(Range<Vec<u8>>),
+    /// Likewise for opening.
+    UnreadableMetadata,
 }
 
 impl Fault {
     /// Whether the fault is in the stored data, and not in the device.
     fn is_damage(&self) -> bool {
-        !matches!(self, Self::Full | Self::Io | Self::FailingReads)
+        !matches!(self, Self::Full | Self::RoomFor(_) | Self::Io | Self::FailingReads)
+    }
+
+    fn is_lasting(&self) -> bool {
+        matches!(self, Self::CorruptRange(_) | Self::CorruptMetadata)
     }
 }
 
@@ -73,6 +84,7 @@ struct Disk {
     unsynced: Vec<Undo>,
     faults: Vec<Fault>,
     open: bool,
+    is_quarantined: bool,
     write_error: Option<EngineError>,
     /// Counts crashes and openings, so that work begun before one has no effect after it.
     epoch: u64,
@@ -124,7 +136,7 @@ impl ModelDisk {
     /// Ends the faults that leave no damage behind.
     pub fn heal(&self) {
         let mut disk = self.0.borrow_mut();
-        disk.faults.retain(Fault::is_damage);
+        disk.faults.retain(Fault::is_lasting);
         disk.quarantine.iter().for_each(Self::heal);
     }
 
@@ -155,7 +167,7 @@ impl Disk {
         let faults = self.faults.clone();
         self.faults.retain(|fault| !fault.is_damage());
         let (rows, metadata) = (std::mem::take(&mut self.rows), self.metadata.take());
-        Ok(Self { rows, metadata, faults, ..Self::default() })
+        Ok(Self { rows, metadata, faults, is_quarantined: true, ..Self::default() })
     }
 
     fn put(&mut self, key: Vec<u8>, value: Option<Vec<u8>>) -> Option<Vec<u8>> {
@@ -189,11 +201,18 @@ impl Disk {
             return Err(EngineError::Io("injected".into()));
         }
         let touches = |bad: &Range<Vec<u8>>| first < &bad.end[..] && &bad.start[..] <= last;
-        if self.faults.iter().any(|fault| matches!(fault, Fault::CorruptRange(bad) if touches(bad)))
-        {
-            return Err(EngineError::Corrupt("injected".into()));
-        }
-        Ok(())
+        self.faults.iter().try_for_each(|fault| match fault {
+            Fault::CorruptRange(bad) if touches(bad) => {
+                Err(EngineError::Corrupt("injected".into()))
+            }
+            Fault::UnreadableRange(bad) if touches(bad) => Err(self.bad_sector()),
+            _ => Ok(()),
+        })
+    }
+
+    fn bad_sector(&self) -> EngineError {
+        let error = if self.is_quarantined { EngineError::Io } else { EngineError::Corrupt };
+        error("injected".into())
     }
 
     fn get(&self, key: &[u8]) -> Result<Option<&Vec<u8>>> {
@@ -228,6 +247,10 @@ impl Disk {
         assert!(batch.clears().all(|clear| clear.start < clear.end), "empty clear");
         assert!(batch.clears().is_sorted_by(|a, b| a.end <= b.start), "clears out of order");
         assert!(batch.rows().is_sorted_by(|a, b| a.0 < b.0), "rows out of order");
+        let bytes = || batch.rows().filter_map(|(_, value)| value).map(<[u8]>::len).sum::<usize>();
+        if self.faults.iter().any(|it| matches!(it, Fault::RoomFor(room) if *room < bytes())) {
+            self.write_error.get_or_insert(EngineError::DiskFull);
+        }
         self.check_writable()?;
         let mut undo = Undo { rows: Vec::new(), metadata: self.metadata.replace(metadata) };
         for clear in batch.clears() {
@@ -275,6 +298,9 @@ impl Engine for ModelEngine {
             disk.check_device()?;
             if disk.faults.contains(&Fault::CorruptMetadata) {
                 return Err(EngineError::Corrupt("injected".into()));
+            }
+            if disk.faults.contains(&Fault::UnreadableMetadata) {
+                return Err(disk.bad_sector());
             }
             disk.open = true;
             Ok(disk.metadata.clone())
