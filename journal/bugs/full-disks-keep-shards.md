@@ -14,3 +14,7 @@ A shard that could stay where it is goes only to a server with twice the reserve
 **Tests.** `distributor/plan/tests/full_disks.rs`, which failed before. The model had no disk errors, and its disks never filled with their own shards.
 
 **Cost.** Balancing stops at twice the reserve, and a zone counts as full one reserve earlier. A server gives shards away until its disk shows the space, which can be more than it had to.
+
+**Found by a second reader.** Any declaration let a full fallback server drop its copies: one of a pipeline machine, or an earlier one while another owner's disk had failed. Now a storage machine must have been declared lost,
+and no other may be down or have a disk error. Two tests in `full_disks.rs` failed before, and the model's check is as narrow.
+The map does not say whose shards a fallback server has. So, by reading, a declaration still covers those of a second owner that is up but full, or that a new controller has never heard from, if fallback servers have been in use ever since.

@@ -59,7 +59,7 @@ pub struct Roster {
     stuck_after_versions: u64,
     /// The cluster's version at the last review.
     reviewed_at: Version,
-    /// An operator has declared a machine lost, and with it every storage machine that is down.
+    /// An operator has declared a storage machine lost, and no other is down or has a disk error.
     accepts_two_copies: bool,
 }
 
@@ -235,12 +235,18 @@ impl Roster {
                 self.register(&status.info.replica(), now);
             }
         }
+        let (pipeline, storage): (Vec<&NodeStatus>, Vec<_>) =
+            heard.values().partition(|status| status.info.class == NodeClass::Pipeline);
+        let has = |nodes: &[&NodeStatus], machine: &Machine| {
+            nodes.iter().any(|status| status.info.process.machine == *machine)
+        };
+        let may_have_had_shards = |machine| has(&storage, machine) || !has(&pipeline, machine);
         let is_awaited = |status: &&NodeStatus| {
-            status.down_for.is_some()
-                && status.info.class != NodeClass::Pipeline
+            (status.down_for.is_some() || status.report.disk_error.is_some())
                 && !membership.lost.contains(&status.info.process.machine)
         };
-        self.accepts_two_copies = !membership.lost.is_empty() && !heard.values().any(is_awaited);
+        self.accepts_two_copies =
+            membership.lost.iter().any(may_have_had_shards) && !storage.iter().any(is_awaited);
         let taken = |replica: &Replica| {
             membership.nodes.iter().any(|status| status.info.process.address == replica.address)
         };

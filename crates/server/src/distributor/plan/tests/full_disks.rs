@@ -70,3 +70,33 @@ fn a_full_fallback_server_drops_its_shards_once_their_owner_is_declared_lost() {
     model.run(60);
     assert_healthy(&mut model);
 }
+
+#[test]
+fn a_lost_machine_of_the_pipeline_lets_no_fallback_server_drop_a_copy() {
+    let mut model = settled(3);
+    let (fallback, lost) = (add_pipeline_node(&mut model), add_pipeline_node(&mut model));
+    model.kill(lost);
+    model.lost.push(model::replica(lost).machine);
+    model.kill(2);
+    model.run(60);
+    // The owner is back, but has no room for its shards.
+    (model.servers[2].down_since, model.servers[2].disk_free_bytes) = (None, 0);
+    model.servers[fallback].disk_free_bytes = reserve() - MB;
+    model.run(30);
+    assert_eq!(model.summary().copies_min, 3);
+}
+
+#[test]
+fn an_earlier_declaration_lets_no_fallback_server_drop_the_copies_of_a_failed_disk() {
+    let mut model = settled(4);
+    let fallback = add_pipeline_node(&mut model);
+    model.kill(3);
+    model.lost.push(model::replica(3).machine);
+    model.run(60);
+    model.servers[2].disk_error = Some("Input/output error".into());
+    model.run(60);
+    assert!(is_in_use(&mut model, fallback));
+    model.servers[fallback].disk_free_bytes = reserve() - MB;
+    model.run(30);
+    assert_eq!(model.summary().copies_min, 3);
+}
