@@ -324,6 +324,17 @@ impl Model {
         }
     }
 
+    /// Whether a storage machine has been declared lost, and no other that `shard` could be waiting
+    /// for is out of order.
+    fn has_lost_an_owner_of(&self, shard: &Shard) -> bool {
+        let storage = self.servers.iter().filter(|it| it.class != NodeClass::Pipeline);
+        let (lost, others): (Vec<_>, Vec<_>) = storage
+            .filter(|it| !shard.owners.contains(&it.replica))
+            .partition(|it| self.lost.contains(&it.replica.machine));
+        !lost.is_empty()
+            && others.iter().all(|it| it.down_since.is_none() && it.disk_error.is_none())
+    }
+
     fn check_change(&self, before: &[Shard], shard: &Shard, trimmed: bool) {
         let server = |of: &Replica| self.servers.iter().find(|is| is.replica.node == of.node);
         let has_copy = |owner: &Replica| {
@@ -350,14 +361,14 @@ impl Model {
         let is_lost = |owner: &Replica| self.lost.contains(&owner.machine);
         let survivors = machines_with_copies(&old.owners, &|old| !is_lost(old));
         for dropped in old.owners.iter().filter(|owner| !is_among(&shard.owners, owner)) {
-            // After `declare-lost`, shards have two copies while there is no room for a third.
+            // The shards of a lost machine have two copies while there is no room for a third.
             let is_full_fallback = server(dropped).is_some_and(|it| {
                 it.class == NodeClass::Pipeline
                     && it.disk_free_bytes <= Settings::default().disk_reserve_bytes
             });
             let needed = match is_lost(dropped) {
                 true => survivors.max(1),
-                false if is_full_fallback && !self.lost.is_empty() => 2,
+                false if is_full_fallback && self.has_lost_an_owner_of(shard) => 2,
                 false => 3,
             };
             assert!(copies >= needed, "dropped an owner that was needed");
