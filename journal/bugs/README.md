@@ -102,3 +102,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [fork-child-waits](fork-child-waits.md) | A child of `fork()` that used the C API waited for ever | fixed |
 | [relay-cannot-dial](relay-cannot-dial.md) | No new client could commit through a proxy that took no new connections | fixed |
 | [wait-gives-up](wait-gives-up.md) | `status --wait` could fail, or print DEGRADED, after its wait had succeeded | fixed |
+| [passing-read-error-loses-keys](passing-read-error-loses-keys.md) | Seconds of read errors on all three replicas lost a key for good | fixed |
+| [old-manifest-cut-short](old-manifest-cut-short.md) | A store of 3cd6cf4 whose MANIFEST is cut short has its later files deleted | open |
+| [leftover-files](leftover-files.md) | A folder whose identity is damaged is adopted by any cluster | open |
+| [clear-behind-unwritten-rows](clear-behind-unwritten-rows.md) | A clear does not help storage that has no room for the rows before it | open |

@@ -16,6 +16,8 @@ The simulator's I/O errors failed everything at once, and healed.
 
 **Cost.** A read that meets a bad sector takes four attempts and a fifth of a second more. A disk that fails most reads at random may have its store rebuilt needlessly.
 
+**Found by a second reader.** Errors that passed [lost keys for good](passing-read-error-loses-keys.md), if all replicas had them at once.
+
 ## In logs and twin files
 
 **How it showed.** After a restart of all machines, one unreadable block of one log segment kept that log loading for ever, and the recovery waited for it. One in the older copy of `register` or `identity` made the node exit.

@@ -14,3 +14,5 @@ And to refuse a store that cannot be opened at all: it answers nothing, and abou
 **Tests.** `a_store_without_its_identity_is_refused`, which failed before. The simulator erases and restores only whole disks.
 
 **Cost.** None.
+
+**Second reader.** What the fix leaves is [leftover-files](leftover-files.md).

@@ -16,3 +16,5 @@ A server whose disk *something else* has filled still writes its segments in ord
 **Tests.** `the_reserve_counts_what_all_nodes_on_a_disk_have_yet_to_write`. With real processes, the same load was refused in time, and a clear emptied the disks. The simulator missed it because its engine takes no space.
 
 **Cost.** Two fields in protocol version 10, so an upgraded cluster has all of the fix after `upgrade finalize`. Near the reserve, commits are refused a little earlier, and may be admitted again once storage has written.
+
+**Second reader.** Read only. What the fix leaves is [clear-behind-unwritten-rows](clear-behind-unwritten-rows.md).

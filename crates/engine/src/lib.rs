@@ -33,7 +33,8 @@ pub const KEY_END: &[u8] = b"\xff\xff\xff";
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum EngineError {
     /// Some stored data failed its checksum, is gone, or is in a bad sector. The rest may be readable:
-    /// [`Engine::put_in_quarantine`] and copy afresh.
+    /// [`Engine::put_in_quarantine`] and copy afresh. In quarantine a bad sector is [`Self::Io`], since
+    /// it may be readable later.
     #[error("stored data is corrupt: {0}")]
     Corrupt(String),
     /// Nothing durable is lost: [`Engine::open`] again once there may be room.

@@ -132,6 +132,24 @@ fn a_bad_sector_that_the_collector_meets_is_damage() {
 }
 
 #[test]
+fn a_bad_sector_in_quarantine_is_no_damage_since_it_may_pass() {
+    let (folder, engine, table) = filled(100, "sst");
+    block_on(engine.put_in_quarantine()).unwrap();
+    let old = block_on(engine.quarantine()).unwrap().unwrap();
+    let table = folder.path().join("quarantine").join(table.file_name().unwrap());
+    let heal = || FAULTS.lock().unwrap().retain(|it| it.path != table.canonicalize().unwrap());
+
+    fail(&table, None, usize::MAX);
+    assert!(matches!(block_on(old.open()), Err(EngineError::Io(_))));
+    heal();
+    block_on(old.open()).unwrap();
+    fail(&table, Some(0), usize::MAX);
+    assert!(matches!(block_on(old.get(vec![key(0)])), Err(EngineError::Io(_))));
+    heal();
+    assert!(block_on(old.get(vec![key(0)])).unwrap()[0].is_some());
+}
+
+#[test]
 fn a_read_that_fails_once_or_twice_is_no_damage() {
     let (_folder, engine, file) = filled(1000, "values");
     fail(&file, Some(0), 2);

@@ -131,3 +131,52 @@ fn a_store_of_an_unknown_layout_is_refused_and_is_not_touched() {
         assert!(error.to_string().contains("layout 200"), "{error}");
     }
 }
+
+/// Changes the MANIFEST of a store that has no file `DURABLE`, as 3cd6cf4 leaves it. `change` is told
+/// where the records begin.
+fn of_the_last_release(change: impl FnOnce(&mut Vec<u8>, &[usize])) -> tempfile::TempDir {
+    let folder = tempfile::tempdir().unwrap();
+    let store = block_on(five_flushes(folder.path()));
+    fs::remove_file(store.join("DURABLE")).unwrap();
+    let manifest = store.join(fs::read_to_string(store.join("CURRENT")).unwrap().trim());
+    let mut bytes = fs::read(&manifest).unwrap();
+    let (mut records, mut at) = (Vec::new(), 0);
+    while at < bytes.len() {
+        records.push(at);
+        at += 7 + usize::from(u16::from_le_bytes([bytes[at + 4], bytes[at + 5]]));
+    }
+    change(&mut bytes, &records);
+    fs::write(&manifest, bytes).unwrap();
+    folder
+}
+
+#[test]
+fn an_old_store_with_a_bad_length_in_its_manifest_is_corrupt_and_is_not_touched() {
+    let changes: [fn(&mut Vec<u8>, &[usize]); 3] = [
+        |bytes, records| bytes[records[records.len() / 2] + 5] ^= 0x10,
+        |bytes, records| bytes[records[records.len() - 1] + 5] ^= 0x10,
+        |bytes, records| bytes[records[records.len() / 2]..][..6].fill(0x55),
+    ];
+    for change in changes {
+        let errors = open_without_change(of_the_last_release(change).path());
+        assert!(errors.iter().all(|it| matches!(it, EngineError::Corrupt(_))), "{errors:?}");
+    }
+}
+
+#[test]
+fn an_old_store_whose_manifest_a_crash_has_torn_is_sound() {
+    for kept in [0, 3, 7, 8, 12] {
+        let folder = of_the_last_release(|bytes, records| {
+            bytes.truncate(records[records.len() - 1] + kept);
+        });
+        assert!(block_on(RocksEngine::new(folder.path(), MEMORY_BYTES).open()).unwrap().is_some());
+    }
+}
+
+/// Known issue: old-manifest-cut-short.
+#[test]
+#[should_panic(expected = "bytes of tables and of values")]
+fn an_old_store_whose_manifest_is_cut_short_keeps_its_files() {
+    let folder = of_the_last_release(|bytes, records| bytes.truncate(records[records.len() / 2]));
+    block_on(check_that_opening_deletes_nothing(folder.path()));
+}

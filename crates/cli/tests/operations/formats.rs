@@ -143,6 +143,23 @@ async fn a_store_without_its_identity_is_refused() {
     }
 }
 
+/// Known issue: leftover-files.
+#[tokio::test]
+#[should_panic(expected = "the node has adopted the folder")]
+async fn a_folder_of_another_cluster_is_refused_although_its_identity_is_damaged() {
+    let (plan, _dir) = last_release();
+    fs::write(plan.nodes_cluster_file(), format!("ledgerline:{OLD_CLUSTER}@{}", plan.address(0)))
+        .unwrap();
+    let identity = || files_named(&plan.data_dir(0), "identity.");
+    identity().iter().for_each(|(path, bytes)| fs::write(path, vec![7; bytes.len()]).unwrap());
+    let damaged = identity();
+    let mut node = command(&plan.argv(0)[1..]).stderr(Stdio::null()).spawn().unwrap();
+    while node.try_wait().unwrap().is_none() {
+        assert!(identity() == damaged, "the node has adopted the folder");
+        tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+    }
+}
+
 /// Rows 0 to 59 were set, 10 to 39 cleared, and all that made durable. Then `last` was set, and the
 /// nodes were killed at once, so that only the logs have it.
 #[tokio::test]

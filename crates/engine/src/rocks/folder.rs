@@ -40,7 +40,10 @@ impl Slot {
             .filter(|folder| folder.is_dir())
             .try_for_each(sync_folder)?;
         let attempt = || Store::open(&self.path(), self.budget, self.condition, self.tidy);
-        let (store, metadata) = sectors::read(&self.path(), attempt)?;
+        let (store, metadata) = match self.condition {
+            Condition::Sound => sectors::read(&self.path(), attempt)?,
+            Condition::Damaged => attempt()?,
+        };
         *open = Some(store);
         Ok(metadata)
     }

@@ -7,6 +7,7 @@
 //! So the index counts its changes, and the file `DURABLE` says how many are known to be durable:
 //! the count in eight bytes, and their XXH3 in eight more, both little-endian. An index that has
 //! fewer is damaged. The file is only a lower bound, so it does no harm if it is stale or lost.
+//! Without it, as in a store of an older release, only the [`manifest`] itself can tell of damage.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
@@ -17,6 +18,7 @@ use twox_hash::XxHash3_64;
 
 use super::budget::Budget;
 use super::index::{self, LAYOUT, LAYOUT_KEY, METADATA_KEY};
+use super::manifest;
 use super::usage::Usage;
 use super::values::{self, ValueFiles};
 use crate::{EngineError, Result};
@@ -50,12 +52,21 @@ pub(super) fn open_index(folder: &Path, budget: Budget) -> Result<DB> {
     if found != LAYOUT {
         return Err(EngineError::UnknownLayout { found, known: LAYOUT });
     }
-    let (count, durable) = (index::count_of_changes(&db)?, durable_count(folder).unwrap_or(0));
+    let Some(durable) = durable_count(folder) else { return check_manifest(folder).map(|()| db) };
+    let count = index::count_of_changes(&db)?;
     if count < durable {
         let loss = format!("the index ends at change {count}, but change {durable} was durable");
         return Err(EngineError::Corrupt(loss));
     }
     Ok(db)
+}
+
+fn check_manifest(folder: &Path) -> Result<()> {
+    let name = fs::read_to_string(folder.join("CURRENT"))?;
+    if manifest::hides_records(&fs::read(folder.join(name.trim_end()))?) {
+        return Err(EngineError::Corrupt("a record of the MANIFEST has a bad length".into()));
+    }
+    Ok(())
 }
 
 pub(super) fn check_value_files(db: &DB, folder: &Path) -> Result<()> {

@@ -22,6 +22,7 @@ mod footprint;
 mod hit_rate;
 mod index;
 mod inspection;
+mod manifest;
 mod pool;
 mod room;
 mod sectors;

@@ -3,6 +3,9 @@
 //! A worn disk answers a read with an error, and so does a file system that has checksums of its
 //! own. But so does a disk that is unplugged for a moment, and rebuilding cures only the first. So a
 //! read is repeated, and between the attempts the disk must write and read back a file of its own.
+//!
+//! That is a guess, and it can be wrong on every replica at once. It is good enough for quarantine, which
+//! loses nothing, but not for giving anything up. So a quarantined store passes the disk's errors on.
 #![allow(clippy::disallowed_methods, reason = "it waits for the real disk")]
 
 use std::fs::{self, File};

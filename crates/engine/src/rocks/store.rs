@@ -112,13 +112,13 @@ impl Store {
     pub fn write(&self, batch: &dyn Batch, metadata: &[u8]) -> Result<()> {
         let (disk, collector) = &*self.shared;
         let written = collector.write(disk, batch, metadata);
-        written.map_err(|error| sectors::explain_failed_write(disk.folder(), error))
+        written.map_err(|error| disk.explain_failed_write(error))
     }
 
     pub fn make_durable(&self) -> Result<()> {
         let (disk, collector) = &*self.shared;
         let flushed = collector.make_durable(disk);
-        flushed.map_err(|error| sectors::explain_failed_write(disk.folder(), error))
+        flushed.map_err(|error| disk.explain_failed_write(error))
     }
 
     /// A get that `options` keep to the block cache.
@@ -169,11 +169,11 @@ impl Store {
     }
 
     pub fn get(&self, keys: &[Vec<u8>]) -> Result<Vec<Option<Vec<u8>>>> {
-        sectors::read(self.disk().folder(), || self.get_once(keys))
+        self.disk().read(|| self.get_once(keys))
     }
 
     pub fn scan(&self, range: Range<&[u8]>, direction: Direction, limit: Limit) -> Result<Rows> {
-        sectors::read(self.disk().folder(), || self.scan_once(range.clone(), direction, limit))
+        self.disk().read(|| self.scan_once(range.clone(), direction, limit))
     }
 
     fn get_once(&self, keys: &[Vec<u8>]) -> Result<Vec<Option<Vec<u8>>>> {
@@ -239,6 +239,21 @@ type Wanted<'a> = &'a mut dyn FnMut(usize, &[u8], Pointer);
 impl Disk {
     pub fn folder(&self) -> &Path {
         self.values.folder()
+    }
+
+    /// Only a sound store takes a bad sector for damage: see [`sectors`].
+    pub fn read<T>(&self, mut read: impl FnMut() -> Result<T>) -> Result<T> {
+        match self.condition {
+            Condition::Sound => sectors::read(self.folder(), read),
+            Condition::Damaged => read(),
+        }
+    }
+
+    fn explain_failed_write(&self, error: EngineError) -> EngineError {
+        match self.condition {
+            Condition::Sound => sectors::explain_failed_write(self.folder(), error),
+            Condition::Damaged => error,
+        }
     }
 
     pub fn room(&self) -> Result<Room> {

@@ -18,12 +18,12 @@ use rust_rocksdb::{ReadTier, properties};
 use super::index::{
     self, COUNT_KEY, Changes, Entry, FLUSHES_IN_A_MERGE, LAYOUT, LAYOUT_KEY, METADATA_KEY,
 };
+use super::inspection;
 use super::room::Room;
 use super::store::{Condition, Disk};
 use super::sweep::Sweep;
 use super::usage::{FileUsage, Usage};
 use super::values::{Appender, FileNumber, Reads};
-use super::{inspection, sectors};
 use crate::{Batch, Direction, EngineError, Limit, Result, Rows};
 
 /// Smaller values stay in the index, where a scan finds them without a read each.
@@ -129,7 +129,7 @@ impl Writer {
             let Disk { db, tombstones, .. } = disk;
             let unsample = || self.usage.on_clear(db, tombstones, range.clone(), &mut changes);
             // A damaged store collects no garbage, so its samples do not matter.
-            let unsampled = sectors::read(disk.folder(), unsample);
+            let unsampled = disk.read(unsample);
             if disk.condition == Condition::Sound {
                 unsampled?;
             }
@@ -234,7 +234,7 @@ impl Writer {
             }
             return Ok(None);
         }
-        let (rows, next, passed_bytes) = sectors::read(disk.folder(), || self.read_ahead(disk))?;
+        let (rows, next, passed_bytes) = disk.read(|| self.read_ahead(disk))?;
         for (key, value) in rows.iter() {
             self.usage.on_change(key, &mut changes);
             self.append(disk, Origin::Moved, key, value, &mut changes)?;

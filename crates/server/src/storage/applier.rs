@@ -5,14 +5,16 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use ledgerline_client::Database;
 use ledgerline_engine::EngineError;
 use ledgerline_protocol::messages::log::Entry;
 use ledgerline_protocol::{Key, KeyRange, key_after};
-use ledgerline_runtime::{probe, yield_now};
+use ledgerline_runtime::{Instant, probe, yield_now};
 
 use super::reads::Reads;
 use super::shared::Shared;
 use super::store::{Bases, CommitChunks, SliceKeys};
+use super::unreadable;
 use super::work::Work;
 
 const READ_RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -26,13 +28,14 @@ const GATHERED_BYTES: usize = 128 << 10;
 pub struct Applier<'s> {
     shared: &'s Shared,
     reads: &'s Rc<Reads>,
+    database: &'s Database,
     /// Since it last let other tasks in.
     work: Work,
 }
 
 impl<'s> Applier<'s> {
-    pub fn new(shared: &'s Shared, reads: &'s Rc<Reads>) -> Self {
-        Self { shared, reads, work: Work::up_to(shared.host.settings.step_work) }
+    pub fn new(shared: &'s Shared, reads: &'s Rc<Reads>, database: &'s Database) -> Self {
+        Self { shared, reads, database, work: Work::up_to(shared.host.settings.step_work) }
     }
 
     pub async fn apply_all(&mut self, mut entries: &[Entry]) {
@@ -148,9 +151,13 @@ impl<'s> Applier<'s> {
     }
 
     async fn gather<'a>(&mut self, entries: &'a [Entry], bases: &mut Bases<'a>) {
+        let mut failing_since = None;
         while let Err(error) = self.try_gather(entries, bases).await {
-            if self.shared.is_quarantined && matches!(error, EngineError::Corrupt(_)) {
-                self.drop_unreadable_bases(entries).await;
+            if self.shared.is_quarantined
+                && matches!(error, EngineError::Corrupt(_) | EngineError::Io(_))
+            {
+                let since = *failing_since.get_or_insert(self.shared.host.runtime.now());
+                self.drop_unreadable_bases(entries, since).await;
             }
             self.shared.on_read_error(error);
             self.shared.host.runtime.sleep(READ_RETRY_AFTER).await;
@@ -159,13 +166,11 @@ impl<'s> Applier<'s> {
 
     /// An atomic operation on a key in a bad block has no known result. The key becomes a hole in
     /// what is held, so that the stream can go on for the sake of the others.
-    async fn drop_unreadable_bases(&self, entries: &[Entry]) {
+    async fn drop_unreadable_bases(&self, entries: &[Entry], since: Instant) {
         for entry in entries {
             let keys = self.shared.store.borrow().bases_wanted(entry);
             for key in keys {
-                if let Err(EngineError::Corrupt(_)) =
-                    self.shared.engine.get(vec![key.to_vec()]).await
-                {
+                if unreadable::may_give_up(self.shared, self.database, key, since).await {
                     probe("storage: dropped a key that it could not read");
                     let hole = KeyRange::new(Key::copy_from_slice(key), key_after(key));
                     self.shared.store.borrow_mut().drop_range(&hole);

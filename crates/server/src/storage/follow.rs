@@ -59,9 +59,9 @@ impl<'s> Follower<'s> {
     pub async fn run(&self, database: &Database) -> Ending {
         let lost_after = Signal::default();
         let lost = self.give_up_on_lost_entry(&lost_after, database);
+        let following = self.follow_logs(&lost_after, database);
         // The first is asked first, so no entry of one history is applied on top of another.
-        race(self.give_up_on_dropped_history(database), race(self.follow_logs(&lost_after), lost))
-            .await
+        race(self.give_up_on_dropped_history(database), race(following, lost)).await
     }
 
     /// A store that was out of reach during a forced recovery may have more than was kept.
@@ -98,7 +98,11 @@ impl<'s> Follower<'s> {
     }
 
     /// Goes on asking for an entry that seems lost, and only notes the batch before it.
-    async fn follow_logs(&self, lost_after: &Signal<Option<BatchNumber>>) -> Ending {
+    async fn follow_logs(
+        &self,
+        lost_after: &Signal<Option<BatchNumber>>,
+        database: &Database,
+    ) -> Ending {
         loop {
             let (edition, ranges) = self.shards.followed();
             let position = self.shared.store.borrow().applied().number;
@@ -109,7 +113,7 @@ impl<'s> Follower<'s> {
                 Ok(())
             };
             // `outdated` is asked first, so no entry is begun that was filtered by other ranges.
-            match race(outdated, self.consume(cursor)).await {
+            match race(outdated, self.consume(cursor, database)).await {
                 Err(NoEntry::Trimmed) => return Ending::Trimmed,
                 Err(NoEntry::Lost) => {
                     probe("storage: its logs seem to have lost an entry");
@@ -156,9 +160,9 @@ impl<'s> Follower<'s> {
         matches!(self.shared.host.runtime.timeout(INQUIRY_TIMEOUT, all).await, Ok(Ok(())))
     }
 
-    async fn consume(&self, mut cursor: Cursor) -> Result<(), NoEntry> {
+    async fn consume(&self, mut cursor: Cursor, database: &Database) -> Result<(), NoEntry> {
         let mut assembler = Assembler::new(self.shared.store.borrow().budget_bytes());
-        let mut applier = Applier::new(self.shared, self.reads);
+        let mut applier = Applier::new(self.shared, self.reads, database);
         loop {
             let entries = {
                 let mut next = pin!(cursor.next(self));
@@ -166,7 +170,7 @@ impl<'s> Follower<'s> {
                     Some(entries) => entries?,
                     None => {
                         // Other tasks get in while it waits, so a new step begins.
-                        applier = Applier::new(self.shared, self.reads);
+                        applier = Applier::new(self.shared, self.reads, database);
                         next.await?
                     }
                 }

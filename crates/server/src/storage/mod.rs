@@ -30,6 +30,7 @@ mod shared;
 mod size_sample;
 mod store;
 mod traffic;
+mod unreadable;
 mod watches;
 mod window;
 mod work;

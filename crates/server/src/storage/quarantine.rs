@@ -14,7 +14,8 @@
 //!   that is quarantined, and only such a store is discarded, so two damaged servers cannot rely on each
 //!   other.
 //! - It never counts as a copy: the inventory tells only of the new store.
-//! - It holds back the trim point while it follows the stream, or it could not go on answering.
+//! - It holds back the trim point while it follows the stream, or it could not go on answering. So it
+//!   does while a disk error keeps it from opening, since that may pass.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -226,8 +227,9 @@ impl Quarantine {
             match ending {
                 Ending::Engine(EngineError::Corrupt(_)) if !has_served => return pending().await,
                 Ending::Trimmed | Ending::Emptied => return pending().await,
-                _ => self.host.runtime.sleep(DISK_RETRY_AFTER).await,
-            }
+                _ => self.state.replace(State::Opening),
+            };
+            self.host.runtime.sleep(DISK_RETRY_AFTER).await;
         }
     }
 

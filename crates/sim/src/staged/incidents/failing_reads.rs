@@ -1,10 +1,13 @@
 //! Storage whose disk can be written but not read.
 
-use ledgerline_engine::Fault;
-use ledgerline_protocol::{KeyRange, messages::storage::Get};
+use std::rc::Rc;
 
-use super::{SECOND, application, stage};
-use crate::scenario::Scenario;
+use ledgerline_client::Transaction;
+use ledgerline_engine::Fault;
+use ledgerline_protocol::{KeyRange, MutationKind, messages::storage::Get};
+
+use super::{SECOND, TIME_LIMIT, application, seed, stage};
+use crate::{audit, cluster::Cluster, run::run, scenario::Scenario, story::Story};
 
 #[test]
 fn a_disk_whose_reads_keep_failing_is_reported_until_it_heals() {
@@ -32,5 +35,106 @@ fn a_disk_whose_reads_keep_failing_is_reported_until_it_heals() {
         node.drive.borrow().set_trouble(None);
         cluster.sleep(10 * SECOND).await;
         assert!(!is_reported().await);
+    });
+}
+
+const KEYS: [&str; 3] = ["count/a", "count/b", "count/c"];
+
+fn unreadable(key: &str) -> Fault {
+    Fault::UnreadableRange(key.into()..format!("{key}0").into())
+}
+
+async fn add_one(story: &Story) {
+    let add = |transaction: Transaction| async move {
+        KEYS.iter().for_each(|key| transaction.atomic(MutationKind::Add, key, [1]));
+        Ok(())
+    };
+    story.operator.database.run(add).await.unwrap();
+}
+
+/// Sets the counters to 1, and waits until only storage has them. `incident` adds 1, and all must be 2.
+fn counters_survive(machines: usize, incident: impl AsyncFnOnce(&Rc<Cluster>, &Story) + 'static) {
+    let mut scenario = Scenario::calm(machines);
+    (scenario.settings.cache_bytes_max, scenario.settings.shard_bytes_max) = (0, 4096);
+    scenario.settings.log_retention_versions = scenario.settings.window_versions;
+    scenario.settings.log_segment_bytes = 1024;
+    let report = run(seed(), scenario, async |cluster, history| {
+        let story = Story::found(cluster.clone(), history).await?;
+        add_one(&story).await;
+        story.heal().await?;
+        cluster.sleep(40 * SECOND).await;
+        incident(&cluster, &story).await;
+        for key in KEYS {
+            let read = story.operator.database.run(|tx| tx.get(key));
+            let count = story.within(TIME_LIMIT, "read the counters", read).await?.unwrap();
+            assert_eq!(count.as_deref(), Some(&[2][..]));
+        }
+        story.conclude(&[]).await
+    });
+    assert_eq!(report.violation, None);
+}
+
+#[test]
+fn a_key_that_no_replica_can_read_for_a_while_is_not_lost() {
+    counters_survive(3, async |cluster, story| {
+        let nodes = cluster.nodes();
+        nodes.iter().for_each(|node| node.drive.borrow().corrupt_engine(unreadable(KEYS[0])));
+        add_one(story).await;
+        cluster.sleep(30 * SECOND).await;
+        nodes.iter().for_each(|node| node.drive.borrow().set_trouble(None));
+    });
+}
+
+#[test]
+fn replicas_that_each_wait_for_another_unreadable_key_repair_each_other() {
+    counters_survive(3, async |cluster, story| {
+        for (node, key) in cluster.nodes().iter().zip(KEYS) {
+            node.drive.borrow().corrupt_engine(unreadable(key));
+        }
+        add_one(story).await;
+    });
+}
+
+#[test]
+fn the_logs_wait_for_stores_that_cannot_be_opened_for_a_while() {
+    counters_survive(8, async |cluster, story| {
+        let database = &story.operator.database;
+        let rows = || KeyRange::prefix(b"row/");
+        let fill = async |transaction: Transaction| {
+            (0..100).for_each(|row| transaction.set(format!("row/{row:03}"), vec![0; 1000]));
+            Ok(())
+        };
+        database.run(fill).await.unwrap();
+        cluster.sleep(TIME_LIMIT).await;
+        // The trim point moves only while the map can be read.
+        let map_holders = database.view().get().unwrap().map_holders.clone();
+        let shards = database.run(|tx| tx.locations(rows())).await.unwrap().into_iter();
+        let mut teams = shards.map(|shard| shard.addresses);
+        let team = teams.find(|team| team.iter().any(|it| !map_holders.contains(it))).unwrap();
+        let mut owners = cluster.nodes();
+        owners.retain(|node| team.contains(&node.address));
+        for node in &owners {
+            cluster.take_down(node);
+            node.drive.borrow().corrupt_engine(Fault::UnreadableMetadata);
+            cluster.bring_up(node);
+        }
+        add_one(story).await;
+        cluster.sleep(90 * SECOND).await;
+        owners.iter().for_each(|node| node.drive.borrow().set_trouble(None));
+        let read = story.within(TIME_LIMIT, "read the rows", audit::read_all(database, rows()));
+        assert_eq!(read.await.unwrap().unwrap().len(), 100);
+    });
+}
+
+#[test]
+fn a_store_that_a_bad_sector_keeps_from_opening_is_rebuilt() {
+    counters_survive(3, async |cluster, story| {
+        let node = &cluster.nodes()[0];
+        cluster.take_down(node);
+        node.drive.borrow().corrupt_engine(Fault::UnreadableMetadata);
+        cluster.bring_up(node);
+        add_one(story).await;
+        cluster.sleep(TIME_LIMIT).await;
+        assert!(!node.drive.borrow().is_corrupt());
     });
 }

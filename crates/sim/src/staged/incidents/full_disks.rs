@@ -3,6 +3,8 @@
 use std::rc::Rc;
 
 use ledgerline_client::{Options, Transaction};
+use ledgerline_engine::Fault;
+use ledgerline_runtime::race;
 
 use super::{SECOND, application, stage};
 use crate::{
@@ -59,5 +61,34 @@ fn an_idle_cluster_writes_little_whether_or_not_disks_are_nearly_full() {
         let (usual, sparing) = (used_of(10 * reserve).await, used_of(reserve / 2).await);
         assert!(sparing.max(usual) < USED_BYTES_MAX, "{sparing} bytes, and {usual} with room");
         assert_eq!(story.operator.generation(), before);
+    });
+}
+
+/// Known issue: clear-behind-unwritten-rows.
+#[test]
+#[should_panic(expected = "storage still has no room for rows that were cleared")]
+fn a_clear_frees_storage_that_has_no_room_for_the_rows_before_it() {
+    stage(Scenario::calm(3), async |cluster, story| {
+        let database = application(cluster);
+        for node in cluster.nodes() {
+            node.drive.borrow().corrupt_engine(Fault::RoomFor(10_000));
+        }
+        let fill = async |transaction: Transaction| {
+            transaction.set("large", vec![7; 50_000]);
+            Ok(())
+        };
+        database.run(fill).await.unwrap();
+        cluster.sleep(15 * SECOND).await;
+        let clear = async |transaction: Transaction| {
+            transaction.clear("large");
+            Ok(())
+        };
+        race(async { database.run(clear).await.unwrap() }, cluster.sleep(10 * SECOND)).await;
+        cluster.sleep(20 * SECOND).await;
+        story.operator.look_again().await;
+        let is_well = story
+            .operator
+            .with_status(|status| status.nodes.iter().all(|it| it.report.disk_error.is_none()));
+        assert_eq!(is_well, Some(true), "storage still has no room for rows that were cleared");
     });
 }
