@@ -15,3 +15,5 @@ A segment's clears are joined with its drops as they are read.
 With real processes, the two million clears now peaked at 170 MiB.
 
 **Cost.** A small clear among cold rows costs the writer a read. With over 16,384 range tombstones, every scan that misses the cache of rows goes to a reader's thread.
+
+**Second reader.** `many_clears_of_keys_that_are_not_in_memory`, which first showed the bug with real processes, is now in the suite. It passed six runs of six on a busy machine, and takes a minute.
