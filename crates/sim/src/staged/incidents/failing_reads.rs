@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use futures::future::join_all;
 use ledgerline_client::Transaction;
 use ledgerline_engine::Fault;
 use ledgerline_protocol::{KeyRange, MutationKind, messages::storage::Get};
@@ -57,7 +58,6 @@ fn counters_survive(machines: usize, incident: impl AsyncFnOnce(&Rc<Cluster>, &S
     let mut scenario = Scenario::calm(machines);
     (scenario.settings.cache_bytes_max, scenario.settings.shard_bytes_max) = (0, 4096);
     scenario.settings.log_retention_versions = scenario.settings.window_versions;
-    scenario.settings.log_segment_bytes = 1024;
     let report = run(seed(), scenario, async |cluster, history| {
         let story = Story::found(cluster.clone(), history).await?;
         add_one(&story).await;
@@ -114,9 +114,16 @@ fn the_logs_wait_for_stores_that_cannot_be_opened_for_a_while() {
         let mut owners = cluster.nodes();
         owners.retain(|node| team.contains(&node.address));
         for node in &owners {
-            cluster.take_down(node);
+            node.drive
+                .borrow()
+                .corrupt_engine(Fault::UnreadableRange("row/".into().."row0".into()));
             node.drive.borrow().corrupt_engine(Fault::UnreadableMetadata);
-            cluster.bring_up(node);
+        }
+        // Each finds the damage, and then cannot open its store in quarantine.
+        for row in 0..100 {
+            let version = database.run(|tx| tx.read_version()).await.unwrap();
+            let get = Get { version, key: format!("row/{row:03}").into() };
+            join_all(team.iter().map(|owner| database.rpc().call(owner, &get))).await;
         }
         add_one(story).await;
         cluster.sleep(90 * SECOND).await;
