@@ -13,3 +13,5 @@ went to the engine first. Then the slice set the range's version in the manifest
 The simulator missed it because it needs three rare things within seconds. With the assertion it needs no restart to show.
 
 **Cost.** None.
+
+**Second reader.** Played `additions_count_once_while_their_shards_move_to_a_server_that_lags` on 40 seeds. Nothing was found.

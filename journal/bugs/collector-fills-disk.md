@@ -16,3 +16,5 @@ reach the store. Now the writer does that waiting, lets writes pass once a compa
 With real processes the case above now left 28 MiB free at the least, with a reserve of 32, and ended with 262.
 
 **Cost.** Near a full disk, laps free less each. Tables in the upper levels are cut smaller. Neither was measured.
+
+**Second reader.** Read the fix, and ran the engine's tests ten times on a busy machine, with their power cuts and full disks. Nothing was found.

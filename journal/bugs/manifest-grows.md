@@ -11,3 +11,5 @@
 **Tests.** `an_idle_store_does_not_grow_with_its_uptime`, which failed before. It writes a long key, so that 600 flushes add as much as days do.
 
 **Cost.** An idle store rewrites its MANIFEST about twice a day.
+
+**Second reader.** Read the fix, and ran the engine's tests ten times on a busy machine, with their power cuts and full disks. Nothing was found.

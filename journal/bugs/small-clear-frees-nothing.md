@@ -14,3 +14,5 @@ Below the reserve, the collector's thread compacts the tables that have deletion
 **Tests.** `a_small_clear_frees_a_full_disk_that_several_stores_share` and `a_small_clear_of_small_rows_frees_a_full_disk`, which failed before. The earlier tests cleared nine tenths.
 
 **Cost.** A nearly full disk moves more values for each byte that it frees: at worst 63 for one.
+
+**Second reader.** Read the fix, and ran the engine's tests ten times on a busy machine, with their power cuts and full disks. Nothing was found.

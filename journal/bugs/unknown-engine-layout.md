@@ -11,3 +11,5 @@
 **Tests.** `a_store_of_an_unknown_layout_is_refused_and_is_not_touched` and `a_store_of_an_unknown_layout_is_refused_even_in_quarantine`. The one old store in the tests also had an old manifest, which stopped the node.
 
 **Cost.** None.
+
+**Second reader.** Read the fix, and ran the engine's tests ten times on a busy machine, with their power cuts and full disks. Nothing was found.
