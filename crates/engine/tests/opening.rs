@@ -152,7 +152,8 @@ fn of_the_last_release(change: impl FnOnce(&mut Vec<u8>, &[usize])) -> tempfile:
 
 #[test]
 fn an_old_store_with_a_bad_length_in_its_manifest_is_corrupt_and_is_not_touched() {
-    let changes: [fn(&mut Vec<u8>, &[usize]); 3] = [
+    type Change = fn(&mut Vec<u8>, &[usize]);
+    let changes: [Change; 3] = [
         |bytes, records| bytes[records[records.len() / 2] + 5] ^= 0x10,
         |bytes, records| bytes[records[records.len() - 1] + 5] ^= 0x10,
         |bytes, records| bytes[records[records.len() / 2]..][..6].fill(0x55),
