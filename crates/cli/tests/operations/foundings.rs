@@ -59,7 +59,8 @@ async fn after_three_coordinators_lose_their_disks_only_a_forced_recovery_goes_o
             .iter()
             .any(|it| it.info.process.address == *address && it.roles.contains(&role))
     };
-    let cluster_state = fixture.cluster.database().view().get().unwrap().cluster_state.clone();
+    let view = eventually(fixture.cluster.database().view().wait_for(Option::clone)).await;
+    let cluster_state = &view.cluster_state;
     // A copy of the data and a log are spared.
     let mut nodes = [0, 1, 2, 3, 4];
     nodes.sort_by_key(|&node| {
