@@ -106,3 +106,4 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [old-manifest-cut-short](old-manifest-cut-short.md) | A store of 3cd6cf4 whose MANIFEST is cut short has its later files deleted | open |
 | [leftover-files](leftover-files.md) | A folder whose identity is damaged is adopted by any cluster | open |
 | [clear-behind-unwritten-rows](clear-behind-unwritten-rows.md) | A clear does not help storage that has no room for the rows before it | open |
+| [trim-starts-over](trim-starts-over.md) | The logs are never trimmed while the distributor is replaced more often than every 30 s | open |

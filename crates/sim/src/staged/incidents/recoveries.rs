@@ -17,9 +17,10 @@ use ledgerline_runtime::race;
 use super::{SECOND, seed, stage};
 use crate::{
     cluster::Cluster,
+    faults::Misbehaviour,
     run::run,
     scenario::Scenario,
-    staged::inspect::{status, view},
+    staged::inspect::{machine_at, status, view},
     story::Story,
 };
 
@@ -119,6 +120,28 @@ fn the_cluster_state_stays_small_through_many_recoveries_while_storage_makes_not
         let state = view(&story).cluster_state.clone();
         let (retired, bytes) = (state.retired.len(), codec::encode(&*state).len());
         assert!(bytes < 20_000, "{retired} retired generations, {bytes} bytes");
+        Ok(())
+    });
+    assert_eq!(report.violation, None);
+}
+
+/// Known issue: trim-starts-over.
+#[test]
+#[should_panic(expected = "the logs still keep")]
+fn logs_are_trimmed_although_the_distributor_keeps_restarting() {
+    let report = run(seed(), Scenario::calm(7), async |cluster, history| {
+        let story = Story::found(cluster.clone(), history).await?;
+        story.heal().await?;
+        let oldest = || view(&story).cluster_state.log_sets().next().unwrap().generation;
+        let before = oldest();
+        recover_times(&cluster, &story, 1).await;
+        for _ in 0..8 {
+            let distributor = view(&story).distributor.clone().unwrap();
+            let machine = machine_at(&cluster, &distributor.address);
+            Misbehaviour::Crash.during(&cluster, &machine, cluster.sleep(SECOND)).await;
+            cluster.sleep(19 * SECOND).await;
+        }
+        assert_ne!(oldest(), before, "the logs still keep what is 160 s old");
         Ok(())
     });
     assert_eq!(report.violation, None);
