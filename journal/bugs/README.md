@@ -58,6 +58,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [slow-resolver-loop](slow-resolver-loop.md) | A resolver that was only behind was replaced again and again, and so were logs behind full links | partly fixed |
 | [retired-generations](retired-generations.md) | The cluster state grew with each recovery, until a large cluster could not keep a controller | partly fixed |
 | [index-stale-after-two-saves](index-stale-after-two-saves.md) | Two saves of one record at once committed a stale index entry | fixed |
+| [large-commit-narrow-network](large-commit-narrow-network.md) | On links of 100 Mbit/s, one commit of 9.5 MB causes recoveries for as long as it is retried | open |
 | [layer-call-overtaken](layer-call-overtaken.md) | A commit or a retry that overtook a save or a pop left a stale index entry, or an item to be popped again | fixed |
 | [index-stale-after-change](index-stale-after-change.md) | After an index was added or changed, later saves and deletes left it wrong | fixed |
 | [record-many-entries](record-many-entries.md) | A record with 70,000 index entries could never be replaced | fixed |

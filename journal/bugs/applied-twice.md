@@ -20,3 +20,5 @@ on the fake cluster. The relay's branch has no test: no node sends it such a ref
 **Why the tests missed it.** The test of refusals had no commit in flight, and no random run sent anything oversized. Now the workload `Oversized` does, and catches the mutant `unknown-refusal-is-no` in 15 of the seeds 0 to 299.
 
 **Cost.** A node reads an oversized frame, of up to 64 MiB, to its end. It keeps none of it. A client of 3cd6cf4 still retries its own oversized commit for ever.
+
+**Second reader.** Traced every source of `NotSent` and of a call's own refusal: each comes before the request is acted on. The stories pass on the seeds 1 to 40. The new `a_commit_counts_once_while_its_link_and_its_relays_fail_in_turn` passes on 1 to 60.

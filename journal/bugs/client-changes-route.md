@@ -12,3 +12,5 @@ The oldest request goes on beside the one on the new route. So an answer about c
 **Test.** `a_client_of_starved_machines_does_not_keep_changing_its_route`. The suite's forty seeds had no stall that long with so short a run between.
 
 **Cost.** None that was seen.
+
+**Second reader.** A try that is left behind serves only the round of read versions, or the attempts in doubt, that it named. With the direct link and the relays cut, slowed, lossy and reset at random, a counter stayed exact on 60 seeds.

@@ -14,3 +14,5 @@ On real processes, once each, the longest gap was 0.11 s for the cut after flapp
 **Tests.** `incidents::client_routes`. Two of its three stories failed before. The simulator's faults on a client's links were judged only by the ten seconds, and none flapped first.
 
 **Cost.** A client whose link has hiccuped twice in a minute takes the extra hop for up to 16 s. One whose proxy answers slowly pings it up to four times a second, even while answers flow.
+
+**Second reader.** The stories pass on the seeds 1 to 40. Large commits over slow links showed an older bug: [large-commit-narrow-network](large-commit-narrow-network.md).

@@ -11,3 +11,5 @@
 **Test.** `the_client_status_of_a_dead_cluster_is_not_healthy`.
 
 **Cost.** The future is no longer ready at once: it takes a round trip, or two seconds.
+
+**Second reader.** Read the fix, and found nothing. No new attack was run.

@@ -12,3 +12,5 @@
 **Tests.** `a_commit_in_doubt_ends_when_its_cluster_is_founded_again` in the simulator, and its twin on real processes. The stories of foundings had no commit in flight.
 
 **Cost.** None.
+
+**Second reader.** Read the fix, and played its story on the seeds 1 to 40. Nothing was found.

@@ -12,3 +12,5 @@ A callback on such a future still never runs.
 **Test.** `test_a_forked_child_gets_an_error_and_does_not_wait`, through the Python binding.
 
 **Cost.** None.
+
+**Second reader.** Read the fix, and found nothing. No new attack was run.

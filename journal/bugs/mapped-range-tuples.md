@@ -12,3 +12,5 @@ The console also unpacks stored keys, but only their first 256 bytes.
 **Tests.** `no_depth_of_nesting_overflows_the_stack` and `elements_keep_the_bytes_that_their_binding_gave_them`. Earlier tests packed their tuples with the same library that unpacked them.
 
 **Cost.** The C API now depends on the layers' crate. Text that is not UTF-8 is no longer an error in a tuple.
+
+**Second reader.** Read the fix, and found nothing. No new attack was run.

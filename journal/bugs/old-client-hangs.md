@@ -12,3 +12,5 @@ A read fails so once all owners of its shard have refused for a second. One refu
 **Tests.** `a_client_that_was_forgotten_is_told_so_during_the_next_upgrade`, and `a_read_whose_owners_all_refuse_the_client_fails_with_the_reason`. The earlier story looked only at a cluster whose upgrade was complete.
 
 **Cost.** None. The fix is in the client, so a client of 3cd6cf4 still waits.
+
+**Second reader.** Played its story on the seeds 1 to 40, and checked that neither load nor a broken handshake counts as a refusal. Nothing was found.

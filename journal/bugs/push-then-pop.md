@@ -12,3 +12,5 @@ before the version came, and now indexes them again. The range began at the read
 **Tests.** `a_transaction_that_has_pushed_can_pop_an_older_item` on real processes, and `a_transaction_that_has_pushed_sees_just_the_older_items` on both stores.
 
 **Cost.** The first scan of a transaction is sent a moment later, by the layer and not with the arrival of the read version.
+
+**Second reader.** Read the fix, and found nothing. No new attack was run.

@@ -11,3 +11,5 @@
 **Test.** `a_record_with_many_index_entries_can_be_saved_again`. No earlier test had more than a few entries.
 
 **Cost.** None.
+
+**Second reader.** Read the fix, and found nothing. No new attack was run.

@@ -11,3 +11,5 @@
 **Test.** `a_new_client_is_relayed_to_a_proxy_that_takes_no_new_connections`.
 
 **Cost.** If dials are dropped in silence, the first relayed request waits two seconds. During the fault, relayed requests share the node's connection again.
+
+**Second reader.** Read the fix, and played its story on the seeds 1 to 40. Nothing was found.

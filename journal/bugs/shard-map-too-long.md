@@ -12,3 +12,5 @@
 **Tests.** `incidents::long_shard_map`. No test had a map of more than a few thousand shards.
 
 **Cost.** None. An estimate of the whole 40 TB still asks each shard, 32 at a time.
+
+**Second reader.** Read the fix, and found nothing. No new attack was run.

@@ -11,3 +11,5 @@
 **Test.** `a_database_that_is_dropped_closes_its_connections_at_once`.
 
 **Cost.** None.
+
+**Second reader.** Read the fix, and found nothing. No new attack was run.

@@ -11,3 +11,5 @@
 **Test.** `watches_leave_room_for_the_reads_of_their_connection`. The earlier test of many watches had small nodes.
 
 **Cost.** Watches beyond 50,000 for each client and server are polled, which costs both ends work. With 330,000, on a busy machine, the longest get took 1.0 s, in the watching database and in another of its process alike.
+
+**Second reader.** Read the fix, and found nothing. No new attack was run.

@@ -2,17 +2,17 @@
 
 use std::{cell::Cell, time::Duration};
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use ledgerline_client::{Database, Transaction};
 use ledgerline_runtime::race;
 
-use super::{SECOND, application, stage};
+use super::{SECOND, application, seed, stage};
 use crate::{
     cluster::Cluster,
     scenario::Scenario,
     staged::inspect::{machine_at, view},
     story::Story,
-    world::{Barrier, Link},
+    world::{Barrier, Link, SimRng},
 };
 
 /// A new client, and its links to the proxy's machine.
@@ -105,4 +105,97 @@ fn a_new_client_is_relayed_to_a_proxy_that_takes_no_new_connections() {
             assert!(longest < 10 * SECOND, "nothing was committed for {longest:?}");
         });
     }
+}
+
+/// Workers add to a counter, with `bytes` more in each commit, until `trouble` is over. Each addition
+/// must count once. Returns how many there were.
+async fn count_during(
+    cluster: &Cluster,
+    database: &Database,
+    (workers, bytes): (u8, usize),
+    trouble: impl Future<Output = ()>,
+) -> i64 {
+    let (is_over, count) = (Cell::new(false), Cell::new(0));
+    let work = async |_| {
+        while !is_over.get() {
+            let add = async |transaction: Transaction| {
+                transaction.add("counter", 1);
+                (0..bytes / 50_000).for_each(|part| transaction.set(part.to_string(), [0; 50_000]));
+                Ok(())
+            };
+            database.run(add).await.unwrap();
+            count.update(|count| count + 1);
+            cluster.sleep(SECOND / 50).await;
+        }
+    };
+    let trouble = async {
+        trouble.await;
+        is_over.set(true);
+    };
+    join(join_all((0..workers).map(work)), trouble).await;
+    let counter = database.run(|tx: Transaction| tx.get("counter")).await.unwrap().unwrap();
+    assert_eq!(counter[..], i64::to_le_bytes(count.get()), "the counter, and the additions");
+    count.get()
+}
+
+#[test]
+fn a_commit_counts_once_while_its_link_and_its_relays_fail_in_turn() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        let (database, [direct, _]) = client(cluster, story);
+        let (network, rng) = (&cluster.network, SimRng::new(seed()));
+        let disturb = async |links: &[Link]| {
+            let lasting = cluster.sleep(rng.millis(20.0, 2500.0));
+            match rng.below(5) {
+                0 | 1 => {
+                    network.cut(links);
+                    lasting.await;
+                    network.heal(links);
+                }
+                2 => {
+                    network.slow_down(links, SECOND / 2);
+                    lasting.await;
+                    network.speed_up(links, SECOND / 2);
+                }
+                3 => {
+                    network.lose_packets(links, 35);
+                    lasting.await;
+                    network.stop_losing_packets(links, 35);
+                }
+                _ => {
+                    network.reset_connections(links[0].from, 0.5);
+                    lasting.await;
+                }
+            }
+        };
+        let trouble = async |is_direct: bool| {
+            let end = cluster.timeline().now() + 20 * SECOND;
+            while cluster.timeline().now() < end {
+                let relay = rng.pick(&cluster.machines()).id;
+                let link = match is_direct {
+                    true => direct,
+                    false if rng.chance(0.8) => Link { to: relay, ..direct },
+                    false => Link { from: relay, ..direct },
+                };
+                let [there, back] = link.both_ways();
+                disturb(&rng.pick(&[vec![there], vec![back], vec![there, back]])).await;
+            }
+        };
+        let troubles = async { _ = join_all([true, false, false].map(trouble)).await };
+        count_during(cluster, &database, (8, 0), troubles).await;
+    });
+}
+
+/// Known issue: large-commit-narrow-network.
+#[test]
+#[should_panic(expected = "one large commit caused recoveries")]
+fn a_large_commit_causes_no_recovery_on_a_narrow_network() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        let (database, _) = client(cluster, story);
+        let ordinal = || view(story).cluster_state.ordinal();
+        let before = ordinal();
+        cluster.network.limit_bandwidth(12_500_000);
+        let commit = count_during(cluster, &database, (1, 9_500_000), cluster.sleep(SECOND));
+        race(async { _ = commit.await }, cluster.sleep(20 * SECOND)).await;
+        assert_eq!(ordinal(), before, "one large commit caused recoveries");
+    });
 }
