@@ -12,4 +12,4 @@
 
 **Cost.** A read that reaches RocksDB looks up to two more blocks up in the cache for each table, and a write of a key whose first 48 bytes are a sample's is hashed. Neither was measured. The layout is the same.
 
-**Second reader.** Read the fix, and ran the engine's tests ten times on a busy machine, with their power cuts and full disks. Nothing was found.
+**Second reader.** Read the fix, and ran its tests sixteen times on a busy machine. Nothing was found.

@@ -12,4 +12,4 @@
 
 **Cost.** An idle store rewrites its MANIFEST about twice a day.
 
-**Second reader.** Read the fix, and ran the engine's tests ten times on a busy machine, with their power cuts and full disks. Nothing was found.
+**Second reader.** Read the fix, and ran its tests sixteen times on a busy machine. Nothing was found.

@@ -15,4 +15,4 @@ Below the reserve, the collector's thread compacts the tables that have deletion
 
 **Cost.** A nearly full disk moves more values for each byte that it frees: at worst 63 for one.
 
-**Second reader.** Read the fix, and ran the engine's tests ten times on a busy machine, with their power cuts and full disks. Nothing was found.
+**Found by a second reader.** Stores on one disk could [stop each other](collector-fills-disk.md).

@@ -20,12 +20,15 @@ pub(super) struct Room {
     reserve: u64,
     /// What the next compaction needs beside the reserve.
     promised: u64,
+    /// What must stay free while one file is emptied.
+    kept: u64,
 }
 
 impl Room {
     pub fn measure(folder: &Path, reserve: u64, promised: u64) -> Result<Self> {
         let volume = rustix::fs::statvfs(folder).map_err(std::io::Error::from)?;
-        Ok(Self { free: volume.f_bavail * volume.f_frsize, reserve, promised })
+        let free = volume.f_bavail * volume.f_frsize;
+        Ok(Self { free, reserve, promised, kept: draw_kept(reserve) })
     }
 
     /// Whether commits are refused for want of room.
@@ -46,10 +49,26 @@ impl Room {
         self.above_reserve().max(self.free / 16)
     }
 
-    /// The most that may be left to write to free one file. Stores that step at the same moment can
-    /// each take what the other needed to finish, so the limit varies, and one gets ahead.
-    pub fn for_one_file(self) -> u64 {
-        let kept_share = 5 + RandomState::new().hash_one(()) % 4;
-        self.free.saturating_sub(self.reserve / 16 * kept_share).max(self.free / 8)
+    /// The most that a step may move. It is small beside the amounts by which stores' limits differ.
+    pub fn for_one_step(self) -> usize {
+        if self.is_scarce() { (self.reserve / 64) as usize } else { usize::MAX }
     }
+
+    /// The most that may be left to write to free one file. Stores that step at the same moment can
+    /// each take what the other needed to finish, so each draws its own limit, and one gets ahead.
+    pub fn for_one_file(self) -> u64 {
+        self.free.saturating_sub(self.kept).max(self.free / 8)
+    }
+
+    /// With the limit that was drawn for `earlier`.
+    pub fn limited_as(self, earlier: Self) -> Self {
+        Self { kept: earlier.kept, ..self }
+    }
+}
+
+/// Between five sixteenths and a half of the reserve. It is seldom near the least, since stores that
+/// stop each other there could not go on.
+fn draw_kept(reserve: u64) -> u64 {
+    let draw = || RandomState::new().hash_one(()) % (reserve / 16 * 3 + 1);
+    reserve / 16 * 5 + draw().max(draw())
 }

@@ -54,6 +54,8 @@ pub(super) struct Writer {
     count: u64,
     /// How many more writes may go ahead although compactions have failed.
     writes_left: u32,
+    /// That of the last step, if it has left victims.
+    last_room: Option<Room>,
 }
 
 /// A file that must stay until the index is durable without any pointer to it.
@@ -118,6 +120,7 @@ impl Writer {
             emptied,
             count: index::count_of_changes(&disk.db)?,
             writes_left: UNMERGED_WRITES_MAX,
+            last_room: None,
         })
     }
 
@@ -227,6 +230,7 @@ impl Writer {
     pub fn collect(&mut self, disk: &Disk) -> Result<Option<u64>> {
         let mut changes = Changes::default();
         let room = disk.room()?;
+        let room = self.last_room.take().map_or(room, |last| room.limited_as(last));
         if !self.choose_victims(disk, room, &mut changes)? {
             // The index must hear of released victims before the sweep passes them by.
             if !changes.batch.is_empty() {
@@ -234,7 +238,7 @@ impl Writer {
             }
             return Ok(None);
         }
-        let (rows, next, passed_bytes) = disk.read(|| self.read_ahead(disk))?;
+        let (rows, next, passed_bytes) = disk.read(|| self.read_ahead(disk, room))?;
         for (key, value) in rows.iter() {
             self.usage.on_change(key, &mut changes);
             self.append(disk, Origin::Moved, key, value, &mut changes)?;
@@ -245,6 +249,7 @@ impl Writer {
         let empty = self.sweep.advance(next, &self.usage, &mut changes).into_iter();
         let empty = Vec::from_iter(empty.map(|it| (it, self.usage.remove_file(it, &mut changes))));
         self.apply(disk, changes)?;
+        self.last_room = self.usage.files.values().any(FileUsage::is_victim).then_some(room);
         let (sequence, count) = (disk.db.latest_sequence_number(), self.count);
         self.emptied.extend(empty.into_iter().map(|(number, bytes)| Emptied {
             number,
@@ -268,10 +273,11 @@ impl Writer {
 
     /// The next rows whose values are in victims, the key to go on from in this lap, and the size of
     /// all the rows before that.
-    fn read_ahead(&self, disk: &Disk) -> Result<(Rows, Option<Vec<u8>>, u64)> {
+    fn read_ahead(&self, disk: &Disk, room: Room) -> Result<(Rows, Option<Vec<u8>>, u64)> {
         let (mut rows, mut reads) = (Rows::default(), Reads::default());
         let Some(range) = self.sweep.ahead(&self.usage) else { return Ok((rows, None, 0)) };
-        let limit = Limit { rows: usize::MAX, bytes: disk.budget.collector_step_bytes() };
+        let bytes = disk.budget.collector_step_bytes().min(room.for_one_step());
+        let limit = Limit { rows: usize::MAX, bytes };
         let (mut passed_rows, mut passed_bytes, mut next) = (0, 0, None);
         let mut options = index::read_options(ReadTier::All);
         options.fill_cache(false);
