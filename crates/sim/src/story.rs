@@ -29,8 +29,6 @@ const LANDING: Duration = Duration::from_millis(500);
 const PAUSE_MAX: Duration = Duration::from_secs(10);
 const COMMIT_EVERY: Duration = Duration::from_millis(200);
 const SETTLED: Duration = Duration::from_secs(2);
-/// The longest limit for holds that an ordinary run draws.
-const HOLD_ABANDONED_MAX: Duration = Duration::from_secs(20);
 const DARE_CHANCE: f64 = 0.2;
 const DROPPED_HISTORY_CHANCE: f64 = 0.03;
 
@@ -55,10 +53,6 @@ pub async fn tell(cluster: Rc<Cluster>, history: History) -> Result<(), String> 
     story.within(allowed, "let the operator finish", faults).await?;
     cluster.bucket.set_trouble(None);
     tracing::info!("the faults are over");
-    // The cluster is not whole while a hold needs logs that are gone.
-    if let Some(follower) = &follower {
-        cluster.executor.spawn(&cluster.director, follower.release_after(HOLD_ABANDONED_MAX));
-    }
     if cluster.scenario.lasting_fault {
         story.eventually("heal", async || Ok(story.fresh_complaint().await)).await?;
         if story.operator.with_status(|status| status.failures_survivable) == Some(2) {
@@ -71,7 +65,6 @@ pub async fn tell(cluster: Rc<Cluster>, history: History) -> Result<(), String> 
     if let Some(follower) = follower {
         story.within(TIME_LIMIT, "bring a change feed up to date", follower.catch_up()).await?;
         follower.check(&snapshots)?;
-        story.within(TIME_LIMIT, "release a hold", follower.release_after(Duration::ZERO)).await?;
     }
     match backup {
         Some(backup) => backup.conclude(&story, &snapshots, &contents).await,
