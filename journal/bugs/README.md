@@ -108,3 +108,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [leftover-files](leftover-files.md) | A folder whose identity is damaged is adopted by any cluster | open |
 | [clear-behind-unwritten-rows](clear-behind-unwritten-rows.md) | A clear does not help storage that has no room for the rows before it | open |
 | [trim-starts-over](trim-starts-over.md) | The logs are never trimmed while the distributor is replaced more often than every 30 s | open |
+| [degraded-under-a-hold](degraded-under-a-hold.md) | Under a hold, one crash of a log left status DEGRADED until the hold moved | fixed |
+| [idle-versions-lag](idle-versions-lag.md) | With a short window, an idle cluster's versions fell behind the clock, and holds were broken late | fixed |
+| [unread-log-damage](unread-log-damage.md) | Status counts a log whose damage nobody has read | open |
+| [status-at-version-9](status-at-version-9.md) | Until the upgrade from 3cd6cf4 is finalized, status can forget a dead node, and count too many copies | open |

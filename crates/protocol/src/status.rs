@@ -8,8 +8,8 @@ use std::{fmt, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, BatchId, BatchNumber, Configuration, Key, KeyRange, Machine, NodeId, Process,
-    ProtocolVersion, Release, Version, Zone, codec::Since, shard_map::Replica,
+    Address, BatchId, BatchNumber, Configuration, GenerationId, Key, KeyRange, Machine, NodeId,
+    Process, ProtocolVersion, Release, Version, Zone, codec::Since, shard_map::Replica,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -98,6 +98,9 @@ pub struct NodeReport {
     /// while it cannot tell.
     #[serde(with = "Since::<10>")]
     pub log_lacks_through: Option<BatchNumber>,
+    /// Retired generations in which its log has every batch of its team that is still kept.
+    #[serde(with = "Since::<10>")]
+    pub whole_logs: Vec<GenerationId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -7,6 +7,7 @@
 //! - A batch needs its logs until storage has it on disk, and for as long as a hold covers it.
 //! - A log is a copy if it has run without a break and found no damage. One that has restarted may have an old
 //!   disk. It counts only for batches that storage has too, and only if it has found them all on its disk.
+//!   A log that was killed often lacks the last few. That costs no copy if three others say that they lack none.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -117,7 +118,8 @@ impl<'a> Redundancy<'a> {
         retired.fold(self.copies_in(&generation.logs, Restarted::DoNotCount), usize::min)
     }
 
-    /// A batch may be on any three logs of its team, so each that does not count costs a copy.
+    /// A batch may be on any three logs of its team, so each that does not count costs a copy. But
+    /// logs that are known to have every batch are copies, whatever has become of the others.
     fn copies_in(&self, logs: &LogSet, restarted: Restarted) -> usize {
         let is_copy = |log: &Process| {
             let Some(node) = self.sound.get(&log.address) else { return false };
@@ -129,8 +131,19 @@ impl<'a> Redundancy<'a> {
                 has_damaged_log(self.status, node) && lacks_through >= Some(logs.first);
             (process == log || can_tell) && !is_damaged
         };
-        let lost = logs.teams.iter().map(|team| team.iter().filter(|log| !is_copy(log)).count());
-        COPIES.saturating_sub(lost.max().unwrap_or(COPIES))
+        let is_whole = |log: &&Process| {
+            let node =
+                self.sound.get(&log.address).filter(|_| restarted == Restarted::CountIfWhole);
+            node.is_some_and(|node| {
+                node.info.process.machine == log.machine
+                    && node.report.whole_logs.contains(&logs.generation)
+            })
+        };
+        let copies = logs.teams.iter().map(|team| {
+            let lost = team.iter().filter(|log| !is_copy(log)).count();
+            COPIES.saturating_sub(lost).max(team.iter().filter(is_whole).count().min(COPIES))
+        });
+        copies.min().unwrap_or(0)
     }
 
     /// Each set of retired logs, with the one after it.

@@ -40,7 +40,7 @@ use std::{
 };
 
 use ledgerline_protocol::{
-    BatchId, BatchNumber, ClusterState, GenerationId,
+    BatchId, BatchNumber, ClusterState, GenerationId, Process,
     messages::{
         Request,
         log::{
@@ -63,6 +63,8 @@ use self::{
 };
 use crate::{health::DiskHealth, host::Host, memory::Share};
 
+/// A heartbeat names no more. In the others, the log counts only as one that may have skipped batches.
+const WHOLE_GENERATIONS_MAX: usize = 128;
 /// How often the log trims, and tries again a disk that has failed.
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(500);
 /// With more unwritten batches than this, or than its memory holds, the log skips those that its
@@ -168,6 +170,23 @@ impl Log {
             end = Some(logs.first.previous());
         }
         Some(lacks_through)
+    }
+
+    /// See [`NodeReport::whole_logs`](ledgerline_protocol::status::NodeReport).
+    pub fn whole_generations(&self) -> Vec<GenerationId> {
+        let Some(cluster_state) = self.host.cluster_state().filter(|_| self.loaded.get()) else {
+            return Vec::new();
+        };
+        let retired = cluster_state.retired.iter().zip(cluster_state.log_sets().skip(1));
+        let whole = retired.filter_map(|(logs, next)| {
+            let is_own = |log: &Process| log.address == *self.host.address();
+            let team = logs.teams.iter().position(|team| team.iter().any(is_own))?;
+            let replica = self.replica_for(logs.generation, team)?;
+            let coverage = replica.coverage.borrow();
+            let lacks = coverage.last_gap(next.first.previous()).max(coverage.damaged_through);
+            (lacks <= self.trim.get()).then_some(logs.generation)
+        });
+        whole.take(WHOLE_GENERATIONS_MAX).collect()
     }
 
     pub fn handle(self: &Rc<Self>, incoming: Incoming) {

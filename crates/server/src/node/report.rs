@@ -48,6 +48,7 @@ impl Node {
             resolver: pipeline.resolver.as_ref().map(|resolver| resolver.report()),
             disk_test: Some(self.disk_tester.report(self.host.runtime.now())),
             log_lacks_through: self.log.lacks_through(),
+            whole_logs: self.log.whole_generations(),
         }
     }
 }

@@ -208,8 +208,10 @@ impl Sequencer {
             read: runtime.now(),
             step_max: self.host.settings.window_versions / 8,
         };
+        // With a longer pause, the versions of an idle cluster would fall behind the clock.
+        let idle_interval = IDLE_INTERVAL.min(Duration::from_micros(clock.step_max));
         loop {
-            _ = runtime.timeout(IDLE_INTERVAL, self.pending.wait_until(Pending::has_ready)).await;
+            _ = runtime.timeout(idle_interval, self.pending.wait_until(Pending::has_ready)).await;
             pacer.wait_unless(self.pending.wait_until(Pending::is_urgent)).await;
             let rounds_max =
                 if provoke("sequencer: held a round back") { 1 } else { ROUNDS_IN_FLIGHT_MAX };

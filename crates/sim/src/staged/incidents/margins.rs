@@ -199,6 +199,10 @@ fn a_retired_log_whose_disk_has_failed_does_not_count_as_a_copy() {
 /// Storage is behind. Two logs find out that they have damaged batches, if `flips` is not zero.
 /// Then as many of the other two are destroyed as status says can be lost.
 fn lose_what_status_allows_after_flipping(flips: usize) {
+    lose_what_status_allows_after_damage(flips, true);
+}
+
+fn lose_what_status_allows_after_damage(flips: usize, is_read: bool) {
     const ROWS: u8 = 200;
     let mut scenario = storage_machines();
     scenario.settings.memory_bytes = roles_bytes(128 << 20);
@@ -232,6 +236,9 @@ fn lose_what_status_allows_after_flipping(flips: usize) {
         let last = newest().await;
         for log in logs[..2].iter().map(|machine| &machine.nodes[0]) {
             (0..flips).for_each(|_| log.drive.borrow().flip_bit());
+            if !is_read {
+                continue;
+            }
             let mut damaged = 0;
             for number in (first..=last).map(BatchNumber) {
                 let fetch = FetchBatch { generation: set.generation, number };
@@ -258,6 +265,13 @@ fn two_sound_logs_are_enough_for_storage_that_is_behind() {
 #[test]
 fn a_log_that_has_found_damage_does_not_count_as_a_copy() {
     lose_what_status_allows_after_flipping(600);
+}
+
+/// Known issue: unread-log-damage.
+#[test]
+#[should_panic(expected = "serve a read after losing the 2 that it could")]
+fn a_log_with_damage_that_nobody_has_read_does_not_count_as_a_copy() {
+    lose_what_status_allows_after_damage(600, false);
 }
 
 /// Of five machines one has a slow disk. Then as many others fail as status allows.
@@ -342,6 +356,67 @@ fn a_reader_that_is_away_does_not_hold_up_a_restart_in_turn() {
             assert!(is_healthy(&status), "{status:?}");
         }
         first_commit(&database, saved).await.unwrap();
+    });
+}
+
+/// A log that is killed lacks the last batches of its generation, which the other three commit.
+#[test]
+fn a_reader_that_is_away_does_not_keep_the_margin_low_after_crashes() {
+    stage_at_length(Scenario::calm(6), async |cluster, story| {
+        let database = application(cluster);
+        let saved = hold_a_commit(&database, story).await;
+        for member in 0..4 {
+            let node = node_of(cluster, &logs(story)[member]);
+            node.drive.borrow().set_trouble(Some(DiskTrouble::Slow(SECOND)));
+            story.commit().await;
+            story.commit().await;
+            cluster.take_down(&node);
+            node.drive.borrow().set_trouble(None);
+            cluster.bring_up(&node);
+            cluster.sleep(30 * SECOND).await;
+            let status = status(story).await;
+            assert!(is_healthy(&status), "it survives {}", status.failures_survivable);
+        }
+        first_commit(&database, saved).await.unwrap();
+    });
+}
+
+/// One log was killed before it wrote a held commit. The others go for as long as status allows it.
+#[test]
+fn a_log_that_ends_early_is_no_copy_of_what_it_lacks() {
+    stage_at_length(storage_machines(), async |cluster, story| {
+        add_pipeline_machines(cluster, story, 10).await;
+        let (database, old) = (application(cluster), logs(story));
+        let killed = node_of(cluster, &old[0]);
+        killed.drive.borrow().set_trouble(Some(DiskTrouble::Slow(SECOND)));
+        story.commit().await;
+        let saved = hold_a_commit(&database, story).await;
+        cluster.take_down(&killed);
+        killed.drive.borrow().set_trouble(None);
+        cluster.bring_up(&killed);
+        for log in &old[1..] {
+            cluster.sleep(30 * SECOND).await;
+            if status(story).await.failures_survivable > 0 {
+                cluster.take_down(&node_of(cluster, log));
+            }
+        }
+        let answer = first_commit(&database, saved);
+        story.within(25 * SECOND, "answer a held feed", answer).await.unwrap().unwrap();
+    });
+}
+
+/// Ages are told by versions, and each batch moves those by an eighth of the window at most.
+#[test]
+fn an_idle_cluster_with_a_short_window_breaks_a_hold_when_it_is_due() {
+    let mut scenario = Scenario::calm(5);
+    scenario.settings.window_versions = 300_000;
+    scenario.settings.log_retention_versions = 600_000;
+    scenario.settings.hold_limit = 10 * SECOND;
+    stage(scenario, async |cluster, story| {
+        let database = application(cluster);
+        let saved = hold_a_commit(&database, story).await;
+        cluster.sleep(15 * SECOND).await;
+        assert!(database.hold_changes("reader", saved).await.is_err(), "the hold is not broken");
     });
 }
 
