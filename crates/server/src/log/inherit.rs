@@ -33,7 +33,7 @@ impl Log {
         let under_way = self.sending_bytes.get().max(reply.unsent_bytes());
         let is_busy = under_way >= IDLE_BYTES && under_way + bytes > SENDING_BYTES_MAX;
         if self.host.cluster_state().is_some_and(|it| it.cluster_version >= ASKS_AGAIN_SINCE)
-            && (is_busy || provoke("log: was too busy to hand over a batch"))
+            && (is_busy || under_way > 0 && provoke("log: was too busy to hand over a batch"))
         {
             return;
         }
