@@ -10,3 +10,5 @@
 **Cost.** None.
 
 **Left.** Without a controller, status knows only the cluster state's addresses, so a frozen machine that holds only shards cannot be found. Nor can it then be named to the command.
+
+**Second reader.** By reading, what is left is no bug: a machine that cannot be named to the command is refused, and not declared lost.

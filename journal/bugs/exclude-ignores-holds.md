@@ -15,3 +15,5 @@ merely cut off from the logs ends none. The search for a feed's first batch also
 Some runs now end by replacing a whole team under a hold (`sim/src/dares.rs`). With the mutant `status-removes-held-logs`, 13 of the first 200 seeds fail there.
 
 **Cost.** `exclude` of a machine that was a log takes over half a minute, and under an old hold as long as that lasts. `upgrade finalize` waits as long for an excluded machine that is down.
+
+**Second reader.** The scenarios `exclude-logs` and `exclude-backup` pass. So does the fault harness with `--held-feed` and erased disks, where `exclude` took 66 s, and becoming whole up to 65 s.

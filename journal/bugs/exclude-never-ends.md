@@ -7,3 +7,5 @@
 **Test.** `a_coordinator_that_was_replaced_at_its_own_address_leaves_no_name_behind`. In the simulator a machine's name is part of its address.
 
 **Cost.** One change of coordinators, and so an election, after such a replacement.
+
+**Second reader.** Its test passes on a loaded host. Nothing else was tried.

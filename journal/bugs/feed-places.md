@@ -9,3 +9,5 @@
 **Tests.** `one_connection_leaves_change_feeds_for_others` and `every_node_serves_its_64_feeds_although_they_have_holds`, in the simulator.
 
 **Cost.** Several clients together can make a node read the logs for twice as many feeds. Their memory is bounded as before.
+
+**Second reader.** `one_connection_leaves_change_feeds_for_others` now also runs on real processes. It fails on 3cd6cf4, and passes. Its feeds of the future are now refused, so the sharing rests on the story of the same name.

@@ -11,3 +11,6 @@
 **Test.** `old_holds_that_keep_being_placed_do_not_stop_the_trim_point`, in the simulator, where the race is always won.
 
 **Cost.** A commit for each hold that is broken.
+
+**Second reader.** `old_holds_that_keep_being_placed_do_not_stop_the_trim_point` now also runs on real processes. As first written it failed, because [a leap no longer ages a hold](leap-breaks-holds.md), so its holds were within the limit and rightly kept.
+With `--hold-limit 1s` it passes, and 3cd6cf4 fails it in two runs of four.

@@ -16,3 +16,5 @@ calls nothing healthy, and finalizes no upgrade.
 **Cost.** A new stored format, `known-node`, and a commit whenever the list changes. A node that is stopped for good must now be given up, even if its machine stays: [the guide](../../docs/operations.md#shrink) says how.
 
 **Left.** A cluster at version 9 may not store the list, so the `finalize` that leaves version 9 can still overlook a dead node that holds no role and no shard. That node then exits when it is started with the old release.
+
+**Second reader.** What is left at version 9 shows in the simulator: [status-at-version-9](status-at-version-9.md).

@@ -20,3 +20,5 @@ every batch of its stripe on its disk.
 If a log of held commits is gone, the count is lower, and the cluster is not healthy, until the hold moves on.
 
 **Left.** Damage that nobody has read is not known, and a damaged batch is not copied again.
+
+**Found by a second reader.** The fix brought [degraded-under-a-hold](degraded-under-a-hold.md), and uncovered [idle-versions-lag](idle-versions-lag.md). What is left has names: [unread-log-damage](unread-log-damage.md) and [status-at-version-9](status-at-version-9.md).

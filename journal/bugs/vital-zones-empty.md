@@ -7,3 +7,5 @@
 **Test.** `vital_zones_are_unknown_without_a_controller`.
 
 **Cost.** A script must expect `null` there, as it must for `shards` and `copies_min`.
+
+**Second reader.** The test fails without the fix.

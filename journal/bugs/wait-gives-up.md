@@ -9,3 +9,5 @@
 **Tests.** `a_wait_ends_with_the_last_of_its_healthy_answers`, and on real processes the scenario `waiting` of `scripts/check-promises`.
 
 **Cost.** None.
+
+**Second reader.** The test fails if the wait asks once more.
