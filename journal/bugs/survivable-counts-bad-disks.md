@@ -17,5 +17,5 @@ With the mutants `status-counts-bad-disks` and `status-counts-full-disks` applie
 
 **Cost.** A sync of 4 kB every three seconds on each node, a file `disk-test` in its folder, and a field in protocol version 10. A disk that goes bad is still counted for up to five seconds.
 
-**Found by a second reader.** The search for bad sectors made and removed a file of the same name, `disk-test`, while this test had it open. By reading, two creations at once could fail a node's start. That file is now `sector-test`; there is no test of it.
+**Found by a second reader.** The search for bad sectors made a file of the same name, `disk-test`, while this test had it open. By reading, two creations at once could fail a node's start. That file is now `sector-test`; there is no test of it.
 The fault harness passed on a loaded host.

@@ -18,7 +18,7 @@ const BAD_BLOCKS_MAX: usize = 64;
 const PIECE_BYTES: usize = 1 << 20;
 /// Never removed: that would empty it for another reader who is testing the disk, and whose reads
 /// could then not fail.
-const TEST_FILE: &str = "disk-test";
+const TEST_FILE: &str = "sector-test";
 
 /// As [`File::read`] from the file's start, with zeros in place of each bad block.
 pub async fn read_around(disk: &dyn Disk, file: &dyn File, len: usize) -> io::Result<Bytes> {
