@@ -112,3 +112,4 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [idle-versions-lag](idle-versions-lag.md) | With a short window, an idle cluster's versions fell behind the clock, and holds were broken late | fixed |
 | [unread-log-damage](unread-log-damage.md) | Status counts a log whose damage nobody has read | open |
 | [status-at-version-9](status-at-version-9.md) | Until the upgrade from 3cd6cf4 is finalized, status can forget a dead node, and count too many copies | open |
+| [held-logs-not-copied](held-logs-not-copied.md) | Held commits are not copied again when their logs are lost, so status stays DEGRADED until the hold moves | open |

@@ -405,6 +405,20 @@ fn a_log_that_ends_early_is_no_copy_of_what_it_lacks() {
     });
 }
 
+/// Known issue: held-logs-not-copied.
+#[test]
+#[should_panic(expected = "did not heal")]
+fn the_cluster_heals_from_a_lost_log_of_held_commits() {
+    stage_at_length(storage_machines(), async |cluster, story| {
+        add_pipeline_machines(cluster, story, 10).await;
+        let (database, old) = (application(cluster), logs(story));
+        hold_a_commit(&database, story).await;
+        destroy(cluster, &old[..2]);
+        cluster.sleep(10 * SECOND).await;
+        story.heal().await.unwrap();
+    });
+}
+
 /// Ages are told by versions, and each batch moves those by an eighth of the window at most.
 #[test]
 fn an_idle_cluster_with_a_short_window_breaks_a_hold_when_it_is_due() {
