@@ -51,7 +51,7 @@ impl Room {
 
     /// The most that a step may move. It is small beside the amounts by which stores' limits differ.
     pub fn for_one_step(self) -> usize {
-        if self.is_scarce() { (self.reserve / 128) as usize } else { usize::MAX }
+        if self.is_scarce() { (self.reserve / 64) as usize } else { usize::MAX }
     }
 
     /// The most that may be left to write to free one file. Stores that step at the same moment can
