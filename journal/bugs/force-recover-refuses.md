@@ -22,3 +22,7 @@ If one has a part of the shard, or cannot say, nothing of that shard is erased, 
 - With a running store ahead of the logs, the forced recovery waited, and advised `force-recover`. It now names those nodes, and goes on once they are stopped. It does not give them up by itself, since they may be the last copies.
 
 Tests: `a_recovery_is_forced_although_the_last_log_lacks_a_batch_that_another_team_knows_of`, `a_forced_recovery_names_a_running_store_that_is_ahead_and_goes_on_once_that_is_stopped`.
+
+**Found by a third reader.** The search for a gap could drop commits that the last log had. If that log went away for five seconds after it was sealed, the blank logs' refusals passed for a gap, and the generation ended where the stores were.
+Now each log of the team that is not blank must itself say that it lacks the batch. Otherwise the logs are sealed again, which waits for the absent one.
+Test: `a_forced_recovery_drops_nothing_because_the_last_log_is_away_for_a_while`. By reading, a last log that answers, but fails every read throughout those seconds, still looks like one that lacks the batch.

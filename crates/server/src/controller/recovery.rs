@@ -14,12 +14,14 @@ use futures::{
     stream::{self, FuturesUnordered},
 };
 use ledgerline_protocol::{
-    Address, BatchId, ClusterState, Generation, GenerationId, LogSet, Process, ProtocolVersion,
+    Address, BatchId, BatchNumber, ClusterState, Generation, GenerationId, LogSet, Process,
+    ProtocolVersion, RangeList,
     limits::COPIES,
     messages::{
         Call,
         log::{
             Append, Decision, FetchBatch, Inherit, LogError, Memory, Open, Seal, SealReply, Stripe,
+            Subscribe,
         },
     },
     status::RecoveryStatus,
@@ -39,6 +41,8 @@ const RESEAL_DELAY: Duration = Duration::from_millis(50);
 /// Every recovery waits for logs for a moment. Only after this long is an operator told that the
 /// silent ones could be declared lost.
 const ADVISE_AFTER: Duration = Duration::from_secs(1);
+/// How long a log has to confirm that it lacks a batch.
+const DENIAL_TIMEOUT: Duration = Duration::from_secs(5);
 const TAIL_COPIES_FOR_EACH_TEAM: usize = 16;
 /// The new logs' time limit doubles with each failed attempt, up to this many failure timeouts, so
 /// that an attempt succeeds in the end even if every disk is slow.
@@ -314,7 +318,7 @@ impl Controller {
                     return None;
                 }
                 let held = ending::of_what_is_held(logs, &teams);
-                return Some(self.end_before_gap(logs, held).boxed_local().await);
+                return self.end_before_gap(logs, &teams, held).boxed_local().await;
             };
             teams[team][member] = Some(seal_reply);
             if let Some(ending) = ending::decide(logs, &teams) {
@@ -381,11 +385,16 @@ impl Controller {
     }
 
     /// The last log of a team may lack a batch that its teammates committed without it. No store can
-    /// pass that batch, so the generation must end before it.
-    async fn end_before_gap(&self, logs: &LogSet, ending: Ending) -> Ending {
+    /// pass that batch, so the generation must end before it. `None` if the logs must be sealed again.
+    async fn end_before_gap(
+        &self,
+        logs: &LogSet,
+        teams: &[SealReplies],
+        ending: Ending,
+    ) -> Option<Ending> {
         let watermark = ending.watermark;
         if watermark == logs.opening {
-            return ending;
+            return Some(ending);
         }
         loop {
             let furthest = self.roster.read(|roster| roster.up().filter_map(applied).max());
@@ -393,14 +402,41 @@ impl Controller {
                 && let Some(end) = last_readable(&self.host, furthest, watermark.number).await
             {
                 if !(logs.opening..watermark).contains(&end) {
-                    return ending;
+                    return Some(ending);
+                }
+                if !self.is_denied_by_all(logs, teams, end.number.next()).await {
+                    return None;
                 }
                 probe("controller: a forced recovery ended before a batch that no log had");
-                return Ending { watermark: end, tail: Vec::new() };
+                return Some(Ending { watermark: end, tail: Vec::new() });
             }
             self.waiting_for.replace(Some("a node with a recent store: start one".into()));
             self.host.runtime.sleep(RESEAL_DELAY).await;
         }
+    }
+
+    /// Whether each log that may have batch `number` says itself that it does not. A cursor also gives
+    /// up if only the blank ones refuse, while the others are out of reach.
+    async fn is_denied_by_all(
+        &self,
+        logs: &LogSet,
+        teams: &[SealReplies],
+        number: BatchNumber,
+    ) -> bool {
+        let (generation, team, ranges) =
+            (logs.generation, logs.team_of(number), RangeList::default());
+        let request = Subscribe { generation, team, from: number, last: Some(number), ranges };
+        for (log, said) in logs.teams[team].iter().zip(&teams[team]) {
+            if said.as_ref().is_some_and(|said| said.memory == Memory::Blank) {
+                continue;
+            }
+            let mut replies = self.host.rpc.stream(&log.address, &request);
+            let reply = self.host.runtime.timeout(DENIAL_TIMEOUT, replies.next()).await;
+            if !matches!(reply, Ok(Ok(Err(_)))) {
+                return false;
+            }
+        }
+        true
     }
 
     async fn open(&self, logs: &LogSet, limit: &TimeLimit) -> Result<(), AttemptError> {

@@ -388,6 +388,37 @@ fn a_recovery_is_forced_although_the_last_log_lacks_a_batch_that_another_team_kn
     });
 }
 
+/// The blank logs refuse every batch meanwhile, which must not pass for a gap.
+#[test]
+fn a_forced_recovery_drops_nothing_because_the_last_log_is_away_for_a_while() {
+    let mut scenario = Scenario::calm(13);
+    scenario.machines[..10].fill(vec![NodeClass::Pipeline]);
+    scenario.machines[10..].fill(vec![NodeClass::Storage]);
+    play(scenario, async |cluster, story| {
+        let (database, logs) = (&story.operator.database, logs(cluster, story).await);
+        let stores = cluster.machines().split_off(10);
+        set(database, "kept").await;
+        cluster.sleep(SECOND).await;
+        stores.iter().for_each(|store| cluster.cut_power(store));
+        for log in &logs[..3] {
+            cluster.cut_power(log);
+            put_in(log, &DiskImage::default());
+            cluster.restore_power(log);
+        }
+        cluster.sleep(5 * SECOND).await;
+
+        let interrupt = async {
+            cluster.sleep(20 * SECOND).await;
+            cluster.cut_power(&logs[3]);
+            stores.iter().for_each(|store| cluster.restore_power(store));
+            cluster.sleep(20 * SECOND).await;
+            cluster.restore_power(&logs[3]);
+        };
+        let (database, ()) = futures::join!(force_recovery(cluster), interrupt);
+        assert_eq!(get(&database).await, "kept");
+    });
+}
+
 /// Commits "kept" and then "dropped", after a leap to `leap` if there is one. Then it cuts the power,
 /// takes all disks but one store's back to between the two, and erases three logs. Returns that
 /// store's machine, which stays off.
@@ -496,6 +527,34 @@ fn a_forced_recovery_names_a_running_store_that_is_ahead_and_goes_on_once_that_i
         };
         let (database, ()) = futures::join!(force_recovery(cluster), stop_it);
         assert_store_comes_round(cluster, &database, &ahead).await;
+    });
+}
+
+/// Known issue: dropped-leap-blocks-recovery.
+#[test]
+#[should_panic(expected = "the recovery waits")]
+fn a_stopped_store_whose_dropped_history_had_leapt_holds_up_no_later_recovery() {
+    play(ten_machines(), async |cluster, story| {
+        let ahead = leave_a_store_ahead(cluster, story, Some(Version(1 << 55))).await;
+        cluster.restore_power(&ahead);
+        cluster.sleep(6 * SECOND).await;
+        let stop_it = async {
+            cluster.sleep(20 * SECOND).await;
+            cluster.cut_power(&ahead);
+        };
+        let (database, ()) = futures::join!(force_recovery(cluster), stop_it);
+        commit(&database).await;
+        let cluster_state = database.view().get().unwrap().cluster_state.clone();
+        let sequencer = &cluster_state.generation.as_ref().unwrap().sequencer;
+        let sequencer = cluster.machine_at(&sequencer.address).unwrap();
+        cluster.cut_power(&sequencer);
+        cluster.restore_power(&sequencer);
+        let gives_up = async {
+            cluster.sleep(60 * SECOND).await;
+            let said = status(database.rpc(), &cluster.file()).await.unwrap();
+            panic!("the recovery waits for {:?}", said.waiting_for);
+        };
+        race(commit(&database), gives_up).await;
     });
 }
 
