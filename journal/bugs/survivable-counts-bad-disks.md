@@ -19,3 +19,6 @@ With the mutants `status-counts-bad-disks` and `status-counts-full-disks` applie
 
 **Found by a second reader.** The search for bad sectors made a file of the same name, `disk-test`, while this test had it open. By reading, two creations at once could fail a node's start. That file is now `sector-test`; there is no test of it.
 The fault harness passed on a loaded host.
+
+**Found by a random seed.** The limit for a disk grew with the failure timeout. So for a minute after three machines had stalled, a disk that took 2 s, or had hung for 8 s, still counted, and the two failures that status allowed stopped commits.
+The limit is now 750 ms at most. `a_bad_disk_does_not_count_although_the_timeout_has_grown` failed before. A cluster whose disks are all that slow is now called degraded, whatever its `--failure-timeout`.

@@ -12,6 +12,8 @@ pub const LAG_MAX: Duration = Duration::from_secs(1);
 const DISK_LOW_RESERVES: u64 = 4;
 /// A log is replaced if its writes take about this much longer than the failure timeout.
 const WRITE_ALLOWANCE: Duration = Duration::from_millis(250);
+/// The failure timeout may grow to seconds, but a recovery on disks that slow takes longer than is promised.
+const WRITE_MAX: Duration = Duration::from_millis(750);
 /// A node that loses more than this share of its time, to stalls longer than this, is starved.
 const STARVED: (f32, Duration) = (0.5, Duration::from_millis(250));
 
@@ -22,7 +24,7 @@ pub fn has_bad_disk(status: &Status, node: &NodeStatus) -> bool {
         Some(DiskTest::Took(time)) => time,
         None => node.report.recurring_write,
     };
-    write > status.failure_timeout + WRITE_ALLOWANCE
+    write > (status.failure_timeout + WRITE_ALLOWANCE).min(WRITE_MAX)
         || node.report.disk_error.is_some()
         || node.problem == Some(Problem::HungDisk)
 }
