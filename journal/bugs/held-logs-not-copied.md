@@ -5,6 +5,6 @@
 **How it showed.** Wide seed 20 did not heal under an abandoned hold. 3cd6cf4 lacks the same copies, but its status does not count them ([survivable-counts-bad-logs](survivable-counts-bad-logs.md)).
 The test is `the_cluster_heals_from_a_lost_log_of_held_commits`, which is expected to fail.
 
-**What hides it.** Random runs with the shipped limit of an hour release their hold 20 s after the storm (`sim/src/story.rs`). A fix should remove that.
+**In wide runs.** Those with the shipped limit of an hour fail to heal "beside a hold" now and then, and `wide_seeds_pass` expects that. For a while they released the hold instead, which hid the bug. A fix should remove the exception.
 
 **What a fix needs.** New members for a retired team, which fetch its batches. It has not been tried.

@@ -1,7 +1,7 @@
 //! An application that follows a key range through the storm. Replaying what it was given must
 //! lead from one of the model's snapshots to each later one.
 
-use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 
 use ledgerline_client::{ChangeFeedError, Committed, Database};
 use ledgerline_protocol::{Key, KeyRange, Mutation, MutationKind, Trust, Version, atomic};
@@ -86,14 +86,6 @@ impl Follower {
                     break;
                 }
             }
-        }
-    }
-
-    pub fn release_after(&self, delay: Duration) -> impl Future<Output = ()> + use<> {
-        let (due, database) = (self.cluster.sleep(delay), self.database.clone());
-        async move {
-            due.await;
-            _ = database.release_changes(HOLD).await;
         }
     }
 

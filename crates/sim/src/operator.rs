@@ -143,10 +143,10 @@ impl Operator {
             |machine: &&Rc<Machine>| !status.configuration.excluded.contains(&machine.name);
         let best = machines.iter().filter(usable).count().saturating_sub(COPIES).min(COPIES - 1);
         if (status.failures_survivable as usize) < best {
-            return Some(format!(
-                "it survives {} failures, not {best}",
-                status.failures_survivable
-            ));
+            let is_held = status.distribution.as_ref().is_some_and(|it| it.oldest_hold.is_some());
+            let beside = if is_held { ", beside a hold" } else { "" };
+            let survivable = status.failures_survivable;
+            return Some(format!("it survives {survivable} failures, not {best}{beside}"));
         }
         let listed = |address| status.nodes.iter().any(|n| n.info.process.address == address);
         let unlisted = self.cluster.nodes().into_iter().find(|node| !listed(node.address.clone()));

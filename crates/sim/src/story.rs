@@ -29,8 +29,6 @@ const LANDING: Duration = Duration::from_millis(500);
 const PAUSE_MAX: Duration = Duration::from_secs(10);
 const COMMIT_EVERY: Duration = Duration::from_millis(200);
 const SETTLED: Duration = Duration::from_secs(2);
-/// The longest limit for holds that an ordinary run draws.
-const HOLD_ABANDONED_MAX: Duration = Duration::from_secs(20);
 const DARE_CHANCE: f64 = 0.2;
 const DROPPED_HISTORY_CHANCE: f64 = 0.03;
 
@@ -55,13 +53,6 @@ pub async fn tell(cluster: Rc<Cluster>, history: History) -> Result<(), String> 
     story.within(allowed, "let the operator finish", faults).await?;
     cluster.bucket.set_trouble(None);
     tracing::info!("the faults are over");
-    // While a hold needs logs that are gone, the cluster is not whole: see held-logs-not-copied in the
-    // journal. It must break a hold with a short limit by itself, but a run cannot wait for an hour.
-    if let Some(follower) = &follower
-        && cluster.scenario.settings.hold_limit > HOLD_ABANDONED_MAX
-    {
-        cluster.executor.spawn(&cluster.director, follower.release_after(HOLD_ABANDONED_MAX));
-    }
     if cluster.scenario.lasting_fault {
         story.eventually("heal", async || Ok(story.fresh_complaint().await)).await?;
         if story.operator.with_status(|status| status.failures_survivable) == Some(2) {
