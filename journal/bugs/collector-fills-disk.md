@@ -1,6 +1,6 @@
 # collector-fills-disk
 
-**As it stands:** fixed, but for a rare standstill of stores that share a disk (see the end). The collector looks at the free space before every step, and a compaction that has no room no longer hangs the store.
+**As it stands:** fixed, but for a rare standstill of stores that share a disk, which is [collectors-stop-each-other](collectors-stop-each-other.md). The collector looks at the free space before every step, and a compaction that has no room no longer hangs the store.
 
 **How it showed.** Three storage nodes shared a disk with 149 MiB free. After a clear of 29% of the rows it had none, and all three stayed at `DISK ERROR`.
 
