@@ -5,113 +5,113 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 
 | bug | what happened | now |
 |---|---|---|
-| [backup-stop-too-soon](backup-stop-too-soon.md) | `backup stop` exited with 0 without the present, and released the hold | fixed |
-| [backup-late-manifest](backup-late-manifest.md) | A retried S3 write landed late, and put an older manifest back | fixed |
-| [expire-deletes-others](expire-deletes-others.md) | `expire` deleted files that were not its own, and a backup nested in its place | fixed |
-| [import-erases-source](import-erases-source.md) | `import --overwrite` could erase its own source | fixed |
-| [s3-token-in-status](s3-token-in-status.md) | Clients could read the nodes' S3 session token in an error's text | fixed |
-| [team-shrinks](team-shrinks.md) | More resolvers silently took a team's fourth log | fixed |
-| [applied-twice](applied-twice.md) | One oversized request made the other commits on its connection report "not committed" although they landed | fixed |
-| [commit-in-doubt-hangs](commit-in-doubt-hangs.md) | A commit in doubt never ended once the cluster refused its client | fixed |
-| [stranger-handshake](stranger-handshake.md) | With no certificate, one handshake took a thread for 20 s, and unfinished ones took 140 MiB | fixed |
-| [mirrored-certificate](mirrored-certificate.md) | One certificate could pass for two clients | fixed |
-| [metadata-version-value](metadata-version-value.md) | A client could put 100 kB of its own in `\xff/metadataVersion` | fixed |
-| [cold-reads-throttle-all](cold-reads-throttle-all.md) | A client that overflowed its own share of cold reads stopped the others' commits | fixed |
-| [turn-over-any-range](turn-over-any-range.md) | Three requests a second kept any range from everybody | fixed |
-| [feeds-cause-recoveries](feeds-cause-recoveries.md) | Change feeds that caught up made nodes hang up on each other | fixed |
-| [ancient-resolves](ancient-resolves.md) | Resolving commits with an old read version starved the logs | fixed |
-| [large-tail](large-tail.md) | A recovery with a large tail failed for ever, with every node up | fixed |
-| [order-too-large](order-too-large.md) | With seven resolvers, one legal transaction caused a recovery at every attempt | fixed |
-| [aborted-commits-memory](aborted-commits-memory.md) | Commits that lost a conflict took all four logs far past their memory | fixed |
-| [resolver-memory](resolver-memory.md) | Conflict ranges took a resolver to 3.1 GiB of 2 | fixed |
-| [failed-disk-blocks-recovery](failed-disk-blocks-recovery.md) | After a power cut, one failed disk failed every recovery, and `declare-lost` did not help | fixed |
-| [readdress-misses-retired](readdress-misses-retired.md) | `readdress` said that nothing was lost, and no key could be read | fixed |
-| [readdress-refuses](readdress-refuses.md) | A log that moved in a power cut, or swapped addresses, left the cluster down with every command refusing | fixed |
-| [moved-coordinator-waits](moved-coordinator-waits.md) | A coordinator that comes back from a power cut at another address needs an operator | open |
-| [shell-quoted-keyword](shell-quoted-keyword.md) | The shell took a quoted key for a keyword | fixed |
-| [backup-damaged-page](backup-damaged-page.md) | One damaged page of the manifest made every version unrestorable, and could not be expired | fixed |
-| [catalog-memory](catalog-memory.md) | `restore`, `verify` and `expire` took memory in proportion to the backup's age | fixed |
-| [backup-wrong-clock](backup-wrong-clock.md) | One wrong clock made `expire --keep` delete new versions, and `restore --time` give old data | fixed |
-| [restore-time-too-early](restore-time-too-early.md) | `restore --time` was early by the length of an outage | fixed |
-| [restore-resumes-stale](restore-resumes-stale.md) | A restore resumed over keys that had changed since, and succeeded with rows missing | fixed |
-| [restore-audit-rereads-log](restore-audit-rereads-log.md) | A restore that is interrupted after gigabytes of log begins again, or checks for very long | open |
-| [restore-time-resume](restore-time-resume.md) | An interrupted `restore --time` did not resume while the backup ran | fixed |
-| [backup-status-lists-missing](backup-status-lists-missing.md) | `backup status` listed versions that had expired, or that a copy lacked | fixed |
-| [missing-certificate](missing-certificate.md) | A node whose certificate was missing served in plain text, and said nothing | fixed |
-| [strangers-take-descriptors](strangers-take-descriptors.md) | Under a low limit on descriptors, strangers stopped all commits | fixed |
-| [health-flood](health-flood.md) | Anybody could take half of a node's event loop through `/health` | fixed |
-| [slow-names](slow-names.md) | A name that took over 2 s to resolve could never be dialled, and stuck look-ups hung the log | fixed |
-| [history-goes-back](history-goes-back.md) | After `force-recover`, versions were used again: the backup spliced two histories, feeds skipped, and nodes crashed in turn | fixed |
-| [backup-taken-by-clone](backup-taken-by-clone.md) | A copy of a cluster wrote into the original's backup, which then restored a mixture | fixed |
-| [feed-from-the-future](feed-from-the-future.md) | A feed from a saved version of an earlier cluster skipped commits in silence | fixed |
-| [feed-position-reached-again](feed-position-reached-again.md) | A feed accepts another cluster's version, if its own versions are just passing that number | open |
-| [leap-breaks-holds](leap-breaks-holds.md) | An import or a restore broke every hold at once, and gave a backup a gap | fixed |
-| [until-leaves-hold](until-leaves-hold.md) | `changes --until --hold` did not move the hold, so a periodic reader lost changes | fixed |
-| [write-off-of-healthy-shards](write-off-of-healthy-shards.md) | `force-recover` erased shards whose copies came back while it asked, and could leave them dead | fixed |
-| [write-off-drops-commits](write-off-drops-commits.md) | Commits during a write-off were in feeds and backups, and not in the cluster | fixed |
-| [force-recover-refuses](force-recover-refuses.md) | `force-recover` refused with three logs gone, or while one owner was up with a useless store | fixed |
-| [grown-timeout](grown-timeout.md) | After machines had stalled in turn, one flapping machine stopped commits, and status said healthy | fixed |
-| [hidden-proxy](hidden-proxy.md) | A log with any problem hid an unreachable proxy, for up to 48 s | fixed |
-| [missed-declaration](missed-declaration.md) | If one coordinator missed a `declare-lost`, a small cluster never elected a controller again. And each restart forgot one | fixed |
-| [recovery-burst](recovery-burst.md) | 327 recoveries in a second | fixed |
-| [wrong-machine-blamed](wrong-machine-blamed.md) | A sound machine was blamed for a link, and lost its roles by a needless recovery | fixed |
-| [slow-resolver-loop](slow-resolver-loop.md) | A resolver that was only behind was replaced again and again, and so were logs behind full links | partly fixed |
-| [retired-generations](retired-generations.md) | The cluster state grew with each recovery, until a large cluster could not keep a controller | partly fixed |
-| [index-stale-after-two-saves](index-stale-after-two-saves.md) | Two saves of one record at once committed a stale index entry | fixed |
-| [large-commit-narrow-network](large-commit-narrow-network.md) | On links of 100 Mbit/s, one commit of 9.5 MB causes recoveries for as long as it is retried | open |
-| [layer-call-overtaken](layer-call-overtaken.md) | A commit or a retry that overtook a save or a pop left a stale index entry, or an item to be popped again | fixed |
-| [index-stale-after-change](index-stale-after-change.md) | After an index was added or changed, later saves and deletes left it wrong | fixed |
-| [record-many-entries](record-many-entries.md) | A record with 70,000 index entries could never be replaced | fixed |
-| [queue-pops-one-item](queue-pops-one-item.md) | Pops at once in one transaction all took the same item | fixed |
-| [push-then-pop](push-then-pop.md) | A transaction that had pushed could not pop the older items | fixed |
-| [bypass-hides-key](bypass-hides-key.md) | `BYPASS_UNREADABLE` hid a versionstamped key | fixed |
-| [atomic-replayed-after-move](atomic-replayed-after-move.md) | After a move away and back and a restart, a replica applied atomic operations twice | fixed |
-| [appends-memory](appends-memory.md) | One small transaction of appends took all replicas far over their memory budget | fixed |
-| [damaged-store-deleted](damaged-store-deleted.md) | Opening a store with a damaged MANIFEST, or without CURRENT, deleted its data | fixed |
-| [collector-fills-disk](collector-fills-disk.md) | One range clear made the collector fill the disk, and then it could free nothing | fixed |
-| [small-clear-frees-nothing](small-clear-frees-nothing.md) | On a full disk, clearing under a sixth of the data freed nothing | fixed |
-| [load-passes-reserve](load-passes-reserve.md) | Admitted commits filled the disk, and clearing everything then freed nothing | fixed |
-| [full-disks-keep-shards](full-disks-keep-shards.md) | Shards never left full disks: not for new nodes, from a full zone, or from fallback servers | fixed |
-| [range-tombstones](range-tombstones.md) | Small range clears took every replica far past its memory budget, and held its thread | fixed |
-| [long-keys-memory](long-keys-memory.md) | With long keys, memory grew with the data, even after a restart | fixed |
-| [manifest-grows](manifest-grows.md) | RocksDB's MANIFEST grew with uptime, and so did the next start | fixed |
-| [leftover-store](leftover-store.md) | A node took an earlier founding's store into a new one, which then never started | fixed |
-| [unknown-engine-layout](unknown-engine-layout.md) | A store of an unknown layout did not stop the node | fixed |
-| [bad-sector](bad-sector.md) | A sector that answers EIO was never repaired or reported, and could stop the cluster | fixed |
-| [survivable-counts-bad-logs](survivable-counts-bad-logs.md) | Status counted a log with a dead disk or known damage as a copy | fixed |
-| [survivable-counts-bad-disks](survivable-counts-bad-disks.md) | `failures_survivable` and `vital_zones` counted machines whose disks hang, crawl or are full | fixed |
-| [exclude-ignores-holds](exclude-ignores-holds.md) | "Safe to remove" was said of the only copies of held commits, and a feed whose logs were gone hung | fixed |
-| [node-without-zone](node-without-zone.md) | A node without `--zone` counted as outside its own machine's zone | fixed |
-| [vital-zones-empty](vital-zones-empty.md) | Without a controller, `vital_zones` said that any zone could be lost | fixed |
-| [status-forgets-nodes](status-forgets-nodes.md) | Status said healthy with a dead node, and allowed `finalize`. It also kept nodes that were gone | fixed |
-| [ready-is-wrong](ready-is-wrong.md) | `/ready` succeeded on a server that was stuck, and any client could make it fail | fixed |
-| [healthy-while-starved](healthy-while-starved.md) | Status said healthy while starved machines committed nothing | fixed |
-| [declare-lost-frozen](declare-lost-frozen.md) | `declare-lost` took a frozen machine that held only shards | fixed |
-| [exclude-never-ends](exclude-never-ends.md) | `exclude` waited for ever for a machine whose replacement had its address | fixed |
-| [holds-stop-trim](holds-stop-trim.md) | A client could stop the trim point, and its holds were never broken | fixed |
-| [feed-places](feed-places.md) | One connection could take all feeds and holds, and feeds with holds deadlocked at the limit | fixed |
+| [clear-behind-unwritten-rows](clear-behind-unwritten-rows.md) | A clear does not help storage that has no room for the rows before it | open |
+| [collectors-stop-each-other](collectors-stop-each-other.md) | Stores that share a disk below its reserve can, rarely, free nothing after a small clear | open |
 | [crowded-machine](crowded-machine.md) | Hundreds of nodes on few cores stay down after the load has gone, and status advised `force-recover` | open |
+| [dropped-leap-blocks-recovery](dropped-leap-blocks-recovery.md) | A stopped store whose dropped history had leapt holds up the next recovery | open |
+| [feed-position-reached-again](feed-position-reached-again.md) | A feed accepts another cluster's version, if its own versions are just passing that number | open |
+| [held-logs-not-copied](held-logs-not-copied.md) | Held commits are not copied again when their logs are lost, so status stays DEGRADED until the hold moves | open |
+| [large-commit-narrow-network](large-commit-narrow-network.md) | On links of 100 Mbit/s, one commit of 9.5 MB causes recoveries for as long as it is retried | open |
+| [leftover-files](leftover-files.md) | A folder whose identity is damaged is adopted by any cluster | open |
+| [moved-coordinator-waits](moved-coordinator-waits.md) | A coordinator that comes back from a power cut at another address needs an operator | open |
+| [old-manifest-cut-short](old-manifest-cut-short.md) | A store of 3cd6cf4 whose MANIFEST is cut short has its later files deleted | open |
+| [restore-audit-rereads-log](restore-audit-rereads-log.md) | A restore that is interrupted after gigabytes of log begins again, or checks for very long | open |
+| [retired-generations](retired-generations.md) | The cluster state grew with each recovery, until a large cluster could not keep a controller | partly fixed |
+| [slow-resolver-loop](slow-resolver-loop.md) | A resolver that was only behind was replaced again and again, and so were logs behind full links | partly fixed |
+| [status-at-version-9](status-at-version-9.md) | Until the upgrade from 3cd6cf4 is finalized, status can forget a dead node, and count too many copies | open |
+| [trim-starts-over](trim-starts-over.md) | The logs are never trimmed while the distributor is replaced more often than every 30 s | open |
+| [unread-log-damage](unread-log-damage.md) | Status counts a log whose damage nobody has read | open |
+| [aborted-commits-memory](aborted-commits-memory.md) | Commits that lost a conflict took all four logs far past their memory | fixed |
+| [ancient-resolves](ancient-resolves.md) | Resolving commits with an old read version starved the logs | fixed |
+| [appends-memory](appends-memory.md) | One small transaction of appends took all replicas far over their memory budget | fixed |
+| [applied-twice](applied-twice.md) | One oversized request made the other commits on its connection report "not committed" although they landed | fixed |
+| [atomic-replayed-after-move](atomic-replayed-after-move.md) | After a move away and back and a restart, a replica applied atomic operations twice | fixed |
+| [backup-damaged-page](backup-damaged-page.md) | One damaged page of the manifest made every version unrestorable, and could not be expired | fixed |
+| [backup-late-manifest](backup-late-manifest.md) | A retried S3 write landed late, and put an older manifest back | fixed |
+| [backup-status-lists-missing](backup-status-lists-missing.md) | `backup status` listed versions that had expired, or that a copy lacked | fixed |
+| [backup-stop-too-soon](backup-stop-too-soon.md) | `backup stop` exited with 0 without the present, and released the hold | fixed |
+| [backup-taken-by-clone](backup-taken-by-clone.md) | A copy of a cluster wrote into the original's backup, which then restored a mixture | fixed |
+| [backup-wrong-clock](backup-wrong-clock.md) | One wrong clock made `expire --keep` delete new versions, and `restore --time` give old data | fixed |
+| [bad-sector](bad-sector.md) | A sector that answers EIO was never repaired or reported, and could stop the cluster | fixed |
+| [bypass-hides-key](bypass-hides-key.md) | `BYPASS_UNREADABLE` hid a versionstamped key | fixed |
+| [catalog-memory](catalog-memory.md) | `restore`, `verify` and `expire` took memory in proportion to the backup's age | fixed |
 | [client-changes-route](client-changes-route.md) | Beside starved machines a client changed its route for ever, and committed nothing | fixed |
 | [client-keeps-bad-link](client-keeps-bad-link.md) | A client stayed on a lossy link to the proxy, and had no commit for over ten seconds | fixed |
-| [old-client-hangs](old-client-hangs.md) | A client that was too old waited in silence during a rolling upgrade | fixed |
-| [shard-map-too-long](shard-map-too-long.md) | At 40 TB, size estimates, split points and boundary keys failed at every retry | fixed |
-| [watches-starve-gets](watches-starve-gets.md) | 300,000 watches held up their own client's reads for seconds | fixed |
-| [sockets-linger](sockets-linger.md) | A destroyed database kept its sockets for half a minute | fixed |
-| [mapped-range-tuples](mapped-range-tuples.md) | A stored value killed the application that read it by a mapped range, and the id 2^64 - 1 was missed | fixed |
 | [client-status-healthy](client-status-healthy.md) | The C API said `Healthy` of a dead cluster | fixed |
-| [example-stops-at-large-commit](example-stops-at-large-commit.md) | The example `search_index` ended at one large commit or one long key, and again at each restart | fixed |
-| [fork-child-waits](fork-child-waits.md) | A child of `fork()` that used the C API waited for ever | fixed |
-| [relay-cannot-dial](relay-cannot-dial.md) | No new client could commit through a proxy that took no new connections | fixed |
-| [wait-gives-up](wait-gives-up.md) | `status --wait` could fail, or print DEGRADED, after its wait had succeeded | fixed |
-| [passing-read-error-loses-keys](passing-read-error-loses-keys.md) | Seconds of read errors on all three replicas lost a key for good | fixed |
-| [old-manifest-cut-short](old-manifest-cut-short.md) | A store of 3cd6cf4 whose MANIFEST is cut short has its later files deleted | open |
-| [leftover-files](leftover-files.md) | A folder whose identity is damaged is adopted by any cluster | open |
-| [clear-behind-unwritten-rows](clear-behind-unwritten-rows.md) | A clear does not help storage that has no room for the rows before it | open |
-| [trim-starts-over](trim-starts-over.md) | The logs are never trimmed while the distributor is replaced more often than every 30 s | open |
+| [cold-reads-throttle-all](cold-reads-throttle-all.md) | A client that overflowed its own share of cold reads stopped the others' commits | fixed |
+| [collector-fills-disk](collector-fills-disk.md) | One range clear made the collector fill the disk, and then it could free nothing | fixed |
+| [commit-in-doubt-hangs](commit-in-doubt-hangs.md) | A commit in doubt never ended once the cluster refused its client | fixed |
+| [damaged-store-deleted](damaged-store-deleted.md) | Opening a store with a damaged MANIFEST, or without CURRENT, deleted its data | fixed |
+| [declare-lost-frozen](declare-lost-frozen.md) | `declare-lost` took a frozen machine that held only shards | fixed |
 | [degraded-under-a-hold](degraded-under-a-hold.md) | Under a hold, one crash of a log left status DEGRADED until the hold moved | fixed |
+| [example-stops-at-large-commit](example-stops-at-large-commit.md) | The example `search_index` ended at one large commit or one long key, and again at each restart | fixed |
+| [exclude-ignores-holds](exclude-ignores-holds.md) | "Safe to remove" was said of the only copies of held commits, and a feed whose logs were gone hung | fixed |
+| [exclude-never-ends](exclude-never-ends.md) | `exclude` waited for ever for a machine whose replacement had its address | fixed |
+| [expire-deletes-others](expire-deletes-others.md) | `expire` deleted files that were not its own, and a backup nested in its place | fixed |
+| [failed-disk-blocks-recovery](failed-disk-blocks-recovery.md) | After a power cut, one failed disk failed every recovery, and `declare-lost` did not help | fixed |
+| [feed-from-the-future](feed-from-the-future.md) | A feed from a saved version of an earlier cluster skipped commits in silence | fixed |
+| [feed-places](feed-places.md) | One connection could take all feeds and holds, and feeds with holds deadlocked at the limit | fixed |
+| [feeds-cause-recoveries](feeds-cause-recoveries.md) | Change feeds that caught up made nodes hang up on each other | fixed |
+| [force-recover-refuses](force-recover-refuses.md) | `force-recover` refused with three logs gone, or while one owner was up with a useless store | fixed |
+| [fork-child-waits](fork-child-waits.md) | A child of `fork()` that used the C API waited for ever | fixed |
+| [full-disks-keep-shards](full-disks-keep-shards.md) | Shards never left full disks: not for new nodes, from a full zone, or from fallback servers | fixed |
+| [grown-timeout](grown-timeout.md) | After machines had stalled in turn, one flapping machine stopped commits, and status said healthy | fixed |
+| [health-flood](health-flood.md) | Anybody could take half of a node's event loop through `/health` | fixed |
+| [healthy-while-starved](healthy-while-starved.md) | Status said healthy while starved machines committed nothing | fixed |
+| [hidden-proxy](hidden-proxy.md) | A log with any problem hid an unreachable proxy, for up to 48 s | fixed |
+| [history-goes-back](history-goes-back.md) | After `force-recover`, versions were used again: the backup spliced two histories, feeds skipped, and nodes crashed in turn | fixed |
+| [holds-stop-trim](holds-stop-trim.md) | A client could stop the trim point, and its holds were never broken | fixed |
 | [idle-versions-lag](idle-versions-lag.md) | With a short window, an idle cluster's versions fell behind the clock, and holds were broken late | fixed |
-| [unread-log-damage](unread-log-damage.md) | Status counts a log whose damage nobody has read | open |
-| [status-at-version-9](status-at-version-9.md) | Until the upgrade from 3cd6cf4 is finalized, status can forget a dead node, and count too many copies | open |
-| [held-logs-not-copied](held-logs-not-copied.md) | Held commits are not copied again when their logs are lost, so status stays DEGRADED until the hold moves | open |
-| [dropped-leap-blocks-recovery](dropped-leap-blocks-recovery.md) | A stopped store whose dropped history had leapt holds up the next recovery | open |
-| [collectors-stop-each-other](collectors-stop-each-other.md) | Stores that share a disk below its reserve can, rarely, free nothing after a small clear | open |
+| [import-erases-source](import-erases-source.md) | `import --overwrite` could erase its own source | fixed |
+| [index-stale-after-change](index-stale-after-change.md) | After an index was added or changed, later saves and deletes left it wrong | fixed |
+| [index-stale-after-two-saves](index-stale-after-two-saves.md) | Two saves of one record at once committed a stale index entry | fixed |
+| [large-tail](large-tail.md) | A recovery with a large tail failed for ever, with every node up | fixed |
+| [layer-call-overtaken](layer-call-overtaken.md) | A commit or a retry that overtook a save or a pop left a stale index entry, or an item to be popped again | fixed |
+| [leap-breaks-holds](leap-breaks-holds.md) | An import or a restore broke every hold at once, and gave a backup a gap | fixed |
+| [leftover-store](leftover-store.md) | A node took an earlier founding's store into a new one, which then never started | fixed |
+| [load-passes-reserve](load-passes-reserve.md) | Admitted commits filled the disk, and clearing everything then freed nothing | fixed |
+| [long-keys-memory](long-keys-memory.md) | With long keys, memory grew with the data, even after a restart | fixed |
+| [manifest-grows](manifest-grows.md) | RocksDB's MANIFEST grew with uptime, and so did the next start | fixed |
+| [mapped-range-tuples](mapped-range-tuples.md) | A stored value killed the application that read it by a mapped range, and the id 2^64 - 1 was missed | fixed |
+| [metadata-version-value](metadata-version-value.md) | A client could put 100 kB of its own in `\xff/metadataVersion` | fixed |
+| [mirrored-certificate](mirrored-certificate.md) | One certificate could pass for two clients | fixed |
+| [missed-declaration](missed-declaration.md) | If one coordinator missed a `declare-lost`, a small cluster never elected a controller again. And each restart forgot one | fixed |
+| [missing-certificate](missing-certificate.md) | A node whose certificate was missing served in plain text, and said nothing | fixed |
+| [node-without-zone](node-without-zone.md) | A node without `--zone` counted as outside its own machine's zone | fixed |
+| [old-client-hangs](old-client-hangs.md) | A client that was too old waited in silence during a rolling upgrade | fixed |
+| [order-too-large](order-too-large.md) | With seven resolvers, one legal transaction caused a recovery at every attempt | fixed |
+| [passing-read-error-loses-keys](passing-read-error-loses-keys.md) | Seconds of read errors on all three replicas lost a key for good | fixed |
+| [push-then-pop](push-then-pop.md) | A transaction that had pushed could not pop the older items | fixed |
+| [queue-pops-one-item](queue-pops-one-item.md) | Pops at once in one transaction all took the same item | fixed |
+| [range-tombstones](range-tombstones.md) | Small range clears took every replica far past its memory budget, and held its thread | fixed |
+| [readdress-misses-retired](readdress-misses-retired.md) | `readdress` said that nothing was lost, and no key could be read | fixed |
+| [readdress-refuses](readdress-refuses.md) | A log that moved in a power cut, or swapped addresses, left the cluster down with every command refusing | fixed |
+| [ready-is-wrong](ready-is-wrong.md) | `/ready` succeeded on a server that was stuck, and any client could make it fail | fixed |
+| [record-many-entries](record-many-entries.md) | A record with 70,000 index entries could never be replaced | fixed |
+| [recovery-burst](recovery-burst.md) | 327 recoveries in a second | fixed |
+| [relay-cannot-dial](relay-cannot-dial.md) | No new client could commit through a proxy that took no new connections | fixed |
+| [resolver-memory](resolver-memory.md) | Conflict ranges took a resolver to 3.1 GiB of 2 | fixed |
+| [restore-resumes-stale](restore-resumes-stale.md) | A restore resumed over keys that had changed since, and succeeded with rows missing | fixed |
+| [restore-time-resume](restore-time-resume.md) | An interrupted `restore --time` did not resume while the backup ran | fixed |
+| [restore-time-too-early](restore-time-too-early.md) | `restore --time` was early by the length of an outage | fixed |
+| [s3-token-in-status](s3-token-in-status.md) | Clients could read the nodes' S3 session token in an error's text | fixed |
+| [shard-map-too-long](shard-map-too-long.md) | At 40 TB, size estimates, split points and boundary keys failed at every retry | fixed |
+| [shell-quoted-keyword](shell-quoted-keyword.md) | The shell took a quoted key for a keyword | fixed |
+| [slow-names](slow-names.md) | A name that took over 2 s to resolve could never be dialled, and stuck look-ups hung the log | fixed |
+| [small-clear-frees-nothing](small-clear-frees-nothing.md) | On a full disk, clearing under a sixth of the data freed nothing | fixed |
+| [sockets-linger](sockets-linger.md) | A destroyed database kept its sockets for half a minute | fixed |
+| [status-forgets-nodes](status-forgets-nodes.md) | Status said healthy with a dead node, and allowed `finalize`. It also kept nodes that were gone | fixed |
+| [stranger-handshake](stranger-handshake.md) | With no certificate, one handshake took a thread for 20 s, and unfinished ones took 140 MiB | fixed |
+| [strangers-take-descriptors](strangers-take-descriptors.md) | Under a low limit on descriptors, strangers stopped all commits | fixed |
+| [survivable-counts-bad-disks](survivable-counts-bad-disks.md) | `failures_survivable` and `vital_zones` counted machines whose disks hang, crawl or are full | fixed |
+| [survivable-counts-bad-logs](survivable-counts-bad-logs.md) | Status counted a log with a dead disk or known damage as a copy | fixed |
+| [team-shrinks](team-shrinks.md) | More resolvers silently took a team's fourth log | fixed |
+| [turn-over-any-range](turn-over-any-range.md) | Three requests a second kept any range from everybody | fixed |
+| [unknown-engine-layout](unknown-engine-layout.md) | A store of an unknown layout did not stop the node | fixed |
+| [until-leaves-hold](until-leaves-hold.md) | `changes --until --hold` did not move the hold, so a periodic reader lost changes | fixed |
+| [vital-zones-empty](vital-zones-empty.md) | Without a controller, `vital_zones` said that any zone could be lost | fixed |
+| [wait-gives-up](wait-gives-up.md) | `status --wait` could fail, or print DEGRADED, after its wait had succeeded | fixed |
+| [watches-starve-gets](watches-starve-gets.md) | 300,000 watches held up their own client's reads for seconds | fixed |
+| [write-off-drops-commits](write-off-drops-commits.md) | Commits during a write-off were in feeds and backups, and not in the cluster | fixed |
+| [write-off-of-healthy-shards](write-off-of-healthy-shards.md) | `force-recover` erased shards whose copies came back while it asked, and could leave them dead | fixed |
+| [wrong-machine-blamed](wrong-machine-blamed.md) | A sound machine was blamed for a link, and lost its roles by a needless recovery | fixed |
