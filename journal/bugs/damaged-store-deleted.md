@@ -20,3 +20,5 @@ A store of 3cd6cf4 has no `DURABLE` until this build first flushes it, some seco
 **Found by a second reader.** The flipped bit still deleted the files of a store that had no `DURABLE`. [`manifest.rs`](../../crates/engine/src/rocks/manifest.rs) now looks for whole records in what RocksDB would ignore as a torn tail.
 The tests are `an_old_store_with_a_bad_length_in_its_manifest_is_corrupt_and_is_not_touched` and `an_old_store_whose_manifest_a_crash_has_torn_is_sound`.
 Three real nodes under load were killed and restarted ten times, to and fro between this build and 3cd6cf4, and some of those times again while they started. No store was quarantined, and every row was right.
+
+**Second reader of that.** In a MANIFEST of 16 records, each bit of each length was flipped in turn, and each header zeroed in three ways. All were found but a zeroed header of the last record, which looks like [a cut](old-manifest-cut-short.md).

@@ -156,7 +156,7 @@ impl<'s> Applier<'s> {
             if self.shared.is_quarantined
                 && matches!(error, EngineError::Corrupt(_) | EngineError::Io(_))
             {
-                let since = *failing_since.get_or_insert(self.shared.host.runtime.now());
+                let since = failing_since.get_or_insert(self.shared.host.runtime.now());
                 self.drop_unreadable_bases(entries, since).await;
             }
             self.shared.on_read_error(error);
@@ -166,7 +166,7 @@ impl<'s> Applier<'s> {
 
     /// An atomic operation on a key in a bad block has no known result. The key becomes a hole in
     /// what is held, so that the stream can go on for the sake of the others.
-    async fn drop_unreadable_bases(&self, entries: &[Entry], since: Instant) {
+    async fn drop_unreadable_bases(&self, entries: &[Entry], since: &mut Instant) {
         for entry in entries {
             let keys = self.shared.store.borrow().bases_wanted(entry);
             for key in keys {

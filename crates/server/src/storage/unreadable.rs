@@ -2,7 +2,8 @@
 //!
 //! A value that fails its checksum is gone. One that the disk refuses to read may be back in a moment,
 //! and disks that share a cause of trouble refuse it on every replica at once. If each gave the key up,
-//! it would be lost. So that is done only once another replica has read it, or after a long time.
+//! it would be lost. So that is done only once another replica has read it, or when for a long time no
+//! other has seemed to be waiting for it too.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -21,11 +22,25 @@ use crate::host::Host;
 const ATTEMPTS: u32 = 8;
 const ATTEMPT_PAUSE: Duration = Duration::from_millis(25);
 const INQUIRY_TIMEOUT: Duration = Duration::from_secs(2);
-/// For so long, all else that the store holds waits for a key that nobody can read.
+/// For so long, all else that the store holds waits for a key that nobody else seems to have.
 const PATIENCE: Duration = Duration::from_secs(10 * 60);
 
-/// `since` is when the stream first had to wait for a read that failed.
-pub async fn may_give_up(shared: &Shared, database: &Database, key: &[u8], since: Instant) -> bool {
+/// What another replica says of a key. Of several answers, the greatest counts.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Elsewhere {
+    NotFound,
+    MayBeAwaited,
+    Readable,
+}
+
+/// `since` is when the stream first had to wait for a read that failed, or when another replica last
+/// seemed to wait too.
+pub async fn may_give_up(
+    shared: &Shared,
+    database: &Database,
+    key: &[u8],
+    since: &mut Instant,
+) -> bool {
     let (runtime, read) = (&shared.host.runtime, || shared.engine.get(vec![key.to_vec()]));
     for _ in 0..ATTEMPTS {
         match read().await {
@@ -33,7 +48,11 @@ pub async fn may_give_up(shared: &Shared, database: &Database, key: &[u8], since
             outcome => return matches!(outcome, Err(EngineError::Corrupt(_))),
         }
     }
-    if runtime.now() - since < PATIENCE && !another_can_read(&shared.host, database, key).await {
+    let elsewhere = ask_others(&shared.host, database, key).await;
+    if elsewhere == Elsewhere::MayBeAwaited {
+        *since = runtime.now();
+    }
+    if elsewhere != Elsewhere::Readable && runtime.now() - *since < PATIENCE {
         probe("storage: kept a key that no replica could read");
         return false;
     }
@@ -41,27 +60,37 @@ pub async fn may_give_up(shared: &Shared, database: &Database, key: &[u8], since
     matches!(read().await, Err(EngineError::Io(_) | EngineError::Corrupt(_)))
 }
 
-async fn another_can_read(host: &Host, database: &Database, key: &[u8]) -> bool {
+async fn ask_others(host: &Host, database: &Database, key: &[u8]) -> Elsewhere {
     let Host { runtime, rpc, .. } = host;
     let present = runtime.timeout(INQUIRY_TIMEOUT, database.run(|tx| tx.read_version()));
-    let Ok(Ok(present)) = present.await else { return false };
+    let Ok(Ok(present)) = present.await else { return Elsewhere::MayBeAwaited };
     // The map cannot be read if its own holders are waiting like this, so those are always asked.
     let shards = database.run(|tx| tx.locations(KeyRange::single(key)));
-    let shards = runtime.timeout(INQUIRY_TIMEOUT, shards).await.into_iter().flatten().flatten();
-    let mut others = BTreeSet::from_iter(shards.flat_map(|shard| shard.addresses));
+    let shards = runtime.timeout(INQUIRY_TIMEOUT, shards).await.ok().and_then(Result::ok);
+    let mut others = BTreeSet::new();
     others.extend(host.view.get().iter().flat_map(|view| view.map_holders.iter().cloned()));
+    let holds_map = others.contains(host.address());
+    // Any other server can wait until the map is back, and tells it whom to ask.
+    let unasked =
+        if shards.is_some() || holds_map { Elsewhere::NotFound } else { Elsewhere::MayBeAwaited };
+    others.extend(shards.into_iter().flatten().flat_map(|shard| shard.addresses));
     others.remove(host.address());
 
-    let can_read = async |other: &Address| {
+    let ask = async |other: &Address| {
         let get = async |version| {
             let get = Get { version, key: Key::copy_from_slice(key) };
             runtime.timeout(INQUIRY_TIMEOUT, rpc.call(other, &get)).await.ok()?.ok()
         };
-        match get(present).await {
+        let answer = match get(present).await {
             // It may be waiting for a key of its own.
-            Some(Err(ReadError::Behind(reached))) => matches!(get(reached).await, Some(Ok(_))),
-            answer => matches!(answer, Some(Ok(_))),
+            Some(Err(ReadError::Behind(reached))) => get(reached).await,
+            answer => answer,
+        };
+        match answer {
+            Some(Ok(_)) => Elsewhere::Readable,
+            Some(Err(ReadError::Overloaded)) => Elsewhere::MayBeAwaited,
+            _ => Elsewhere::NotFound,
         }
     };
-    join_all(others.iter().map(can_read)).await.contains(&true)
+    join_all(others.iter().map(ask)).await.into_iter().fold(unasked, Ord::max)
 }

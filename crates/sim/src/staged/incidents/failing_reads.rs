@@ -1,6 +1,7 @@
 //! Storage whose disk can be written but not read.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use ledgerline_client::Transaction;
@@ -40,6 +41,13 @@ fn a_disk_whose_reads_keep_failing_is_reported_until_it_heals() {
 }
 
 const KEYS: [&str; 3] = ["count/a", "count/b", "count/c"];
+/// Longer than a store waits for a key that no other replica has.
+const LONG: Duration = Duration::from_secs(11 * 60);
+
+fn restart_all(cluster: &Rc<Cluster>) {
+    cluster.nodes().iter().for_each(|node| cluster.take_down(node));
+    cluster.nodes().iter().for_each(|node| cluster.bring_up(node));
+}
 
 fn unreadable(key: &str) -> Fault {
     Fault::UnreadableRange(key.into()..format!("{key}0").into())
@@ -97,6 +105,19 @@ fn replicas_that_each_wait_for_another_unreadable_key_repair_each_other() {
 
 #[test]
 fn the_logs_wait_for_stores_that_cannot_be_opened_for_a_while() {
+    stores_cannot_be_opened(async |cluster| cluster.sleep(90 * SECOND).await);
+}
+
+#[test]
+fn the_logs_wait_for_stores_that_cannot_be_opened_for_long_and_across_a_restart() {
+    stores_cannot_be_opened(async |cluster| {
+        cluster.sleep(30 * SECOND).await;
+        restart_all(cluster);
+        cluster.sleep(LONG).await;
+    });
+}
+
+fn stores_cannot_be_opened(meanwhile: impl AsyncFnOnce(&Rc<Cluster>) + 'static) {
     counters_survive(8, async |cluster, story| {
         let database = &story.operator.database;
         let rows = || KeyRange::prefix(b"row/");
@@ -126,7 +147,7 @@ fn the_logs_wait_for_stores_that_cannot_be_opened_for_a_while() {
             join_all(team.iter().map(|owner| database.rpc().call(owner, &get))).await;
         }
         add_one(story).await;
-        cluster.sleep(90 * SECOND).await;
+        meanwhile(cluster).await;
         owners.iter().for_each(|node| node.drive.borrow().set_trouble(None));
         let read = story.within(TIME_LIMIT, "read the rows", audit::read_all(database, rows()));
         assert_eq!(read.await.unwrap().unwrap().len(), 100);
@@ -143,5 +164,141 @@ fn a_store_that_a_bad_sector_keeps_from_opening_is_rebuilt() {
         add_one(story).await;
         cluster.sleep(TIME_LIMIT).await;
         assert!(!node.drive.borrow().is_corrupt());
+    });
+}
+
+#[test]
+fn a_key_that_no_replica_can_read_for_long_is_not_lost() {
+    counters_survive(3, async |cluster, story| {
+        let nodes = cluster.nodes();
+        nodes.iter().for_each(|node| node.drive.borrow().corrupt_engine(unreadable(KEYS[0])));
+        add_one(story).await;
+        cluster.sleep(LONG).await;
+        nodes.iter().for_each(|node| node.drive.borrow().set_trouble(None));
+    });
+}
+
+#[test]
+fn a_key_that_no_replica_can_read_across_restarts_is_not_lost() {
+    counters_survive(3, async |cluster, story| {
+        let nodes = cluster.nodes();
+        nodes.iter().for_each(|node| node.drive.borrow().corrupt_engine(unreadable(KEYS[0])));
+        add_one(story).await;
+        for pause in 0..12 {
+            cluster.sleep(Duration::from_millis(seed() % 7 + 1) * (1 << pause)).await;
+            restart_all(cluster);
+        }
+        nodes.iter().for_each(|node| node.drive.borrow().set_trouble(None));
+    });
+}
+
+#[test]
+fn read_errors_that_come_and_go_lose_no_key() {
+    counters_survive(3, async |cluster, story| {
+        let nodes = cluster.nodes();
+        nodes.iter().for_each(|node| node.drive.borrow().corrupt_engine(unreadable(KEYS[0])));
+        add_one(story).await;
+        let mut random = seed();
+        for _ in 0..2000 {
+            cluster.sleep(Duration::from_millis(10)).await;
+            for node in &nodes {
+                random = random.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+                node.drive.borrow().set_trouble(None);
+                if random >> 59 != 0 {
+                    node.drive.borrow().corrupt_engine(Fault::FailingReads);
+                    node.drive.borrow().corrupt_engine(unreadable(KEYS[0]));
+                }
+            }
+        }
+        nodes.iter().for_each(|node| node.drive.borrow().set_trouble(None));
+    });
+}
+
+/// Known issue: last-copy-given-up.
+#[test]
+#[should_panic(expected = "read the counters")]
+fn the_last_copy_of_a_key_is_kept_although_it_cannot_be_read_for_long() {
+    counters_survive(3, async |cluster, story| {
+        let nodes = cluster.nodes();
+        let gone = Fault::CorruptRange(KEYS[0].into()..KEYS[1].into());
+        nodes[1..].iter().for_each(|node| node.drive.borrow().corrupt_engine(gone.clone()));
+        nodes[0].drive.borrow().corrupt_engine(unreadable(KEYS[0]));
+        add_one(story).await;
+        cluster.sleep(LONG).await;
+        nodes[0].drive.borrow().set_trouble(None);
+    });
+}
+
+#[test]
+fn keys_that_no_replica_can_read_for_long_are_not_lost_while_the_map_waits_too() {
+    counters_survive(8, async |cluster, story| {
+        let database = &story.operator.database;
+        let rows = || KeyRange::prefix(b"row/");
+        let add = async |transaction: Transaction| {
+            for row in 0..100 {
+                transaction.atomic(MutationKind::Add, format!("row/{row:03}"), vec![1; 1000]);
+            }
+            Ok(())
+        };
+        database.run(add).await.unwrap();
+        add_one(story).await;
+        cluster.sleep(TIME_LIMIT).await;
+        let nodes = cluster.nodes();
+        let fault = Fault::UnreadableRange("row/".into().."row0".into());
+        nodes.iter().for_each(|node| node.drive.borrow().corrupt_engine(fault.clone()));
+        database.run(add).await.unwrap();
+        cluster.sleep(LONG).await;
+        nodes.iter().for_each(|node| node.drive.borrow().set_trouble(None));
+        let read = story.within(TIME_LIMIT, "read the rows", audit::read_all(database, rows()));
+        assert_eq!(read.await.unwrap().unwrap().len(), 100);
+    });
+}
+
+#[test]
+fn read_errors_that_return_while_stores_are_rebuilt_lose_no_key() {
+    counters_survive([3, 8][seed() as usize % 2], async |cluster, story| {
+        let database = &story.operator.database;
+        let rows = || KeyRange::prefix(b"row/");
+        let add = async |transaction: Transaction| {
+            for row in 0..100 {
+                transaction.atomic(MutationKind::Max, format!("row/{row:03}"), vec![1; 300]);
+            }
+            Ok(())
+        };
+        database.run(add).await.unwrap();
+        add_one(story).await;
+        cluster.sleep(TIME_LIMIT).await;
+        let (nodes, mut state) = (cluster.nodes(), seed());
+        let mut random = |below: u64| {
+            state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+            (state >> 33) % below
+        };
+        for _ in 0..60 {
+            for node in &nodes {
+                let fault = match random(8) {
+                    0..3 => None,
+                    3 => Some(Fault::UnreadableMetadata),
+                    4 => Some(Fault::UnreadableRange("row/".into().."row0".into())),
+                    _ => {
+                        let tenth = format!("row/0{}", random(10));
+                        Some(Fault::UnreadableRange(tenth.clone().into()..(tenth + ":").into()))
+                    }
+                };
+                match fault {
+                    Some(fault) => node.drive.borrow().corrupt_engine(fault),
+                    None => node.drive.borrow().set_trouble(None),
+                }
+            }
+            let pause = cluster.sleep(Duration::from_millis(10 << random(10)));
+            _ = futures::join!(story.within(SECOND, "commit", database.run(add)), pause);
+            if random(8) == 0 {
+                let node = &nodes[random(nodes.len() as u64) as usize];
+                cluster.take_down(node);
+                cluster.bring_up(node);
+            }
+        }
+        nodes.iter().for_each(|node| node.drive.borrow().set_trouble(None));
+        let read = story.within(TIME_LIMIT, "read the rows", audit::read_all(database, rows()));
+        assert_eq!(read.await.unwrap().unwrap().len(), 100);
     });
 }

@@ -100,3 +100,25 @@ fn an_earlier_declaration_lets_no_fallback_server_drop_the_copies_of_a_failed_di
     model.run(30);
     assert_eq!(model.summary().copies_min, 3);
 }
+
+/// Known issue: declaration-covers-another-owner.
+#[test]
+#[should_panic(expected = "the lost machine never had this shard")]
+fn a_declaration_lets_no_fallback_server_drop_the_copies_of_another_owner_that_is_full() {
+    let mut model = settled(4);
+    let (fallback, lost) = (add_pipeline_node(&mut model), model::replica(3));
+    let mut untouched = model.shards();
+    untouched.retain(|shard| !shard.owners.contains(&lost));
+    model.kill(2);
+    model.kill(3);
+    model.lost.push(lost.machine);
+    model.run(120);
+    // The other is back, but has no room for its shards.
+    (model.servers[2].down_since, model.servers[2].disk_free_bytes) = (None, 0);
+    model.servers[fallback].disk_free_bytes = reserve() - MB;
+    model.run(30);
+    for shard in model.shards() {
+        let is_untouched = untouched.iter().any(|it| it.range.covers(&shard.range));
+        assert!(!is_untouched || shard.owners.len() >= 3, "the lost machine never had this shard");
+    }
+}
