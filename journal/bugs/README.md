@@ -122,3 +122,5 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [collectors-stop-each-other](collectors-stop-each-other.md) | Stores that share a disk below its reserve can, rarely, free nothing after a small clear | open |
 | [last-copy-given-up](last-copy-given-up.md) | The last copy of a key is given up if its disk refuses to read it for ten minutes while an atomic operation waits | open |
 | [declaration-covers-another-owner](declaration-covers-another-owner.md) | After `declare-lost`, a full fallback server also drops copies of shards that the lost machine never had | open |
+| [zone-forgotten](zone-forgotten.md) | A new controller does not know a machine's zone while the node that names it is down | open |
+| [log-damage-forgotten](log-damage-forgotten.md) | A log that restarts counts as a copy of held commits that it had found damaged | open |

@@ -12,3 +12,5 @@ The queue and the change log stop short of such keys. The bytes of the key were 
 **Test.** `bypass_unreadable_shows_a_versionstamped_key_as_it_was_given`.
 
 **Cost.** None.
+
+**Second reader.** By reading only: the key shows in the index of writes alone, so it cannot be committed as a plain set, and the layers' scans end before it.

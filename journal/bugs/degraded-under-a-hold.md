@@ -13,3 +13,5 @@
 **Cost.** A field in protocol version 10.
 
 **Left.** If two logs of a team lack different batches, and one of them has restarted, the count is one too low until the hold moves.
+
+**Second reader.** A log that has found damage does not count as whole (`a_retired_log_that_has_found_damage_is_not_whole`), until it restarts: [log-damage-forgotten](log-damage-forgotten.md).

@@ -18,3 +18,6 @@ such as a task that was spawned with a clone of the transaction and outlives a s
 **Why the tests missed it.** They awaited every call before the commit, on one thread.
 
 **Cost.** One more lock for each commit, and two for each save, not measured. A store that implements the layers' `Transaction` must call `Claims::on_commit` and `Claims::on_new_attempt`.
+
+**Found by a second reader.** `MemoryStore` still discarded an attempt before it took the lock of the claims, so a retry on another thread kept the second half of a layer's writes.
+`a_retry_on_another_thread_does_not_split_a_layers_writes` failed before. By reading, the real client always locks the claims before the state, and no layer calls the application's code inside `exclusively`.

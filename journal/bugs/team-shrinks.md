@@ -12,3 +12,5 @@
 **Test.** `a_team_keeps_its_fourth_log_whatever_counts_of_roles_are_configured` tries every count up to eight, on five to eight machines. The simulator draws such counts, but a team of three is legal there.
 
 **Cost.** With such counts, one resolver shares its node with a log.
+
+**Second reader.** It also holds for five to nine machines in three or four zones: `a_team_keeps_its_fourth_log_with_zones_too`.

@@ -311,8 +311,9 @@ impl Transaction for MemoryTransaction {
 
     async fn on_error(&self, error: Error) -> Result<()> {
         let Error::Foreign { .. } = error else { return Err(error) };
+        let claims = &mut self.claims.lock();
+        claims.on_new_attempt();
         *self.attempt.lock() = Attempt::default();
-        self.claims.lock().on_new_attempt();
         Ok(())
     }
 }

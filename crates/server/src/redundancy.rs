@@ -57,7 +57,11 @@ impl<'a> Redundancy<'a> {
 
     /// Whether every machine with a node in `zone` can be lost at once.
     pub fn can_lose(&self, zone: &Zone) -> bool {
-        let inside = self.status.nodes.iter().filter(|node| node.info.zone.as_ref() == Some(zone));
+        // A node that has not been heard may be the one that names its machine's zone.
+        let may_be_inside = |node: &&NodeStatus| {
+            node.info.zone.as_ref().map_or(!self.status.unheard.is_empty(), |own| own == zone)
+        };
+        let inside = self.status.nodes.iter().filter(may_be_inside);
         let inside = BTreeSet::from_iter(inside.map(|node| &node.info.process.machine));
         let mut rest = Self { sound: self.sound.clone(), ..*self };
         rest.sound.retain(|_, node| !inside.contains(&node.info.process.machine));

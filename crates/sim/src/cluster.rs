@@ -52,7 +52,8 @@ pub struct Machine {
 pub struct Node {
     pub address: Address,
     pub class: NodeClass,
-    pub zone: Option<Zone>,
+    /// The one that it names from its next start.
+    pub zone: RefCell<Option<Zone>>,
     pub drive: RefCell<Drive>,
     /// Of the release that is installed, which runs from the node's next start.
     pub protocols: Cell<ProtocolRange>,
@@ -160,7 +161,7 @@ impl Cluster {
             Rc::new(Node {
                 address: Address::new(format!("{name}:{}", FIRST_PORT + index)),
                 class,
-                zone: zone.map(|zone| Zone::new(format!("z{zone}"))),
+                zone: zone.map(|zone| Zone::new(format!("z{zone}"))).into(),
                 drive: Drive::new(director, timeline, hardware.disk, hardware.cold_chance).into(),
                 protocols: Cell::new(ProtocolRange::OWN),
                 machine: (name.clone(), id),
@@ -196,7 +197,7 @@ impl Cluster {
             cluster: self.file(),
             address: node.address.clone(),
             machine,
-            zone: node.zone.clone(),
+            zone: node.zone.borrow().clone(),
             class: node.class,
             settings: self.scenario.settings.clone(),
         };

@@ -400,3 +400,20 @@ fn a_node_without_a_zone_is_in_that_of_its_machine() {
         assert_eq!(in_z0.count(), 2);
     }
 }
+
+#[test]
+fn a_team_keeps_its_fourth_log_with_zones_too() {
+    for (machines, zones) in (5..=9).flat_map(|machines| (3..=4).map(move |it| (machines, it))) {
+        let mut roster = Roster::default();
+        for node in 0..machines {
+            let mut heartbeat = heartbeat(process(node, node), NodeClass::Any);
+            heartbeat.info.zone = Some(Zone::new(format!("z{}", node % zones)));
+            roster.hear(heartbeat, Instant::default());
+        }
+        for (proxies, resolvers) in (1..=8).flat_map(|p| (1..=8).map(move |r| (Some(p), Some(r)))) {
+            let configuration = Configuration { proxies, resolvers, ..Default::default() };
+            let teams = place(&roster, configuration).unwrap().teams;
+            assert_eq!(teams[0].len(), 4, "{machines} in {zones}, {proxies:?} and {resolvers:?}");
+        }
+    }
+}

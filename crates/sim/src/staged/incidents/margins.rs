@@ -15,10 +15,10 @@ use ledgerline_server::memory::roles_bytes;
 use super::{SECOND, application, seed, stage};
 use crate::{
     backup::BackupDrill,
-    cluster::{Cluster, Node},
+    cluster::{Cluster, Machine, Node},
     run::run,
     scenario::Scenario,
-    staged::inspect::{machine_at, status, view},
+    staged::inspect::{controller, machine_at, status, view},
     story::Story,
     world::{BucketTrouble, DiskImage, DiskTrouble},
 };
@@ -509,4 +509,120 @@ fn nothing_is_survivable_while_full_disks_refuse_commits() {
         assert!(status.available && status.limited_by.is_some(), "{status:?}");
         assert_eq!(status.failures_survivable, 0);
     });
+}
+
+/// Each machine of z0 has a second node, which names no zone. On one that has no log, the first node
+/// dies. Then the controller changes. `check` gets the machines of z0.
+fn forget_the_zone_of_a_machine(
+    check: impl AsyncFnOnce(&Rc<Cluster>, &Story, Vec<Rc<Machine>>) + 'static,
+) {
+    let mut scenario = Scenario { zones: 3, ..Scenario::calm(9) };
+    scenario.machines.fill(vec![NodeClass::Storage]);
+    scenario.machines.iter_mut().step_by(3).for_each(|nodes| nodes.push(NodeClass::Pipeline));
+    stage_at_length(scenario, async |cluster, story| {
+        let zone = Vec::from_iter(cluster.machines().into_iter().step_by(3));
+        for second in zone.iter().map(|machine| &machine.nodes[1]) {
+            cluster.take_down(second);
+            second.zone.take();
+            cluster.bring_up(second);
+            story.heal().await.unwrap();
+        }
+        cluster.sleep(30 * SECOND).await;
+        assert_eq!(status(story).await.vital_zones, []);
+
+        let logs = logs(story);
+        let idle = zone.iter().find(|it| logs.iter().all(|log| log.machine != it.name)).unwrap();
+        cluster.take_down(&idle.nodes[0]);
+        cluster.sleep(5 * SECOND).await;
+        let leader = controller(cluster, story);
+        leader.nodes.iter().for_each(|node| cluster.take_down(node));
+        cluster.sleep(5 * SECOND).await;
+        leader.nodes.iter().for_each(|node| cluster.bring_up(node));
+        cluster.sleep(90 * SECOND).await;
+        check(cluster, story, zone).await;
+    });
+}
+
+#[test]
+fn no_zone_is_said_to_be_spare_that_may_have_a_machine_whose_zone_is_forgotten() {
+    forget_the_zone_of_a_machine(async |cluster, story, zone| {
+        if !status(story).await.vital_zones.contains(&Zone::new("z0")) {
+            zone.iter().for_each(|machine| cluster.destroy(machine));
+        }
+        story.within(30 * SECOND, "commit without a spare zone", story.commit()).await.unwrap();
+    });
+}
+
+/// Known issue: zone-forgotten.
+#[test]
+#[should_panic(expected = "logs in one zone")]
+fn a_machine_keeps_its_zone_while_the_node_that_names_it_is_down() {
+    forget_the_zone_of_a_machine(async |_, story, zone| {
+        let mut inside = logs(story);
+        inside.retain(|log| zone.iter().any(|machine| machine.name == log.machine));
+        assert!(inside.len() <= 2, "{} logs in one zone", inside.len());
+    });
+}
+
+/// Two retired logs find that held batches are damaged, and then restart if `do_restart`.
+fn count_held_logs_that_have_found_damage(do_restart: bool) {
+    let mut scenario = storage_machines();
+    scenario.settings.log_segment_bytes = 4 << 10;
+    stage_at_length(scenario, async move |cluster, story| {
+        add_pipeline_machines(cluster, story, 10).await;
+        let set = view(story).cluster_state.generation.as_ref().unwrap().logs.clone();
+        let (database, old) = (application(cluster), logs(story));
+        let newest = async || {
+            let nodes = status(story).await.nodes;
+            nodes.iter().map(|node| node.report.watermark.number.0).max().unwrap()
+        };
+        hold_a_commit(&database, story).await;
+        cluster.sleep(2 * SECOND).await;
+        let first = newest().await;
+        for row in 0..200 {
+            let fill = async |transaction: Transaction| {
+                transaction.set([row], vec![1; VALUE_BYTES_MAX]);
+                Ok(())
+            };
+            database.run(fill).await.unwrap();
+        }
+        cluster.sleep(2 * SECOND).await;
+        let last = newest().await;
+        drain_logs(cluster, story).await;
+
+        let node = cluster.connect(&cluster.director, cluster.network.add_machine(), Trust::Node);
+        let restart = async |log: &Rc<Node>| {
+            cluster.take_down(log);
+            cluster.bring_up(log);
+            cluster.sleep(10 * SECOND).await;
+        };
+        for log in old[..2].iter().map(|log| node_of(cluster, log)) {
+            // That empties its cache.
+            restart(&log).await;
+            log.drive.borrow().spoil_sector("log", 50_000);
+            let mut damaged = 0;
+            for number in (first..=last).map(BatchNumber) {
+                let fetch = FetchBatch { generation: set.generation, number };
+                damaged += node.rpc().call(&log.address, &fetch).await.unwrap().is_none() as u32;
+            }
+            assert!(damaged > 0);
+            if do_restart {
+                restart(&log).await;
+            }
+        }
+        cluster.sleep(10 * SECOND).await;
+        assert!(status(story).await.failures_survivable < 2, "damaged logs count as copies");
+    });
+}
+
+#[test]
+fn a_retired_log_that_has_found_damage_is_not_whole() {
+    count_held_logs_that_have_found_damage(false);
+}
+
+/// Known issue: log-damage-forgotten.
+#[test]
+#[should_panic(expected = "damaged logs count as copies")]
+fn a_retired_log_that_has_found_damage_is_not_whole_after_a_restart() {
+    count_held_logs_that_have_found_damage(true);
 }

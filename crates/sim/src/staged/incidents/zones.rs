@@ -23,7 +23,7 @@ fn in_three_zones(machines: usize) -> Scenario {
 }
 
 fn zone_of(machine: &Machine) -> Zone {
-    machine.nodes[0].zone.clone().unwrap()
+    machine.nodes[0].zone.borrow().clone().unwrap()
 }
 
 fn machines_in(cluster: &Cluster, zone: &Zone) -> Vec<Rc<Machine>> {
