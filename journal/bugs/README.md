@@ -124,3 +124,4 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [declaration-covers-another-owner](declaration-covers-another-owner.md) | After `declare-lost`, a full fallback server also drops copies of shards that the lost machine never had | open |
 | [zone-forgotten](zone-forgotten.md) | A new controller does not know a machine's zone while the node that names it is down | open |
 | [log-damage-forgotten](log-damage-forgotten.md) | A log that restarts counts as a copy of held commits that it had found damaged | open |
+| [sound-log-blamed](sound-log-blamed.md) | A sequencer that loses packets can have a sound log replaced first | open |

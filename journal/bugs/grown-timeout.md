@@ -22,3 +22,5 @@ The memory cannot simply go: where each machine stalls every twenty seconds, it 
 different thaws, and never all at once. And a new controller kept the inherited timeout for 3 s, which on top of an election broke the promise.
 
 **Cost.** One field in heartbeats. Over 400 seeds of the throttling story there were 912 recoveries, and 878 before.
+
+**Second reader.** The fix was read, and its stories pass on the seeds 41 to 60 too.

@@ -11,3 +11,5 @@
 **Tests.** `roles_leave_a_proxy_that_cannot_be_dialled_although_a_log_has_a_problem_too`, which failed before, and its control. No story had two problems under a grown timeout.
 
 **Cost.** None known.
+
+**Second reader.** The fix was read, and its stories pass on the seeds 41 to 60 too.

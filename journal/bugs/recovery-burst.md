@@ -12,3 +12,5 @@
 replay nothing after the next change. The checks of progress only time commits, and the burst ended within their limit.
 
 **Cost.** A failure that follows many recoveries pauses commits for up to half a second more.
+
+**Second reader.** The fix was read: at most 16 recoveries are remembered, so the doubling cannot overflow. Its story passes on the seeds 41 to 60 too.

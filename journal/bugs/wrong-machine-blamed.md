@@ -1,6 +1,6 @@
 # wrong-machine-blamed
 
-**As it stands:** fixed, for machines that come back and for a lossy one.
+**As it stands:** fixed, for machines that come back and for a lossy one, but for [sound-log-blamed](sound-log-blamed.md).
 
 **How it showed.** When two machines came back, a third had "a broken link" for a moment. And with 3% loss on one machine, 5 seeds of 100 blamed the sound end of a link, gave
 the lossy machine its roles back before its verdict, or left it unnamed while it was silent.
@@ -16,3 +16,5 @@ The story also failed now and then, before and after, because the verdict on a l
 **Tests.** `no_third_machine_is_blamed_when_two_come_back` failed before. `a_lossy_machine_loses_its_roles_once_and_status_names_it` is unchanged. Other stories count recoveries only on the way back.
 
 **Cost.** One field in heartbeats. Twice the probes under load, in clusters with fewer than 40 role holders.
+
+**Found by a second reader.** Of the seeds 41 to 60, the lossy machine's story fails on 53, by [sound-log-blamed](sound-log-blamed.md). The other story passes them all.

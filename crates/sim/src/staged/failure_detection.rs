@@ -10,8 +10,8 @@ use ledgerline_protocol::{
 use ledgerline_runtime::race;
 
 use super::{
-    incidents::{SECOND, stage},
-    inspect::{has_pipeline_role, machine_at, problems, view},
+    incidents::{SECOND, seed, stage, stage_on},
+    inspect::{has_pipeline_role, machine_at, problems, status, view},
 };
 use crate::{
     cluster::Machine,
@@ -57,6 +57,29 @@ fn a_lossy_machine_loses_its_roles_once_and_status_names_it() {
             assert!(!has_pipeline_role(story, &lossy));
             assert_ne!(view(story).controller.as_ref(), Some(&address));
             assert_eq!(problems(story).await, [(address, Problem::PacketLoss)]);
+        });
+    }
+}
+
+/// Known issue: sound-log-blamed. It takes some luck, so the loss is heavy and the seeds are many.
+#[test]
+#[should_panic(expected = "a sound log was blamed")]
+fn a_lossy_sequencer_blames_no_sound_log() {
+    for seed in (0..60).map(|it| seed() * 60 + it) {
+        stage_on(seed, twelve_machines(), async |cluster, story| {
+            let before = view(story).cluster_state.generation.clone().unwrap();
+            let from = machine_at(cluster, &before.sequencer.address).id;
+            let links = cluster.network.machines().into_iter().map(|to| Link { from, to });
+            cluster.network.lose_packets(&links.collect::<Vec<_>>(), 10);
+            let work = async {
+                loop {
+                    story.commit().await;
+                }
+            };
+            race(cluster.sleep(5 * SECOND), work).await;
+            let recoveries = status(story).await.recoveries;
+            let is_blamed = recoveries.iter().any(|it| it.reason.ends_with("is stuck, as log"));
+            assert!(!is_blamed, "a sound log was blamed");
         });
     }
 }
