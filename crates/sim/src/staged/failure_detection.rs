@@ -65,7 +65,7 @@ fn a_lossy_machine_loses_its_roles_once_and_status_names_it() {
 #[test]
 #[should_panic(expected = "a sound log was blamed")]
 fn a_lossy_sequencer_blames_no_sound_log() {
-    for seed in (0..60).map(|it| seed() * 60 + it) {
+    for seed in (0..300).map(|it| seed() * 300 + it) {
         stage_on(seed, twelve_machines(), async |cluster, story| {
             let before = view(story).cluster_state.generation.clone().unwrap();
             let from = machine_at(cluster, &before.sequencer.address).id;
