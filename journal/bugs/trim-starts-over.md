@@ -10,3 +10,6 @@ That is shown by the test. That it is all that held up the wide run is our readi
 **To try.** Begin with the generations' openings, which are committed batches of known versions. Their age must leave out leaps of the versions, or a feed would lose its 30 s. No fix has been tried yet.
 
 **Test.** `logs_are_trimmed_although_the_distributor_keeps_restarting` is expected to fail.
+
+**Also** wide seed 89, in which the shard map was taken over four times in 50 s. `wide_seeds_pass` expects an exclusion to be late where all machines keep stalling, and a fix should remove that exception.
+Samples that every node keeps, or that are stored beside the leaps, would also cover restarts without a recovery.
