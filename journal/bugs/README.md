@@ -8,19 +8,26 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [clear-behind-unwritten-rows](clear-behind-unwritten-rows.md) | A clear does not help storage that has no room for the rows before it | open |
 | [collectors-stop-each-other](collectors-stop-each-other.md) | Stores that share a disk below its reserve can, rarely, free nothing after a small clear | open |
 | [crowded-machine](crowded-machine.md) | Hundreds of nodes on few cores stay down after the load has gone, and status advised `force-recover` | open |
+| [dead-machine-counted](dead-machine-counted.md) | While the failure timeout has grown, `failures_survivable` counts a dead machine for several seconds | open |
+| [declaration-covers-another-owner](declaration-covers-another-owner.md) | After `declare-lost`, a full fallback server also drops copies of shards that the lost machine never had | open |
 | [dropped-leap-blocks-recovery](dropped-leap-blocks-recovery.md) | A stopped store whose dropped history had leapt holds up the next recovery | open |
 | [feed-position-reached-again](feed-position-reached-again.md) | A feed accepts another cluster's version, if its own versions are just passing that number | open |
 | [held-logs-not-copied](held-logs-not-copied.md) | Held commits are not copied again when their logs are lost, so status stays DEGRADED until the hold moves | open |
 | [large-commit-narrow-network](large-commit-narrow-network.md) | On links of 100 Mbit/s, one commit of 9.5 MB causes recoveries for as long as it is retried | open |
+| [last-copy-given-up](last-copy-given-up.md) | The last copy of a key is given up if its disk refuses to read it for ten minutes while an atomic operation waits | open |
 | [leftover-files](leftover-files.md) | A folder whose identity is damaged is adopted by any cluster | open |
+| [log-damage-forgotten](log-damage-forgotten.md) | A log that restarts counts as a copy of held commits that it had found damaged | open |
 | [moved-coordinator-waits](moved-coordinator-waits.md) | A coordinator that comes back from a power cut at another address needs an operator | open |
 | [old-manifest-cut-short](old-manifest-cut-short.md) | A store of 3cd6cf4 whose MANIFEST is cut short has its later files deleted | open |
 | [restore-audit-rereads-log](restore-audit-rereads-log.md) | A restore that is interrupted after gigabytes of log begins again, or checks for very long | open |
 | [retired-generations](retired-generations.md) | The cluster state grew with each recovery, until a large cluster could not keep a controller | partly fixed |
 | [slow-resolver-loop](slow-resolver-loop.md) | A resolver that was only behind was replaced again and again, and so were logs behind full links | partly fixed |
+| [sound-log-blamed](sound-log-blamed.md) | A sequencer that loses packets can have a sound log replaced first | open |
 | [status-at-version-9](status-at-version-9.md) | Until the upgrade from 3cd6cf4 is finalized, status can forget a dead node, and count too many copies | open |
 | [trim-starts-over](trim-starts-over.md) | The logs are never trimmed while the distributor is replaced more often than every 30 s | open |
 | [unread-log-damage](unread-log-damage.md) | Status counts a log whose damage nobody has read | open |
+| [unreadable-key-stops-replicas](unreadable-key-stops-replicas.md) | If no replica can ever read a key that is added to, they stop serving their other keys too | open |
+| [zone-forgotten](zone-forgotten.md) | A new controller does not know a machine's zone while the node that names it is down | open |
 | [aborted-commits-memory](aborted-commits-memory.md) | Commits that lost a conflict took all four logs far past their memory | fixed |
 | [ancient-resolves](ancient-resolves.md) | Resolving commits with an old read version starved the logs | fixed |
 | [appends-memory](appends-memory.md) | One small transaction of appends took all replicas far over their memory budget | fixed |
@@ -115,13 +122,3 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [write-off-drops-commits](write-off-drops-commits.md) | Commits during a write-off were in feeds and backups, and not in the cluster | fixed |
 | [write-off-of-healthy-shards](write-off-of-healthy-shards.md) | `force-recover` erased shards whose copies came back while it asked, and could leave them dead | fixed |
 | [wrong-machine-blamed](wrong-machine-blamed.md) | A sound machine was blamed for a link, and lost its roles by a needless recovery | fixed |
-| [unread-log-damage](unread-log-damage.md) | Status counts a log whose damage nobody has read | open |
-| [status-at-version-9](status-at-version-9.md) | Until the upgrade from 3cd6cf4 is finalized, status can forget a dead node, and count too many copies | open |
-| [held-logs-not-copied](held-logs-not-copied.md) | Held commits are not copied again when their logs are lost, so status stays DEGRADED until the hold moves | open |
-| [dropped-leap-blocks-recovery](dropped-leap-blocks-recovery.md) | A stopped store whose dropped history had leapt holds up the next recovery | open |
-| [collectors-stop-each-other](collectors-stop-each-other.md) | Stores that share a disk below its reserve can, rarely, free nothing after a small clear | open |
-| [last-copy-given-up](last-copy-given-up.md) | The last copy of a key is given up if its disk refuses to read it for ten minutes while an atomic operation waits | open |
-| [declaration-covers-another-owner](declaration-covers-another-owner.md) | After `declare-lost`, a full fallback server also drops copies of shards that the lost machine never had | open |
-| [zone-forgotten](zone-forgotten.md) | A new controller does not know a machine's zone while the node that names it is down | open |
-| [log-damage-forgotten](log-damage-forgotten.md) | A log that restarts counts as a copy of held commits that it had found damaged | open |
-| [sound-log-blamed](sound-log-blamed.md) | A sequencer that loses packets can have a sound log replaced first | open |

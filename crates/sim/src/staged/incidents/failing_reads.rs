@@ -302,3 +302,18 @@ fn read_errors_that_return_while_stores_are_rebuilt_lose_no_key() {
         assert_eq!(read.await.unwrap().unwrap().len(), 100);
     });
 }
+
+/// Known issue: unreadable-key-stops-replicas.
+#[test]
+#[should_panic(expected = "serve its other keys")]
+fn a_key_that_no_replica_can_ever_read_does_not_stop_the_others() {
+    counters_survive(3, async |cluster, story| {
+        let nodes = cluster.nodes();
+        nodes.iter().for_each(|node| node.drive.borrow().corrupt_engine(unreadable(KEYS[0])));
+        add_one(story).await;
+        cluster.sleep(LONG).await;
+        let read = story.operator.database.run(|tx: Transaction| tx.get(KEYS[1]));
+        story.within(TIME_LIMIT, "serve its other keys", read).await.unwrap().unwrap();
+        nodes.iter().for_each(|node| node.drive.borrow().set_trouble(None));
+    });
+}
