@@ -4,7 +4,7 @@
 
 **How it showed.** In wide seed 89, status still said 2 when two machines had been gone for 2.3 s. The run took it at its word and destroyed a third, and a shard lost all its copies.
 
-**Cause.** A node counts until the controller takes it for down, which waits for the failure timeout. That grows to 3 s after stalls.
+**Cause.** A node counts until the controller takes it for down, which waits for the failure timeout. That grows to 3 s after stalls. On five machines the margin then fell after 2 to 4 s, by the machine's roles, against 1.4 s otherwise.
 
 **To try.** In `redundancy.rs`, leave out a node whose heartbeat is overdue by the configured timeout, whatever that has grown to. No fix has been tried.
 
