@@ -1,11 +1,16 @@
 # dead-machine-counted
 
-**As it stands:** open. Some delay cannot be avoided, but it need not grow with the failure timeout.
+**As it stands:** fixed. A node does not count once its heartbeat is late by four times the configured failure timeout, whatever that has grown to.
 
 **How it showed.** In wide seed 89, status still said 2 when two machines had been gone for 2.3 s. The run took it at its word and destroyed a third, and a shard lost all its copies.
 
-**Cause.** A node counts until the controller takes it for down, which waits for the failure timeout. That grows to 3 s after stalls. On five machines the margin then fell after 2 to 4 s, by the machine's roles, against 1.4 s otherwise.
+**Cause.** A node counted until the controller took it for down, which waits for the failure timeout. That grows to 3 s after stalls. On five machines the margin then fell after 2 to 4 s, by the machine's roles, against 1.4 s otherwise.
 
-**To try.** In `redundancy.rs`, leave out a node whose heartbeat is overdue by the configured timeout, whatever that has grown to. No fix has been tried.
+**Fix.** `Controller::unknown` names the nodes that are that late, and `failures_survivable` and `vital_zones` leave them out. It is the silence after which any node is down while the timeout has not grown, so nothing changes then.
+The node keeps its roles. A change feed still takes its log for a copy, since there the mistake would end the feed.
 
-**Test.** `a_silent_machine_does_not_count_although_the_timeout_has_grown` is expected to fail. Wide runs do not believe status in this state (`is_slow_to_notice`), and a fix should remove that exception.
+**Test.** `a_silent_machine_does_not_count_although_the_timeout_has_grown`. Wide runs had an exception for this state, which is gone.
+
+**Cost.** While machines stall for over a second, the margin dips with each stall, and status may say `DEGRADED` with no node down.
+
+**Left.** No status can know of a death at once. A dead machine counts for 1.1 s by default, and for 2 s if it has no role in a cluster of 64 nodes or more.

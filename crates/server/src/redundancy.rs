@@ -41,6 +41,12 @@ impl<'a> Redundancy<'a> {
         Some(Self { status, cluster_state, distribution: status.distribution.as_ref()?, sound })
     }
 
+    /// Leaves out nodes that are listed as up, but whose state is not known.
+    pub fn without(mut self, unknown: &BTreeSet<Address>) -> Self {
+        self.sound.retain(|address, _| !unknown.contains(*address));
+        self
+    }
+
     /// How many more machines, the worst chosen, can be lost.
     pub fn failures_survivable(&self) -> u32 {
         // The distributor may not have heard of the latest failures yet.

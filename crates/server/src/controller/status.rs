@@ -13,7 +13,7 @@ use super::{
     roster::{Health, Member, Roster},
     state::Controller,
 };
-use crate::redundancy::Redundancy;
+use crate::{health::timing::TIMEOUTS_NONCRITICAL, redundancy::Redundancy};
 
 /// An idle generation commits an empty batch at least twice a second.
 const TIMEOUTS_WITHOUT_COMMITS: f32 = 4.0;
@@ -70,8 +70,19 @@ impl Controller {
                 recoveries: self.recent_recoveries(),
             }
         });
-        add_margins(&mut status, &view, self.throttle.borrow().admission.space);
+        add_margins(&mut status, &view, self.throttle.borrow().admission.space, &self.unknown());
         status
+    }
+
+    /// The nodes of which nothing recent is known. A failure timeout that has grown keeps a silent
+    /// node in its roles for longer, but is no reason to count on it.
+    fn unknown(&self) -> BTreeSet<Address> {
+        let now = self.host.runtime.now();
+        let silence_max = self.host.settings.failure_timeout.mul_f32(TIMEOUTS_NONCRITICAL);
+        self.roster.read(|roster| {
+            let unknown = roster.up().filter(|member| member.lateness(now) > silence_max);
+            unknown.map(|member| member.process().address.clone()).collect()
+        })
     }
 
     /// Why nothing commits, if that is so. It goes by the watermark, and not by what the
@@ -170,8 +181,8 @@ fn is_serving(roster: &Roster, server: &Replica) -> bool {
 
 /// Fills in what the cluster can do without. While it waits for something, or refuses commits for want of
 /// room, that is nothing.
-fn add_margins(status: &mut Status, view: &View, space: Space) {
-    let redundancy = Redundancy::of(status, &view.cluster_state);
+fn add_margins(status: &mut Status, view: &View, space: Space, unknown: &BTreeSet<Address>) {
+    let redundancy = Redundancy::of(status, &view.cluster_state).map(|it| it.without(unknown));
     let settled =
         redundancy.as_ref().filter(|_| status.waiting_for.is_none() && space == Space::Enough);
     let up = status.nodes.iter().filter(|node| node.down_for.is_none());
