@@ -119,7 +119,6 @@ impl FaultInjector {
             let survivable = self.operator.with_status(|it| it.failures_survivable as usize);
             let is_believed = self.cluster.scenario.fault_mix.is_wide
                 && survivable == Some(COPIES - 1)
-                && self.operator.with_status(|it| self.is_slow_to_notice(it)) == Some(false)
                 && !nodes.clone().any(|node| self.has_bad_disk(node));
             if !is_believed && (nodes.any(unsound) || self.operator.complaint().is_some()) {
                 last_degraded.set(self.cluster.timeline().now());
@@ -132,14 +131,6 @@ impl FaultInjector {
                 machines.clear();
             }
         }
-    }
-
-    /// Whether status takes a destroyed machine to be up, while stalls have made the failure timeout
-    /// grow. It may then do so for longer than [`STATUS_LAG`].
-    fn is_slow_to_notice(&self, status: &Status) -> bool {
-        let mut up = status.nodes.iter().filter(|node| node.down_for.is_none());
-        status.failure_timeout > self.cluster.scenario.settings.failure_timeout
-            && up.any(|node| self.cluster.machine_at(&node.info.process.address).is_none())
     }
 
     /// With fewer than five machines, `failures_survivable` is below two even at its best, and so
