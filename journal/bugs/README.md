@@ -18,11 +18,11 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [log-damage-forgotten](log-damage-forgotten.md) | A log that restarts counts as a copy of held commits that it had found damaged | open |
 | [moved-coordinator-waits](moved-coordinator-waits.md) | A coordinator that comes back from a power cut at another address needs an operator | open |
 | [old-manifest-cut-short](old-manifest-cut-short.md) | A store of 3cd6cf4 whose MANIFEST is cut short has its later files deleted | open |
+| [old-nodes-counted](old-nodes-counted.md) | Status counts a node that still runs 3cd6cf4, which cannot say that its log is damaged or its disk bad | open |
 | [restore-audit-rereads-log](restore-audit-rereads-log.md) | A restore that is interrupted after gigabytes of log begins again, or checks for very long | open |
 | [retired-generations](retired-generations.md) | The cluster state grew with each recovery, until a large cluster could not keep a controller | partly fixed |
 | [slow-resolver-loop](slow-resolver-loop.md) | A resolver that was only behind was replaced again and again, and so were logs behind full links | partly fixed |
 | [sound-log-blamed](sound-log-blamed.md) | A sequencer that loses packets can have a sound log replaced first | open |
-| [status-at-version-9](status-at-version-9.md) | Until the upgrade from 3cd6cf4 is finalized, status can forget a dead node, and count too many copies | open |
 | [trim-starts-over](trim-starts-over.md) | The logs are never trimmed while the distributor is replaced more often than every 30 s | open |
 | [unread-log-damage](unread-log-damage.md) | Status counts a log whose damage nobody has read | open |
 | [unreadable-key-stops-replicas](unreadable-key-stops-replicas.md) | If no replica can ever read a key that is added to, they stop serving their other keys too | open |
@@ -107,6 +107,7 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [slow-names](slow-names.md) | A name that took over 2 s to resolve could never be dialled, and stuck look-ups hung the log | fixed |
 | [small-clear-frees-nothing](small-clear-frees-nothing.md) | On a full disk, clearing under a sixth of the data freed nothing | fixed |
 | [sockets-linger](sockets-linger.md) | A destroyed database kept its sockets for half a minute | fixed |
+| [status-at-version-9](status-at-version-9.md) | Until the upgrade from 3cd6cf4 is finalized, status can forget a dead node, and count too many copies | fixed |
 | [status-forgets-nodes](status-forgets-nodes.md) | Status said healthy with a dead node, and allowed `finalize`. It also kept nodes that were gone | fixed |
 | [stranger-handshake](stranger-handshake.md) | With no certificate, one handshake took a thread for 20 s, and unfinished ones took 140 MiB | fixed |
 | [strangers-take-descriptors](strangers-take-descriptors.md) | Under a low limit on descriptors, strangers stopped all commits | fixed |

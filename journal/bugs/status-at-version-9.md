@@ -1,11 +1,22 @@
 # status-at-version-9
 
-**As it stands:** open. Until the upgrade from 3cd6cf4 is finalized, status has three of that release's flaws.
+**As it stands:** fixed for every node that runs this release, without waiting for `upgrade finalize`. What is left is in the nodes that still run 3cd6cf4: [old-nodes-counted](old-nodes-counted.md).
 
-**How it shows.** A dead node with no role and no shard is forgotten at a change of controller, and `finalize` then overlooks it too ([status-forgets-nodes](status-forgets-nodes.md)).
-`failures_survivable` knows nothing of damaged logs and holds ([survivable-counts-bad-logs](survivable-counts-bad-logs.md)), nor of a spare's bad disk ([survivable-counts-bad-disks](survivable-counts-bad-disks.md)).
-The first has a test that is expected to fail: `status_remembers_a_dead_node_before_the_upgrade_from_version_9_is_finalized`.
+**How it showed.** Until the upgrade was finalized, a dead node with no role and no shard was forgotten at a change of controller, and `finalize` then overlooked it too ([status-forgets-nodes](status-forgets-nodes.md)).
+`failures_survivable` knew nothing of damaged logs and holds ([survivable-counts-bad-logs](survivable-counts-bad-logs.md)), nor of a spare's bad disk ([survivable-counts-bad-disks](survivable-counts-bad-disks.md)).
 
-**Cause.** The fixes need fields and a stored format of version 10, and a cluster uses none of those while it can still be rolled back.
+**Cause.** Those fixes need fields and a stored format of version 10. Requests were sent in the cluster version, and nothing newer was stored.
 
-**What a fix needs.** An exception to that rule: 3cd6cf4 would ignore the list of nodes, but would leave it stale after a rollback. It has not been tried.
+**Fix.**
+
+- Heartbeats and the distributor's reports go in the newest version that both ends speak (`Peer::report`). Nothing stored depends on them. The first on a connection may still be in version 9, and then the node does not count until the next.
+- A report says whether it knows the holds. If not, every retired log counts as needed. So that this does not last, a controller gives the distributor's role to a node of its own release.
+- The list of nodes is kept at version 9 too. 3cd6cf4 never reads those keys. A controller adds the missing machines that its predecessor passed on, in case that one kept no list.
+
+**An option that lost.** To send every request in the newest shared version is less code. But a role of the pipeline could then get a field that it cannot pass on, or must not store.
+
+**Tests.** `status_remembers_a_dead_node_before_the_upgrade_from_version_9_is_finalized`, and `sim/src/staged/incidents/version_9.rs`. The simulator missed it because its runs begin at the newest version.
+
+**Cost.** Two small frames with each heartbeat until the upgrade is finalized, a field in version 10, and the distributor may move once more.
+The list can be stale after a controller of 3cd6cf4: a node that only such a one saw given up is listed as down again, until its machine is excluded or declared lost again.
+A log that was restarted with 3cd6cf4 cannot say that it is whole. So under a hold that stands still, status can be `DEGRADED` in a rollback, or after a crash in mid-upgrade, until the hold moves or is released.

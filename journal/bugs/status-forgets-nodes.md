@@ -1,6 +1,6 @@
 # status-forgets-nodes
 
-**As it stands:** fixed, from cluster version 10 on. Controllers keep a list of all nodes among the system keys (`controller/known_nodes.rs`).
+**As it stands:** fixed. Controllers keep a list of all nodes among the system keys (`controller/known_nodes.rs`).
 
 **How it showed.** A dead machine without a role was forgotten in a power cut, and a dead node of a live machine at any change of controller. The old address of a node that had moved, and a machine that was declared lost, stayed `DOWN`.
 
@@ -15,6 +15,4 @@ calls nothing healthy, and finalizes no upgrade.
 
 **Cost.** A new stored format, `known-node`, and a commit whenever the list changes. A node that is stopped for good must now be given up, even if its machine stays: [the guide](../../docs/operations.md#shrink) says how.
 
-**Left.** A cluster at version 9 may not store the list, so the `finalize` that leaves version 9 can still overlook a dead node that holds no role and no shard. That node then exits when it is started with the old release.
-
-**Second reader.** What is left at version 9 shows in the simulator: [status-at-version-9](status-at-version-9.md).
+**Second reader.** At first the list was kept only from cluster version 10 on: [status-at-version-9](status-at-version-9.md).

@@ -7,8 +7,10 @@
 //!
 //! - A node runs only in a cluster whose version it speaks.
 //! - Nothing that is newer than the cluster version is stored, or relied on. So until an upgrade is
-//!   finalized, the release before can take over any node's disk.
-//! - A request is encoded in the cluster version, and a reply in the newest that both ends speak.
+//!   finalized, the release before can take over any node's disk. The exception is a system key that
+//!   the release before never reads, and that may be missing or stale without harm.
+//! - A request is encoded in the cluster version, and a reply in the newest that both ends speak. So
+//!   is a report to the controller, which must not give a worse status than it can.
 //! - The cluster version changes only with the generation. So whoever takes part in a generation
 //!   knows its version, and drops no field of what it passes on.
 

@@ -274,6 +274,9 @@ pub struct Distribution {
     /// Of the holds that are not broken, the one that has the logs keep most.
     #[serde(with = "Since::<10>")]
     pub oldest_hold: Option<NamedHold>,
+    /// If not, any batch that the logs keep may be under a hold.
+    #[serde(with = "Since::<10>")]
+    pub are_holds_known: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -200,6 +200,17 @@ impl Peer {
         PendingReply::new(connection, id)
     }
 
+    /// Like [`Self::call`], but in the newest version that both ends speak, as a reply is. It is for
+    /// reports that nobody stores. Until the peer has answered on this connection, that version is
+    /// not known, and the cluster's is used.
+    pub fn report<R: messages::Call>(&self, request: &R) -> PendingReply<R::Reply> {
+        let (connection, id) = self.send_by(|connection, id| {
+            let header = Header { kind: Kind::Call, tag: R::TAG, id };
+            connection.outbox.push_in(connection.reply_version.load(Relaxed), header, request);
+        });
+        PendingReply::new(connection, id)
+    }
+
     /// Sends the request now to each of `peers`, and encodes it once. Nothing tells whether it
     /// arrives.
     pub fn notify<'a, R: messages::Notice>(peers: impl IntoIterator<Item = &'a Self>, request: &R) {
@@ -220,9 +231,13 @@ impl Peer {
     }
 
     fn send<R: Request>(&self, kind: Kind, request: &R) -> (Arc<Connection>, u64) {
+        self.send_by(|it, id| _ = it.outbox.push(Header { kind, tag: R::TAG, id }, request))
+    }
+
+    fn send_by(&self, push: impl FnOnce(&Connection, u64)) -> (Arc<Connection>, u64) {
         let (connection, id) = self.open_slot();
         if connection.outbox.queued_bytes() < QUEUED_BYTES_MAX {
-            connection.outbox.push(Header { kind, tag: R::TAG, id }, request);
+            push(&connection, id);
         } else {
             let error = RpcError::NotSent("too much is queued for it already".into());
             connection.deliver(id, |slot| slot.end = Some(error));

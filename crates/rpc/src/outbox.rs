@@ -48,6 +48,20 @@ impl Outbox {
         })
     }
 
+    /// Encodes this one body in `version`, if that is newer than the others'.
+    pub fn push_in(&self, version: ProtocolVersion, header: Header, body: &impl Serialize) {
+        self.enqueue(|State { queued, version: usual, .. }| {
+            let (out, is_newer) = (&mut queued.own, version > *usual);
+            if is_newer {
+                frame::encode(Header::new(Kind::Version, 0), &version, out);
+            }
+            codec::in_version(version.max(*usual), || frame::encode(header, body, out));
+            if is_newer {
+                frame::encode(Header::new(Kind::Version, 0), usual, out);
+            }
+        });
+    }
+
     /// Sends the frame in `encoded`, or else encodes it there for the next outbox.
     pub fn push_shared(
         &self,

@@ -122,6 +122,9 @@ impl<'a> Redundancy<'a> {
             if next.opening.number > *durable {
                 return Some(self.copies_in(logs, Restarted::DoNotCount));
             }
+            if !self.distribution.are_holds_known {
+                return Some(self.copies_in(logs, Restarted::CountIfWhole));
+            }
             let is_held = next.opening.version > oldest_hold.as_ref()?.version;
             is_held.then(|| self.copies_in(logs, Restarted::CountIfWhole))
         });

@@ -6,6 +6,10 @@
 //! heard at another, or it is silent while its machine is excluded or declared lost.
 //!
 //! Only status and upgrades go by the list, and the controller never waits for it.
+//!
+//! A controller of the release before neither reads nor writes it. A node that such a one has given up
+//! stays listed, which is the safe side. Of those that it has found missing, it passes on one for each
+//! machine, as suspects, and these are added.
 
 use std::{collections::BTreeSet, convert::Infallible, time::Duration};
 
@@ -13,23 +17,31 @@ use ledgerline_client::{Database, Options, Result, Transaction};
 use ledgerline_protocol::{Address, Key, KeyRange, ProtocolVersion, stored};
 
 use super::{
-    roster::{KnownNodes, Roster},
+    roster::{KnownNode, KnownNodes, Roster},
     state::Controller,
 };
 
 const NODES: KeyRange = KeyRange::of_static(b"\xff/nodes/", b"\xff/nodes0");
+/// From this cluster version on, every controller keeps the list.
 const KEPT_SINCE: ProtocolVersion = 10;
 const INTERVAL: Duration = Duration::from_millis(500);
 
 impl Controller {
     pub(super) async fn keep_known_nodes(&self, database: &Database) -> Infallible {
         let (database, mut saved) = (database.with_options(Options::system()), None);
-        self.view.wait_until(|view| view.cluster_state.cluster_version >= KEPT_SINCE).await;
+        let mut suspects = self.host.directives.get().suspects;
+        if self.cluster_state().cluster_version >= KEPT_SINCE {
+            suspects.clear();
+        }
         loop {
             if saved.is_none()
                 && let Ok(known) = database.run(async |tx| read(&tx).await).await
             {
-                self.roster.update(|roster| roster.inherit(known.clone()));
+                let suspects = suspects.drain(..);
+                let suspects =
+                    suspects.map(|it| (it.address, KnownNode { id: None, machine: it.machine }));
+                let all = suspects.chain(known.clone()).collect();
+                self.roster.update(|roster| roster.inherit(all));
                 saved = Some(known);
             }
             let known = &self.roster.read(Roster::known_nodes);
@@ -44,8 +56,7 @@ impl Controller {
 
     /// Whether there may be nodes that this controller does not know of yet.
     pub(super) fn is_reading_known_nodes(&self) -> bool {
-        self.cluster_state().cluster_version >= KEPT_SINCE
-            && !self.roster.read(Roster::has_inherited)
+        !self.roster.read(Roster::has_inherited)
     }
 
     /// Stops expecting the silent nodes of the machines that are excluded or declared lost.

@@ -66,8 +66,11 @@ impl Controller {
     fn distributor(&self, roster: &Roster, view: &View) -> Option<Process> {
         let is_staying = |member: &&Member| !member.is_draining(&view.cluster_state.configuration);
         let candidates = || roster.up().filter(is_staying);
-        let is_fit =
-            |member: &Member| member.is_connected() || !candidates().any(Member::is_connected);
+        // Beside a distributor that does not report holds, status must count on fewer logs.
+        let flaws = |member: &Member| (!member.is_connected(), !self.hears_in_full(member));
+        let is_fit = |member: &Member| {
+            flaws(member) == (false, false) || candidates().all(|it| flaws(it) >= flaws(member))
+        };
         let will_do = |process: &&Process| match roster.health(process) {
             Health::Up => roster.get(&process.address).filter(is_staying).is_some_and(is_fit),
             Health::Unheard => self.is_newly_elected(),
@@ -76,9 +79,8 @@ impl Controller {
         let successor = || {
             view.cluster_state.generation.as_ref()?;
             let busy: BTreeSet<_> = view.cluster_state.processes().collect();
-            let rank = |it: &&Member| {
-                (!it.is_connected(), it.problem.is_some(), busy.contains(it.process()))
-            };
+            let rank =
+                |it: &&Member| (flaws(it), it.problem.is_some(), busy.contains(it.process()));
             candidates().min_by_key(rank).map(Member::process)
         };
         view.distributor.as_ref().filter(will_do).or_else(successor).cloned()

@@ -55,7 +55,8 @@ pub type KnownNodes = BTreeMap<Address, KnownNode>;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct KnownNode {
-    pub id: NodeId,
+    /// `None` if only a controller that kept no list has heard the node.
+    pub id: Option<NodeId>,
     pub machine: Machine,
 }
 
@@ -221,7 +222,7 @@ impl Roster {
         self.missing.remove(&new.process().machine);
         let (id, machine) = (new.info.id, new.process().machine.clone());
         if let Some(unheard) = self.unheard.as_mut().filter(|_| is_new) {
-            unheard.retain(|at, node| *at != address && node.id != id);
+            unheard.retain(|at, node| *at != address && node.id != Some(id));
         }
         self.members.insert(address, new);
         if is_new {
@@ -260,7 +261,7 @@ impl Roster {
 
     /// Takes in the nodes that earlier controllers knew.
     pub fn inherit(&mut self, mut known: KnownNodes) {
-        let ids = BTreeSet::from_iter(self.members().map(|member| member.info.id));
+        let ids = BTreeSet::from_iter(self.members().map(|member| Some(member.info.id)));
         known.retain(|at, node| !self.members.contains_key(at) && !ids.contains(&node.id));
         self.unheard = Some(known);
         let given_up = std::mem::take(&mut self.given_up_early);
@@ -275,7 +276,7 @@ impl Roster {
     pub fn known_nodes(&self) -> KnownNodes {
         let heard = self.members.iter().filter(|(_, member)| !member.is_given_up);
         let heard = heard.map(|(at, Member { info, .. })| {
-            (at.clone(), KnownNode { id: info.id, machine: info.process.machine.clone() })
+            (at.clone(), KnownNode { id: Some(info.id), machine: info.process.machine.clone() })
         });
         heard.chain(self.unheard.clone().unwrap_or_default()).collect()
     }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use ledgerline_protocol::{
-    Address, ClusterState, Process, View,
+    Address, ClusterState, Process, ProtocolVersion, View,
     messages::control::Space,
     shard_map::Replica,
     status::{Distribution, NodeStatus, RecoveryStatus, Role, Status},
@@ -20,6 +20,7 @@ const TIMEOUTS_WITHOUT_COMMITS: f32 = 4.0;
 const IDLE_BATCH_INTERVAL_MAX: Duration = Duration::from_millis(500);
 /// A report that arrives this soon after a recovery has begun may be from before it.
 const REPORT_AGE_MAX: Duration = Duration::from_millis(200);
+const FULL_REPORTS_SINCE: ProtocolVersion = 10;
 
 impl Controller {
     pub fn status(&self) -> Status {
@@ -80,9 +81,19 @@ impl Controller {
         let now = self.host.runtime.now();
         let silence_max = self.host.settings.failure_timeout.mul_f32(TIMEOUTS_NONCRITICAL);
         self.roster.read(|roster| {
-            let unknown = roster.up().filter(|member| member.lateness(now) > silence_max);
+            let unknown = roster.up().filter(|member| {
+                // The first heartbeat on a connection may be in the version before.
+                let is_partial = self.hears_in_full(member) && member.report.disk_test.is_none();
+                member.lateness(now) > silence_max || is_partial
+            });
             unknown.map(|member| member.process().address.clone()).collect()
         })
+    }
+
+    /// Whether the node's release reports its disk tests, damage to its log, and holds.
+    pub(super) fn hears_in_full(&self, member: &Member) -> bool {
+        let own = self.host.info.release.protocols;
+        own.newest_shared(member.info.release.protocols) >= Some(FULL_REPORTS_SINCE)
     }
 
     /// Why nothing commits, if that is so. It goes by the watermark, and not by what the

@@ -92,13 +92,14 @@ async fn report(host: &Host, active: &RefCell<Option<Rc<Distributor>>>) {
     let summary = || {
         let distributor = active.borrow().clone()?;
         let summary = distributor.planner.borrow_mut().summary(runtime.now())?;
-        Some(Distribution { oldest_hold: distributor.holds.oldest()?, ..summary })
+        let oldest_hold = distributor.holds.oldest()?;
+        Some(Distribution { oldest_hold, are_holds_known: true, ..summary })
     };
     loop {
         let controller = host.controller.wait_for(Clone::clone).await;
         let interval = runtime.sleep(REPORT_INTERVAL);
         let report = ReportDistribution { from: host.info.process.boot, distribution: summary() };
-        let answer = runtime.timeout(ANSWER_TIMEOUT, rpc.call(&controller, &report)).await;
+        let answer = runtime.timeout(ANSWER_TIMEOUT, rpc.peer(&controller).report(&report)).await;
         if let (Ok(Ok(membership)), Some(cluster_state)) = (answer, host.cluster_state())
             && let Some(distributor) = &*active.borrow()
         {

@@ -7,7 +7,7 @@ use crate::controller::KnownNode;
 
 #[derive(Serialize, Deserialize)]
 pub struct KnownNodeLayout {
-    id: u64,
+    id: Option<u64>,
     machine: String,
 }
 
@@ -18,10 +18,10 @@ impl Stored for KnownNode {
 
     fn to_layout(&self) -> KnownNodeLayout {
         let Self { id, machine } = self;
-        KnownNodeLayout { id: id.0, machine: machine.as_str().into() }
+        KnownNodeLayout { id: id.map(|id| id.0), machine: machine.as_str().into() }
     }
 
     fn from_layout(KnownNodeLayout { id, machine }: KnownNodeLayout) -> Option<Self> {
-        Some(Self { id: NodeId(id), machine: Machine::new(machine) })
+        Some(Self { id: id.map(NodeId), machine: Machine::new(machine) })
     }
 }

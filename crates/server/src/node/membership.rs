@@ -226,7 +226,7 @@ impl Node {
             let short = verdicts::failure_timeout(least, round_trip, Duration::ZERO);
             let sent = host.runtime.now();
             let reply =
-                peer.call(&Heartbeat { sent: sent.0, info, report, edition, hold, leaving });
+                peer.report(&Heartbeat { sent: sent.0, info, report, edition, hold, leaving });
             let is_excused = late.as_ref().is_none_or(|late| {
                 sent - late.end > PUNCTUAL_TIME_MIN || host.stalled_until.get() > late.start
             });

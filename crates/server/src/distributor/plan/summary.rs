@@ -77,6 +77,7 @@ impl Planner {
             fallback_servers: fallback_servers.map(|server| server.replica.clone()).collect(),
             irreplaceable: self.irreplaceable().into_iter().collect(),
             oldest_hold: None,
+            are_holds_known: false,
         }
     }
 

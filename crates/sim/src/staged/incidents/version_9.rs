@@ -1,0 +1,207 @@
+//! Status during the upgrade from protocol version 9, before that is finalized. A node of the release
+//! before is played by one that speaks only that version.
+
+use std::rc::Rc;
+
+use ledgerline_client::{Options, Transaction, admin};
+use ledgerline_protocol::{
+    Process, ProtocolRange, Trust,
+    messages::control::Configure,
+    status::{NodeClass, health::is_healthy},
+};
+
+use super::{SECOND, application, seed};
+use crate::{
+    cluster::{Cluster, Node},
+    run::run,
+    scenario::Scenario,
+    staged::inspect::{controller, machine_at, status, view},
+    story::Story,
+    world::DiskTrouble,
+};
+
+const OLD: ProtocolRange = ProtocolRange { oldest: 9, newest: 9 };
+
+/// Plays `incident` on a cluster whose nodes all run the release before.
+fn stage(scenario: Scenario, incident: impl AsyncFnOnce(&Rc<Cluster>, &Story) + 'static) {
+    let report = run(seed(), scenario, async |cluster, history| {
+        for node in cluster.nodes() {
+            cluster.take_down(&node);
+            node.protocols.set(OLD);
+            cluster.bring_up(&node);
+        }
+        let story = Story::found(cluster.clone(), history).await?;
+        story.heal().await?;
+        story.within(400 * SECOND, "get through the incident", incident(&cluster, &story)).await?;
+        assert_eq!(view(&story).cluster_state.cluster_version, 9);
+        Ok(())
+    });
+    assert_eq!(report.violation, None);
+}
+
+async fn install(cluster: &Cluster, node: &Node, protocols: ProtocolRange) {
+    node.protocols.set(protocols);
+    node.leave();
+    cluster.sleep(3 * SECOND).await;
+}
+
+fn logs(story: &Story) -> Vec<Process> {
+    view(story).cluster_state.generation.as_ref().unwrap().logs.teams[0].clone()
+}
+
+fn has_new_controller(cluster: &Cluster, story: &Story) -> bool {
+    let address = view(story).controller.clone();
+    let is_controller = |node: &&Rc<Node>| Some(&node.address) == address.as_ref();
+    cluster.nodes().iter().find(is_controller).is_some_and(|it| it.protocols.get() != OLD)
+}
+
+/// Upgrades every node but `spared`, and has one of those become the controller.
+async fn upgrade(cluster: &Cluster, story: &Story, spared: Option<&Rc<Node>>) {
+    for node in cluster.nodes().iter().filter(|it| spared.is_none_or(|old| !Rc::ptr_eq(it, old))) {
+        install(cluster, node, ProtocolRange::OWN).await;
+    }
+    elect_a_new_controller(cluster, story).await;
+}
+
+async fn elect_a_new_controller(cluster: &Cluster, story: &Story) {
+    while !has_new_controller(cluster, story) {
+        install(cluster, &controller(cluster, story).nodes[0], OLD).await;
+    }
+}
+
+async fn hold_a_commit(cluster: &Cluster, story: &Story) {
+    let database = application(cluster);
+    let saved = database.run(|tx| tx.read_version()).await.unwrap();
+    database.hold_changes("reader", saved).await.unwrap();
+    story.commit().await;
+}
+
+/// Once the controller runs this release, for one of the release before judges in its own way.
+async fn check_soon_healthy(cluster: &Cluster, story: &Story) {
+    let healthy =
+        async { while !is_healthy(&status(story).await) && has_new_controller(cluster, story) {} };
+    story.within(15 * SECOND, "let the next machine be restarted", healthy).await.unwrap();
+}
+
+#[test]
+fn a_sound_cluster_is_healthy_after_each_step_of_an_upgrade_and_of_a_rollback() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        for protocols in [ProtocolRange::OWN, OLD] {
+            for node in cluster.nodes() {
+                install(cluster, &node, protocols).await;
+                check_soon_healthy(cluster, story).await;
+            }
+        }
+    });
+}
+
+#[test]
+fn a_reader_that_is_away_does_not_hold_up_an_upgrade() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        hold_a_commit(cluster, story).await;
+        for node in cluster.nodes() {
+            install(cluster, &node, ProtocolRange::OWN).await;
+            cluster.sleep(10 * SECOND).await;
+            check_soon_healthy(cluster, story).await;
+        }
+    });
+}
+
+/// The one machine of five that is no log runs a release that speaks `protocols`.
+fn count_a_spare_with_a_bad_disk(protocols: ProtocolRange) {
+    stage(Scenario::calm(5), async move |cluster, story| {
+        upgrade(cluster, story, None).await;
+        let spare = loop {
+            cluster.sleep(30 * SECOND).await;
+            let logs = logs(story);
+            let is_spare = |node: &Rc<Node>| logs.iter().all(|log| log.address != node.address);
+            let spare = cluster.nodes().into_iter().find(is_spare).unwrap();
+            if spare.protocols.get() != protocols {
+                install(cluster, &spare, protocols).await;
+            } else if has_new_controller(cluster, story) {
+                break spare;
+            } else {
+                install(cluster, &controller(cluster, story).nodes[0], ProtocolRange::OWN).await;
+            }
+        };
+        assert_eq!(status(story).await.failures_survivable, 2);
+        spare.drive.borrow().set_trouble(Some(DiskTrouble::Slow(SECOND * 9 / 10)));
+        cluster.sleep(10 * SECOND).await;
+        assert_eq!(status(story).await.failures_survivable, 1, "beside a disk that crawls");
+    });
+}
+
+#[test]
+fn a_spare_with_a_bad_disk_does_not_count_once_it_is_upgraded() {
+    count_a_spare_with_a_bad_disk(ProtocolRange::OWN);
+}
+
+/// Known issue: old-nodes-counted.
+#[test]
+#[should_panic(expected = "beside a disk that crawls")]
+fn a_spare_with_a_bad_disk_does_not_count_before_it_is_upgraded() {
+    count_a_spare_with_a_bad_disk(OLD);
+}
+
+#[test]
+fn logs_that_are_upgraded_say_whether_they_are_damaged() {
+    stage(Scenario::calm(5), async |cluster, story| {
+        upgrade(cluster, story, None).await;
+        cluster.sleep(10 * SECOND).await;
+        let nodes = status(story).await.nodes;
+        assert!(nodes.iter().all(|node| node.report.log_lacks_through.is_some()));
+    });
+}
+
+/// The first distributor's node is left on the release before.
+#[test]
+fn the_logs_of_a_held_commit_count_while_releases_are_mixed() {
+    stage(Scenario::calm(8), async |cluster, story| {
+        let distributor = view(story).distributor.clone().unwrap();
+        upgrade(cluster, story, Some(&machine_at(cluster, &distributor.address).nodes[0])).await;
+        cluster.sleep(30 * SECOND).await;
+        let logs = logs(story);
+        hold_a_commit(cluster, story).await;
+        for log in &logs[..2] {
+            cluster.cut_power(&machine_at(cluster, &log.address));
+            cluster.sleep(40 * SECOND).await;
+        }
+        elect_a_new_controller(cluster, story).await;
+        cluster.sleep(10 * SECOND).await;
+        let status = status(story).await;
+        assert!(status.distribution.unwrap().oldest_hold.is_some());
+        assert!(status.failures_survivable < 2, "with two logs of a held commit gone");
+    });
+}
+
+/// Only controllers that keep no list have heard the node.
+#[test]
+fn a_machine_that_died_before_the_upgrade_is_remembered_and_keeps_it_from_being_finalized() {
+    let mut scenario = Scenario::calm(12);
+    scenario.machines[5..].fill(vec![NodeClass::Storage]);
+    stage(scenario, async |cluster, story| {
+        cluster.sleep(10 * SECOND).await;
+        let idle = status(story).await.nodes.into_iter().rfind(|node| node.roles.is_empty());
+        let dead = machine_at(cluster, &idle.unwrap().info.process.address);
+        cluster.cut_power(&dead);
+        cluster.sleep(5 * SECOND).await;
+        let node = cluster.connect(&cluster.director, cluster.network.add_machine(), Trust::Node);
+        let forget = async |tx: Transaction| {
+            tx.clear_range(b"\xff/nodes/", b"\xff/nodes0");
+            Ok(())
+        };
+        node.with_options(Options::system()).run(forget).await.unwrap();
+
+        let others = Vec::from_iter(cluster.machines().into_iter().filter(|it| it.id != dead.id));
+        for machine in &others {
+            install(cluster, &machine.nodes[0], ProtocolRange::OWN).await;
+        }
+        others.iter().for_each(|machine| cluster.cut_power(machine));
+        others.iter().for_each(|machine| cluster.restore_power(machine));
+        cluster.sleep(15 * SECOND).await;
+        assert_eq!(status(story).await.unheard, [dead.nodes[0].address.clone()]);
+        let finalized =
+            admin::configure(node.rpc(), &cluster.file(), Configure::Finalize(10)).await;
+        assert!(finalized.unwrap_err().to_string().contains("is down"));
+    });
+}
