@@ -26,7 +26,6 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [trim-starts-over](trim-starts-over.md) | The logs are never trimmed while the distributor is replaced more often than every 30 s | open |
 | [unread-log-damage](unread-log-damage.md) | Status counts a log whose damage nobody has read | open |
 | [unreadable-key-stops-replicas](unreadable-key-stops-replicas.md) | If no replica can ever read a key that is added to, they stop serving their other keys too | open |
-| [zone-forgotten](zone-forgotten.md) | A new controller does not know a machine's zone while the node that names it is down | open |
 | [aborted-commits-memory](aborted-commits-memory.md) | Commits that lost a conflict took all four logs far past their memory | fixed |
 | [ancient-resolves](ancient-resolves.md) | Resolving commits with an old read version starved the logs | fixed |
 | [appends-memory](appends-memory.md) | One small transaction of appends took all replicas far over their memory budget | fixed |
@@ -123,3 +122,4 @@ One file for each bug that was found at 3cd6cf4 or later: how it showed, its cau
 | [write-off-drops-commits](write-off-drops-commits.md) | Commits during a write-off were in feeds and backups, and not in the cluster | fixed |
 | [write-off-of-healthy-shards](write-off-of-healthy-shards.md) | `force-recover` erased shards whose copies came back while it asked, and could leave them dead | fixed |
 | [wrong-machine-blamed](wrong-machine-blamed.md) | A sound machine was blamed for a link, and lost its roles by a needless recovery | fixed |
+| [zone-forgotten](zone-forgotten.md) | A new controller does not know a machine's zone while the node that names it is down | fixed |

@@ -1,6 +1,6 @@
 # node-without-zone
 
-**As it stands:** fixed, but for [zone-forgotten](zone-forgotten.md). The controller gives such a node the zone of its machine's other nodes.
+**As it stands:** fixed. The controller gives such a node the zone of its machine's other nodes.
 
 **How it showed.** Machines got second nodes without `--zone`. Three logs, or three copies, were then in one zone, while status said that any zone could be lost.
 
@@ -14,4 +14,4 @@
 
 **Found by a second reader.** A new controller does not know a machine's zone while the node that names it is down. Three logs went into one zone, status called no zone vital, and destroying that zone
 stopped the cluster. Now, while any node is unheard, `vital_zones` takes machines without a zone to be in each one. `no_zone_is_said_to_be_spare_that_may_have_a_machine_whose_zone_is_forgotten` failed before.
-The logs are still placed so: [zone-forgotten](zone-forgotten.md).
+The logs were still placed so: [zone-forgotten](zone-forgotten.md).

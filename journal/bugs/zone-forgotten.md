@@ -1,10 +1,16 @@
 # zone-forgotten
 
-**As it stands:** open. It needs a machine of which only some nodes name the zone. `vital_zones` allows for it.
+**As it stands:** fixed. The stored list of known nodes has the zone that each names, and a machine keeps it while that node is expected back.
 
 **How it showed.** The node that named a machine's zone died, and the controller changed. The machine's other node then counted as a zone of its own, and became the third log of a team in its real zone.
-The test is `a_machine_keeps_its_zone_while_the_node_that_names_it_is_down`, which is expected to fail.
 
-**Cause.** The fix of [node-without-zone](node-without-zone.md) goes by the nodes that this controller has heard.
+**Cause.** The fix of [node-without-zone](node-without-zone.md) went by the nodes that this controller had heard.
 
-**What a fix needs.** The zone in the stored list of known nodes, which is a change of format. It has not been tried.
+**Fix.** `Roster::share_zone` also looks among the nodes that earlier controllers knew.
+
+**Test.** `a_machine_keeps_its_zone_while_the_node_that_names_it_is_down`.
+
+**Cost.** A field in the format `known-node`, which no release has written.
+
+**Left.** The list can be read only while the cluster commits. So a recovery that a new controller needs first may still put three logs in one zone, and another then spreads them.
+Meanwhile the controller calls every zone vital.

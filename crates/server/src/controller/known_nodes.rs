@@ -5,7 +5,8 @@
 //! finalized behind its back. A node stays listed until another is heard at its address, its disk is
 //! heard at another, or it is silent while its machine is excluded or declared lost.
 //!
-//! Only status and upgrades go by the list, and the controller never waits for it.
+//! Status and upgrades go by the list, and a machine keeps the zone that a silent node named. The
+//! controller never waits for the list.
 //!
 //! A controller of the release before neither reads nor writes it. A node that such a one has given up
 //! stays listed, which is the safe side. Of those that it has found missing, it passes on one for each
@@ -38,8 +39,9 @@ impl Controller {
                 && let Ok(known) = database.run(async |tx| read(&tx).await).await
             {
                 let suspects = suspects.drain(..);
-                let suspects =
-                    suspects.map(|it| (it.address, KnownNode { id: None, machine: it.machine }));
+                let suspects = suspects.map(|it| {
+                    (it.address, KnownNode { id: None, machine: it.machine, zone: None })
+                });
                 let all = suspects.chain(known.clone()).collect();
                 self.roster.update(|roster| roster.inherit(all));
                 saved = Some(known);

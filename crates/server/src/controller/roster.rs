@@ -58,6 +58,8 @@ pub struct KnownNode {
     /// `None` if only a controller that kept no list has heard the node.
     pub id: Option<NodeId>,
     pub machine: Machine,
+    /// The one that the node itself names.
+    pub zone: Option<Zone>,
 }
 
 pub struct Member {
@@ -238,6 +240,10 @@ impl Roster {
         let nodes = Vec::from_iter(nodes);
         let named = nodes.iter().filter(|it| it.named_zone.is_some());
         let zone = named.max_by_key(|it| it.is_up()).and_then(|it| it.named_zone.clone());
+        let zone = zone.or_else(|| {
+            let unheard = self.unheard.iter().flat_map(KnownNodes::values);
+            unheard.filter(|it| it.machine == *machine).find_map(|it| it.zone.clone())
+        });
         nodes.into_iter().for_each(|it| it.info.zone = it.named_zone.clone().or(zone.clone()));
     }
 
@@ -266,6 +272,9 @@ impl Roster {
         self.unheard = Some(known);
         let given_up = std::mem::take(&mut self.given_up_early);
         self.give_up(given_up);
+        let zoneless = self.members().filter(|member| member.info.zone.is_none());
+        let machines = BTreeSet::from_iter(zoneless.map(|it| it.process().machine.clone()));
+        machines.iter().for_each(|machine| self.share_zone(machine));
     }
 
     pub fn has_inherited(&self) -> bool {
@@ -275,8 +284,9 @@ impl Roster {
     /// Every node that is up, or is expected back.
     pub fn known_nodes(&self) -> KnownNodes {
         let heard = self.members.iter().filter(|(_, member)| !member.is_given_up);
-        let heard = heard.map(|(at, Member { info, .. })| {
-            (at.clone(), KnownNode { id: Some(info.id), machine: info.process.machine.clone() })
+        let heard = heard.map(|(at, Member { info, named_zone, .. })| {
+            let (machine, zone) = (info.process.machine.clone(), named_zone.clone());
+            (at.clone(), KnownNode { id: Some(info.id), machine, zone })
         });
         heard.chain(self.unheard.clone().unwrap_or_default()).collect()
     }

@@ -1,6 +1,6 @@
 //! A row of the [list of known nodes](crate::controller::known_nodes).
 
-use ledgerline_protocol::{Machine, NodeId, stored::Stored};
+use ledgerline_protocol::{Machine, NodeId, Zone, stored::Stored};
 use serde::{Deserialize, Serialize};
 
 use crate::controller::KnownNode;
@@ -9,6 +9,7 @@ use crate::controller::KnownNode;
 pub struct KnownNodeLayout {
     id: Option<u64>,
     machine: String,
+    zone: Option<String>,
 }
 
 impl Stored for KnownNode {
@@ -17,11 +18,12 @@ impl Stored for KnownNode {
     type Layout = KnownNodeLayout;
 
     fn to_layout(&self) -> KnownNodeLayout {
-        let Self { id, machine } = self;
-        KnownNodeLayout { id: id.map(|id| id.0), machine: machine.as_str().into() }
+        let Self { id, machine, zone } = self;
+        let zone = zone.as_ref().map(|zone| zone.as_str().into());
+        KnownNodeLayout { id: id.map(|id| id.0), machine: machine.as_str().into(), zone }
     }
 
-    fn from_layout(KnownNodeLayout { id, machine }: KnownNodeLayout) -> Option<Self> {
-        Some(Self { id: id.map(NodeId), machine: Machine::new(machine) })
+    fn from_layout(KnownNodeLayout { id, machine, zone }: KnownNodeLayout) -> Option<Self> {
+        Some(Self { id: id.map(NodeId), machine: Machine::new(machine), zone: zone.map(Zone::new) })
     }
 }

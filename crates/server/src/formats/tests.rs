@@ -301,7 +301,11 @@ fn leaps() {
 
 #[test]
 fn known_node() {
-    let node = crate::controller::KnownNode { id: Some(NodeId(7)), machine: Machine::new("m") };
+    let node = crate::controller::KnownNode {
+        id: Some(NodeId(7)),
+        machine: Machine::new("m"),
+        zone: Some(Zone::new("z")),
+    };
     let key = crate::controller::known_nodes::key(&Address::new("m:4500"));
     check(&[node], &[("key", key.to_vec())]);
 }

@@ -553,9 +553,7 @@ fn no_zone_is_said_to_be_spare_that_may_have_a_machine_whose_zone_is_forgotten()
     });
 }
 
-/// Known issue: zone-forgotten.
 #[test]
-#[should_panic(expected = "logs in one zone")]
 fn a_machine_keeps_its_zone_while_the_node_that_names_it_is_down() {
     forget_the_zone_of_a_machine(async |_, story, zone| {
         let mut inside = logs(story);
