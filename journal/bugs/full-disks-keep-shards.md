@@ -17,4 +17,4 @@ A shard that could stay where it is goes only to a server with twice the reserve
 
 **Found by a second reader.** Any declaration let a full fallback server drop its copies: one of a pipeline machine, or an earlier one while another owner's disk had failed. Now a storage machine must have been declared lost,
 and no other may be down or have a disk error. Two tests in `full_disks.rs` failed before, and the model's check is as narrow.
-The map does not say whose shards a fallback server has. So a declaration [still covers](declaration-covers-another-owner.md) those of a second owner that is up but full, or that a new controller has never heard from, if fallback servers have been in use ever since.
+The map did not say whose shards a fallback server has, so a declaration still covered those of a second owner: [declaration-covers-another-owner](declaration-covers-another-owner.md).

@@ -32,11 +32,12 @@ use ledgerline_protocol::{
         control::ReportDistribution,
         storage::{Cut, Inventory, Measure, Measurement},
     },
-    shard_map::Replica,
+    shard_map::{Replica, SHARDS, Shard},
     status::Distribution,
 };
 use ledgerline_runtime::{Signal, Tasks, probe, race};
 
+pub(crate) use self::plan::Vacated;
 use self::{
     holds::Holds,
     plan::{CutRequest, Planner},
@@ -154,7 +155,12 @@ async fn take_over(host: &Host, database: &Database) -> Result<(Store, Planner),
     let (revision, now) = (store.distributor_lock().revision, host.runtime.now());
     let mut planner = Planner::new(&host.settings, revision, trim.unwrap_or(BatchNumber(0)), now);
     if trim.is_some() {
-        store.load(|shard| planner.restore(shard)).await?;
+        store.load(SHARDS, |_, value| Shard::decode(value).map(|it| planner.restore(it))).await?;
+        let restore = |key: &_, value: &_| {
+            planner.restore_vacated(key, value);
+            Ok(())
+        };
+        store.load(Vacated::ROWS, restore).await?;
     } else {
         let founded = host.wait_for_cluster_state(|cluster_state| {
             (cluster_state.ordinal() > 0).then(|| cluster_state.clone())

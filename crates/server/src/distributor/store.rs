@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use ledgerline_client::{Database, Options, Scan, Transaction};
 use ledgerline_protocol::{
-    BatchNumber, Key, key_after,
-    shard_map::{self, DISTRIBUTOR_LOCK_KEY, DistributorLock, SHARDS, Shard, TRIM_KEY},
+    BatchNumber, Key, KeyRange, Value, key_after,
+    shard_map::{self, DISTRIBUTOR_LOCK_KEY, DistributorLock, TRIM_KEY},
     stored::FormatError,
 };
 
@@ -66,17 +66,18 @@ impl Store {
         self.distributor_lock
     }
 
-    /// Hands over every shard in order, reading a page in each transaction.
-    pub async fn load(&self, mut on_shard: impl FnMut(Shard)) -> Result<(), StoreError> {
-        let mut from = Some(SHARDS.begin);
-        while let Some(begin) = from {
-            let page = self.database.try_run(async |tx| self.read_page(&tx, &begin).await).await?;
-            for (_, value) in &page.rows {
-                on_shard(Shard::decode(value)?);
-            }
-            from = page.rows.last().filter(|_| page.more).map(|(key, _)| key_after(key));
+    /// Hands over every row of `range` in order, reading a page in each transaction.
+    pub async fn load(
+        &self,
+        mut range: KeyRange,
+        mut on_row: impl FnMut(&Key, &Value) -> Result<(), FormatError>,
+    ) -> Result<(), StoreError> {
+        loop {
+            let page = self.database.try_run(async |tx| self.read_page(&tx, &range).await).await?;
+            page.rows.iter().try_for_each(|(key, value)| on_row(key, value))?;
+            let Some((last, _)) = page.rows.last().filter(|_| page.more) else { return Ok(()) };
+            range.begin = key_after(last);
         }
-        Ok(())
     }
 
     /// Commits an edit. After an error it may or may not have been made, and this store must not be
@@ -109,10 +110,11 @@ impl Store {
     async fn read_page(
         &self,
         tx: &Transaction,
-        begin: &Key,
+        range: &KeyRange,
     ) -> Result<ledgerline_client::Page, StoreError> {
         self.check_distributor_lock(tx).await?;
-        Ok(tx.get_range(Scan::new(begin.clone(), SHARDS.end).bytes_target(SCAN_PAGE_BYTES)).await?)
+        let scan = Scan::new(range.begin.clone(), range.end.clone());
+        Ok(tx.get_range(scan.bytes_target(SCAN_PAGE_BYTES)).await?)
     }
 
     async fn check_distributor_lock(&self, tx: &Transaction) -> Result<(), StoreError> {

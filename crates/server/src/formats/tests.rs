@@ -32,6 +32,7 @@ use crate::{
     backup::ownership::{self, Announcements},
     coordinator::acceptor::Register,
     cursor::Leaps,
+    distributor::Vacated,
     log::{
         frame::Frame,
         index::{Index, Listing},
@@ -297,6 +298,12 @@ fn backup_announcements() {
 fn leaps() {
     let leaps = Leaps { noted: Version(3), skipped: vec![(Version(1), Version(2))] };
     check(&[leaps], &[("key", Leaps::KEY.to_vec())]);
+}
+
+#[test]
+fn vacated() {
+    let row = Vacated { shard_checksum: 7, machines: [Machine::new("m")].into() };
+    check(&[row], &[("key", Vacated::key(b"begin").to_vec())]);
 }
 
 #[test]

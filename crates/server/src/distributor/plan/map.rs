@@ -11,10 +11,12 @@ use std::{
 };
 
 use ledgerline_protocol::{
-    BatchNumber, Key, KeyRange, NodeId, Value,
+    BatchNumber, Key, KeyRange, Machine, NodeId, Value,
     shard_map::{self, Replica, Revision, Shard},
 };
 use ledgerline_runtime::Instant;
+
+use super::Vacated;
 
 /// An edit takes no new work beyond this, which keeps it far below a transaction's limit.
 const EDIT_BYTES_MAX: usize = 500_000;
@@ -50,6 +52,8 @@ pub struct Entry {
     pub handoff: Option<Handoff>,
     /// When its owners or its move last changed, or a destination last copied some of it.
     pub progressed_at: Instant,
+    /// Its former owners' machines, while it has [too few storage servers](super::vacated).
+    pub vacated: BTreeSet<Machine>,
 }
 
 /// One server's part of the map.
@@ -102,6 +106,7 @@ impl Entry {
             cut_at: now,
             handoff: None,
             progressed_at: now,
+            vacated: BTreeSet::new(),
         }
     }
 
@@ -205,6 +210,9 @@ impl Map {
     pub fn take(&mut self, begin: &Key) -> Entry {
         let entry = self.unindex(begin);
         self.write(shard_map::shard_key(begin), None);
+        if !entry.vacated.is_empty() {
+            self.write(Vacated::key(begin), None);
+        }
         for assignee in entry.shard.assignees() {
             self.write(shard_map::assignment_key(assignee.node, begin), None);
         }
@@ -218,6 +226,9 @@ impl Map {
         let mut earlier = self.entries.range::<Key, _>(..end).map(|(_, it)| &it.shard.range);
         assert!(earlier.next_back().is_none_or(|it| it.end <= *begin), "two shards overlap");
         self.write(shard_map::shard_key(begin), Some(entry.shard.encode().into()));
+        if !entry.vacated.is_empty() {
+            self.write(Vacated::key(begin), Some(Vacated::value(&entry.shard, &entry.vacated)));
+        }
         for assignee in entry.shard.assignees() {
             self.write(shard_map::assignment_key(assignee.node, begin), Some(end.clone()));
         }
@@ -225,7 +236,7 @@ impl Map {
     }
 
     /// Changes who has a shard, and stamps the servers that need to know.
-    pub fn place(&mut self, shard: Shard, now: Instant) {
+    pub fn place(&mut self, shard: Shard, vacated: BTreeSet<Machine>, now: Instant) {
         tracing::debug!(
             range = %shard.range,
             owners = ?Vec::from_iter(shard.owners.iter().map(|owner| &owner.address)),
@@ -244,7 +255,7 @@ impl Map {
             // If it was written off, it must not be started empty again.
             self.write(shard_map::written_off_key(&shard.range.begin), None);
         }
-        self.put(Entry { shard, progressed_at: now, ..old });
+        self.put(Entry { shard, vacated, progressed_at: now, ..old });
     }
 
     pub fn stamp(&mut self, node: NodeId) {
@@ -272,7 +283,7 @@ impl Map {
         self.write(key, Some(shard_map::encode_number(number).to_vec().into()));
     }
 
-    fn write(&mut self, key: Key, value: Option<Value>) {
+    pub fn write(&mut self, key: Key, value: Option<Value>) {
         // A key counts three times: once for the write, and twice for its conflict range.
         self.written_bytes += 3 * key.len() + value.as_ref().map_or(0, Value::len);
         self.writes.insert(key, value);

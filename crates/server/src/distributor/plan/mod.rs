@@ -21,6 +21,7 @@ mod survey;
 #[cfg(test)]
 mod tests;
 mod trim;
+mod vacated;
 
 use std::collections::BTreeSet;
 
@@ -32,7 +33,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::Instant;
 
-pub use self::{map::Edit, resize::CutRequest};
+pub use self::{map::Edit, resize::CutRequest, vacated::Vacated};
 use self::{
     map::{Entry, Load, Map},
     roster::Roster,

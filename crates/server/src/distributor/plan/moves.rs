@@ -53,7 +53,7 @@ impl Planner {
             let copies = entry.shard.destinations().count() as u64;
             let bytes = entry.load.bytes.saturating_sub(self.reserved_bytes(entry));
             self.arrivals.record(bytes * copies, self.now);
-            self.map.place(self.settled(&entry.shard, entry.target()), self.now);
+            self.place(self.settled(&entry.shard, entry.target()));
             self.resizer.consider_merging(begin);
         }
     }
@@ -76,8 +76,13 @@ impl Planner {
         if old.moving.is_some() {
             probe("distributor: redirected or cancelled a move");
         }
-        self.map.place(new, self.now);
+        self.place(new);
         true
+    }
+
+    fn place(&mut self, shard: Shard) {
+        let vacated = self.vacated_in(&shard);
+        self.map.place(shard, vacated, self.now);
     }
 
     /// The shard at rest, given a team of owners and of destinations that have arrived.

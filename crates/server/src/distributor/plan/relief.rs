@@ -2,12 +2,19 @@
 //!
 //! A server that has nothing to spare gives its shards to any that has room, with a margin, until its
 //! disk shows the space. A fallback server's disk is needed for a log. So if nobody can have its
-//! shards, and an operator has accepted two copies by declaring the owner lost, it just drops them.
+//! shards, and an operator has accepted two copies by declaring the owner
+//! [that it stands in for](super::vacated) lost, it just drops them.
 
 use ledgerline_protocol::{Key, NodeId, limits::COPIES, shard_map::Replica};
 use ledgerline_runtime::probe;
 
-use super::{Planner, map::Team, moves::Urgency, repair::Kind, roster::Server};
+use super::{
+    Planner,
+    map::{Entry, Team},
+    moves::Urgency,
+    repair::Kind,
+    roster::Server,
+};
 
 impl Planner {
     pub(super) fn relieve_full_disks(&mut self) {
@@ -19,7 +26,7 @@ impl Planner {
         let full = full.flat_map(|(node, share)| share.teams.iter().map(|it| (*node, it.clone())));
         for (node, team) in Vec::<(NodeId, Team)>::from_iter(full) {
             while self.is_full(node)
-                && let Some(begin) = self.first_at_rest(&team)
+                && let Some(begin) = self.first_to_leave(&team)
                 && self.relieve(node, &begin)
             {}
         }
@@ -28,6 +35,20 @@ impl Planner {
     fn is_full(&self, node: NodeId) -> bool {
         let server = self.roster.server(node);
         server.is_running() && self.spare_bytes(server) == 0
+    }
+
+    /// One team's shards may stand in for different machines. Those that may be dropped come first.
+    fn first_to_leave(&self, team: &Team) -> Option<Key> {
+        let shards = self.map.teams().get(team).filter(|_| self.roster.accepts_two_copies());
+        let mut at_rest =
+            shards.into_iter().flatten().filter(|it| !self.map.moving().contains(*it));
+        let written_off = at_rest.find(|begin| self.may_have_two_copies(self.map.entry(begin)));
+        written_off.cloned().or_else(|| self.first_at_rest(team))
+    }
+
+    fn may_have_two_copies(&self, entry: &Entry) -> bool {
+        self.roster.accepts_two_copies()
+            && entry.vacated.iter().any(|machine| self.roster.is_declared_lost(machine))
     }
 
     /// Says whether it could take the shard off `node`.
@@ -46,7 +67,7 @@ impl Planner {
         match kinds.clone().find_map(|kind| self.recruit(kind, &team, entry)) {
             Some(recruit) => team.push(recruit),
             None if is_fallback
-                && self.roster.accepts_two_copies()
+                && self.may_have_two_copies(entry)
                 && !kinds.clone().any(|kind| self.could_join(kind, &team, entry)) => {}
             None => return false,
         }

@@ -131,7 +131,8 @@ impl Planner {
         let changed = new != *old;
         if changed {
             probe("distributor: a server changed its address");
-            self.map.place(new, self.now);
+            let vacated = self.map.entry(begin).vacated.clone();
+            self.map.place(new, vacated, self.now);
         }
         changed
     }

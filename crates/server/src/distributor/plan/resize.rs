@@ -184,7 +184,7 @@ impl Planner {
             load_left = load_left - load;
             self.surveyor.watch(begin.clone());
             let shard = Shard { range: KeyRange::new(begin, end.clone()), ..whole.shard.clone() };
-            self.map.put(Entry { shard, load, measured: false, cut_at: self.now, ..whole });
+            self.map.put(Entry { shard, load, measured: false, cut_at: self.now, ..whole.clone() });
             begin = end;
         }
     }
@@ -194,7 +194,8 @@ impl Planner {
             let has_aged = self.now - entry.cut_at >= self.settings.replace_after;
             entry.measured && has_aged && entry.shard.moving.is_none() && !entry.is_system()
         };
-        is_at_rest(left) && is_at_rest(right) && is_small(left.load + right.load, limit)
+        let is_alike = left.shard.owners != right.shard.owners || left.vacated == right.vacated;
+        is_at_rest(left) && is_at_rest(right) && is_alike && is_small(left.load + right.load, limit)
     }
 
     fn join(&mut self, begin: Key) {

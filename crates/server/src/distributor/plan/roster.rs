@@ -59,8 +59,10 @@ pub struct Roster {
     stuck_after_versions: u64,
     /// The cluster's version at the last review.
     reviewed_at: Version,
-    /// An operator has declared a storage machine lost, and no other is down or has a disk error.
+    /// An operator has declared a machine lost, and no other that is for storage is down or has a disk
+    /// error.
     accepts_two_copies: bool,
+    lost: Vec<Machine>,
 }
 
 impl Server {
@@ -198,6 +200,7 @@ impl Roster {
             stuck_after_versions,
             reviewed_at: Version(0),
             accepts_two_copies: false,
+            lost: Vec::new(),
         }
     }
 
@@ -212,6 +215,10 @@ impl Roster {
 
     pub fn accepts_two_copies(&self) -> bool {
         self.accepts_two_copies
+    }
+
+    pub fn is_declared_lost(&self, machine: &Machine) -> bool {
+        self.lost.contains(machine)
     }
 
     pub fn has_asked_all(&self) -> bool {
@@ -235,18 +242,13 @@ impl Roster {
                 self.register(&status.info.replica(), now);
             }
         }
-        let (pipeline, storage): (Vec<&NodeStatus>, Vec<_>) =
-            heard.values().partition(|status| status.info.class == NodeClass::Pipeline);
-        let has = |nodes: &[&NodeStatus], machine: &Machine| {
-            nodes.iter().any(|status| status.info.process.machine == *machine)
-        };
-        let may_have_had_shards = |machine| has(&storage, machine) || !has(&pipeline, machine);
+        let mut storage = heard.values().filter(|status| status.info.class != NodeClass::Pipeline);
         let is_awaited = |status: &&NodeStatus| {
             (status.down_for.is_some() || status.report.disk_error.is_some())
                 && !membership.lost.contains(&status.info.process.machine)
         };
-        self.accepts_two_copies =
-            membership.lost.iter().any(may_have_had_shards) && !storage.iter().any(is_awaited);
+        self.accepts_two_copies = !membership.lost.is_empty() && !storage.any(is_awaited);
+        self.lost.clone_from(&membership.lost);
         let taken = |replica: &Replica| {
             membership.nodes.iter().any(|status| status.info.process.address == replica.address)
         };

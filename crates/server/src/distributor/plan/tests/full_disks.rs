@@ -101,9 +101,7 @@ fn an_earlier_declaration_lets_no_fallback_server_drop_the_copies_of_a_failed_di
     assert_eq!(model.summary().copies_min, 3);
 }
 
-/// Known issue: declaration-covers-another-owner.
 #[test]
-#[should_panic(expected = "the lost machine never had this shard")]
 fn a_declaration_lets_no_fallback_server_drop_the_copies_of_another_owner_that_is_full() {
     let mut model = settled(4);
     let (fallback, lost) = (add_pipeline_node(&mut model), model::replica(3));
@@ -121,4 +119,27 @@ fn a_declaration_lets_no_fallback_server_drop_the_copies_of_another_owner_that_i
         let is_untouched = untouched.iter().any(|it| it.range.covers(&shard.range));
         assert!(!is_untouched || shard.owners.len() >= 3, "the lost machine never had this shard");
     }
+}
+
+#[test]
+fn a_new_distributor_knows_whose_shards_a_fallback_server_has() {
+    let mut model = settled(4);
+    let (fallback, lost) = (add_pipeline_node(&mut model), model::replica(3));
+    let before = model.shards();
+    model.kill(2);
+    model.kill(3);
+    model.run(120);
+    model.restart_planner();
+    model.lost.push(lost.machine.clone());
+    (model.servers[2].down_since, model.servers[2].disk_free_bytes) = (None, 0);
+    model.servers[fallback].disk_free_bytes = reserve() - MB;
+    model.run(30);
+    for shard in model.shards() {
+        let old = before.iter().find(|it| it.range.contains(&shard.range.begin)).unwrap();
+        assert_eq!(shard.owners.len(), if old.owners.contains(&lost) { 2 } else { 3 });
+    }
+    assert_at_rest(&mut model);
+    model.add_server();
+    model.run(60);
+    assert_healthy(&mut model);
 }

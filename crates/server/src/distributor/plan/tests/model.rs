@@ -19,7 +19,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::Instant;
 
-use super::super::{Edit, Planner};
+use super::super::{Edit, Planner, Vacated};
 use crate::Settings;
 
 /// The user keys are this many cells, and the system keys one more.
@@ -149,6 +149,8 @@ impl Model {
     pub fn restart_planner(&mut self) {
         self.planner = Planner::new(&Settings::default(), self.revision, self.trim(), self.now());
         self.shards().into_iter().for_each(|shard| self.planner.restore(shard));
+        let rows = self.stored.range(Vacated::ROWS.begin..Vacated::ROWS.end);
+        rows.for_each(|(key, value)| self.planner.restore_vacated(key, value));
         self.planner.on_committed();
     }
 
