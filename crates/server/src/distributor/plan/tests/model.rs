@@ -301,7 +301,8 @@ impl Model {
     fn commit(&mut self, edit: Edit) {
         assert_eq!(edit.revision, self.revision + 1);
         self.revision = edit.revision;
-        self.edits += usize::from(edit.writes.keys().any(|key| key != shard_map::TRIM_KEY));
+        let is_for_trimming = |key: &Key| key.starts_with(shard_map::TRIM_KEY);
+        self.edits += usize::from(!edit.writes.keys().all(is_for_trimming));
         let (before, trim_before) = (self.shards(), self.trim());
         for (key, value) in edit.writes {
             match value {
