@@ -1,15 +1,19 @@
 # trim-starts-over
 
-**As it stands:** open. While the distributor is replaced more often than every 30 s, the logs are never trimmed. Nothing is lost, but they grow, retired generations pile up, and `exclude` of a former log does not end.
+**As it stands:** fixed. The distributor stores its samples of the watermark every five seconds or so, under `\xff/trim-samples`, and the next goes on from them.
 
-**How it showed.** In one wide run of 400, every machine kept stalling for up to 1.2 s, with a failure timeout of 100 ms. The distributor changed four times in 30 s, and the excluded machines were not safe to remove within the minute allowed.
+**How it showed.** In one wide run of 400, and in wide seed 89, every machine kept stalling for up to 1.2 s, with a failure timeout of 100 ms. The distributor changed four times in under a minute, and the excluded machines were not safe to remove in time.
+While that went on the logs were never trimmed, and retired generations piled up.
 
-**Cause.** The distributor finds the batch that is 30 s old among samples of the watermark, which it keeps only in memory (`distributor/plan/trim.rs`). A new one must first collect 30 s of them.
-That is shown by the test. That it is all that held up the wide run is our reading of its trace.
+**Cause.** The distributor finds the batch that is 30 s old among samples of the watermark, which it kept only in memory (`distributor/plan/trim.rs`). A new one had first to collect 30 s of them.
 
-**To try.** Begin with the generations' openings, which are committed batches of known versions. Their age must leave out leaps of the versions, or a feed would lose its 30 s. No fix has been tried yet.
+**Fix.** Up to 64 samples are stored with the watermark and their expiry, by an edit of the map. So a leap between two distributors postpones them just as it does under one.
 
-**Test.** `logs_are_trimmed_although_the_distributor_keeps_restarting` is expected to fail.
+**Options that lost.** The generations' openings are batches of known versions too, but a distributor can change without a recovery. Samples in every node's memory would not outlast restarts.
 
-**Also** wide seed 89, in which the shard map was taken over four times in 50 s. `wide_seeds_pass` expects an exclusion to be late where all machines keep stalling, and a fix should remove that exception.
-Samples that every node keeps, or that are stored beside the leaps, would also cover restarts without a recovery.
+**Tests.** `logs_are_trimmed_although_the_distributor_keeps_restarting`, and `a_batch_expires_on_time_under_any_number_of_distributors_and_across_a_leap`. `wide_seeds_pass` had an exception for this bug, which is gone.
+
+**Cost.** A new stored format, `trim-samples`, which 3cd6cf4 never reads. About a kilobyte is written every five seconds, in a commit of its own only while the trim point stands still.
+After an outage or a change of distributor, the logs no longer keep up to 30 s more than they promise.
+
+**Left.** Over 15 s between the last stored samples and the next distributor's first watermark count as a leap, and so as no time. A distributor that does not last long enough to hear from every storage server commits nothing.

@@ -13,6 +13,7 @@
 //! | `\xff/written-off/` begin | a node: the shard has lost every copy, and this new owner starts it empty. Removed once it has other owners |
 //! | `\xff/vacated/` begin | for the distributor alone: the machines whose places the shard has not filled |
 //! | `\xff/trim` | the trim point, a batch number |
+//! | `\xff/trim-samples` | for the distributor alone: some batches, and when each is old enough to be trimmed |
 //! | `\xff/distributor` | the [`DistributorLock`], which every change reads and writes |
 //!
 //! One transaction changes a shard, its assignments and their stamps together. So a storage server

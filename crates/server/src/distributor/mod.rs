@@ -13,7 +13,7 @@
 //! that feed them.
 
 mod holds;
-mod plan;
+pub(crate) mod plan;
 mod store;
 
 use std::{
@@ -37,10 +37,9 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::{Signal, Tasks, probe, race};
 
-pub(crate) use self::plan::Vacated;
 use self::{
     holds::Holds,
-    plan::{CutRequest, Planner},
+    plan::{CutRequest, Planner, Vacated},
     store::{Store, StoreError},
 };
 use crate::host::Host;
@@ -161,6 +160,9 @@ async fn take_over(host: &Host, database: &Database) -> Result<(Store, Planner),
             Ok(())
         };
         store.load(Vacated::ROWS, restore).await?;
+        if let Some(samples) = store.samples().await? {
+            planner.restore_samples(samples);
+        }
     } else {
         let founded = host.wait_for_cluster_state(|cluster_state| {
             (cluster_state.ordinal() > 0).then(|| cluster_state.clone())

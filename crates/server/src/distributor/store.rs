@@ -10,10 +10,10 @@ use ledgerline_client::{Database, Options, Scan, Transaction};
 use ledgerline_protocol::{
     BatchNumber, Key, KeyRange, Value, key_after,
     shard_map::{self, DISTRIBUTOR_LOCK_KEY, DistributorLock, TRIM_KEY},
-    stored::FormatError,
+    stored::{self, FormatError},
 };
 
-use super::plan::Edit;
+use super::plan::{Edit, Samples};
 use crate::settings::SCAN_PAGE_BYTES;
 
 /// The map is changed by nobody else, so there is no reason to back off far.
@@ -78,6 +78,15 @@ impl Store {
             let Some((last, _)) = page.rows.last().filter(|_| page.more) else { return Ok(()) };
             range.begin = key_after(last);
         }
+    }
+
+    /// An earlier distributor's samples of the watermark, unless they make no sense in this history.
+    pub async fn samples(&self) -> Result<Option<Samples>, StoreError> {
+        let read =
+            async |tx: Transaction| Ok((tx.get(Samples::KEY).await?, tx.read_version().await?));
+        let (value, present) = self.database.run(read).await?;
+        let samples = value.and_then(|value| stored::decode::<Samples>(&value).ok());
+        Ok(samples.filter(|samples| samples.watermark.version <= present))
     }
 
     /// Commits an edit. After an error it may or may not have been made, and this store must not be

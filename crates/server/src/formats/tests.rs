@@ -32,7 +32,7 @@ use crate::{
     backup::ownership::{self, Announcements},
     coordinator::acceptor::Register,
     cursor::Leaps,
-    distributor::Vacated,
+    distributor::plan::{Samples, Vacated},
     log::{
         frame::Frame,
         index::{Index, Listing},
@@ -298,6 +298,13 @@ fn backup_announcements() {
 fn leaps() {
     let leaps = Leaps { noted: Version(3), skipped: vec![(Version(1), Version(2))] };
     check(&[leaps], &[("key", Leaps::KEY.to_vec())]);
+}
+
+#[test]
+fn trim_samples() {
+    let id = |n| BatchId { number: BatchNumber(n), version: Version(n + 1) };
+    let samples = Samples { watermark: id(3), batches: vec![(id(1), Version(5))] };
+    check(&[samples], &[("key", Samples::KEY.to_vec())]);
 }
 
 #[test]

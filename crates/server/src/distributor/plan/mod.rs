@@ -33,7 +33,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_runtime::Instant;
 
-pub use self::{map::Edit, resize::CutRequest, vacated::Vacated};
+pub use self::{map::Edit, resize::CutRequest, trim::Samples, vacated::Vacated};
 use self::{
     map::{Entry, Load, Map},
     roster::Roster,

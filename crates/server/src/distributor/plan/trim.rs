@@ -7,10 +7,18 @@
 //!
 //! A batch above the trim point may deliver chunks from below it. So logs are told of an earlier
 //! batch, from before any such chunked commit can have begun. It is earlier still if a hold asks for that.
+//!
+//! Which batch is how old is known from samples of the watermark. They are stored now and then, or a
+//! distributor would have to last for the whole retention before it could trim anything. Stale ones
+//! are still true, and only make the logs keep more.
 
 use std::collections::VecDeque;
 
-use ledgerline_protocol::{BatchId, BatchNumber, Version};
+use ledgerline_protocol::{
+    BatchId, BatchNumber, Version,
+    stored::{self, Stored},
+};
+use serde::{Deserialize, Serialize};
 
 use super::Planner;
 use crate::cursor::LEAP_MIN;
@@ -23,6 +31,19 @@ const STEP_BATCHES_MIN: u64 = 20;
 const IDLE_STEPS: u64 = 5;
 /// While the trim point is held back, expired samples beyond this many are thinned out.
 const SAMPLES_MAX: usize = 1024;
+/// So many samples are stored at most. Those that are closest to their neighbours are left out.
+const SAMPLES_STORED_MAX: usize = 64;
+
+/// What a [`Retention`] leaves for the next distributor.
+pub struct Samples {
+    pub watermark: BatchId,
+    /// Oldest first, each with the version at which it expires.
+    pub batches: Vec<(BatchId, Version)>,
+}
+
+impl Samples {
+    pub const KEY: &[u8] = b"\xff/trim-samples";
+}
 
 /// Finds the newest batch that clients have no more questions about.
 pub struct Retention {
@@ -36,15 +57,17 @@ pub struct Retention {
     batch_ids: VecDeque<BatchId>,
     /// The cluster's version when the trim point last moved.
     trimmed_at: Version,
+    /// Likewise, when the samples were last stored.
+    stored_at: Version,
     /// Holds keep every batch above this in the logs.
     held_above: Version,
 }
 
 impl Retention {
     pub fn new(versions: u64) -> Self {
-        let (watermark, expired, batch_ids, trimmed_at) = Default::default();
+        let (watermark, expired, batch_ids, trimmed_at, stored_at) = Default::default();
         let (samples, held_above) = (VecDeque::new(), Version(u64::MAX));
-        Self { versions, watermark, samples, expired, batch_ids, trimmed_at, held_above }
+        Self { versions, watermark, samples, expired, batch_ids, trimmed_at, stored_at, held_above }
     }
 
     pub fn version(&self) -> Version {
@@ -71,6 +94,16 @@ impl Retention {
         }
     }
 
+    fn to_store(&self) -> Samples {
+        let expired = self.batch_ids.iter().map(|&batch_id| (batch_id, Version(0)));
+        let mut batches = Vec::from_iter(expired.chain(self.samples.iter().copied()));
+        while batches.len() > SAMPLES_STORED_MAX {
+            let gap = |&at: &usize| batches[at + 1].0.version.since(batches[at - 1].0.version);
+            batches.remove((1..batches.len() - 1).min_by_key(gap).expect("there are many"));
+        }
+        Samples { watermark: self.watermark, batches }
+    }
+
     /// A batch that is more than `margin` versions before all that are above `trim`, or held.
     fn well_before(&self, trim: BatchNumber, margin: u64) -> BatchNumber {
         let is_needed =
@@ -87,6 +120,14 @@ impl Retention {
 }
 
 impl Planner {
+    /// Goes on from an earlier distributor's samples. If those are so old that the versions may have
+    /// leapt since, the time between does not count.
+    pub fn restore_samples(&mut self, Samples { watermark, batches }: Samples) {
+        let retention = &mut self.retention;
+        (retention.watermark, retention.stored_at) = (watermark, watermark.version);
+        retention.samples = batches.into();
+    }
+
     pub fn on_holds(&mut self, floor: Version) {
         self.retention.held_above = floor;
     }
@@ -100,6 +141,14 @@ impl Planner {
             self.map.set_trim(trim);
             let forgettable = self.forgettable();
             self.retention.batch_ids.retain(|batch_id| batch_id.number >= forgettable);
+        }
+        // A step that is still to be taken will cost a commit anyway, which the samples can share.
+        if trim <= self.map.trim()
+            && self.retention.is_steps_past(IDLE_STEPS, self.retention.stored_at)
+        {
+            self.retention.stored_at = self.retention.version();
+            let samples = stored::encode(&self.retention.to_store());
+            self.map.write(Samples::KEY.into(), Some(samples.into()));
         }
     }
 
@@ -118,9 +167,58 @@ impl Planner {
     }
 }
 
+#[derive(Serialize, Deserialize)]
+pub struct SamplesLayout {
+    /// A number and a version.
+    watermark: (u64, u64),
+    batches: Vec<((u64, u64), u64)>,
+}
+
+impl Stored for Samples {
+    const NAME: &'static str = "trim-samples";
+    const VERSION: u8 = 1;
+    type Layout = SamplesLayout;
+
+    fn to_layout(&self) -> SamplesLayout {
+        let pair = |batch_id: BatchId| (batch_id.number.0, batch_id.version.0);
+        let batches = self.batches.iter().map(|&(id, expiry)| (pair(id), expiry.0)).collect();
+        SamplesLayout { watermark: pair(self.watermark), batches }
+    }
+
+    fn from_layout(SamplesLayout { watermark, batches }: SamplesLayout) -> Option<Self> {
+        let id =
+            |(number, version)| BatchId { number: BatchNumber(number), version: Version(version) };
+        let batches = batches.into_iter().map(|(pair, expiry)| (id(pair), Version(expiry)));
+        Some(Self { watermark: id(watermark), batches: batches.collect() })
+    }
+}
+
 #[cfg(test)]
 mod tests {
+    use ledgerline_protocol::limits::VERSIONS_PER_SECOND;
+    use ledgerline_runtime::Instant;
+
     use super::*;
+    use crate::Settings;
+
+    #[test]
+    fn a_batch_expires_on_time_under_any_number_of_distributors_and_across_a_leap() {
+        let new = || Planner::new(&Settings::default(), 0, BatchNumber(0), Instant::default());
+        let mut planner = new();
+        for second in 1..300 {
+            if second % 3 == 0 {
+                let samples = planner.retention.to_store();
+                assert!(samples.batches.len() <= SAMPLES_STORED_MAX);
+                planner = new();
+                planner.restore_samples(samples);
+            }
+            let leap = if second >= 150 { 1000 } else { 0 };
+            let version = Version((second + leap) * VERSIONS_PER_SECOND);
+            planner.retention.on_watermark(BatchId { number: BatchNumber(second), version });
+            let age = second - planner.retention.expired.0;
+            assert!((second.min(30)..45).contains(&age), "{age} s at {second}");
+        }
+    }
 
     #[test]
     fn logs_keep_a_margin_before_the_trim_point_however_long_it_is_held_back() {

@@ -125,9 +125,7 @@ fn the_cluster_state_stays_small_through_many_recoveries_while_storage_makes_not
     assert_eq!(report.violation, None);
 }
 
-/// Known issue: trim-starts-over.
 #[test]
-#[should_panic(expected = "the logs still keep")]
 fn logs_are_trimmed_although_the_distributor_keeps_restarting() {
     let report = run(seed(), Scenario::calm(7), async |cluster, history| {
         let story = Story::found(cluster.clone(), history).await?;
