@@ -13,7 +13,7 @@ use crate::{
     world::SimRng,
 };
 
-const HOLD: &str = "follower";
+pub const HOLD: &str = "follower";
 /// The model's snapshot is compared after about so many of each stretch's commits.
 const COMPARISONS: f64 = 5.0;
 

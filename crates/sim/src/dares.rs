@@ -10,6 +10,7 @@ use ledgerline_protocol::{KeyRange, messages::control::Configure, status::Status
 use ledgerline_runtime::probe;
 
 use crate::{
+    change_feed,
     cluster::{Cluster, Machine},
     story::{Story, TIME_LIMIT},
     world::DiskTrouble,
@@ -74,7 +75,11 @@ async fn remove_held_logs(cluster: &Rc<Cluster>, story: &Story) -> Result<(), St
     };
     if story.within(HELD_MAX, "drain", drained()).await.is_err() {
         probe("dare: an exclusion waited for a hold");
-        database.release_changes(HOLD).await.map_err(|error| error.to_string())?;
+        // The storm's follower has left its hold too, which the cluster may keep for an hour.
+        let is_kept = cluster.scenario.settings.hold_limit > TIME_LIMIT;
+        for hold in [HOLD].into_iter().chain(is_kept.then_some(change_feed::HOLD)) {
+            database.release_changes(hold).await.map_err(|error| error.to_string())?;
+        }
         return story.within(TIME_LIMIT, "drain machines that no hold needs", drained()).await;
     }
     old.iter().for_each(|machine| cluster.destroy(machine));
