@@ -2,12 +2,14 @@
 
 **As it stands:** fixed. The distributor stores its samples of the watermark every five seconds or so, under `\xff/trim-samples`, and the next goes on from them.
 
-**How it showed.** In one wide run of 400, and in wide seed 89, every machine kept stalling for up to 1.2 s, with a failure timeout of 100 ms. The distributor changed four times in under a minute, and the excluded machines were not safe to remove in time.
+**How it showed.** In one wide run of 400, every machine kept stalling for up to 1.2 s, with a failure timeout of 100 ms. The distributor changed four times in 30 s, and the excluded machines were not safe to remove in time.
 While that went on the logs were never trimmed, and retired generations piled up.
 
 **Cause.** The distributor finds the batch that is 30 s old among samples of the watermark, which it kept only in memory (`distributor/plan/trim.rs`). A new one had first to collect 30 s of them.
 
 **Fix.** Up to 64 samples are stored with the watermark and their expiry, by an edit of the map. So a leap between two distributors postpones them just as it does under one.
+
+**A wrong guess.** Wide seed 89 was put down to this bug too, and failed as before with the fix. Its exclusion rightly waited for a hold that the run's own change feed had left, which the run now releases.
 
 **Options that lost.** The generations' openings are batches of known versions too, but a distributor can change without a recovery. Samples in every node's memory would not outlast restarts.
 
